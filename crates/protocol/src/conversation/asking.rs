@@ -100,7 +100,7 @@ impl Asking {
         if is_wide {
             self.timed.get_or_insert((count, now + round_trip));
         }
-        let timeout = round_trip * 5 / 4 + tuning.answer_grace + self.lag * 3 / 2;
+        let timeout = round_trip * 5 / 4 + tuning.answer_grace() + self.lag * 3 / 2;
         self.state = match self.state {
             State::Idle => {
                 self.expected_at = now + round_trip;
@@ -113,12 +113,12 @@ impl Asking {
                 }
             }
             State::Asking { first_count, since, tries, .. } => {
-                self.wide_until = now + tuning.stay_wide;
-                let pause = backoff(timeout, tries - 1, timeout.max(tuning.longest_poll_with_mail));
+                self.wide_until = now + tuning.path_memory;
+                let pause = backoff(timeout, tries - 1, timeout.max(tuning.stalled_after));
                 State::Asking { first_count, since, tries: tries + 1, has_gone_wide: true, retry_at: now + pause }
             }
             State::Unreachable { since, probes, .. } => {
-                let pause = ((now - since) / tuning.absence_parts_for_probe).clamp(tuning.first_poll, longest);
+                let pause = ((now - since) / tuning.absence_parts_for_probe).clamp(tuning.heartbeat, longest);
                 State::Unreachable { since, probes: probes + 1, probe_at: now + jitter(rng, pause).max(timeout) }
             }
         };
@@ -130,10 +130,10 @@ impl Asking {
         let timed = self.timed.filter(|(count, _)| echoed <= *count);
         self.timed.take_if(|(count, _)| echoed >= *count);
         // One late answer may only mean a pause or a cut, so the estimate at most doubles.
-        let most = (self.lag * 2 + tuning.heartbeat).min(tuning.longest_lag);
+        let most = (self.lag * 2 + tuning.heartbeat).min(tuning.longest_lag());
         let proven = timed.map_or(Time::ZERO, |(_, expected_at)| now.saturating_sub(expected_at).min(most));
         // No jammer can have held up a wide ask, so the silence was a queue's.
-        if proven > tuning.answer_grace {
+        if proven > tuning.answer_grace() {
             self.wide_until = Time::ZERO;
         }
         match self.state {
@@ -151,7 +151,7 @@ impl Asking {
 
     /// The peer says that frames wait so long to reach it. That explains a late answer, with no need for jammers.
     pub fn on_delay_told(&mut self, now: Time, delay: Time, tuning: &OfficeTuning) {
-        (self.lag, self.wide_until) = (self.lag.max(delay).min(tuning.longest_lag), Time::ZERO);
+        (self.lag, self.wide_until) = (self.lag.max(delay).min(tuning.longest_lag()), Time::ZERO);
         if let State::Asking { retry_at, .. } = &mut self.state {
             *retry_at = (*retry_at).max(now + self.lag);
         }

@@ -99,7 +99,7 @@ impl Conversation {
         }
         if frame.ask > 0 {
             self.owed = Some(owed);
-            self.wide_until = if frame.ask > cx.tuning.few_lanes { cx.now + cx.tuning.stay_wide } else { Time::ZERO };
+            self.wide_until = if frame.ask > cx.tuning.few_lanes { cx.now + cx.tuning.path_memory } else { Time::ZERO };
         }
         if frame.report.is_some_and(|report| self.their_links.take_report(report)) {
             cx.emit(Event::Links(LinkHint::Compare(self.their_links.report.clone())));
@@ -130,7 +130,7 @@ impl Conversation {
         let (now, tuning) = (cx.now, cx.tuning);
         let uplink = cx.links.uplink().kbit_s().unwrap_or(tuning.nominal_kbit_s);
         self.control_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_control));
-        self.challenge_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_challenges));
+        self.challenge_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_challenges()));
         // A peer that holds mail for this office's budget polls only rarely.
         if !cx.room.is_budget_spent && std::mem::take(&mut self.has_told_of_budget) {
             self.announcement = Announcement::Greeting;
@@ -149,12 +149,12 @@ impl Conversation {
             let Withheld { lanes, body, .. } = *withheld;
             cx.emit(Event::Control(lanes, body));
         }
-        while !self.unproven.is_empty() && now >= self.challenge_pacer.ready_at(tuning.burst) {
+        while !self.unproven.is_empty() && now >= self.challenge_pacer.ready_at(tuning.heartbeat) {
             let unproven = self.unproven.remove(0);
             self.challenge(cx, unproven);
         }
         let challenge_at =
-            if self.unproven.is_empty() { Time::MAX } else { self.challenge_pacer.ready_at(tuning.burst) };
+            if self.unproven.is_empty() { Time::MAX } else { self.challenge_pacer.ready_at(tuning.heartbeat) };
         if self.withheld.is_some() {
             return challenge_at;
         }
@@ -193,7 +193,7 @@ impl Conversation {
         let is_due = self.owed.is_some() || self.announcement == Announcement::Report;
         let ack_at = self.receiver.ack_at.filter(|_| self.session.adopted().is_some()).unwrap_or(Time::MAX);
         let wanted = if is_due { Time::ZERO } else { ack_at.min(if may_ask { self.ask_at(cx) } else { Time::MAX }) };
-        wanted.max(self.control_pacer.ready_at(cx.tuning.burst))
+        wanted.max(self.control_pacer.ready_at(cx.tuning.heartbeat))
     }
 
     fn greeting(&mut self, cx: &Context, they_knew: Known) -> Greeting {
@@ -296,8 +296,7 @@ impl Conversation {
         let unknown = if self.their_links.report.version == 0 { tuning.unknown_distance } else { Time::ZERO };
         let queued = cx.links.uplink().free_at().saturating_sub(cx.now) + cx.room.receiving.delay;
         let round_trip = slowest * 2 + unknown + queued;
-        let longest =
-            if self.is_acquainted { tuning.longest_probe_of_acquaintance } else { tuning.longest_probe_of_stranger };
+        let longest = if self.is_acquainted { tuning.longest_quiet } else { tuning.longest_probe_of_stranger() };
         if self.asking.tries() == 0 {
             self.sender.note_poll(cx.now);
         }

@@ -85,7 +85,7 @@ impl Conversation {
         let Some(keys) = &self.keys else { return Time::MAX };
         let deposit_at;
         (deposit_at, needs.sealing) = self.sender.deposit(cx, keys, is_away);
-        let is_in_touch = self.heard_at.is_some_and(|at| cx.now < at + cx.tuning.direct_receipts_within);
+        let is_in_touch = self.heard_at.is_some_and(|at| cx.now < at + cx.tuning.path_memory);
         let (receipt, came_by) = match self.receiver.sealed_receipt(cx, is_in_touch) {
             Ok(due) => due,
             Err(receipt_at) => return deposit_at.min(receipt_at),

@@ -139,8 +139,8 @@ impl Conversation {
             wide_until: Time::ZERO,
             unproven: Vec::new(),
             withheld: None,
-            control_pacer: Pacer::new(None, tuning.office.burst),
-            challenge_pacer: Pacer::new(None, tuning.office.burst),
+            control_pacer: Pacer::new(None, tuning.office.heartbeat),
+            challenge_pacer: Pacer::new(None, tuning.office.heartbeat),
 
             rng,
         }
@@ -357,7 +357,7 @@ impl Conversation {
 
     /// It has not been heard from lately, so it may be absent and its report is too old to key on.
     pub(super) fn is_stranger(&self, now: Time, tuning: &OfficeTuning) -> bool {
-        self.heard_at.is_none_or(|at| now >= at + tuning.report_life)
+        self.heard_at.is_none_or(|at| now >= at + tuning.longest_quiet)
     }
 
     pub(super) fn update_their_links(&mut self, cx: &Context) {
@@ -420,7 +420,7 @@ impl Conversation {
     pub fn trim(&mut self, now: Time, tuning: &OfficeTuning) {
         if self.is_stranger(now, tuning) && !self.sender.has_transfers() {
             self.their_links = PeerLinks::default();
-            self.receiver.forget_if_quiet_since(now.saturating_sub(tuning.report_life));
+            self.receiver.forget_if_quiet_since(now.saturating_sub(tuning.longest_quiet));
         }
         self.keys.iter_mut().for_each(Keys::trim);
         self.unproven.shrink_to_fit();

@@ -125,7 +125,7 @@ impl Depositor {
         }
         // Receipts that wait at a mailbox may answer all that it would ask, so they get a moment to come.
         if self.inquire_at == Time::ZERO || cx.now >= self.inquire_at && cx.room.is_fetching {
-            self.inquire_at = cx.now + cx.tuning.fetching;
+            self.inquire_at = cx.now + cx.tuning.fetching();
         } else if cx.now >= self.inquire_at {
             if self.inquiries > 0 {
                 outbox.queues_mut().iter_mut().for_each(Queue::ask_again);
@@ -303,7 +303,7 @@ impl Depositor {
         self.left_to_mailbox_until = Some(match self.left_to_mailbox_until {
             _ if !is_fetching => Time::ZERO,
             Some(until) if until <= cx.now || self.held_at_last_ack >= held_before => until,
-            _ => cx.now + cx.tuning.fetching + time_to_send(shares, kbit_s),
+            _ => cx.now + cx.tuning.fetching() + time_to_send(shares, kbit_s),
         });
     }
 

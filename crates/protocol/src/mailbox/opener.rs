@@ -123,7 +123,7 @@ impl Opener {
         cursors: &Cursors,
         goes_directly: bool,
     ) -> Result<(Receipt, OfficeId), Time> {
-        let ([least, most], gap) = (cx.tuning.sealed_receipt_delays, cx.tuning.sealed_receipt_gap);
+        let ([least, most], gap) = (cx.tuning.sealed_receipt_delays, cx.tuning.sealing_pause);
         let NextReceipt { first_news_at, last_news_at, mailbox, .. } = *self.next_receipt.as_ref().ok_or(Time::MAX)?;
         let quiet_at = if cx.room.is_fetching { cx.now } else { last_news_at } + least;
         let affordable_at = self.paid_at.saturating_sub(gap * cx.tuning.sealed_receipt_burst);

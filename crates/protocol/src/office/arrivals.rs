@@ -132,7 +132,7 @@ impl Inbound {
         let ([highest, before], ends_at) = downlink.highest;
         downlink.highest = match now < ends_at {
             true => ([highest.max(downlink.kbit_s), before], ends_at),
-            false => ([downlink.kbit_s, highest], now + tuning.report_life),
+            false => ([downlink.kbit_s, highest], now + tuning.longest_quiet),
         };
     }
 

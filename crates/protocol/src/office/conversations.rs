@@ -65,7 +65,7 @@ impl Conversations {
     pub fn trim_if_due(&mut self, now: Time, tuning: &OfficeTuning) -> bool {
         let is_due = now >= self.next_trim;
         if is_due {
-            self.next_trim = now + tuning.trim_pause;
+            self.next_trim = now + tuning.trim_pause();
             self.by_peer.values_mut().for_each(|conversation| conversation.trim(now, tuning));
             self.tag_checker.iter().for_each(TagChecker::forget_all);
         }

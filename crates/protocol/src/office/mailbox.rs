@@ -20,7 +20,7 @@ impl Office {
 
     pub(super) fn note_share_from(&mut self, peer: OfficeId) {
         if self.own_mailbox() == Some(peer) {
-            self.mailroom.note_fetching(self.now + self.tuning.office.fetching);
+            self.mailroom.note_fetching(self.now + self.tuning.office.fetching());
         }
     }
 

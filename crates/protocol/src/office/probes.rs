@@ -34,8 +34,8 @@ pub(super) struct Allowance {
 impl Allowance {
     pub fn of(uplink_kbit_s: Option<u32>, tuning: &OfficeTuning) -> Self {
         let uplink = uplink_kbit_s.unwrap_or(tuning.nominal_kbit_s);
-        let kbit_s = (uplink / tuning.uplink_parts_for_probes).clamp(1, tuning.most_probe_kbit_s);
-        Self { kbit_s, burst: bytes_in(tuning.probe_burst, uplink.min(tuning.nominal_kbit_s)) }
+        let kbit_s = (uplink / tuning.uplink_parts_for_probes()).clamp(1, tuning.most_probe_kbit_s);
+        Self { kbit_s, burst: bytes_in(tuning.probe_burst(), uplink.min(tuning.nominal_kbit_s)) }
     }
 }
 

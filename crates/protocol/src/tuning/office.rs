@@ -4,7 +4,7 @@ use splitmesh_sharing::Priority;
 
 const KIB: usize = 1 << 10;
 
-/// An office's conversations.
+/// An office's conversations. Methods give the values that follow from these.
 #[derive(Clone, Debug)]
 pub struct OfficeTuning {
     // Control frames.
@@ -14,44 +14,27 @@ pub struct OfficeTuning {
     pub nearly_as_fast_ms: u32,
     /// Assumed for a site whose delay a peer has not reported.
     pub far_ms: u16,
-    /// After an ask on few lanes has gone unanswered, all go on more lanes than there are jammers for this long.
-    pub stay_wide: Time,
+    /// What a peer's path has shown holds this long: that it is direct, or that asks need more lanes than there are jammers.
+    pub path_memory: Time,
     /// Unanswered asks before a peer counts as unreachable.
     pub tries: u32,
-    /// Added to the lanes' delays before an answer is late, and before a receipt is.
-    pub answer_grace: Time,
-    pub receipt_grace: Time,
     /// Covers a satellite link, until the peer has said how far away it is.
     pub unknown_distance: Time,
-    /// The most queueing that a late answer is taken to show.
-    pub longest_lag: Time,
-    /// The pauses between polls while nothing moves: the first, and the longest with and without mail to deliver.
-    pub first_poll: Time,
-    pub longest_poll_with_mail: Time,
-    pub longest_poll: Time,
-    /// However a peer answers, asks that get nowhere grow rare, starting from this pause.
-    pub least_poll_pause: Time,
     /// Long enough for a prompt reader to collect, so that one receipt says both.
     pub receipt_delay: Time,
     /// While a long transfer arrives its sender is told so this often, since its asks may be queued behind its shares.
+    /// A sender that hears nothing for as long polls. Control frames may be saved up for from one to the next.
     pub heartbeat: Time,
-    /// A peer tells those that it has heard from this recently when it loses links, so its report is good for as long.
-    pub report_life: Time,
-    /// A peer can provoke control frames, and a jammer challenges, so each gets one part in so many of the uplink.
+    /// Offices that know each other are polled or probed at least this often, and told of lost links for as long. So a
+    /// report is good for this long.
+    pub longest_quiet: Time,
+    /// A peer can provoke control frames, so they get one part in so many of the uplink.
     pub uplink_parts_for_control: u32,
-    pub uplink_parts_for_challenges: u32,
-    /// Each of those parts may be saved up for this long.
-    pub burst: Time,
-    /// All that goes to peers who have yet to answer gets one part in so many, after this much of the whole uplink.
-    pub uplink_parts_for_probes: u32,
-    pub probe_burst: Time,
-    /// However fast the uplink. At this rate each of 3,000 absent offices is probed about once a minute.
+    /// For all that goes to peers who have yet to answer, however fast the uplink.
+    /// At this rate each of 3,000 absent offices is probed about once a minute.
     pub most_probe_kbit_s: u32,
     /// An absent peer is probed after one part in so many of the time that it has been away.
     pub absence_parts_for_probe: u32,
-    /// A peer that knows this office greets it on its return, so it can be probed more rarely than one that does not.
-    pub longest_probe_of_acquaintance: Time,
-    pub longest_probe_of_stranger: Time,
 
     // Credit.
     /// What a sender may have on its way with no grant, until it knows more: about what a field link sends in one round trip.
@@ -60,11 +43,8 @@ pub struct OfficeTuning {
     pub first_transfers: usize,
     /// The most that it may assume on a long, fast path.
     pub widest_first_window: usize,
-    /// What urgent mail may have on its way, whatever the recipient says.
-    pub urgent_window: usize,
-    /// A sender keeps to the first window that an ack named for this long after its mail is through.
-    pub window_life: Time,
-    /// How far ahead a sender is granted if it cannot outrun its part of the downlink.
+    /// How far ahead a sender is granted if it cannot outrun its part of the downlink. No train takes longer either,
+    /// since none of it decodes before most has come.
     pub horizon: Time,
     /// The queue that grants keep on a downlink that is full.
     pub queue_target: Time,
@@ -76,7 +56,7 @@ pub struct OfficeTuning {
     pub idle_transfer: Time,
     /// It is dropped anyway after this long: if little of it has come, and otherwise.
     pub abandoned_after: [Time; 2],
-    /// Shares that stopped arriving less than this long ago may only be queued.
+    /// Shares that stopped arriving less than this long ago may only be queued. No poll follows another sooner.
     pub stall: Time,
     /// Of an office's memory, the parts for sending and for stock, its own and its peers'. The rest is for receiving.
     pub sending_percent: usize,
@@ -97,15 +77,12 @@ pub struct OfficeTuning {
     pub stock_batch: std::ops::RangeInclusive<usize>,
     /// A message's lifetime under the policy begins when its stock leaves, so stock is spent within this time.
     pub stock_life: Time,
-    /// Stock goes once the pair has been quiet this long, and only this far ahead of the uplink.
-    pub stock_pause: Time,
+    /// Stock goes only this far ahead of the uplink.
     pub stock_lead: Time,
 
     // Sending.
     /// Assumed of a link whose rate is not known.
     pub nominal_kbit_s: u32,
-    /// Messages are keyed only this far ahead of the link, so that their plans are fresh and they can still be cancelled.
-    pub key_lead: Time,
     /// Transfers that are being split or keyed at once, for one peer and priority. What comes meanwhile joins a train.
     pub preparing: usize,
     /// In a steady stream, trains leave this far apart unless they have `prompt_train` bytes. Each costs a frame a lane.
@@ -119,12 +96,9 @@ pub struct OfficeTuning {
     /// in twice the horizon.
     pub transfers: std::ops::RangeInclusive<usize>,
     pub horizon_bytes_a_transfer: usize,
-    /// None of a train decodes before most of it has come, so its length is bounded in time and in bytes.
-    pub train_time: Time,
+    /// The longest train.
     pub train_bytes: usize,
-    /// A message does not join a train if it is larger than this, and takes longer than `key_lead` to send.
-    pub largest_in_train: usize,
-    /// The least that is worth a read of the disk.
+    /// Up to this size a message is not worth a wait for credit, for more links, or for a second read of the disk.
     pub small_message: usize,
     /// A transfer gives way to smaller ones that come up to this many times its own sending time later.
     pub patience: u32,
@@ -132,11 +106,11 @@ pub struct OfficeTuning {
     pub turn_costs: [u64; 3],
     /// Bytes sent in one turn, after which the driver gets to write them and to read.
     pub turn_bytes: usize,
-    /// A plan that makes a message this many times its size waits for more links, for at most so long.
+    /// A plan that makes a message this many times its size waits for more links.
     pub wasteful_copies: usize,
-    pub longest_wait_for_links: Time,
-    /// A transfer that gains no share for this long fails, if a new plan would work. It is said to be stalled sooner.
+    /// A transfer that gains no share for this long fails, if a new plan would work.
     pub stranded_after: Time,
+    /// It is said to be stalled after this long, and its peer is asked at least this often.
     pub stalled_after: Time,
     /// After a failed read of the disk or of the random source.
     pub retry_pause: Time,
@@ -152,22 +126,16 @@ pub struct OfficeTuning {
     pub refused_kbit_s: u32,
     /// The pauses before mail is sealed for a third time in a row, and for any later one.
     pub round_pauses: [Time; 2],
-    /// After sealing has failed. A recipient can make it fail at will, with a malformed key.
+    /// Between sealings that a peer can provoke at will: of mail under a malformed key, and of receipts after a burst.
     pub sealing_pause: Time,
     /// A mailbox can lose mail or receipts without a trace, so a sender inquires: when it first finds the
     /// recipient away, and then after pauses that double from the first to the longest.
     pub inquiry_pauses: [Time; 2],
     /// A sealed receipt costs as much as a small message, so it waits for a pause this long in the news, or at most so long.
     pub sealed_receipt_delays: [Time; 2],
-    /// A sender can provoke them, so after a burst it gets one in this long.
-    pub sealed_receipt_gap: Time,
     pub sealed_receipt_burst: u32,
     /// What does not fit follows in the next.
     pub queues_per_sealed_receipt: usize,
-    /// A sender that was heard so lately gets its receipt directly.
-    pub direct_receipts_within: Time,
-    /// An office counts as fetching from its mailbox for this long after it comes online, or has a share from it.
-    pub fetching: Time,
     /// Tombstones that wait for their predecessors, from one sender, and that are sealed at once.
     pub tombstones: usize,
     /// What a mailbox holds for an office that it does not serve: the receipts from those that it does.
@@ -179,9 +147,8 @@ pub struct OfficeTuning {
     pub claim_wait_online: Time,
     /// Network time is stored again once it has moved this far against running time.
     pub clock_step: Time,
-    /// Between walks of all conversations: to free memory that others wait for, and to trim quiet ones.
+    /// Between walks of all conversations to free memory that others wait for.
     pub reclaim_pause: Time,
-    pub trim_pause: Time,
     /// For one sender. Past the first, those that it has settled are forgotten, and at the second any with no uncollected mail.
     pub cursors_kept: usize,
     pub most_cursors: usize,
@@ -196,6 +163,82 @@ impl OfficeTuning {
     /// Two satellite hops each way. An office that reports more gains no wider window by it.
     pub(crate) const LONGEST_ROUND_TRIP: Time = Time::from_secs(2);
 
+    /// Added to the lanes' delays before a receipt is late.
+    pub(crate) fn receipt_grace(&self) -> Time {
+        self.stall + self.receipt_delay * 2
+    }
+
+    /// The same for an answer, whose ask may have met a full downlink.
+    pub(crate) fn answer_grace(&self) -> Time {
+        self.stall + self.queue_target
+    }
+
+    /// The most queueing that a late answer is taken to show. It leaves time for a repair.
+    pub(crate) fn longest_lag(&self) -> Time {
+        self.stranded_after / 2
+    }
+
+    /// The longest that a wasteful plan waits for more links.
+    pub(crate) fn longest_wait_for_links(&self) -> Time {
+        self.stranded_after / 4
+    }
+
+    /// A peer that does not know this office will not greet it on its return, so it is probed nearly as often as one
+    /// with stalled mail is asked.
+    pub(crate) fn longest_probe_of_stranger(&self) -> Time {
+        self.stalled_after * 2
+    }
+
+    /// A jammer can provoke challenges, so they get a quarter of what control frames do.
+    pub(crate) fn uplink_parts_for_challenges(&self) -> u32 {
+        self.uplink_parts_for_control * 4
+    }
+
+    /// Probes of all peers together get half of that.
+    pub(crate) fn uplink_parts_for_probes(&self) -> u32 {
+        self.uplink_parts_for_challenges() * 2
+    }
+
+    /// How long they may have the whole uplink, which is their part of four heartbeats.
+    pub(crate) fn probe_burst(&self) -> Time {
+        self.heartbeat * 4 / self.uplink_parts_for_probes()
+    }
+
+    /// What urgent mail may have on its way, whatever the recipient says.
+    pub(crate) fn urgent_window(&self) -> usize {
+        self.small_message
+    }
+
+    /// A sender keeps to the first window that an ack named until it has missed two heartbeats.
+    pub(crate) fn window_life(&self) -> Time {
+        self.heartbeat * 5 / 2
+    }
+
+    /// An office counts as fetching from its mailbox after it comes online or has a share, until it misses a heartbeat.
+    pub(crate) fn fetching(&self) -> Time {
+        self.heartbeat * 3 / 2
+    }
+
+    /// Messages are keyed only this far ahead of the link, so that their plans are fresh and they can still be cancelled.
+    pub(crate) fn key_lead(&self) -> Time {
+        self.queue_target / 2
+    }
+
+    /// Stock goes once the pair has been quiet for as long as lies between two grants.
+    pub(crate) fn stock_pause(&self) -> Time {
+        self.horizon / 2
+    }
+
+    /// A larger message does not join a train, unless it takes less than `key_lead` to send. Two make a prompt one.
+    pub(crate) fn largest_in_train(&self) -> usize {
+        self.prompt_train / 2
+    }
+
+    /// Between walks of all conversations to trim quiet ones, which are thus kept at most a tenth too long.
+    pub(crate) fn trim_pause(&self) -> Time {
+        self.longest_quiet / 10
+    }
+
     /// A grant takes up to two round trips to come, and a first window keeps the path full meanwhile.
     pub(crate) fn first_window_time(&self, round_trip: Time) -> Time {
         (round_trip.min(Self::LONGEST_ROUND_TRIP) + self.queue_target) * 2
@@ -205,7 +248,7 @@ impl OfficeTuning {
     pub(crate) fn widest_first_window_at(&self, downlink_kbit_s: Option<u32>, round_trip: Time) -> usize {
         let carried = |rate| crate::pacer::bytes_in(self.first_window_time(round_trip), rate);
         downlink_kbit_s
-            .map_or(self.first_window, |rate| carried(rate).clamp(self.urgent_window / 2, self.widest_first_window))
+            .map_or(self.first_window, |rate| carried(rate).clamp(self.urgent_window() / 2, self.widest_first_window))
     }
 
     /// How many transfers may be under way to such a downlink.
@@ -228,34 +271,19 @@ impl Default for OfficeTuning {
             few_lanes: 2,
             nearly_as_fast_ms: 12,
             far_ms: 200,
-            stay_wide: seconds(30),
+            path_memory: seconds(30),
             tries: 4,
-            answer_grace: ms(150),
-            receipt_grace: ms(80),
             unknown_distance: ms(700),
-            longest_lag: seconds(60),
-            first_poll: seconds(2),
-            longest_poll_with_mail: seconds(10),
-            longest_poll: seconds(600),
-            least_poll_pause: ms(50),
             receipt_delay: ms(15),
             heartbeat: seconds(2),
-            report_life: seconds(600),
+            longest_quiet: seconds(600),
             uplink_parts_for_control: 4,
-            uplink_parts_for_challenges: 16,
-            uplink_parts_for_probes: 32,
-            probe_burst: ms(250),
             most_probe_kbit_s: 128,
-            burst: seconds(2),
             absence_parts_for_probe: 20,
-            longest_probe_of_acquaintance: seconds(600),
-            longest_probe_of_stranger: seconds(20),
 
             first_window: 384 * KIB,
             first_transfers: 4,
             widest_first_window: 4096 * KIB,
-            urgent_window: 64 * KIB,
-            window_life: seconds(5),
             horizon: seconds(1),
             queue_target: ms(100),
             scratch_bytes: 32 << 20..=2047 << 20,
@@ -273,11 +301,9 @@ impl Default for OfficeTuning {
             stock_columns: 12 * KIB,
             stock_batch: 2 * KIB..=4 * KIB,
             stock_life: seconds(3600),
-            stock_pause: ms(500),
             stock_lead: ms(1),
 
             nominal_kbit_s: 100_000,
-            key_lead: ms(50),
             preparing: 2,
             train_gap: ms(10),
             prompt_train: 512 * KIB,
@@ -285,15 +311,12 @@ impl Default for OfficeTuning {
             pipeline_time: ms(200),
             transfers: 4..=56,
             horizon_bytes_a_transfer: 24 * KIB,
-            train_time: seconds(1),
             train_bytes: 1024 * KIB,
-            largest_in_train: 256 * KIB,
             small_message: 64 * KIB,
             patience: 4,
             turn_costs: [1, 16, 64],
             turn_bytes: 4096 * KIB,
             wasteful_copies: 6,
-            longest_wait_for_links: seconds(30),
             stranded_after: seconds(120),
             stalled_after: seconds(10),
             retry_pause: seconds(1),
@@ -306,11 +329,8 @@ impl Default for OfficeTuning {
             sealing_pause: seconds(30),
             inquiry_pauses: [seconds(2 * 3600), seconds(24 * 3600)],
             sealed_receipt_delays: [ms(500), seconds(60)],
-            sealed_receipt_gap: seconds(30),
             sealed_receipt_burst: 4,
             queues_per_sealed_receipt: Control::MAX_QUEUES,
-            direct_receipts_within: seconds(30),
-            fetching: seconds(3),
             tombstones: 64,
             quota_for_receipts: 4 << 20,
 
@@ -318,7 +338,6 @@ impl Default for OfficeTuning {
             claim_wait_online: seconds(20),
             clock_step: seconds(1),
             reclaim_pause: ms(20),
-            trim_pause: seconds(60),
             cursors_kept: 64,
             most_cursors: 4096,
             queues_per_frame: Control::MAX_QUEUES,

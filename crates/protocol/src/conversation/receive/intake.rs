@@ -48,7 +48,7 @@ impl Receiver {
         let (tuning, round_trip) = (cx.tuning, self.round_trip);
         let unasked = || {
             let assumed = tuning.widest_first_window_at(cx.links.downlink_kbit_s(), round_trip);
-            (assumed + tuning.urgent_window + STRIPE_LEN) as u64
+            (assumed + tuning.urgent_window() + STRIPE_LEN) as u64
         };
         let is_explained =
             is_taken && self.allowance.get_or_insert_default().explains(cx.now, frame.token, len as u64, unasked);
@@ -128,7 +128,7 @@ impl Receiver {
             return false;
         }
         if self.is_offered(partial.manifest.incarnation) != Some(true) {
-            self.ask_at.get_or_insert(cx.now + cx.tuning.first_poll);
+            self.ask_at.get_or_insert(cx.now + cx.tuning.heartbeat);
         }
         self.transfers.begin(id, partial);
         true
@@ -186,7 +186,7 @@ impl Receiver {
             Kind::Late => tuning.widest_first_window_at(Some(room.highest_kbit_s), OfficeTuning::LONGEST_ROUND_TRIP),
             _ => 0,
         };
-        let window = widest.max(tuning.first_window) + tuning.urgent_window;
+        let window = widest.max(tuning.first_window) + tuning.urgent_window();
         let inherited =
             if inherits { bytes_in((tuning.horizon + self.round_trip) * 3, room.highest_kbit_s) } else { 0 };
         let allowed = earned + promised + first_windows * window as u64 + inherited as u64;

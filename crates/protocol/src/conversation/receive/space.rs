@@ -138,7 +138,7 @@ impl Receiver {
     pub(super) fn expire(&mut self, cx: &mut Context) -> Time {
         let (now, tuning) = (cx.now, cx.tuning);
         let expiry = |it: &Self, id| {
-            let is_worth_keeping = it.transfers.get(id).is_some_and(|it| it.received() > tuning.urgent_window as u64);
+            let is_worth_keeping = it.transfers.get(id).is_some_and(|it| it.received() > tuning.urgent_window() as u64);
             let kept = tuning.abandoned_after[usize::from(is_worth_keeping)];
             it.idle_since(id).map_or(Time::MAX, |since| since + kept)
         };

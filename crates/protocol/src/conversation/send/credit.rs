@@ -89,7 +89,7 @@ impl Sender {
             let carried = if path.is_stranger || token == Token::default() {
                 0
             } else {
-                bytes_in(round_trip * 2 + tuning.receipt_grace, path_kbit_s)
+                bytes_in(round_trip * 2 + tuning.receipt_grace(), path_kbit_s)
             };
             let widest = tuning.widest_first_window_at(downlink_kbit_s, round_trip);
             carried

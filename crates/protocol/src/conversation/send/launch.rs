@@ -113,8 +113,8 @@ impl Sender {
         let is_preparing = |transfer: &&Transfer| {
             transfer.permit().is_none() || lacks_window && transfer.credit.lacking(transfer.unsent_bytes()) > 0
         };
-        let is_link_short =
-            unsent <= bytes_in(tuning.key_lead + asking, rate) && own().filter(is_preparing).count() < tuning.preparing;
+        let is_link_short = unsent <= bytes_in(tuning.key_lead() + asking, rate)
+            && own().filter(is_preparing).count() < tuning.preparing;
         // A full train gains nothing by waiting for company.
         let pipeline_room = self.pipeline_bytes(cx).saturating_sub(unsent);
         let fills_pipeline =
@@ -272,7 +272,7 @@ fn turn_for(cx: &Context, bytes: usize, downlink_kbit_s: Option<u32>) -> Time {
     let path_kbit_s = uplink_kbit_s.into_iter().chain(downlink_kbit_s).min().unwrap_or(cx.tuning.nominal_kbit_s);
     let on_path = time_to_send(bytes, path_kbit_s);
     let on_uplink = uplink_kbit_s.map_or(on_path, |kbit_s| time_to_send(bytes, kbit_s));
-    if on_path <= cx.tuning.train_time {
+    if on_path <= cx.tuning.horizon {
         (cx.now + on_uplink * cx.tuning.patience).saturating_sub(on_path - on_uplink)
     } else {
         cx.now + on_path * cx.tuning.patience

@@ -172,7 +172,7 @@ impl Outbox {
         contact.round.iter_mut().for_each(|round| round.has_moved = false);
         self.store_contact(cx, contact);
         let is_in_use =
-            |queue: &Queue| queue.id.incarnation == living && cx.now < queue.keyed_at + cx.tuning.report_life;
+            |queue: &Queue| queue.id.incarnation == living && cx.now < queue.keyed_at + cx.tuning.longest_quiet;
         self.queues.retain(|queue| !queue.is_empty() || is_in_use(queue));
 
         // There is room for one more than the streams, which are limited, so that ended queues get their turns.

@@ -46,7 +46,7 @@ fn payload(message: &Message) -> usize {
 
 /// The most payload in one train, at a path's rate.
 pub(super) fn train_limit(cx: &Context, kbit_s: u32) -> usize {
-    bytes_in(cx.tuning.train_time, kbit_s).min(cx.tuning.train_bytes)
+    bytes_in(cx.tuning.horizon, kbit_s).min(cx.tuning.train_bytes)
 }
 
 /// A train's messages wait for its end, and all behind it wait for its headers. For a backlog of B bytes and headers
@@ -55,7 +55,7 @@ pub(super) fn train_limit(cx: &Context, kbit_s: u32) -> usize {
 fn best_train_len(cx: &Context, queue: &Queue, kbit_s: u32) -> usize {
     let headers = wire_bytes(0) * cx.links.ends().len().min(u8::MAX.into());
     let (best, longest) = (queue.backlog_bytes().saturating_mul(2 * headers).isqrt(), train_limit(cx, kbit_s));
-    best.max(longest / 2).max(bytes_in(cx.tuning.key_lead, kbit_s)).min(longest)
+    best.max(longest / 2).max(bytes_in(cx.tuning.key_lead(), kbit_s)).min(longest)
 }
 
 /// As many of `shapes` as can travel together.
@@ -149,7 +149,7 @@ impl Planning {
     ) -> Option<Plan> {
         let (ready, rate) = (&queue.ready, kbit_s.unwrap_or(cx.tuning.nominal_kbit_s));
         let (limit, largest) =
-            (best_train_len(cx, queue, rate), bytes_in(cx.tuning.key_lead, rate).max(cx.tuning.largest_in_train));
+            (best_train_len(cx, queue, rate), bytes_in(cx.tuning.key_lead(), rate).max(cx.tuning.largest_in_train()));
         let mut total = 0;
         let joins = |len: &usize| {
             let joins = total == 0 || *len <= largest && total + len <= limit;
@@ -183,7 +183,7 @@ impl Planning {
             || is_too_large && (is_short || reports.iter().any(|report| report.is_partial));
         let since = if let State::AwaitingLinks { since, .. } = self.state { since } else { cx.now };
         let worth = if is_too_large { Time::MAX } else { time_to_send(plan.share_bytes(), rate) };
-        let until = since + worth.min(cx.tuning.longest_wait_for_links);
+        let until = since + worth.min(cx.tuning.longest_wait_for_links());
         self.state = if is_wasteful { State::AwaitingLinks { since, until } } else { State::Ready };
         (!is_wasteful || cx.now >= until).then_some(plan)
     }

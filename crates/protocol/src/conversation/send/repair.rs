@@ -78,7 +78,7 @@ impl Sender {
                 listed.map_or(!ack.is_receiving || newest_arriving > Some(last.at), |listed| listed.is_stalled);
             if !is_stalled {
                 // A complete transfer waits only for its turn at the recipient, which an earlier one's asks cover.
-                let pause = if transfer.is_complete() { cx.tuning.first_poll } else { cx.tuning.receipt_grace };
+                let pause = if transfer.is_complete() { cx.tuning.heartbeat } else { cx.tuning.receipt_grace() };
                 transfer.wait_longer(cx.now, last, pause);
             } else if transfer.repair(cx, listed, cx.jammers() + 2) {
                 // It queues afresh, or a recipient that denied everything would stay ahead of all others for ever.

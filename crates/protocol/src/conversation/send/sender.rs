@@ -324,7 +324,7 @@ impl Sender {
                     && !transfer.credit.has_grant()
                     && self.window.left(priority, cx.tuning) < transfer.next_len()
                 {
-                    keep = keep.min(2 * cx.tuning.urgent_window);
+                    keep = keep.min(2 * cx.tuning.urgent_window());
                 }
                 // Nothing from here on can go before it has its shares again, for which it needs their memory.
                 keep = if transfer.needs_reload() { 0 } else { keep };
@@ -478,11 +478,11 @@ impl Sender {
             .filter(is_waiting)
             .filter_map(|transfer| Some(transfer.last_sent?.ack_due(lag)))
             .min();
-        let longest = if has_work { tuning.longest_poll_with_mail } else { tuning.longest_poll };
+        let longest = if has_work { tuning.stalled_after } else { tuning.longest_quiet };
         let poll_at =
-            polling.polled_at.max(polling.progress_at) + backoff(tuning.first_poll, polling.since_progress, longest);
+            polling.polled_at.max(polling.progress_at) + backoff(tuning.heartbeat, polling.since_progress, longest);
         let wanted = if is_urgent { Time::ZERO } else { ack_due.map_or(poll_at, |due| due.min(poll_at)) };
-        let pause = polling.since_progress.checked_sub(2).map(|polls| backoff(tuning.least_poll_pause, polls, longest));
+        let pause = polling.since_progress.checked_sub(2).map(|polls| backoff(tuning.stall, polls, longest));
         wanted.max(pause.map_or(Time::ZERO, |pause| polling.polled_at + pause))
     }
 

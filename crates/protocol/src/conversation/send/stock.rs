@@ -105,7 +105,7 @@ impl OwnStock {
         }) else {
             return expires_at;
         };
-        let due = self.sent.at + tuning.stock_pause;
+        let due = self.sent.at + tuning.stock_pause();
         if now < due {
             return due;
         }

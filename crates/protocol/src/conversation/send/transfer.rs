@@ -305,8 +305,8 @@ impl Transfer {
     /// sent again doubles the wait for the next.
     pub fn note_sent(&mut self, at: Time, count: u64, tuning: &OfficeTuning) {
         let resends = self.waves.iter().map(Wave::resends).max().unwrap_or(0);
-        let wait = self.slowest_lane * 2 + tuning.receipt_grace;
-        let ack_due = at + backoff(wait, resends.into(), wait.max(tuning.longest_poll_with_mail));
+        let wait = self.slowest_lane * 2 + tuning.receipt_grace();
+        let ack_due = at + backoff(wait, resends.into(), wait.max(tuning.stalled_after));
         self.last_sent = Some(LastSent { ack_due, count, at });
     }
 

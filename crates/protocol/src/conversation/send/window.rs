@@ -28,7 +28,8 @@ pub(super) struct FirstWindow {
 impl FirstWindow {
     /// Urgent mail has a window of its own as well, which no other mail and no ack can close.
     pub fn left(&self, priority: Priority, tuning: &OfficeTuning) -> usize {
-        let own = if priority == Priority::Urgent { tuning.urgent_window.saturating_sub(self.urgent_spent) } else { 0 };
+        let own =
+            if priority == Priority::Urgent { tuning.urgent_window().saturating_sub(self.urgent_spent) } else { 0 };
         self.size.saturating_sub(self.spent).max(own)
     }
 
@@ -56,7 +57,7 @@ impl FirstWindow {
 
     /// New mail follows a time with none. The recipient's word still stands if it is recent.
     pub fn reopen(&mut self, now: Time, tuning: &OfficeTuning) {
-        if !matches!(self.basis, Basis::Told(at) if now < at + tuning.window_life) {
+        if !matches!(self.basis, Basis::Told(at) if now < at + tuning.window_life()) {
             self.basis = Basis::Assumed(now);
         }
         (self.spent, self.urgent_spent) = (0, 0);
@@ -65,7 +66,9 @@ impl FirstWindow {
     /// Takes the size that `assumed` gives, unless the recipient has named one or the mail has become a backlog.
     pub fn assume(&mut self, now: Time, tuning: &OfficeTuning, assumed: impl FnOnce() -> usize) {
         match self.basis {
-            Basis::Delayed(since) if now >= since + tuning.window_life => (self.size, self.basis) = (0, Basis::Backlog),
+            Basis::Delayed(since) if now >= since + tuning.window_life() => {
+                (self.size, self.basis) = (0, Basis::Backlog)
+            }
             Basis::Assumed(since) | Basis::Delayed(since) => {
                 (self.size, self.basis) = (assumed(), Basis::Assumed(since))
             }

@@ -3,7 +3,6 @@
 //! The [`table`] holds each link's state, the [`dialler`] opens and closes them, the [`detector`] finds those that have
 //! died, and [`rates`] measures the access link. This module only passes events among them.
 
-mod card;
 mod config;
 mod confirmation;
 mod detector;
@@ -21,7 +20,6 @@ mod table;
 #[cfg(test)]
 pub(crate) mod tests;
 
-pub(crate) use crate::guards::{Excess, Kind};
 pub(crate) use facade::Delivery;
 pub use fleet::quota as links_per_operator;
 pub(crate) use fleet::{Fleet, find_end, site_number};
@@ -75,7 +73,6 @@ pub(crate) struct Changes {
 pub(crate) struct LinkManager {
     office: OfficeId,
     site: u16,
-    identity: Identity,
     tuning: Arc<Tuning>,
     links: Links,
     fleet: Fleet,
@@ -90,7 +87,6 @@ pub(crate) struct LinkManager {
     reporter: reporter::Reporter,
     survey: survey::Survey,
     confirmation: confirmation::Confirmation,
-    card: card::CardKeeper,
     guards: Guards,
     /// The last word of each relay that has not let this office in since.
     refusals: BTreeMap<Slot, Refusal>,
@@ -112,7 +108,6 @@ impl LinkManager {
         let mut manager = Self {
             office,
             site: 0,
-            identity: identity.clone(),
             fleet: Fleet::new(&roster),
             rules: roster.rules().clone(),
             table: LinkTable::default(),
@@ -124,7 +119,6 @@ impl LinkManager {
             reporter: reporter::Reporter::new(config.downlink_kbit_s, rng.u64(..)),
             survey: Default::default(),
             confirmation: Default::default(),
-            card: Default::default(),
             guards: Guards::new(identity, seed),
             refusals: BTreeMap::new(),
             changes: Changes::default(),
@@ -384,22 +378,6 @@ impl LinkManager {
             self.survey.take_slots(now, &self.table, self.jammers()).into_iter().for_each(|slot| self.ping(now, slot));
         }
         due
-    }
-
-    fn keep_card_true(&mut self, now: Time) {
-        if !self.is_settled() || !self.card.take_turn(now, &self.tuning.links) {
-            return;
-        }
-        let lost: Vec<(OperatorId, Time)> =
-            self.lost_operators().filter(|(operator, _)| !self.table.has_late_link(*operator)).collect();
-        let card = self.roster().office(self.office).and_then(|office| {
-            let is_reached = |operator| self.has_operator(operator);
-            self.card.correct(now, &office.card, self.dialler.wanted_links(), &lost, is_reached, &self.tuning)
-        });
-        let update = card.and_then(|card| self.roster().sign_card(&self.identity, card).ok());
-        if update.is_some_and(|update| self.submit_update(now, &update).is_ok()) {
-            self.card.on_published(now);
-        }
     }
 
     fn due(&self) -> Time {

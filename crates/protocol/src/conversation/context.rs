@@ -1,7 +1,8 @@
 //! All that a conversation sees of its office, and all that it can do to it.
 
+use crate::guards::Excess;
 use crate::job::{Job, LogEdit, Work};
-use crate::link_manager::{Excess, LinkManager};
+use crate::link_manager::LinkManager;
 use crate::order::Lineage;
 use crate::store::Command;
 use crate::wire::{Latest, LinkReport};

@@ -62,7 +62,6 @@ impl LinkManager {
     pub fn advance(&mut self, now: Time) -> Time {
         let links_due = self.maintain(now);
         let guards_due = self.advance_guards(now);
-        self.keep_card_true(now);
         let confirmation_due = self.seek_confirmation(now);
         self.links.space_while_busy(now, || self.reporter.report().farthest() / 2);
         let due = self.links.advance(now).min(confirmation_due).min(guards_due).min(links_due);

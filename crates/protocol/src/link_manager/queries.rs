@@ -8,6 +8,15 @@ use splitmesh_flow::{End, OperatorId, Slot};
 use splitmesh_roster::OfficeId;
 
 impl LinkManager {
+    pub fn office(&self) -> OfficeId {
+        self.office
+    }
+
+    /// How many standing links it keeps. `None` links to every slot.
+    pub fn wanted_links(&self) -> Option<u16> {
+        self.dialler.wanted_links()
+    }
+
     pub fn fleet(&self) -> &Fleet {
         &self.fleet
     }
@@ -67,6 +76,11 @@ impl LinkManager {
     /// The operators with no live link, and since when.
     pub fn lost_operators(&self) -> impl Iterator<Item = (OperatorId, Time)> {
         self.table.lost_operators()
+    }
+
+    /// Those of them that do not even answer late.
+    pub fn unreached_operators(&self) -> impl Iterator<Item = (OperatorId, Time)> {
+        self.lost_operators().filter(|(operator, _)| !self.table.has_late_link(*operator))
     }
 
     pub fn operator_status(&self) -> Vec<OperatorStatus> {

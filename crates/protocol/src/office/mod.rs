@@ -2,6 +2,7 @@
 
 mod agenda;
 mod arrivals;
+mod card;
 mod conversations;
 mod deadlines;
 mod epoch;
@@ -49,6 +50,7 @@ pub struct Office {
     memory_bytes: usize,
     now: Time,
     links: LinkManager,
+    card: card::CardKeeper,
     lineage: Lineage,
     claims: epoch::Claims,
     health: HealthReports,

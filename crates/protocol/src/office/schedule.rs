@@ -11,6 +11,7 @@ impl Office {
     pub(super) fn take_turn(&mut self) -> Time {
         let now = self.now;
         self.links.advance(now);
+        self.card.keep_true(now, &mut self.links, &self.identity, &self.tuning);
         self.apply_link_changes();
         let signer = self.owned.keeper_since().map(|_| &self.identity);
         let was_current = self.lineage.is_current;

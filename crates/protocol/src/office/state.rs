@@ -88,6 +88,7 @@ impl Office {
             links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
             lineage: Lineage::new(id, stored, living, former_keys),
             claims: Claims::new(now, stored.header.epoch_state, rng.u64(..)),
+            card: Default::default(),
             health: HealthReports::new(identity, id, seed),
             mailroom: Mailroom::new(identity, &config),
             deadlines: Deadlines::new(&stored.header),

@@ -5,7 +5,7 @@
 //! left before its sender could hear that any of it had arrived, and so fits its first windows and grants.
 
 use crate::Time;
-use crate::link_manager::Kind;
+use crate::guards::Kind;
 use crate::wire::{Token, TransferId};
 
 /// What a sender has earned excuses late copies for one to two of these. No relay keeps a frame for longer.

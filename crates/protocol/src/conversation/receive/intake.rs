@@ -4,7 +4,7 @@ use super::allowance::{PERIOD, Unexplained};
 use super::partial::Partial;
 use super::{Receiver, StandingOffer};
 use crate::conversation::context::{Context, Event};
-use crate::link_manager::{Excess, Kind};
+use crate::guards::{Excess, Kind};
 use crate::pacer::bytes_in;
 use crate::wire::{Manifest, Serial, ShareFrame, StockFrame, Token, TransferId};
 use crate::{Incarnation, OfficeTuning};

@@ -112,7 +112,7 @@ impl Run<'_> {
         let lab_cpu_before = usage::of(std::process::id())?.cpu_s;
         let clock = shared_clock.unwrap_or(Clock { zero: Instant::now() + LEAD });
 
-        let clients = Clients::start((workload, self.layout), &apis, &self.journal, clock, self.seed);
+        let clients = Clients::start(workload, self.layout, &apis, &self.journal, clock, self.seed);
         network.play_faults(clock).await?;
         let deadline_ms = workload.last_event_ms().max(workload.last_due_ms() + self.args.drain_s as f64 * 1e3);
         clients.finish(clock.at(deadline_ms), shared_clock.is_some()).await?;

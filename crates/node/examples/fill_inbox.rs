@@ -27,8 +27,8 @@ fn main() -> Result<()> {
     let (to, _) = roster.offices().find(|(_, office)| office.key == identity.public()).context("it is not enrolled")?;
     let outbox = store::Limits { messages: 0, bytes: 0, messages_per_recipient: 0, bytes_per_recipient: 0 };
     let limits = Limits { outbox, retention: Duration::MAX, history_bytes: u64::MAX };
-    let owner = ((roster.network(), to), &DiskKey::of(&identity));
-    let (mut store, _) = Store::open(&folder.data_path(), owner, Incarnation(1), limits)?;
+    let owner = splitmesh_node::store::Owner { network: roster.network(), office: to };
+    let (mut store, _) = Store::open(&folder.data_path(), owner, &DiskKey::of(&identity), Incarnation(1), limits)?;
 
     let delivery = |number: u64| {
         let (sender, seq) = (number % senders, number / senders);

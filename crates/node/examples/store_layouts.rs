@@ -160,8 +160,15 @@ fn open(layout: &str, dir: &Path, plan: &(Keying, Exposure)) -> Result<Box<dyn L
             let (any, retention) = (1 << 40, Duration::ZERO);
             let outbox =
                 store::Limits { messages: any, bytes: any, messages_per_recipient: any, bytes_per_recipient: any };
-            let owner = ((NetworkId([0; 32]), OfficeId(0)), &DiskKey([0; 32]));
-            let store = Store::open(dir, owner, Incarnation(1), Limits { outbox, retention, history_bytes: any })?.0;
+            let owner = splitmesh_node::store::Owner { network: NetworkId([0; 32]), office: OfficeId(0) };
+            let store = Store::open(
+                dir,
+                owner,
+                &DiskKey([0; 32]),
+                Incarnation(1),
+                Limits { outbox, retention, history_bytes: any },
+            )?
+            .0;
             return Ok(Box::new(Reused { store, plan: plan.clone(), ids: Vec::new(), last_erased: Instant::now() }));
         }
         _ => bail!("the layouts are reused, blobs and files"),

@@ -5,16 +5,17 @@ use crate::folder::Folder;
 use crate::member::{self, Member};
 use crate::net::{Clock, LinkThreads, Links, Notices, Proxy, Tcp, Transport};
 use crate::runtime::{
-    Committer, Driver, Handle, Loader, Mailbox, Peers, Request, ScratchFile, ShareFiles, Signals, Workers, fit_heap_to,
+    Committer, Driver, Handle, Loader, Mailbox, Request, ScratchFile, ShareFiles, Signals, StoreAccess, Workers,
+    fit_heap_to,
 };
 use crate::settings::OfficeSettings;
-use crate::store::{self, Backups, DiskKey, Error, Limits, Reader, Store};
+use crate::store::{self, DiskKey, Error, Limits, Owner, Reader, Store};
 use crate::traffic::{Accountant, Traffic};
 use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::Mutex;
 use splitmesh_group::Seat;
 use splitmesh_protocol::{Incarnation, Office, OfficeConfig};
-use splitmesh_roster::{Identity, NetworkId, OfficeId, PublicKey, Roster};
+use splitmesh_roster::{Identity, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::MAX_BODY;
 use std::io::Read;
 use std::os::unix::process::CommandExt;
@@ -77,18 +78,19 @@ impl Process {
     fn run_alone(&self, transport: impl Transport) -> Result<()> {
         let Self { folder, identity, roster, settings, id, signals, .. } = self;
         let incarnation = Incarnation(u64::from_le_bytes(store::random()?));
-        let (data, owner) = (folder.data_path(), ((roster.network(), *id), &DiskKey::of(identity)));
+        let (data, key) = (folder.data_path(), DiskKey::of(identity));
+        let owner = Owner { network: roster.network(), office: *id };
         let (store, stored) =
-            Store::open(&data, owner, incarnation, limits(settings)).map_err(|error| explain(error, &data))?;
+            Store::open(&data, owner, &key, incarnation, limits(settings)).map_err(|error| explain(error, &data))?;
         store.add_writers(settings.threads / 2)?;
         let clock = store.clock();
         let office = Office::new(identity, roster.clone(), config(settings), incarnation, stored, clock.now())?;
         let [_, life] = config(settings).tuning.office.abandoned_after;
         let share_log =
-            ShareFiles::open(&data, owner.1, life).with_context(|| format!("cannot use {}", data.display()))?;
+            ShareFiles::open(&data, &key, life).with_context(|| format!("cannot use {}", data.display()))?;
         let names = share_log.names();
         let office = office.with_scratch(ScratchFile::new(data.clone())).with_share_log(share_log, names);
-        let access = (store.reader()?, store.backups(), None);
+        let access = StoreAccess { reader: store.reader()?, backups: store.backups(), peers: None };
         let start_store = |_, driver, requests| Ok(Committer::start(store, requests, driver, signals.clone())?);
         self.serve((office, incarnation, clock), transport, access, start_store, |committed| {
             committed.map_err(|error| explain(error, &data))
@@ -102,14 +104,15 @@ impl Process {
 
     fn run_as_member(&self, seat: Seat, mut transport: impl Transport) -> Result<()> {
         let Self { folder, identity, roster, settings, id, .. } = self;
-        let (data, owner) = (folder.data_path(), ((roster.network(), *id), &DiskKey::of(identity)));
+        let (data, key) = (folder.data_path(), DiskKey::of(identity));
+        let owner = Owner { network: roster.network(), office: *id };
         let explain = |error: Error| {
             let advice =
                 "unless the disk is at fault, move that folder aside: the member then gets a copy from the others";
             anyhow::Error::new(error).context(format!("cannot use the store in {} ({advice})", data.display()))
         };
         let own_id = seat.member;
-        let store = Store::open_replica(&data, owner, own_id, limits(settings)).map_err(explain)?;
+        let store = Store::open_replica(&data, owner, &key, own_id, limits(settings)).map_err(explain)?;
         ShareFiles::erase_all(&data).with_context(|| format!("cannot use {}", data.display()))?;
         let mut member = Member::start(folder, identity, seat, (store, limits(settings)), &transport)?;
         let serve = || {
@@ -128,7 +131,7 @@ impl Process {
                 transport,
                 access,
                 |reader, driver, requests| {
-                    member.attach((living.incarnation, self.signals.clone(), reader), driver, requests)
+                    member.attach(living.incarnation, self.signals.clone(), reader, driver, requests)
                 },
                 Ok,
             )
@@ -142,7 +145,7 @@ impl Process {
         &self,
         (office, incarnation, clock): (Office, Incarnation, Clock),
         transport: impl Transport,
-        access: (Reader, Backups, Option<Peers>),
+        access: StoreAccess,
         start_store: impl FnOnce(Arc<Mutex<Reader>>, Mailbox, mpsc::Receiver<Vec<Request>>) -> Result<JoinHandle<T>>,
         judge: impl FnOnce(T) -> Result<()>,
     ) -> Result<()> {
@@ -187,23 +190,25 @@ impl Process {
 /// Fills the stopped office's empty data folder. A backup that was made under another key needs that one's `recovery_key`.
 pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey>) -> Result<()> {
     let advice = "if this office is the successor of the one that made the backup, give `--recovery-key`";
-    change_data(folder, advice, |dir, owner| store::restore(backup, dir, owner, recovery_key))
+    change_data(folder, advice, |dir, owner, key| store::restore(backup, dir, owner, key, recovery_key))
 }
 
 /// Takes over the data folder of a former key.
 pub fn adopt(folder: &Folder, recovery_key: &DiskKey) -> Result<()> {
-    change_data(folder, "the recovery key is not this data's", |dir, owner| store::rekey(dir, owner, recovery_key))
+    change_data(folder, "the recovery key is not this data's", |dir, owner, key| {
+        store::rekey(dir, owner, key, recovery_key)
+    })
 }
 
 fn change_data(
     folder: &Folder,
     advice_on_wrong_key: &'static str,
-    change: impl FnOnce(&Path, ((NetworkId, OfficeId), &DiskKey)) -> store::Result<()>,
+    change: impl FnOnce(&Path, Owner, &DiskKey) -> store::Result<()>,
 ) -> Result<()> {
     let _lock = folder.lock().context("stop the office first")?;
     let (identity, roster) = (folder.identity()?, folder.roster()?);
-    let owner = (roster.network(), office_id(identity.public(), &roster)?);
-    match change(&folder.data_path(), (owner, &DiskKey::of(&identity))) {
+    let owner = Owner { network: roster.network(), office: office_id(identity.public(), &roster)? };
+    match change(&folder.data_path(), owner, &DiskKey::of(&identity)) {
         Err(error @ Error::WrongKey) => Err(error).context(advice_on_wrong_key),
         changed => changed.map_err(anyhow::Error::new).and_then(|()| folder.give_data_to_owner()),
     }

@@ -24,7 +24,7 @@ pub use crate::store::Upkeep;
 pub use announcement::Announcement;
 pub use committer::Committer;
 pub use driver::Driver;
-pub use handle::{Handle, Stopping};
+pub use handle::{Handle, Stopping, StoreAccess};
 pub use heap::fit_heap_to;
 pub use loader::Loader;
 pub use mailbox::{Event, Mailbox};

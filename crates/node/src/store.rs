@@ -64,6 +64,7 @@ pub use placed::{
 pub use reader::{HistoryUse, InboxFilter, Reader};
 pub use recover::FIRST_STORE_MARK;
 pub use rekey::rekey;
+pub use rows::Owner;
 pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};
 pub use syncer::Syncer;
 pub use upkeep::Upkeep;
@@ -151,7 +152,7 @@ impl Store {
     }
 
     pub fn owner(&self) -> OfficeId {
-        self.totals.owner.1
+        self.totals.owner.office
     }
 
     pub fn totals(&self) -> Totals {

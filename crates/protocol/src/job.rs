@@ -99,7 +99,7 @@ impl Job {
     pub fn run_with(self, threads: Threads, entropy: &mut dyn Entropy) -> Done {
         let Self { peer, ticket, work } = self;
         let output = match work {
-            Work::Split(train, messages, stock) => Output::Split(split(&train, threads, (messages, stock), entropy)),
+            Work::Split(train, messages, stock) => Output::Split(split(&train, threads, messages, stock, entropy)),
             Work::Decode(train, at, stripe) => {
                 decode(&train, threads, at, stripe).map_or_else(Output::Unreadable, Output::Decoded)
             }
@@ -132,7 +132,8 @@ impl Job {
 fn split(
     train: &Train,
     threads: Threads,
-    (messages, stock): (Vec<(Content, Option<Key>)>, Stock),
+    messages: Vec<(Content, Option<Key>)>,
+    stock: Stock,
     entropy: &mut dyn Entropy,
 ) -> Result<(Vec<Key>, Shares), Error> {
     let (contents, keys): (Vec<Content>, Vec<Option<Key>>) = messages.into_iter().unzip();

@@ -447,7 +447,7 @@ impl Links {
                 self.spacer.set(link, Time::from_millis(millis.into()), &mut self.actions);
             }
             (Some(member), Frame::Sync { versions, mutual, held }) => {
-                self.answer_sync(now, (link, member), versions, mutual, held);
+                self.answer_sync(now, link, member, versions, mutual, held);
             }
             (Some(member), Frame::NextPage) => self.send_next_page(now, link, member),
             (Some(member), frame) => {

@@ -140,28 +140,28 @@ impl Relay {
     fn on_member_frame(&mut self, now: Time, link: LinkId, member: Member, frame: Frame) {
         match (member, frame) {
             (Member::Office(from), Frame::Forward { to, via: None, body: Body::SEEK }) => {
-                if let Err(NoRoute::NotLinked) = self.offices.route(now, (from, None), to, Body::SEEK) {
-                    self.forward((link, from), Ok(link), &Frame::Deliver { from: to, via: None, body: Body::ABSENT });
+                if let Err(NoRoute::NotLinked) = self.offices.route(now, from, None, to, Body::SEEK) {
+                    self.forward(link, from, Ok(link), &Frame::Deliver { from: to, via: None, body: Body::ABSENT });
                 }
             }
             (Member::Office(from), Frame::Forward { to, via, body }) => match via.or_else(|| self.planted_detour()) {
-                None => self.deliver(now, link, (from, None), to, body),
+                None => self.deliver(now, link, from, None, to, body),
                 Some(via) => {
                     let next = self.link_to(now, via, self.links.tuning().upkeep_pause);
-                    self.forward((link, from), next.ok_or(NoRoute::NotLinked), &Frame::Pass { from, to, body });
+                    self.forward(link, from, next.ok_or(NoRoute::NotLinked), &Frame::Pass { from, to, body });
                 }
             },
             (Member::Relay(first), Frame::Pass { from, to, body }) if self.roster().office(from).is_some() => {
-                self.deliver(now, link, (from, Some(first)), to, body);
+                self.deliver(now, link, from, Some(first), to, body);
             }
-            (Member::Office(office), Frame::Hello { incarnation, serves, nonce, assignment }) => {
-                self.offices.on_hello(now, &mut self.links, (office, link), (incarnation, assignment), serves, nonce);
+            (Member::Office(office), hello @ Frame::Hello { .. }) => {
+                self.offices.on_hello(now, &mut self.links, office, link, &hello);
             }
             (Member::Office(office), frame @ Frame::Twin { .. }) => {
                 self.offices.pass_to_twins(&mut self.links, office, link, &frame);
             }
             (Member::Office(office), Frame::Mute { target, seconds }) => {
-                if self.offices.mute(&self.links, now, (office, link), (target, Time::from_secs(seconds.into()))) {
+                if self.offices.mute(&self.links, now, office, link, target, Time::from_secs(seconds.into())) {
                     self.links.drop_queued_on(link, |frame| is_muted_by(target, frame));
                 }
             }
@@ -174,11 +174,11 @@ impl Relay {
         }
     }
 
-    fn deliver(&mut self, now: Time, link: LinkId, (from, via): (OfficeId, Option<Slot>), to: OfficeId, body: &[u8]) {
-        self.forward((link, from), self.offices.route(now, (from, via), to, body), &Frame::Deliver { from, via, body });
+    fn deliver(&mut self, now: Time, link: LinkId, from: OfficeId, via: Option<Slot>, to: OfficeId, body: &[u8]) {
+        self.forward(link, from, self.offices.route(now, from, via, to, body), &Frame::Deliver { from, via, body });
     }
 
-    fn forward(&mut self, source: (LinkId, OfficeId), next: Result<LinkId, NoRoute>, frame: &Frame) {
+    fn forward(&mut self, link: LinkId, from: OfficeId, next: Result<LinkId, NoRoute>, frame: &Frame) {
         match next {
             Err(NoRoute::NotLinked) => self.stats.dropped_no_route += 1,
             Err(NoRoute::Muted) => self.stats.dropped_muted += 1,
@@ -186,7 +186,7 @@ impl Relay {
                 let frame = frame.encode();
                 self.stats.forwarded_frames += 1;
                 self.stats.forwarded_bytes += frame.len() as u64;
-                self.links.send(next, source, frame);
+                self.links.send(next, (link, from), frame);
             }
         }
     }

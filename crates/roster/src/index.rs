@@ -16,7 +16,7 @@ impl<K: Ord + Clone> Index<K> {
         self.0.get_or_init(|| build().collect())
     }
 
-    pub fn update<T>(&mut self, place: u32, (old, new): (Option<&T>, Option<&T>), keys_of: impl Fn(&T) -> Vec<K>) {
+    pub fn update<T>(&mut self, place: u32, old: Option<&T>, new: Option<&T>, keys_of: impl Fn(&T) -> Vec<K>) {
         if let Some(entries) = self.0.get_mut() {
             for key in old.into_iter().flat_map(&keys_of) {
                 entries.remove(&(key, place));

@@ -277,8 +277,8 @@ impl<T: Item> List<T> {
         self.places.resize(self.end().max(place + 1) as usize, None);
         let old = std::mem::replace(&mut self.places[place as usize], writer.clone());
         let [was, is] = [&old, &writer].map(|signed| signed.as_ref()?.body.item(place));
-        self.by_key.update(place, (was, is), key_prefixes);
-        self.by_name.update(place, (was, is), spellings);
+        self.by_key.update(place, was, is, key_prefixes);
+        self.by_name.update(place, was, is, spellings);
         if let Some(new) = writer {
             self.kept.entry(new.body.mark()).or_insert((new, 0)).1 += 1;
         }

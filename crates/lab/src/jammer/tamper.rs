@@ -90,7 +90,7 @@ fn invent_shares(model: &ShareFrame, key: &TagKey, rng: &mut Rng) -> Option<Vec<
         2 => manifest.sharing = Incarnation(rng.u64(..)),
         _ => {}
     }
-    Some(ShareFrame::seal(&manifest.encode(), (index, model.stripe), &noise(model.data.len(), rng), key))
+    Some(ShareFrame::seal(&manifest.encode(), index, model.stripe, &noise(model.data.len(), rng), key))
 }
 
 fn noise(len: usize, rng: &mut Rng) -> Vec<u8> {

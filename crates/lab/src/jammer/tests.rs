@@ -39,7 +39,7 @@ fn train(seqs: &[u64], index: u16) -> Vec<u8> {
         seqs.iter().flat_map(|seq| vec![index as u8 + *seq as u8; shape(seq).share_len as usize]).collect();
     let manifest =
         Manifest { incarnation: Incarnation(5), sharing: Incarnation(5), seqs: seqs.to_vec(), train, spends: None };
-    ShareFrame::seal(&manifest.encode(), (index, 0), &data, &key())
+    ShareFrame::seal(&manifest.encode(), index, 0, &data, &key())
 }
 
 fn share(index: u16) -> Vec<u8> {
@@ -143,7 +143,7 @@ fn a_tap_sees_stock_and_who_spends_it_and_a_short_frame_as_it_does_a_whole_one()
     let spends = Some(Spend { start: 1010, columns: 300, rows: [4, 9].into_iter().collect() });
     let manifest = Manifest { spends, ..frame.manifest().unwrap() };
     for data in [&frame.data[300..], frame.data] {
-        bench.hand_over(&ShareFrame::seal(&manifest.encode(), (0, 0), data, &key()), None);
+        bench.hand_over(&ShareFrame::seal(&manifest.encode(), 0, 0, data, &key()), None);
     }
     let seen = observed(&mut bench.first);
     assert_eq!(seen[..2], seen[2..]);

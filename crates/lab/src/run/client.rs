@@ -59,7 +59,8 @@ pub struct Clients {
 
 impl Clients {
     pub fn start(
-        (workload, layout): (&Arc<Workload>, &Layout),
+        workload: &Arc<Workload>,
+        layout: &Layout,
         apis: &Apis,
         journal: &Arc<Journal>,
         clock: Clock,

@@ -68,7 +68,7 @@ impl Network {
     }
 
     /// How long from `now` until a packet that has been lost since `lost_at` is next sent.
-    pub fn until_resend(&self, (from, to): (HostIndex, HostIndex), lost_at: Nanos, now: Nanos) -> Nanos {
+    pub fn until_resend(&self, from: HostIndex, to: HostIndex, lost_at: Nanos, now: Nanos) -> Nanos {
         let (mut at, mut pause) = (lost_at, 2 * self.delay(from, to) + SHORTEST_RESEND);
         while self.tcp_backs_off && at < now {
             (at, pause) = (at + pause, (2 * pause).min(LONGEST_RESEND));

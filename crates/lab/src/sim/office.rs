@@ -258,7 +258,12 @@ impl OfficeNode {
         }
         let mut stored = self.disk.tables.open();
         if let Some(real) = &mut self.real_store {
-            let opened = real.open((roster.network(), id), identity, (incarnation, stored.header.epoch_state));
+            let opened = real.open(
+                splitmesh_node::store::Owner { network: roster.network(), office: id },
+                identity,
+                incarnation,
+                stored.header.epoch_state,
+            );
             (stored, self.disk.running_time) = opened.expect("a real store opens whole");
             self.disk.tables.header.stream_key = stored.header.stream_key;
         }

@@ -123,7 +123,7 @@ impl Sim {
         for fault in workload.faults.iter().map(Some).chain([None]) {
             while let Some(message) = traffic.next_if(|message| fault.is_none_or(|fault| message.at_ms < fault.at_ms)) {
                 let mail = Mail { channel: message.channel, priority: message.priority, ..Mail::default() };
-                self.send_at(origin + from_ms(message.at_ms), (message.from, message.to), message.bytes, mail);
+                self.send_at(origin + from_ms(message.at_ms), message.from, message.to, message.bytes, mail);
             }
             self.run_to(origin + from_ms(fault.map_or(workload.last_due_ms(), |fault| fault.at_ms)));
             fault.map(|fault| self.act(fault.action)).transpose()?;

@@ -110,7 +110,7 @@ impl Sockets {
 
     pub fn resume_after_cuts(&mut self, context: &mut Context, network: &Network) {
         for (&on, (since, _)) in self.stalled.iter().filter(|(on, _)| !network.is_cut(on.peer(), self.host)) {
-            let pause = network.until_resend((on.peer(), self.host), *since, context.now());
+            let pause = network.until_resend(on.peer(), self.host, *since, context.now());
             context.events.after(pause + network.delay(on.peer(), self.host), Event::Resend(on));
         }
         for on in std::mem::take(&mut self.waiting) {

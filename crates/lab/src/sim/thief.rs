@@ -64,7 +64,7 @@ impl Thief {
         for _ in 0..bytes.div_ceil(usize::from(shape.n) * shape.share_len as usize) {
             let Some(manifest) = self.next_manifest(sim, shape) else { return };
             for index in 0..shape.n {
-                self.send(sim, &ShareFrame::seal(&manifest, (index, 0), shares.get(index), &self.key));
+                self.send(sim, &ShareFrame::seal(&manifest, index, 0, shares.get(index), &self.key));
             }
         }
     }
@@ -73,7 +73,7 @@ impl Thief {
     pub fn send_shares(&mut self, sim: &mut Sim, shape: Shape, indices: std::ops::Range<u16>) {
         let Some(manifest) = self.next_manifest(sim, shape) else { return };
         let data = vec![0; STRIPE_LEN.min(shape.share_len as usize)];
-        indices.for_each(|index| self.send(sim, &ShareFrame::seal(&manifest, (index, 0), &data, &self.key)));
+        indices.for_each(|index| self.send(sim, &ShareFrame::seal(&manifest, index, 0, &data, &self.key)));
     }
 
     /// Sends about `bytes`, of messages that each lack one share.

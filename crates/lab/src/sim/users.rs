@@ -125,11 +125,11 @@ impl Sim {
     }
 
     pub fn send_as(&mut self, from: usize, to: usize, bytes: usize, mail: Mail) -> usize {
-        self.send_at(self.now, (from, to), bytes, mail)
+        self.send_at(self.now, from, to, bytes, mail)
     }
 
     /// Rows must be given in the order that they are due.
-    pub(super) fn send_at(&mut self, due: Nanos, (from, to): (usize, usize), bytes: usize, mail: Mail) -> usize {
+    pub(super) fn send_at(&mut self, due: Nanos, from: usize, to: usize, bytes: usize, mail: Mail) -> usize {
         let (row, Mail { deadline, channel, priority }) = (self.workload.traffic.len(), mail);
         let unnamed = self.workload.channels.len()..channel.map_or(0, |channel| channel + 1);
         self.workload.channels.extend(unnamed.map(|channel| format!("channel-{channel}")));

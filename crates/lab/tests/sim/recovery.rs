@@ -26,7 +26,7 @@ fn links_down(sim: &Sim, office: usize) -> usize {
 }
 
 /// Sends a message, and says whether it is read in time.
-fn is_read_within(sim: &mut Sim, (from, to): (usize, usize), limit: Duration) -> bool {
+fn is_read_within(sim: &mut Sim, from: usize, to: usize, limit: Duration) -> bool {
     let row = sim.send(from, to, 200_000);
     sim.run_until(limit, |sim| rows_read(sim).contains(&row))
 }
@@ -66,12 +66,12 @@ fn links_that_are_late_by_turns_are_not_taken_for_silent() {
 #[test]
 fn one_stalled_message_warns_an_idle_peer_of_scattered_silence_and_its_own_needs_no_repair() {
     let (mut sim, idle) = (fleet(3), 2);
-    assert!(is_read_within(&mut sim, (idle, SENDER), seconds(1)));
+    assert!(is_read_within(&mut sim, idle, SENDER, seconds(1)));
     sim.run_for(minutes(3));
     act(&mut sim, fastrand::Rng::with_seed(1).choose_multiple(0..RELAYS, 60).into_iter().map(relay).map(Action::Cut));
-    assert!(is_read_within(&mut sim, (SENDER, RECIPIENT), seconds(2)));
+    assert!(is_read_within(&mut sim, SENDER, RECIPIENT, seconds(2)));
     sim.run_for(seconds(2));
-    assert!(is_read_within(&mut sim, (idle, SENDER), seconds(1)));
+    assert!(is_read_within(&mut sim, idle, SENDER, seconds(1)));
     assert!(links_down(&sim, idle) >= 15);
     assert_eq!(sim.status(idle).unwrap().counters.repairs, 0);
 }
@@ -84,7 +84,7 @@ fn an_idle_recipient_is_reached_soon_after_every_relay_has_lost_power() {
         (0..RELAYS).for_each(|relay| sim.cut_power(Node::Relay(relay)));
         sim.run_for(seconds(4));
         act(&mut sim, (0..RELAYS).map(relay).map(Action::Start));
-        assert!(is_read_within(&mut sim, (SENDER, RECIPIENT), seconds(5)));
+        assert!(is_read_within(&mut sim, SENDER, RECIPIENT, seconds(5)));
         sim.run_for(seconds(10));
         let links = [SENDER, RECIPIENT].map(|office| links_up(&sim, office));
         // Each operator's scout may have opened one more.
@@ -102,7 +102,7 @@ fn mail_moves_soon_after_a_cut_heals_though_tcp_has_backed_off() {
     sim.send(SENDER, RECIPIENT, 200_000);
     sim.run_for(seconds(16));
     act(&mut sim, [Action::Heal(office(SENDER))]);
-    assert!(is_read_within(&mut sim, (SENDER, RECIPIENT), seconds(5)));
+    assert!(is_read_within(&mut sim, SENDER, RECIPIENT, seconds(5)));
 }
 
 #[test]
@@ -115,11 +115,11 @@ fn stand_in_links_are_shed_when_the_relays_return_and_no_message_notices() {
     assert_eq!(links_up(&sim, RECIPIENT), 240);
     act(&mut sim, third().map(Action::Start));
     assert!(sim.run_until(seconds(20), |sim| links_down(sim, RECIPIENT) == 0 && links_up(sim, RECIPIENT) > 280));
-    assert!(is_read_within(&mut sim, (SENDER, RECIPIENT), seconds(1)));
+    assert!(is_read_within(&mut sim, SENDER, RECIPIENT, seconds(1)));
     sim.run_for(seconds(60));
     let held: usize = (0..RELAYS).map(|relay| sim.relay_stats(relay).unwrap().office_links).sum();
     assert_eq!((links_up(&sim, RECIPIENT), held), (240, 2 * 240));
-    assert!(is_read_within(&mut sim, (SENDER, RECIPIENT), seconds(1)));
+    assert!(is_read_within(&mut sim, SENDER, RECIPIENT, seconds(1)));
     assert_eq!(sim.status(SENDER).unwrap().counters.repairs, 0);
 }
 
@@ -154,9 +154,9 @@ fn a_first_wave_into_an_outage_is_topped_up_as_soon_as_the_recipient_reports_it(
     workload.offices[SENDER].delay_ms = 300.0;
     let mut sim = up(&workload);
     act(&mut sim, [Action::Cut(Target::Operator(5))]);
-    assert!(is_read_within(&mut sim, (RECIPIENT, 2), seconds(2)));
+    assert!(is_read_within(&mut sim, RECIPIENT, 2, seconds(2)));
     sim.run_for(seconds(1));
-    assert!(is_read_within(&mut sim, (SENDER, RECIPIENT), ms(1300)));
+    assert!(is_read_within(&mut sim, SENDER, RECIPIENT, ms(1300)));
     assert_eq!(sim.status(SENDER).unwrap().counters.repairs, 0);
     assert_all_delivered(&mut sim, minutes(1));
 }
@@ -195,6 +195,6 @@ fn an_operator_that_crashes_costs_no_burst_of_reports_or_handshakes() {
     assert!(sim.run_until(seconds(10), |sim| links_up(sim, RECIPIENT) > 220));
     sim.run_for(seconds(10));
     assert!(links_up(&sim, RECIPIENT) <= 227, "{}", links_up(&sim, RECIPIENT));
-    assert!(is_read_within(&mut sim, (SENDER, RECIPIENT), seconds(1)));
+    assert!(is_read_within(&mut sim, SENDER, RECIPIENT, seconds(1)));
     assert!(sim.run_until(minutes(1), |sim| links_up(sim, RECIPIENT) == 240));
 }

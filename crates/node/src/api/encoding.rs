@@ -9,17 +9,17 @@ const PLAIN: [(&str, &[&str]); 2] =
     [("Content-Encoding", &["identity"]), ("Content-Transfer-Encoding", &["7bit", "8bit", "binary"])];
 
 pub fn check_request(headers: &HeaderMap) -> Result<()> {
-    check(headers, ("Transfer-Encoding", &["chunked", "identity"]))?;
-    PLAIN.into_iter().try_for_each(|plain| check(headers, plain))
+    check(headers, "Transfer-Encoding", &["chunked", "identity"])?;
+    PLAIN.into_iter().try_for_each(|(name, plain)| check(headers, name, plain))
 }
 
 /// For one part of a batch, whose chunks nobody joins.
 pub fn check_part(headers: &HeaderMap) -> Result<()> {
-    check(headers, ("Transfer-Encoding", &["identity"]))?;
+    check(headers, "Transfer-Encoding", &["identity"])?;
     check_request(headers)
 }
 
-fn check(headers: &HeaderMap, (name, plain): (&str, &[&str])) -> Result<()> {
+fn check(headers: &HeaderMap, name: &str, plain: &[&str]) -> Result<()> {
     let mut codings = headers.get_all(name).iter().flat_map(|value| value.as_bytes().split(|byte| *byte == b','));
     let is_plain =
         |coding: &[u8]| coding.is_empty() || plain.iter().any(|it| coding.eq_ignore_ascii_case(it.as_bytes()));

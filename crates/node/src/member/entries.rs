@@ -44,7 +44,8 @@ pub fn apply(
     store: &mut Store,
     replica: Replica,
     (replication, applier): (Replication, Applier),
-    (batch, progress): (&[Delivery], &Progress),
+    batch: &[Delivery],
+    progress: &Progress,
 ) -> Result<Effects> {
     let (mut commit, mut effects) = (store.begin()?, Effects { replication, applier, ..Effects::default() });
     for delivery in batch {
@@ -87,7 +88,7 @@ impl Effects {
         let slots = proposal.as_mut().map(|proposal| std::mem::take(&mut proposal.slots)).unwrap_or_default();
         let is_admitted = commit.admit(&manifest, Staged::new(slots, manifest.blobs.clone()));
         if let Some(proposal) = proposal.filter(|_| is_admitted) {
-            let answer = self.apply(commit, replica, (&manifest, ticket), proposal)?;
+            let answer = self.apply(commit, replica, &manifest, ticket, proposal)?;
             self.answers.extend(ticket.map(|ticket| (ticket, answer)));
         }
         commit.end_entry(&manifest);
@@ -102,13 +103,14 @@ impl Effects {
         &mut self,
         commit: &mut Commit,
         replica: Replica,
-        (manifest, ticket): (&Manifest, Option<u64>),
+        manifest: &Manifest,
+        ticket: Option<u64>,
         proposal: Proposal,
     ) -> Result<Answer> {
         let (context, from, is_own) =
             ((proposal.wall_clock, proposal.limits), manifest.writer.member, ticket.is_some());
         let apply = |commit: &mut Commit, command: &Command, shard_map: &ShardMap| {
-            stand_ins::replace(commit.apply_logged(context, command)?, (replica.shared, commit), shard_map, ticket)
+            stand_ins::replace(commit.apply_logged(context, command)?, replica.shared, commit, shard_map, ticket)
         };
         match proposal.action {
             Action::Readiness(readiness) => self.applier.on_readiness(from, readiness),

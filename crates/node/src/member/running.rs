@@ -11,8 +11,8 @@ use super::store_thread::{Audience, StoreThread, Work};
 use super::transfers::Transfers;
 use crate::folder::Folder;
 use crate::net::{Transport, member_connector};
-use crate::runtime::{Loader, Mailbox, Peers, Request, Signals};
-use crate::store::{self, Backups, DiskKey, Limits, Reader, Store, Survey};
+use crate::runtime::{Loader, Mailbox, Peers, Request, Signals, StoreAccess};
+use crate::store::{self, DiskKey, Limits, Reader, Store, Survey};
 use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
 use splitmesh_group::{Config, Group, Phase, Seat, Status};
@@ -98,7 +98,7 @@ impl Member {
         let ((to_api, questions), (nudges, nudged)) =
             (tokio::sync::mpsc::unbounded_channel(), mpsc::sync_channel(MOST_NUDGES));
         let (member, (to_store, work)) = (seat.member, mpsc::channel());
-        let (shared, key) = (Shared::new(member, (&store, survey), to_api, nudges)?, Era::key_hash(identity.public()));
+        let (shared, key) = (Shared::new(member, &store, survey, to_api, nudges)?, Era::key_hash(identity.public()));
         let store_thread = StoreThread::new(store, key, shared.clone(), process.clone())?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
@@ -156,15 +156,17 @@ impl Member {
     }
 
     /// What the office's handle needs.
-    pub fn access(&mut self) -> store::Result<(Reader, Backups, Option<Peers>)> {
+    pub fn access(&mut self) -> store::Result<StoreAccess> {
         let backups = self.proposer.shared.backups.lock().clone();
-        Ok((backups.reader(self.history_bytes)?, backups, self.peers.take()))
+        Ok(StoreAccess { reader: backups.reader(self.history_bytes)?, backups, peers: self.peers.take() })
     }
 
     /// From here on the office hears of the log. The thread ends at [`Request::Stop`].
     pub fn attach(
         &self,
-        (incarnation, signals, reader): (Incarnation, Arc<Signals>, Arc<Mutex<Reader>>),
+        incarnation: Incarnation,
+        signals: Arc<Signals>,
+        reader: Arc<Mutex<Reader>>,
         driver: Mailbox,
         requests: mpsc::Receiver<Vec<Request>>,
     ) -> Result<JoinHandle<()>> {

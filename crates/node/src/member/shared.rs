@@ -98,7 +98,8 @@ impl Checkpoints {
 impl Shared {
     pub fn new(
         member: MemberId,
-        (store, survey): (&Store, Survey),
+        store: &Store,
+        survey: Survey,
         questions: mpsc::UnboundedSender<Question>,
         nudges: SyncSender<Nudge>,
     ) -> Result<Arc<Self>> {

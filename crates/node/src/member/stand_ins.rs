@@ -8,7 +8,8 @@ use splitmesh_protocol::store::{Admission, Change, Content, with_secrets};
 /// `ticket` is the entry's, if this process proposed it.
 pub fn replace(
     mut changes: Vec<Change>,
-    (shared, commit): (&Shared, &Commit),
+    shared: &Shared,
+    commit: &Commit,
     shard_map: &ShardMap,
     ticket: Option<u64>,
 ) -> Result<Vec<Change>> {

@@ -143,12 +143,7 @@ impl StoreThread {
         }
         let (before, members_before) = ((self.replication.clone(), self.applier.clone()), self.store.members().clone());
         let mut effects = self.persist(|it| {
-            entries::apply(
-                &mut it.store,
-                Replica { shared: &it.shared, key: it.key },
-                before.clone(),
-                (batch, progress),
-            )
+            entries::apply(&mut it.store, Replica { shared: &it.shared, key: it.key }, before.clone(), batch, progress)
         })?;
         (self.replication, self.batch) = (take(&mut effects.replication), progress.batch);
         self.applier = take(&mut effects.applier);
@@ -199,7 +194,7 @@ impl StoreThread {
         let applied = match self.audience {
             None => applier.end_batch(),
             Some(_) => {
-                applier.end_members_batch(member, (self.store.now(), self.store.totals().header), |is_gained| {
+                applier.end_members_batch(member, self.store.now(), self.store.totals().header, |is_gained| {
                     self.persist(|it| it.store.stored_for(is_gained))
                 })?
             }

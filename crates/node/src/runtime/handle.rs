@@ -33,11 +33,18 @@ pub struct Handle {
     driver: Mailbox,
 }
 
+/// What the API reaches the store by, without a command.
+pub struct StoreAccess {
+    pub reader: Reader,
+    pub backups: Backups,
+    pub peers: Option<Peers>,
+}
+
 impl Handle {
     pub fn new(
         id: OfficeId,
         incarnation: Incarnation,
-        (reader, backups, peers): (Reader, Backups, Option<Peers>),
+        StoreAccess { reader, backups, peers }: StoreAccess,
         signals: Arc<Signals>,
         committer: mpsc::Sender<Vec<Request>>,
         driver: Mailbox,

@@ -11,10 +11,10 @@ use super::history::{Table, Watchers};
 use super::placed::{Copies, Gathering, Peers, Sealer};
 use super::recover::{FIRST_STORE_MARK, read_live_rows};
 use super::{Error, Result, rebuild, rekey, upgrade};
+use crate::store::Owner;
 use rusqlite::{Connection, ToSql, params_from_iter};
 use splitmesh_placement::MemberId;
 use splitmesh_protocol::store::EpochState;
-use splitmesh_roster::{NetworkId, OfficeId};
 use std::fs;
 use std::io::{BufReader, Read, Write};
 use std::os::unix::fs::FileExt;
@@ -136,7 +136,8 @@ pub fn verify_backup(backup: impl Read) -> Result<()> {
 pub fn restore(
     backup: impl Read,
     dir: &Path,
-    (owner, key): ((NetworkId, OfficeId), &DiskKey),
+    owner: Owner,
+    key: &DiskKey,
     recovery_key: Option<&DiskKey>,
 ) -> Result<()> {
     if fs::read_dir(dir).is_ok_and(|files| files.flatten().any(|file| file.file_name() != FIRST_STORE_MARK)) {
@@ -157,7 +158,7 @@ pub fn restore(
         db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
         let needs_rebuilding = recovery_key.is_some() || db.has_blobs()?;
         new.finish(db.into_connection())?;
-        if needs_rebuilding { rekey(dir, (owner, key), recovery_key.unwrap_or(key)) } else { Ok(()) }
+        if needs_rebuilding { rekey(dir, owner, key, recovery_key.unwrap_or(key)) } else { Ok(()) }
     });
     restored.inspect_err(|_| {
         // A released backup is not encrypted.

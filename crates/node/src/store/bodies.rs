@@ -315,7 +315,7 @@ impl Bodies {
         let (salt, blocks) = (random()?, self.space.allocate(len as u64));
         let extent = Extent { offset: blocks.start, len: bytes.len() as u32, salt };
         let fits = self.disk.grow_to(blocks.end);
-        if let Err(error) = fits.and_then(|()| self.write_chunks((blocks.clone(), salt), bytes, envelope)) {
+        if let Err(error) = fits.and_then(|()| self.write_chunks(blocks.clone(), salt, bytes, envelope)) {
             self.abandon_writes();
             self.space.release(blocks);
             return Err(error);
@@ -325,7 +325,8 @@ impl Bodies {
 
     fn write_chunks(
         &mut self,
-        (mut blocks, salt): (Range<u64>, [u8; 16]),
+        mut blocks: Range<u64>,
+        salt: [u8; 16],
         bytes: &Bytes,
         mut envelope: Option<Bytes>,
     ) -> io::Result<()> {

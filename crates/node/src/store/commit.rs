@@ -133,7 +133,7 @@ impl Commit<'_> {
     pub(super) fn context(&self) -> Context {
         let logged = self.totals.header.start.map_or(Incarnation(0), |start| start.incarnation);
         Context {
-            office: self.totals.owner.1,
+            office: self.totals.owner.office,
             incarnation: if let Role::Plain { incarnation, .. } = self.store.role { incarnation } else { logged },
             now: self.now,
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),

@@ -8,13 +8,13 @@ use super::documents::Document;
 use super::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
 use super::{Error, Limits, Result, Role, Store, Survey, rebuild, rekey, upgrade};
 use crate::net::Clock;
+use crate::store::Owner;
 use rangemap::RangeSet;
 use rusqlite::Row;
 use rusqlite::types::ValueRef;
 use splitmesh_placement::MemberId;
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{EpochState, Stored};
-use splitmesh_roster::{NetworkId, OfficeId};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
@@ -26,15 +26,16 @@ impl Store {
     /// Opens the store in `dir`, or creates one. An existing store opens on a full disk, unless it needs upgrading.
     pub fn open(
         dir: &Path,
-        owner: ((NetworkId, OfficeId), &DiskKey),
+        owner: Owner,
+        key: &DiskKey,
         incarnation: Incarnation,
         limits: Limits,
     ) -> Result<(Self, Stored)> {
-        let mut db = Self::connect(dir, owner)?;
+        let mut db = Self::connect(dir, owner, key)?;
         if db.has_blobs()? {
             drop(db);
-            rekey(dir, owner, owner.1)?;
-            db = Self::connect(dir, owner)?;
+            rekey(dir, owner, key, key)?;
+            db = Self::connect(dir, owner, key)?;
         }
         let plain = |db: &Database, used: RangeSet<u64>, _| {
             Ok(Role::Plain { incarnation, bodies: Bodies::open(dir, db.cipher.clone(), &used)?.into() })
@@ -44,7 +45,8 @@ impl Store {
 
     pub fn open_replica(
         dir: &Path,
-        owner: ((NetworkId, OfficeId), &DiskKey),
+        owner: Owner,
+        key: &DiskKey,
         member: MemberId,
         limits: Limits,
     ) -> Result<(Self, Survey)> {
@@ -53,7 +55,7 @@ impl Store {
             survey = Survey::take(db, member, used, placed)?;
             Ok(Role::Replica { member, placements: Default::default() })
         };
-        let (mut store, _) = Self::recover(dir, Self::connect(dir, owner)?, limits, replica)?;
+        let (mut store, _) = Self::recover(dir, Self::connect(dir, owner, key)?, limits, replica)?;
         // A snapshot has the figure of the member that gave it.
         let in_use = survey.named.listed.iter().chain(survey.named.unadopted.iter());
         store.totals.space = in_use.map(|blocks| blocks.end - blocks.start).sum();
@@ -62,7 +64,7 @@ impl Store {
         Ok((store, survey))
     }
 
-    fn connect(dir: &Path, (owner, key): ((NetworkId, OfficeId), &DiskKey)) -> Result<Database> {
+    fn connect(dir: &Path, owner: Owner, key: &DiskKey) -> Result<Database> {
         rebuild::resume(dir)?;
         ensure_database(dir, owner, key)?;
         let db = Database::unlock(upgrade::connect(dir, owner, key, EpochState::First)?, key)?;
@@ -120,7 +122,7 @@ impl Store {
 }
 
 /// SQLite would take an emptied file for a new one, and delete the log beside it.
-fn ensure_database(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey) -> Result<()> {
+fn ensure_database(dir: &Path, owner: Owner, key: &DiskKey) -> Result<()> {
     let len = |file: &str| match dir.join(file).metadata() {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
         found => found.map(|file| Some(file.len())),

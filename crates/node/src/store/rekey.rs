@@ -10,9 +10,9 @@ use super::rebuild::{self, NewStore};
 use super::recover::{read_live_rows, scan};
 use super::rows::{Filed, InboxRow, OutboxRow, Record};
 use super::{Error, Result, keys, upgrade};
+use crate::store::Owner;
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::store::RetryKey;
-use splitmesh_roster::{NetworkId, OfficeId};
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -20,7 +20,7 @@ const ONLY_A_PART: &str = "this is one member's store, and other members hold so
                            back, or restore a backup of the office";
 
 /// Makes the store in `dir`, which `recovery_key` opens, one that only `key` does. A member's becomes a plain one.
-pub fn rekey(dir: &Path, (owner, key): ((NetworkId, OfficeId), &DiskKey), recovery_key: &DiskKey) -> Result<()> {
+pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) -> Result<()> {
     rebuild::resume(dir)?;
     let old = Database::unlock(database::connect(dir)?, recovery_key)?;
     upgrade::format_3::upgrade(&old, Some(dir))?;
@@ -97,7 +97,7 @@ fn copy_history(old: &Database, new: &NewStore) -> Result<()> {
         new.db.change("INSERT INTO history VALUES (?, ?, ?)", values)?;
         history::index_rows(&block.rows().unwrap_or_default())
             .into_iter()
-            .try_for_each(|entry| new.db.index_block(entry))
+            .try_for_each(|(to, order, seq)| new.db.index_block(to, order, seq))
     })?;
     for_each_sound(old, "SELECT row FROM keys", |(order, key, fingerprint), _| {
         keys::insert(&new.db, order, RetryKey { key, fingerprint })

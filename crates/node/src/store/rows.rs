@@ -19,12 +19,19 @@ use std::borrow::{Borrow, BorrowMut};
 use std::ops::Range;
 use std::sync::Arc;
 
+/// Whose store it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub network: NetworkId,
+    pub office: OfficeId,
+}
+
 /// The one row that every commit rewrites. Its counts expose a row that has gone missing.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Totals {
     pub header: Header,
     pub commits: u64,
-    pub(super) owner: (NetworkId, OfficeId),
+    pub(super) owner: Owner,
     /// Tells the database that it was written in from a copy. `None` until the store is first opened.
     pub(super) file: Option<FileId>,
     pub running_time: Time,
@@ -35,7 +42,7 @@ pub struct Totals {
 }
 
 impl Totals {
-    pub(super) fn new(owner: (NetworkId, OfficeId)) -> Self {
+    pub(super) fn new(owner: Owner) -> Self {
         Self {
             header: Header::default(),
             commits: 0,

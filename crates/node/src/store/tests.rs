@@ -23,7 +23,7 @@ use tempfile::TempDir;
 
 const ME: OfficeId = OfficeId(1);
 const PEER: OfficeId = OfficeId(2);
-const OWNER: (NetworkId, OfficeId) = (NetworkId([7; 32]), ME);
+const OWNER: Owner = Owner { network: NetworkId([7; 32]), office: ME };
 const KEY: DiskKey = DiskKey([9; 32]);
 const HOUR: Duration = Duration::from_secs(3600);
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -39,7 +39,7 @@ const LIMITS: Limits = Limits {
 };
 
 fn open(dir: &Path, run: u64) -> Result<(Store, Stored)> {
-    Store::open(dir, (OWNER, &KEY), Incarnation(run), LIMITS)
+    Store::open(dir, OWNER, &KEY, Incarnation(run), LIMITS)
 }
 
 fn fresh() -> (TempDir, Store) {

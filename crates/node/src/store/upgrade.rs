@@ -14,13 +14,14 @@ use super::database::{self, blob, for_each, scan};
 use super::rebuild::{NewStore, rebuild};
 use super::rows::{Filed, InboxRow, LedgerRow, OutboxRow, Record, StoredKeying, Totals};
 use super::{Error, Result, keys};
+use crate::store::Owner;
 use conversations::{Conversations, RecordKey};
 use released::{BodyFile, RetryRow};
 use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension};
 use splitmesh_protocol::store::{Charge, Deadline, EpochState, Incoming, Outgoing, RetryKey};
 use splitmesh_protocol::{Incarnation, Stream};
-use splitmesh_roster::{NetworkId, OfficeId};
+use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Shape;
 use std::path::Path;
 
@@ -35,7 +36,7 @@ struct Copy<'a> {
 }
 
 /// Connects to the database in `dir`, encrypting it first if need be. It then gets this `epoch_state`.
-pub fn connect(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey, epoch_state: EpochState) -> Result<Connection> {
+pub fn connect(dir: &Path, owner: Owner, key: &DiskKey, epoch_state: EpochState) -> Result<Connection> {
     let old = database::connect(dir)?;
     let format = database::format(&old)?;
     if format >= FIRST_ENCRYPTED {
@@ -198,7 +199,7 @@ impl Copy<'_> {
             self.new.db.change("INSERT INTO history VALUES (?, ?, ?)", values).map(drop)
         })?;
         for_each(self.old, ("SELECT * FROM history_index", []), |columns| {
-            self.new.db.index_block((OfficeId(columns.get(0)?), columns.get(1)?, columns.get(2)?))
+            self.new.db.index_block(OfficeId(columns.get(0)?), columns.get(1)?, columns.get(2)?)
         })?;
         self.new.copy_plain_tables(self.old)
     }

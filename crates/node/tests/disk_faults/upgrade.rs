@@ -14,7 +14,13 @@ const NETWORK: NetworkId = NetworkId([1; 32]);
 fn open(dir: &Path) -> Result<(Store, Stored)> {
     let outbox = store::Limits { messages: 9, bytes: 9, messages_per_recipient: 9, bytes_per_recipient: 9 };
     let limits = Limits { outbox, retention: Duration::MAX, history_bytes: u64::MAX };
-    Store::open(dir, ((NETWORK, OfficeId(0)), &DiskKey([2; 32])), Incarnation(1), limits)
+    Store::open(
+        dir,
+        splitmesh_node::store::Owner { network: NETWORK, office: OfficeId(0) },
+        &DiskKey([2; 32]),
+        Incarnation(1),
+        limits,
+    )
 }
 
 /// All that the store holds.

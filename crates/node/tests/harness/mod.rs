@@ -147,10 +147,11 @@ impl Office {
     pub fn with_store<T>(&mut self, network: &Network, action: impl FnOnce(&mut Store) -> T) -> T {
         self.stop();
         let (identity, roster) = (&network.founded.offices[0], &network.founded.roster);
-        let owner = ((roster.network(), splitmesh_roster::OfficeId(0)), &DiskKey::of(identity));
+        let owner = splitmesh_node::store::Owner { network: roster.network(), office: splitmesh_roster::OfficeId(0) };
         let outbox = store::Limits { messages: 9, bytes: 9, messages_per_recipient: 9, bytes_per_recipient: 9 };
         let limits = Limits { outbox, retention: Duration::from_hours(24), history_bytes: u64::MAX };
-        let outcome = action(&mut Store::open(&self.data(), owner, Incarnation(1), limits).unwrap().0);
+        let outcome =
+            action(&mut Store::open(&self.data(), owner, &DiskKey::of(identity), Incarnation(1), limits).unwrap().0);
         self.start().unwrap();
         outcome
     }

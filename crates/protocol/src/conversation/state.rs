@@ -109,13 +109,7 @@ pub(crate) struct Conversation {
 }
 
 impl Conversation {
-    pub fn new(
-        now: Time,
-        keys: Option<Keys>,
-        (their_epoch, term): (Option<u32>, u32),
-        tuning: &Tuning,
-        seed: u64,
-    ) -> Self {
+    pub fn new(now: Time, keys: Option<Keys>, their_epoch: Option<u32>, term: u32, tuning: &Tuning, seed: u64) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
         Self {
             keys,

@@ -296,17 +296,13 @@ fn frames_of_an_office_that_has_been_succeeded_get_nobody_accused() {
     assert_eq!(accused(&mesh, office), []);
 }
 
-fn assign(mesh: &mut Mesh, process: usize, (incarnation, member): (u64, u16), (map_version, shards): (u32, u64)) {
-    mesh.processes[process].links.set_assignment(
-        mesh.now,
-        Incarnation(incarnation),
-        Assignment { member, map_version, shards },
-    );
+fn assign(mesh: &mut Mesh, process: usize, incarnation: u64, assignment: Assignment) {
+    mesh.processes[process].links.set_assignment(mesh.now, Incarnation(incarnation), assignment);
 }
 
-fn start_member(mesh: &mut Mesh, member: (u64, u16), owned: (u32, u64)) -> usize {
+fn start_member(mesh: &mut Mesh, incarnation: u64, assignment: Assignment) -> usize {
     let process = mesh.start(OFFICE);
-    assign(mesh, process, member, owned);
+    assign(mesh, process, incarnation, assignment);
     mesh.run_for(SECOND * 2);
     process
 }
@@ -315,10 +311,10 @@ fn start_member(mesh: &mut Mesh, member: (u64, u16), owned: (u32, u64)) -> usize
 fn members_are_not_twins_and_the_later_map_gets_a_senders_frames() {
     let mut mesh = Mesh::new();
     let (friend, friends_shard) = (mesh.start_and_settle(FRIEND), 1 << FRIEND.0);
-    let members =
-        [(1, friends_shard), (2, !friends_shard)].map(|(id, shards)| start_member(&mut mesh, (7, id), (1, shards)));
+    let members = [(1, friends_shard), (2, !friends_shard)]
+        .map(|(id, shards)| start_member(&mut mesh, 7, Assignment { member: id, map_version: 1, shards }));
     assert_eq!(frames_reaching(&mut mesh, friend, members), [RELAYS, 0]);
-    assign(&mut mesh, members[1], (7, 2), (2, u64::MAX));
+    assign(&mut mesh, members[1], 7, Assignment { member: 2, map_version: 2, shards: u64::MAX });
     assert_eq!(frames_reaching(&mut mesh, friend, members), [0, RELAYS]);
     assert!(members.iter().all(|member| mesh.processes[*member].warnings.is_empty()));
 }
@@ -326,14 +322,17 @@ fn members_are_not_twins_and_the_later_map_gets_a_senders_frames() {
 #[test]
 fn a_member_of_another_incarnation_is_a_twin_only_while_it_holds_conversations() {
     let mut mesh = Mesh::new();
-    let (friend, straggler) = (mesh.start_and_settle(FRIEND), start_member(&mut mesh, (7, 1), (9, u64::MAX)));
-    assign(&mut mesh, straggler, (7, 1), (0, 0));
+    let (friend, straggler) = (
+        mesh.start_and_settle(FRIEND),
+        start_member(&mut mesh, 7, Assignment { member: 1, map_version: 9, shards: u64::MAX }),
+    );
+    assign(&mut mesh, straggler, 7, Assignment { member: 1, map_version: 0, shards: 0 });
     mesh.run_for(SECOND);
-    let restarted = start_member(&mut mesh, (8, 2), (1, u64::MAX));
+    let restarted = start_member(&mut mesh, 8, Assignment { member: 2, map_version: 1, shards: u64::MAX });
     assert_eq!(frames_reaching(&mut mesh, friend, [straggler, restarted]), [0, RELAYS]);
     assert!([straggler, restarted].iter().all(|member| mesh.processes[*member].warnings.is_empty()));
 
-    assign(&mut mesh, straggler, (7, 1), (10, u64::MAX));
+    assign(&mut mesh, straggler, 7, Assignment { member: 1, map_version: 10, shards: u64::MAX });
     mesh.run_for(SECOND * 2);
     assert_eq!([straggler, restarted].map(|member| stands_down(member)(&mesh)), [false, true]);
 }

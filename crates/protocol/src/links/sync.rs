@@ -86,7 +86,8 @@ impl Links {
     pub(super) fn answer_sync(
         &mut self,
         now: Time,
-        (link, member): (LinkId, Member),
+        link: LinkId,
+        member: Member,
         versions: Versions,
         mutual: bool,
         held: Option<Holdings>,
@@ -101,7 +102,7 @@ impl Links {
             [_, largest] => largest / 2,
         };
         let held = held.unwrap_or_default();
-        self.send_page(now, (link, member), Answer { versions, held, sent: 0, page_bytes, paused_at: now });
+        self.send_page(now, link, member, Answer { versions, held, sent: 0, page_bytes, paused_at: now });
         if let Some(own) = own {
             let before = self.counters.upkeep_bytes;
             self.ask(link, own, false);
@@ -112,11 +113,11 @@ impl Links {
     pub(super) fn send_next_page(&mut self, now: Time, link: LinkId, member: Member) {
         if let Some(answer) = self.answers.remove(&link) {
             let page_bytes = answer.page_bytes.saturating_mul(2).min(self.tuning.relay.gossip.page_bytes[1]);
-            self.send_page(now, (link, member), Answer { page_bytes, ..answer });
+            self.send_page(now, link, member, Answer { page_bytes, ..answer });
         }
     }
 
-    fn send_page(&mut self, now: Time, (link, member): (LinkId, Member), mut answer: Answer) {
+    fn send_page(&mut self, now: Time, link: LinkId, member: Member, mut answer: Answer) {
         self.answers.remove(&link);
         let (mut updates, before) =
             (self.updates_for(&answer).into_iter().skip(answer.sent), self.counters.upkeep_bytes);

@@ -37,7 +37,7 @@ impl Office {
     ) -> Result<Self, StartError> {
         let key = short_hash(&identity.public().0);
         let living = Start::after(stored.header.start, incarnation, key);
-        let mut office = Self::empty(identity, roster, config, (living, incarnation.0), &stored, now)?;
+        let mut office = Self::empty(identity, roster, config, living, incarnation.0, &stored, now)?;
         office.events.apply(Command::Start { key });
         office.handle_events(office.id());
         office.restore(stored);
@@ -54,7 +54,7 @@ impl Office {
         stored: &Stored,
         now: Time,
     ) -> Result<Self, StartError> {
-        let office = Self::empty(identity, roster, config, (living, seed), stored, now)?;
+        let office = Self::empty(identity, roster, config, living, seed, stored, now)?;
         let mut office = Self { member: Some(member), owned: OwnedShards::default(), ..office };
         office.announce_assignment();
         Ok(office)
@@ -64,7 +64,8 @@ impl Office {
         identity: &Identity,
         roster: Roster,
         config: OfficeConfig,
-        (living, seed): (Start, u64),
+        living: Start,
+        seed: u64,
         stored: &Stored,
         now: Time,
     ) -> Result<Self, StartError> {
@@ -164,7 +165,7 @@ impl Office {
         let conversation = self.conversations.get_or_begin(peer, |seed| {
             let keys = Keys::agree(&self.identity, roster, self.lineage.office, peer);
             let (epoch, term) = (roster.epoch(peer).map(|epoch| epoch.number), self.owned.term_of(peer));
-            Conversation::new(self.now, keys, (epoch, term.unwrap_or_default()), &self.tuning, seed)
+            Conversation::new(self.now, keys, epoch, term.unwrap_or_default(), &self.tuning, seed)
         });
         let Self { now, links, lineage, tuning, tasks, planner, events, .. } = self;
         let mut cx = Context {

@@ -196,7 +196,7 @@ impl Cursors {
         self.top_rank += u64::from(!is_same);
         let rank = self.top_rank;
         self.change(place, |queue, position| {
-            queue.cursor.deliver(channel, (place.2, message.seq), rank, message.era);
+            queue.cursor.deliver(channel, place.2, message.seq, rank, message.era);
             queue.inbox.uncollected.insert(position);
         });
         self.last_received = Some(Box::new(message));

@@ -97,7 +97,8 @@ impl Offices {
     pub fn route(
         &self,
         now: Time,
-        (from, via): (OfficeId, Option<Slot>),
+        from: OfficeId,
+        via: Option<Slot>,
         to: OfficeId,
         body: &[u8],
     ) -> Result<LinkId, NoRoute> {
@@ -133,15 +134,8 @@ impl Offices {
         }
     }
 
-    pub fn on_hello(
-        &mut self,
-        now: Time,
-        links: &mut Links,
-        (id, link): (OfficeId, LinkId),
-        (incarnation, assignment): (u64, Option<Assignment>),
-        serves: bool,
-        nonce: Option<u64>,
-    ) {
+    pub fn on_hello(&mut self, now: Time, links: &mut Links, id: OfficeId, link: LinkId, hello: &Frame) {
+        let &Frame::Hello { incarnation, serves, nonce, assignment } = hello else { return };
         let Some(office) = self.linked.get_mut(&id) else { return };
         let has_senders = assignment.is_none_or(|assignment| assignment.shards != 0);
         let (incarnation, claim) =
@@ -178,10 +172,18 @@ impl Offices {
     }
 
     /// Returns whether it is kept, which it is only from a link that serves.
-    pub fn mute(&mut self, links: &Links, now: Time, (id, link): (OfficeId, LinkId), mute: (MuteTarget, Time)) -> bool {
+    pub fn mute(
+        &mut self,
+        links: &Links,
+        now: Time,
+        id: OfficeId,
+        link: LinkId,
+        target: MuteTarget,
+        length: Time,
+    ) -> bool {
         let serves = |office: &&mut LinkedOffice| office.serving().any(|serving| serving.id == link);
         let Some(office) = self.linked.get_mut(&id).filter(serves) else { return false };
-        let ((target, length), tuning) = (mute, &links.tuning().floods);
+        let tuning = &links.tuning().floods;
         office.mutes.retain(|_, until| now < *until);
         office.mutes.insert(target, now + length.min(tuning.longest_mute));
         if office.mutes.len() > tuning.mutes_an_office {

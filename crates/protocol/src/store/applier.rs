@@ -85,7 +85,8 @@ impl Applier {
     pub fn end_members_batch<E>(
         &mut self,
         member: Option<u16>,
-        (store_time, header): (Time, Header),
+        store_time: Time,
+        header: Header,
         load: impl FnOnce(&dyn Fn(OfficeId) -> bool) -> Result<Stored, E>,
     ) -> Result<Applied, E> {
         let mut applied = Some(self.end_batch()).filter(|_| member.is_some()).unwrap_or_default();

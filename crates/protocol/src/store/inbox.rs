@@ -30,7 +30,7 @@ pub fn deliver<T: Tables>(
     if !cursor.can_deliver(position) && !is_planted(Bug::ReleaseOutOfOrder) {
         return Err(Inconsistent(format!("message {id} is not the next of its channel")).into());
     }
-    cursor.deliver(Stream::by_name(&content.envelope), (position, id.seq), rank, era);
+    cursor.deliver(Stream::by_name(&content.envelope), position, id.seq, rank, era);
     // Only a stolen sender gives one id to two messages. The second is dropped.
     if tables.incoming(id)?.is_some() {
         cursor.write_off(position..position + 1);

@@ -454,7 +454,7 @@ impl Cursor {
         (self.reopens_from().unwrap_or(self.next)..=self.next).contains(&position)
     }
 
-    pub(crate) fn deliver(&mut self, channel: Stream, (position, seq): (u64, u64), rank: u64, era: Era) {
+    pub(crate) fn deliver(&mut self, channel: Stream, position: u64, seq: u64, rank: u64, era: Era) {
         self.channel.get_or_insert(channel);
         self.skipped.remove(position..position + 1);
         (self.next, self.last_seq, self.rank, self.era) =

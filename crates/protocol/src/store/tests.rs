@@ -24,7 +24,7 @@ fn a_start_without_mail_is_remembered_for_256_more_and_one_with_mail_for_good() 
 }
 
 fn deliver_next(cursor: &mut Cursor) {
-    cursor.deliver(Stream::DEFAULT, (cursor.next, cursor.next), 1, Era::default());
+    cursor.deliver(Stream::DEFAULT, cursor.next, cursor.next, 1, Era::default());
 }
 
 #[test]

@@ -189,17 +189,12 @@ impl<'a> ShareFrame<'a> {
     }
 
     /// For tests that play a stolen office. An office sends shares only with a [`Clearance`].
-    pub fn seal(manifest: &[u8], (index, stripe): (u16, u16), data: &[u8], key: &TagKey) -> Vec<u8> {
-        append_tagged(Vec::new(), (SHARES, &Place::new(index, stripe, None)), [manifest, data], key)
+    pub fn seal(manifest: &[u8], index: u16, stripe: u16, data: &[u8], key: &TagKey) -> Vec<u8> {
+        append_tagged(Vec::new(), SHARES, &Place::new(index, stripe, None), [manifest, data], key)
     }
 }
 
-fn append_tagged(
-    mut bytes: Vec<u8>,
-    (kind, header): (u8, &impl Encode<()>),
-    rest: [&[u8]; 2],
-    key: &TagKey,
-) -> Vec<u8> {
+fn append_tagged(mut bytes: Vec<u8>, kind: u8, header: &impl Encode<()>, rest: [&[u8]; 2], key: &TagKey) -> Vec<u8> {
     let start = bytes.len();
     bytes.push(kind);
     append(header, &mut bytes);
@@ -255,18 +250,19 @@ impl<'a> StockFrame<'a> {
 
     /// For tests that play a stolen office. An office sends stock only by [`Self::forward`].
     pub fn seal(header: &StockHeader, data: &[u8], key: &TagKey) -> Vec<u8> {
-        append_tagged(Vec::new(), (STOCK, header), [data, &[]], key)
+        append_tagged(Vec::new(), STOCK, header, [data, &[]], key)
     }
 
     /// The whole frame for a link, along the lane that the stock's ledger cleared.
     pub(crate) fn forward(
         clearance: &Clearance,
-        (header, data): (StockHeader, &[u8]),
+        header: StockHeader,
+        data: &[u8],
         to: OfficeId,
         key: &TagKey,
     ) -> Vec<u8> {
         let frame = forward_header(to, clearance.lane().second, 32 + data.len() + TAG_LEN);
-        append_tagged(frame, (STOCK, &StockHeader { row: clearance.index(), ..header }), [data, &[]], key)
+        append_tagged(frame, STOCK, &StockHeader { row: clearance.index(), ..header }, [data, &[]], key)
     }
 }
 

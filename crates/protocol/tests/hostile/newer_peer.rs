@@ -46,7 +46,7 @@ fn unknown_fields_and_kinds_are_skipped_and_the_message_is_delivered() {
     let newer_manifest = extend_array(&manifest(Incarnation(0), 0, shape).encode());
     let reseal = |body: Vec<u8>| {
         let Ok(Body::Shares(shares)) = Body::parse(&body) else { panic!("not a share") };
-        ShareFrame::seal(&newer_manifest, (shares.index, shares.stripe), shares.data, &key)
+        ShareFrame::seal(&newer_manifest, shares.index, shares.stripe, shares.data, &key)
     };
     let shares = world.thief.message(Incarnation(0), 0, shape, 100).into_iter().map(reseal);
     let header = extend_array(&Frame::Deliver { from: STOLEN, via: None, body: &[] }.encode());

@@ -3,7 +3,7 @@
 use splitmesh_sharing::{Envelope, Error, Key, OsEntropy, Priority, Shape, Threads, Train, payload_len, split};
 
 /// Checks that each message has the shares that it would have alone, and comes back from the last `z + k`.
-fn round_trip((n, z, k): (u16, u16, u16), lens: &[usize]) -> Train {
+fn round_trip(n: u16, z: u16, k: u16, lens: &[usize]) -> Train {
     let envelope = Envelope {
         subject: Some("Água".into()),
         channel: Some("security".into()),
@@ -36,14 +36,14 @@ fn round_trip((n, z, k): (u16, u16, u16), lens: &[usize]) -> Train {
 
 #[test]
 fn messages_of_a_train_keep_their_own_shares() {
-    round_trip((240, 46, 168), &[0, 5000, 4096, 100_001, 17]);
-    round_trip((40, 30, 1), &[4200, 1]);
+    round_trip(240, 46, 168, &[0, 5000, 4096, 100_001, 17]);
+    round_trip(40, 30, 1, &[4200, 1]);
 }
 
 #[test]
 fn long_shares_decode_a_stripe_at_a_time_in_both_codes() {
-    assert_eq!(round_trip((40, 30, 3), &[250_001]).stripes(), 3);
-    assert_eq!(round_trip((260, 40, 4), &[270_003]).stripes(), 3);
+    assert_eq!(round_trip(40, 30, 3, &[250_001]).stripes(), 3);
+    assert_eq!(round_trip(260, 40, 4, &[270_003]).stripes(), 3);
 }
 
 #[test]

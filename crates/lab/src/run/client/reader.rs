@@ -38,13 +38,13 @@ struct Reader {
 /// Once `ending` is set, it reads what is already in the inbox and returns.
 pub async fn read(app: Arc<Application>, ending: watch::Receiver<bool>) -> Result<()> {
     if !app.api.has_members() {
-        return read_part(app, (String::new(), None), ending).await;
+        return read_part(app, String::new(), None, ending).await;
     }
     let mut readers = JoinSet::new();
     for PartHome { part, member, .. } in parts(&app).await {
         let home = member.map(|member| usize::from(member) - 1);
         if home.is_none_or(|home| app.reads_for[home]) {
-            readers.spawn(read_part(app.clone(), (format!("&part={}", escape(&part)), home), ending.clone()));
+            readers.spawn(read_part(app.clone(), format!("&part={}", escape(&part)), home, ending.clone()));
         }
     }
     readers.join_all().await.into_iter().collect()
@@ -63,7 +63,8 @@ async fn parts(app: &Application) -> Vec<PartHome> {
 
 async fn read_part(
     app: Arc<Application>,
-    (part, home): (String, Option<usize>),
+    part: String,
+    home: Option<usize>,
     ending: watch::Receiver<bool>,
 ) -> Result<()> {
     let (to_collect, ids) = mpsc::unbounded_channel();

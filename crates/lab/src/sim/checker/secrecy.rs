@@ -54,13 +54,13 @@ pub fn report_of_frame(office: &Office, first: Slot, frame: &[u8], is_twin: bool
         Body::Shares(_) | Body::Stock(_) if is_twin => Box::new(move |checker| {
             checker.breach(Promise::ExactlyOnce, format_args!("a twin of office {} sent shares", from.0));
         }),
-        Body::Shares(shares) => report_of_shares((from, to), office.roster().clone(), shares)?,
+        Body::Shares(shares) => report_of_shares(from, to, office.roster().clone(), shares)?,
         Body::Stock(stock) => {
             let (lane, bytes): (Vec<Slot>, _) = ([first].into_iter().chain(via).collect(), stock.data.to_vec());
             let owner = (to, stock.header.incarnation);
             let roster = office.roster().clone();
             Box::new(move |checker| {
-                if checker.rules_in_force((from, to), &roster) != *roster.rules() {
+                if checker.rules_in_force(from, to, &roster) != *roster.rules() {
                     checker.breach(Promise::Secrecy, format_args!("office {} sent stock under old rules", from.0));
                 }
                 checker.stock_sent(from, owner, &lane, bytes);
@@ -71,7 +71,7 @@ pub fn report_of_frame(office: &Office, first: Slot, frame: &[u8], is_twin: bool
 }
 
 /// Each message of a train is judged by itself, since a later attempt may put it in another train.
-fn report_of_shares((from, to): (OfficeId, OfficeId), roster: Roster, shares: ShareFrame) -> Option<Report> {
+fn report_of_shares(from: OfficeId, to: OfficeId, roster: Roster, shares: ShareFrame) -> Option<Report> {
     let manifest = shares.manifest().ok()?;
     let (mut rest, mut left_out) =
         (shares.data, manifest.train.columns(shares.stripe.into()).len() - shares.data.len());
@@ -91,8 +91,8 @@ fn report_of_shares((from, to): (OfficeId, OfficeId), roster: Roster, shares: Sh
         if checker.sharings.get(&first).is_some_and(|sharing| sharing.stocked.is_some_and(|stocked| stocked < rows)) {
             checker.breach(Promise::SameBytes, format_args!("{} does not begin with the stock that it names", first.0));
         }
-        let rules = checker.rules_in_force((from, to), &roster);
-        parts.into_iter().for_each(|(id, part, hash)| checker.sent((id, manifest.sharing), part, hash, &rules));
+        let rules = checker.rules_in_force(from, to, &roster);
+        parts.into_iter().for_each(|(id, part, hash)| checker.sent(id, manifest.sharing, part, hash, &rules));
     }))
 }
 
@@ -130,7 +130,7 @@ impl Checker {
         })
     }
 
-    fn sent(&mut self, (id, keyed_by): (MessageId, Incarnation), part: Part, hash: u64, rules: &Rules) {
+    fn sent(&mut self, id: MessageId, keyed_by: Incarnation, part: Part, hash: u64, rules: &Rules) {
         let rules = self.number_of(rules);
         let Some(sharing) = self.sharings.get_mut(&(id, keyed_by)) else {
             return self.breach(Promise::Secrecy, format_args!("a share of {id} left before its ledger was durable"));
@@ -147,7 +147,7 @@ impl Checker {
 
     pub fn sighted(&mut self, relay: RelayRef, slot: Slot, seen: &Observation) {
         let Observation { id, index, .. } = *seen;
-        self.record_sighting((id, seen.sharing), relay, index);
+        self.record_sighting(id, seen.sharing, relay, index);
         let Some(sharing) = self.sharings.get(&(id, seen.sharing)) else {
             if !self.sender(id).stolen {
                 self.breach(Promise::Secrecy, format_args!("slot {slot} saw a share of {id}, which has no ledger"));
@@ -166,7 +166,7 @@ impl Checker {
         }
     }
 
-    pub(super) fn record_sighting(&mut self, (id, keyed_by): (MessageId, Incarnation), relay: RelayRef, index: u16) {
+    pub(super) fn record_sighting(&mut self, id: MessageId, keyed_by: Incarnation, relay: RelayRef, index: u16) {
         let Some(Sharing { ledger, in_record, .. }) = self.sharings.get_mut(&(id, keyed_by)) else { return };
         let in_record = *in_record.get_or_insert_with(|| {
             let (id, sharing) = (id.to_string(), format!("{:016x}", keyed_by.0));

@@ -55,7 +55,7 @@ impl Checker {
     }
 
     /// The rules under which a share or stock is judged, whatever `roster` its sender has.
-    pub(super) fn rules_in_force(&mut self, (sender, to): (OfficeId, OfficeId), roster: &Roster) -> Rules {
+    pub(super) fn rules_in_force(&mut self, sender: OfficeId, to: OfficeId, roster: &Roster) -> Rules {
         let key = roster.office(to).filter(|office| !office.revoked).map(|office| office.key);
         if key.and_then(|key| self.spread.revoked_keys.get(&key)).is_some_and(|change| self.binds(change, sender)) {
             self.breach(

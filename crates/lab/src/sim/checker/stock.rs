@@ -74,7 +74,7 @@ impl Checker {
                         self.breach(Promise::Secrecy, format_args!("{id} spends stock that has served before"));
                     }
                     row.spent.insert(columns);
-                    row.seen_by.iter().for_each(|(_, relay)| self.record_sighting((id, keying.sharing), *relay, index));
+                    row.seen_by.iter().for_each(|(_, relay)| self.record_sighting(id, keying.sharing, *relay, index));
                     rest = &rest[len..];
                 }
             }

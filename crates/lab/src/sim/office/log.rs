@@ -157,10 +157,10 @@ impl Log {
 
     pub fn end_batch(&mut self, context: &mut Context, tables: &MemoryTables) {
         for listener in &mut self.listeners {
-            let (entered_in, store) = (listener.entered_in, (context.clock(), tables.header));
+            let (entered_in, now, header) = (listener.entered_in, context.clock(), tables.header);
             let load = |_: &dyn Fn(_) -> bool| Ok::<_, Infallible>(tables.stored());
             let Ok(mut applied) =
-                listener.applier.end_members_batch(entered_in.map(|_| listener.process.member), store, load);
+                listener.applier.end_members_batch(entered_in.map(|_| listener.process.member), now, header, load);
             listener
                 .durable
                 .take()

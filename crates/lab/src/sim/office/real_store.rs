@@ -5,10 +5,10 @@
 
 use anyhow::{Result, ensure};
 use splitmesh_node::net::Clock;
-use splitmesh_node::store::{DiskKey, Limits, Store, Upkeep};
+use splitmesh_node::store::{DiskKey, Limits, Owner, Store, Upkeep};
 use splitmesh_protocol::store::{self, Change, Command, EpochState, Load, Loaded, Stored, Tables};
 use splitmesh_protocol::{Incarnation, MessageId, Time};
-use splitmesh_roster::{Identity, NetworkId, OfficeId};
+use splitmesh_roster::Identity;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
@@ -45,12 +45,13 @@ impl RealStore {
     /// Returns what it holds, and its running time.
     pub fn open(
         &mut self,
-        owner: (NetworkId, OfficeId),
+        owner: Owner,
         identity: &Identity,
-        (living, epoch_state): (Incarnation, EpochState),
+        living: Incarnation,
+        epoch_state: EpochState,
     ) -> Result<(Stored, Time)> {
         let key = self.key.get_or_insert_with(|| DiskKey::of(identity));
-        let (mut store, mut stored) = Store::open(self.dir.path(), (owner, key), living, self.limits)?;
+        let (mut store, mut stored) = Store::open(self.dir.path(), owner, key, living, self.limits)?;
         let now = store.totals().running_time;
         store.set_clock(Clock::stopped_at(now));
         // The model knows whether this is a first store, and whether a copy was put back by `restore`.

@@ -215,7 +215,8 @@ impl Index {
     fn open_to<T>(
         &self,
         access: &Access,
-        (sql, values): (&str, &[(&str, &dyn rusqlite::ToSql)]),
+        sql: &str,
+        values: &[(&str, &dyn rusqlite::ToSql)],
         read: impl FnMut(&Row) -> Result<T>,
     ) -> Result<Vec<T>> {
         let channels = access.channels().map(|channels| serde_json::json!(channels).to_string());
@@ -226,7 +227,7 @@ impl Index {
 
     pub fn find(&self, access: &Access, id: &str) -> Result<Option<Entry>> {
         let sql = format!("SELECT {COLUMNS} FROM items WHERE id = :id AND {OPEN_TO_TOKEN}");
-        Ok(self.open_to(access, (&sql, named_params! { ":id": id }), Entry::from_row)?.pop())
+        Ok(self.open_to(access, &sql, named_params! { ":id": id }, Entry::from_row)?.pop())
     }
 
     pub fn search(&self, access: &Access, search: &Search, limit: usize) -> Result<Vec<Entry>> {
@@ -256,7 +257,7 @@ impl Index {
         );
         let (place, id) = search.before.clone().unwrap_or((i64::MAX, String::new()));
         let senders = search.senders.as_ref().map(|ids| serde_json::json!(ids).to_string());
-        self.open_to(access, (&sql, named_params! { ":place": place, ":id": id, ":senders": senders }), Entry::from_row)
+        self.open_to(access, &sql, named_params! { ":place": place, ":id": id, ":senders": senders }, Entry::from_row)
     }
 
     pub fn counts(&self, access: &Access) -> Result<Counts> {
@@ -267,7 +268,7 @@ impl Index {
         let read = |row: &Row| {
             Ok(Counts { unread: row.get(0)?, drafts: row.get(1)?, failed: row.get(2)?, unread_urgent: row.get(3)? })
         };
-        Ok(self.open_to(access, (&sql, &[]), read)?.remove(0))
+        Ok(self.open_to(access, &sql, &[], read)?.remove(0))
     }
 }
 

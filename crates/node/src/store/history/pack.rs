@@ -118,7 +118,7 @@ impl Commit<'_> {
         }
         for &(to, order, seq) in wanted.difference(indexed) {
             self.note_history_row(Table::Index, &[cipher.recipient_column(to), order as i64]);
-            self.store.db.index_block((to, order, seq))?;
+            self.store.db.index_block(to, order, seq)?;
         }
         self.delete_history_row(Table::Blocks, &[span as i64])?;
         if !messages.is_empty() {
@@ -135,7 +135,7 @@ impl Commit<'_> {
 type Index = BTreeSet<(OfficeId, u64, u64)>;
 
 impl Database {
-    pub fn index_block(&self, (to, order, seq): (OfficeId, u64, u64)) -> Result<()> {
+    pub fn index_block(&self, to: OfficeId, order: u64, seq: u64) -> Result<()> {
         let values = (self.cipher.recipient_column(to), order, seq);
         self.change("INSERT OR REPLACE INTO history_index VALUES (?, ?, ?)", values).map(drop)
     }

@@ -38,14 +38,14 @@ fn a_backup_is_the_store_as_it_was_though_it_changes_meanwhile() {
 
     let copy = tempfile::tempdir().unwrap();
     verify_backup(&backup[..]).unwrap();
-    restore(&backup[..], copy.path(), (OWNER, &KEY), None).unwrap();
+    restore(&backup[..], copy.path(), OWNER, &KEY, None).unwrap();
     let (mut restored, stored) = open(copy.path(), 2).unwrap();
     assert!(unsettled(&stored).len() == 20 && sent.iter().all(|&id| is_intact(&mut restored, id)));
     assert_eq!(stored.header.epoch_state, EpochState::Old);
     let reader = restored.reader().unwrap();
     assert_eq!(reader.body(&reader.in_inbox(incoming(1)).unwrap().unwrap()).unwrap().unwrap(), content(1001).body);
     assert!(matches!(accept(&mut restored, &[draft(3)]).unwrap()[..], [Admission::Repeat(id)] if id == sent[3]));
-    assert!(restore(&backup[..], copy.path(), (OWNER, &KEY), None).unwrap_err().to_string().contains("not empty"));
+    assert!(restore(&backup[..], copy.path(), OWNER, &KEY, None).unwrap_err().to_string().contains("not empty"));
 }
 
 #[test]
@@ -58,7 +58,7 @@ fn a_cut_or_altered_backup_restores_nothing() {
         altered[at] ^= 0x40;
         for bad in [&altered[..], &backup[..at]] {
             let copy = tempfile::tempdir().unwrap();
-            assert!(verify_backup(bad).is_err() && restore(bad, copy.path(), (OWNER, &KEY), None).is_err());
+            assert!(verify_backup(bad).is_err() && restore(bad, copy.path(), OWNER, &KEY, None).is_err());
             assert_eq!(fs::read_dir(copy.path()).unwrap().count(), 0);
         }
     }

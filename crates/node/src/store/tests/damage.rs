@@ -106,7 +106,7 @@ fn a_blank_commit_count_is_only_a_power_cut() {
 fn a_missing_newer_or_foreign_database_is_refused() {
     let (dir, store, _) = filled(1);
     drop(store);
-    let foreign = Store::open(dir.path(), ((OWNER.0, PEER), &KEY), Incarnation(2), LIMITS);
+    let foreign = Store::open(dir.path(), Owner { office: PEER, ..OWNER }, &KEY, Incarnation(2), LIMITS);
     assert!(matches!(foreign, Err(Error::Foreign)));
 
     open(dir.path(), 2).unwrap().0.db.pragma_update(None, "user_version", database::FORMAT + 1).unwrap();

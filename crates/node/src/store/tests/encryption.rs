@@ -28,7 +28,7 @@ fn no_content_key_channel_or_correspondent_is_on_the_disk_or_in_a_backup() {
         cipher::encode(&received.incarnation),
         received.incarnation.0.to_be_bytes().into(),
     ];
-    for needle in [body, &key[..16], b"secret", &retry.key, &retry.fingerprint, &OWNER.0.0]
+    for needle in [body, &key[..16], b"secret", &retry.key, &retry.fingerprint, &OWNER.network.0]
         .into_iter()
         .chain(names.iter().map(Vec::as_slice))
     {
@@ -48,13 +48,13 @@ fn another_key_opens_neither_and_a_successor_restores_with_the_recovery_key() {
     let (mut backup, before, old_cipher) = (Vec::new(), everything(&store), store.db.cipher.clone());
     store.backups().write(&mut backup).unwrap();
     drop(store);
-    let open_with = |dir: &TempDir, key| Store::open(dir.path(), (OWNER, key), Incarnation(2), LIMITS);
+    let open_with = |dir: &TempDir, key| Store::open(dir.path(), OWNER, key, Incarnation(2), LIMITS);
     assert!(matches!(open_with(&dir, &SUCCESSORS_KEY), Err(Error::WrongKey)));
 
     let copy = tempfile::tempdir().unwrap();
-    let restore_with = |owner, recovery_key| restore(&backup[..], copy.path(), (owner, &SUCCESSORS_KEY), recovery_key);
+    let restore_with = |owner, recovery_key| restore(&backup[..], copy.path(), owner, &SUCCESSORS_KEY, recovery_key);
     assert!(matches!(restore_with(OWNER, None), Err(Error::WrongKey)));
-    assert!(matches!(restore_with((OWNER.0, PEER), Some(&KEY)), Err(Error::Foreign)));
+    assert!(matches!(restore_with(Owner { office: PEER, ..OWNER }, Some(&KEY)), Err(Error::Foreign)));
     restore_with(OWNER, Some(&KEY)).unwrap();
     assert!(matches!(open_with(&copy, &KEY), Err(Error::WrongKey)));
     let mut restored = open_with(&copy, &SUCCESSORS_KEY).unwrap().0;

@@ -328,7 +328,7 @@ fn history_is_copied_while_it_changes_and_holds_back_neither_the_log_nor_erasing
     backups.write(&mut backup).unwrap();
     let (backup, copy) = (backup.0, tempfile::tempdir().unwrap());
     assert_eq!(changes, 4);
-    restore(&backup[..], copy.path(), (OWNER, &KEY), None).unwrap();
+    restore(&backup[..], copy.path(), OWNER, &KEY, None).unwrap();
     let restored = open(copy.path(), 2).unwrap().0;
     assert!(history_tables(&restored) == history_tables(&store));
     assert_eq!(everything(&restored), everything(&store));

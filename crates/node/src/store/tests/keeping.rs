@@ -88,7 +88,7 @@ fn only_a_spare_gives_way_and_its_later_loss_is_reported() {
     erase_all(&mut store);
     assert!(!doomed.iter().any(|secret| is_on_disk(dir.path(), secret)));
     drop(store);
-    rekey(dir.path(), (OWNER, &KEY), &KEY).unwrap();
+    rekey(dir.path(), OWNER, &KEY, &KEY).unwrap();
     let mut store = open(dir.path(), 2).unwrap().0;
     assert!(is_intact(&mut store, sent[2]) && store.totals().header.outbox_messages == 2);
 
@@ -252,7 +252,7 @@ fn a_body_for_many_offices_is_stored_once_until_the_last_has_it() {
     apply(&mut store, sent[10..15].iter().copied().map(settle));
     drop(store);
 
-    rekey(dir.path(), (OWNER, &KEY), &KEY).unwrap();
+    rekey(dir.path(), OWNER, &KEY, &KEY).unwrap();
     let mut store = open(dir.path(), 2).unwrap().0;
     assert!(store.totals().space < 300_000);
     apply(&mut store, sent[15..19].iter().copied().map(settle));

@@ -79,7 +79,7 @@ impl Fixture {
         crate::folder::read_recovery_key(file.path()).unwrap()
     }
 
-    fn owner(&self) -> (NetworkId, OfficeId) {
+    fn owner(&self) -> Owner {
         let dir = self.store();
         if self.is_encrypted() {
             let db = Database::unlock(database::connect(dir.path()).unwrap(), &self.key()).unwrap();
@@ -92,7 +92,7 @@ impl Fixture {
     }
 
     fn open(&self, dir: &TempDir) -> Result<(Store, Stored)> {
-        Store::open(dir.path(), (self.owner(), &self.key()), Incarnation(2), LIMITS)
+        Store::open(dir.path(), self.owner(), &self.key(), Incarnation(2), LIMITS)
     }
 
     fn body(&self, n: usize) -> Vec<u8> {
@@ -217,7 +217,7 @@ fn a_released_backup_restores_and_so_does_one_of_its_upgraded_store() {
         for _ in 0..2 {
             let dir = tempfile::tempdir().unwrap();
             verify_backup(&backup[..]).unwrap();
-            restore(&backup[..], dir.path(), (fixture.owner(), &fixture.key()), None).unwrap();
+            restore(&backup[..], dir.path(), fixture.owner(), &fixture.key(), None).unwrap();
             assert!(position(&fs::read(dir.path().join(bodies::FILE)).unwrap(), b"body 1").is_none());
             let (mut store, stored) = fixture.open(&dir).unwrap();
             assert_eq!(stored.header.epoch_state, EpochState::Old);
@@ -259,11 +259,11 @@ fn a_damaged_body_stays_damaged_and_a_foreign_or_cut_store_is_left_as_it_was() {
 #[test]
 fn a_successor_takes_over_an_encrypted_store_or_backup() {
     for fixture in ENCRYPTED {
-        let (owner, adopted, restored) = ((fixture.owner(), &KEY), fixture.store(), tempfile::tempdir().unwrap());
-        rekey(adopted.path(), owner, &fixture.key()).unwrap();
-        restore(&fixture.file("backup")[..], restored.path(), owner, Some(&fixture.key())).unwrap();
+        let (owner, adopted, restored) = (fixture.owner(), fixture.store(), tempfile::tempdir().unwrap());
+        rekey(adopted.path(), owner, &KEY, &fixture.key()).unwrap();
+        restore(&fixture.file("backup")[..], restored.path(), owner, &KEY, Some(&fixture.key())).unwrap();
         let stream_keys = [adopted, restored].map(|dir| {
-            let (mut store, stored) = Store::open(dir.path(), owner, Incarnation(2), LIMITS).unwrap();
+            let (mut store, stored) = Store::open(dir.path(), owner, &KEY, Incarnation(2), LIMITS).unwrap();
             fixture.assert_is_whole(&mut store, &stored);
             stored.header.stream_key
         });

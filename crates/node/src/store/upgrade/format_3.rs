@@ -3,6 +3,7 @@
 //! The types here are that format's, and must not change. Those that they borrow may only gain variants at their ends.
 
 use super::released::Counts;
+use crate::store::Owner;
 use crate::store::bodies::{Extent, StoredContent};
 use crate::store::commit_count::CommitCount;
 use crate::store::database::{self, Database, FileId, blob, for_each};
@@ -13,7 +14,7 @@ use splitmesh_protocol::store::{
     self, Carriage, Charge, Deadline, EpochState, Era, Floor, OutboxUsage, Progress, Round, Route, Start, Watermark,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, Time};
-use splitmesh_roster::{NetworkId, OfficeId};
+use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -29,7 +30,7 @@ struct Totals {
     epoch_state: EpochState,
     clock_offset: Option<(Time, bool)>,
     commits: u64,
-    owner: (NetworkId, OfficeId),
+    owner: Owner,
     file: Option<FileId>,
     running_time: Time,
     records: u64,

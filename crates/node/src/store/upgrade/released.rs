@@ -1,5 +1,6 @@
 //! The tables and rows of formats 1 and 2. Each row is under a plain checksum.
 
+use crate::store::Owner;
 use crate::store::bodies::read_at;
 use crate::store::cipher::Cipher;
 use crate::store::cipher::{TAG_LEN, encode};
@@ -10,7 +11,7 @@ use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{Content, Progress, RetryKey};
 use splitmesh_protocol::store::{EpochState, Header};
 use splitmesh_protocol::{Incarnation, MessageId, Time};
-use splitmesh_roster::{NetworkId, OfficeId};
+use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, Priority};
 use std::fs::File;
 
@@ -57,7 +58,7 @@ pub fn schema(format: u32) -> Option<Schema> {
 
 #[derive(Deserialize)]
 pub struct Totals {
-    pub owner: (NetworkId, OfficeId),
+    pub owner: Owner,
     pub running_time: Time,
     pub commits: u64,
     pub counts: Counts,

@@ -52,8 +52,7 @@ impl Receiver {
         };
         let is_explained =
             is_taken && self.allowance.get_or_insert_default().explains(cx.now, frame.token, len as u64, unasked);
-        if !is_explained
-            && !self.note_unexplained(cx, (back, Some(frame.token)), (len, is_taken.then_some(id)), is_genuine)
+        if !is_explained && !self.note_unexplained(cx, back, Some(frame.token), len, is_taken.then_some(id), is_genuine)
         {
             return Intake::BadTag;
         }
@@ -139,7 +138,7 @@ impl Receiver {
         let is_of_living = self.offer.as_ref().is_some_and(|standing| standing.serial.speaker() == speaker);
         if !is_of_living || !self.stock.wants(cx, frame) {
             let may_be_genuine =
-                self.note_unexplained(cx, (back, None), (frame.data.len(), None), || frame.is_tagged_by(key));
+                self.note_unexplained(cx, back, None, frame.data.len(), None, || frame.is_tagged_by(key));
             return if may_be_genuine { Intake::Spare } else { Intake::BadTag };
         }
         if !frame.is_tagged_by(key) {
@@ -156,8 +155,10 @@ impl Receiver {
     fn note_unexplained(
         &mut self,
         cx: &mut Context,
-        (back, token): (Lane, Option<Token>),
-        (len, taken_for): (usize, Option<TransferId>),
+        back: Lane,
+        token: Option<Token>,
+        len: usize,
+        taken_for: Option<TransferId>,
         is_genuine: impl Fn() -> bool,
     ) -> bool {
         let allowance = self.allowance.get_or_insert_default();

@@ -173,7 +173,7 @@ impl OwnStock {
         let (clearance, data) = (permit.clear(row)?, &batch.bytes[usize::from(row) * batch.width..][..batch.width]);
         let unspent = batch.start.saturating_sub(self.spent_below) as u32;
         let header = StockHeader { incarnation: cx.incarnation(), start: batch.start, row, rows, unspent };
-        Some((clearance.lane().first, StockFrame::forward(&clearance, (header, data), cx.peer, key)))
+        Some((clearance.lane().first, StockFrame::forward(&clearance, header, data, cx.peer, key)))
     }
 
     pub fn on_ack(&mut self, ack: StockAck) {

@@ -92,7 +92,7 @@ impl Thief {
     pub fn noise(&self, manifest: &Manifest, index: u16, stripe: u16) -> Vec<u8> {
         let len = manifest.train.columns(stripe.into()).len();
         let data = vec![7; len.saturating_sub(manifest.stocked(index, stripe))];
-        ShareFrame::seal(&manifest.encode(), (index, stripe), &data, &self.key)
+        ShareFrame::seal(&manifest.encode(), index, stripe, &data, &self.key)
     }
 
     /// Just enough bodies to decode a true message of `len` bytes, padded to fill `shape`.
@@ -105,7 +105,7 @@ impl Thief {
         let shares = split(&shape, &key.unwrap(), &content.envelope, &content.body).unwrap();
         let manifest = &manifest(incarnation, seq, shape).encode();
         let stripes = |index| {
-            let seal = move |(stripe, data)| ShareFrame::seal(manifest, (index, stripe), data, &self.key);
+            let seal = move |(stripe, data)| ShareFrame::seal(manifest, index, stripe, data, &self.key);
             (0..).zip(shares.get(index).chunks(STRIPE_LEN)).map(seal)
         };
         (0..shape.z + shape.k).flat_map(stripes).collect()

@@ -162,7 +162,10 @@ impl FailureDetector {
     pub fn suspect(&mut self, now: Time, suspicion: Suspicion, table: &LinkTable, links: &mut Links) {
         let heard_at = |slot: &Slot| table.get(*slot).map(|entry| entry.heard_at);
         let slots = match suspicion {
-            Suspicion::Question(slot) => return self.ping(now, slot, table, links),
+            Suspicion::Question(slot) => {
+                self.ping(now, slot, table, links);
+                return;
+            }
             Suspicion::LostShares(slots) => self.afford(now, slots, table),
             Suspicion::MissingShares if now < self.next_sweep => return,
             Suspicion::MissingShares => {
@@ -264,18 +267,19 @@ impl FailureDetector {
         losses
     }
 
-    /// Puts the slot in doubt until it answers.
-    fn ping(&mut self, now: Time, slot: Slot, table: &LinkTable, links: &mut Links) {
-        let Some(entry) = table.get(slot).filter(|entry| entry.shunned_until.is_none()) else { return };
+    /// Puts the slot in doubt until it answers. Returns false if it is already, or has no link.
+    fn ping(&mut self, now: Time, slot: Slot, table: &LinkTable, links: &mut Links) -> bool {
+        let Some(entry) = table.get(slot).filter(|entry| entry.shunned_until.is_none()) else { return false };
         if !self.pings.contains_key(&slot) {
             self.send_ping(now, slot, false, table, links);
         }
         let (rank, patience) = (self.next_rank(now), self.patience(entry));
         let ping = self.pings.get_mut(&slot).filter(|ping| entry.is_trusted() && ping.doubt == Doubt::None);
-        let Some(ping) = ping else { return };
+        let Some(ping) = ping else { return false };
         (ping.doubt, ping.rank) = (Doubt::Raised(now), rank);
         self.doubted.insert((rank, slot));
         self.next_check = self.next_check.min(now + patience);
+        true
     }
 
     fn send_ping(&mut self, now: Time, slot: Slot, is_probe: bool, table: &LinkTable, links: &mut Links) {
@@ -294,11 +298,16 @@ impl FailureDetector {
         self.batch.0
     }
 
-    /// Pings those of `slots` that have said nothing after `since`.
+    /// Pings those of `slots` that have said nothing after `since`, and others to compare them with.
     fn ping_unheard(&mut self, now: Time, slots: Vec<Slot>, since: Time, table: &LinkTable, links: &mut Links) {
         let is_unheard =
             |slot: &Slot| table.get(*slot).is_some_and(|entry| entry.is_trusted() && entry.heard_at <= since);
-        slots.into_iter().filter(is_unheard).for_each(|slot| self.ping(now, slot, table, links));
+        let pinged = slots.into_iter().filter(is_unheard).filter(|slot| self.ping(now, *slot, table, links));
+        // Those of one operator may well have died together.
+        let operators: BTreeSet<_> = pinged.map(|slot| slot.operator).collect();
+        if !operators.is_empty() && self.allowance < self.tuning.ping_grace {
+            self.ping_for_comparison(now, operators.len() - 1, now, table, links);
+        }
     }
 
     /// Brings the pings that may overtake a doubted one to a quorum and one to spare, or else adds one, since

@@ -255,14 +255,14 @@ impl Dialler {
 
     pub fn dial(&mut self, now: Time, around: Surroundings) -> Outcome {
         let Surroundings { table, links, detector, uplink, has_settled } = around;
-        let (jammers, tuning) = (links.jammers(), self.tuning);
+        let (jammers, tuning, memory) = (links.jammers(), self.tuning, self.tuning.memory);
         self.few_links = tuning.few_links(links.roster().rules().policy);
         let slots: usize = self.operators.values().map(|operator| operator.ranked.len()).sum();
         let live = table.ends().len();
         let is_eager = (has_settled && live < self.few_links.min(slots) || now < self.eager_until) && live > 0;
-        // While more lost links are coming back than jammers could fake, the rest need no stand-ins.
-        self.returned.retain(|_, at| now < *at + tuning.memory / 2);
+        self.returned.retain(|_, at| now < *at + memory / 2);
         let mut outcome = Outcome::default();
+        outcome.shortfall.is_ending = self.returned.len() > jammers;
         let is_shun_over =
             |_, entry: &SlotLink| entry.shunned_until.is_some_and(|until| now >= until || !entry.is_live());
         table.slots_where(is_shun_over).into_iter().for_each(|slot| table.dial(now, slot, links, &mut self.rng));
@@ -272,7 +272,7 @@ impl Dialler {
             is_eager,
             is_leisurely: false,
             patience: tuning.timeout.max(self.dial_times.shared(now, jammers, 0) * 2),
-            grace: if is_eager && self.returned.len() <= jammers { Time::ZERO } else { self.grace },
+            grace: if is_eager && !outcome.shortfall.is_ending { Time::ZERO } else { self.grace },
             longest_silence: tuning.grace,
             longest_retry: if is_eager { tuning.stuck_pause * 2 } else { Time::MAX },
             queue: Vec::new(),

@@ -16,6 +16,10 @@ enum Stage {
     Usable,
     /// The links that can be made have been made.
     Settled,
+    /// It had settled, and has lost most of its links. Jammers can keep it from being quite offline.
+    Starved,
+    /// From starving. Its peers are waiting, so it does not wait for stragglers.
+    Recovering,
 }
 
 /// The wanted links that are not live.
@@ -26,6 +30,8 @@ pub(super) struct Shortfall {
     pub silent: usize,
     /// Those that have failed, of operators that once answered.
     pub missed: usize,
+    /// Lost links are coming back, and more of them than jammers could fake.
+    pub is_ending: bool,
 }
 
 #[derive(Default)]
@@ -37,7 +43,7 @@ pub(super) struct Readiness {
 
 impl Readiness {
     pub fn has_settled(&self) -> bool {
-        self.stage == Stage::Settled
+        matches!(self.stage, Stage::Settled | Stage::Starved)
     }
 
     pub fn is_usable(&self) -> bool {
@@ -45,7 +51,7 @@ impl Readiness {
     }
 
     pub fn is_linking(&self) -> bool {
-        matches!(self.stage, Stage::FirstLinks | Stage::Usable)
+        matches!(self.stage, Stage::FirstLinks | Stage::Usable | Stage::Recovering)
     }
 
     pub fn settled_at(&self) -> Option<Time> {
@@ -73,8 +79,18 @@ impl Readiness {
         rules: &Rules,
         tuning: &LinkTuning,
     ) -> bool {
-        let next = if self.is_linking() { self.review_progress(now, short, table, rules, tuning) } else { self.stage };
-        let has_progressed = next != self.stage;
+        let is_starved = short.missed > table.ends().len() * 2;
+        let next = match self.stage {
+            _ if self.is_linking() => match self.review_progress(now, short, table, rules, tuning) {
+                Stage::Settled if is_starved && !short.is_ending => Stage::Starved,
+                stage => stage,
+            },
+            Stage::Starved if short.is_ending => Stage::Recovering,
+            Stage::Starved if !is_starved => Stage::Settled,
+            Stage::Settled if is_starved && !short.is_ending => Stage::Starved,
+            stage => stage,
+        };
+        let has_progressed = self.is_linking() && next != self.stage;
         if next != self.stage && next != Stage::Usable {
             self.since = now;
         }
@@ -90,7 +106,7 @@ impl Readiness {
         rules: &Rules,
         tuning: &LinkTuning,
     ) -> Stage {
-        let Shortfall { dialling, silent, .. } = short;
+        let Shortfall { dialling, silent, missed, .. } = short;
         let (live, waited) = (table.ends().len(), now - self.since);
         // An outage of one operator is common, and costs a wide plan little.
         let has_operators = match table.lost_operators().count() {
@@ -98,9 +114,14 @@ impl Readiness {
             1 if dialling == 0 && lanes_outside_largest_owner(table, rules) >= rules.policy.lanes_needed() * 4 => true,
             _ => waited >= tuning.linking_wait,
         };
-        let has_most =
-            dialling * 4 + silent * 3 <= live && (dialling == 0 || now >= self.link_gained_at + tuning.dial_ahead);
-        if has_operators && has_most || dialling == 0 && waited >= tuning.linking_wait * 2 || waited >= tuning.grace {
+        let has_most = dialling * 4 + silent * 3 <= live
+            && (dialling == 0 && self.stage != Stage::Recovering || now >= self.link_gained_at + tuning.dial_ahead);
+        let has_recovered = missed * 2 <= live || waited >= tuning.linking_wait;
+        if has_operators && has_most
+            || dialling == 0 && waited >= tuning.linking_wait * 2
+            || self.stage == Stage::Recovering && has_recovered
+            || waited >= tuning.grace
+        {
             Stage::Settled
         } else if self.stage == Stage::FirstLinks
             && has_operators

@@ -450,7 +450,9 @@ impl FailureDetector {
             }
         }
         let operators: BTreeSet<_> = self.recent_losses.keys().map(|slot| slot.operator).collect();
-        if self.recent_losses.len() >= quorum && operators.len() > 2 && now >= self.next_search {
+        // While those that were given up turn out to be late, a search would only add to their load.
+        let is_overloaded = self.lateness.shared(now, links.jammers(), 0) >= self.tuning.probe_wait();
+        if self.recent_losses.len() >= quorum && operators.len() > 2 && now >= self.next_search && !is_overloaded {
             self.next_search = now + self.tuning.memory;
             suspects = table.ends().iter().map(|end| end.slot).collect();
         }

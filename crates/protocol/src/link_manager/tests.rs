@@ -71,6 +71,8 @@ fn the_roster_is_confirmed_at_a_start_and_a_round_trip_after_an_update() {
     mesh.time_until(|mesh| links(mesh).is_usable());
     let promptly = mesh.processes[0].delay * 2 + TICK * 2;
     assert!(mesh.time_until(|mesh| links(mesh).roster_is_confirmed()) <= promptly);
+    // Until the pings of the start are over.
+    mesh.run_for(SECOND * 601);
 
     let update = new_card(&mesh);
     mesh.processes[0].links.submit_update(mesh.now, &update).unwrap();

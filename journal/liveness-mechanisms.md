@@ -63,4 +63,4 @@ old connections one round trip to answer. If more than six do, and the cut was s
 | waiting for survivors only after the first redial had worked | 227 | 2.7 |
 | **now**, three runs | 19, 8, 2 | 6.5, 4.4, 9.4 |
 
-So this buys bytes with time. Linux 6.15 can cap TCP's pause (`TCP_RTO_MAX_MS`), which might give both; we did not try it, since a cap under a thin link's queue would resend without cause.
+So this buys bytes with time. [A cap on TCP's pause](shared-links.md#a-blackout) later gave both.

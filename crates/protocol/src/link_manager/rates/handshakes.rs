@@ -55,8 +55,8 @@ impl Handshakes {
             let span = handshakes[run].0 - handshakes[0].0;
             let least_duration = span / run as u32 * tuning.handshakes_in_flight;
             let was_busy = handshakes.iter().filter(|(_, took)| *took >= least_duration).count() > run / 2;
-            // What one turn of the driver reads has one time, and came at any time since the turn before.
-            let begins_turn = handshakes[1].0 > handshakes[0].0;
+            // What one turn of the driver reads has one time, and came at any time since the turn before, if there was one.
+            let begins_turn = handshakes[1].0 > handshakes[0].0 || handshakes[0].0 == self.0[0].0;
             (was_busy && begins_turn)
                 .then(|| kbit_s((run * tuning.handshake_bytes) as u64, span.max(Time::from_millis(1))))
         };

@@ -35,7 +35,7 @@ The workloads of [liveness-mechanisms](liveness-mechanisms.md), which tried sixt
 | --- | --- | --- | --- | --- |
 | nothing | 249 | 2,485 | 137 | |
 | The stages for an office that has lost most links, and the sign that they are coming back | 249, 250 | 2,465, 2,373 | | Deleted, and **put back**: after a power cut of every relay an office kept 432 links, not 240. |
-| Pings for comparison before a pong is overdue | 252 | 2,405 | 138 | Deleted, and **put back** with the row above, when a seed of the explorer held up a healthy pair. We did not run the two apart. |
+| Pings for comparison before a pong is overdue | 252 | 2,405 | 138 | Deleted, and **put back** with the row above, unjustly perhaps: the seed that failed beside it had [another cause](late-relays.md#wrong-guesses). |
 | Patience for dials that have been slow | 244 | 2,454 | | Kept. It is for thin links, which these workloads lack. |
 | A moment for old connections to answer after a cut | 248 | 2,452 | | Kept. It saves 200 handshakes over real packets. |
 | Timing the sites again after a start | 253 | 2,409 | 139 | Kept: 1.5%, for the second time. |

@@ -33,6 +33,7 @@ We did not run the three parts of the second row apart. With five slow operators
 | Never giving up a late relay would do. | With no convictions, pings stay at their calm rate. But the late operators stay in every plan, each message is repaired two to four times, and their machines never drain. Leaving plans is what sheds their load. |
 | Any seven late relays should lengthen the wait for all. | One slow operator then hides every other failure, and keeps itself in plans. Now over a third of the operators must be late. |
 | A late link should be unusable, as a silent one is. | Dropped on paper: the reserve covers one operator, so mail that was keyed on two late ones would be stranded. |
+| Late links can always be spared while they are under half. | On 14 relays, an office on a thin link put four on probation for its own queue. Its report lacked them, so a message to it waited 11 s. The rest must now allow a safe plan, and a repair can call a late link back. |
 | A pong that a cut held up is evidence of lateness. | An office that came back from a cut then waited 2.6 s longer before it replaced its stuck links. `outages` went from 218 to 249 ms beyond the floor, and its p99 from 2.3 to 4.4 s. We first blamed the slower handshakes. Such pongs are now ignored: 221 ms and 2.3 s. |
 
 ## What it costs

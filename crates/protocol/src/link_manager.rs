@@ -280,8 +280,21 @@ impl LinkManager {
         self.probation.release(operator, &self.table).into_iter().for_each(|slot| self.make_live(now, slot));
     }
 
+    /// Mail under way cannot do without these. Once their relays have had some time to drain, late is better than never.
+    fn recall_late_links(&mut self, now: Time, slots: &[Slot]) {
+        for &slot in slots {
+            if self
+                .table
+                .get(slot)
+                .is_some_and(|entry| entry.is_late() && now >= entry.since + self.tuning.links.memory)
+            {
+                self.make_live(now, slot);
+            }
+        }
+    }
+
     fn can_spare_late_links(&self, now: Time) -> bool {
-        !self.dialler.is_starving(now) && Probation::is_affordable(&self.table)
+        !self.dialler.is_starving(now) && Probation::is_affordable(&self.table, &self.rules)
     }
 
     fn make_live(&mut self, now: Time, slot: Slot) {

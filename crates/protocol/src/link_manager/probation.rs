@@ -3,11 +3,12 @@
 //! late links is pinged at a time, ever more rarely, and a prompt pong brings them all back.
 
 use super::detector::FailureDetector;
+use super::readiness::lanes_outside_largest_owner;
 use super::table::{LinkTable, State};
 use crate::Time;
 use crate::links::jitter;
 use crate::tuning::LinkTuning;
-use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_flow::{OperatorId, Rules, Slot};
 use std::collections::BTreeMap;
 
 struct Term {
@@ -23,10 +24,10 @@ impl Probation {
         self.0.values().map(|term| term.next_ping).min().unwrap_or(Time::MAX)
     }
 
-    /// Whether the live links are enough to do without the others.
-    pub fn is_affordable(table: &LinkTable) -> bool {
+    /// Whether the live links are enough to do without the others: they are the greater part, and allow a safe plan.
+    pub fn is_affordable(table: &LinkTable, rules: &Rules) -> bool {
         let others = table.iter().filter(|(_, entry)| matches!(entry.state, State::Silent(_) | State::Late(_)));
-        others.count() <= table.ends().len()
+        others.count() <= table.ends().len() && lanes_outside_largest_owner(table, rules) >= rules.policy.lanes_needed()
     }
 
     /// Takes with it those of its operator that were given up with no ping of their own.

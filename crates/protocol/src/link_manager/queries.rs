@@ -132,11 +132,13 @@ impl LinkManager {
 
     /// Asks for links beyond the standing ones, in place of those last asked for on behalf of `peer`.
     pub fn demand(&mut self, now: Time, peer: OfficeId, slots: Vec<Slot>) {
+        self.recall_late_links(now, &slots);
         self.dialler.demand(now, peer, slots, false);
     }
 
     /// The same, on the peer's own word.
     pub fn request(&mut self, now: Time, peer: OfficeId, slots: Vec<Slot>) {
+        self.recall_late_links(now, &slots);
         self.dialler.demand(now, peer, slots, true);
     }
 }

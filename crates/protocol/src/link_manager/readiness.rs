@@ -135,7 +135,7 @@ impl Readiness {
     }
 }
 
-fn lanes_outside_largest_owner(table: &LinkTable, rules: &Rules) -> usize {
+pub(super) fn lanes_outside_largest_owner(table: &LinkTable, rules: &Rules) -> usize {
     let mut by_owner = BTreeMap::new();
     for end in table.ends() {
         *by_owner.entry(rules.owner(end.slot.operator)).or_default() += 1;

@@ -144,7 +144,7 @@ fn when_every_relay_is_seconds_late_none_is_given_up_for_long() {
 fn a_few_late_operators_stay_out_of_plans_quietly_until_they_are_prompt_or_needed() {
     for is_needed in [false, true] {
         let mut mesh = settled();
-        let late: Vec<_> = (0..RELAYS).filter(|relay| mesh.slot(*relay).operator.0 < 3).collect();
+        let late: Vec<_> = (0..RELAYS).filter(|relay| mesh.slot(*relay).operator.0 < 2).collect();
         late.iter().for_each(|relay| mesh.lateness[*relay] = SECOND * 3 / 4);
         run_with_late_mail(&mut mesh, 20);
         let first = mesh.overheard.len();
@@ -153,6 +153,10 @@ fn a_few_late_operators_stay_out_of_plans_quietly_until_they_are_prompt_or_neede
         assert!(late.iter().all(|relay| links(&mesh).is_live(mesh.slot(*relay))));
         assert!(pings_since(&mesh, first) < RELAYS * 2, "{}", pings_since(&mesh, first));
         if is_needed {
+            let asked = mesh.slot(late[0]);
+            mesh.processes[0].links.request(mesh.now, OfficeId(1), vec![asked]);
+            mesh.run_for(SECOND / 5);
+            assert!(links(&mesh).report().has(asked));
             mesh.processes[0].links.be_eager(mesh.now);
         } else {
             mesh.lateness.fill(Time::ZERO);

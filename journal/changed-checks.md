@@ -252,12 +252,13 @@ Five of 20 runs of the outside check never drained. Messages stayed `delivered` 
 | The group's seeds wait 200 ms after healing | Stricter: a wrong batch that lands late must be mended too. | |
 | `members.rs` waits for "1 more can fail" | As strict. The status was right to say otherwise while old mail had one copy. | |
 
-Three of the outside check's own rules were wrong, and were replaced.
+Four of the outside check's own rules were wrong, and were replaced.
 
 | rule | why it was wrong | now |
 | --- | --- | --- |
 | `attempts` counts only claims that were answered, or whose answer was lost | With two followers cut apart, a claim with a lease of 1 s took 3.2 s. Its lease lapsed and went to another worker before its answer left. The API's page says that this counts. | Such a claim may count, if a member was struck, it outlasted its lease, and another claim took the message meanwhile. |
 | Every large file is saved | With `--tight`, the sender's spares give way. A recipient that is then wiped loses some pieces for good, and the rest stay in its inbox. | The file's id must read `lost_by_recipient`, its sender must have been short of room, and its recipient rolled back. The rest is then discarded, and must settle. |
+| All settles within `--drain-s` | With `--tight`, the mail of two offices that are never on together can need more pairs of shifts than that holds. | For those two alone, each further 4 MiB that settles gives two more pairs of shifts. |
 | The upgrade starts from 0.2.0 | That is no longer the release. | It starts from 0.3, with members too. The excuses for missing times and for `superseded` went with 0.2.0. |
 
 Two of the explorer's bounds for overloads asked the impossible.

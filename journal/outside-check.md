@@ -127,7 +127,8 @@ Left to other tests: damaged disks, thin links (so also that urgent mail goes fi
 | Waits of 35 to 60 s, also for urgent mail | Held mail was left to a mailbox that had lost it, for as long as the recipient was "fetching", and any share from the mailbox counted as that. In the record, only the pair's streams with a held message stood still. | Fixed. The longest wait with `--mailboxes` fell from 44 s to 17 s. |
 | A false `recipient_rolled_back` | A restored sender took a forgotten cursor for a lost one. It was found by reading the code, and did not come again in a run. | Fixed: only the recipient judges that. |
 | `attempts` one too high | A claim outlasted its own lease while two members were cut apart. | Rarer, and [admitted](changed-checks.md#in-04-read-by-a-second-reader). |
-| 11 messages stayed `held` | Unknown. Its record was lost, and it has not come again. Runs with `--mailboxes --tight` that never drained here had [lost pieces of files](changed-checks.md#in-04-read-by-a-second-reader) instead. | |
+| 11 messages stayed `held` | Its record was lost, but seed 6106 ended so with 51. The two offices on shifts had 30 MB queued, and the shrunken quota passes 4 to 10 MB in each minute. Mail moved in every pair of shifts. | The traffic did not fit the drain, which now [goes on while it moves](changed-checks.md#in-04-read-by-a-second-reader). |
+| `member remove` found no member (seed 7024) | The check's own proxy looked up each dialler on the thread that carries the bytes, and all six members lost each other at once. | The look-up has threads of its own. |
 
 **A wrong guess: that every long wait had one cause.** After that fix, runs with members still waited up to 102 s, nearly always behind a message of 8 MiB. The writers
 do not slow down for a backlog, and each of those networks had about one core. The senders never stalled: they moved 5 to 15 MB a second, which was less than was offered.

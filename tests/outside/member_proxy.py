@@ -13,7 +13,6 @@ import sys
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
-from pathlib import Path
 
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
 SLOW_BYTES_A_SECOND = 100_000  # On each connection, so small requests pass large ones.
@@ -47,9 +46,9 @@ def dialler(writer: asyncio.StreamWriter, pids: dict[str, int]) -> str:
     far_end = f"socket:[{inode_of(writer.get_extra_info('peername'), writer.get_extra_info('sockname'))}]"
     for name, pid in pids.items():
         with suppress(OSError):
-            for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            for descriptor in os.listdir(f"/proc/{pid}/fd"):
                 with suppress(OSError):
-                    if os.readlink(descriptor) == far_end:
+                    if os.readlink(f"/proc/{pid}/fd/{descriptor}") == far_end:
                         return name
     return ""
 
@@ -81,23 +80,24 @@ class MemberProxy:
 
     async def carry(self, address: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with closing(writer), suppress(OSError):
-            near = dialler(writer, self.wiring.pids)
             far, listen = self.wiring.routes[address]
+            there, back = self.ways[writer] = ["", far], [far, ""]
+            await self.name_dialler(writer, there, back)
             far_reader, far_writer = await asyncio.open_connection(*split(listen))
-            there, back = self.ways[writer] = [near, far], [far, near]
             await asyncio.gather(self.pump(reader, far_writer, there), self.pump(far_reader, writer, back))
         self.ways.pop(writer, None)
 
-    def name_early_diallers(self) -> None:
-        """A member that has just started may dial before its pid is known here, and would escape every cut."""
-        for writer, (there, back) in self.ways.items():
-            with suppress(OSError):
-                there[0] = back[1] = there[0] or dialler(writer, self.wiring.pids)
+    async def name_dialler(self, writer: asyncio.StreamWriter, there: list[str], back: list[str]) -> None:
+        """On another thread: a busy machine can take seconds over many of these, and all members would fall silent."""
+        with suppress(OSError):
+            if not there[0] and (near := await asyncio.to_thread(dialler, writer, self.wiring.pids)):
+                there[0] = back[1] = near
 
     async def serve(self) -> None:
         while line := await asyncio.to_thread(sys.stdin.readline):
             old, self.wiring = self.wiring, Wiring(**json.loads(line))
-            self.name_early_diallers()
+            # A member that has just started may dial before its pid is known here, and would escape every cut.
+            await asyncio.gather(*(self.name_dialler(writer, *ways) for writer, ways in self.ways.items()))
             for address in self.wiring.routes.keys() - old.routes.keys():
                 await asyncio.start_server(partial(self.carry, address), *split(address))
             for writer in [writer for writer, way in self.open.items() if self.wiring.reset and way in old.held]:

@@ -29,7 +29,7 @@ from faults import Faults, RelayFaults
 from history import Fault, History, Report
 from jammers import Jammers
 from large_files import discard_remnants, save_files, send_files
-from mailbox_faults import MailboxFaults, Shifts
+from mailbox_faults import WHOLE_SHIFT_S, MailboxFaults, Shifts
 from member_faults import MemberFaults
 from members import Members
 from office_faults import OfficeFaults
@@ -46,6 +46,8 @@ WRITERS_PER_OFFICE = WORKERS_PER_OFFICE = 2
 ERASURE_S = 15
 EMPTY_ROUNDS = 20  # A spare that has given way is in no count, and still awaits its receipt.
 SMALL_DISK_MIB = 1024
+LEAST_RATION = 4 << 20
+RATION_S = 4 * WHOLE_SHIFT_S + 10  # A pair of shifts for the mail, and a pair for its receipt.
 YEAR_S = 365 * 86400
 # The largest batch still fits the outbox, and the largest message a mailbox. No recipient is left out of a bulletin.
 TIGHT = {"memory_mb": 16, "history_mb": 1, "mailbox_mb_per_office": 12, "outbox_mb": 96, "outbox_messages": 400}
@@ -112,6 +114,7 @@ class Clients:
         # Version 0.3 has no parts, and its claims count no attempts. The readers then take the jobs too.
         workers = [w for r in readers if not options.released for w in workers_of(r, WORKERS_PER_OFFICE, seed)]
         self.streams: list[Stream] = []
+        self.rationed: set[str] = set()  # A quota passes only a part of their mail in each pair of shifts.
         self.until_calm: list[Task] = [writer.run for writer in self.writers]
         self.until_calm += [partial(sample_ledgers, office, history) for office in offices]
         self.until_calm += [partial(sweep_parts, office, history, seed) for office in offices if not options.released]
@@ -169,7 +172,7 @@ class Clients:
 
     def settle(self) -> list[Report]:
         """Each outbox is read until it has settled, which need not be at the same moment as the others."""
-        give_up = monotonic() + self.options.drain_s
+        give_up, fewest = monotonic() + self.options.drain_s, dict[str, int]()
         outboxes: dict[str, list[Report]] = {}
         unsettled, empty_for = self.offices, dict[str, int]()
         while unsettled or any(stream.read < stream.sent for stream in self.streams):
@@ -182,6 +185,10 @@ class Clients:
             empty = [office for office in unsettled if empty_for.get(office.name, 0) >= EMPTY_ROUNDS]
             fresh = {office.name: rows for office in unsettled if (rows := self.outbox(office)) is not None}
             outboxes |= fresh
+            for name in fresh.keys() & self.rationed:
+                left = sum((row.size or 0) + 1 for row in fresh[name] if not is_settled(row))
+                if left <= max(fewest.setdefault(name, left) - LEAST_RATION, 0) < fewest[name]:
+                    fewest[name], give_up = left, max(give_up, monotonic() + RATION_S)
             for office in (office for office in empty if office.name in fresh):
                 self.history.faults.append(Fault("emptied", office.name, monotonic(), monotonic()))
             done = [o for o in unsettled if o.name in fresh and (o in empty or all(map(is_settled, fresh[o.name])))]
@@ -286,6 +293,7 @@ class Scenario:
         pair = [office.name for office in self.shifts]
         for writer in (writer for writer in clients.writers if writer.office.name in pair):
             writer.favourites = pair * 4
+        clients.rationed = set(pair if self.options.tight else [])
         clients.until_settled.append(partial(shifts.alternate, clients.calm))
         clients.until_calm.append(MailboxFaults(first_members(self.hosts), self.history, seed, self.shelf).run)
 

@@ -22,6 +22,7 @@ If later mail of the channel gets there first, the message stays `lost_by_recipi
 | A wiped store greeted with no name, and never said the one that it took. | It greets again, as a copied one did. |
 | It took its name and stopped before it could say so. | The parcel leaves the question to the recipient, which knows whether it saw that incarnation stop cleanly. |
 | A sender that had sealed for the new name greeted the old incarnation with an offer (seed 9124300). | It makes no offer until it has heard that incarnation again. |
+| The sender's roster lagged behind the name that the recipient had just given (seed 718883). | It seals nothing for up to 30 s while the two differ. Waiting longer could stop mail, since the name may be the older. |
 | A small message's split overtook a large one's, and doubt went by the highest position (seed 9113066). | Doubt stops at the first pending message that never left, since nothing after it can have been shown. |
 
 One kind cannot be cured. Mail that was sealed for a store which is then lost may have been shown by it. That store's record is gone, and the mailbox's word counts for nothing. Seed 9186732 was of this kind.

@@ -201,3 +201,22 @@ fn mail_is_not_marked_because_its_sender_greets_an_incarnation_whose_new_name_it
     assert_eq!(count_of(&sim, NEEDLESS_MARK), marked);
     assert_all_delivered(&mut sim, seconds(1));
 }
+
+#[test]
+fn mail_is_not_sealed_for_the_old_store_of_a_recipient_that_has_just_named_its_new_one() {
+    let mut sim = up(&workload());
+    sim.run_for(seconds(10));
+    sim.set_filter(Some(Box::new(|at, frame| at != Node::Office(SENDER) || !matches!(frame, Frame::Update(_)))));
+    act(&mut sim, [Action::Wipe { office: RECIPIENT }]);
+    sim.run_for(seconds(2));
+    introduce(&mut sim);
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    sim.run_for(seconds(20));
+    sim.set_filter(None);
+    stop_and_start(&mut sim, SENDER);
+    await_held(&mut sim, &[row]);
+    day(&mut sim);
+    assert_eq!(count_of(&sim, NEEDLESS_MARK), 0);
+    assert_all_delivered(&mut sim, seconds(1));
+}

@@ -3,10 +3,10 @@
 use super::context::Context;
 use super::receive::Arrival;
 use super::state::{Announcement, Conversation, Needs};
-use crate::Time;
 use crate::ids::short_hash;
 use crate::mailbox::{Address, Opened, SealedMail, parcel_for};
 use crate::store::{Command, Handling, Incoming};
+use crate::{StoreId, Time};
 use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
@@ -81,12 +81,18 @@ impl Conversation {
 
     /// Deposits the mail and the receipt that are due, and returns when to look again.
     pub(super) fn send_parcels(&mut self, cx: &mut Context, needs: &mut Needs) -> Time {
-        let is_away = self.is_away(cx) && cx.links.is_usable();
+        let in_touch_until = self.heard_at.map(|at| at + cx.tuning.path_memory).filter(|at| cx.now < *at);
+        // The roster may be about to name the store that the peer just did. Mail for the old one would end up marked.
+        let is_other = |store| !self.sender.outbox.offers_only_to(store);
+        let awaits_roster = in_touch_until.filter(|_| {
+            self.asking.is_unreachable() && StoreId::in_roster(cx.links.roster(), cx.peer).is_some_and(is_other)
+        });
+        let is_away = self.is_away(cx) && cx.links.is_usable() && awaits_roster.is_none();
         let Some(keys) = &self.keys else { return Time::MAX };
         let deposit_at;
         (deposit_at, needs.sealing) = self.sender.deposit(cx, keys, is_away);
-        let is_in_touch = self.heard_at.is_some_and(|at| cx.now < at + cx.tuning.path_memory);
-        let (receipt, came_by) = match self.receiver.sealed_receipt(cx, is_in_touch) {
+        let deposit_at = deposit_at.min(awaits_roster.unwrap_or(Time::MAX));
+        let (receipt, came_by) = match self.receiver.sealed_receipt(cx, in_touch_until.is_some()) {
             Ok(due) => due,
             Err(receipt_at) => return deposit_at.min(receipt_at),
         };

@@ -20,7 +20,6 @@ mod share_files;
 mod signals;
 mod workers;
 
-pub use crate::store::Upkeep;
 pub use announcement::Announcement;
 pub use committer::Committer;
 pub use driver::Driver;

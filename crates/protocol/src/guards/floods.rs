@@ -232,11 +232,7 @@ impl Floods {
         downlink_kbit_s: Option<u32>,
     ) {
         let Some(flood) = self.flood_bytes(now, links, junk.from, downlink_kbit_s) else { return };
-        if excess.kind == Kind::Blind
-            && let Some(length) = self.shedding.note(now, links, junk, (flood, self.window.peak_bytes))
-        {
-            self.relays.values().for_each(|link| links.send_upkeep(*link, &shed_frame(length)));
-        }
+        self.shed_if_buried(now, links, junk, excess, flood);
         let tuning = &links.tuning().floods;
         let lane_bytes = self.window.count_lane(junk, tuning.most_lanes);
         let is_lane_flooded = lane_bytes > (flood + excess.allowed) / tuning.lane_fraction;
@@ -249,6 +245,19 @@ impl Floods {
             self.mute(now, links, junk.from);
         } else if is_own || is_lane_flooded {
             self.mute_lane(now, links, junk, is_own);
+        }
+    }
+
+    fn shed_if_buried(&mut self, now: Time, links: &mut Links, junk: Junk, excess: Excess, flood: u64) {
+        let seen = self.window.tallies.get(&(junk.from, excess.kind)).map_or(0, |tally| tally.total) + junk.bytes;
+        let brief = match excess.kind {
+            Kind::Blind => self.shedding.note(now, links, junk, (flood, self.window.peak_bytes)),
+            Kind::BlindTransfers => None,
+            Kind::Late | Kind::Forgeable => return,
+        };
+        let long = (seen >= excess.allowed).then(|| self.shedding.prolong(now, links)).flatten();
+        if let Some(length) = long.or(brief) {
+            self.relays.values().for_each(|link| links.send_upkeep(*link, &shed_frame(length)));
         }
     }
 

@@ -25,10 +25,11 @@ impl Shedding {
     }
 
     /// `rated` is a second of the downlink's rate, which may be a guess, and `peak` the most that a second has brought.
-    /// Returns for how long to shed, if that is to begin now. It is long, since each gap lets a flood's queue build again.
+    /// Returns for how long to shed, if that is to begin now. It is brief, since honest strangers cause most of it.
     pub fn note(&mut self, now: Time, links: &Links, junk: Junk, (rated, peak): (u64, u64)) -> Option<Time> {
         let tuning = &links.tuning().floods;
-        if rated > THIN || now < self.until {
+        // What comes early in a shedding was already on its way.
+        if rated > THIN || now + tuning.first_mute / 2 < self.until {
             return None;
         }
         let second = rated.min(peak).max(tuning.least_flood_bytes);
@@ -36,7 +37,18 @@ impl Shedding {
             (self.tally, self.since) = (Tally::default(), now);
         }
         let is_buried = self.tally.add(junk, (second / 2).max(tuning.least_flood_bytes), links.jammers());
-        self.until = if is_buried { now + tuning.longest_mute } else { self.until };
-        self.time_left(now)
+        if is_buried {
+            *self = Self { until: now + tuning.first_mute, ..Self::default() };
+        }
+        is_buried.then_some(tuning.first_mute)
+    }
+
+    /// More has come in one name than an honest office sends. That is no proof, since jammers may have sent it, but each
+    /// gap in the shedding would let a flood's queue build again. Returns for how long to shed, if that is longer now.
+    pub fn prolong(&mut self, now: Time, links: &Links) -> Option<Time> {
+        let tuning = &links.tuning().floods;
+        let is_brief = self.time_left(now).is_some_and(|left| left <= tuning.first_mute);
+        self.until = if is_brief { now + tuning.longest_mute } else { self.until };
+        is_brief.then_some(tuning.longest_mute)
     }
 }

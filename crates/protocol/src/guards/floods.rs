@@ -252,7 +252,10 @@ impl Floods {
         let seen = self.window.tallies.get(&(junk.from, excess.kind)).map_or(0, |tally| tally.total) + junk.bytes;
         let brief = match excess.kind {
             Kind::Blind => self.shedding.note(now, links, junk, (flood, self.window.peak_bytes)),
-            Kind::BlindTransfers => None,
+            Kind::BlindTransfers => {
+                self.shedding.note_further_transfer();
+                None
+            }
             Kind::Late | Kind::Forgeable => return,
         };
         let long = (seen >= excess.allowed).then(|| self.shedding.prolong(now, links)).flatten();

@@ -16,12 +16,18 @@ pub(super) struct Shedding {
     /// What has come with no token since such shares began to fill the link.
     tally: Tally,
     since: Time,
+    /// How many transfers, besides each sender's first, have begun meanwhile.
+    further_transfers: u32,
     until: Time,
 }
 
 impl Shedding {
     pub fn time_left(&self, now: Time) -> Option<Time> {
         (now < self.until).then(|| self.until - now)
+    }
+
+    pub fn note_further_transfer(&mut self) {
+        self.further_transfers += 1;
     }
 
     /// `rated` is a second of the downlink's rate, which may be a guess, and `peak` the most that a second has brought.
@@ -34,9 +40,11 @@ impl Shedding {
         }
         let second = rated.min(peak).max(tuning.least_flood_bytes);
         if now > self.since + Time::from_secs(1) + Time::from_millis(2_000 * self.tally.total / second) {
-            (self.tally, self.since) = (Tally::default(), now);
+            *self = Self { since: now, until: self.until, ..Self::default() };
         }
-        let is_buried = self.tally.add(junk, (second / 2).max(tuning.least_flood_bytes), links.jammers());
+        let is_buried = self.tally.add(junk, (second / 2).max(tuning.least_flood_bytes), links.jammers())
+ // One large message is the usual cause, and a frame on every link would only slow it.
+ && self.further_transfers > 1;
         if is_buried {
             *self = Self { until: now + tuning.first_mute, ..Self::default() };
         }

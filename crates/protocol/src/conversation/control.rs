@@ -67,7 +67,7 @@ impl Conversation {
                 frame.greeting.iter().for_each(|greeting| self.sender.on_store_named(greeting.store));
                 let unknown = greeting.last_received.filter(|last| cx.lineage.start(last.incarnation).is_none());
                 self.disowned = unknown.map(|last| last.incarnation);
-                if self.disowned != self.sender.outbox.losses().own {
+                if self.disowned != self.sender.losses().own {
                     cx.events.queue.extend(unknown.map(Event::StoreIsBehind));
                 }
             }
@@ -95,7 +95,7 @@ impl Conversation {
         self.their_links.crowded_window = frame.crowded_window;
         self.renamed_after.take_if(|count| frame.echo.is_some_and(|echo| echo.count > *count));
         if self.session.adopted() == Some(frame.serial) {
-            self.sender.is_their_budget_spent = frame.is_budget_spent == Some(true);
+            self.sender.set_their_budget_spent(frame.is_budget_spent == Some(true));
         }
         if frame.ask > 0 {
             self.owed = Some(owed);
@@ -136,9 +136,9 @@ impl Conversation {
             self.announcement = Announcement::Greeting;
         }
         // It is stored after the claim that it led to, so no crash keeps the note alone.
-        let losses = self.sender.outbox.losses();
+        let losses = self.sender.losses();
         if self.disowned.is_some() && self.disowned != losses.own {
-            self.sender.outbox.note_losses(cx, Losses { own: self.disowned, ..losses });
+            self.sender.note_losses(cx, Losses { own: self.disowned, ..losses });
         }
         // A peer that kept the old name would take this office for two stores, and mark mail that goes on by mailbox.
         if cx.lineage.is_current && self.named_store.is_some_and(|named| named != cx.lineage.store) {

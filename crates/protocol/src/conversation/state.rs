@@ -201,9 +201,9 @@ impl Conversation {
     /// The peer has lost the store that its last message came from. Says so once.
     pub(super) fn note_replaced_store(&mut self, cx: &mut Context) {
         let Some(last) = self.receiver.last_received() else { return };
-        let losses = self.sender.outbox.losses();
+        let losses = self.sender.losses();
         if losses.theirs != Some(last.incarnation) {
-            self.sender.outbox.note_losses(cx, Losses { theirs: Some(last.incarnation), ..losses });
+            self.sender.note_losses(cx, Losses { theirs: Some(last.incarnation), ..losses });
             let last = MessageId { from: cx.peer, to: cx.lineage.office, incarnation: last.incarnation, seq: last.seq };
             cx.emit(Event::Warn(Warning::SenderReplaced { from: cx.peer_name(), last }));
         }

@@ -1,7 +1,7 @@
 //! Which shares a sender has leave to send, and what it asks for. All of it follows from the newest ack.
 
-use super::sender::{Path, Sender};
 use super::transfer::Transfer;
+use super::{Path, Sender};
 use crate::conversation::context::Context;
 use crate::conversation::routes::Routes;
 use crate::pacer::{bytes_in, time_to_send};
@@ -82,11 +82,11 @@ impl Sender {
             return;
         }
         let (tuning, downlink_kbit_s, path_kbit_s) = (cx.tuning, self.downlink.kbit_s(), self.assumed_kbit_s(cx));
-        let token = self.token;
+        let has_token = self.window.has_token();
         self.window.assume(cx.now, tuning, || {
             let round_trip = Routes::new(cx, &path.links.report).least_delay() * 2;
             // A stranger may be absent, and shares with no token are held to the least.
-            let carried = if path.is_stranger || token == Token::default() {
+            let carried = if path.is_stranger || !has_token {
                 0
             } else {
                 bytes_in(round_trip * 2 + tuning.receipt_grace(), path_kbit_s)
@@ -100,8 +100,8 @@ impl Sender {
 
     /// An ack's may be newer.
     pub fn on_first_token(&mut self, token: Token) {
-        if self.token == Token::default() {
-            self.token = token;
+        if !self.window.has_token() {
+            self.window.set_token(token);
         }
     }
 
@@ -118,7 +118,7 @@ impl Sender {
         let under_way = self.transfers.iter().filter(|transfer| !transfer.is_complete());
         let uncovered = under_way.map(|it| (it.priority(), (it.credit.sent - it.credit.covered) as usize));
         self.window.on_ack(cx.now, ack.first_window, uncovered);
-        self.token = ack.token;
+        self.window.set_token(ack.token);
         // A want that crossed its transfer's receipt would hold credit that the next transfers need.
         let is_stale = |grant: &Grant| grant.seen < grant.end && self.transfers.iter().all(|it| it.id != grant.id);
         self.outbox.is_outdated |= ack.grants.iter().flatten().any(is_stale);

@@ -2,15 +2,15 @@
 
 use super::planning::{Plan, stored_plan, train_limit};
 use super::queue::Queue;
-use super::sender::{Path, Sender};
 use super::stock::OwnStock;
 use super::transfer::Transfer;
+use super::{Path, Sender};
 use crate::conversation::context::{Context, Event};
 use crate::conversation::peer_links::Basis;
 use crate::conversation::routes::Routes;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Load, Loaded, Reason};
-use crate::wire::{Manifest, Token};
+use crate::wire::Manifest;
 use crate::{Time, Warning};
 use splitmesh_sharing::{Error, Key, Priority, Shares};
 
@@ -45,7 +45,7 @@ impl Sender {
         let idle = is_idle.then_some((path.links, kbit_s));
         let stock_due = self.stock.as_mut().map_or(Time::MAX, |stock| stock.step(cx, idle, &mut self.rng));
         let has_unsent = self.outbox.queues().iter().any(Queue::has_unsent);
-        let train_due = if has_unsent { self.next_train_at } else { Time::MAX };
+        let train_due = if has_unsent { self.departures.next_at() } else { Time::MAX };
         let retry_at = [self.planning.retry_at(), stock_due, train_due].into_iter().filter(|at| cx.now < *at);
         self.paused.map(|(until, _)| until).into_iter().chain(retry_at).min().unwrap_or(Time::MAX)
     }
@@ -76,7 +76,7 @@ impl Sender {
         let queues = self.outbox.queues();
         let may_go = |at: &usize| {
             let queue = &queues[*at];
-            let is_known = self.awaits_answer_to.is_none();
+            let is_known = self.recipient.has_said_what_it_holds();
             // Until the recipient has said what it holds, only what it cannot have may go.
             let is_all_new = || {
                 queue.id.incarnation == cx.incarnation()
@@ -91,7 +91,7 @@ impl Sender {
         };
         // A queue that waits for memory keeps its turn.
         let waiting = (0..queues.len()).filter(|at| queues[*at].launch_bytes > 0);
-        let after = self.last_launched.map_or(0, |last| queues.partition_point(|queue| queue.id.stream <= last));
+        let after = self.departures.next_place(queues);
         waiting.chain(after..queues.len()).chain(0..after).find(may_go)
     }
 
@@ -119,11 +119,12 @@ impl Sender {
         let pipeline_room = self.pipeline_bytes(cx).saturating_sub(unsent);
         let fills_pipeline =
             pipeline_room >= tuning.train_bytes && (queue.ready_bytes() >= train_bytes || queue.has_unloaded());
-        let awaits_company =
-            cx.now < self.next_train_at && priority != Priority::Urgent && queue.ready_bytes() < tuning.prompt_train;
+        let awaits_company = cx.now < self.departures.next_at()
+            && priority != Priority::Urgent
+            && queue.ready_bytes() < tuning.prompt_train;
         let is_due = (is_link_short && !awaits_company || fills_pipeline)
             && self.transfers.len() < tuning.transfers_at(self.downlink.kbit_s(), priority)
-            && (self.token != Token::default() || self.blind_transfers < tuning.first_transfers_for(priority));
+            && self.window.may_begin(priority, tuning);
         let is_futile = queue.is_next_unkeyed() && self.planning.is_futile(cx, path.links);
         let is_empty = queue.ready.is_empty();
         // Shares take more memory than their messages, so a load leaves room for them.
@@ -131,7 +132,7 @@ impl Sender {
         if queue.has_unloaded()
             && !queue.is_loading()
             && queue.ready_bytes() < train_bytes
-            && self.load_after <= cx.durable
+            && self.keyings.allow_loading(cx.durable)
             && !is_futile
         {
             let is_needed = is_due && is_empty;
@@ -207,17 +208,15 @@ impl Sender {
         let manifest = Manifest { incarnation: queue.id.incarnation, sharing, seqs, train: plan.train, spends };
         let turn = turn_for(cx, bytes, self.downlink.kbit_s());
         let mut transfer = Transfer::start(cx, queue.id, (manifest, checked), (messages, stock), turn);
-        if let Some(ack) = self.resumable.iter().find(|ack| ack.id == transfer.id) {
+        if let Some(ack) = self.recipient.resumable(transfer.id) {
             transfer.resume(ack, cx.jammers() + 2);
             transfer.note_sent(cx.now, path.count, cx.tuning);
         }
         if path.is_stranger {
             cx.emit(Event::Speculated(bytes.min(self.window.left(queue.id.stream.priority(), cx.tuning))));
         }
-        self.blind_transfers += usize::from(self.token == Token::default());
-        self.last_launched = Some(queue.id.stream);
-        let (gap, burst) = (cx.tuning.train_gap, cx.tuning.train_burst);
-        self.next_train_at = (self.next_train_at.max(cx.now.saturating_sub(gap * burst))).min(cx.now) + gap;
+        self.window.on_begin();
+        self.departures.on_launch(cx.now, queue.id.stream, cx.tuning);
         self.transfers.push(transfer);
         self.note_progress(cx.now);
     }
@@ -247,7 +246,7 @@ impl Sender {
         let (queue, Some(first)) = (transfer.queue, transfer.message_ids(cx.lineage.office).next()) else { return };
         match split {
             Ok(split) => {
-                let transfer = self.transfers.remove(at).on_split(cx, split, &mut self.last_keying);
+                let transfer = self.transfers.remove(at).on_split(cx, split, &mut self.keyings);
                 self.outbox.get_mut(queue).into_iter().for_each(|queue| queue.note_keyed(&transfer.positions));
                 return self.transfers.insert(at, transfer);
             }

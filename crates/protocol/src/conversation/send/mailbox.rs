@@ -1,7 +1,7 @@
 //! Connects a sender to its [`Depositor`].
 
+use super::Sender;
 use super::queue::Queue;
-use super::sender::Sender;
 use crate::conversation::{Context, Keys};
 use crate::mailbox::{Depositor, Receipt, SealingTurn};
 use crate::store::{Load, Loaded};

@@ -1,25 +1,21 @@
 //! Acts on the recipient's acks: sends again what it lacks, and gives up on ledgers that cannot finish.
 
 use super::planning::find_ledger;
-use super::sender::{Path, Sender};
 use super::transfer::{LastSent, Transfer};
+use super::{Path, Sender};
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::pacer::time_to_send;
 use crate::store::Reason;
 use crate::wire::{Ack, TransferAck};
 use crate::{Ranges, Time, Warning};
-use splitmesh_sharing::{Envelope, Priority, payload_len};
+use splitmesh_sharing::{Envelope, payload_len};
 
 impl Sender {
     /// `count` is that of the frame that brought it.
     pub fn on_ack(&mut self, cx: &mut Context, path: &Path, mut ack: Ack, count: u64) {
-        if count <= self.newest_ack {
-            return;
-        }
-        self.newest_ack = count;
-        self.discount_waiting(cx);
+        let Some(waited) = self.recipient.on_ack(cx.now, &ack, count) else { return };
+        self.discount_waiting(cx.now, waited);
         self.stock.iter_mut().for_each(|stock| stock.on_ack(ack.stock.take().unwrap_or_default()));
-        self.awaits_answer_to.take_if(|first| ack.answers >= Some(*first));
         let is_news = self.outbox.on_ack(cx, &ack);
         self.note_fetching(cx, ack.is_fetching.is_some());
         if is_news {
@@ -37,8 +33,6 @@ impl Sender {
         let before = bytes(&self.transfers);
         self.land();
         self.delivered.add(cx.now, cx.tuning.pipeline_time, before - bytes(&self.transfers));
-        self.full_from =
-            ack.full_from.map(|from| Priority::ALL.get(usize::from(from)).copied().unwrap_or(Priority::Bulk));
         self.hold_back(cx);
 
         let listed = |transfer: &Transfer| ack.transfers.iter().find(|listed| listed.id == transfer.id);
@@ -54,9 +48,8 @@ impl Sender {
         if has_gained || is_granted_more && self.transfers.iter().all(|transfer| transfer.stalled_since.is_none()) {
             self.note_progress(cx.now);
         }
-        self.acked_at = cx.now;
         ack.transfers.retain(|listed| self.transfers.iter().all(|transfer| transfer.id != listed.id));
-        self.resumable = ack.transfers;
+        self.recipient.set_resumable(ack.transfers);
     }
 
     /// The ack answers the control frame numbered `answered`, so it has seen all that left before that one.
@@ -131,10 +124,9 @@ impl Sender {
     }
 
     /// Waiting for credit or for its turn, since the last ack, is not the fault of a transfer's ledger.
-    fn discount_waiting(&mut self, cx: &Context) {
-        let waited = cx.now - self.acked_at;
+    fn discount_waiting(&mut self, now: Time, waited: Time) {
         for transfer in self.transfers.iter_mut().filter(|transfer| transfer.awaits_its_turn()) {
-            transfer.stalled_since = transfer.stalled_since.map(|since| (since + waited).min(cx.now));
+            transfer.stalled_since = transfer.stalled_since.map(|since| (since + waited).min(now));
         }
     }
 

@@ -1,21 +1,23 @@
 //! What a sender has under way, which share goes next, and when to ask after it all.
 
+use super::Sender;
+use super::departures::Departures;
+use super::keyings::Keyings;
 use super::outbox::Outbox;
 use super::planning::Planning;
+use super::polling::Polling;
 use super::queue::Queue;
-use super::stock::OwnStock;
+use super::recipient::Recipient;
 use super::transfer::{ShareOut, Transfer};
 use super::window::FirstWindow;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::peer_links::{Basis, PeerLinks};
 use crate::conversation::routes::Routes;
-use crate::links::backoff;
-use crate::mailbox::Depositor;
 use crate::pacer::{Pacer, bytes_in};
-use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
+use crate::store::{Contact, Content, Losses, Outgoing, Reason, StoredQueue};
 use crate::throughput::Throughput;
-use crate::wire::{Control, Known, Offer, Token, TransferAck};
-use crate::{Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Stream, Time};
+use crate::wire::{Control, Known, Offer};
+use crate::{Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Time};
 use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
@@ -41,57 +43,6 @@ pub(crate) struct MemoryUse {
     pub wanted: Option<(Priority, usize)>,
 }
 
-#[derive(Clone, Copy, Default)]
-pub(super) struct Polling {
-    pub progress_at: Time,
-    pub polled_at: Time,
-    pub since_progress: u32,
-}
-
-pub(crate) struct Sender {
-    pub(in crate::conversation) outbox: Outbox,
-    /// In the order that they were launched.
-    pub(super) transfers: Vec<Transfer>,
-    pub(super) planning: Planning,
-    /// None until a message has been keyed. The term numbers its columns.
-    pub(super) stock: Option<Box<OwnStock>>,
-    pub(super) term: u32,
-    pub(super) depositor: Option<Box<Depositor>>,
-    pub(super) window: FirstWindow,
-    /// From the newest ack, and when that came.
-    pub(super) token: Token,
-    pub(super) acked_at: Time,
-    /// The transfers that began before the first token.
-    pub(super) blind_transfers: usize,
-    pub(super) downlink: Pacer,
-    pub(super) delivered: Throughput,
-    /// The count of the first control frame whose answer tells what the recipient holds. `None` once that has come.
-    pub(super) awaits_answer_to: Option<u64>,
-    has_met: bool,
-    pub(super) newest_ack: u64,
-    /// Transfers that the recipient has begun, and that are not under way here.
-    pub(super) resumable: Vec<TransferAck>,
-    /// The recipient has no disk for this priority or a lower one.
-    pub(super) full_from: Option<Priority>,
-    /// The recipient's last word. It outlasts a restart there, or each would draw a first window.
-    pub(in crate::conversation) is_their_budget_spent: bool,
-    /// Nothing is loaded before this command is durable, so that a keyed message never passes for an unkeyed one.
-    pub(super) last_keying: u64,
-    pub(super) load_after: u64,
-    /// After a failure of the disk or the random source.
-    pub(super) paused: Option<(Time, Reason)>,
-    pub(super) wanted: Option<(Priority, usize)>,
-    /// The stream that launched last, so that the next is another.
-    pub(super) last_launched: Option<Stream>,
-    /// A short train waits until then, unless it is urgent.
-    pub(super) next_train_at: Time,
-    pub(super) stranded_at: Option<Time>,
-    pub(super) please_link: Vec<Slot>,
-    pub(super) polling: Polling,
-    pub(super) waiting_since: Time,
-    pub(super) rng: fastrand::Rng,
-}
-
 impl Sender {
     pub fn new(now: Time, pace_ahead: Time, term: u32, seed: u64) -> Self {
         Self {
@@ -102,23 +53,13 @@ impl Sender {
             term,
             depositor: None,
             window: FirstWindow::default(),
-            token: Token::default(),
-            acked_at: now,
-            blind_transfers: 0,
             downlink: Pacer::new(None, pace_ahead),
             delivered: Throughput::default(),
-            awaits_answer_to: Some(0),
-            has_met: false,
-            newest_ack: 0,
-            resumable: Vec::new(),
-            full_from: None,
-            is_their_budget_spent: false,
-            last_keying: 0,
-            load_after: 0,
+            recipient: Recipient::new(now),
+            keyings: Keyings::default(),
             paused: None,
             wanted: None,
-            last_launched: None,
-            next_train_at: Time::ZERO,
+            departures: Departures::default(),
             stranded_at: None,
             please_link: Vec::new(),
             polling: Polling::default(),
@@ -133,6 +74,18 @@ impl Sender {
 
     pub fn restore(&mut self, id: QueueId, rows: StoredQueue) {
         self.outbox.restore(id, rows);
+    }
+
+    pub fn losses(&self) -> Losses {
+        self.outbox.losses()
+    }
+
+    pub fn note_losses(&mut self, cx: &mut Context, losses: Losses) {
+        self.outbox.note_losses(cx, losses);
+    }
+
+    pub fn set_their_budget_spent(&mut self, is_spent: bool) {
+        self.recipient.set_budget_spent(is_spent);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -158,7 +111,9 @@ impl Sender {
     }
 
     pub fn awaits_disk(&self, cx: &Context) -> bool {
-        self.transfers.iter().any(Transfer::is_syncing) || self.load_after > cx.durable || self.is_storing_deposit()
+        self.transfers.iter().any(Transfer::is_syncing)
+            || !self.keyings.allow_loading(cx.durable)
+            || self.is_storing_deposit()
     }
 
     pub fn awaits_links(&self) -> bool {
@@ -197,10 +152,10 @@ impl Sender {
         tuning: &OfficeTuning,
     ) -> Reason {
         match self.paused {
-            _ if self.is_their_budget_spent && priority != Priority::Urgent => Reason::RecipientBudgetSpent,
+            _ if !self.recipient.has_budget_for(priority) => Reason::RecipientBudgetSpent,
             _ if self.planning.has_no_plan() && links.basis == Basis::Report => Reason::NoSafePlan,
             _ if self.transfers.iter().any(|transfer| transfer.is_stalled(now, tuning)) => Reason::Stalled,
-            _ if !self.has_disk_for(priority) => Reason::RecipientFull,
+            _ if !self.recipient.has_disk_for(priority) => Reason::RecipientFull,
             Some((until, reason)) if now < until => reason,
             _ => Reason::Queued,
         }
@@ -218,7 +173,7 @@ impl Sender {
     pub fn on_withdrawn(&mut self, row: &Outgoing) {
         self.outbox.on_withdrawn(row);
         self.land();
-        self.polling.since_progress = 0;
+        self.polling.end_backoff();
     }
 
     pub fn on_store_named(&mut self, store: Option<StoreId>) {
@@ -230,13 +185,13 @@ impl Sender {
     }
 
     pub(super) fn note_progress(&mut self, now: Time) {
-        (self.polling.progress_at, self.polling.since_progress) = (now, 0);
+        self.polling.on_progress(now);
     }
 
     /// What is still owed of them is loaded and checked again before it sends any more.
     pub(super) fn drop_transfers(&mut self, goes: impl Fn(&Transfer) -> bool) {
         for transfer in self.transfers.extract_if(.., |transfer| goes(transfer)) {
-            self.load_after = self.last_keying;
+            self.keyings.on_transfer_dropped();
             self.outbox
                 .get_mut(transfer.queue)
                 .into_iter()
@@ -263,7 +218,8 @@ impl Sender {
     /// Leaves all on disk until the recipient has said afresh what it holds. `count` is the last control frame's.
     pub fn suspend(&mut self, count: u64) {
         if self.has_transfers() {
-            (self.awaits_answer_to, self.outbox.is_outdated) = (Some(count + 1), true);
+            self.recipient.ask_afresh(count);
+            self.outbox.is_outdated = true;
         }
         self.drop_transfers(|_| true);
         if !is_planted(Bug::StockOutlivesRecipient) {
@@ -281,12 +237,13 @@ impl Sender {
     pub fn on_new_recipient(&mut self, cx: &Context, (theirs, count): (Incarnation, u64), vouched_for: Known) {
         self.outbox.on_new_recipient(cx, theirs, vouched_for);
         // What left on the recipient's card was meant for this very incarnation.
-        if std::mem::replace(&mut self.has_met, true) {
+        if self.recipient.has_met() {
             self.suspend(count);
             self.outbox.queues_mut().iter_mut().for_each(Queue::on_new_recipient);
         }
-        (self.awaits_answer_to, self.newest_ack, self.full_from) = (Some(count + 1), 0, None);
-        (self.planning, self.resumable, self.token) = Default::default();
+        self.recipient.on_new_incarnation(count);
+        self.window.forget_token();
+        self.planning = Planning::default();
         self.note_progress(cx.now);
     }
 
@@ -316,7 +273,7 @@ impl Sender {
     /// Others wait for memory. Keeps only the shares that the path will take within the horizon.
     pub fn shed(&mut self, cx: &Context) {
         let mut keep = bytes_in(cx.tuning.horizon * 2, self.assumed_kbit_s(cx));
-        let has_waited = cx.now >= self.polling.progress_at + cx.tuning.horizon;
+        let has_waited = cx.now >= self.polling.progress_at() + cx.tuning.horizon;
         for priority in Priority::ALL {
             for transfer in self.transfers.iter_mut().filter(|transfer| transfer.priority() == priority) {
                 // One that waits its turn at the recipient keeps only enough to start on.
@@ -378,7 +335,9 @@ impl Sender {
             && self.has_credit_for(&self.transfers[at], cx.tuning)
             && self.transfers[at].credit.ready_at() <= cx.now + PACE_AHEAD
         {
-            let Some(out) = self.transfers[at].next_frame((&routes, self.token), key, &mut self.rng) else { break };
+            let Some(out) = self.transfers[at].next_frame((&routes, self.window.token()), key, &mut self.rng) else {
+                break;
+            };
             let bytes = crate::wire::cost_on_link(out.frame.byte_len());
             [&mut uplink, &mut self.downlink].into_iter().for_each(|pacer| pacer.charge(cx.now, bytes));
             if !self.transfers[at].credit.spend(cx.now, out.len, bytes) {
@@ -434,12 +393,8 @@ impl Sender {
         Some((first, frame))
     }
 
-    fn has_disk_for(&self, priority: Priority) -> bool {
-        self.full_from.is_none_or(|from| priority < from)
-    }
-
     fn budgets_allow(&self, cx: &Context, priority: Priority) -> bool {
-        priority == Priority::Urgent || !(cx.room.is_budget_spent || self.is_their_budget_spent)
+        (priority == Priority::Urgent || !cx.room.is_budget_spent) && self.recipient.has_budget_for(priority)
     }
 
     /// Mail that waits for a budget is not asked after as other work is, since polls would spend the reserve.
@@ -448,7 +403,7 @@ impl Sender {
     }
 
     pub(super) fn may_go(&self, cx: &Context, priority: Priority) -> bool {
-        self.has_disk_for(priority) && self.budgets_allow(cx, priority)
+        self.recipient.has_disk_for(priority) && self.budgets_allow(cx, priority)
     }
 
     /// Leaves on disk all that may not go.
@@ -464,10 +419,10 @@ impl Sender {
         if self.is_empty() || !cx.room.may_send {
             return Time::MAX;
         }
-        let (tuning, has_work, polling) = (cx.tuning, self.has_work_within_budgets(cx), self.polling);
+        let (tuning, has_work) = (cx.tuning, self.has_work_within_budgets(cx));
         let needs_credit = self.has_unheard_wants(tuning);
-        let is_urgent =
-            self.outbox.is_outdated || has_work && (self.awaits_answer_to.is_some() || needs_credit || needs_report);
+        let is_urgent = self.outbox.is_outdated
+            || has_work && (!self.recipient.has_said_what_it_holds() || needs_credit || needs_report);
         // A transfer that is still leaving is not late, unless its next grant may wait for shares that were lost.
         let is_waiting = |transfer: &&Transfer| {
             !transfer.has_unsent() || !self.has_credit_for(transfer, tuning) && transfer.credit.has_unseen()
@@ -478,16 +433,11 @@ impl Sender {
             .filter(is_waiting)
             .filter_map(|transfer| Some(transfer.last_sent?.ack_due(lag)))
             .min();
-        let longest = if has_work { tuning.stalled_after } else { tuning.longest_quiet };
-        let poll_at =
-            polling.polled_at.max(polling.progress_at) + backoff(tuning.heartbeat, polling.since_progress, longest);
-        let wanted = if is_urgent { Time::ZERO } else { ack_due.map_or(poll_at, |due| due.min(poll_at)) };
-        let pause = polling.since_progress.checked_sub(2).map(|polls| backoff(tuning.stall, polls, longest));
-        wanted.max(pause.map_or(Time::ZERO, |pause| polling.polled_at + pause))
+        self.polling.ask_at(if is_urgent { Some(Time::ZERO) } else { ack_due }, has_work, tuning)
     }
 
     pub fn note_poll(&mut self, now: Time) {
-        (self.polling.polled_at, self.polling.since_progress) = (now, self.polling.since_progress + 1);
+        self.polling.on_poll(now);
     }
 
     pub fn offer(&mut self, cx: &mut Context, to: Incarnation) -> Offer {
@@ -506,7 +456,7 @@ impl Sender {
     pub fn trim(&mut self) {
         self.transfers.shrink_to_fit();
         self.please_link.shrink_to_fit();
-        self.resumable.shrink_to_fit();
+        self.recipient.trim();
         self.outbox.trim();
     }
 }

@@ -1,6 +1,7 @@
 //! A train on its way: from its checked ledger, through the disk, to its shares on their lanes.
 
 use super::credit::Credit;
+use super::keyings::Keyings;
 use super::wave::Wave;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::routes::Routes;
@@ -239,20 +240,20 @@ impl Transfer {
         self.cache = Cache::Some(kept.filter_map(|next| Some((next, self.share(next)?.to_vec()))).collect());
     }
 
-    /// Stores new keys, and leaves the number of that command in `last_keying`.
-    pub fn on_split(mut self, cx: &mut Context, (keys, shares): (Vec<Key>, Shares), last_keying: &mut u64) -> Self {
+    /// Stores new keys, and notes that in `stored`.
+    pub fn on_split(mut self, cx: &mut Context, (keys, shares): (Vec<Key>, Shares), stored: &mut Keyings) -> Self {
         self.cache = Cache::Whole(Arc::new(shares));
+        let mut command = 0;
         if let Stage::Checked(checked, true) = &self.stage {
             let (ledger, sharing) = (Arc::new(checked.ledger().clone()), self.manifest.sharing);
             let keying = |(key, &shape)| Keying { sharing, shape, ledger: ledger.clone(), key };
             let keyings = keys.into_iter().zip(self.manifest.train.shapes()).map(keying);
             let keyings = self.message_ids(cx.lineage.office).zip(keyings).collect();
-            *last_keying = cx.apply(Command::Key { keyings, exposure: ledger.exposure(cx.links.roster().rules()) });
+            command = cx.apply(Command::Key { keyings, exposure: ledger.exposure(cx.links.roster().rules()) });
+            stored.on_keyed(command);
         }
         self.stage = match self.stage {
-            Stage::Checked(checked, is_new) => {
-                Stage::Syncing(checked.written_as(if is_new { *last_keying } else { 0 }))
-            }
+            Stage::Checked(checked, _) => Stage::Syncing(checked.written_as(command)),
             other => other,
         };
         self

@@ -1,5 +1,6 @@
 //! The first windows: what a sender may have on its way that no grant covers.
 
+use crate::wire::Token;
 use crate::{OfficeTuning, Time};
 use splitmesh_sharing::Priority;
 
@@ -23,6 +24,9 @@ pub(super) struct FirstWindow {
     /// What no ack has covered yet: of all mail, and of urgent mail.
     spent: usize,
     urgent_spent: usize,
+    /// For shares to repeat, and the transfers that began before the first.
+    token: Token,
+    blind_transfers: u16,
 }
 
 impl FirstWindow {
@@ -31,6 +35,32 @@ impl FirstWindow {
         let own =
             if priority == Priority::Urgent { tuning.urgent_window().saturating_sub(self.urgent_spent) } else { 0 };
         self.size.saturating_sub(self.spent).max(own)
+    }
+
+    pub fn token(&self) -> Token {
+        self.token
+    }
+
+    pub fn has_token(&self) -> bool {
+        self.token != Token::default()
+    }
+
+    pub fn set_token(&mut self, token: Token) {
+        self.token = token;
+    }
+
+    /// It was an earlier incarnation's.
+    pub fn forget_token(&mut self) {
+        self.token = Token::default();
+    }
+
+    /// More transfers with no token would be proof of a flood.
+    pub fn may_begin(&self, priority: Priority, tuning: &OfficeTuning) -> bool {
+        self.has_token() || usize::from(self.blind_transfers) < tuning.first_transfers_for(priority)
+    }
+
+    pub fn on_begin(&mut self) {
+        self.blind_transfers += u16::from(!self.has_token());
     }
 
     pub fn spend(&mut self, priority: Priority, bytes: usize) {

@@ -1,0 +1,27 @@
+//! Which stream's train leaves next, and how soon a short one may.
+
+use super::queue::Queue;
+use crate::{OfficeTuning, Stream, Time};
+
+#[derive(Default)]
+pub(super) struct Departures {
+    last_stream: Option<Stream>,
+    next_at: Time,
+}
+
+impl Departures {
+    /// A short train waits until then, unless it is urgent.
+    pub fn next_at(&self) -> Time {
+        self.next_at
+    }
+
+    /// The place in `queues` of the first stream after the one that left last.
+    pub fn next_place(&self, queues: &[Queue]) -> usize {
+        self.last_stream.map_or(0, |last| queues.partition_point(|queue| queue.id.stream <= last))
+    }
+
+    pub fn on_launch(&mut self, now: Time, stream: Stream, tuning: &OfficeTuning) {
+        let saved_from = now.saturating_sub(tuning.train_gap * tuning.train_burst);
+        *self = Self { last_stream: Some(stream), next_at: self.next_at.clamp(saved_from, now) + tuning.train_gap };
+    }
+}

@@ -1,0 +1,39 @@
+//! When a sender asks after its mail. Asks that get nowhere grow rare.
+
+use crate::links::backoff;
+use crate::{OfficeTuning, Time};
+
+#[derive(Default)]
+pub(super) struct Polling {
+    progress_at: Time,
+    polled_at: Time,
+    since_progress: u32,
+}
+
+impl Polling {
+    pub fn progress_at(&self) -> Time {
+        self.progress_at
+    }
+
+    pub fn on_progress(&mut self, now: Time) {
+        (self.progress_at, self.since_progress) = (now, 0);
+    }
+
+    /// There is something new to ask, so earlier asks delay it no more.
+    pub fn end_backoff(&mut self) {
+        self.since_progress = 0;
+    }
+
+    pub fn on_poll(&mut self, now: Time) {
+        (self.polled_at, self.since_progress) = (now, self.since_progress + 1);
+    }
+
+    /// `wanted_at` is when the sender has a reason of its own to ask.
+    pub fn ask_at(&self, wanted_at: Option<Time>, has_work: bool, tuning: &OfficeTuning) -> Time {
+        let longest = if has_work { tuning.stalled_after } else { tuning.longest_quiet };
+        let poll_at = self.polled_at.max(self.progress_at) + backoff(tuning.heartbeat, self.since_progress, longest);
+        let wanted = wanted_at.map_or(poll_at, |at| at.min(poll_at));
+        let pause = self.since_progress.checked_sub(2).map(|polls| backoff(tuning.stall, polls, longest));
+        wanted.max(pause.map_or(Time::ZERO, |pause| self.polled_at + pause))
+    }
+}

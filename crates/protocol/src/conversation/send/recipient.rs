@@ -1,0 +1,82 @@
+//! What a sender has heard of its recipient's living incarnation, besides credit and the fate of its mail.
+
+use crate::Time;
+use crate::wire::{Ack, TransferAck, TransferId};
+use splitmesh_sharing::Priority;
+
+pub(super) struct Recipient {
+    has_met: bool,
+    /// The count of the frame that brought the newest ack, and when that came.
+    newest_ack: u64,
+    acked_at: Time,
+    /// The count of the first control frame whose answer tells what it holds. `None` once that has come.
+    awaits_answer_to: Option<u64>,
+    /// Transfers that it has begun, and that are not under way here.
+    resumable: Vec<TransferAck>,
+    /// It has no disk for this priority or a lower one.
+    full_from: Option<Priority>,
+    /// Its last word. That outlasts a restart there, or each would draw a first window.
+    is_budget_spent: bool,
+}
+
+impl Recipient {
+    pub fn new(now: Time) -> Self {
+        let (has_met, newest_ack, resumable, full_from, is_budget_spent) = Default::default();
+        Self { has_met, newest_ack, acked_at: now, awaits_answer_to: Some(0), resumable, full_from, is_budget_spent }
+    }
+
+    pub fn has_met(&self) -> bool {
+        self.has_met
+    }
+
+    /// `count` is the last control frame's.
+    pub fn on_new_incarnation(&mut self, count: u64) {
+        *self = Self { has_met: true, is_budget_spent: self.is_budget_spent, ..Self::new(self.acked_at) };
+        self.ask_afresh(count);
+    }
+
+    /// Only the answer to a frame after the one numbered `count` tells what it holds.
+    pub fn ask_afresh(&mut self, count: u64) {
+        self.awaits_answer_to = Some(count + 1);
+    }
+
+    pub fn has_said_what_it_holds(&self) -> bool {
+        self.awaits_answer_to.is_none()
+    }
+
+    /// `count` is that of the frame that brought it. Returns the time since the last, unless it is no newer than that.
+    pub fn on_ack(&mut self, now: Time, ack: &Ack, count: u64) -> Option<Time> {
+        if count <= self.newest_ack {
+            return None;
+        }
+        self.newest_ack = count;
+        self.awaits_answer_to.take_if(|first| ack.answers >= Some(*first));
+        self.full_from =
+            ack.full_from.map(|from| Priority::ALL.get(usize::from(from)).copied().unwrap_or(Priority::Bulk));
+        Some(now - std::mem::replace(&mut self.acked_at, now))
+    }
+
+    pub fn set_resumable(&mut self, transfers: Vec<TransferAck>) {
+        self.resumable = transfers;
+    }
+
+    pub fn resumable(&self, id: TransferId) -> Option<&TransferAck> {
+        self.resumable.iter().find(|ack| ack.id == id)
+    }
+
+    pub fn has_disk_for(&self, priority: Priority) -> bool {
+        self.full_from.is_none_or(|from| priority < from)
+    }
+
+    pub fn set_budget_spent(&mut self, is_spent: bool) {
+        self.is_budget_spent = is_spent;
+    }
+
+    pub fn has_budget_for(&self, priority: Priority) -> bool {
+        priority == Priority::Urgent || !self.is_budget_spent
+    }
+
+    pub fn trim(&mut self) {
+        self.resumable.shrink_to_fit();
+    }
+}

@@ -341,3 +341,18 @@ fn shed_frame(length: Time) -> Frame<'static> {
 fn mute_frame(target: MuteTarget, length: Time) -> Frame<'static> {
     Frame::Mute { target, seconds: length.as_millis().div_ceil(1000).try_into().unwrap_or(u16::MAX) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_table_of_tallies_forgets_its_smallest() {
+        let (mut window, most) = (Window::default(), FloodTuning::default().most_sources);
+        let source = |number: usize| (OfficeId(number as u32), Kind::Late);
+        for number in 0..=most {
+            window.tally(source(number), most).total = 1 + number.abs_diff(7) as u64;
+        }
+        assert_eq!((window.tallies.len(), window.tallies.contains_key(&source(7))), (most, false));
+    }
+}

@@ -105,7 +105,7 @@ pub(super) struct Grants {
 impl Grants {
     /// A demand lists all that the sender has yet to send. `seen` gives how much of a transfer has arrived or is lost, or
     /// `None` if it needs no more.
-    pub fn on_demand(&mut self, demand: Demand, round_trip: Time, seen: impl Fn(&Want) -> Option<u64>) {
+    pub fn on_demand(&mut self, now: Time, demand: Demand, round_trip: Time, seen: impl Fn(&Want) -> Option<u64>) {
         let before = std::mem::take(&mut self.wanted);
         for want in demand.wants {
             let Some(seen) = seen(&want).filter(|_| self.get(want.id).is_none()) else { continue };
@@ -120,6 +120,10 @@ impl Grants {
                 end: want.end,
                 extended: known.map_or(0, |known| known.extended.saturating_add(want.end.saturating_sub(known.end))),
             });
+        }
+        // A very low rate can keep a sender waiting past its grant's end, after which nothing else would review that rate.
+        for flow in self.flows.iter_mut().filter(|flow| flow.pace_kbit_s.is_some()) {
+            flow.due_at = flow.due_at.max(now);
         }
         // A queue that grants have built lengthens the round trip, and must not widen them in turn.
         self.round_trip = if before.is_empty() { round_trip } else { round_trip.min(self.round_trip) };

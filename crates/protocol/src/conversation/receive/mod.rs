@@ -189,7 +189,7 @@ impl Receiver {
             Some(partial) if partial.progress_at > expected_since => Some(partial.received()),
             Some(partial) => Some(partial.received().max(want.sent)),
         };
-        self.grants.get_or_insert_default().on_demand(demand, self.round_trip, seen);
+        self.grants.get_or_insert_default().on_demand(cx.now, demand, self.round_trip, seen);
     }
 
     pub fn stock_bytes(&self) -> usize {

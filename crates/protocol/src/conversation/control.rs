@@ -91,7 +91,7 @@ impl Conversation {
         }
         (self.heard_at, self.is_acquainted, self.report_sent) = (Some(cx.now), true, frame.report_held);
         cx.emit(Event::Answered);
-        self.sender.outbox.awaits_word = false;
+        self.sender.on_heard();
         self.their_links.crowded_window = frame.crowded_window;
         self.renamed_after.take_if(|count| frame.echo.is_some_and(|echo| echo.count > *count));
         if self.session.adopted() == Some(frame.serial) {
@@ -252,7 +252,7 @@ impl Conversation {
         if let Some(echo) = echo.filter(|_| !self.asking.is_unreachable()) {
             frame.report = Some(cx.links.report()).filter(|report| report.version != self.report_sent).cloned();
             self.report_sent = cx.links.report().version;
-            if asks && !self.sender.is_empty() && cx.room.may_send && !self.sender.outbox.awaits_word {
+            if asks && !self.sender.is_empty() && cx.room.may_send && !self.sender.awaits_word() {
                 frame.offer = Some(self.sender.offer(cx, echo.incarnation));
                 command = self.sender.last_command();
             }

@@ -5,7 +5,7 @@ use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::rig::{found, heap_of};
 use crate::{NETWORK, TICK, field_office};
 use splitmesh_protocol::store::Command;
-use splitmesh_protocol::wire::{Control, Demand, Offer, QueueOffer, TransferId, Want};
+use splitmesh_protocol::wire::{Control, Demand, Frame, Offer, QueueOffer, TransferId, Want};
 use splitmesh_protocol::{Incarnation, OfficeConfig, Time};
 use splitmesh_roster::founding::Blueprint;
 use splitmesh_sharing::Shape;
@@ -53,6 +53,16 @@ fn an_offer_of_invented_queues_is_written_only_once_and_few_are_kept() {
     assert_eq!(world.victim.durable_commands, commands);
     let kept = world.victim.tables.open().cursors.len();
     assert!((1..=most_cursors()).contains(&kept), "{kept} cursors are kept");
+}
+
+#[test]
+fn past_the_most_unfinished_transfers_a_stray_one_gives_way_to_each_new_one() {
+    let (mut world, shape) = (field_office(), Shape::new(2, 1, 1, 4096).unwrap());
+    for seq in 0..Control::MAX_TRANSFERS as u64 + 5 {
+        let body = world.thief.noise(&manifest(LIVING, seq, shape), 0, 0);
+        world.jam(&Frame::Deliver { from: STOLEN, via: None, body: &body }.encode());
+    }
+    assert_eq!(world.victim.office.status(world.now).counters.evictions, 5);
 }
 
 #[test]

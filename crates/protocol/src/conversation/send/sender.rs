@@ -84,6 +84,15 @@ impl Sender {
         self.outbox.note_losses(cx, losses);
     }
 
+    /// No offer may go before the recipient has been heard from.
+    pub fn awaits_word(&self) -> bool {
+        self.outbox.awaits_word
+    }
+
+    pub fn on_heard(&mut self) {
+        self.outbox.awaits_word = false;
+    }
+
     pub fn set_their_budget_spent(&mut self, is_spent: bool) {
         self.recipient.set_budget_spent(is_spent);
     }

@@ -83,7 +83,7 @@ impl Conversation {
     pub(super) fn send_parcels(&mut self, cx: &mut Context, needs: &mut Needs) -> Time {
         let in_touch_until = self.heard_at.map(|at| at + cx.tuning.path_memory).filter(|at| cx.now < *at);
         // The roster may be about to name the store that the peer just did. Mail for the old one would end up marked.
-        let is_other = |store| !self.sender.outbox.offers_only_to(store);
+        let is_other = |store| !self.sender.offers_only_to(store);
         let awaits_roster = in_touch_until.filter(|_| {
             self.asking.is_unreachable() && StoreId::in_roster(cx.links.roster(), cx.peer).is_some_and(is_other)
         });

@@ -89,6 +89,10 @@ impl Sender {
         self.outbox.awaits_word
     }
 
+    pub fn offers_only_to(&self, store: StoreId) -> bool {
+        self.outbox.offers_only_to(store)
+    }
+
     pub fn on_heard(&mut self) {
         self.outbox.awaits_word = false;
     }

@@ -34,7 +34,13 @@ A plain office has 8 arenas, and is done in its first minutes.
 
 Only the first was measured by itself. The other two are from their sizes. A lower trim threshold was not tried again, since [it costs CPU](store.md).
 
+## A mailbox, next
+
+With one arena, the office that is a mailbox rose from 11 to 17 MiB and came near its bound, with 4 MiB in use. Bursts of parcels had stretched the heap, and small allocations behind them kept it so. Trimming more often would not help: 3.5 MiB came back within seconds of each trim.
+So buffers are now mapped from a 64th of `memory_mb`, and not a twelfth. Side by side for six minutes, the mailbox held 13 to 14 MiB (19 in one minute) against 18 to 19, and a plain office about the same in both.
+It cost the mailbox about 10% more CPU, and the plain office 3%, at 1.6 MB/s each way. The two runs were of different ages, so that is weak evidence.
+
 ## After
 
-Thirty minutes on a busy machine passed: the member went from 18.6 to 22.2 MiB, and three plain offices from 10.4, 10.7 and 13.1 to 10.7, 10.5 and 16.9. Samples range from 15 to 30 MiB with the mail under way.
+Before that last change, thirty minutes on a busy machine passed: the member went from 18.6 to 22.2 MiB, and three plain offices from 10.4, 10.7 and 13.1 to 10.7, 10.5 and 16.9. Samples range from 15 to 30 MiB with the mail under way.
 In a second run, what was in use was 10.6 to 14.7 MiB, with no trend. A hub's 15 arenas can still keep 8 MiB each, and no hub has been aged.

@@ -1,5 +1,6 @@
 //! The store's thread. Whatever arrives while one commit syncs goes into the next.
 
+use super::accept_pace::{AcceptPace, mail_in};
 use super::announcement::Announcement;
 use super::mailbox::{Event, Mailbox};
 use super::request::{Answer, Client, Failure, Request};
@@ -36,6 +37,9 @@ pub struct Committer {
     commands: VecDeque<Command>,
     durable_commands: u64,
     clients: Vec<Client>,
+    /// They join `clients` when the pace allows.
+    large_batches: Vec<Client>,
+    pace: AcceptPace,
     /// Each commit marks these first until one succeeds, so that none can be collected as if it were sound.
     damaged: BTreeSet<MessageId>,
     stall: Option<Stall>,
@@ -60,6 +64,8 @@ impl Committer {
             commands: VecDeque::new(),
             durable_commands: 0,
             clients: Vec::new(),
+            large_batches: Vec::new(),
+            pace: AcceptPace::default(),
             damaged: BTreeSet::new(),
             stall: None,
             is_client_in_doubt: false,
@@ -80,11 +86,15 @@ impl Committer {
             if let Some(is_clean) = self.receive(requests) {
                 break is_clean;
             }
+            if self.pace.held_until(Instant::now()).is_none() {
+                self.clients.append(&mut self.large_batches);
+            }
             if !self.clients.is_empty() || self.commit_at.is_some_and(|at| at <= Instant::now()) {
                 self.commit_next()?;
             }
             self.upkeep.do_what_is_due(&mut self.store);
         };
+        self.clients.append(&mut self.large_batches);
         self.commands.extend(is_clean.then_some(Command::Stop));
         self.commit_next()?;
         while !self.commands.is_empty() && self.stall.is_none() {
@@ -96,7 +106,9 @@ impl Committer {
 
     /// Sleeps until there is work, and takes in all that has come. Once told to stop, says whether cleanly.
     fn receive(&mut self, requests: &Receiver<Vec<Request>>) -> Option<bool> {
-        let wake_at = self.commit_at.into_iter().fold(self.upkeep.due_at(&self.store), Instant::min);
+        let now = Instant::now();
+        let batches_at = (!self.large_batches.is_empty()).then(|| self.pace.held_until(now).unwrap_or(now));
+        let wake_at = self.commit_at.into_iter().chain(batches_at).fold(self.upkeep.due_at(&self.store), Instant::min);
         let first = match requests.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
             Ok(first) => first,
             Err(error) => return (error == RecvTimeoutError::Disconnected).then_some(false),
@@ -108,6 +120,9 @@ impl Committer {
                     self.commands.push_back(command);
                 }
                 Request::MapVersion(_) | Request::Load(_) => unreachable!("only a member asks this of its store"),
+                Request::Client(client) if client.operation.command().is_some_and(AcceptPace::is_large) => {
+                    self.large_batches.push(client);
+                }
                 Request::Client(client) => self.clients.push(client),
                 Request::Damaged(id) => {
                     self.commit_within(Duration::ZERO);
@@ -135,10 +150,14 @@ impl Committer {
 
     fn commit_next(&mut self) -> Result<()> {
         let mut clients = mem::take(&mut self.clients);
-        let stall = match self.commit(self.commands_that_fit(), &mut clients, None) {
+        let (commands, start) = (self.commands_that_fit(), Instant::now());
+        let mail =
+            mail_in(clients.iter().filter_map(|it| it.operation.command()).chain(self.commands.range(..commands)));
+        let stall = match self.commit(commands, &mut clients, None) {
             Ok(()) => None,
             Err(_) => self.commit_one_by_one(clients)?,
         };
+        self.pace.on_commit(mail, start, start.elapsed());
         let stall = stall.or(self.resolve_doubt().map(|cause| Stall { cause, is_lack_of_room: false }));
         let pause = if stall.is_some() { RETRY_AFTER } else { Duration::ZERO };
         self.commit_at = (!self.commands.is_empty() || stall.is_some()).then(|| Instant::now() + pause);

@@ -18,7 +18,8 @@ use std::{io, mem};
 
 /// How long a command that nobody waits on may wait for company.
 const LINGER: Duration = Duration::from_millis(30);
-/// A commit takes no more of the office's commands once it has this much, so that clients never wait behind a flood.
+/// A commit takes this much of the office's commands, or half of all that waits. Less would cap an office whose syncs
+/// are slow, and more would keep clients behind a flood, and the office idle until the commit ends.
 const COMMIT_BYTES: usize = 4 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -166,11 +167,12 @@ impl Committer {
     }
 
     fn commands_that_fit(&self) -> usize {
+        let most = COMMIT_BYTES.max(self.commands.iter().map(Command::content_len).sum::<usize>() / 2);
         let mut bytes = 0;
         let fits = |command: &&Command| {
             let before = bytes;
             bytes += command.content_len();
-            before < COMMIT_BYTES
+            before < most
         };
         self.commands.iter().take_while(fits).count()
     }

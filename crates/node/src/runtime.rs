@@ -6,7 +6,6 @@
 //!  └──reads the store through a connection of its own
 //! ```
 
-mod accept_pace;
 mod announcement;
 mod committer;
 mod driver;

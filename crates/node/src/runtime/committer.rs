@@ -1,6 +1,7 @@
 //! The store's thread. Whatever arrives while one commit syncs goes into the next.
+//!
+//! The office's memory budget bounds that. A lower cap would hold an office whose syncs are slow to so much a sync.
 
-use super::accept_pace::{AcceptPace, mail_in};
 use super::announcement::Announcement;
 use super::mailbox::{Event, Mailbox};
 use super::request::{Answer, Client, Failure, Request};
@@ -18,9 +19,6 @@ use std::{io, mem};
 
 /// How long a command that nobody waits on may wait for company.
 const LINGER: Duration = Duration::from_millis(30);
-/// A commit takes this much of the office's commands, or half of all that waits. Less would cap an office whose syncs
-/// are slow, and more would keep clients behind a flood, and the office idle until the commit ends.
-const COMMIT_BYTES: usize = 4 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 impl From<&Stall> for Failure {
@@ -38,9 +36,6 @@ pub struct Committer {
     commands: VecDeque<Command>,
     durable_commands: u64,
     clients: Vec<Client>,
-    /// They join `clients` when the pace allows.
-    large_batches: Vec<Client>,
-    pace: AcceptPace,
     /// Each commit marks these first until one succeeds, so that none can be collected as if it were sound.
     damaged: BTreeSet<MessageId>,
     stall: Option<Stall>,
@@ -65,8 +60,6 @@ impl Committer {
             commands: VecDeque::new(),
             durable_commands: 0,
             clients: Vec::new(),
-            large_batches: Vec::new(),
-            pace: AcceptPace::default(),
             damaged: BTreeSet::new(),
             stall: None,
             is_client_in_doubt: false,
@@ -87,15 +80,11 @@ impl Committer {
             if let Some(is_clean) = self.receive(requests) {
                 break is_clean;
             }
-            if self.pace.held_until(Instant::now()).is_none() {
-                self.clients.append(&mut self.large_batches);
-            }
             if !self.clients.is_empty() || self.commit_at.is_some_and(|at| at <= Instant::now()) {
                 self.commit_next()?;
             }
             self.upkeep.do_what_is_due(&mut self.store);
         };
-        self.clients.append(&mut self.large_batches);
         self.commands.extend(is_clean.then_some(Command::Stop));
         self.commit_next()?;
         while !self.commands.is_empty() && self.stall.is_none() {
@@ -107,9 +96,7 @@ impl Committer {
 
     /// Sleeps until there is work, and takes in all that has come. Once told to stop, says whether cleanly.
     fn receive(&mut self, requests: &Receiver<Vec<Request>>) -> Option<bool> {
-        let now = Instant::now();
-        let batches_at = (!self.large_batches.is_empty()).then(|| self.pace.held_until(now).unwrap_or(now));
-        let wake_at = self.commit_at.into_iter().chain(batches_at).fold(self.upkeep.due_at(&self.store), Instant::min);
+        let wake_at = self.commit_at.into_iter().fold(self.upkeep.due_at(&self.store), Instant::min);
         let first = match requests.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
             Ok(first) => first,
             Err(error) => return (error == RecvTimeoutError::Disconnected).then_some(false),
@@ -121,9 +108,6 @@ impl Committer {
                     self.commands.push_back(command);
                 }
                 Request::MapVersion(_) | Request::Load(_) => unreachable!("only a member asks this of its store"),
-                Request::Client(client) if client.operation.command().is_some_and(AcceptPace::is_large) => {
-                    self.large_batches.push(client);
-                }
                 Request::Client(client) => self.clients.push(client),
                 Request::Damaged(id) => {
                     self.commit_within(Duration::ZERO);
@@ -151,30 +135,15 @@ impl Committer {
 
     fn commit_next(&mut self) -> Result<()> {
         let mut clients = mem::take(&mut self.clients);
-        let (commands, start) = (self.commands_that_fit(), Instant::now());
-        let mail =
-            mail_in(clients.iter().filter_map(|it| it.operation.command()).chain(self.commands.range(..commands)));
-        let stall = match self.commit(commands, &mut clients, None) {
+        let stall = match self.commit(self.commands.len(), &mut clients, None) {
             Ok(()) => None,
             Err(_) => self.commit_one_by_one(clients)?,
         };
-        self.pace.on_commit(mail, start, start.elapsed());
         let stall = stall.or(self.resolve_doubt().map(|cause| Stall { cause, is_lack_of_room: false }));
         let pause = if stall.is_some() { RETRY_AFTER } else { Duration::ZERO };
         self.commit_at = (!self.commands.is_empty() || stall.is_some()).then(|| Instant::now() + pause);
         self.set_stall(stall);
         Ok(())
-    }
-
-    fn commands_that_fit(&self) -> usize {
-        let most = COMMIT_BYTES.max(self.commands.iter().map(Command::content_len).sum::<usize>() / 2);
-        let mut bytes = 0;
-        let fits = |command: &&Command| {
-            let before = bytes;
-            bytes += command.content_len();
-            before < most
-        };
-        self.commands.iter().take_while(fits).count()
     }
 
     /// Finds out what still fits, and says why the rest does not. Collecting and cancelling go on during a stall.

@@ -93,12 +93,8 @@ impl Operation {
         Ok(refusal.map_or(Ok(Vec::new()), |refusal| Err(Failure::Refused(refusal))))
     }
 
-    pub(super) fn command(&self) -> Option<&Command> {
-        if let Self::Apply(command) = self { Some(command) } else { None }
-    }
-
     pub(super) fn is_accept(&self) -> bool {
-        matches!(self.command(), Some(Command::Accept(_)))
+        matches!(self, Self::Apply(command) if matches!(**command, Command::Accept(_)))
     }
 }
 

@@ -12,6 +12,8 @@ use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 const MOST_INPUT: usize = 1 << 20;
 /// With this much waiting for a thread, the machine stops advancing.
 const MOST_OUTPUT: usize = 2 << 20;
+/// Batches of this size gain nothing from a pause between turns, which would only cap their rate.
+const LARGE_BATCH: usize = MOST_INPUT / 4 * 3;
 
 enum Input {
     Connected(PublicKey),
@@ -56,6 +58,10 @@ impl Inputs {
             }
         }
         self.frames.clear();
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.checked_bytes >= LARGE_BATCH
     }
 
     fn is_empty(&self) -> bool {
@@ -166,9 +172,10 @@ impl Handover {
         self.waiting.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn give_actions(&self, actions: &mut Vec<UnsealedAction>, turn_gap: Time) {
+    /// Says whether they were a large batch.
+    pub fn give_actions(&self, actions: &mut Vec<UnsealedAction>, turn_gap: Time) -> bool {
         if actions.is_empty() {
-            return;
+            return false;
         }
         let frame_len = |action: &UnsealedAction| {
             if let UnsealedAction::Send { frame, .. } = action { frame.byte_len() } else { 0 }
@@ -183,6 +190,7 @@ impl Handover {
         if is_first {
             self.links.wake();
         }
+        bytes >= LARGE_BATCH
     }
 
     pub fn is_behind(&self) -> bool {

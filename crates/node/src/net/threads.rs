@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow};
 use splitmesh_protocol::wire::TagChecker;
 use splitmesh_protocol::{Machine, Time, UnsealedAction};
 use splitmesh_roster::Identity;
+use std::ops::BitOr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -74,12 +75,14 @@ impl<T: Transport> LinkThreads<T> {
         self.threads.drain(..).try_for_each(join)
     }
 
-    fn hand_out(&mut self, machine: &mut impl Machine) {
+    /// Says whether any thread was given a large batch.
+    fn hand_out(&mut self, machine: &mut impl Machine) -> bool {
         while let Some(action) = machine.poll_unsealed() {
             let place = action.link().0 as usize % self.threads.len();
             self.threads[place].actions.push(action);
         }
-        self.threads.iter_mut().for_each(|each| each.handover.give_actions(&mut each.actions, machine.turn_gap()));
+        let give = |each: &mut LinkThread| each.handover.give_actions(&mut each.actions, machine.turn_gap());
+        self.threads.iter_mut().map(give).fold(false, BitOr::bitor)
     }
 
     fn sleep(&mut self, sleep: Duration) -> Result<()> {
@@ -109,8 +112,9 @@ impl<T: Transport> Carrier for LinkThreads<T> {
     }
 
     fn exchange(&mut self, machine: &mut impl Machine, due: Time) -> Result<()> {
-        self.hand_out(machine);
-        thread::sleep((self.fed_at + machine.turn_gap()).saturating_sub(self.now()));
+        if !self.hand_out(machine) && !self.inputs.iter().any(Inputs::is_large) {
+            thread::sleep((self.fed_at + machine.turn_gap()).saturating_sub(self.now()));
+        }
         let pause_ends_at = self.fed_at + LONGEST_PAUSE;
         if machine.is_backed_up() && self.now() < pause_ends_at {
             self.has_left_inputs = true;

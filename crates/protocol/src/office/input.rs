@@ -310,9 +310,9 @@ impl Machine for Office {
         self.links.poll_link()
     }
 
-    /// A message waits half a gap for each of about six turns, which adds about as much as one spaced write does.
+    /// A message waits half a gap for each of about six turns, which adds one spacing in all.
     fn turn_gap(&self) -> Time {
-        self.links.spacing() / 6
+        self.links.spacing() / 3
     }
 
     fn is_backed_up(&self) -> bool {

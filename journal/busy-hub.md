@@ -1,69 +1,119 @@
-# A busy hub's state machine
+# A busy hub
 
-**Decision.** The link threads check the tags of arriving shares. Control lanes are drawn at random, with no cache. The state machine stays one thread.
+**Decision.** The state machine stays one thread, and touches no share's bytes. A busy hub takes its turns 10 ms apart. A commit takes all that waits. Senders gather
+short trains while their recipient answers late.
+
+Unless it says otherwise, a figure is from `measure.py hub-part --seed 701 --seconds 24`: 3,000 offices and 600 relays as real processes on a 32-core AMD EPYC (family 25) virtual
+machine, built without link-time optimisation, one run each.
 
 ## The roofline
 
-Headquarters' part of ten times the mission is 1,540 messages a second, three quarters of them inward, and about 110 frames each. 0.2 ms a message is therefore 1.8 µs a frame.
-What the thread cannot avoid is one copy of each byte (150 KB a message, about 15 µs), a few look-ups for each frame (about 0.5 µs, so 55 µs), the tags of what it sends (18 µs),
-and a plan and some control frames (about 30 µs). That is about 0.12 ms.
+Headquarters' part of ten times the mission is 1,540 messages a second, three quarters of them inward, and about 110 frames each. 0.2 ms a message is 1.8 µs a frame.
 
-## Where the time went
+| what the state machine cannot hand to another thread | µs a message |
+| --- | --- |
+| Each frame: its link's and its transfer's counts, at 0.3 µs with warm caches | 33 |
+| About ten steps of a conversation that is cold, at 4 µs | 40 |
+| A plan and its check, for the quarter that leave, at 60 µs | 15 |
+| Three control frames sealed, and their lanes | 10 |
+| all | about 100, or 0.9 a frame |
 
-µs for each message, from `perf` on the simulator, counting only samples inside headquarters' `Office`: `variants.py hub-part --seed 501 --load 10 --links 10 --seconds 8`, on a busy machine.
-The simulator's other 3,600 nodes keep the caches cold, and it advances the office for every packet. Its total still agrees with the 0.4 ms that real processes had shown.
+These are estimates from profiles. Copies, tags, decoding, allocations for each frame and wake-ups are all avoidable, and were over half of the thread.
 
-| | `2091198` | with grants, and drawn lanes |
-| --- | --- | --- |
-| all | 442 | 386 |
-| tags, in and out | 77 | 73 |
-| the manifest's hash | 10 | 10 |
-| planning | 33 | 28 |
-| first contacts: X25519 and standing links | 30 | 31 |
-| picking control lanes | 8 | about 2 |
-| copying | 21 | 18 |
+## What was wrong with the case
 
-The rest is flat: no function has over 20. Our guess had been that lanes and grants led, as they do in a collapse. In a calm hub they are 2%.
+The first guess was that the other nodes fill the processors. They take 22 to 25 of the 32, and 6 to 8 were idle in every run, the collapsed ones too. **The shared disk was the larger part.**
+3,001 offices need about 550 MB/s of synced writes from it, and a machine's first run gets 220 to 270, probably because the host backs each block when it is first written.
 
-## What each change gains
+| | read of 36,483 | p50, p99 in ms | over the floor | written, MB/s |
+| --- | --- | --- | --- | --- |
+| `114b85d`, the machine's first run | 11,994 | never | | |
+| the same, its second, with 4 cores set aside for headquarters | all | 1,508, 5,379 | 20 | |
+| with shares off the thread (`4c50662`), first run | 10,698 | never | | 265 |
+| the same, all folders in memory | all | 131, 435 | **1.65** | 0 |
+| the same on the disk again, with narrower plans | all | 337, 1,286 | 4.9 | 607 |
 
-| change | µs a message | how it is known |
-| --- | --- | --- |
-| Tags and the manifest's hash of arriving shares, on the link threads | about 65 | On real processes tags fell to 18, which are those that it sends. The link threads take the work, so all CPU is the same. |
-| Drawn lanes | about 6 when calm | The table. The walk over 600 relays is now only a fallback, so the cache and its tuning value went. |
-| Whether the office is in its roster, worked out once for each update | about 9 | It was asked in every turn. From the profile; not timed afterwards. |
-| Planning: no look-up for a live link, no branch for each slot, owners counted once an operator | up to 12 | The same. |
+Real offices do not share a disk, so `--others-in /dev/shm` is the fairer case: headquarters has the disk, and the others memory.
 
-The link threads share a cache of keys. A check names the key that it used, and the office believes it only if that key is the one in force, so a revocation cannot be outrun.
+**First contact** is a small part. Mail to headquarters has a p99 of 448 ms in the first 6 s and 349 in the last. Mail from it has 1,141 and 438. We did not trace that: a first
+message waits for a challenge, and a twentieth of the offices are on satellites.
 
-## Result
+## The state machine
 
-**Both targets are missed, and one run in three collapsed.** `measure.py hub-part --drain-s 15`, with 3,000 offices and 600 relays as real processes on one 32-core AMD EPYC virtual machine, built with
-thin link-time optimisation. The two commits ran on different machines of that kind.
+The profile was flat and full of cache misses: copying arriving shares 15%, finding their transfers 10%, opening control frames 8%, `malloc` 10%, planning 7 to 10%, sealing shares 6%.
 
-| seeds 601, 602, 603 | `0be0663` | `b10265c` | target |
+| change | what it takes off the thread |
+| --- | --- |
+| Link threads parse each share and copy it into a block that the machine keeps | A copy, an allocation and two parses. Shares under 256 bytes are still packed. |
+| Link threads copy and tag the shares that leave | The same outward. A frame that must queue is sealed first, or it would keep its whole transfer in memory. |
+| Each batch is sorted by sender | A conversation is fetched once a turn, and not once a frame. |
+| A later copy of a control frame is known by its tag and length | Half of all decrypting and decoding, and seven eighths of it in a crowd. |
+| One wake-up for all of a turn's jobs | A system call for each. |
+| Link threads open control frames | 7% in the profile. |
+| Turns a third of the links' spacing apart | Wake-ups, and fetching the code into cold caches. |
+
+| ms a message, with all read | machine | link threads, all four | p50, ms |
 | --- | --- | --- | --- |
-| read within 55 s, of about 61,500 | 42,366, all, 53,477 | **23,728**, all, all | all |
-| p50, s | 28.1, 14.6, 8.2 | never, 2.8, 3.4 | |
-| p99 over the floor | never, 185, never | never, 44, 34 | 3 |
-| the state machine, ms for each message offered, its start included | 0.66, 0.68, 0.58 | 0.54, 0.45, 0.47 | 0.2 |
-| CPU of all nodes, ms a message | 18.0, 17.9, 17.3 | 19.3, 14.9, 15.1 | |
-| peak memory of headquarters, MB | 495, 492, 426 | 600, 453, 461 | 512 |
+| `114b85d`, on cores of its own | 0.390 | 0.605 | |
+| the first five changes, and turns 2.5 ms apart | 0.285 | 0.785 | 131 |
+| and control frames, and turns 10 ms apart | 0.233 | 0.720 | 156 |
 
-At 15 ms a message the nodes alone need 23 of the 32 cores, and the lab and the kernel more, so headquarters competes for its processor. No promise was broken. In the run that collapsed, 18,880 messages were still
-`sending`, and 1.37 bytes had left for each byte offered. Whether those waited in queues or were thrown away was not found out. The simulator does not show it: with a fast hub its p99 is 1.35 times the floor,
-and with 9 or 14 µs a frame all mail is read, with under 2% more bytes. An early version of grants had collapsed on all three seeds, to 7,288, 10,709 and 10,887.
+The changes were not timed one by one, since a run takes a 32-core machine, and the run at 5 ms was spoilt by its host. Longer turns cost a busy hub's mail about 25 ms. A batch of 768 KiB ends the pause,
+which would otherwise cap the rate.
 
-## What is left
+Keeping shares in their frames had a cost that we missed: each was then spilled by a write of its own. They are now joined first.
 
-On real processes at 417 messages a second, on a busy machine, the thread took 0.49 ms a message: 62 µs sleeping and waking, 50 in `malloc` (a buffer for each frame sent, freed on another
-thread), 32 copying, 31 planning, and the rest flat.
+### Conversations over threads
+
+Not built, because the thread no longer binds. At 1,520 messages a second it is 35% busy. The store's thread takes 0.21 ms a message, the API's 0.17 and each link thread 0.18, so dealing
+conversations could raise the limit by a tenth before the next thread binds. With 20 senders at their limit the machine is not among the recipient's four busiest threads. Grants, memory, the uplink's queue and the count of
+durable writes belong to all peers, and the simulator would no longer run what nodes run. [Members](members-scale.md) deal all of those threads at once.
+
+### Tried, and left out
 
 | idea | outcome |
 | --- | --- |
-| Start turns a millisecond apart while writes are spaced | 0.341 and 0.348 ms against 0.309 and 0.340, on a machine that was too busy to tell. Left out. It should gain most on a quiet one. |
-| Tag outgoing shares in the split job | A tag now covers the transfer's offset and token, which are not known then. |
-| Deal conversations over threads | Not built. Grants, memory, the uplink's queue and the count of durable writes belong to all peers. |
+| A busy hub's mail takes narrower plans: a frame priced at 10 ms, not 1.5 | Bytes a byte rose from 1.67 to 2.07. The machine took 0.282 ms against 0.285, and all nodes 16.0 against 16.1, though on a disk against in memory. |
+| Remember standing links, and agree keys on another thread | Each is under 2% of the thread. |
+| Tag outgoing shares in the split job | A tag covers the transfer's offset and token, which are not known then. |
+
+Earlier, checking tags on the link threads had saved about 65 µs a message, and drawing control lanes at random about 6. The link threads share a cache of keys. A check names the key that it used,
+and the office believes it only if that key is the one in force, so a revocation cannot be outrun.
+
+## Commits
+
+A commit took at most 4 MiB of the office's commands, so that clients would not wait behind a flood. That is a cap of 42 messages a sync. The collapsed runs read about 340 a second, which fits commits of 120 ms. The memory
+budget already bounds what can wait, so the cap went.
+
+`beside-nats`, 20 senders to one, offered 9,000 a second for 8 s, one run each, while the host took a fifth of the processors:
+
+| a commit takes | read a second | with large batches held back |
+| --- | --- | --- |
+| 4 MiB | 2,310 | 1,866 |
+| half of what waits | 2,783 | 2,405 |
+| **all** | **3,098** | |
+
+**Holding batches back failed** (PACE). A sender that keyed at least a quarter as fast as it accepted made large batches wait for up to three times their commit. Clients were accepted at 8,400 to 8,900 a second all the same, since their batches only grew.
+The 21 offices share a disk that takes 1.4 GB/s, and accepting at twice the limit uses over half of it. Only refusing mail at the rate of delivery would mend that, and a sender cannot tell this case from a thin link, where accepting at
+full speed is the point of an outbox.
+
+## A crowd of small messages
+
+`overload-crowd` has 3,000 senders write 4 KB to a hub on one core. It held 1,000 a second. Offered 3,000, it read 890, 425 and 338 in each 6 s, with 28,000 messages `sending`. Each note is over 60 frames, and a window of
+bytes lets a sender have 30 of them on their way. Links are read in equal turns, so the busiest relays' queues grow longest, and the hub spends its time on shares whose fellows are many seconds behind.
+
+So while answers are late, a short train waits for the receipt of the one before it. That is Nagle's rule, for one stream at a time, whose mail could not be delivered sooner anyway. Late means
+by 0.4 s: in the first version one lost receipt held the next message. Simulated, with 1,000 senders and a hub that takes 42 µs a frame and
+so holds 330 lone notes a second:
+
+| offered 1,650 a second | read a second, in each 3 s | in all |
+| --- | --- | --- |
+| before | 121, 233, 167, 308, 321, 303, 372, 340, 457, 555 | 9,539 |
+| two transfers with no token, not four | 131, 258, 213, 336, 430, 410, 370, 325, 465, 555 | 10,486 |
+| wait behind two late transfers | 117, 284, 671, 638, 1,400, 1,434, 1,563, 1,487, 1,469, 1,396 | 31,389 |
+| **wait behind one** | 113, 507, 724, 1,630, 1,477, 1,620, 1,413, 1,285, 606, 1,042 | 31,257 |
+
+That hub pays nothing for a message, which flatters trains. The rule moved no p50 or p99 by over 0.3% in `mission`, `field-links`, `long-bursts`, `pair-bursts`, `operator-crash` and `cunning-jammers` (simulated, 100 offices, seed 811).
 
 ## Probes
 
@@ -73,13 +123,15 @@ absent ones had their 8-lane probe in the same round. They now start at random p
 
 ## One pair
 
-A median of 10 ms with no more CPU was not reached, and nothing was built for it. The [gap between trains](beside-nats.md#cpu) trades one for the other: 11 ms for 10.8 ms of CPU, or 16 for 6.1. CPU is
-relays waking for frames, so only fewer trains save it, and a message waits half a gap on average. Keying in the commit that accepts would save about 3 ms of the 6 that are needed.
+**A median of 10 ms with no more CPU is missed.** `measure.py one-pair --seed 703 --seconds 4`, one run each:
 
-## Twenty senders at twice their limit
+| gap between trains, ms | a frame's price, ms | p50, ms | CPU a message, ms | bytes a byte |
+| --- | --- | --- | --- | --- |
+| **10** | 1.5 | 15.5 | 5.8 | 1.76 |
+| 5 | 1.5 | 11.9 | 7.5 | 1.78 |
+| 0 | 1.5 | 9.5 | 9.0 | 1.81 |
+| 5 | 20 | 12.9 | 7.0 | 2.04 |
+| 3 | 60 | 10.7 | 8.6 | 2.27 |
 
-`beside_nats.py --case fan-in --runs 1` at `b10265c` held 4,830 a second, against 2,726 for NATS syncing every write: 1.77 times, where 2 is asked. Offered twice that, it read 3,348, which is 0.69 of its best, where
-0.9 is asked. NATS read 0.62 of its own.
-
-Nothing was built for this either. The 21 offices share a disk, and senders that accept at twice the rate take it from the keys and the inbox. Slowing `accepted` to the rate of delivery would mend the figure. But a sender
-cannot tell that case from a thin link or an absent recipient, where accepting at full speed is the point of an outbox.
+Each millisecond less of waiting costs half a millisecond of CPU. The guess was that narrower trains could leave more often for the same frames, and they lie on the same line. With no gap the wait is three commits of two syncs each, and the way through
+the relays. Keying in the commit that accepts would save about 2.5 ms and overlapping a commit's syncs 1.5, by estimate, where 5.5 are needed. Neither was built: both touch what makes a ledger durable before a share leaves.

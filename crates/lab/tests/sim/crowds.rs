@@ -28,7 +28,23 @@ fn a_crowded_hub_works_off_its_backlog_without_idling() {
     let counters = sim.status(HUB).unwrap().counters;
     let work = per_frame * (counters.received_frames + counters.sent_frames) as u32;
     assert!(work > ms(3) * 800 * 2, "it was never crowded");
-    assert!(finished < work * 2, "{finished:?} for {work:?} of work");
+    // Twice the work of taking each message in frames of its own is 13 s.
+    assert!(finished < seconds(12), "{finished:?} for {work:?} of work");
+}
+
+/// One by one, each note would cost over 60 frames.
+#[test]
+fn notes_for_a_hub_that_is_offered_five_times_its_limit_travel_together() {
+    let (senders, notes) = (40, 1200);
+    let mut sim = up(&uniform_workload(12, 72, 1 + senders));
+    sim.slow_down(HUB, ms(1));
+    for note in 0..notes {
+        sim.send(1 + note % senders, HUB, 4096);
+        sim.run_for(ms(13));
+    }
+    assert_all_delivered(&mut sim, minutes(3));
+    let frames = sim.status(HUB).unwrap().counters.received_frames as usize;
+    assert!(frames < 20 * notes, "{frames} frames");
 }
 
 /// Calm, they exchange about ten.

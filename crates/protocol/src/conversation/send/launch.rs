@@ -3,7 +3,7 @@
 use super::planning::{Plan, stored_plan, train_limit};
 use super::queue::Queue;
 use super::stock::OwnStock;
-use super::transfer::Transfer;
+use super::transfer::{LastSent, Transfer};
 use super::{Path, Sender};
 use crate::conversation::context::{Context, Event};
 use crate::conversation::peer_links::Basis;
@@ -86,6 +86,7 @@ impl Sender {
             queue.id.stream.priority() == priority
                 && queue.has_unsent()
                 && !self.leaves_to_mailbox(cx, queue)
+                && !self.awaits_late_receipt(cx, path, queue)
                 && !self.outbox.earlier(*at).any(Queue::has_unsent)
                 && (is_known || is_all_new() && (!path.is_stranger || cx.room.may_speculate))
         };
@@ -93,6 +94,18 @@ impl Sender {
         let waiting = (0..queues.len()).filter(|at| queues[*at].launch_bytes > 0);
         let after = self.departures.next_place(queues);
         waiting.chain(after..queues.len()).chain(0..after).find(may_go)
+    }
+
+    /// A recipient that answers late may be short of time for frames, and a short train costs as many as a full one.
+    /// So new mail gathers until the mail before it, which it cannot be delivered ahead of anyway, has its receipt.
+    fn awaits_late_receipt(&self, cx: &Context, path: &Path, queue: &Queue) -> bool {
+        let is_short = !queue.has_unloaded() && queue.ready_bytes() < cx.tuning.prompt_train;
+        let overdue = |sent: LastSent| cx.now.saturating_sub(sent.ack_due(Time::ZERO));
+        let is_late = |it: &Transfer| {
+            it.last_sent.map_or(path.lag, |sent| overdue(sent).max(path.lag)) > cx.tuning.queue_target * 4
+        };
+        let mut earlier = self.transfers.iter().filter(|it| it.queue == queue.id && it.permit().is_some());
+        is_short && queue.id.stream.priority() != Priority::Urgent && queue.is_next_unkeyed() && earlier.any(is_late)
     }
 
     /// Starts one transfer, or the load that it needs. `None` if no more can start now.

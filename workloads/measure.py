@@ -124,9 +124,11 @@ class Bench:
             kind, *options = self.variant
             generate = [sys.executable, str(HERE / "variants.py"), kind, str(workload), f"--seed={self.seed}"]
             play = [str(self.lab), *self.verb, str(workload), f"--out={record}", *self.options]
-            hub = Path(folder, "hub").resolve()
-            hub.mkdir()
-            play += [f"--data={others}", f"--first-office-data={hub}"] if self.verb == ["run"] else []
+            hub = record / "lab-nodes.tmp"
+            if self.others_in:
+                hub = Path(folder, "hub")
+                hub.mkdir()
+                play += [f"--data={others}", f"--first-office-data={hub}"]
             if status := subprocess.run([*generate, *options, *more], stdout=sys.stderr).returncode:
                 sys.exit(status)
             cores = sorted(os.sched_getaffinity(0))
@@ -377,7 +379,9 @@ def main() -> None:
         options = f"{re.sub(r'--drain-s [0-9]+', '', options)} --drain-s {args.drain_s}"
     verb = ["sim", f"--seed={args.seed}", "--idle-s=0"] if args.simulate else ["run"]
     arguments = variant.split() + overrides, options.split()
-    bench = Bench(args.lab, verb, args.seed, args.scratch, *arguments, args.played, args.own_cores, args.others_in)
+    bench = Bench(
+        args.lab, verb, args.seed, args.scratch.resolve(), *arguments, args.played, args.own_cores, args.others_in
+    )
     figures = (one_rate if args.once else compute)(bench)
     for name, value in figures.items():
         print(f"{args.case} {name} {value:.3f}")

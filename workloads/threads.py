@@ -23,8 +23,9 @@ class Sample:
 
 
 def first_office(folder: Path) -> int | None:
-    """Its process id, from where its own folder lies."""
-    wanted = f"--dir {folder.resolve()}/"
+    """Its process id. The lab numbers the nodes' folders in `folder`, and only an office has a token."""
+    numbers = [int(token.parent.name) for token in folder.glob("*/token")]
+    wanted = f"--dir {folder}/{min(numbers, default='none')} "
     found = subprocess.run(["pgrep", "-f", "--", wanted], stdout=subprocess.PIPE, text=True).stdout.split()
     return int(found[0]) if found else None
 

@@ -12,7 +12,7 @@ const HUB: usize = 0;
 
 /// Asks arrive after the shares that they were for. Grants for those used to lie idle while the rest waited.
 #[test]
-fn a_crowded_hub_works_off_its_backlog_without_idling() {
+fn a_crowded_hub_works_off_its_backlog_within_twelve_seconds() {
     let (senders, per_frame) = (200, Duration::from_micros(100));
     let mut sim = Sim::new(&uniform_workload(12, 72, 1 + senders), Options::new(1)).unwrap();
     sim.configure(HUB, |config| config.memory_bytes = 2 << 20);

@@ -20,10 +20,10 @@ All mail was read, with no breach. Waits are for mail due in the 10 s after the 
 | 3 | 37.5 MB/s | 28 | silent | 1.2 | **2.17** | **3.5** |
 | 4 | 37.5 MB/s | 36 | killed | 0.1 | **1.36** | 1.3 |
 
-The view changes as fast with full links as without. In the runs with a kill and a cap, the longest wait came 5 s or more after the death. In the third row, those due in the first 6 s waited at most 0.24 s.
+The view changes as fast with full links as without. In the third row, sends due in the first 6 s waited at most 0.24 s, and the longest wait came later. In the fourth, they waited up to 2 s from the first second to the last.
 
-Each of three members took in 0.88 bytes for a byte of mail, as predicted. Each of two took in 1.42, since every body then crosses to the other. So the capped links can carry 43 MB/s with three, and 26 with two: **62%, where the target asks for 75%.**
-The 28 MB/s is already above that, and a queue must grow. With four members each took in 0.65, and the three that were left 0.88, which is 74%. No failover can meet that target with three members whose links bind, and four are on the edge.
+Each of three members took in 0.88 bytes for a byte of mail, as predicted. Each of two took in 1.32, since the same bytes come through fewer links. So the capped links can carry 43 MB/s with three, and 28 with two: **two thirds, where the target asks for three quarters.**
+The runs at 28 MB/s are at that limit, so their queue never drained. With four members each took in 0.65, and the three that were left 0.88, which is three quarters. So where links bind and the best rate is near their roofline, three members cannot meet the target, and four are on the edge.
 
 Accepting with one copy while a member is away would lift that limit, and lose confirmed mail at the next lost disk. It was not built. Finding a silent leader sooner than 1 s was not tried, since a stall of half a second must not depose one.
 

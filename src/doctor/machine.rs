@@ -112,7 +112,7 @@ fn judge_disk(free: u64, trial: Option<io::Error>, store: Option<&StoreStatus>) 
 pub fn office_process(folder: &Folder, api: SocketAddr, answer: &Result<Status>) -> Finding {
     match answer {
         Ok(_) => Finding::good("process", format!("running, with its API on {api}")),
-        Err(error) => silent(folder, "office", ("api", api), &format!("{error:#}")),
+        Err(error) => silent(folder, "office", "api", api, &format!("{error:#}")),
     }
 }
 
@@ -126,8 +126,8 @@ pub fn relay_process(
     let answers_at = |address: &str| prober.fault_at(address, key).is_none();
     let second = settings.second_listen.map(|second| ("second_listen", second));
     let mut listeners = std::iter::once(("listen", settings.listen)).chain(second);
-    if let Some(listener) = listeners.find(|(_, address)| !answers_at(&local_address(*address).to_string())) {
-        return silent(folder, "relay", listener, &format!("{} does not prove its key", listener.1));
+    if let Some((setting, address)) = listeners.find(|(_, address)| !answers_at(&local_address(*address).to_string())) {
+        return silent(folder, "relay", setting, address, &format!("{address} does not prove its key"));
     }
     let own = roster.relays().filter(|(_, relay)| relay.key == key);
     match own.flat_map(|(_, relay)| relay.addresses()).find(|address| !answers_at(address)) {
@@ -141,7 +141,7 @@ pub fn relay_process(
 }
 
 /// Why a node gives no answer at the address in one of its settings. Only the folder's lock shows that it runs.
-fn silent(folder: &Folder, role: &str, (setting, address): (&str, SocketAddr), seen: &str) -> Finding {
+fn silent(folder: &Folder, role: &str, setting: &str, address: SocketAddr, seen: &str) -> Finding {
     if folder.lock().is_err() {
         let advice = "Restart it if it is stuck, or if its settings or its token have changed since it started.";
         return Finding::bad("process", "not_answering", format!("the {role} is running, but {seen}"), advice);
@@ -179,7 +179,7 @@ mod tests {
     #[test]
     fn an_address_of_another_machine_is_not_taken_for_a_taken_port() {
         let folder = tempfile::tempdir().unwrap();
-        let finding = silent(&Folder::at(folder.path()), "office", ("api", "192.0.2.1:7480".parse().unwrap()), "");
+        let finding = silent(&Folder::at(folder.path()), "office", "api", "192.0.2.1:7480".parse().unwrap(), "");
         assert_eq!(finding.problem, Some("bad_address"));
     }
 }

@@ -46,7 +46,7 @@ impl Process {
 /// Replaces the replica with one that has applied `last`.
 pub async fn pull(process: &Process, source: MemberId, last: LogId) -> io::Result<()> {
     let address = process.peers.addresses().remove(&source).ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let link = process.peers.dial((&address, Traffic::Content), Some(source), process.tuning.replica_patience);
+    let link = process.peers.dial(&address, Traffic::Content, Some(source), process.tuning.replica_patience);
     let call = async |request| match link.call(&request, Bytes::new()).await? {
         (Reply::Done, piece) => Some(piece),
         _ => None,

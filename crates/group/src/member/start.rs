@@ -94,10 +94,9 @@ async fn run_raft(process: &Process) -> String {
 
 async fn look_for_twin(process: &Process) {
     let me = process.me;
-    let link =
-        process
-            .dialler
-            .dial((&process.seat.address, Traffic::Log), process.tuning.control_patience, move |who| who.member == me);
+    let link = process
+        .dialler
+        .dial(&process.seat.address, Traffic::Log, process.tuning.control_patience, move |who| who.member == me);
     if let Some((Reply::Pulse(pulse), _)) = link.call(&Request::Pulse, Bytes::new()).await
         && pulse.process != process.id
     {
@@ -171,7 +170,7 @@ impl Poller<'_> {
         let link = self
             .links
             .entry(address)
-            .or_insert_with_key(|address| peers.dial((address, Traffic::Log), None, tuning.control_patience));
+            .or_insert_with_key(|address| peers.dial(address, Traffic::Log, None, tuning.control_patience));
         link.call(&Request::Poll, Bytes::new())
     }
 }

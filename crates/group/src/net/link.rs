@@ -70,7 +70,8 @@ impl Dialler {
     /// connection goes silent under a call.
     pub fn dial(
         &self,
-        (address, traffic): (&str, Traffic),
+        address: &str,
+        traffic: Traffic,
         patience: Duration,
         admit: impl FnOnce(Speaker) -> bool + Send + 'static,
     ) -> Link {

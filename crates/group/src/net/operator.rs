@@ -51,7 +51,7 @@ impl Operator {
     async fn call(&self, address: &str, request: &Request) -> Option<(Reply, Bytes)> {
         let tuning = &self.dialler.tuning;
         let patience = if matches!(request, Request::Status) { tuning.control_patience } else { tuning.disk_patience };
-        let link = self.dialler.dial((address, Traffic::Log), patience, |_| true);
+        let link = self.dialler.dial(address, Traffic::Log, patience, |_| true);
         link.call(request, Bytes::new()).await
     }
 

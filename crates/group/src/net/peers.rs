@@ -88,7 +88,7 @@ impl Peers {
                 Lane::Log => (Traffic::Log, tuning.disk_patience),
                 Lane::Ask | Lane::Transfer(_) => (Traffic::Content, FOR_EVER),
             };
-            let mut link = self.dial((address, traffic), Some(member), patience);
+            let mut link = self.dial(address, traffic, Some(member), patience);
             if let Some(broken) = link.broken.take().filter(|_| lane == Lane::Control) {
                 let breaks = self.breaks.clone();
                 spawn(async move { _ = broken.await.map(|how| breaks.send((member, how))) });
@@ -117,9 +117,15 @@ impl Peers {
     }
 
     /// A link for the caller alone, to `member` or to whoever is at the address.
-    pub fn dial(self: &Arc<Self>, to: (&str, Traffic), member: Option<MemberId>, patience: Duration) -> Link {
+    pub fn dial(
+        self: &Arc<Self>,
+        address: &str,
+        traffic: Traffic,
+        member: Option<MemberId>,
+        patience: Duration,
+    ) -> Link {
         let (peers, meetings) = (Arc::downgrade(self), *self.meetings.borrow());
-        self.dialler.dial(to, patience, move |speaker| {
+        self.dialler.dial(address, traffic, patience, move |speaker| {
             member.is_none_or(|member| member == speaker.member)
                 && peers.upgrade().is_some_and(|peers| peers.meet(&speaker, meetings))
         })

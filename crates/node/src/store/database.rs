@@ -141,30 +141,32 @@ impl Database {
     }
 
     /// Runs a query whose first column is a sealed row.
-    pub fn all<T: DeserializeOwned>(&self, query: (&str, impl Params), what: &str) -> Result<Vec<T>> {
+    pub fn all<T: DeserializeOwned>(&self, sql: &str, params: impl Params, what: &str) -> Result<Vec<T>> {
         let mut found = Vec::new();
-        for_each(self, query, |columns| self.cipher.unseal(blob(columns, 0)?, what).map(|row| found.push(row)))?;
+        for_each(self, sql, params, |columns| self.cipher.unseal(blob(columns, 0)?, what).map(|row| found.push(row)))?;
         Ok(found)
     }
 
     /// A damaged index can lead to sound rows that are the wrong ones, so each has to agree.
     pub fn find_all<T: DeserializeOwned>(
         &self,
-        query: (&str, impl Params),
+        sql: &str,
+        params: impl Params,
         what: &str,
         is_wanted: impl Fn(&T) -> bool,
     ) -> Result<Vec<T>> {
-        let rows = self.all(query, what)?;
+        let rows = self.all(sql, params, what)?;
         if rows.iter().all(is_wanted) { Ok(rows) } else { Err(misfiled(what)) }
     }
 
     pub fn find<T: DeserializeOwned>(
         &self,
-        query: (&str, impl Params),
+        sql: &str,
+        params: impl Params,
         what: &str,
         is_wanted: impl Fn(&T) -> bool,
     ) -> Result<Option<T>> {
-        Ok(self.find_all(query, what, is_wanted)?.pop())
+        Ok(self.find_all(sql, params, what, is_wanted)?.pop())
     }
 
     /// Leaves out the pages that wait to be reused.
@@ -187,7 +189,8 @@ pub fn misfiled(what: &str) -> Error {
 
 pub fn for_each(
     db: &Connection,
-    (sql, params): (&str, impl Params),
+    sql: &str,
+    params: impl Params,
     mut visit: impl FnMut(&Row) -> Result<()>,
 ) -> Result<()> {
     let mut statement = db.prepare_cached(sql)?;
@@ -216,7 +219,7 @@ pub fn check_structure(db: &Connection, table: &str) -> Result<()> {
 pub fn scan(db: &Connection, table: &str, expected: u64, mut visit: impl FnMut(&Row) -> Result<bool>) -> Result<()> {
     check_structure(db, table)?;
     let (sql, mut found) = (format!("SELECT row, * FROM {table} ORDER BY 2"), 0);
-    for_each(db, (&sql, []), |columns| visit(columns).map(|counts| found += u64::from(counts)))?;
+    for_each(db, &sql, [], |columns| visit(columns).map(|counts| found += u64::from(counts)))?;
     if found != expected {
         return Err(Error::damaged(format!("the table `{table}` has {found} rows of {expected}")));
     }

@@ -57,8 +57,8 @@ fn name_column(cipher: &Cipher, name: &str) -> i64 {
 
 impl Database {
     pub fn document(&self, name: &str) -> Result<Option<Document>> {
-        let query = ("SELECT row FROM documents WHERE name = ?", [name_column(&self.cipher, name)]);
-        self.find(query, Document::WHAT, |document: &Document| document.name == name)
+        let (sql, params) = ("SELECT row FROM documents WHERE name = ?", [name_column(&self.cipher, name)]);
+        self.find(sql, params, Document::WHAT, |document: &Document| document.name == name)
     }
 }
 

@@ -27,8 +27,8 @@ pub fn orders(span: u64) -> RangeInclusive<u64> {
 }
 
 fn decode<T>(db: &Database, span: u64, decode: impl Fn(&Block) -> Option<Vec<T>>) -> Result<Vec<T>> {
-    let query = ("SELECT row FROM history WHERE span = ?", [span]);
-    let Some(block) = db.find(query, WHAT, |block: &Block| block.span == span)? else { return Ok(Vec::new()) };
+    let (sql, params) = ("SELECT row FROM history WHERE span = ?", [span]);
+    let Some(block) = db.find(sql, params, WHAT, |block: &Block| block.span == span)? else { return Ok(Vec::new()) };
     decode(&block).ok_or_else(|| Error::damaged(format!("{WHAT} is malformed")))
 }
 

@@ -45,7 +45,7 @@ pub fn insert_row(db: &Database, order: u64, key: [u8; 16], row: &[u8]) -> Resul
 /// the keys that have expired by `now` have been deleted yet.
 pub fn first_use(db: &Database, key: [u8; 16], now: Time) -> Result<Option<(MessageId, [u8; 16])>> {
     let (wanted, mut found) = (prefix(db, key), None);
-    for_each(db, ("SELECT row, ord FROM keys WHERE prefix = ?", [wanted]), |columns| {
+    for_each(db, "SELECT row, ord FROM keys WHERE prefix = ?", [wanted], |columns| {
         let (order, stored, fingerprint): (u64, _, _) = db.cipher.unseal(blob(columns, 0)?, WHAT)?;
         if order != columns.get::<_, u64>(1)? || prefix(db, stored) != wanted {
             return Err(misfiled(WHAT));

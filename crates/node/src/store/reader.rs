@@ -193,7 +193,7 @@ impl Reader {
         let _snapshot = filter.channels.map(|_| self.db.unchecked_transaction()).transpose()?;
         for channel in filter.channels.unwrap_or(&[None]) {
             let values = params![after, cipher.channel_column(channel), sender, as_column(limit as u64)];
-            rows.extend(self.db.all((&sql, values), InboxRow::WHAT)?);
+            rows.extend(self.db.all(&sql, values, InboxRow::WHAT)?);
         }
         Ok(first_page(rows, |row| row.message.order, filter.newest_first, limit))
     }
@@ -210,7 +210,7 @@ impl Reader {
         for channel in columns {
             let mut sender = Some(i64::MIN);
             while let Some(from) = sender
-                && let Some(head) = self.db.all::<InboxRow>((sql, [channel, from]), InboxRow::WHAT)?.pop()
+                && let Some(head) = self.db.all::<InboxRow>(sql, [channel, from], InboxRow::WHAT)?.pop()
             {
                 sender = self.db.cipher.sender_column(head.message.id.from).max(from).checked_add(1);
                 heads.push(head);
@@ -309,7 +309,7 @@ impl Reader {
     /// Sorted. Names are encrypted, so this reads them all.
     pub fn document_names(&self, prefix: &str) -> Result<Vec<String>> {
         let mut names = Vec::new();
-        for_each(&self.db, ("SELECT row FROM documents", []), |columns| {
+        for_each(&self.db, "SELECT row FROM documents", [], |columns| {
             let Document { name, .. } = self.db.cipher.unseal(blob(columns, 0)?, Document::WHAT)?;
             names.extend(name.starts_with(prefix).then_some(name));
             Ok(())

@@ -69,7 +69,7 @@ impl NewStore {
     pub fn copy_plain_tables(&self, old: &Connection) -> Result<()> {
         for (table, width) in [("runs", 3), ("expiries", 3), ("forgotten_early", 2)] {
             let insert = format!("INSERT INTO {table} VALUES ({})", vec!["?"; width].join(", "));
-            for_each(old, (&format!("SELECT * FROM {table}"), []), |columns| {
+            for_each(old, &format!("SELECT * FROM {table}"), [], |columns| {
                 let values = (0..width).map(|at| columns.get::<_, Value>(at)).collect::<rusqlite::Result<Vec<_>>>()?;
                 self.db.change(&insert, params_from_iter(values)).map(drop)
             })?;

@@ -59,7 +59,7 @@ fn for_each_sound<T: serde::de::DeserializeOwned>(
     sql: &str,
     mut visit: impl FnMut(T, &rusqlite::Row) -> Result<()>,
 ) -> Result<()> {
-    for_each(old, (sql, []), |columns| match old.cipher.unseal(blob(columns, 0)?, "a row of the history") {
+    for_each(old, sql, [], |columns| match old.cipher.unseal(blob(columns, 0)?, "a row of the history") {
         Ok(row) => visit(row, columns),
         Err(error) => {
             tracing::warn!(%error, "a damaged row is left out");

@@ -382,38 +382,38 @@ pub fn as_column(bound: u64) -> i64 {
 
 impl Database {
     pub fn totals(&self) -> Result<Totals> {
-        let totals = self.all(("SELECT row FROM totals", []), "the row of totals")?.pop();
+        let totals = self.all("SELECT row FROM totals", [], "the row of totals")?.pop();
         totals.ok_or_else(|| Error::damaged("the row of totals is missing"))
     }
 
     /// Finds a settled message too, until it is packed.
     pub fn sent(&self, id: MessageId) -> Result<Option<OutboxRow>> {
-        let query = ("SELECT row FROM sent WHERE conversation = ? AND seq = ?", self.cipher.id_columns(id));
-        self.find(query, OutboxRow::WHAT, |row: &OutboxRow| row.message.id == id)
+        let (sql, params) = ("SELECT row FROM sent WHERE conversation = ? AND seq = ?", self.cipher.id_columns(id));
+        self.find(sql, params, OutboxRow::WHAT, |row: &OutboxRow| row.message.id == id)
     }
 
     pub fn sent_by_order(&self, order: u64) -> Result<Option<OutboxRow>> {
-        let query = ("SELECT row FROM sent WHERE ord = ?", [order]);
-        self.find(query, OutboxRow::WHAT, |row: &OutboxRow| row.message.order == order)
+        let (sql, params) = ("SELECT row FROM sent WHERE ord = ?", [order]);
+        self.find(sql, params, OutboxRow::WHAT, |row: &OutboxRow| row.message.order == order)
     }
 
     /// The first `limit` that are unsettled, by position.
     pub fn queued(&self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<OutboxRow>> {
         let sql = "SELECT row FROM sent WHERE queue = ? AND position >= ? AND position < ? ORDER BY position LIMIT ?";
         let values = (self.cipher.queue_column(queue), as_column(positions.start), as_column(positions.end), limit);
-        self.find_all((sql, values), OutboxRow::WHAT, |OutboxRow { message, .. }| {
+        self.find_all(sql, values, OutboxRow::WHAT, |OutboxRow { message, .. }| {
             message.queue() == queue && positions.contains(&message.position) && !message.progress.is_settled()
         })
     }
 
     pub fn in_inbox(&self, id: MessageId) -> Result<Option<InboxRow>> {
-        let query = ("SELECT row FROM inbox WHERE conversation = ? AND seq = ?", self.cipher.id_columns(id));
-        self.find(query, InboxRow::WHAT, |row: &InboxRow| row.message.id == id)
+        let (sql, params) = ("SELECT row FROM inbox WHERE conversation = ? AND seq = ?", self.cipher.id_columns(id));
+        self.find(sql, params, InboxRow::WHAT, |row: &InboxRow| row.message.id == id)
     }
 
     pub fn record(&self, key: RecordKey) -> Result<Option<Record>> {
-        let query = ("SELECT row FROM records WHERE key = ?", [self.cipher.record_column(&key)]);
-        self.find(query, Record::WHAT, |record: &Record| record.key() == key)
+        let (sql, params) = ("SELECT row FROM records WHERE key = ?", [self.cipher.record_column(&key)]);
+        self.find(sql, params, Record::WHAT, |record: &Record| record.key() == key)
     }
 
     pub fn replication(&self) -> Result<Option<Replication>> {
@@ -430,12 +430,12 @@ impl Database {
     /// Every row of one table.
     pub fn visit<T: Filed>(&self, mut visit: impl FnMut(T)) -> Result<()> {
         let sql = format!("SELECT row FROM {}", T::TABLE);
-        for_each(self, (&sql, []), |columns| self.cipher.unseal(blob(columns, 0)?, T::WHAT).map(&mut visit))
+        for_each(self, &sql, [], |columns| self.cipher.unseal(blob(columns, 0)?, T::WHAT).map(&mut visit))
     }
 
     pub fn ledger(&self, number: u64) -> Result<Ledger> {
-        let query = ("SELECT row FROM ledgers WHERE number = ?", [number]);
-        let found = self.find(query, "a ledger", |(stored, _): &(u64, Ledger)| *stored == number)?;
+        let (sql, params) = ("SELECT row FROM ledgers WHERE number = ?", [number]);
+        let found = self.find(sql, params, "a ledger", |(stored, _): &(u64, Ledger)| *stored == number)?;
         found.map(|(_, ledger)| ledger).ok_or_else(|| Error::damaged("a ledger is missing"))
     }
 

@@ -108,7 +108,7 @@ impl Tables for Commit<'_> {
     fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<OutboxRow>> {
         let sql = "SELECT row FROM sent WHERE deadline BETWEEN ? AND ? ORDER BY deadline, ord LIMIT ?";
         let values = (deadline_column(*deadlines.start()), deadline_column(*deadlines.end()), limit);
-        self.store.db.find_all((sql, values), OutboxRow::WHAT, |OutboxRow { message, .. }| {
+        self.store.db.find_all(sql, values, OutboxRow::WHAT, |OutboxRow { message, .. }| {
             message.progress == Progress::Pending && deadlines.contains(&message.deadline)
         })
     }

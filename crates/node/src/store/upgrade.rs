@@ -155,7 +155,7 @@ impl Copy<'_> {
     }
 
     fn settled(&mut self) -> Result<()> {
-        for_each(self.old, ("SELECT row, ord, id, stage FROM settled", []), |columns| {
+        for_each(self.old, "SELECT row, ord, id, stage FROM settled", [], |columns| {
             if let Ok(row) = unchecksummed(blob(columns, 0)?, OutboxRow::WHAT) {
                 return self.sent(row);
             }
@@ -179,7 +179,7 @@ impl Copy<'_> {
     }
 
     fn first_keys(&self) -> Result<()> {
-        for_each(self.old, ("SELECT row, ord, key FROM retries", []), |columns| {
+        for_each(self.old, "SELECT row, ord, key FROM retries", [], |columns| {
             let row = unchecksummed(blob(columns, 0)?, "").ok();
             let sound = row.map(|RetryRow { key, fingerprint, .. }| RetryKey { key, fingerprint });
             self.key(columns.get(1)?, sound, columns.get(2).unwrap_or_default())
@@ -188,17 +188,17 @@ impl Copy<'_> {
 
     fn history(&self) -> Result<()> {
         let cipher = &self.new.db.cipher;
-        for_each(self.old, ("SELECT row, ord FROM keys", []), |columns| {
+        for_each(self.old, "SELECT row, ord FROM keys", [], |columns| {
             let (row, order) = (blob(columns, 0)?, columns.get(1)?);
             self.key(order, released::retry_key(order, row), row.first_chunk().copied().unwrap_or_default())
         })?;
-        for_each(self.old, ("SELECT row, span, uncollected FROM history", []), |columns| {
+        for_each(self.old, "SELECT row, span, uncollected FROM history", [], |columns| {
             let block = unchecksummed(blob(columns, 0)?, "").ok().and_then(range_coded::Block::repack);
             let block = block.map(|block| cipher.seal(&block));
             let values = (columns.get::<_, i64>(1)?, columns.get::<_, Value>(2)?, block.unwrap_or_default());
             self.new.db.change("INSERT INTO history VALUES (?, ?, ?)", values).map(drop)
         })?;
-        for_each(self.old, ("SELECT * FROM history_index", []), |columns| {
+        for_each(self.old, "SELECT * FROM history_index", [], |columns| {
             self.new.db.index_block(OfficeId(columns.get(0)?), columns.get(1)?, columns.get(2)?)
         })?;
         self.new.copy_plain_tables(self.old)

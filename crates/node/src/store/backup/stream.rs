@@ -91,7 +91,7 @@ impl<W: Write> EntryWriter<W> {
     }
 
     pub fn send_table(&mut self, db: &Connection, table: usize, name: &str) -> Result<()> {
-        for_each(db, (&format!("SELECT * FROM {name}"), []), |row| {
+        for_each(db, &format!("SELECT * FROM {name}"), [], |row| {
             self.add_row(table, row)?;
             Ok(self.send()?)
         })

@@ -90,7 +90,7 @@ impl Commit<'_> {
     fn unpacked(&self, span: u64) -> Result<Vec<OutboxRow>> {
         let (db, mut sound) = (&self.store.db, Vec::new());
         let sql = "SELECT row, ord FROM sent WHERE ord BETWEEN ? AND ? AND queue IS NULL";
-        for_each(db, (sql, orders(span).into_inner()), |columns| {
+        for_each(db, sql, orders(span).into_inner(), |columns| {
             let (order, row) = (columns.get::<_, u64>(1)?, db.cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT));
             sound.extend(
                 row.ok().filter(|OutboxRow { message, .. }| message.order == order && message.progress.is_settled()),

@@ -19,11 +19,11 @@ const WHAT: &str = "a row of the catalog of copies";
 
 impl Database {
     pub(in crate::store) fn blob(&self, address: Address) -> Result<Option<Blob>> {
-        self.find(("SELECT row FROM copies WHERE address = ?", [address]), WHAT, |blob: &Blob| blob.address == address)
+        self.find("SELECT row FROM copies WHERE address = ?", [address], WHAT, |blob: &Blob| blob.address == address)
     }
 
     pub(in crate::store) fn blobs(&self, from: Address, limit: usize) -> Result<Vec<Blob>> {
-        self.all(("SELECT row FROM copies WHERE address >= ? ORDER BY address LIMIT ?", (from, limit)), WHAT)
+        self.all("SELECT row FROM copies WHERE address >= ? ORDER BY address LIMIT ?", (from, limit), WHAT)
     }
 
     pub(in crate::store) fn has_blobs(&self) -> Result<bool> {
@@ -31,8 +31,8 @@ impl Database {
     }
 
     pub(in crate::store) fn visit_blobs(&self, mut visit: impl FnMut(Blob) -> Result<()>) -> Result<()> {
-        let query = ("SELECT row FROM copies ORDER BY address", []);
-        database::for_each(self, query, |columns| visit(self.cipher.unseal(blob(columns, 0)?, WHAT)?))
+        let (sql, params) = ("SELECT row FROM copies ORDER BY address", []);
+        database::for_each(self, sql, params, |columns| visit(self.cipher.unseal(blob(columns, 0)?, WHAT)?))
     }
 }
 

@@ -97,7 +97,7 @@ pub fn upgrade(db: &Database, dir: Option<&Path>) -> Result<()> {
     if database::format(db)? != 3 {
         return Ok(());
     }
-    let old = db.all::<Totals>(("SELECT row FROM totals", []), "the row of totals")?.pop();
+    let old = db.all::<Totals>("SELECT row FROM totals", [], "the row of totals")?.pop();
     let old = old.ok_or_else(|| Error::damaged("the row of totals is missing"))?;
     dir.map(|dir| CommitCount::open(dir, old.commits)).transpose()?;
     tracing::info!(format = database::FORMAT, "upgrading the store");
@@ -135,7 +135,7 @@ fn rewrite<Old: serde::de::DeserializeOwned, New: Filed>(
     let (write, mut from) = (format!("UPDATE {} SET row = ? WHERE rowid = ?", New::TABLE), Some(i64::MIN));
     while let Some(first) = from.take() {
         let mut page = Vec::new();
-        for_each(db, (&read, [first]), |columns| {
+        for_each(db, &read, [first], |columns| {
             let key: i64 = columns.get(1)?;
             from = key.checked_add(1);
             page.extend(db.cipher.unseal(blob(columns, 0)?, New::WHAT).ok().map(|old: Old| (key, old)));

@@ -512,7 +512,19 @@ def encrypted(facts: Facts) -> Breaches:
 
 def erased(facts: Facts) -> Breaches:
     for fault in (fault for fault in facts.history.faults if fault.kind == "residue"):
-        yield f"{fault.node} was not erased, though its office held no mail"
+        office = fault.office.split()[0]
+        admitted = " in arriving-" in fault.node and may_await_lost_mail(facts, office)
+        yield f"{ADMITTED * admitted}{fault.node} was not erased, though its office held no mail"
+
+
+def may_await_lost_mail(facts: Facts, office: str) -> bool:
+    """A sender has been rolled back, and written since only through a mailbox. What it had begun is kept for a day."""
+    last_rollbacks = {fault.node: fault.end for fault in sorted(facts.rollbacks, key=lambda fault: fault.end)}
+    for sender, at in last_rollbacks.items():
+        since = [message.final for message in facts.by_pair[sender, office] if message.first_tried > at]
+        if sender != office and since and not any(final and final.exposure for final in since):
+            return bool(facts.during("mailbox", office, 0, inf))
+    return False
 
 
 def tokens(facts: Facts) -> Breaches:

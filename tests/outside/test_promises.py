@@ -268,6 +268,11 @@ def leave_x_delivered(history: History) -> None:
     history.reports[1].state = "delivered"
 
 
+def seal_w(history: History) -> None:
+    history.reports[4].exposure = None
+    history.faults.append(Fault("mailbox", "b", 0, 0))
+
+
 def report_x_lost(history: History) -> None:
     history.reports[1].reason = "lost_by_recipient"
 
@@ -334,6 +339,7 @@ COPY_B_BACK = fault("copy_back", "b", 4, 10)
 A_EMPTIED, A_BACK, MANY_QUEUES = fault("emptied", "a", 20, 20), fault("rollback", "a", 3, 15), use_channels(63)
 X_LET_GO = both(both(leave_x_delivered, MANY_QUEUES), A_EMPTIED)
 X_BROUGHT_BACK = both(leave_x_delivered, A_BACK)
+ARRIVING = fault("residue", "b 9 bytes in arriving-7", 30, 30)
 G_LOST = both(send_files("f"), lose_file("g"))
 A_TIGHT, B_WIPED = fault("tight", "a", 0, 99), fault("rollback", "b", 0, 9)
 SHUNNED = warn("relay_shunned", "the relay at slot 1/1 floods")
@@ -471,6 +477,8 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("large_files", send_files("f", "g", "g"), fault("rollback", "b", 5, 6.5), fault("restart", "b", 6.5, 6.5)),
     ("large_files", both(send_files("f", "g", "g"), fault("kill", "b#1", 6, 7)), fail_recv(1), fail_recv(2)),
     ("large_files", both(send_files("f", "g", "g"), fail_recv(1)), fault("kill", "b#1", 6, 7), fault("cut", "a", 6, 7)),
+    ("erased", both(ARRIVING, fault("rollback", "a", 0, 2.5)), seal_w, fault("mailbox", "b", 0, 0)),
+    ("erased", both(ARRIVING, seal_w), fault("rollback", "a", 0, 2.5), fault("rollback", "a", 0, 1.5)),
     ("nothing_lost", both(report_x_lost, B_WIPED), A_TIGHT, fault("tight", "b", 0, 99)),
     ("nothing_lost", both(report_x_lost, B_WIPED), A_BACK, fault("rollback", "a", 0, 0.5)),
     ("nothing_lost", both(report_x_lost, A_TIGHT), B_WIPED, fault("rollback", "b", 0, 0.5)),

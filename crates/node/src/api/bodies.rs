@@ -14,16 +14,23 @@ use bytes::Bytes;
 use splitmesh_protocol::store::Content;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 /// Read together, which at a member is one request to each that holds any of them.
-const BATCH_BYTES: u64 = 1 << 20;
+const LEAST_BATCH_BYTES: u64 = 1 << 20;
+const MOST_BATCH_BYTES: u64 = 8 << 20;
 const BATCH_MESSAGES: usize = 256;
+/// A batch that takes longer to read has waited for another member.
+const LONG_READ: Duration = Duration::from_millis(10);
+/// Twice this is still within a batch's turn in memory.
+const QUICK_SEND: Duration = Duration::from_millis(40);
 
 pub async fn listed(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<impl IntoResponse> {
     let limit = query.limit;
     let (inbox, after) = Inbox::open(api.0.clone(), &access, query).await?;
     let rows = Some(Walk::new(Rows(inbox), after, limit));
-    respond(Batches { api: api.0, rows, unread: VecDeque::new(), is_vouched_for: false }).await
+    respond(Batches { api: api.0, rows, unread: VecDeque::new(), is_vouched_for: false, most_bytes: LEAST_BATCH_BYTES })
+        .await
 }
 
 /// In the order of the ids, without those that are not in the inbox.
@@ -34,7 +41,7 @@ pub async fn named(api: App, access: Access, body: Body) -> Result<impl IntoResp
         unread.extend(inbox::opened(&api, &access, id)?);
     }
     peers::vouch(&api).await?;
-    respond(Batches { api: api.0, rows: None, unread, is_vouched_for: true }).await
+    respond(Batches { api: api.0, rows: None, unread, is_vouched_for: true, most_bytes: LEAST_BATCH_BYTES }).await
 }
 
 /// The answer ends before a message that cannot be read, so that no cursor passes it.
@@ -42,12 +49,27 @@ async fn respond(mut batches: Batches) -> Result<impl IntoResponse> {
     let mut next = batches.first().await?;
     let body = download::respond(|mut download| async move {
         while let Batch::Read(loaded) = next {
+            let began = Instant::now();
             download.send(loaded, &batches.api.downloads).await?;
+            let sending = began.elapsed();
             next = batches.next().await?;
+            if batches.api.office.group().is_some() {
+                batches.most_bytes = next_batch_bytes(batches.most_bytes, began.elapsed() - sending, sending);
+            }
         }
         download.flush().await
     });
     Ok((AS_ATTACHMENT, body))
+}
+
+/// A round trip for each megabyte would hold a quick client to 10 MB a second on a busy link.
+fn next_batch_bytes(bytes: u64, reading: Duration, sending: Duration) -> u64 {
+    let next = match reading > LONG_READ {
+        true if sending < QUICK_SEND => bytes * 2,
+        true if sending < QUICK_SEND * 2 => bytes,
+        _ => bytes / 2,
+    };
+    next.clamp(LEAST_BATCH_BYTES, MOST_BATCH_BYTES)
 }
 
 struct Rows(Inbox);
@@ -75,6 +97,7 @@ struct Batches {
     /// A majority has matched what `unread` was read from. On a busy member that takes a commit's time, which must
     /// not be spent on every megabyte.
     is_vouched_for: bool,
+    most_bytes: u64,
 }
 
 impl Batches {
@@ -146,9 +169,27 @@ impl Batches {
                 self.read_more_rows().await?;
             }
             let len = self.unread.get(count).map(|row| u64::from(row.message.body_len));
-            let Some(len) = len.filter(|len| count == 0 || bytes + len <= BATCH_BYTES) else { break };
+            let Some(len) = len.filter(|len| count == 0 || bytes + len <= self.most_bytes) else { break };
             (count, bytes) = (count + 1, bytes + len);
         }
         Ok((count, bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_grow_only_while_a_quick_client_waits_for_other_members() {
+        let settled_mib = |from: u64, reading_ms, client_mib_s: u64| {
+            let next = |bytes: u64, _| {
+                let sending = Duration::from_millis((bytes >> 20) * 1000 / client_mib_s);
+                next_batch_bytes(bytes, Duration::from_millis(reading_ms), sending)
+            };
+            (0..10).fold(from << 20, next) >> 20
+        };
+        assert_eq!([settled_mib(1, 100, 500), settled_mib(1, 100, 50), settled_mib(8, 100, 5)], [8, 2, 1]);
+        assert_eq!(settled_mib(8, 2, 500), 1);
     }
 }

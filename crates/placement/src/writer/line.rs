@@ -9,8 +9,8 @@ use std::time::Duration;
 /// Under way to one holder at once, from all the other members. More would only queue ahead of the log's messages on its link.
 const WINDOW_BYTES: u64 = 16 << 20;
 const LEAST_WINDOW_BYTES: u64 = 1 << 20;
-/// New mail has only the least window while puts queue for longer. The office's commands finish mail, and go first.
-const SHORT_QUEUE: Duration = Duration::from_millis(50);
+/// New mail has a quarter of the window while puts queue for longer. The office's commands finish mail, and go first.
+const SHORT_QUEUE: Duration = Duration::from_millis(100);
 /// A put takes no more blobs once it has this much, so that the holder's disk works while the next is on the link.
 const PUT_BYTES: u64 = 256 << 10;
 /// A holder is late once it has answered nothing for this long, for as long as a slow link needs for the next put, and
@@ -110,7 +110,7 @@ impl Line {
         let is_queueing = self.delay.get(now).is_some_and(|delay| delay > SHORT_QUEUE);
         let has_room = [
             self.bytes_under_way - self.new_mail_under_way < window,
-            self.new_mail_under_way < if is_queueing { LEAST_WINDOW_BYTES } else { window },
+            self.new_mail_under_way < if is_queueing { (window / 4).max(LEAST_WINDOW_BYTES) } else { window },
         ];
         let (mut slots, mut bytes) = (Vec::<Slot>::new(), 0);
         for (queue, _) in self.waiting.iter_mut().zip(has_room).filter(|(_, has_room)| *has_room) {

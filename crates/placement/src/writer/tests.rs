@@ -59,3 +59,21 @@ fn a_busy_holder_has_one_window_under_way_and_nothing_is_written_twice() {
     }
     assert!(under_way.is_empty() && !writer.is_placing());
 }
+
+#[test]
+fn new_mail_gives_way_to_the_offices_commands_on_a_line_that_queues() {
+    let mut writer = writer();
+    submit(&mut writer, Duration::ZERO, 1000);
+    puts(&mut writer, Duration::ZERO).into_iter().for_each(|(_, id)| writer.on_stored(MS, id, Ok(vec![0])));
+    (0..200).for_each(|_| submit(&mut writer, MS, 256 << 10));
+    let (mut under_way, mut now) = (VecDeque::from(puts(&mut writer, MS)), MS);
+    for _ in 0..80 {
+        now += 20 * MS;
+        writer.on_stored(now, under_way.pop_front().unwrap().1, Ok(vec![0]));
+        under_way.extend(puts(&mut writer, now));
+    }
+    assert_eq!(under_way.len(), 8);
+    let writes = vec![Write { bytes: vec![0; 1000].into(), reader: Some(2), ..Write::default() }];
+    writer.submit(now, Job { ticket: 0, kind: Kind::Commands, entry: Bytes::new(), writes });
+    assert!(matches!(puts(&mut writer, now)[..], [(2, _)]));
+}

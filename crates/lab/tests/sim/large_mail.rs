@@ -216,3 +216,12 @@ fn a_transfer_that_its_recipient_drops_after_a_repair_is_sent_again() {
     sim.send(1, HUB, 10);
     assert_all_delivered(&mut sim, minutes(2));
 }
+
+#[test]
+fn bulk_mail_gets_memory_while_backlogs_for_other_offices_wait_for_it() {
+    let mut sim = hub_and_senders(4, 40.0, 40);
+    (0..8).for_each(|_| (1..4).for_each(|to| _ = sim.send(HUB, to, 4 << 20)));
+    let row = sim.send_as(HUB, 4, 1 << 20, Mail { priority: Priority::Bulk, ..Mail::default() });
+    assert!(sim.run_until(minutes(2), |sim| sim.wait_of(row).is_some()));
+    assert!(sim.readings().len() < 20, "it waited for {} others", sim.readings().len());
+}

@@ -32,7 +32,10 @@ impl Outbound {
 
     pub fn book(&mut self, now: Time, peer: OfficeId, usage: MemoryUse, kbit_s: Option<u32>, tuning: &OfficeTuning) {
         let kbit_s = kbit_s.unwrap_or(tuning.nominal_kbit_s);
-        self.memory.book(peer, usage, |bytes| now + time_to_send(bytes, kbit_s) * tuning.patience);
+        // A lower priority gives way for a while, and never for good: an eighth of the horizon for each unit of its cost.
+        let handicap = |priority: Priority| tuning.horizon * tuning.turn_costs[priority as usize] as u32 / 8;
+        let turn = |priority, bytes| now + handicap(priority) + time_to_send(bytes, kbit_s) * tuning.patience;
+        self.memory.book(peer, usage, turn);
     }
 
     /// Puts a conversation in the lines that its step left it waiting in.
@@ -70,7 +73,7 @@ impl Outbound {
     }
 
     pub fn remove(&mut self, peer: OfficeId) {
-        self.memory.book(peer, MemoryUse::default(), |_| Time::ZERO);
+        self.memory.book(peer, MemoryUse::default(), |_, _| Time::ZERO);
         self.file(peer, &Needs::default());
         self.probes.refund(peer);
     }

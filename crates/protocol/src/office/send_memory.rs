@@ -11,7 +11,7 @@ pub(super) struct SendMemory {
     limit: usize,
     used: usize,
     accounts: FxHashMap<OfficeId, MemoryUse>,
-    line: Line<(Priority, Time)>,
+    line: Line<(Time, Priority)>,
 }
 
 impl SendMemory {
@@ -23,14 +23,15 @@ impl SendMemory {
         self.used
     }
 
-    /// `turn` places a peer that has just begun to wait.
-    pub fn book(&mut self, peer: OfficeId, usage: MemoryUse, turn: impl FnOnce(usize) -> Time) {
+    /// `turn` places a peer that has just begun to wait. One that has been served goes to the back for more.
+    pub fn book(&mut self, peer: OfficeId, usage: MemoryUse, turn: impl FnOnce(Priority, usize) -> Time) {
         let old =
             if usage == MemoryUse::default() { self.accounts.remove(&peer) } else { self.accounts.insert(peer, usage) };
         self.used = self.used - old.map_or(0, |old| old.held) + usage.held;
-        let kept =
-            self.line.key(peer).filter(|(priority, _)| usage.wanted.is_some_and(|(wanted, _)| wanted == *priority));
-        self.line.set(peer, kept.or_else(|| usage.wanted.map(|(priority, bytes)| (priority, turn(bytes)))));
+        let was_served = old.is_some_and(|old| old.wanted.is_some_and(|(_, bytes)| usage.held >= old.held + bytes / 2));
+        let is_same = |(_, priority): &(Time, Priority)| usage.wanted.is_some_and(|(wanted, _)| wanted == *priority);
+        let kept = self.line.key(peer).filter(|key| is_same(key) && !was_served);
+        self.line.set(peer, kept.or_else(|| usage.wanted.map(|(priority, bytes)| (turn(priority, bytes), priority))));
     }
 
     fn free(&self) -> usize {
@@ -70,5 +71,19 @@ impl SendMemory {
             self.accounts.iter().filter(|(_, usage)| usage.held > 0).map(|(peer, _)| *peer).collect();
         holders.sort_unstable();
         Some(holders)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_always_wants_more_does_not_keep_the_head_of_the_line() {
+        let (mut memory, [busy, other]) = (SendMemory::new(100), [OfficeId(1), OfficeId(2)]);
+        for (second, (peer, held)) in (0..).zip([(busy, 0), (other, 0), (busy, 90), (busy, 0)]) {
+            memory.book(peer, MemoryUse { held, wanted: Some((Priority::Normal, 90)) }, |_, _| Time::from_secs(second));
+        }
+        assert_eq!(memory.next_served(), Some(other));
     }
 }

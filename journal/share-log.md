@@ -27,7 +27,7 @@ fails more often than that would never get the message.
 | guess | what happens | now |
 | --- | --- | --- |
 | A transfer's id survives a restart. | It is a hash of the manifest, which names the stock that it spends. Stock ends with the recipient's start, so the sender begins again under another id. | Logged frames are filed under the id without stock. No test reaches this. |
-| A failed message's transfer ends with the next offer. | A sender that has withdrawn its last message makes no more offers, so the file stayed for a day. | An offer that owes nothing ends it. |
+| A failed message's transfer ends with the next offer. | A sender that has withdrawn its last message makes no more offers, so the file stayed for a day. | At first, an offer that owed nothing ended it. The outside check then found files that no offer followed, after a wipe of their sender. The recipient now asks, and the answer says so. |
 
 ## Not built
 

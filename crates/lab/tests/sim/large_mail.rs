@@ -138,6 +138,22 @@ fn the_logged_shares_of_a_message_are_erased_when_it_fails_or_is_abandoned() {
 }
 
 #[test]
+fn logged_shares_are_erased_soon_after_their_sender_has_lost_its_disk() {
+    for (hub_restarts, away) in [(false, ms(1)), (true, ms(1)), (true, seconds(40))] {
+        let mut sim = hub_and_senders(1, 2.0, 40);
+        sim.send(1, HUB, LARGEST);
+        assert!(sim.run_until(seconds(10), |sim| sim.logged_transfers(HUB) == 1));
+        act(&mut sim, [Action::Kill(office(1))]);
+        if hub_restarts {
+            restart(&mut sim, HUB);
+        }
+        sim.run_for(away);
+        act(&mut sim, [Action::Wipe { office: 1 }]);
+        assert!(sim.run_until(seconds(12), |sim| sim.logged_transfers(HUB) == 0), "{hub_restarts}, {away:?}");
+    }
+}
+
+#[test]
 fn a_fast_transfer_is_not_written_twice() {
     let mut sim = hub_and_senders(1, 40.0, 40);
     sim.send(1, HUB, LARGEST);

@@ -96,6 +96,9 @@ impl Conversation {
         self.renamed_after.take_if(|count| frame.echo.is_some_and(|echo| echo.count > *count));
         if self.session.adopted() == Some(frame.serial) {
             self.sender.set_their_budget_spent(frame.is_budget_spent == Some(true));
+            if frame.owes_nothing.is_some() {
+                self.receiver.drop_logged();
+            }
         }
         if frame.ask > 0 {
             self.owed = Some(owed);
@@ -256,6 +259,7 @@ impl Conversation {
                 frame.offer = Some(self.sender.offer(cx, echo.incarnation));
                 command = self.sender.last_command();
             }
+            frame.owes_nothing = (owed.is_some() && self.sender.has_left_transfers_behind()).then_some(true);
             let is_answer = owed.is_some() || asks && self.receiver.ask_at.is_some();
             if is_answer || self.receiver.ack_at.is_some() {
                 frame.ack = Some(self.receiver.ack(cx, is_answer, &mut self.rng));

@@ -75,6 +75,9 @@ pub struct Control {
     /// In a challenge, for the shares that leave before the first ack.
     #[n(12)]
     pub token: Option<Token>,
+    /// The peer has listed unfinished transfers, and the speaker has nothing left to send, so it makes no offer.
+    #[n(13)]
+    pub owes_nothing: Option<bool>,
 }
 
 pub type Known = [Option<Incarnation>; 2];
@@ -384,6 +387,7 @@ impl Control {
             delay_ms: None,
             crowded_window: None,
             token: None,
+            owes_nothing: None,
         }
     }
 

@@ -1,10 +1,10 @@
 //! Chooses the transfers whose frames go to the share log, and takes those back after a start.
 
 use super::Receiver;
+use crate::Time;
 use crate::conversation::context::{Context, Event};
 use crate::job::{LogEdit, LogName};
-use crate::wire::{Manifest, Offer, QueueOffer, ShareFrame, TransferId};
-use crate::{Incarnation, Time};
+use crate::wire::{Manifest, ShareFrame, TransferId};
 use splitmesh_sharing::{MAX_BODY, TagKey};
 
 /// A transfer that will take longer yet is worth writing twice.
@@ -28,15 +28,24 @@ impl Receiver {
         }
     }
 
-    /// A sender that has withdrawn its last message makes no more offers, so no later one would end that transfer.
-    pub(super) fn drop_logged_unless_owed(&mut self, offer: &Offer, living: Incarnation) {
-        let owes = |queue: &QueueOffer| {
-            let next = self.cursors.next((queue.stream, queue.ended.unwrap_or(living)));
-            queue.is_cut || queue.owed.end() > next
-        };
-        if !self.logged.is_empty() && !self.cursors.has_damage() && !offer.queues.iter().any(owes) {
-            self.transfers.drop_if(|id, partial| self.logged.contains_key(&id) && partial.is_arriving());
+    /// The sender has said that it will finish none of them.
+    pub fn drop_logged(&mut self) {
+        self.transfers.drop_if(|id, _| self.logged.contains_key(&id));
+    }
+
+    /// Mail can be withdrawn, lost with its sender's disk or delivered another way, and no offer need follow. So once
+    /// shares have stopped, the sender is asked, ever more rarely, whether any will come. Returns when to look again.
+    pub(super) fn ask_after_logged(&mut self, cx: &Context) -> Time {
+        let is_idle = |id: &TransferId| self.idle_since(*id).is_some_and(|since| since <= cx.now);
+        let Some(since) = self.pace.last_share_at().filter(|_| !self.logged.is_empty()) else { return Time::MAX };
+        let due_after = |asked_at: Time| asked_at + ((asked_at - since) / 8).max(cx.tuning.heartbeat * 2);
+        if cx.now >= due_after(self.asked_after_logged_at.max(since)) {
+            if self.logged.keys().any(is_idle) {
+                self.ask_at = Some(cx.now);
+            }
+            self.asked_after_logged_at = cx.now;
         }
+        due_after(self.asked_after_logged_at.max(since))
     }
 
     /// Erases the logs of transfers that have been delivered or dropped.

@@ -46,6 +46,7 @@ pub(super) struct Receiver {
     transfers: Transfers,
     /// The transfers that are in the share log, with their names there.
     logged: BTreeMap<TransferId, TransferId>,
+    asked_after_logged_at: Time,
     /// Most senders need none.
     grants: Option<Box<Grants>>,
     /// What a transfer that is next to be granted lacks of the office's space.
@@ -166,7 +167,6 @@ impl Receiver {
                     && partial.is_arriving()
             });
         }
-        self.drop_logged_unless_owed(&offer, serial.incarnation);
         // An epoch that the sender cannot vouch for is taken to be the highest, so that nothing passes for later.
         let known = cx.links.roster().epoch(cx.peer).map_or(0, |epoch| epoch.number);
         let era = Era { key, epoch: offer.epoch.map_or(u32::MAX, |epoch| epoch.max(known)) };
@@ -286,6 +286,7 @@ impl Receiver {
         }
         let mut wake_at = self.expire(cx).min(self.unblock(cx)).min(self.stock.expire(now, tuning));
         self.erase_logs(cx);
+        wake_at = wake_at.min(self.ask_after_logged(cx));
         self.grants.take_if(|grants| grants.is_empty());
         if let Some(grants) = &mut self.grants {
             if grants.needs_repeating(cx) {

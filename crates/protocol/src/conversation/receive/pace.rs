@@ -23,6 +23,10 @@ impl Pace {
         cx.now.saturating_sub(self.gap * 3 + cx.tuning.stall + cx.room.receiving.delay)
     }
 
+    pub fn last_share_at(&self) -> Option<Time> {
+        self.last_share_at
+    }
+
     pub fn has_had_share_since(&self, since: Time) -> bool {
         self.last_share_at > Some(since)
     }

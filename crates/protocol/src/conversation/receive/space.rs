@@ -34,7 +34,7 @@ impl Receiver {
     }
 
     /// When a transfer last moved. `None` while only this office holds it up.
-    fn idle_since(&self, id: TransferId) -> Option<Time> {
+    pub(super) fn idle_since(&self, id: TransferId) -> Option<Time> {
         let (partial, grants) = (self.transfers.get(id), self.grants.as_deref());
         let granted_at = grants.and_then(|grants| grants.last_moved(id));
         let is_held_up = grants.is_some_and(|grants| grants.is_queued(id))

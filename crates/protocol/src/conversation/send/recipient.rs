@@ -60,6 +60,10 @@ impl Recipient {
         self.resumable = transfers;
     }
 
+    pub fn has_resumable(&self) -> bool {
+        !self.resumable.is_empty()
+    }
+
     pub fn resumable(&self, id: TransferId) -> Option<&TransferAck> {
         self.resumable.iter().find(|ack| ack.id == id)
     }

@@ -110,6 +110,11 @@ impl Sender {
         self.outbox.has_work()
     }
 
+    /// The recipient holds transfers that will never be finished.
+    pub fn has_left_transfers_behind(&self) -> bool {
+        self.recipient.has_resumable() && !self.has_work()
+    }
+
     pub fn has_transfers(&self) -> bool {
         !self.transfers.is_empty()
     }

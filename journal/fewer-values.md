@@ -4,10 +4,10 @@
 
 | | 0.3 | before | now | derived |
 | --- | --- | --- | --- | --- |
-| link manager | 85 | 68 | 30 | 6 |
+| link manager | 85 | 68 | 30 | 5 |
 | relays, gossip, twins and floods | 58 | 59 | 39 | 4 |
 | conversations | 89 | 95 | 70 | 15 |
-| constants in `crates/protocol`, outside tests | 56 | 85 | about 100 | |
+| constants in `crates/protocol`, outside tests | 56 | 85 | 100 | |
 
 A value is a field of a tuning struct that is not itself one. The constants grew with the wire, the order module and the rate controller, and none was made from a tuning value. But about 15 values became a plain multiple of
 another at the place where they are used, such as a quarter of the uplink for dials. Those are no longer knobs, and are still numbers that somebody chose.

@@ -24,6 +24,7 @@ Counts are for the 5 s that begin 25 s after the call. Flow control is that of `
 | Budget, patience that grows, and probation for each link | 11,000, 2,500 | 6 | 15,000, 8.5 s |
 | And: no handshake for 10 s while most links are live; no search for two operators' losses | 7,500, 1,300 | 8 | not run |
 
+At `94fe446`, with the changes to asking and repair too, the slow operators' run has a p99 of 13.7 s for all mail and a median of 0.4 s (3.6 before), and 6 messages are still unread 30 s after the end.
 We did not run the three parts of the second row apart. With five slow operators and 300 offices, pings of each late link still kept two machines full, so probation became one ping for each operator.
 
 ## Wrong guesses
@@ -34,7 +35,7 @@ We did not run the three parts of the second row apart. With five slow operators
 | Any seven late relays should lengthen the wait for all. | One slow operator then hides every other failure, and keeps itself in plans. Now over a third of the operators must be late. |
 | A late link should be unusable, as a silent one is. | Dropped on paper: the reserve covers one operator, so mail that was keyed on two late ones would be stranded. |
 | Late links can always be spared while they are under half. | On 14 relays, an office on a thin link put four on probation for its own queue. Its report lacked them, so a message to it waited 11 s. The rest must now allow a safe plan, and a repair can call a late link back. |
-| A pong that a cut held up is evidence of lateness. | An office that came back from a cut then waited 2.6 s longer before it replaced its stuck links. `outages` went from 218 to 249 ms beyond the floor, and its p99 from 2.3 to 4.4 s. We first blamed the slower handshakes. Such pongs are now ignored: 221 ms and 2.3 s. |
+| A pong that a cut held up is evidence of lateness. | An office that came back from a cut then waited 2.6 s longer before it replaced its stuck links. `outages` went from 218 to 249 ms beyond the floor, and its p99 from 2.3 to 4.4 s. We first blamed the slower handshakes. Such pongs are now ignored, which gave 221 ms. But that seed is close to an edge, as the next table shows. |
 
 ## What it costs
 
@@ -43,9 +44,10 @@ The workloads of [liveness-mechanisms](liveness-mechanisms.md), one run each: th
 | | cut | tenth | outages | partitions |
 | --- | --- | --- | --- | --- |
 | before | 116 (11) | 137 (16) | 218 (121) | 2,289 (737) |
-| after | 118 (11) | 138 (15) | 221 (124) | 2,324 (738) |
+| `94fe446` | 116 (11) | 141 (16) | **244** (122) | **2,631** (754) |
 
-The second row was run with two mechanisms deleted that were [then put back](fewer-values.md).
+Changes to asking and repair lie between the two. On two more seeds `outages` gave 220 and 223, against 218 and 220; on the first, one hub came back from its cut 2.5 s later. `partitions` is 15% slower, for 6% fewer bytes,
+and we did not find out why. The simulator lacks [the cap on TCP's pause](shared-links.md#a-blackout), which should help just there.
 
 ## What remains
 

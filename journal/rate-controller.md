@@ -62,7 +62,7 @@ Two cures were tried and not kept:
 | Remember foreign delay for 2 s after it has gone, since BBR empties its queue every 10 s | 1.55 to 2.07, 1.04 to 1.15, 1.52 to 1.93 | No gain. |
 | Also excuse second flights only on paths over 200 ms | 1.18 to 1.24, 1.35 to 1.98, 1.12 to 1.18 | Better in two of three, but a Reno run reached 1.63, and the model's link that falls to a tenth queued over 20 s. |
 
-The next thing to try is to count delivered bytes from pongs, and not infer them from the growth of delay, which is what such jumps fool.
+[shared-links](shared-links.md) has what was done next.
 
 ## Options not built
 

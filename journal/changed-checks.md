@@ -272,3 +272,7 @@ Two of the explorer's bounds for overloads asked the impossible.
 
 The shrunken `quota_for_receipts` was drawn from 6 to 16 KiB, which can be less than one receipt (8,636 bytes in seed 5006555), so that none could ever pass. Production's least is 1 MiB.
 It is now drawn from 12 to 40 KiB.
+
+`erased` failed when the share log came, and rightly: logged shares outlived their message unless a new offer followed, which is fixed. The manual keeps those of a
+rolled-back sender for a day, so `arriving-*` files are admitted if such a sender has since written only through the mailbox. That is **a little wide**: a file does not show whose it is, so
+one such sender excuses all of that office's. The record that failed still fails.

@@ -6,6 +6,20 @@ short trains while their recipient answers late.
 Unless it says otherwise, a figure is from `measure.py hub-part --seed 701 --seconds 24`: 3,000 offices and 600 relays as real processes on a 32-core AMD EPYC (family 25) virtual
 machine, built without link-time optimisation, one run each.
 
+## Result
+
+**Both targets are missed: with headquarters on a disk, `b8c3a43` collapsed on three seeds of three.** An earlier build had read everything at 1.84 times the floor. The two versions ran in turn on one machine.
+
+| seeds 9101, 9102, 9103 | `0be0663`, all folders in memory | `b8c3a43`, headquarters' on a fresh disk | target |
+| --- | --- | --- | --- |
+| read in 32 s, of about 36,400 | 27,986, all, all | 20,096, 20,283, 25,786 | all |
+| p99 over the floor | never, 1.44, 1.69 | never, three times | 3 |
+| the state machine, ms for each message offered | 0.67, 0.48, 0.47 | 0.50, 0.51, 0.53 | 0.2 |
+| uplink bytes a byte | 1.42, 1.67, 1.66 | 1.91, 2.00, 2.21 | |
+
+That is not like for like, which was our mistake: the release's lab cannot give one office a disk of its own. With all folders on the disk, `b8c3a43` read 20,074 on seed 9103. A collapsed run sends a quarter more bytes, so shares are
+being dropped and repaired. What sets it off was not found. The simulator shows none of it, even with a hub at 4 µs a frame that pauses for 1.2 s.
+
 ## The roofline
 
 Headquarters' part of ten times the mission is 1,540 messages a second, three quarters of them inward, and about 110 frames each. 0.2 ms a message is 1.8 µs a frame.
@@ -65,7 +79,7 @@ Keeping shares in their frames had a cost that we missed: each was then spilled 
 
 ### Conversations over threads
 
-Not built, because the thread no longer binds. At 1,520 messages a second it is 35% busy. The store's thread takes 0.21 ms a message, the API's 0.17 and each link thread 0.18, so dealing
+Not built. While all is read the thread does not bind: at 1,520 messages a second it is 35% busy. In a collapse it is about 60% busy and waits for a core for another 30%, but half of that work is waste. The store's thread takes 0.21 ms a message, the API's 0.17 and each link thread 0.18, so dealing
 conversations could raise the limit by a tenth before the next thread binds. With 20 senders at their limit the machine is not among the recipient's four busiest threads. Grants, memory, the uplink's queue and the count of
 durable writes belong to all peers, and the simulator would no longer run what nodes run. [Members](members-scale.md) deal all of those threads at once.
 
@@ -93,7 +107,9 @@ budget already bounds what can wait, so the cap went.
 | half of what waits | 2,783 | 2,405 |
 | **all** | **3,098** | |
 
-**Holding batches back failed** (PACE). A sender that keyed at least a quarter as fast as it accepted made large batches wait for up to three times their commit. Clients were accepted at 8,400 to 8,900 a second all the same, since their batches only grew.
+At `b8c3a43`, on a quieter host, it read 4,370 and 4,062 when offered 4,400, 4,128 when offered 5,300, and 3,666 when offered 9,000: 0.84 of its best.
+
+**Holding batches back failed** (`385894c`). A sender that keyed at least a quarter as fast as it accepted made large batches wait for up to three times their commit. Clients were accepted at 8,400 to 8,900 a second all the same, since their batches only grew.
 The 21 offices share a disk that takes 1.4 GB/s, and accepting at twice the limit uses over half of it. Only refusing mail at the rate of delivery would mend that, and a sender cannot tell this case from a thin link, where accepting at
 full speed is the point of an outbox.
 
@@ -111,9 +127,11 @@ so holds 330 lone notes a second:
 | before | 121, 233, 167, 308, 321, 303, 372, 340, 457, 555 | 9,539 |
 | two transfers with no token, not four | 131, 258, 213, 336, 430, 410, 370, 325, 465, 555 | 10,486 |
 | wait behind two late transfers | 117, 284, 671, 638, 1,400, 1,434, 1,563, 1,487, 1,469, 1,396 | 31,389 |
-| **wait behind one** | 113, 507, 724, 1,630, 1,477, 1,620, 1,413, 1,285, 606, 1,042 | 31,257 |
+| wait behind one | 113, 507, 724, 1,630, 1,477, 1,620, 1,413, 1,285, 606, 1,042 | 31,257 |
+| **the same, once it is 0.4 s late** | 121, 291, 664, 1,014, 2,379, 2,064, 1,735, 1,761, 1,654, 1,195 | 38,644 |
 
-That hub pays nothing for a message, which flatters trains. The rule moved no p50 or p99 by over 0.3% in `mission`, `field-links`, `long-bursts`, `pair-bursts`, `operator-crash` and `cunning-jammers` (simulated, 100 offices, seed 811).
+**On real processes the gain did not show in 18 s.** At `b8c3a43`, offered 2,000 a second the hub read 727, 434 and 364, and offered 5,000 it read 589, 570 and 504, where 900 is asked. The simulated hub pays nothing for a message, which
+flatters trains. The rule's first version moved no p50 or p99 by over 0.3% in `mission`, `field-links`, `long-bursts`, `pair-bursts`, `operator-crash` and `cunning-jammers` (simulated, 100 offices, seed 811).
 
 ## Probes
 

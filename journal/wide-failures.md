@@ -57,18 +57,26 @@ The nth so gets an nth, and 30 take about 4 s. The mission did not move: p99 1.4
 
 ## Short disks: 70 seeds of resent bytes to 17, and 47 pauses to 4
 
-These counts are for all the changes together.
+These counts are for all the changes together. Four of the pauses became slow drains.
 
 | cause | now |
 | --- | --- |
 | A share that began a later stripe was dropped while its sender held over its quota, which one urgent 8 MiB does. Its stripe then lacked a share, so all later ones were dropped too, and mail was sent up to 12 times. | What stripes take beyond their peak comes from a second pool. |
 | Senders at 1 Mbit/s held all space for 100 s, while one that needed 0.1 s waited. | A transfer that is twice as quick as all holders passes, from the second pool. Each must be twice as quick as the last, so few do. |
 | A transfer that was paced at 13 kbit/s has 20 s between shares, passed for idle, and was evicted. | It is idle only once its grant is due. |
+| One that was paced at 2 kbit/s stayed so for two minutes after the downlink came free, since a rate was reviewed only while its grant lasted (9107149). | Each demand has it reviewed. |
 
-Most of the 17 have relays whose queues are a twentieth of the real ones. Grants overcommit by a quarter and do not heed loss, so those overflow at 1 Gbit/s. The 18 drains that still fail need more half-received mail at once than
-the seed gives space for: in 9107438, 57 MB on a disk of 53.
+Of eight of the 17 that we looked at, seven have relays whose queues are about a twentieth of the real ones. Grants overcommit by a quarter and do not heed loss, so those overflow at 1 Gbit/s. The 18 drains that still fail need more half-received mail at once than
+the seed gives space for: in 9107438, 57 MB on a disk of 53. That bound [now allows for the space](wide-explorer.md).
 
 ## The sender's memory: 19 of 19 fixed
 
 A plan on half the relays costs five times its message, and shares are made whole. Making them a stripe at a time would not do: the key alone is 28 MB, and is drawn and stored whole. So while links are missing, such a plan waits up
 to 30 s. A fleet that stays narrow still passes the budget.
+
+The outside check also saw one recipient get nothing for 31 s while its sender moved 260 MB to others. In the line for memory, a peer that was served and at once wanted more kept its place, and all normal mail went ahead of all bulk mail.
+Both are fixed. We found them by reading, and did not reproduce that run.
+
+## The count of control frames
+
+A field of its own for the term was built, and dropped when the count got 38 bits instead. That lasts a century, and leaves a serial as small as it was.

@@ -20,7 +20,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                 assert!(
                     manifest.seqs.is_sorted_by(|a, b| a < b) && manifest.seqs.len() == manifest.train.shapes().len()
                 );
-                let body = ShareFrame::seal(&manifest.encode(),shares.index, shares.stripe, shares.data, &KEY);
+                let body = ShareFrame::seal(&manifest.encode(), shares.index, shares.stripe, shares.data, &KEY);
                 let Ok(Body::Shares(again)) = Body::parse(&body) else { panic!("the body changed its kind") };
                 assert!(again.is_tagged_by(&KEY));
                 assert_eq!((again.index, again.stripe, again.data), (shares.index, shares.stripe, shares.data));

@@ -98,6 +98,9 @@ client back through TCP. Slow clients still go to the spool, since waiting behin
 One run of `time_members.py repair --rate 300` at `8ab7ed1`, with 4 GB in the outbox: a member that held 2.0 GB came back empty, and `failures_to_spare` was 1 again after 72 s. That is 28 MB/s, all from
 one member. The p99 to `accepted` was 11.7 ms before and 12.3 ms meanwhile.
 
+At `5ab2ce8` a member that held 3.6 GB took 93 s, on a quiet virtual machine of 6 cores at 200 a second. The p99 went from 11.2 to 14.1 ms, or 1.26 times. With 3.0 GB at 300 a second,
+beside another benchmark, it took 119 s and 1.29 times. Repair by then read from the disk and not the kernel's cache, which may be the difference.
+
 The link's rate is not known, so the tenth is one of time: a step of 2 MiB, and nine times as long a rest. A step includes its commit, so repair gets somewhat less than a tenth.
 
 ## What the simulator found

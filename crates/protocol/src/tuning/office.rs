@@ -63,8 +63,8 @@ pub struct OfficeTuning {
     pub stock_percent: [usize; 2],
 
     // Key ahead.
-    /// A recipient gets stock once it has had this many transfers lately, and up to one part in so many of their bytes.
-    pub transfers_for_stock: u32,
+    /// A recipient gets stock once it has had this many bursts of mail lately, and up to one part in so many of their bytes.
+    pub bursts_for_stock: u32,
 
     pub sent_parts_for_stock: usize,
     /// On a faster path key shares take too little time to be worth the stock that is never spent.
@@ -294,7 +294,7 @@ impl Default for OfficeTuning {
             sending_percent: 25,
             stock_percent: [5, 15],
 
-            transfers_for_stock: 6,
+            bursts_for_stock: 6,
             sent_parts_for_stock: 4,
             fastest_for_stock_kbit_s: 16_000,
             sent_half_life: seconds(1800),

@@ -213,7 +213,7 @@ impl Sender {
             None => self.stock.get_or_insert_with(|| Box::new(OwnStock::new(self.term))).spend(
                 cx,
                 path.links,
-                &plan.train,
+                (&plan.train, self.transfers.is_empty()),
                 plan.checked,
             ),
             Some(_) => (plan.checked, None, Vec::new()),

@@ -48,7 +48,8 @@ impl Batch {
 #[derive(Default)]
 struct Sent {
     bytes: f32,
-    transfers: f32,
+    /// One backlog, however many trains it takes, is no sign that more will follow.
+    bursts: f32,
     /// Stock that was never spent. It counts against the allowance, so that no recipient can have it sent without end.
     wasted: f32,
     at: Time,
@@ -96,7 +97,7 @@ impl OwnStock {
         let (now, tuning) = (cx.now, cx.tuning);
         self.expire(cx);
         let expires_at = self.batches.front().map_or(Time::MAX, |batch| batch.begun_at + tuning.stock_life);
-        let is_wanted = self.sent.transfers.round() >= tuning.transfers_for_stock as f32
+        let is_wanted = self.sent.bursts.round() >= tuning.bursts_for_stock as f32
             && self.batches.back().is_none_or(|batch| matches!(batch.stage, Stage::Held(_)));
         let Some((links, kbit_s)) = idle.filter(|(links, kbit_s)| {
             is_wanted
@@ -192,15 +193,15 @@ impl OwnStock {
         &mut self,
         cx: &Context,
         links: &PeerLinks,
-        train: &Train,
+        (train, begins_burst): (&Train, bool),
         checked: Checked,
     ) -> (Checked, Option<Spend>, Stock) {
         let fade = 0.5f32.powf((cx.now - self.sent.at).div_duration_f32(cx.tuning.sent_half_life));
         let payload = (usize::from(train.shape().k) * train.width()) as f32;
-        let Sent { bytes, transfers, wasted, .. } = self.sent;
+        let Sent { bytes, bursts, wasted, .. } = self.sent;
         self.sent = Sent {
             bytes: bytes * fade + payload,
-            transfers: transfers * fade + 1.0,
+            bursts: bursts * fade + f32::from(begins_burst),
             wasted: wasted * fade,
             at: cx.now,
         };

@@ -32,6 +32,8 @@ pub(crate) struct Headroom {
     pub to_send: usize,
     /// The part of that which is idle enough to hold messages before their turn.
     pub to_read_ahead: usize,
+    /// The offices that have mail under way from this one.
+    pub recipients: usize,
     /// One message whose shares take more may push the office over its budget.
     pub most_for_shares: usize,
     pub receiving: ReceiveRoom,

@@ -23,6 +23,11 @@ impl SendMemory {
         self.used
     }
 
+    /// The peers whose mail holds memory or waits for it.
+    pub fn peers(&self) -> usize {
+        self.accounts.len()
+    }
+
     /// `turn` places a peer that has just begun to wait. One that has been served goes to the back for more.
     pub fn book(&mut self, peer: OfficeId, usage: MemoryUse, turn: impl FnOnce(Priority, usize) -> Time) {
         let old =

@@ -146,6 +146,7 @@ impl Office {
             for_their_stock,
             to_send,
             to_read_ahead,
+            recipients: self.outbound.memory().peers(),
             most_for_shares: self.memory_bytes / 8 * 5,
             receiving: self.inbound.room_for(peer, &self.tuning.office),
             disk_is_behind: self.inbound.memory().is_disk_behind(),

@@ -162,6 +162,9 @@ impl Planning {
             self.state = State::AwaitingLinks { since: cx.now, until: cx.now + cx.tuning.retry_pause };
             return None;
         }
+        // Each byte holds up the mail for all others too, so a bulletin takes leaner plans than a lone message.
+        let others = cx.room.recipients.saturating_sub(1).max(1) as u32;
+        let kbit_s = kbit_s.into_iter().chain(cx.links.uplink().kbit_s().map(|kbit_s| kbit_s / others)).min();
         let plan = find_ledger(cx, theirs, (total, kbit_s), seed).and_then(|checked| {
             let ledger = checked.ledger();
             let train =

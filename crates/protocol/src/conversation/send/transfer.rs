@@ -307,7 +307,7 @@ impl Transfer {
     pub fn note_sent(&mut self, at: Time, count: u64, tuning: &OfficeTuning) {
         let resends = self.waves.iter().map(Wave::resends).max().unwrap_or(0);
         let wait = self.slowest_lane * 2 + tuning.receipt_grace();
-        let ack_due = at + backoff(wait, resends.into(), wait.max(tuning.stalled_after));
+        let ack_due = at + backoff(wait, resends.into(), wait.max(tuning.heartbeat));
         self.last_sent = Some(LastSent { ack_due, count, at });
     }
 

@@ -33,9 +33,9 @@ A trace of each round showed three faults.
 | version | runs | 2 MB over plain TCP's time: median file, and the files over 1.2 |
 | --- | --- | --- |
 | `0be0663` | 3 | 1.01; 1.46 |
-| `8293b9e`, [earlier](rate-controller.md#where-it-stands) | 3 | 1.34; seven of nine, up to 2.02 |
+| `8293b9e`, [earlier](rate-controller.md#where-it-stands) | 3 | 1.34; seven of nine, up to 2.02. One more run had none. |
 | The first cure, and allowing itself three times the rival's round trip | 1 | 0.95. **Dropped**: it took its own queue for the rival's, sent twice the link's rate and overflowed a queue of 1 s. |
-| The first cure alone | 4 | 0.95; 1.34 |
+| The first cure alone | 4 | 0.98; 1.34 |
 | And rising quickly after a fall beside a rival | 4 | 0.87; 1.58, 1.62. **Dropped**: the rival was often out of sight by then. |
 | All three | 6 | 0.96; 1.24, 1.40, 1.43 |
 | The same, at `94fe446` | 3 | 0.93; none |

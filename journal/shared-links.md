@@ -59,3 +59,17 @@ We did not run the three apart.
 
 With BBR it is 1.30 to 1.61. Shares alone take 1.40 on the way up, and one frame is 48 ms of the queue's 50, so a pause of 2 ms in the office or the wire loses its tail. One lost tail costs up to 1.8 s, which is 0.7 of a download's own time.
 Pacing inside a frame would cure that. The kernel's pacing adds up to half a round trip to every large frame, so we left it.
+
+## On a machine with nothing else
+
+Three runs of each on 32 cores, all eighteen at once, built without link-time optimisation.
+
+| | target | `0be0663` | `e6e3fb1` |
+| --- | --- | --- | --- |
+| `blackout`: seconds until read; links dialled again | | 2.6 to 3.0; 130 to 146 | 1.3 to 1.7; 7 |
+| `beside-upload`, BBR | 1.2 | 0.98 to 1.25, median 1.10 | 0.92 to 1.05, median 0.98 |
+| `short-queue`, Reno, up | 1.9 | 2.10 to 5.77, median 2.51 | 1.65 to **2.04**, median 1.82; four of nine over |
+| down, the first file | 1.9 | 2.95 to 3.08 | **2.01 to 2.06** |
+| down, later files | 1.9 | 2.15 to 3.43 | 1.19 to 1.69 |
+
+So load was not what kept Reno from its target. The first download after a start misses every time, probably since its rate is a guess that overshoots.

@@ -80,3 +80,25 @@ Both are fixed. We found them by reading, and did not reproduce that run.
 ## The count of control frames
 
 A field of its own for the term was built, and dropped when the count got 38 bits instead. That lasts a century, and leaves a serial as small as it was.
+
+## New seeds
+
+On `90969d8`, 24 of 21,240 new seeds fail, which is 113 in 100,000 where there were 468. The [bounds on overloads](wide-explorer.md) were also changed meanwhile, in both directions.
+
+| breach | seeds | examples |
+| --- | --- | --- |
+| A healthy pair waits past its bound | 19 | 7502760, 7623298 |
+| Overload: resent bytes | 4 | 7601359, 7623230 |
+| Overload: `stranded` without cause | 1 | 7625006 |
+
+No honest office was muted, and none passed its memory. These 24 were not traced.
+
+## A hub that restarts
+
+In `workloads/hub-restart`, the median wait of the hub's mail is 190 ms before the crash. By when the mail was sent, in steps of 5 s from the restart, it is then as below. Three new simulated seeds; not measured on real processes.
+
+| from | 0 s | 5 s | 10 s | 15 s | 20 s |
+| --- | --- | --- | --- | --- | --- |
+| best and worst seed, ms | 1,298 to 1,699 | 588 to 792 | 552 to 737 | 333 to 392 | 164 to 184 |
+
+So it is as before from 20 s after the restart, with nothing to spare, and that is 25 s after the crash. The p99 over the floor is 1.50, 1.72 and 1.62.

@@ -1,6 +1,6 @@
 # Where a failover's time goes
 
-**Finding.** The failover takes 0.07 s when the leader is killed and 1.2 s when it falls silent. The seconds beyond that are survivors whose links are full.
+**Finding.** The failover takes 0.07 s when the leader is killed and 1.2 s when it falls silent. The seconds beyond that are survivors that cannot carry the load.
 
 ## The problem
 
@@ -24,6 +24,9 @@ The view changes as fast with full links as without. In the third row, sends due
 
 Each of three members took in 0.88 bytes for a byte of mail, as predicted. Each of two took in 1.32, since the same bytes come through fewer links. So the capped links can carry 43 MB/s with three, and 28 with two: **two thirds, where the target asks for three quarters.**
 The runs at 28 MB/s are at that limit, so their queue never drained. With four members each took in 0.65, and the three that were left 0.88, which is three quarters. So where links bind and the best rate is near their roofline, three members cannot meet the target, and four are on the edge.
+
+On separate machines with 3,000 offices, the new view came 0.19 s after a kill at 1,600 a second, and accepts then waited up to 17 s. At 1,400 a second they waited up to 8.7 s, and p99 grew by 11.5 s.
+There the two that were left read 57 to 87 MB/s, where three had read about 135. That is under two thirds, and we did not find what takes the rest.
 
 Accepting with one copy while a member is away would lift that limit, and lose confirmed mail at the next lost disk. It was not built. Finding a silent leader sooner than 1 s was not tried, since a stall of half a second must not depose one.
 

@@ -33,6 +33,16 @@ It opened two holes, which we found on paper:
 - Two followers can confirm a write before the leader knows that it is committed. A read at the leader then missed it. Reads now wait for all that the leader has synced, and a scenario fails without that.
 - The leader can restart on an old disk and poll a follower while its earlier entry is still on the way. So a follower ignores the word of a process that has been superseded.
 
+## On separate machines
+
+**The median did not move.** One run at the mission's load gave 20.7 ms and a p99 of 49, against 20.1 to 20.6 and 57 to 58 on other machines before. One of its three members was twice as busy as the others. At 200 a second, later in that run and in another, the median was 14 to 18 ms.
+So hops are not shown to be where the time goes there, and a send has still not been traced on those machines. On one quiet machine the median is 5 to 7 ms at 300 a second.
+
+## Seeds
+
+Of 85,000 seeds of the group's simulator on this code, one failed. In 2068711, two members had been cut apart for 6 s. The leader entered the view again, left it once more for having had no leader, and so refused a read.
+Its count of leaderless ticks seems to outlast the cut by a tick. Nothing was lost, and it is not fixed.
+
 ## Not built
 
 | option | why not |

@@ -43,4 +43,4 @@ It cost the mailbox about 10% more CPU, and the plain office 3%, at 1.6 MB/s eac
 ## After
 
 Before that last change, thirty minutes on a busy machine passed: the member went from 18.6 to 22.2 MiB, and three plain offices from 10.4, 10.7 and 13.1 to 10.7, 10.5 and 16.9. Samples range from 15 to 30 MiB with the mail under way.
-In a second run, what was in use was 10.6 to 14.7 MiB, with no trend. A hub's 15 arenas can still keep 8 MiB each, and no hub has been aged.
+In a second run, what was in use was 10.6 to 14.7 MiB, with no trend. The hour passed on `77b102d`. With the lower threshold, thirty minutes took the member from 19.1 to 19.6 MiB, and the mailbox from 13.7 to 13.9. A hub's 15 arenas can still keep 8 MiB each, and no hub has been aged.

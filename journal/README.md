@@ -20,7 +20,8 @@ design moves on, so the last column says which later page replaces one. [The doc
 | --- | --- | --- |
 | [spill](spill.md), [grants-by-rate](grants-by-rate.md) | Spill against Reserve; grants that hold a rate | |
 | [roll-call](roll-call.md) | A roll call that does not drain on real machines. It is open. | |
-| [proof-of-a-flood](proof-of-a-flood.md) | When an office may be muted | |
+| [share-log](share-log.md) | Going on after the recipient restarts | |
+| [proof-of-a-flood](proof-of-a-flood.md) | When an office may be muted | the count of blind transfers, by [wide-failures](wide-failures.md) |
 | [credit](credit.md), [grants](grants.md), [first-windows](first-windows.md), [memory-ceiling](memory-ceiling.md) | Credit for each sender, eviction and crowding | **wholly**, by [spill](spill.md) and [grants-by-rate](grants-by-rate.md) |
 | [floods](floods.md), [isolation-seeds](isolation-seeds.md) | Muting a flood, and what the isolation seeds found | their rule for mutes, by [proof-of-a-flood](proof-of-a-flood.md) |
 | [busy-hub](busy-hub.md) | What a busy hub's state machine costs | |
@@ -34,7 +35,8 @@ design moves on, so the last column says which later page replaces one. [The doc
 | --- | --- | --- |
 | [office-core](office-core.md), [runs](runs.md), [first-contact](first-contact.md) | Sessions, offers and the first exchange | |
 | [order](order.md), [epochs](epochs.md), [twins](twins.md) | Order after a wipe or a restore; two copies of one office | |
-| [watermarks](watermarks.md), [stream-numbers](stream-numbers.md) | Forgetting cursors safely; hiding channels' names | |
+| [watermarks](watermarks.md), [stream-numbers](stream-numbers.md) | Forgetting cursors safely; hiding channels' names | what they leave open, by [after-a-rollback](after-a-rollback.md) |
+| [after-a-rollback](after-a-rollback.md) | True reports after a rollback, and mail that stays held | |
 | [mailboxes](mailboxes.md) | Mailboxes | forgotten cursors by [watermarks](watermarks.md), and finding a recipient away by [absence](absence.md) |
 | [absence](absence.md) | Finding a recipient away | |
 
@@ -43,9 +45,11 @@ design moves on, so the last column says which later page replaces one. [The doc
 | page | subject | superseded |
 | --- | --- | --- |
 | [links](links.md), [link-choice](link-choice.md), [link-frames](link-frames.md), [first-links](first-links.md) | How links are driven, chosen and framed | |
-| [rate-controller](rate-controller.md) | One rate controller for both directions | |
+| [rate-controller](rate-controller.md) | One rate controller for both directions | where it stands, by [shared-links](shared-links.md) |
+| [shared-links](shared-links.md), [late-relays](late-relays.md) | A blackout, a BBR upload and a short queue; late is not dead | |
+| [fewer-values](fewer-values.md) | Merging and deriving tuning values | |
 | [link-rates](link-rates.md) | Finding a link's rates by pings | **wholly**, by [rate-controller](rate-controller.md) |
-| [outage-at-peak](outage-at-peak.md), [liveness-mechanisms](liveness-mechanisms.md) | An operator fails at peak; which ways of finding a dead link earn their place | |
+| [outage-at-peak](outage-at-peak.md), [liveness-mechanisms](liveness-mechanisms.md) | An operator fails at peak; which ways of finding a dead link earn their place | blackouts, by [shared-links](shared-links.md) |
 | [outage](outage.md), [recovery](recovery.md) | The reserve, a silent operator, and getting links back | in part, by [outage-at-peak](outage-at-peak.md) and [liveness-mechanisms](liveness-mechanisms.md) |
 | [early-pongs](early-pongs.md), [bad-networks](bad-networks.md) | Jammers that answer early; translators, DNS and proxies | |
 | [roster](roster.md), [names](names.md) | A roster that converges; names that read alike | its gossip, by [roster-pages](roster-pages.md) |
@@ -57,8 +61,10 @@ design moves on, so the last column says which later page replaces one. [The doc
 | --- | --- | --- |
 | [store](store.md), [store-format](store-format.md), [history](history.md), [disk-errors](disk-errors.md) | Where messages are kept, and what a disk error means | |
 | [inbox-room](inbox-room.md), [spares](spares.md) | Room in the inbox and the outbox | |
-| [copies](copies.md), [voters](voters.md), [matching](matching.md) | Two copies of each body; voters and failover; members that differ | |
-| [members-scale](members-scale.md) | What members carry when each holds a part | |
+| [copies](copies.md), [voters](voters.md), [matching](matching.md) | Two copies of each body; voters and failover; members that differ | overload by [members-overload](members-overload.md), and the round trip to match by [hops](hops.md) |
+| [members-scale](members-scale.md) | What members carry when each holds a part | three members by [members-overload](members-overload.md), and a death by [failover](failover.md) |
+| [members-overload](members-overload.md), [failover](failover.md), [hops](hops.md) | Members under overload; where a failover's time goes; fewer hops to `accepted` | |
+| [history-ahead](history-ahead.md), [scrubbing](scrubbing.md), [member-memory](member-memory.md) | Why history is not sealed files; finding damage early; why a member's memory grew | |
 | [group](group.md), [members](members.md) | The log, and how work is split over members | the spool and hollow entries by [copies](copies.md), speed by [voters](voters.md), and divergence by [matching](matching.md) |
 | [members-load](members-load.md) | What members carried with a copy on each | **wholly**, by [members-scale](members-scale.md) |
 
@@ -68,7 +74,8 @@ design moves on, so the last column says which later page replaces one. [The doc
 | --- | --- | --- |
 | [api-fairness](api-fairness.md), [api-proof](api-proof.md), [commands](commands.md) | No client holds up another; proving the office; saving an inbox | |
 | [api-clients](api-clients.md) | Tokens, claims, large files and bulletins | in part, by the next row |
-| [claims](claims.md), [revoking](revoking.md), [bundles](bundles.md) | Claims at any member; one rule for a revoked token; ids that stand for many messages | |
+| [claims](claims.md), [revoking](revoking.md), [bundles](bundles.md) | Claims at any member; one rule for a revoked token; ids that stand for many messages | their races, by [late-writes](late-writes.md) |
+| [late-writes](late-writes.md) | Writes that race with a revocation, or with each other | |
 | [page](page.md), [mail](mail.md), [search](search.md), [fleet](fleet.md) | The staff page, its letters and search; the fleet view | |
 | [pilot](pilot.md) | What a pilot tripped over | |
 
@@ -77,6 +84,7 @@ design moves on, so the last column says which later page replaces one. [The doc
 | page | subject | superseded |
 | --- | --- | --- |
 | [simulator](simulator.md), [simulating-protocol-2](simulating-protocol-2.md), [wide-explorer](wide-explorer.md), [ageing](ageing.md) | The simulator, its explorer, and long runs | |
+| [wide-failures](wide-failures.md), [real-stores](real-stores.md) | What the failing wide seeds were; the node's own store in the simulator | |
 | [outside-check](outside-check.md), [changed-checks](changed-checks.md), [fuzzing](fuzzing.md) | The check from outside; every check that was changed; fuzzing | |
 | [lab](lab.md), [shaper](shaper.md), [many-machines](many-machines.md), [beside-nats](beside-nats.md) | Measuring on one machine and on many, and beside a peer | |
 | [figures-0.4](figures-0.4.md) | Version 0.4 against 0.3 and `baseline` | |

@@ -31,6 +31,11 @@ impl Credit {
         self.sent < self.granted()
     }
 
+    /// The recipient knows of the transfer, and has granted none of it. It may have no space, and drop what comes unasked.
+    pub fn awaits_first_grant(&self) -> bool {
+        self.grant.is_some_and(|grant| grant.granted == 0)
+    }
+
     /// How much of `unsent` no grant covers.
     pub fn lacking(&self, unsent: usize) -> usize {
         unsent.saturating_sub(self.granted().saturating_sub(self.sent) as usize)

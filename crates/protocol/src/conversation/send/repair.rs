@@ -125,7 +125,7 @@ impl Sender {
 
     /// Waiting for credit or for its turn, since the last ack, is not the fault of a transfer's ledger.
     fn discount_waiting(&mut self, now: Time, waited: Time) {
-        for transfer in self.transfers.iter_mut().filter(|transfer| transfer.awaits_its_turn()) {
+        for transfer in self.transfers.iter_mut().filter(|it| it.awaits_its_turn() || it.credit.awaits_first_grant()) {
             transfer.stalled_since = transfer.stalled_since.map(|since| (since + waited).min(now));
         }
     }

@@ -91,7 +91,7 @@ On `90969d8`, 24 of 21,240 new seeds fail, which is 113 in 100,000 where there w
 | Overload: resent bytes | 4 | 7601359, 7623230 |
 | Overload: `stranded` without cause | 1 | 7625006 |
 
-No honest office was muted, and none passed its memory. These 24 were not traced.
+No honest office was muted, and none passed its memory. Only 7625006 was traced, and is fixed: urgent mail that waited for space sent shares on its own window, and their refusal counted as a stall.
 
 ## A hub that restarts
 

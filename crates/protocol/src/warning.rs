@@ -45,7 +45,8 @@ pub enum Warning {
     #[error("{0} floods this office with frames of no use, so the relays drop all that it sends here for {1} s")]
     Muted(OfficeName, u16),
     #[error(
-        "frames that fail their check flood in from {0}, so their lanes are muted: its key is stolen, or has just changed"
+        "frames that fail their check flood in from {0}, so their lanes are muted: \
+         it still runs splitmesh 0.3, its key has just changed, or its key is stolen"
     )]
     JunkFlood(OfficeName),
     #[error("the relay at slot {0} floods this office with answers that it never asked for, and is shut out for now")]

@@ -63,7 +63,7 @@ fn a_first_contact_whose_answers_are_seconds_late_costs_few_control_frames() {
     sim.send(SENDER, RECIPIENT, 100_000);
     assert_all_delivered(&mut sim, minutes(1));
     assert!(sim.wait_of(0) > Some(seconds(5)), "it was never late");
-    assert!(frames.load(Relaxed) <= 30, "{frames:?}");
+    assert!(frames.load(Relaxed) <= 24, "{frames:?}");
 }
 
 /// The hub is slower than its link, and the offices' and one operator's processors are full for many seconds.

@@ -121,9 +121,8 @@ fn a_downlink_is_filled_and_late_jammers_cannot_lower_its_rate() {
 #[test]
 fn a_downlink_keeps_its_rate_while_a_delay_shrinks() {
     let mut model = deep(200_000, Some(200_000), 8_000);
-    model.fill(Down, 3);
-    for delay in (0..8).rev() {
-        model.path.foreign_delay = ms(300 * delay);
+    for second in 0..20 {
+        model.path.foreign_delay = ms(6_000).mul_f32(0.8f32.powi(second));
         model.fill_from(Down, 20_000, 1);
         assert_eq!(model.rates.downlink_kbit_s(), Some(200_000), "at a delay of {:?}", model.path.foreign_delay);
     }

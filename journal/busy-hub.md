@@ -13,8 +13,8 @@ machine, built without link-time optimisation, one run each.
 | | read in 32 s, of about 36,500 | p99 over the floor (target 3) | the state machine, ms a message (target 0.2) |
 | --- | --- | --- | --- |
 | `0be0663`, all folders in memory, seeds 9101 to 9103 | **27,986**, all, all | **never**, 1.44, 1.69 | 0.67, 0.48, 0.47 |
-| `6c09a48`, the same on another machine, seeds 9201 to 9203 | all, all, all | **30**, 1.40, 1.42 | 0.33, 0.23, 0.23 |
-| `6c09a48`, headquarters on that machine's disk, seed 9203 | all | 1.41 | 0.23 |
+| `0d001a3`, the same on another machine, seeds 9201 to 9203 | all, all, all | **30**, 1.40, 1.42 | 0.33, 0.23, 0.23 |
+| `0d001a3`, headquarters on that machine's disk, seed 9203 | all | 1.41 | 0.23 |
 | `b8c3a43`, headquarters on the first machine's disk, seeds 9101 to 9103 | **20,096, 20,283, 25,786** | **never** | 0.50, 0.51, 0.53 |
 | `b8c3a43`, all folders on that disk, seed 9103 | **20,074** | **never** | 0.48 |
 

@@ -16,6 +16,7 @@ mod member;
 mod outbound;
 mod pool;
 mod probes;
+mod queue_limit;
 mod receive_memory;
 mod resuming;
 mod schedule;
@@ -23,7 +24,6 @@ mod send_memory;
 mod state;
 mod status;
 mod stock_memory;
-mod store_limit;
 mod tasks;
 mod uplink;
 

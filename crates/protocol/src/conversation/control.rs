@@ -245,10 +245,7 @@ impl Conversation {
         let is_wide = std::mem::take(&mut self.receiver.repeats_grant) || now < self.wide_until;
         let unasked = if is_wide { Control::MAX_LANES } else { tuning.few_lanes };
         let width = owed.map_or(if asks { ask } else { unasked }, |owed| owed.lanes.max(ask));
-        // This office's own queue explains why a peer has asked wide. A random lane gets past jammers nearly as surely.
-        let is_spared = !asks && width > tuning.few_lanes && cx.room.receiving.delay > tuning.queue_target * 2;
-        let width = if is_spared { tuning.few_lanes } else { width };
-        let lanes = self.pick_lanes(cx, owed, width, is_spared || asks && self.asking.tries() > 0);
+        let lanes = self.pick_lanes(cx, owed, width, asks && self.asking.tries() > 0);
 
         let mut frame = Control { ask, report_held: self.their_links.report.version, ..self.next_frame(cx, echo) };
         // A challenge opens this end's session, though its sender may have lost every greeting. It holds no report.

@@ -3,8 +3,8 @@
 use super::Office;
 use super::grant_queue::{Capacity, GrantQueue};
 use super::inbox_room::InboxRoom;
-use super::queue_limit::QueueLimit;
 use super::receive_memory::ReceiveMemory;
+use super::store_limit::StoreLimit;
 use crate::conversation::{ArrivingUse, DownlinkUse, ReceiveRoom};
 use crate::job::{Job, Scratch, Work};
 use crate::link_manager::LinkManager;
@@ -19,9 +19,6 @@ use std::sync::Arc;
 /// What a newcomer counts for, so that its count can fade smoothly.
 const NEWCOMER: usize = 256;
 
-/// With fewer senders at once, a queue under the link's rate may only be a burst.
-const CROWD: usize = 64;
-
 /// The downlink as grants see it. It is worked out once a turn.
 #[derive(Clone, Copy, Default)]
 struct Downlink {
@@ -31,8 +28,7 @@ struct Downlink {
     /// The same, or how long all first windows that have begun will take if that is longer.
     delay: Time,
     capacity: Capacity,
-    store_limit: QueueLimit,
-    reading_limit: QueueLimit,
+    store_limit: StoreLimit,
     /// The highest `kbit_s` in this life of a link report and in the last, and when this one ends.
     highest: ([u32; 2], Time),
     /// The bytes that have lately arrived, and those since the last turn.
@@ -127,13 +123,8 @@ impl Inbound {
         let target = tuning.queue_target * 4;
         let cut =
             |kbit_s: u64| (u128::from(kbit_s) * target.as_micros() / (target + backlog).as_micros()).max(8) as u32;
-        // A crowd that queues far under the link's rate waits for this office's processor. Pongs pass the shares that
-        // wait at the relays, so they show only a part of that queue.
-        let is_overrun = arriving < rate / 2 && self.grant_queue.senders() >= CROWD;
-        downlink.reading_limit.on_delay(now, if is_overrun { on_link * 4 } else { Time::ZERO }, tuning);
-        let limits = [downlink.store_limit, downlink.reading_limit];
-        let limit = |limit: &QueueLimit| limit.kbit_s(now, arriving.max(rate_of(tuning.first_window)), tuning);
-        let most = limits.iter().filter_map(limit).min().unwrap_or(u64::MAX);
+        let most = downlink.store_limit.kbit_s(now, arriving.max(rate_of(tuning.first_window)), tuning);
+        let most = most.unwrap_or(u64::MAX);
         downlink.capacity = Capacity { shared_kbit_s: cut(shared.min(most)), alone_kbit_s: cut(alone.min(most)) };
         (downlink.kbit_s, downlink.queue) = (rate as u32, on_link + backlog);
         // Pings pass the shares that wait at relays, and tell of a crowd only when it has come.

@@ -85,11 +85,6 @@ impl GrantQueue {
         (u64::from(capacity.shared_kbit_s).saturating_sub(wanted) as u32, self.active)
     }
 
-    /// Those that are sending, or wait for a grant.
-    pub fn senders(&self) -> usize {
-        self.accounts.len()
-    }
-
     /// The bytes that are still to come of transfers that began with no grant.
     pub fn unscheduled(&self) -> usize {
         self.unscheduled

@@ -16,7 +16,6 @@ mod member;
 mod outbound;
 mod pool;
 mod probes;
-mod queue_limit;
 mod receive_memory;
 mod resuming;
 mod schedule;
@@ -24,6 +23,7 @@ mod send_memory;
 mod state;
 mod status;
 mod stock_memory;
+mod store_limit;
 mod tasks;
 mod uplink;
 

@@ -1,5 +1,4 @@
-//! Holds grants to what arrives, while a queue shows that the downlink's rate is no guide: a member's copies wait
-//! to be stored, or a crowd's frames to be read.
+//! Holds a member's grants to what its office can store. Its downlink also carries copies, so its rate is no guide.
 
 use crate::{OfficeTuning, Time};
 
@@ -7,12 +6,12 @@ use crate::{OfficeTuning, Time};
 const HORIZONS_KEPT: u32 = 10;
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct QueueLimit {
+pub(super) struct StoreLimit {
     delay: Time,
     lifts_at: Time,
 }
 
-impl QueueLimit {
+impl StoreLimit {
     pub fn on_delay(&mut self, now: Time, delay: Time, tuning: &OfficeTuning) {
         self.delay = delay;
         if delay > tuning.queue_target {
@@ -35,7 +34,7 @@ mod tests {
 
     #[test]
     fn grants_follow_arrivals_only_while_copies_have_lately_queued() {
-        let (mut limit, tuning, ms) = (QueueLimit::default(), OfficeTuning::default(), Time::from_millis);
+        let (mut limit, tuning, ms) = (StoreLimit::default(), OfficeTuning::default(), Time::from_millis);
         let mut after = |at, delay| {
             limit.on_delay(ms(at), ms(delay), &tuning);
             limit.kbit_s(ms(at), 6000, &tuning)

@@ -106,3 +106,6 @@ relays, where pongs pass them, so the hub reckons with 0.2 s of delay and calls 
 | both | 1,000 | 5,944, 7,539 | 0, 0 |
 
 The slowest links were no later than the median, so our guess of unequal backlogs was wrong. Holding grants ends the resends. These runs are too noisy to show whether more is read.
+
+Both are in `5a0ce5d`. On `hub-part` with all folders in memory, seeds 9201 to 9203 gave 1.72, 1.39 and 1.33 times the floor with it, and 30.2, 1.40 and 1.42 without. All was read each time, and the one bad run was
+its machine's first, as other bad runs were. That shows no harm and no sure gain, and it has not met a roll call on real machines, so it was taken out. Try it first when a hub collapses again, with more runs.

@@ -13,13 +13,14 @@ design moves on, so the last column says which later page replaces one. [The doc
 | [bundling](bundling.md), [trains](trains.md) | Several messages in one set of frames | |
 | [key-ahead](key-ahead.md), [key-ahead-review](key-ahead-review.md) | Sending key before the message, and an attempt to break it | |
 | [lean-bursts](lean-bursts.md) | An ideal sender, and the last few percent of a burst | |
+| [bursts-and-bulletins](bursts-and-bulletins.md) | What is left of bursts, bulletins and outages | |
 
 ## Flow control
 
 | page | subject | superseded |
 | --- | --- | --- |
 | [spill](spill.md), [grants-by-rate](grants-by-rate.md) | Spill against Reserve; grants that hold a rate | |
-| [roll-call](roll-call.md) | A roll call that does not drain on real machines. It is open. | |
+| [roll-call](roll-call.md) | What late answers set off in a roll call, and the cures | |
 | [share-log](share-log.md) | Going on after the recipient restarts | |
 | [proof-of-a-flood](proof-of-a-flood.md) | When an office may be muted | the count of blind transfers, by [wide-failures](wide-failures.md) |
 | [credit](credit.md), [grants](grants.md), [first-windows](first-windows.md), [memory-ceiling](memory-ceiling.md) | Credit for each sender, eviction and crowding | **wholly**, by [spill](spill.md) and [grants-by-rate](grants-by-rate.md) |
@@ -87,5 +88,5 @@ design moves on, so the last column says which later page replaces one. [The doc
 | [wide-failures](wide-failures.md), [real-stores](real-stores.md) | What the failing wide seeds were; the node's own store in the simulator | |
 | [outside-check](outside-check.md), [changed-checks](changed-checks.md), [fuzzing](fuzzing.md) | The check from outside; every check that was changed; fuzzing | |
 | [lab](lab.md), [shaper](shaper.md), [many-machines](many-machines.md), [beside-nats](beside-nats.md) | Measuring on one machine and on many, and beside a peer | |
-| [figures-0.4](figures-0.4.md) | Version 0.4 against 0.3 and `baseline` | |
+| [figures-0.4](figures-0.4.md) | Version 0.4 against 0.3 and `baseline` | the roll call, the hub and three members, by their own pages |
 | [baseline](baseline.md), [figures-0.2](figures-0.2.md), [figures-0.3](figures-0.3.md) | Earlier versions' figures | by [figures-0.4](figures-0.4.md) |

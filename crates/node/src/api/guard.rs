@@ -10,7 +10,7 @@ use super::{Api, App, encoding};
 use axum::Extension;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::Request;
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::future::{Either, select};
@@ -80,7 +80,12 @@ async fn serve(
     let guarded = |body| Body::new(Guarded { body, access: access.clone() });
     let answer = CALLER.scope(Some(access.clone()), run(request.map(guarded)));
     match select(pin!(answer), pin!(revocation(&access))).await {
-        Either::Left((response, _)) => access.confirm().and(response).map(|response| response.map(guarded)),
+        Either::Left((response, _)) => {
+            let response = access.confirm().and(response)?;
+            // An error or an `accepted` holds no mail, and breaking it off would leave its client with no answer.
+            let may_hold_mail = response.status().is_success() && response.status() != StatusCode::ACCEPTED;
+            Ok(if may_hold_mail { response.map(guarded) } else { response })
+        }
         Either::Right((revoked, _)) => Err(revoked),
     }
 }

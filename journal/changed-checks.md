@@ -276,3 +276,7 @@ It is now drawn from 12 to 40 KiB.
 `erased` failed when the share log came, and rightly: logged shares outlived their message unless a new offer followed, which is fixed. The manual keeps those of a
 rolled-back sender for a day, so `arriving-*` files are admitted if such a sender has since written only through the mailbox. That is **a little wide**: a file does not show whose it is, so
 one such sender excuses all of that office's. The record that failed still fails.
+
+`order` failed seed 9303. A message arrived in spite of its cancel, and its recipient was wiped before anyone listed it. Later mail was shown. Then both offices went back, the sender to a copy that
+held it as `delivered`, and it was shown after that mail. [The promises](../docs/promises.md#what-remains) admit that when both disks go back. The check took a cancelled message for one that is never sent again, which
+no longer holds once it has arrived. It now admits a copy from after that arrival. **This change has had no second reader.**

@@ -256,7 +256,10 @@ def restores_of(facts: Facts, late: Message, ahead: Message, overtaken: float, s
 def neither_can_tell(facts: Facts, late: Message, ahead: Message, overtaken: float, shown: float) -> bool:
     """The sender had failed or lost `late`, a restore brought it back, and the recipient has forgotten `ahead`."""
     told = min((report.end for report in late.reports if report.state in ("overdue", "failed")), default=inf)
-    restored = any(restore.start < told for restore in restores_of(facts, late, ahead, overtaken, shown))
+    # One that arrived in spite of that is owed again, so a copy from then on brings it back too.
+    arrived = min((report.end for report in late.reports if report.state == "delivered"), default=inf)
+    restores = restores_of(facts, late, ahead, overtaken, shown)
+    restored = any(restore.start < told or told < arrived < restore.start for restore in restores)
     revived = restored or facts.recipient_revived(late, overtaken, shown)
     dropped = was_given_up(late, overtaken) or facts.sender_forgot(late, overtaken)
     return dropped and revived and facts.forgot(ahead.part.to, ahead.shown[0][0].start, overtaken, shown)

@@ -268,6 +268,10 @@ def leave_x_delivered(history: History) -> None:
     history.reports[1].state = "delivered"
 
 
+def tell(at: float, name: str, state: str) -> Doctor:
+    return lambda h: h.reports.append(report(at, name, state))
+
+
 def seal_w(history: History) -> None:
     history.reports[4].exposure = None
     history.faults.append(Fault("mailbox", "b", 0, 0))
@@ -548,6 +552,12 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
         both(show_w_after_v, fault("rollback", "b", 3.5, 14)),
         lambda h: h.reports.append(report(4, "w", "overdue", "cancelled")),
         lambda h: h.reports.append(report(3.2, "w", "overdue", "cancelled")),
+    ),
+    (
+        "order",
+        both(both(show_w_after_v, fault("rollback", "b", 3.5, 14)), tell(3.1, "w", "overdue")),
+        tell(3.3, "w", "delivered"),
+        tell(16, "w", "delivered"),
     ),
 ]
 

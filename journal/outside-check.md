@@ -143,3 +143,23 @@ do not slow down for a backlog, and each of those networks had about one core. T
 
 The right column's binary, 67d83f8, is a little later than the left's, so the table does not isolate the machine. On the busy machine that binary still waited 39 s.
 The offices' proxy was rewritten on a bare poll, so that it takes less of that CPU. Its own gain was not measured.
+
+## The last round of 0.4
+
+Runs of 120 s on new seeds, with `--most-wait-s 30 --drain-s 200`. Together they have 3 to 6 members, mailboxes, jammers, churn, forks, cuts, twins, large mail, tight limits, full disks, floods and the upgrade
+from 0.3. Those with members had eight cores each, or four on `d59abe72`.
+
+| commit | passed | what failed |
+| --- | --- | --- |
+| `e6e3fb1` | 20 of 22 | 9211 and 9222 |
+| `73ea188` | 4 of 6 | 9302 and 9303 |
+| `d59abe72` | 3 of 3, one of them 9222 again | |
+
+| seed | options | failure | outcome |
+| --- | --- | --- | --- |
+| 9211 | `--released --members --forks` | An upgraded office warned of `junk_flood` about an honest one that still ran 0.3. | **Open.** The warning and the changelog now name that cause. |
+| 9222 | `--members --mailboxes --tight` | After two disks were wiped in turn, each when the office said that it could bear that, a member found one queued message `damaged`. It was in no client's record, so probably a parcel, and every client's message arrived. | **Open, and it may be a lost body.** A member says that when its catalog lists no copy. A member had been rolled back just before, and found one more copy missing 1.5 s after the office called itself healthy, and 0.8 s before the first wipe. |
+| 9302 | `--members --member-count 5 --large` | One bulk message of 3.7 MB waited 39 s, through five faults of its recipient's members. | **Open.** |
+| 9303 | `--large --forks --twins --threads 4` | A message was first shown after a later one, when both offices had been rolled back. | The manual admits it, and [now the check does](changed-checks.md#in-04-read-by-a-second-reader). |
+
+The four runs that CI makes, on a debug build, failed three times in 193, all on `erased` and before [its fix](share-log.md). On two cores, 32 of 32 passed on `73ea188`, with waits of up to 31 s against a bound of 60.

@@ -279,4 +279,7 @@ one such sender excuses all of that office's. The record that failed still fails
 
 `order` failed seed 9303. A message arrived in spite of its cancel, and its recipient was wiped before anyone listed it. Later mail was shown. Then both offices went back, the sender to a copy that
 held it as `delivered`, and it was shown after that mail. [The promises](../docs/promises.md#what-remains) admit that when both disks go back. The check took a cancelled message for one that is never sent again, which
-no longer holds once it has arrived. It now admits a copy from after that arrival. **This change has had no second reader.**
+no longer holds once it has arrived. It now admits a copy from after that arrival. A second reader finds it **wider**, and sound: it still needs both disks to have gone back, and neither office can then know the order.
+The promises spoke only of a message that is shown again, and now cover its first showing too.
+
+`doctor.rs` asked for a diagnosis within milliseconds of a start, and once got `roster_stuck`, which was true at that moment. It now waits for the same exact diagnosis.

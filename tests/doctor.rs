@@ -24,6 +24,12 @@ fn diagnose(dir: &Path) -> Vec<String> {
     problems
 }
 
+/// For nodes that have only just started, of which `doctor` rightly says other things at first.
+#[track_caller]
+fn await_diagnosis(dir: &Path, problems: &[&str]) {
+    eventually(&format!("doctor finds exactly {problems:?}"), || (diagnose(dir) == problems).then_some(()));
+}
+
 fn finding(report: &Value, check: &str) -> Value {
     report["findings"].as_array().unwrap().iter().find(|finding| finding["check"] == check).cloned().unwrap_or_default()
 }
@@ -45,7 +51,7 @@ fn doctor_tells_a_blocked_port_from_a_revoked_key_and_a_stopped_node() {
     assert_eq!(office.get("/v1/status")["links_up"], 48, "the probes displaced no link");
 
     assert_eq!(office.http("POST", "/v1/roster", &[], &revocation(&network, seized)).status, 200);
-    eventually("doctor finds the revocation", || (diagnose(&seized.dir) == ["revoked_key"]).then_some(()));
+    await_diagnosis(&seized.dir, &["revoked_key"]);
 
     network.relays[..4].iter().for_each(|relay| relay.kill());
     assert_eq!(diagnose(&office.dir), [""; 0], "a few relays are always down");
@@ -125,7 +131,7 @@ fn doctor_tells_interception_from_missing_names_and_an_old_roster() {
     let agency = Agency::enrolled(1, 0, 0);
     let _old_relays = agency.start_relays(1);
     replace_relays(&agency, "same-address", String::new);
-    assert_eq!(diagnose(&agency.path("hq")), ["not_running", "old_roster"]);
+    await_diagnosis(&agency.path("hq"), &["not_running", "old_roster"]);
 
     let login_page = server_that_says("HTTP/1.1 302 Found\r\nLocation: /login\r\n\r\n");
     replace_relays(&agency, "behind-login", || format!("--address {login_page}"));
@@ -142,13 +148,13 @@ fn doctor_finds_a_key_that_is_exposed_or_not_enrolled_and_an_office_with_too_few
     let _relays = agency.start_relays(2);
     agency.new_office("stranger");
     agency.ok("roster update --dir stranger net");
-    assert_eq!(diagnose(&agency.path("stranger")), ["not_running", "not_enrolled"]);
+    await_diagnosis(&agency.path("stranger"), &["not_running", "not_enrolled"]);
     fs::set_permissions(agency.path("stranger/identity.key"), fs::Permissions::from_mode(0o640)).unwrap();
     assert_eq!(diagnose(&agency.path("stranger"))[0], "exposed_secret");
 
     agency.write("hq/settings.toml", format!("api = \"{}\"\nlinks = 2", free_address()));
     let _hq = agency.start_office("hq", "hq");
-    assert_eq!(diagnose(&agency.path("hq")), ["no_safe_plan"]);
+    await_diagnosis(&agency.path("hq"), &["no_safe_plan"]);
     assert!(agency.run("doctor --dir hq").stdout().contains("raise `links`"));
 }
 
@@ -212,7 +218,7 @@ fn doctor_names_a_twin_and_a_replaced_store() {
     }
     agency.write("copy/settings.toml", format!("api = \"{}\"", free_address()));
     let _copy = agency.start_office("copy", "hq");
-    eventually("the copy stands down", || (diagnose(&agency.path("copy")) == ["standing_down"]).then_some(()));
+    await_diagnosis(&agency.path("copy"), &["standing_down"]);
 
     let warns = |dir: &str, kind: &str| {
         let report = agency.run(&format!("doctor --json --dir {dir}")).json();

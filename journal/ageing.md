@@ -28,3 +28,4 @@ upkeep, which the simulator did not run.
 | An hour on 7b6aa87, on a machine that was busy with other work | All 463,408 messages were read, and files and disk were level. **Failed:** two of four offices passed their bound on memory, 20.0 to 28.4 MiB and 32.0 to 43.7, and p99 rose from 0.19 to 0.48 s, as the other work peaked. |
 | An hour on e74221c, on a quiet machine | All 469,460 messages were read, and each office passed 22 times its disk. Waits, files, disk and the plain offices' memory were level. **Failed:** the member that never restarts grew from 35.1 to 55.3 MiB, against a bound of 46.2. [The cause was the allocator's arenas and the database's cache](member-memory.md). |
 | An hour on 77b102d, on five quiet cores | **Passed.** All 465,097 messages were read, each office passed 22 times its disk, and the longest wait was 22 s. The member went from 18.7 to 19.7 MiB, and p99 stayed under 0.2 s. The mailbox came nearest to its bound: 12.3 to 17.0 MiB, of 18.7. It was level from the twentieth minute. |
+| An hour on 1e7e4d4, on five quiet cores | **Passed.** All 467,870 messages were read, and the longest wait was 23 s. The member went from 19.2 to 21.0 MiB. p99 rose within its bound, from 0.08 to 0.13 s at first to 0.11 to 0.16 at the end. |

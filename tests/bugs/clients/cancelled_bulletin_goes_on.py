@@ -1,0 +1,41 @@
+# Expected to fail: the bulletin then reached
+"""A bulletin that was cancelled once its first recipients had it still reaches a left-out office on a repeat."""
+
+import time
+
+from rig.network import Network
+from rig.verdict import CONTROL, need, run, until
+
+
+def test():
+    net = Network()
+    net.ready()
+    sender, near, away = net.offices
+    away.stop()
+    if CONTROL:
+        near.stop()  # so that one copy is still pending at the cancel
+    for number in range(100):  # the outbox now holds all that it may for `away`
+        sender.send(away, b"x", f"&priority=bulk&channel=c{number}")
+
+    def post():
+        return sender.call("POST", "/v1/bulletins?channel=news", b"Wrong orders", {"Idempotency-Key": "b1"})
+
+    first = sender.json("POST", "/v1/bulletins?channel=news", b"Wrong orders", headers={"Idempotency-Key": "b1"})
+    print("first:", first)
+    need(first["left_out"] == [away.name], "nobody was left out")
+    if not CONTROL:
+        until(lambda: sender.get(f"/v1/bulletins/{first['id']}")["counts"] == {"delivered": 1}, 30, "no delivery")
+    status, answer = sender.call("DELETE", f"/v1/bulletins/{first['id']}")
+    print("cancel:", status, answer)
+    if status != 200:
+        return None
+    away.start()
+    until(lambda: len(away.inbox()) == 100, 90, "the backlog did not arrive")
+    until(lambda: len(sender.get("/v1/messages?state=delivered&to=" + away.name)["messages"]) == 100, 30, "no receipts")
+    print("repeat:", *post())  # the sending program's retry for `left_out`, as docs/api.md has it
+    time.sleep(5)
+    if got := away.get("/v1/inbox?channel=news")["messages"]:
+        return f"the cancel gave 200, and the bulletin then reached {away.name} as {got[0]['id']}"
+
+
+run(test)

@@ -1,0 +1,51 @@
+# Expected to fail: Goma then got it
+"""Mail is held for Goma. A stolen delegate key revokes Goma, the mail is cancelled and reads `failed`, and `reissue
+--as-in` brings Goma back. The mailbox then delivers it. Control: no revocation, so the cancel reads `overdue` until
+Goma has answered.
+"""
+
+import time
+
+from rig.deployment import Deployment, api, inbox, state
+from rig.node import configure
+from rig.verdict import CONTROL, run, until, within
+
+
+def test():
+    net = Deployment()
+    net.found()
+    for folder in ("HQ", "Bunia", "Goma"):
+        net.enrol(folder)
+    net.cli("delegate", "mailbox", "--dir", "delegate", "HQ", "--for-all")
+    configure("Goma", 'mailbox = "HQ"')
+    net.run("HQ", "Bunia", "Goma")
+    time.sleep(6)
+    net.stop("Goma")
+    id = net.send("Bunia", "Goma", b"x")
+    until(lambda: state("Bunia", id)[0] == "held", 40, "not held", step=0.2)
+    net.cli("roster", "export", "--dir", "HQ", "good.roster")
+    if not CONTROL:
+        net.cli("delegate", "revoke", "--dir", "delegate", "Goma", "--office", "HQ")
+    time.sleep(6)
+    api("Bunia", "DELETE", f"/v1/messages/{id}")
+    time.sleep(5)
+    told = state("Bunia", id)
+    print(told)
+    net.cli("roster", "export", "--dir", "HQ", "change.roster")
+    net.cli("network", "rotate-delegate", "change.roster", "--key", net.key("key", "new", "--dir", "new-delegate"))
+    net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
+    net.cli("roster", "update", "--dir", "HQ", "change.roster")
+    net.cli("roster", "update", "--dir", "new-delegate", "change.roster")
+    net.cli("delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster", "--office", "HQ")
+    time.sleep(6)
+    net.start("Goma")
+    net.ready("Goma")
+    got = within(lambda: inbox("Goma"), 20, step=0.2)
+    if told[0] == "failed" and got:
+        return (
+            f"the sender was told {told} while Goma was off, and Goma then got it; the sender now reads "
+            f"{state('Bunia', id)}"
+        )
+
+
+run(test)

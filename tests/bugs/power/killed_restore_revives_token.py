@@ -1,0 +1,34 @@
+# Expected to fail: a revoked token reads mail again
+"""A `restore` at a lone member is cut off while it rebuilds, and the machine starts the office again, as systemd does
+after a power cut. It serves the backup as a member, with the tokens that have since been revoked. --control: the
+restore ends.
+"""
+
+from rig.disks import faulty
+from rig.network import Network
+from rig.program import cli, must
+from rig.verdict import CONTROL, run, until, within
+
+
+def test():
+    net = Network(offices=2, members=3)
+    hub, other = net.offices
+    for member in (3, 2):
+        must("member", "remove", member, "--dir", hub.dir)
+    other.ready()
+    id = other.send(hub, b"for the staff alone")
+    until(lambda: other.state(id) == "delivered", 30, "no mail")
+    stolen = hub.scoped("stolen", "--can", "read")
+    must("backup", "--dir", hub.dir, "--out", net.home / "backup")
+    must("token", "revoke", "--dir", hub.dir, "stolen")
+    hub.stop()
+    (hub.data).rename(hub.dir / "data.old")
+    cut_off = {} if CONTROL else faulty(hub.dir, at=1, kind="kill", only="data/rebuilt/bodies")
+    print("restore: exit", cli("restore", "--dir", hub.dir, net.home / "backup", **cut_off).returncode)
+    process = hub.launch()
+    within(lambda: process.poll() is not None or hub.serves(), 20)
+    if (got := stolen.call("GET", f"/v1/inbox/{id}"))[0] == 200:
+        return f"a revoked token reads mail again: {got[1]!r}"
+
+
+run(test)

@@ -1,0 +1,83 @@
+"""Disks that are small, damaged, slow or failing."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+from .office import MIB
+
+
+def compiled(source):
+    """The path of a library for LD_PRELOAD, from C source."""
+    library = Path(tempfile.mkdtemp(), "faults.so")
+    subprocess.run(["gcc", "-O1", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source.encode(), check=True)
+    return str(library)
+
+
+def library(name):
+    return compiled(Path(__file__).with_name(name).read_text())
+
+
+def small_disk(node, mib):
+    """Moves a stopped node's data to a disk of that size."""
+    aside = Path(f"{node.dir}.aside")
+    node.data.mkdir(exist_ok=True)
+    node.data.rename(aside)
+    node.data.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={mib}m,mode=700", "small", node.data], check=True)
+    subprocess.run(["cp", "-a", f"{aside}/.", node.data], check=True)
+    shutil.rmtree(aside)
+
+
+def free_mib(node):
+    return shutil.disk_usage(node.data).free // MIB
+
+
+def fill(node, leave_mib):
+    """Another program takes all but that much of a node's small disk."""
+    with tempfile.NamedTemporaryFile(dir=node.data, prefix="filler-", delete=False) as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(node.data).free - leave_mib * MIB)
+
+
+def own_disk(office, leave_mib):
+    """Restarts the office on a disk of 600 MiB, of which other files leave that much."""
+    office.stop()
+    small_disk(office, 600)
+    fill(office, leave_mib)
+    office.start()
+    office.ready()
+
+
+def flip(node, at):
+    """Changes one bit of `bodies`."""
+    with open(node.data / "bodies", "r+b") as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
+
+
+def bad_sector(node, at):
+    """The environment to start the node in, and the file whose presence makes that sector of `bodies` unreadable."""
+    flag = Path(f"{node.dir}.bad")
+    return {"LD_PRELOAD": library("bad_sector.c"), "BAD_AT": str(at), "BAD_FLAG": str(flag)}, flag
+
+
+def fit_switches(*nodes):
+    """From their next start, these nodes meet the faults of switches.c that `switch` turns on."""
+    built = library("switches.c")
+    for node in nodes:
+        node.env |= {"LD_PRELOAD": built, "SWITCHES": str(node.dir)}
+
+
+def switch(node, fault, is_on=True):
+    flag = Path(f"{node.dir}.{fault}")
+    if is_on:
+        flag.touch()
+    else:
+        flag.unlink(missing_ok=True)
+
+
+def faulty(folder, **faults):
+    """The environment for a process that is to meet the faults of faults.c under that folder."""
+    chosen = {f"FAULT_{name.upper()}": str(value) for name, value in faults.items()}
+    return {"LD_PRELOAD": library("faults.c"), "FAULT_DIR": str(folder)} | chosen

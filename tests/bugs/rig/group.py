@@ -1,0 +1,77 @@
+"""A network whose first office has members, or is to get them."""
+
+import json
+import time
+from collections import Counter
+
+from .network import Network
+from .office import digest
+from .program import PROGRAM, must
+from .verdict import until
+
+
+class Group(Network):
+    def __init__(self, members=3, offices=2, program=PROGRAM):
+        super().__init__(offices, 48, members, program)
+        self.ports = iter(range(8000, 9000))
+
+    def listing(self, by=None):
+        by = by or next(member for member in self.members if not member.is_dead())
+        out = by.cli("member list", "--json").out
+        return json.loads(out) if out else {"members": [], "failures_to_spare": 0, "tolerates": 0}
+
+    def healthy(self, spare=1, seconds=90):
+        """Waits until all serve, and `member list` and every member say that so many can fail."""
+
+        def check():
+            listing = self.listing()
+            serving = [row for row in listing["members"] if row["phase"] == "serving"]
+            own = (member.get("/v1/status").get("group", {}).get("failures_to_spare", -1) for member in self.members)
+            is_so = len(serving) == len(self.members) and listing["failures_to_spare"] >= spare
+            return is_so and all(figure >= spare for figure in own) and listing
+
+        return until(check, seconds, f"the office never said that {spare} can fail")
+
+    def add(self, by=None, verb=("add",), start=True):
+        by = by or self.members[0]
+        api, address, own_address = (f"127.0.0.1:{next(self.ports)}" for _ in range(3))
+        own = [] if (by.dir / "member.toml").exists() else ["--own-address", own_address]
+        member = by.at(self.home / f"added-{api[-4:]}", api)
+        must("member", *verb, "--dir", by.dir, *own, "--address", address, "--api", api, "--out", member.dir)
+        if start:
+            self.members.append(member)
+            member.launch()
+        return member
+
+    def states(self):
+        """Each of the first office's messages, by id."""
+
+        def page(after):
+            return next(filter(None, (it.get(f"/v1/messages?limit=1000{after}") for it in self.members)), None)
+
+        found, after = {}, ""
+        while messages := until(lambda after=after: page(after), 30, "no member lists the mail")["messages"]:
+            found |= {message["id"]: message for message in messages}
+            after = f"&after={messages[-1]['id']}"
+        return found
+
+    def deliver(self, office, sent, seconds=60):
+        """Starts that office and reads `sent`, which has digests by id. Counts the states of what never came."""
+        got, end = set(), time.monotonic() + seconds
+        if office.is_dead():
+            office.launch()
+        while True:
+            ids = [entry["id"] for entry in office.inbox("?wait_s=1&limit=200")]
+            for id in sent.keys() & ids:
+                status, body = office.call("GET", f"/v1/inbox/{id}")
+                if status == 200 and digest(body) == sent[id]:
+                    got.add(id)
+            if ids:
+                office.collect(*ids)
+                end = max(end, time.monotonic() + 20)
+                continue
+            time.sleep(0.2)
+            states = self.states()
+            missing = [states.get(id, {"state": "unknown"}) for id in sent if id not in got]
+            if time.monotonic() > end or all(it["state"] in ("failed", "unknown") for it in missing):
+                return dict(Counter(f"{it['state']}/{it.get('reason')}" for it in missing))

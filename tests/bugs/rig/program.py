@@ -1,0 +1,36 @@
+"""The program under test, and the earlier releases."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from .verdict import need, say
+
+PROGRAM = str(Path(os.environ["SPLITMESH_BIN"], "splitmesh"))
+
+
+def release(version):
+    """The program of an earlier release, such as "0.3", which the runner has built."""
+    return str(Path(os.environ["SPLITMESH_RELEASES"], version, "splitmesh"))
+
+
+def cli(*args, given=b"", program=PROGRAM, prefix=(), timeout=120, show=False, **env):
+    """The result also has its output as text, in `out` and `err`."""
+    command = [*prefix, program, *map(str, args)]
+    done = subprocess.run(command, input=given, capture_output=True, timeout=timeout, env=os.environ | env)
+    done.out, done.err = (output.decode(errors="replace").strip() for output in (done.stdout, done.stderr))
+    if show:
+        output = " | ".join(done.out.splitlines() + done.err.splitlines())
+        say("$ splitmesh", *(str(arg)[:20] for arg in args), f"-> exit {done.returncode}:", output)
+    return done
+
+
+def must(*args, **options):
+    """The output of a command that has to succeed."""
+    done = cli(*args, **options)
+    need(done.returncode == 0, f"{args} exited {done.returncode}: {done.out} {done.err}")
+    return done.out
+
+
+def spawn(command, **options):
+    return subprocess.Popen(list(map(str, command)), **options)

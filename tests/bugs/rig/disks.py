@@ -81,3 +81,18 @@ def faulty(folder, **faults):
     """The environment for a process that is to meet the faults of faults.c under that folder."""
     chosen = {f"FAULT_{name.upper()}": str(value) for name, value in faults.items()}
     return {"LD_PRELOAD": library("faults.c"), "FAULT_DIR": str(folder)} | chosen
+
+
+def snapshot(node):
+    """A copy of the data of a node that is stopped or paused."""
+    copy = Path(f"{node.dir}.old")
+    subprocess.run(["cp", "-a", node.data, copy], check=True)
+    return copy
+
+
+def roll_back(node, copy):
+    """Keeps the files' inodes, as a disk's snapshot does."""
+    for path in list(node.data.rglob("*")):
+        if path.is_file() and not (copy / path.relative_to(node.data)).exists():
+            path.unlink()
+    subprocess.run(["cp", "-a", f"{copy}/.", node.data], check=True)

@@ -131,6 +131,9 @@ class Office(Node):
     def state(self, id):
         return self.message(id).get("state", "")
 
+    def await_state(self, id, state):
+        until(lambda: self.state(id) == state, 60, f"a message never read `{state}`", 0.02)
+
     def fate(self, id):
         message = self.message(id)
         return message.get("state"), message.get("reason")
@@ -180,3 +183,15 @@ class Office(Node):
         need(self.take(1, 30), "no first contact")
         until(lambda: sender.state(id) == "collected", 30, "the sender did not hear of the collect")
         time.sleep(2)
+
+    def use_mailbox(self, mailbox, sender):
+        """Names a mailbox, and stops once the sender has had a note held there and taken."""
+        self.restart(f'mailbox = "{mailbox}"')
+        self.greet(sender)
+        self.stop()
+        id = sender.send(self, b"held")
+        sender.await_state(id, "held")
+        self.start()
+        need(self.take(1, 60), "held mail did not arrive")
+        sender.await_state(id, "collected")
+        self.stop()

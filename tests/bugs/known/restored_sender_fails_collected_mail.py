@@ -1,0 +1,37 @@
+# Expected to fail: was collected, and its restored sender says ('failed'
+"""A sender is restored from a backup that has a waiting message. The recipient has since collected that, and mail in
+so many other channels that it has forgotten it.
+
+--control: few other channels were used.
+"""
+
+import shutil
+
+from rig.network import Network
+from rig.program import must
+from rig.verdict import CONTROL, need, run, within
+
+
+def test():
+    net = Network(offices=2)
+    a, b = net.offices
+    b.stop()
+    id = a.send(b, b"waiting at the backup", "&channel=reports")
+    must("backup", "--dir", a.dir, "--out", net.home / "backup")
+    b.start()
+    need(b.take(1, 60), "it did not arrive")
+    a.await_state(id, "collected")
+    for number in range(5 if CONTROL else 80):
+        other = a.send(b, b"note", f"&channel=c{number}")
+        need(b.take(1, 60), "a note did not arrive")
+        a.await_state(other, "collected")
+    a.stop()
+    shutil.rmtree(a.data)
+    must("restore", "--dir", a.dir, net.home / "backup")
+    a.start()
+    within(lambda: a.state(id) in ("collected", "failed"), 60)
+    if a.state(id) != "collected":
+        return f"a message was collected, and its restored sender says {a.fate(id)}"
+
+
+run(test)

@@ -1,0 +1,33 @@
+# Expected to fail: two lost disks of three
+"""Two of three members lose their disks at once, which is one more than the office tolerates.
+
+--control: one does.
+"""
+
+import os
+
+from rig.group import Group
+from rig.office import digest
+from rig.verdict import CONTROL, run, within
+
+
+def test():
+    net = Group()
+    away = net.offices[1]
+    away.stop()
+    net.healthy()
+    bodies = [os.urandom(40_000) for _ in range(30)]
+    sent = {net.members[number % 3].insist(away, body): digest(body) for number, body in enumerate(bodies)}
+    net.healthy()
+    victims = net.members[2:] if CONTROL else net.members[1:]
+    for member in victims:
+        member.kill()
+    for member in victims:
+        member.wipe()
+    if not within(net.members[0].serves, 60):
+        return "after two lost disks of three, the office does not serve"
+    if lost := net.deliver(away, sent, 30):
+        return f"two lost disks of three lost accepted mail: {lost}"
+
+
+run(test)

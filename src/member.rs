@@ -38,8 +38,8 @@ pub enum Command {
     Replace {
         #[command(flatten)]
         office: OfficeDir,
-        /// Its number, as `member list` shows it
-        member: MemberId,
+        #[command(flatten)]
+        old: Leaver,
         /// Where the other members reach the new one [default: the old one's address]
         #[arg(long, value_name = "HOST:PORT", value_parser = joining::address)]
         address: Option<String>,
@@ -50,8 +50,8 @@ pub enum Command {
     Remove {
         #[command(flatten)]
         office: OfficeDir,
-        /// Its number, as `member list` shows it
-        member: MemberId,
+        #[command(flatten)]
+        old: Leaver,
     },
     /// Choose how many members may be lost at once. Each body is kept on one more than that
     Tolerate {
@@ -69,6 +69,15 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+}
+
+#[derive(clap::Args)]
+pub struct Leaver {
+    /// Its number, as `member list` shows it
+    member: MemberId,
+    /// If it does not answer, remove it even with the only copy of some mail, which is then lost
+    #[arg(long)]
+    lose_mail: bool,
 }
 
 #[derive(clap::Args)]
@@ -116,20 +125,20 @@ pub fn run(command: Command) -> Result<ExitCode> {
             let seat = add(&folder, own_address.as_deref().map(|address| (address, own_listen)), &new)?;
             announce(&seat, &new)?;
         }
-        Command::Replace { office, member, address, new } => {
+        Command::Replace { office, old, address, new } => {
             let folder = Folder::at(office.dir);
             let credentials = Credentials::required(&folder)?;
-            let old_address = Survey::take(&credentials)?.find(member)?.address.clone();
+            let old_address = Survey::take(&credentials)?.address_of(old.member)?;
             let new = new.at(address.unwrap_or(old_address));
-            let seat = joining::replace(&folder, &credentials, member, &new)?;
-            say!("Member {member} is removed. If its machine comes back, erase its folder.");
+            let seat = joining::replace(&folder, &credentials, &old, &new)?;
+            say!("Member {} is removed. If its machine comes back, erase its folder.", old.member);
             announce(&seat, &new)?;
         }
-        Command::Remove { office, member } => {
+        Command::Remove { office, old: Leaver { member, lose_mail } } => {
             let credentials = Credentials::required(&Folder::at(office.dir))?;
-            Survey::take(&credentials)?.find(member)?;
+            Survey::take(&credentials)?.address_of(member)?;
             let progress = output::spinner("copying away what it holds");
-            admin::remove(&credentials.seat, &credentials.connector, member)?;
+            admin::remove(&credentials.seat, &credentials.connector, member, lose_mail)?;
             drop(progress);
             say!(
                 "Member {member} is removed. It erases its mail and exits. Its folder keeps the office's key, so erase that too."

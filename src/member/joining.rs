@@ -1,10 +1,10 @@
 //! Gets a new member its seat and its folder.
 
-use super::Credentials;
+use super::{Credentials, Leaver};
 use crate::client::Client;
 use crate::output;
 use anyhow::{Context, Result, bail, ensure};
-use splitmesh_group::{MemberId, Phase, Seat, admin};
+use splitmesh_group::{Phase, Seat, admin};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::member_connector;
 use splitmesh_node::settings::OfficeSettings;
@@ -57,8 +57,9 @@ pub fn add(folder: &Folder, own: Option<(&str, Option<SocketAddr>)>, new: &Newco
     })
 }
 
-pub fn replace(folder: &Folder, credentials: &Credentials, member: MemberId, new: &Newcomer) -> Result<Seat> {
-    with_folder(folder, new, || Ok(admin::replace(&credentials.seat, &credentials.connector, member, &new.address)?))
+pub fn replace(folder: &Folder, credentials: &Credentials, old: &Leaver, new: &Newcomer) -> Result<Seat> {
+    let Credentials { seat, connector } = credentials;
+    with_folder(folder, new, || Ok(admin::replace(seat, connector, old.member, &new.address, old.lose_mail)?))
 }
 
 fn found(folder: &Folder, address: &str, listen: Option<SocketAddr>) -> Result<()> {

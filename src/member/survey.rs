@@ -4,7 +4,7 @@ use super::Credentials;
 use crate::output::{count, plain, say};
 use anyhow::{Context, Result};
 use serde::Serialize;
-use splitmesh_group::{MemberId, admin};
+use splitmesh_group::{MemberId, Status, admin};
 use splitmesh_node::api::{GroupStatus, MemberStatus, Phase, Role};
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -21,6 +21,10 @@ pub struct Survey {
     answers: Vec<GroupStatus>,
     #[serde(skip)]
     own: MemberId,
+    #[serde(skip)]
+    next_member: MemberId,
+    #[serde(skip)]
+    last_removed: Option<(MemberId, String)>,
 }
 
 #[derive(Serialize)]
@@ -44,10 +48,11 @@ pub struct Concern {
 
 impl Survey {
     pub fn take(Credentials { seat, connector }: &Credentials) -> Result<Self> {
-        Ok(Self::of(seat.member, admin::list(seat, connector)?.into_iter().map(GroupStatus::from).collect()))
+        Ok(Self::of(seat.member, admin::list(seat, connector)?))
     }
 
-    fn of(own: MemberId, answers: Vec<GroupStatus>) -> Self {
+    fn of(own: MemberId, statuses: Vec<Status>) -> Self {
+        let answers: Vec<_> = statuses.iter().cloned().map(GroupStatus::from).collect();
         let leads = |it: &GroupStatus| it.members.iter().any(|row| row.id == it.member && row.role == Role::Leader);
         let is_current = |it: &GroupStatus| it.phase != Phase::Removed;
         let best_informed =
@@ -66,11 +71,19 @@ impl Survey {
         let tolerates = best_informed.map_or(0, |it| it.tolerates);
         let serving = best_informed.filter(|it| it.phase == Phase::Serving);
         let (serving, failures_to_spare) = (serving.is_some(), serving.map_or(0, |it| it.failures_to_spare));
-        Self { serving, failures_to_spare, tolerates, members, answers, own }
+        let best = best_informed.and_then(|best| statuses.into_iter().find(|it| it.member == best.member));
+        let Status { next_member, last_removed, .. } = best.unwrap_or_default();
+        Self { serving, failures_to_spare, tolerates, members, answers, own, next_member, last_removed }
     }
 
-    pub fn find(&self, id: MemberId) -> Result<&MemberStatus> {
-        let found = self.members.iter().map(|row| &row.status).find(|member| member.id == id);
+    fn find(&self, id: MemberId) -> Option<&MemberStatus> {
+        self.members.iter().map(|row| &row.status).find(|member| member.id == id)
+    }
+
+    /// Also of the member that was removed last, so that a command which was cut off can be repeated.
+    pub fn address_of(&self, id: MemberId) -> Result<String> {
+        let removed = self.last_removed.clone().filter(|(removed, _)| *removed == id).map(|(_, address)| address);
+        let found = self.find(id).map(|member| member.address.clone()).or(removed);
         found.with_context(|| format!("there is no member {id}: `splitmesh member list` shows them"))
     }
 
@@ -127,7 +140,8 @@ impl Survey {
         };
         let awaited: BTreeSet<_> = self.answers.iter().flat_map(|it| &it.waiting_for).copied().collect();
         let mut concerns = Vec::new();
-        for answer in &self.answers {
+        let is_forgotten = |id| self.serving && self.find(id).is_none() && id >= self.next_member;
+        for answer in self.answers.iter().filter(|it| !is_forgotten(it.member)) {
             let Some(detail) = answer.why_not() else { continue };
             let (name, advice) = match (answer.phase, &answer.waiting_for[..]) {
                 (Phase::Waiting, []) => {
@@ -169,12 +183,18 @@ impl Survey {
             concerns.push(Concern { name: "member_down", is_problem: false, detail, advice: declare_dead(*id) });
         }
         for MemberStatus { id, .. } in self.members.iter().map(|row| &row.status).filter(|it| it.disk_full) {
-            let detail =
-                format!("member {id} is short of disk, so the others hold new mail and carry its conversations");
-            let advice = "Free some space on it. It takes its part again by itself.".to_owned();
+            let detail = format!(
+                "member {id} is short of disk or cannot write to it, so the others hold new mail and carry its conversations"
+            );
+            let advice = "Free some space on it, or see its log. It takes its part again by itself.".to_owned();
             concerns.push(Concern { name: "member_disk_full", is_problem: false, detail, advice });
         }
-        if self.serving && self.own().is_none() && self.find(self.own).is_err() {
+        if is_forgotten(self.own) {
+            let detail = format!("the others do not know of this folder's member {}, so their disks are old", self.own);
+            let advice = "Erase nothing: this folder may have the only trace of later mail. Stop this member, keep \
+                the folder, and add a new one. Applications must send again what the office no longer lists.";
+            concerns.push(Concern { name: "member_forgotten", is_problem: true, detail, advice: advice.into() });
+        } else if self.serving && self.own().is_none() && self.find(self.own).is_none() {
             let (detail, advice) =
                 (format!("this folder's member {} has been removed", self.own), "Erase the folder.".into());
             concerns.push(Concern { name: "member_removed", is_problem: true, detail, advice });

@@ -23,8 +23,9 @@ pub fn add(seat: &Seat, connector: &Connector, address: &str) -> Result<Seat> {
 /// Waits while what the member holds is copied away.
 ///
 /// If the member does not answer, this also declares it dead to those that are waiting for it. It is safe to repeat.
-pub fn remove(seat: &Seat, connector: &Connector, member: MemberId) -> Result<()> {
-    operate(seat, connector, async |operator| operator.remove(member).await)
+/// A dead member that may hold the last copy of a body goes only with `may_lose_bodies`.
+pub fn remove(seat: &Seat, connector: &Connector, member: MemberId, may_lose_bodies: bool) -> Result<()> {
+    operate(seat, connector, async |operator| operator.remove(member, may_lose_bodies).await)
 }
 
 /// Returns once it is logged. [`Status::tolerates`] follows when the voters and the copies are there.
@@ -32,8 +33,14 @@ pub fn tolerate(seat: &Seat, connector: &Connector, losses: u8) -> Result<()> {
     operate(seat, connector, async |operator| operator.tolerate(losses).await)
 }
 
-pub fn replace(seat: &Seat, connector: &Connector, member: MemberId, address: &str) -> Result<Seat> {
-    operate(seat, connector, async |operator| operator.replace(member, address).await)
+pub fn replace(
+    seat: &Seat,
+    connector: &Connector,
+    member: MemberId,
+    address: &str,
+    may_lose_bodies: bool,
+) -> Result<Seat> {
+    operate(seat, connector, async |operator| operator.replace(member, address, may_lose_bodies).await)
 }
 
 fn operate<T>(seat: &Seat, connector: &Connector, work: impl AsyncFnOnce(Operator) -> Result<T>) -> Result<T> {

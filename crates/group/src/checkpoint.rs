@@ -32,6 +32,9 @@ pub struct Checkpoint {
     /// Of the outcomes of all deliveries so far.
     #[cbor(n(8), default)]
     pub digest: Digest,
+    /// With its address, so that a replacement that was cut off can be repeated.
+    #[n(9)]
+    pub last_removed: Option<Box<(MemberId, String)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -139,6 +142,9 @@ impl Checkpoint {
         self.places.retain(|member, _| membership.addresses.contains_key(member));
         self.next_member = membership.addresses.keys().map(|id| id + 1).fold(self.next_member, MemberId::max);
         self.roll.follow(&membership);
+        let removed = self.membership.addresses.iter().find(|(member, _)| !membership.addresses.contains_key(member));
+        self.last_removed =
+            removed.map(|(&member, address)| Box::new((member, address.clone()))).or(self.last_removed.take());
         self.membership = membership;
     }
 
@@ -154,7 +160,9 @@ impl Checkpoint {
                 }
             }
             Command::Leave(session) if self.next_sequence(session).is_some() => self.place(session.member, None),
-            Command::Retire { member, is_dead } if is_member(member) => self.roll.retire(member, is_dead),
+            Command::Retire { member, is_dead, is_written_off } if is_member(member) => {
+                self.roll.retire(member, is_dead, is_written_off)
+            }
             Command::Tolerate(losses) => self.roll.ask(losses),
             Command::Leave(_) | Command::Retire { .. } => {}
         }

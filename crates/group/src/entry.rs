@@ -1,6 +1,7 @@
 //! What the log holds, and how its entries and leaders are named.
 
 use crate::config::MemberId;
+use crate::roll::Condition;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -170,10 +171,22 @@ pub enum Command {
         member: MemberId,
         #[n(1)]
         is_dead: bool,
+        #[cbor(n(2), default)]
+        is_written_off: bool,
     },
     /// An operator wants the group to bear so many losses.
     #[n(4)]
     Tolerate(#[n(0)] u8),
+}
+
+impl Command {
+    pub fn retire(member: MemberId, condition: Condition) -> Self {
+        Self::Retire {
+            member,
+            is_dead: condition >= Condition::Dead,
+            is_written_off: condition == Condition::WrittenOff,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

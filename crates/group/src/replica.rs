@@ -85,25 +85,31 @@ impl Progress {
 /// What a replica knows of the copies of its bodies.
 #[derive(Clone, Debug)]
 pub struct Holdings {
+    /// The number of the view that this is true of. It follows the log's only once a majority has matched that.
+    pub view: u32,
     /// Of any body, on members that serve.
     pub fewest_copies: u8,
     /// Of any body, on members that serve or not.
     pub fewest_made: u8,
     /// Those who are leaving, and hold something that has yet to be copied away.
     pub needed: Vec<MemberId>,
-    /// Those that are short of disk.
+    /// Those of them that may hold the last good copy of something.
+    pub last_holders: Vec<MemberId>,
+    /// Those that are short of disk, or cannot write to it.
     pub full: Vec<MemberId>,
     /// New bodies wait long for this member, or at their senders.
     pub is_overloaded: bool,
 }
 
-/// Of a replica that holds no bodies.
-impl Default for Holdings {
-    fn default() -> Self {
+impl Holdings {
+    /// Of a replica that holds no bodies.
+    pub fn none(view: u32) -> Self {
         Self {
+            view,
             fewest_copies: u8::MAX,
             fewest_made: u8::MAX,
             needed: Vec::new(),
+            last_holders: Vec::new(),
             full: Vec::new(),
             is_overloaded: false,
         }

@@ -18,6 +18,24 @@ pub struct Roll {
     /// By an operator.
     #[n(2)]
     asked: Option<u8>,
+    /// Dead members that are to go even with the last copy of something.
+    #[cbor(n(3), default)]
+    written_off: BTreeSet<MemberId>,
+}
+
+/// What an operator who removes a member has found it to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Condition {
+    /// It goes once all that it holds has its full number of copies without it.
+    #[n(0)]
+    Living,
+    /// It goes once all that it holds has another copy that counts.
+    #[n(1)]
+    Dead,
+    /// It goes at once, and with it what nobody else holds.
+    #[n(2)]
+    WrittenOff,
 }
 
 impl Roll {
@@ -33,8 +51,13 @@ impl Roll {
         self.leaving.contains_key(&member)
     }
 
-    pub fn is_dead(&self, member: MemberId) -> bool {
-        self.leaving.get(&member) == Some(&true)
+    /// `None` unless it is leaving.
+    pub fn condition(&self, member: MemberId) -> Option<Condition> {
+        self.leaving.get(&member).map(|&is_dead| match is_dead {
+            true if self.written_off.contains(&member) => Condition::WrittenOff,
+            true => Condition::Dead,
+            false => Condition::Living,
+        })
     }
 
     pub fn staying(&self) -> usize {
@@ -63,15 +86,20 @@ impl Roll {
         self.joined.extend(membership.all_voters());
         self.joined.retain(|member| membership.addresses.contains_key(member));
         self.leaving.retain(|member, _| membership.addresses.contains_key(member));
+        self.written_off.retain(|member| membership.addresses.contains_key(member));
     }
 
+    /// One that was taken for dead has shown that it is not.
     pub fn join(&mut self, member: MemberId) {
         self.joined.insert(member);
+        self.leaving.entry(member).and_modify(|is_dead| *is_dead = false);
+        self.written_off.remove(&member);
     }
 
-    pub fn retire(&mut self, member: MemberId, is_dead: bool) {
+    pub fn retire(&mut self, member: MemberId, is_dead: bool, is_written_off: bool) {
         if !self.is_last(member) {
             *self.leaving.entry(member).or_default() |= is_dead;
+            self.written_off.extend(is_written_off.then_some(member));
         }
     }
 

@@ -6,6 +6,7 @@ mod files;
 mod machine;
 mod net;
 mod oracle;
+mod removals;
 mod replica;
 mod scenarios;
 mod seeds;

@@ -15,6 +15,10 @@ pub struct Status {
     pub leader: Option<MemberId>,
     pub view: View,
     pub members: Vec<Member>,
+    /// As far as this member knows, none has ever had this id or a higher one.
+    pub next_member: MemberId,
+    /// With its address.
+    pub last_removed: Option<(MemberId, String)>,
     /// How many more members can fail before the group stops, or some body has no copy left.
     pub failures_to_spare: u16,
     /// How many members may be lost at once, when all serve.

@@ -33,6 +33,10 @@ impl Blob {
     pub fn offset_at(&self, member: MemberId) -> Option<u64> {
         self.copies.iter().find(|copy| copy.member == member).map(|copy| copy.offset)
     }
+
+    pub(crate) fn has_other_holder(&self, member: MemberId, members: &Members) -> bool {
+        self.copies.iter().any(|copy| copy.member != member && members.has(copy.member))
+    }
 }
 
 /// The catalog's rows, within a transaction.
@@ -50,8 +54,20 @@ pub trait Shelf {
 
     /// The first `limit` from `from` on.
     fn list(&mut self, from: Address, limit: usize) -> Result<Vec<Blob>, Self::Error>;
-    /// `None` if the bytes at the offset are not the blob's.
-    fn read(&mut self, blob: &Blob, offset: u64) -> Result<Option<Bytes>, Self::Error>;
+    /// Above every address that is listed.
+    fn end(&mut self) -> Result<Address, Self::Error>;
+    fn read(&mut self, blob: &Blob, offset: u64) -> Result<Reading, Self::Error>;
+}
+
+/// What a member finds where the catalog lists its copy.
+pub enum Reading {
+    Sound(Bytes),
+    /// The bytes there are not the blob's.
+    Damaged,
+    /// The disk gives an error, which may pass. So the copy is given up only for one that has just been read.
+    Unreadable {
+        is_sound_elsewhere: bool,
+    },
 }
 
 /// What a member tells the others of its disk. It is stored by position, so new variants go at the end.
@@ -63,7 +79,11 @@ pub enum Report {
     Damaged(Vec<(Address, u64)>),
     /// It has read all of its copies in this session.
     Verified(Session),
+    /// It has no room for new mail, or cannot write any.
     Full(bool),
+    /// Its disk gives an error for a copy, so its copies count again only once it has read them all. It gives up the
+    /// one that is named, unless that has become the last.
+    Unreadable(Option<(Address, u64)>),
 }
 
 /// What an entry did, for each member's [`Holder`](crate::Holder) and [`Census`](crate::Census).
@@ -123,6 +143,13 @@ impl<T: Table> Catalog<'_, T> {
                     if self.edit(address, |copies| copies.retain(|copy| *copy != Location { member: from, offset }))? {
                         self.members.set_verified(from, false);
                     }
+                }
+            }
+            Report::Unreadable(copy) => {
+                self.members.set_verified(from, false);
+                let Some((address, offset)) = *copy else { return Ok(()) };
+                if self.table.get(address)?.is_some_and(|blob| blob.has_other_holder(from, self.members)) {
+                    self.edit(address, |copies| copies.retain(|copy| *copy != Location { member: from, offset }))?;
                 }
             }
             Report::Verified(session) => self.members.set_verified(from, *session == manifest.writer),

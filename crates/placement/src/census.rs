@@ -16,6 +16,8 @@ pub struct Holdings {
     pub fewest_made: u8,
     /// Leaving members that hold something which has yet to be copied away.
     pub needed: Vec<MemberId>,
+    /// Those of them that may hold the last good copy of something.
+    pub last_holders: Vec<MemberId>,
 }
 
 fn holders(copies: &[Location]) -> Vec<MemberId> {
@@ -49,12 +51,15 @@ impl Census {
         let count = |set: &[MemberId], counts: &dyn Fn(MemberId) -> bool| set.iter().filter(|id| counts(**id)).count();
         let fewest = |counts: &dyn Fn(MemberId) -> bool| sets().map(|set| count(set, counts) as u8).min();
         let is_safe_place = |id| members.is_verified(id) && !members.is_leaving(id);
-        let is_needed =
-            |id| sets().any(|set| set.contains(&id) && count(set, &is_safe_place) < members.copies_wanted());
+        let leaving_with_fewer_than = |copies| {
+            let is_needed = |id| sets().any(|set| set.contains(&id) && count(set, &is_safe_place) < copies);
+            members.ids().filter(|id| members.is_leaving(*id) && is_needed(*id)).collect()
+        };
         Holdings {
             fewest_copies: fewest(&|id| members.is_verified(id)).unwrap_or(u8::MAX),
             fewest_made: fewest(&|id| members.has(id)).unwrap_or(u8::MAX),
-            needed: members.ids().filter(|id| members.is_leaving(*id) && is_needed(*id)).collect(),
+            needed: leaving_with_fewer_than(members.copies_wanted()),
+            last_holders: leaving_with_fewer_than(1),
         }
     }
 }

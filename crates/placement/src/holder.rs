@@ -5,6 +5,7 @@
 //! view: every entry that names an earlier session's blocks has then been applied, or will be refused.
 
 use crate::catalog::{Event, Location};
+use crate::claims::Claims;
 use crate::members::{MemberId, Members, Session};
 use crate::space::{Space, blocks};
 use rangemap::RangeSet;
@@ -40,7 +41,7 @@ pub enum Refusal {
 #[derive(Clone, Default)]
 pub struct Named {
     /// By the catalog.
-    pub listed: RangeSet<u64>,
+    pub listed: Claims,
     /// By rows from before there was one.
     pub unadopted: RangeSet<u64>,
 }
@@ -51,9 +52,8 @@ pub struct Holder {
     serving: Option<Serving>,
     /// With those that a crash would bring back into the database.
     named: RangeSet<u64>,
+    listed: Claims,
     unadopted: RangeSet<u64>,
-    /// Those of `unadopted` that the catalog lists too.
-    named_twice: RangeSet<u64>,
     freed: RangeSet<u64>,
     /// Freed by entries that the database's sync under way covers.
     syncing: RangeSet<u64>,
@@ -69,9 +69,9 @@ struct Serving {
 impl Holder {
     /// For the database as it is on the disk.
     pub fn new(me: MemberId, Named { listed, unadopted }: Named) -> Self {
-        let (named, named_twice) = (&listed | &unadopted, &listed & &unadopted);
+        let named = listed.iter().chain(unadopted.iter()).cloned().collect();
         let (members, serving, freed, syncing) = Default::default();
-        Self { me, members, serving, named, unadopted, named_twice, freed, syncing }
+        Self { me, members, serving, named, listed, unadopted, freed, syncing }
     }
 
     /// `is_in_view` says whether the member's session is this very process's.
@@ -98,7 +98,10 @@ impl Holder {
                     Some(blocks(copy.offset..copy.offset + len))
                 };
                 match (own(before), own(after)) {
-                    (Some(blocks), None) => self.free(blocks),
+                    (Some(blocks), None) => {
+                        self.listed.remove(blocks.clone());
+                        self.free_unless_named(blocks);
+                    }
                     (None, Some(blocks)) => self.name(blocks),
                     _ => {}
                 }
@@ -118,20 +121,20 @@ impl Holder {
     fn name(&mut self, blocks: Range<u64>) {
         self.freed.remove(blocks.clone());
         self.syncing.remove(blocks.clone());
-        let within = |own: &Range<u64>| own.start.max(blocks.start)..own.end.min(blocks.end);
-        self.named_twice.extend(self.unadopted.overlapping(&blocks).map(within));
+        self.listed.add(blocks.clone());
         self.named.insert(blocks);
     }
 
     /// The row that named these blocks has been adopted, or has gone.
     pub fn free_unadopted(&mut self, blocks: Range<u64>) {
         self.unadopted.remove(blocks.clone());
-        self.free(blocks);
+        self.free_unless_named(blocks);
     }
 
-    fn free(&mut self, blocks: Range<u64>) {
-        self.freed.extend(self.named_twice.gaps(&blocks));
-        self.named_twice.remove(blocks);
+    fn free_unless_named(&mut self, blocks: Range<u64>) {
+        for unlisted in self.listed.unclaimed(&blocks) {
+            self.freed.extend(self.unadopted.gaps(&unlisted));
+        }
         if is_planted(Bug::SpaceReusedTooEarly) {
             self.before_sync();
             self.after_sync();
@@ -201,7 +204,7 @@ mod tests {
     fn offsets_given(is_listed_later: bool, unadopted_goes_first: bool) -> [u64; 2] {
         let (first, mut members) = (RangeSet::from_iter(Some(0..BLOCK)), Members::default());
         members.on_view(View { number: 1, incarnation: 0, serving: &[(1, 1)], members: &[1], leaving: &[], copies: 2 });
-        let listed = if is_listed_later { RangeSet::new() } else { first.clone() };
+        let listed = Claims::from_iter((!is_listed_later).then_some(0..BLOCK));
         let (mut holder, copy) =
             (Holder::new(1, Named { listed, unadopted: first }), Location { member: 1, offset: 0 });
         if is_listed_later {
@@ -219,6 +222,25 @@ mod tests {
             let (since, blobs) = (Duration::ZERO, vec![(0, BLOCK)]);
             holder.allocate(&Put { writer: session, holder: session, is_new_mail: true, since, blobs }).unwrap()[0]
         })
+    }
+
+    #[test]
+    fn a_block_that_two_listed_blobs_share_is_free_only_once_both_have_gone() {
+        let (mut members, mut holder) = (Members::default(), Holder::new(1, Named::default()));
+        members.on_view(View { number: 1, incarnation: 0, serving: &[(1, 1)], members: &[1], leaving: &[], copies: 2 });
+        let (copy, session) = (Some(vec![Location { member: 1, offset: 0 }]), members.session_of(1).unwrap());
+        for len in [BLOCK, 2 * BLOCK] {
+            holder.on_event(&Event::Moved { len, before: None, after: copy.clone() });
+        }
+        holder.on_members(&members, true, 2 * BLOCK);
+        let offsets = [2 * BLOCK, BLOCK].map(|len| {
+            holder.on_event(&Event::Moved { len, before: copy.clone(), after: None });
+            holder.before_sync();
+            holder.after_sync();
+            let (since, blobs) = (Duration::ZERO, vec![(0, BLOCK)]);
+            holder.allocate(&Put { writer: session, holder: session, is_new_mail: true, since, blobs }).unwrap()[0]
+        });
+        assert_eq!(offsets, [BLOCK, 0]);
     }
 
     #[test]

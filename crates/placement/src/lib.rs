@@ -10,6 +10,7 @@
 
 mod catalog;
 mod census;
+mod claims;
 mod delay;
 mod holder;
 mod manifest;
@@ -21,8 +22,9 @@ mod sim;
 mod space;
 mod writer;
 
-pub use catalog::{Address, Blob, Catalog, Event, FIRST_ADDRESS, Location, Report, Shelf, Table};
+pub use catalog::{Address, Blob, Catalog, Event, FIRST_ADDRESS, Location, Reading, Report, Shelf, Table};
 pub use census::{Census, Holdings};
+pub use claims::Claims;
 pub use delay::QueueDelay;
 pub use holder::{Holder, Named, Put, Refusal};
 pub use manifest::{Manifest, Receipt, Turn, Written};

@@ -52,6 +52,7 @@ pub struct Members {
 
 impl Members {
     pub fn on_view(&mut self, view: View) {
+        let wanted_before = self.copies_wanted();
         // A group from before there were placed copies has served with all of its members.
         if self.members.is_empty() {
             self.members.extend(view.members.iter().map(|id| (*id, Member::default())));
@@ -67,6 +68,15 @@ impl Members {
             member.is_leaving = view.leaving.contains(id);
         }
         (self.incarnation, self.view, self.copies) = (view.incarnation, view.number, view.copies);
+        // The member that stays will have the only copies, and its disk may have failed since it last read them.
+        if wanted_before > 1 && self.copies_wanted() == 1 {
+            self.members.values_mut().for_each(|member| member.is_verified = false);
+        }
+    }
+
+    /// The number of the last view that it has taken.
+    pub fn view(&self) -> u32 {
+        self.view
     }
 
     /// How many copies a body is to have. Two members keep two, though either one's failure stops them.

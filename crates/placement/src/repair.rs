@@ -1,6 +1,6 @@
 //! Makes more copies of the blobs that have too few, from this member's own.
 
-use crate::catalog::{Address, Blob, Report, Shelf};
+use crate::catalog::{Address, Blob, Reading, Report, Shelf};
 use crate::census::Census;
 use crate::members::{MemberId, Members};
 use crate::space::BLOCK;
@@ -29,11 +29,13 @@ pub struct Repairer {
     /// Each pass goes through the outgoing blobs, and then through the others.
     is_at_outgoing: bool,
     next: Address,
+    /// Where the catalog ended as the pass began.
+    outgoing_end: Address,
 }
 
 impl Repairer {
     pub fn new(me: MemberId) -> Self {
-        Self { me, absent_since: BTreeMap::new(), is_at_outgoing: true, next: 0 }
+        Self { me, absent_since: BTreeMap::new(), is_at_outgoing: true, next: 0, outgoing_end: 0 }
     }
 
     pub fn step<S: Shelf>(
@@ -49,9 +51,12 @@ impl Repairer {
             (self.is_at_outgoing, self.next) = (true, 0);
             return Ok(Step::Idle);
         }
+        if self.next == 0 {
+            self.outgoing_end = shelf.end()?;
+        }
         let page = shelf.list(self.next, PAGE)?;
         // Under load there is always one more row.
-        if page.is_empty() || self.is_at_outgoing && self.next >= members.next_address() {
+        if page.is_empty() || self.is_at_outgoing && self.next >= self.outgoing_end {
             (self.is_at_outgoing, self.next) = (!self.is_at_outgoing, 0);
             return Ok(if self.is_at_outgoing { Step::Idle } else { Step::Again });
         }
@@ -65,8 +70,14 @@ impl Repairer {
             let missing = self.missing(now, members, &listed);
             let is_due = missing > 0 && blob.is_outgoing == self.is_at_outgoing;
             let Some(offset) = self.own_turn(members, &blob).filter(|_| is_due) else { continue };
-            let Some(sound) = shelf.read(&blob, offset)? else {
-                return Ok(Step::Report(Report::Damaged(vec![(blob.address, offset)]), Vec::new()));
+            let report = |report| Ok(Step::Report(report, Vec::new()));
+            let sound = match shelf.read(&blob, offset)? {
+                Reading::Sound(sound) => sound,
+                Reading::Damaged => return report(Report::Damaged(vec![(blob.address, offset)])),
+                Reading::Unreadable { is_sound_elsewhere: true } => {
+                    return report(Report::Unreadable(Some((blob.address, offset))));
+                }
+                Reading::Unreadable { is_sound_elsewhere: false } => continue,
             };
             bytes += blob.len.next_multiple_of(BLOCK);
             addresses.push(blob.address);

@@ -1,4 +1,3 @@
-# Expected to fail at times: one second of read errors
 """A passing disk error must not end a member, nor stop an office that has a majority running (P125, P105, P106).
 
 One of three members is down while the office accepts 32 MiB of log. Then the leader's reads fail with EIO for one

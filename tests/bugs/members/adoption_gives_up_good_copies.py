@@ -1,4 +1,3 @@
-# Expected to fail at times: failed/corrupt
 """A member that cannot read its unadopted content makes the others erase their good copies, after an outage of a
 minute.
 

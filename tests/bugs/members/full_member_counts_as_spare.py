@@ -1,4 +1,3 @@
-# Expected to fail: one could fail, it said
 """`failures_to_spare` counts a member whose disk is full, though the next failure then stops all sending (P107).
 
 Member 3's `data` lies on a small tmpfs, which is filled. If the office still says that one member can fail, member

@@ -1,4 +1,3 @@
-# Expected to fail at times: failed/corrupt
 """K1: a member that replays the log from an old disk frees blocks twice, and so erases copies that it still counts.
 
 Under ordinary mail, member 3's `data` is put back by four seconds, so that it catches up from the log and not by a

@@ -1,4 +1,3 @@
-# Expected to fail at times: failed/corrupt
 """A running learner is removed, and erases its copies, before any has been copied away, if the followers lag (P110,
 P97).
 

@@ -1,4 +1,3 @@
-# Expected to fail: failed/corrupt
 """One read that fails once makes a member strike and erase the last good copy of a body (P125, P97).
 
 Ten messages wait for an office that is off. Member 3's machine is lost, and is replaced. One read of `bodies` at

@@ -1,4 +1,3 @@
-# Expected to fail at times: failed/corrupt
 """`member remove` of a running member turns into "it is dead" if it is away for 2 s, and its mail is erased (P110).
 
 A plain office with waiting mail grows to three, and its first machine is then removed, as docs/members.md advises

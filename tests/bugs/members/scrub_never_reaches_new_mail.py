@@ -1,4 +1,3 @@
-# Expected to fail: failed/corrupt
 """The scrub never rereads a copy that was written since the members last changed (P108, P107).
 
 Twelve messages of 40 KB wait for an office that is off. One block of the last one's copy at member 1 goes bad. At

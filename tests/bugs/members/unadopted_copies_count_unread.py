@@ -1,4 +1,3 @@
-# Expected to fail at times: failed/corrupt
 """`failures_to_spare` counts copies of unadopted content that nobody has read, and a snapshot passes the bad ones on
 (P107).
 

@@ -1,4 +1,3 @@
-# Expected to fail: doctor tells the operator to erase
 """The disks of three members go back to a snapshot from before a fourth was added. The fourth has the only copy of
 later mail. docs/members.md says "Erase nothing". Once it is stopped, its `doctor` says that it has been removed,
 and "Erase the folder".

@@ -1,4 +1,3 @@
-# Expected to fail: after the advice was followed
 """Three voters go back to a snapshot. The fourth member exits, and says: "Stop every member, move `data` aside on
 those whose disks were old, and start them all". That is followed to the letter.
 

@@ -1,4 +1,3 @@
-# Expected to fail at times: removed the member anyway
 """Member 3's machine is gone, and member 2 has restarted and waits. `member replace 3` makes member 1 restart by
 itself. If that is slow, the command is refused and makes no folder. Member 3 is removed all the same, so the repeat
 is refused too.

@@ -1,4 +1,3 @@
-# Expected to fail: failures_to_spare was 1
 """One of three members cannot store mail. `member list` says "1 more can fail". One more fails, and the office takes
 no mail.
 

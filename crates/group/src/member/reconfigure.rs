@@ -7,6 +7,7 @@ use super::sequencer::submit;
 use crate::config::MemberId;
 use crate::entry::{Command, Membership, is_majority, next_index};
 use crate::raft::Raft;
+use crate::roll::Condition;
 use crate::task::spawn;
 use openraft::{BasicNode, ChangeMembers, Precondition};
 use std::cmp::Reverse;
@@ -47,14 +48,21 @@ fn next_step(process: &Process, membership: &Membership, absent: &BTreeSet<Membe
 
     // The operator need not ask again: until an absentee is gone, every restart waits for it or draws a new era.
     let declared = process.standing.lock().declared_dead.clone();
-    let is_new = |&member: &MemberId| membership.addresses.contains_key(&member) && !roll.is_dead(member);
+    let is_new = |&member: &MemberId| {
+        membership.addresses.contains_key(&member) && roll.condition(member) < Some(Condition::Dead)
+    };
     let mut dead = declared.into_iter().filter(is_new).filter(|&member| process.is_silent(member));
     if let Some(member) = dead.find(|&member| requests::object_to_removal(process, member).is_none()) {
-        return Some(Step::Log(Command::Retire { member, is_dead: true }));
+        return Some(Step::Log(Command::retire(member, Condition::Dead)));
     }
 
-    let may_go =
-        |&member: &MemberId| !holdings.needed.contains(&member) || roll.is_dead(member) && process.is_silent(member);
+    // Until the replica has been told of a view, it knows neither who is leaving nor whose copies have ceased to count.
+    let may_go = |&member: &MemberId| match roll.condition(member).filter(|_| process.is_silent(member)) {
+        Some(Condition::WrittenOff) => true,
+        _ if holdings.view != applied.view => false,
+        Some(Condition::Dead) => !holdings.last_holders.contains(&member),
+        Some(Condition::Living) | None => !holdings.needed.contains(&member),
+    };
     let going: BTreeSet<MemberId> = roll.leaving().filter(may_go).collect();
     if let Some(&member) = going.difference(voters).next() {
         return Some(Step::Change(ChangeMembers::RemoveNodes([member].into())));

@@ -81,9 +81,10 @@ fn status(process: &Process) -> Status {
     let spare = membership.voters.iter().map(|voters| {
         voters.iter().filter(|&&voter| is_serving(voter)).count().saturating_sub(voters.len() / 2 + 1) as u16
     });
-    let writers = membership.addresses.keys().filter(|&&id| is_serving(id) && !applied.roll.is_leaving(id)).count();
+    let can_write = |id| is_serving(id) && !applied.roll.is_leaving(id) && !holdings.full.contains(&id);
+    let writers = membership.addresses.keys().filter(|&&id| can_write(id)).count();
     let spare_writers = writers.saturating_sub(applied.roll.copies().into()) as u16;
-    let spare_copies = u16::from(holdings.fewest_copies.saturating_sub(1));
+    let spare_copies = if holdings.view == applied.view { holdings.fewest_copies.saturating_sub(1).into() } else { 0 };
     let voters_bear = membership.voters.iter().map(|voters| (voters.len() as u8 - 1) / 2).min().unwrap_or(0);
     Status {
         member: process.me,
@@ -92,6 +93,8 @@ fn status(process: &Process) -> Status {
         leader,
         view: applied.view(is_own),
         members: members.collect(),
+        next_member: applied.next_member,
+        last_removed: applied.last_removed.as_deref().cloned(),
         failures_to_spare: spare.min().unwrap_or(0).min(spare_writers).min(spare_copies),
         tolerates: applied.roll.tolerance().min(voters_bear).min(holdings.fewest_made.saturating_sub(1)),
         times_outvoted: process.matching.times_outvoted() + process.damage.lock().times_found,

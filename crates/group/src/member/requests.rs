@@ -8,7 +8,7 @@ use crate::checkpoint::Checkpoint;
 use crate::config::MemberId;
 use crate::entry::{Command, is_majority, next_index};
 use crate::net::wire::Reply;
-use crate::roll::MOST_TOLERATED;
+use crate::roll::{Condition, MOST_TOLERATED};
 use openraft::{BasicNode, ChangeMembers};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -43,24 +43,31 @@ pub async fn add(process: &Process, address: String) -> Option<Reply> {
 }
 
 /// Marks the member as leaving. The leader's own steps do the rest.
-pub async fn remove(process: &Arc<Process>, member: MemberId) -> Option<Reply> {
+pub async fn remove(process: &Arc<Process>, member: MemberId, condition: Condition) -> Option<Reply> {
     process.leading().and(settled(process))?;
-    let (applied, is_dead) = (process.applied(), process.is_silent(member));
+    let (applied, condition) =
+        (process.applied(), if process.is_silent(member) { condition } else { Condition::Living });
     if applied.has_removed(member) {
         return Some(when_synced(process, &applied).await);
     }
     if let Some(objection) = object_to_removal(process, member) {
-        return Some(Reply::Refused(objection));
+        return Some(objection);
     }
-    if !applied.roll.is_leaving(member) || is_dead && !applied.roll.is_dead(member) {
-        submit(process, Command::Retire { member, is_dead }).await.then_some(())?;
+    if applied.roll.condition(member) < Some(condition) {
+        submit(process, Command::retire(member, condition)).await.then_some(())?;
     }
     let mut checkpoints = process.applied.subscribe();
     let removal = checkpoints.wait_for(|checkpoint| checkpoint.has_removed(member));
     let is_removed = timeout(process.tuning.longest_retry, removal).await.is_ok();
-    match is_removed {
-        true => Some(when_synced(process, &process.applied()).await),
-        false => process.replica.holdings().needed.contains(&member).then_some(Reply::UnderWay),
+    let holdings = process.replica.holdings();
+    match () {
+        () if is_removed => Some(when_synced(process, &process.applied()).await),
+        () if holdings.last_holders.contains(&member) && process.is_silent(member) => Some(Reply::NotYet(format!(
+            "member {member} does not answer, and may hold the only good copy of some mail. It is removed by itself \
+             once the others have read theirs, or it has returned and handed its own over: repeat this to see. If its \
+             disk is gone for good and every other member serves, --lose-mail gives up what only it held"
+        ))),
+        () => holdings.needed.contains(&member).then_some(Reply::UnderWay),
     }
 }
 
@@ -75,14 +82,19 @@ async fn when_synced(process: &Process, checkpoint: &Checkpoint) -> Reply {
     Reply::Unable
 }
 
-pub fn object_to_removal(process: &Process, member: MemberId) -> Option<String> {
+pub fn object_to_removal(process: &Process, member: MemberId) -> Option<Reply> {
     let (membership, applied) = (process.membership(), process.applied());
     let rest = &membership.all_voters() - &BTreeSet::from([member]);
     match () {
-        () if !membership.addresses.contains_key(&member) => Some(format!("there is no member {member}")),
-        () if applied.roll.is_last(member) => Some(format!("member {member} is the only one that would be left")),
+        () if !membership.addresses.contains_key(&member) => {
+            Some(Reply::Refused(format!("there is no member {member}")))
+        }
+        () if applied.roll.is_last(member) => {
+            Some(Reply::Refused(format!("member {member} is the only one that would be left")))
+        }
         () if !rest.is_empty() && !is_majority(&rest, |voter| !process.is_silent(voter)) => {
-            Some(format!("without member {member}, too few of the voters are running"))
+            // One may only be restarting, as the removal itself can make it do.
+            Some(Reply::NotYet(format!("without member {member}, too few of the voters are running")))
         }
         () => None,
     }

@@ -117,7 +117,7 @@ fn answer_operator(process: &Arc<Process>, request: Request) -> Answering<'_> {
             at_once(Reply::Done)
         }
         Request::Add(address) => later(requests::add(process, address)),
-        Request::Remove(member) => later(requests::remove(process, member)),
+        Request::Remove(member, condition) => later(requests::remove(process, member, condition)),
         Request::Tolerate(losses) => later(requests::tolerate(process, losses)),
         _ => at_once(Reply::Unable),
     }

@@ -221,6 +221,8 @@ fn adopt(process: &Process, verdict: Verdict, answers: &[Answer]) {
 async fn start_raft(process: &Process) -> Result<Raft, String> {
     let (applied, log) = (process.applied(), process.log.clone());
     log.continue_from(applied.applied);
+    // Raft reads all over the log as it starts, and would end at the first read that fails.
+    log.drop_archive();
     let ballot = log.vote().ballot.max(applied.applied.map(|id| id.leader).unwrap_or_default());
     log.save_vote(Vote { ballot, has_won: false }).await.map_err(|error| error.to_string())?;
     let machine = CommitPoint::new(&applied, process.committed.clone());

@@ -5,6 +5,7 @@ use super::wire::{Reply, Request};
 use crate::config::{MemberId, Seat};
 use crate::error::{Error, Result};
 use crate::host::Traffic;
+use crate::roll::Condition;
 use crate::status::{Phase, Status};
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -29,22 +30,23 @@ impl Operator {
         Ok(Seat { group: self.seat.group, member, address: address.into(), listen: None, peers, has_company: true })
     }
 
-    pub async fn remove(&self, member: MemberId) -> Result<()> {
-        self.ask_leader(Request::Remove(member)).await.map(drop)
+    pub async fn remove(&self, member: MemberId, may_lose_bodies: bool) -> Result<()> {
+        let if_silent = if may_lose_bodies { Condition::WrittenOff } else { Condition::Dead };
+        self.ask_leader(Request::Remove(member, if_silent)).await.map(drop)
     }
 
     pub async fn tolerate(&self, losses: u8) -> Result<()> {
         self.ask_leader(Request::Tolerate(losses)).await.map(drop)
     }
 
-    pub async fn replace(&self, member: MemberId, address: &str) -> Result<Seat> {
+    pub async fn replace(&self, member: MemberId, address: &str, may_lose_bodies: bool) -> Result<Seat> {
         check_address(address)?;
         let statuses = self.list().await?;
         let mut serving = statuses.iter().flat_map(|status| &status.members).filter(|other| other.is_serving);
         if let Some(other) = serving.find(|other| other.id != member && other.address == address) {
             return Err(Error::Refused(format!("member {} is already at {address}", other.id)));
         }
-        self.remove(member).await?;
+        self.remove(member, may_lose_bodies).await?;
         self.add(address).await
     }
 
@@ -74,17 +76,20 @@ impl Operator {
         if found.is_empty() { Err(Error::NobodyAnswers(asked.into_iter().collect())) } else { Ok(found) }
     }
 
-    async fn ask_leader(&self, request: Request) -> Result<Reply> {
+    async fn ask_leader(&self, mut request: Request) -> Result<Reply> {
         let patience = self.dialler.tuning.admin_patience;
         let mut deadline = Instant::now() + patience;
+        let mut why_not = "no leader confirmed the change: more than half of the voters must be running".to_owned();
         while Instant::now() < deadline {
             let found = self.survey().await?;
-            // Members that have restarted would otherwise wait for the absentee for ever, and elect nobody to remove it.
-            if let Request::Remove(member) = request
-                && found
-                    .get(&member)
-                    .is_none_or(|(_, status)| matches!(status.phase, Phase::Refused(_) | Phase::Removed))
+            // A member that has answered once is living, however long it is away while its copies are made.
+            if let Request::Remove(member, condition) = &mut request
+                && found.get(member).is_some_and(|(_, it)| !matches!(it.phase, Phase::Refused(_) | Phase::Removed))
             {
+                *condition = Condition::Living;
+            }
+            // Members that have restarted would otherwise wait for the absentee for ever, and elect nobody to remove it.
+            if let Request::Remove(member, Condition::Dead | Condition::WrittenOff) = request {
                 let declaration = Request::DeclareDead(member);
                 join_all(found.values().map(|(address, _)| self.call(address, &declaration))).await;
             }
@@ -92,13 +97,14 @@ impl Operator {
                 match self.call(address, &request).await {
                     Some((Reply::Refused(why), _)) => return Err(Error::Refused(why)),
                     Some((Reply::UnderWay, _)) => deadline = Instant::now() + patience,
+                    Some((Reply::NotYet(why), _)) => why_not = why,
                     Some((Reply::Unable, _)) | None => {}
                     Some((reply, _)) => return Ok(reply),
                 }
             }
             sleep(self.dialler.tuning.tick).await;
         }
-        Err(Error::Refused("no leader confirmed the change: more than half of the voters must be running".into()))
+        Err(Error::Refused(why_not))
     }
 }
 

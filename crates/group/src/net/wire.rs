@@ -5,6 +5,7 @@ use crate::config::MemberId;
 use crate::entry::{Ballot, Command, Entry, LogId, Membership, Vote};
 use crate::host::Frame;
 use crate::replica::Digest;
+use crate::roll::Condition;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
@@ -61,7 +62,7 @@ pub enum Request {
     #[n(12)]
     Add(#[n(0)] String),
     #[n(13)]
-    Remove(#[n(0)] MemberId),
+    Remove(#[n(0)] MemberId, #[n(1)] Condition),
     #[n(14)]
     Tolerate(#[n(0)] u8),
     /// Asks for the replica's digest after this entry.
@@ -182,6 +183,9 @@ pub enum Reply {
     Testimony(#[n(0)] Testimony),
     #[n(18)]
     Transfer(#[cbor(n(0), with = "crate::codec::byte_string")] Bytes),
+    /// It may be asked again. If this lasts, it is the reason to give.
+    #[n(19)]
+    NotYet(#[n(0)] String),
 }
 
 /// What a voter says of the outcomes up to an entry.

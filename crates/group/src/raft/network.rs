@@ -83,6 +83,11 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        // Raft takes a read that gave nothing for a heartbeat, and purges what it could not read only once that fails.
+        let is_short = request.entries.is_empty() && self.clients.log.lacks_after(request.prev_log_id.map(Into::into));
+        if is_short {
+            return Err(unreachable());
+        }
         let (vote, lane) = (request.vote.into(), if request.entries.is_empty() { Lane::Control } else { Lane::Log });
         let request = RaftRequest::Append {
             vote,

@@ -3,6 +3,7 @@
 use super::store::Store;
 use super::{chance, pause};
 use crate::host::Disk;
+use crate::replica::Holdings;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -30,6 +31,8 @@ pub struct Drive {
     pub synced_store: Option<Store>,
     pub never_syncs_store: bool,
     pub is_full: bool,
+    /// What its replica says of the bodies in the view with this number, if it is to have any.
+    pub holdings: Option<fn(u32) -> Holdings>,
     /// What the replica takes for each entry.
     pub entry_time: Duration,
     pub sync_millis: RangeInclusive<u64>,
@@ -45,6 +48,7 @@ impl SimDisk {
             synced_store: None,
             never_syncs_store: false,
             is_full: false,
+            holdings: None,
             entry_time: Duration::ZERO,
             sync_millis,
         })))

@@ -318,7 +318,7 @@ impl Nemesis {
         if !matches!(fault, Add) {
             world.computer(site).is_leaving = true;
             let member = world.computer(site).seat.member;
-            while world.operator().remove(member).await.is_err() {
+            while world.operator().remove(member, false).await.is_err() {
                 pause(100..=500).await;
             }
             world.computer(site).is_member = false;
@@ -344,7 +344,7 @@ impl Nemesis {
         let mut members = statuses.iter().flat_map(|status| &status.members);
         let Some(id) = members.find(|member| member.address == address).map(|member| member.id) else { return };
         if statuses.iter().any(|status| status.phase == Phase::Polling { waiting_for: vec![id] }) {
-            _ = self.world.operator().remove(id).await;
+            _ = self.world.operator().remove(id, false).await;
         }
     }
 }

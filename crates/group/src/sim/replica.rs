@@ -137,7 +137,8 @@ impl Replica for Toy {
     }
 
     fn holdings(&self) -> Holdings {
-        Holdings::default()
+        let view = self.with_store(|store| store.view);
+        self.disk.0.lock().holdings.unwrap_or(Holdings::none)(view)
     }
 
     async fn is_intact(&self) -> bool {

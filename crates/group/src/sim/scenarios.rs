@@ -18,11 +18,11 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
 /// Runs `scenario` on a loaded group of `count`, for each of some seeds.
-fn with_group<F: Future<Output = ()> + Send + 'static>(count: usize, seeds: u64, scenario: fn(Arc<World>) -> F) {
+pub fn with_group<F: Future<Output = ()> + Send + 'static>(count: usize, seeds: u64, scenario: fn(Arc<World>) -> F) {
     with_tuned_group(&Tuning::default(), count, seeds, scenario);
 }
 
-fn with_tuned_group<F>(tuning: &Tuning, count: usize, seeds: u64, scenario: fn(Arc<World>) -> F)
+pub fn with_tuned_group<F>(tuning: &Tuning, count: usize, seeds: u64, scenario: fn(Arc<World>) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
@@ -434,6 +434,28 @@ fn the_log_for_an_absent_member_is_kept_to_its_limit_and_that_member_then_takes_
         assert!((0..2).all(|site| world.node(site).unwrap().process.log.purged() > last));
         world.start(2);
         world.until("it is back", 10, || world.all_serve()).await;
+    });
+}
+
+#[test]
+fn a_leader_that_cannot_read_the_log_for_an_absent_member_goes_on_and_gives_it_a_snapshot() {
+    let tuning = Tuning { log_bytes: 2000, batch_bytes: 1000, ..Tuning::default() };
+    with_tuned_group(&tuning, 3, 10, |world| async move {
+        let leader = world.leader().unwrap();
+        let away = other_than(&world, leader);
+        world.kill(away);
+        pause(20_000..=20_000).await;
+        let disk = world.computer(leader).disk.clone();
+        let mut harmed = 0;
+        for (_, file) in disk.0.lock().image.files.iter_mut().filter(|(name, _)| name.ends_with(".archive")) {
+            file.bytes.iter_mut().for_each(|byte| *byte ^= 1);
+            harmed += 1;
+        }
+        assert!(harmed > 0);
+        pause(0..=if fastrand::bool() { 0 } else { 20_000 }).await;
+        world.start(away);
+        world.until("it is back", 15, || world.all_serve()).await;
+        assert_eq!(world.leader(), Some(leader));
     });
 }
 

@@ -109,9 +109,9 @@ impl Log {
     }
 
     /// As [`Self::read`], but also from the archive.
-    pub async fn fetch(&self, range: Range<u64>, weight: usize) -> io::Result<Vec<Entry>> {
+    pub async fn fetch(&self, range: Range<u64>, weight: usize) -> Vec<Entry> {
         let archived = self.held.lock().archive.read(range.clone());
-        if let Some(reading) = archived { reading.await } else { Ok(self.read(range, weight)) }
+        if let Some(reading) = archived { reading.await } else { self.read(range, weight) }
     }
 
     /// The entries of `range` that are in memory, until they weigh more than `weight`.
@@ -136,6 +136,16 @@ impl Log {
             let too_many = held.entries.partition_point(|(_, before)| held.total_weight - before > weight);
             next_index(held.base.purged) + too_many as u64
         })
+    }
+
+    /// Entries below this index can no longer be given to another member.
+    pub fn unreadable_until(&self) -> u64 {
+        self.held.lock().archive.unreadable_until()
+    }
+
+    /// Whether the entry after `id` is one of those, and has yet to be purged.
+    pub fn lacks_after(&self, id: Option<LogId>) -> bool {
+        (next_index(self.purged())..self.unreadable_until()).contains(&next_index(id))
     }
 
     /// The disk that the archive takes, and could take.
@@ -220,9 +230,14 @@ impl Log {
     pub fn continue_from(&self, applied: Option<LogId>) {
         if !applied.map_or(self.purged().is_none(), |id| self.contains(id) == Some(true)) {
             self.truncate(0);
-            self.held.lock().archive.clear();
+            self.drop_archive();
             self.change_base(&mut self.held.lock(), |base| base.purged = applied);
         }
+    }
+
+    /// Call only while Raft is stopped.
+    pub fn drop_archive(&self) {
+        self.held.lock().archive.clear();
     }
 
     /// Calls back once all changes so far are durable.

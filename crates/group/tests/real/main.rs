@@ -56,8 +56,10 @@ async fn a_restart_waits_for_a_dead_member_until_it_is_replaced() {
     machines[1].until(|status| status.phase == Phase::Polling { waiting_for: vec![2] }).await;
     assert_eq!(machines[1].operate(admin::list).await.unwrap().len(), 2);
 
-    let seat =
-        machines[1].operate(|seat, connector| admin::replace(seat, connector, 2, &free_address())).await.unwrap();
+    let seat = machines[1]
+        .operate(|seat, connector| admin::replace(seat, connector, 2, &free_address(), false))
+        .await
+        .unwrap();
     assert_eq!(seat.member, 3);
     let mut new = Machine::new(seat, machines[0].config.connector.clone());
     new.start();
@@ -106,7 +108,7 @@ async fn strangers_clones_and_bad_requests_are_refused() {
         let adds = [admin::add(seat, connector, "no port"), admin::add(seat, connector, &seat.address)]
             .map(Result::unwrap_err);
         adds.into_iter()
-            .chain([0, 9].map(|member| admin::remove(seat, connector, member).unwrap_err()))
+            .chain([0, 9].map(|member| admin::remove(seat, connector, member, false).unwrap_err()))
             .collect::<Vec<_>>()
     });
     let reasons = ["host:port", "already at", "only one", "no member 9"];

@@ -23,6 +23,7 @@ pub struct Contents {
     pub checkpoint: Option<Vec<u8>>,
     pub entries: Vec<Vec<u8>>,
     pub incarnation: u64,
+    pub view: u32,
 }
 
 #[derive(Default)]
@@ -38,7 +39,7 @@ impl Replica for Ledger {
         for delivery in batch {
             match delivery {
                 Delivery::Entry { body, .. } => contents.entries.push(body.into()),
-                Delivery::View { view, .. } => contents.incarnation = view.incarnation,
+                Delivery::View { view, .. } => (contents.incarnation, contents.view) = (view.incarnation, view.number),
             }
             digests.push(contents.entries.len() as Digest);
         }
@@ -49,7 +50,7 @@ impl Replica for Ledger {
     fn confirm(&self, _: u64) {}
 
     fn holdings(&self) -> Holdings {
-        Holdings::default()
+        Holdings::none(self.0.lock().view)
     }
 
     async fn is_intact(&self) -> bool {

@@ -14,18 +14,13 @@ const REST_BETWEEN_PASSES: Duration = Duration::from_secs(50);
 const REST_FACTOR: u32 = 50;
 
 pub async fn run(shared: Arc<Shared>, group: Group, reader: Arc<Mutex<Reader>>) {
-    // A snapshot replaces the files only outside the view, and they then read as damaged.
-    let session = || {
-        let placement = shared.placement.lock();
-        placement.members.session_of(shared.member).filter(|_| placement.is_in_view)
-    };
     // The member does not serve while it copies.
     let can_be_spared = || group.status().borrow().failures_to_spare > 0;
     loop {
         sleep(LOOK_EVERY).await;
-        let Some(began_in) = session().filter(|_| can_be_spared()) else { continue };
+        let Some(began_in) = shared.own_session().filter(|_| can_be_spared()) else { continue };
         if let Err(error @ (Error::Damaged(_) | Error::Unreadable(_))) = check(&reader).await {
-            if session() != Some(began_in) || !can_be_spared() {
+            if shared.own_session() != Some(began_in) || !can_be_spared() {
                 continue;
             }
             tracing::error!(%error, "this member's database is damaged, so it copies it afresh");

@@ -59,6 +59,7 @@ pub fn apply(
                 effects.apply_entry(&mut commit, replica, *ticket, body)?;
             }
         }
+        commit.unlist_freed()?;
         effects.digests.push(commit.digest());
     }
     effects.replication.checkpoint = progress.checkpoint(&effects.digests);

@@ -1,9 +1,9 @@
 //! The threads that keep this member's copies: one writes and erases them, and one syncs what it has written.
 
-use crate::store::{BodyDisk, Pins, Placements};
+use crate::store::{BodyDisk, Error, Pins, Placements};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use splitmesh_placement::{Holder, MemberId, Members, Named, Put, Refusal};
+use splitmesh_placement::{BLOCK, Holder, MemberId, Members, Named, Put, Refusal};
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
@@ -25,6 +25,8 @@ enum Work {
     Put(Put, Vec<Bytes>, oneshot::Sender<Stored>),
     /// With the members if they have changed, and whether this process is in the view.
     Logged(Placements, Option<(Members, bool)>),
+    /// Writes and syncs a free block.
+    Probe,
     BeforeSync,
     AfterSync,
     /// A snapshot has replaced the database, which names these blocks.
@@ -37,8 +39,19 @@ struct Signals {
     awaits_sync: AtomicBool,
     /// A failed sync may have dropped any write that was made before it.
     failed_syncs: AtomicU64,
+    /// The last write or sync failed.
+    cannot_write: AtomicBool,
     bytes_in_use: AtomicU64,
     pinned_until: Mutex<BTreeMap<MemberId, Instant>>,
+}
+
+impl Signals {
+    fn note_write(&self, failure: Option<&Error>) {
+        let was_failing = self.cannot_write.swap(failure.is_some(), SeqCst);
+        if let Some(error) = failure.filter(|_| !was_failing) {
+            tracing::warn!(%error, "cannot write to the file of bodies, so other members hold new mail");
+        }
+    }
 }
 
 pub struct Holding {
@@ -52,8 +65,7 @@ impl Holding {
         let ((work, to_do), signals) = (mpsc::channel(), Arc::<Signals>::default());
         let (disk, to_sync) = open(dir, &signals)?;
         let holder = Holder::new(me, named);
-        let thread =
-            Thread { me, holder, disk, to_sync, pins, signals: signals.clone(), erase_at: None, has_warned: false };
+        let thread = Thread { me, holder, disk, to_sync, pins, signals: signals.clone(), erase_at: None };
         let thread = thread::Builder::new().name("bodies".into()).spawn(move || thread.run(&to_do))?;
         Ok(Self { work, signals, thread: Mutex::new(Some(thread)) })
     }
@@ -72,6 +84,15 @@ impl Holding {
 
     pub fn bytes_in_use(&self) -> u64 {
         self.signals.bytes_in_use.load(SeqCst)
+    }
+
+    /// Writers pass over such a member, so each call has it try again by itself.
+    pub fn cannot_write(&self) -> bool {
+        let cannot_write = self.signals.cannot_write.load(SeqCst);
+        if cannot_write {
+            self.send(Work::Probe);
+        }
+        cannot_write
     }
 
     pub fn awaits_sync(&self) -> bool {
@@ -115,10 +136,9 @@ fn open(dir: &Path, signals: &Arc<Signals>) -> io::Result<(BodyDisk, mpsc::Sende
     let sync = move || {
         while let Ok(first) = written.recv() {
             let batch: Vec<_> = std::iter::once(first).chain(written.try_iter()).collect();
-            if let Err(error) = own.file().sync_data() {
-                tracing::warn!(%error, "cannot sync the file of bodies, so other members hold new mail");
-                signals.failed_syncs.fetch_add(1, SeqCst);
-            }
+            let synced = own.file().sync_data();
+            signals.failed_syncs.fetch_add(synced.is_err().into(), SeqCst);
+            signals.note_write(synced.err().map(Into::into).as_ref());
             let failed = signals.failed_syncs.load(SeqCst);
             for (offsets, reply, failed_before) in batch {
                 let _ = reply.send(if failed == failed_before { Ok(offsets) } else { Err(Refusal::Unable) });
@@ -137,7 +157,6 @@ struct Thread {
     pins: Pins,
     signals: Arc<Signals>,
     erase_at: Option<Instant>,
-    has_warned: bool,
 }
 
 impl Thread {
@@ -177,6 +196,7 @@ impl Thread {
                     self.holder.on_members(&members, is_in_view, self.disk.file_len());
                 }
             }
+            Work::Probe => self.probe(),
             Work::BeforeSync => self.holder.before_sync(),
             Work::AfterSync if self.is_pinned() => {}
             Work::AfterSync => self.holder.after_sync(),
@@ -200,17 +220,25 @@ impl Thread {
         let offsets = self.holder.allocate(put)?;
         self.disk.measure_room_afresh();
         let written = offsets.iter().zip(blobs).try_for_each(|(offset, blob)| self.disk.write_blocks(*offset, blob));
-        let Err(error) = written.map_err(crate::store::Error::from) else {
-            self.has_warned = false;
+        let Err(error) = written.map_err(Error::from) else {
             self.disk.start_writing();
             return Ok(offsets);
         };
-        if !std::mem::replace(&mut self.has_warned, true) {
-            tracing::warn!(%error, "cannot write to the file of bodies, so other members hold new mail");
-        }
+        self.signals.note_write(Some(&error));
         self.holder.undo(put);
         self.disk.forget_failed_writes();
         Err(if error.is_lack_of_room() { Refusal::NoRoom } else { Refusal::Unable })
+    }
+
+    fn probe(&mut self) {
+        let Some(space) = self.holder.space() else { return };
+        let block = space.allocate(BLOCK);
+        self.disk.measure_room_afresh();
+        match self.disk.write_blocks(block.start, &[0]) {
+            Ok(()) => drop(self.to_sync.send((Vec::new(), oneshot::channel().0, 0))),
+            Err(_) => self.disk.forget_failed_writes(),
+        }
+        space.release(block);
     }
 
     /// Does one step of a round, and says whether the round has more.
@@ -226,7 +254,7 @@ impl Thread {
 mod tests {
     use super::*;
     use crate::store::wait_for;
-    use splitmesh_placement::{BLOCK, View};
+    use splitmesh_placement::View;
 
     #[test]
     fn another_members_backup_holds_space_back_until_its_hold_lapses() {

@@ -3,9 +3,10 @@
 
 use super::proposal::{Action, Proposal};
 use super::shared::{Proposed, Shared};
-use crate::store::{Adoption, Page, Reader, Result, Slot};
+use super::transfers::Transfers;
+use crate::store::{Adoption, Item, Page, Reader, Result, Slot};
 use parking_lot::Mutex;
-use splitmesh_placement::{Address, Job, Kind, Members, Repairer, Report, Scrubber, Session, Step, Write};
+use splitmesh_placement::{Address, Job, Kind, Members, Repairer, Report, Scrubber, Session, Shelf, Step, Write};
 use splitmesh_protocol::store::Limits;
 use splitmesh_sharing::MAX_BODY;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,8 +20,6 @@ const LOOK_FOR_STOP: Duration = Duration::from_millis(50);
 const REST_FACTOR: u32 = 9;
 /// A member counts as full once its inbox has no room for this, and no longer once it has room for twice as much.
 const LEAST_INBOX_ROOM: u64 = 2 * MAX_BODY as u64;
-/// Content that this member cannot read is given up once all members serve, and none has adopted any for this long.
-const ADOPTION_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Ends a pause.
 pub enum Nudge {
@@ -37,13 +36,14 @@ struct Pass {
     page: Page,
     pages_seen: usize,
     is_clean: bool,
-    unreadable: usize,
-    /// What the last pass could not read, and since when that has been so.
-    stuck: Option<(usize, Instant)>,
+    /// The first thing that it could not read, and that the last pass could not.
+    unreadable: Option<Item>,
+    stuck_at: Option<Item>,
 }
 
 pub struct Mender {
     shared: Arc<Shared>,
+    transfers: Transfers,
     reader: Arc<Mutex<Reader>>,
     limits: Limits,
     repairer: Repairer,
@@ -56,17 +56,17 @@ pub struct Mender {
 }
 
 impl Mender {
-    pub fn new(shared: Arc<Shared>, reader: Arc<Mutex<Reader>>, limits: Limits) -> Self {
+    pub fn new(transfers: Transfers, reader: Arc<Mutex<Reader>>, limits: Limits) -> Self {
+        let shared = transfers.shared.clone();
         let (repairer, scrubber, now) = (Repairer::new(shared.member), Scrubber::new(shared.member), Instant::now());
         let (pass, started, copies_again_at, scrubs_again_at) = (Pass::default(), now, now, now);
-        Self { shared, reader, limits, repairer, scrubber, pass, started, copies_again_at, scrubs_again_at }
+        Self { shared, transfers, reader, limits, repairer, scrubber, pass, started, copies_again_at, scrubs_again_at }
     }
 
     pub fn run(mut self, nudges: &Receiver<Nudge>) {
         while !self.shared.is_stopping.load(Relaxed) {
             let pause = self.take_steps().unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot look after this member's copies yet");
-                self.scrubber.start_over();
                 IDLE_PAUSE
             });
             match nudges.recv_timeout(pause) {
@@ -101,7 +101,7 @@ impl Mender {
 
     fn report_room(&mut self, members: &Members) -> Result<()> {
         let (room, was_full) = (self.reader.lock().disk()?.inbox_room(), members.is_full(self.shared.member));
-        let is_full = room < LEAST_INBOX_ROOM * if was_full { 2 } else { 1 };
+        let is_full = room < LEAST_INBOX_ROOM * if was_full { 2 } else { 1 } || self.shared.holding.cannot_write();
         if is_full != was_full {
             self.propose(Action::Report(Report::Full(is_full)), Vec::new(), Vec::new());
         }
@@ -117,20 +117,33 @@ impl Mender {
         let step =
             self.scrubber.step(session, members, self.shared.holding.bytes_in_use(), &mut *self.reader.lock())?;
         let Step::Report(report, _) = step else { return Ok(matches!(step, Step::Again)) };
-        if let Report::Damaged(damaged) = &report {
-            tracing::warn!(copies = damaged.len(), "this member's disk lacks copies, which the others will make again");
+        self.warn_of(&report)?;
+        Ok(self.propose(Action::Report(report), Vec::new(), Vec::new()))
+    }
+
+    fn warn_of(&self, report: &Report) -> Result<()> {
+        match report {
+            Report::Damaged(damaged) => {
+                // Mail that is erased while a step reads it looks damaged too.
+                let mut copies = 0;
+                for &(address, _) in damaged {
+                    copies += self.reader.lock().list(address, 1)?.iter().filter(|it| it.address == address).count();
+                }
+                if copies > 0 {
+                    tracing::warn!(copies, "this member's disk lacks copies, which the others will make again");
+                }
+            }
+            Report::Unreadable(_) => tracing::warn!("this member's disk gives an error for one of its copies"),
+            _ => {}
         }
-        let is_applied = self.propose(Action::Report(report), Vec::new(), Vec::new());
-        if !is_applied {
-            self.scrubber.start_over();
-        }
-        Ok(is_applied)
+        Ok(())
     }
 
     fn repair(&mut self, members: &Members) -> Result<bool> {
         let census = self.shared.placement.lock().census.clone();
         let step = self.repairer.step(self.started.elapsed(), members, &census, &mut *self.reader.lock())?;
         let Step::Report(report, writes) = step else { return Ok(matches!(step, Step::Again)) };
+        self.warn_of(&report)?;
         Ok(self.propose(Action::Report(report), Vec::new(), writes))
     }
 
@@ -140,15 +153,15 @@ impl Mender {
         }
         let serving: Vec<_> = members.sessions().map(|session| session.member).collect();
         let pass = &mut self.pass;
-        let is_hopeless = pass.stuck.is_some_and(|(_, since)| since.elapsed() > ADOPTION_PATIENCE);
-        let reader = self.reader.lock();
-        let Adoption { items, staging, unreadable, next, .. } =
-            reader.adopt(pass.page, is_hopeless && serving.len() == members.ids().count())?;
+        // By the end of the first pass the others have adopted most of what they can read.
+        let is_first = pass.number == 0;
+        let (reader, is_lost) = (self.reader.lock(), |item: &Item| !is_first && self.transfers.do_all_lack(item));
+        let Adoption { items, staging, unreadable, next, .. } = reader.adopt(pass.page, &is_lost)?;
         let (slots, mut writes) = (staging.slots, staging.writes);
         drop(reader);
         let is_own_part = pass.number > 0 || serving[pass.pages_seen % serving.len()] == self.shared.member;
-        (pass.pages_seen, pass.unreadable) = (pass.pages_seen + 1, pass.unreadable + unreadable);
-        pass.is_clean &= items.is_empty() && unreadable == 0;
+        pass.is_clean &= items.is_empty() && unreadable.is_none();
+        (pass.pages_seen, pass.unreadable) = (pass.pages_seen + 1, pass.unreadable.take().or(unreadable));
         writes
             .iter_mut()
             .filter(|write| !write.bytes.is_empty())
@@ -159,9 +172,11 @@ impl Mender {
         let pass = &mut self.pass;
         let Some(next) = next else {
             self.shared.has_unadopted.store(!pass.is_clean, Relaxed);
-            let stuck = pass.stuck.filter(|(before, _)| *before == pass.unreadable);
-            let stuck = stuck.or((pass.unreadable > 0).then(|| (pass.unreadable, Instant::now())));
-            *pass = Pass { number: pass.number + 1, is_clean: true, stuck, ..Pass::default() };
+            let stuck_at = pass.unreadable.take();
+            if let Some(item) = stuck_at.as_ref().filter(|_| stuck_at != pass.stuck_at) {
+                tracing::warn!("cannot read {item}: no failure can be spared until another member has, or it is gone");
+            }
+            *pass = Pass { number: pass.number + 1, is_clean: true, stuck_at, ..Pass::default() };
             return Ok(false);
         };
         pass.page = next;

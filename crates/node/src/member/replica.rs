@@ -42,11 +42,18 @@ impl Replica for StoreReplica {
         let is_overloaded =
             self.shared.writing.is_overloaded.load(Relaxed) || self.shared.is_granting_less.load(Relaxed);
         let Placement { members, census, .. } = &*self.shared.placement.lock();
-        let splitmesh_placement::Holdings { fewest_copies, fewest_made, needed } = census.holdings(members);
+        let mut held = census.holdings(members);
+        // Nobody has read every member's own copy of that, so any one may be the only good one.
+        if self.shared.has_unadopted.load(Relaxed) {
+            held.needed = members.ids().filter(|id| members.is_leaving(*id)).collect();
+            (held.fewest_copies, held.last_holders) = (held.fewest_copies.min(1), held.needed.clone());
+        }
         Holdings {
-            fewest_copies,
-            fewest_made,
-            needed,
+            view: members.view(),
+            fewest_copies: held.fewest_copies,
+            fewest_made: held.fewest_made,
+            needed: held.needed,
+            last_holders: held.last_holders,
             is_overloaded,
             full: members.ids().filter(|id| members.is_full(*id)).collect(),
         }

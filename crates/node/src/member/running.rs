@@ -110,9 +110,9 @@ impl Member {
 
         let transfers = Transfers { group: group.clone(), shared: shared.clone(), runtime: runtime.handle().clone() };
         shared.writing.connect(Some(transfers.clone()));
-        let backups = shared.backups.lock().clone().for_member(member, Arc::new(transfers));
+        let backups = shared.backups.lock().clone().for_member(member, Arc::new(transfers.clone()));
         *shared.backups.lock() = backups;
-        let mender = Mender::new(shared.clone(), new_reader(&shared)?, limits.outbox);
+        let mender = Mender::new(transfers, new_reader(&shared)?, limits.outbox);
         let mender = thread::Builder::new().name("mending".into()).spawn(move || mender.run(&nudged))?;
         let (disk_key, stopper, work) = (DiskKey::of(identity), process.clone(), (to_store.clone(), work));
         let store_thread = thread::Builder::new().name("store".into()).spawn(move || {

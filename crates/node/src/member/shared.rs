@@ -10,7 +10,7 @@ use crate::runtime::{Announcement, Answer, Failure, Question, ViewState};
 use crate::store::{Backups, Reader, Result, Store, Survey};
 use parking_lot::Mutex;
 use splitmesh_group::MemberId;
-use splitmesh_placement::{Census, Members};
+use splitmesh_placement::{Census, Members, Session};
 use splitmesh_protocol::store::Content;
 use std::collections::HashMap;
 use std::fs::File;
@@ -128,6 +128,12 @@ impl Shared {
             view_state: watch::Sender::default(),
             questions,
         }))
+    }
+
+    /// `None` outside the view. Only there does a snapshot replace the files, which then read as damaged.
+    pub fn own_session(&self) -> Option<Session> {
+        let placement = self.placement.lock();
+        placement.members.session_of(self.member).filter(|_| placement.is_in_view)
     }
 
     pub fn ticket(&self, proposed: Option<Proposed>) -> u64 {

@@ -3,7 +3,7 @@
 use super::holding::{PIN_LIFE, Stored};
 use super::mending::Nudge;
 use super::shared::Shared;
-use crate::store::{self, Peers, wait_for};
+use crate::store::{self, Item, Peers, wait_for};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all, ready};
@@ -31,6 +31,8 @@ enum Request {
     Suspect(Address),
     /// Erase nothing for this long.
     Pin(Duration),
+    /// Is its own copy of this damaged? Any content in the answer says so.
+    Lacks(Item),
 }
 
 fn head(value: &impl Serialize) -> Bytes {
@@ -62,9 +64,17 @@ impl Transfers {
     fn ask(&self, member: MemberId, request: &Request) -> BoxFuture<'static, Option<Bytes>> {
         let request = Transfer { head: head(request), content: Bytes::new() };
         if member == self.shared.member {
+            let _runtime = self.runtime.enter();
             return answer(&self.shared, member, request).map(|answer| Some(answer.content)).boxed();
         }
         self.group.transfer(member, READS, request).map(|answer| Some(answer.ok()?.content)).boxed()
+    }
+
+    /// Whether every member says that its own copy of this unadopted content is damaged. It blocks.
+    pub fn do_all_lack(&self, item: &Item) -> bool {
+        let (members, request) = (self.group.status().borrow().members.clone(), Request::Lacks(item.clone()));
+        let lacks = |member| wait_for(self.ask(member, &request)).is_some_and(|answer| !answer.is_empty());
+        !members.is_empty() && members.iter().all(|it| it.is_serving) && members.iter().all(|it| lacks(it.id))
     }
 
     async fn pin_all(&self, life: Duration) {
@@ -124,11 +134,25 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
             let reading = tokio::task::spawn_blocking(move || read(&file, &ranges));
             return reading.map(|read| Transfer { head: Bytes::new(), content: read.unwrap_or_default() }).boxed();
         }
+        Ok(Request::Lacks(item)) => {
+            let shared = shared.clone();
+            let reading = tokio::task::spawn_blocking(move || lacks(&shared, &item));
+            let content = |lacks| Bytes::from_static(if lacks { &[1] } else { &[] });
+            return reading
+                .map(move |it| Transfer { head: Bytes::new(), content: content(it.unwrap_or(false)) })
+                .boxed();
+        }
         Ok(Request::Suspect(address)) => drop(shared.nudges.try_send(Nudge::Suspect(address))),
         Ok(Request::Pin(life)) => shared.holding.pin_for(from, life),
         Ok(Request::Put(_)) | Err(_) => {}
     }
     ready(Transfer::default()).boxed()
+}
+
+fn lacks(shared: &Shared, item: &Item) -> bool {
+    let (session, backups) = (shared.own_session(), shared.backups.lock().clone());
+    let lacks = backups.reader(0).and_then(|reader| reader.lacks(item)).unwrap_or(false);
+    lacks && session.is_some() && shared.own_session() == session
 }
 
 /// What cannot be read stays zeros, which the asker finds to be damage.

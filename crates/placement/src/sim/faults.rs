@@ -26,7 +26,7 @@ impl World {
                 self.choose_copies();
                 self.log_view();
             }
-            8 if self.may_shrink() && !self.group.leaving.contains(&member) => {
+            8 if self.group.members.len() > self.group.leaving.len() + 1 && !self.group.leaving.contains(&member) => {
                 self.group.leaving.push(member);
                 self.log_view();
             }
@@ -57,12 +57,6 @@ impl World {
             machine.db = process.db;
         }
         machine.back_at = back_at;
-    }
-
-    /// An office that goes down to one member gives up its second copies, and so cannot bear a loss at the same time.
-    fn may_shrink(&self) -> bool {
-        let staying = self.group.members.len() - self.group.leaving.len();
-        staying > 2 || staying == 2 && !self.has_unnoticed_loss()
     }
 
     fn has_unnoticed_loss(&self) -> bool {

@@ -3,7 +3,8 @@
 use super::disk::Disk;
 use super::replica::{Database, Entry, Operation};
 use crate::{
-    Address, Blob, Census, Holder, Job, Kind, MemberId, Outcome, Repairer, Scrubber, Shelf, Step, Write, Writer, blocks,
+    Address, Blob, Census, Holder, Job, Kind, MemberId, Members, Outcome, Reading, Repairer, Scrubber, Shelf, Step,
+    Write, Writer, blocks,
 };
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -32,6 +33,8 @@ pub struct Process {
     /// Its proposals reach the log in order.
     pub last_proposal_at: Duration,
     pub wake_at: Option<Duration>,
+    /// As of their last change.
+    members: Members,
     repairer: Repairer,
     scrubber: Scrubber,
     upkeep_ticket: Option<u64>,
@@ -49,8 +52,12 @@ impl Shelf for OwnCopies<'_> {
         Ok(self.0.blobs.range(from..).take(16).map(|(_, blob)| blob.clone()).collect())
     }
 
-    fn read(&mut self, blob: &Blob, offset: u64) -> Result<Option<Bytes>, Infallible> {
-        Ok(self.1.reads(offset, blob.len).then(|| bytes_of(blob.len)))
+    fn end(&mut self) -> Result<Address, Infallible> {
+        Ok(self.0.members.next_address())
+    }
+
+    fn read(&mut self, blob: &Blob, offset: u64) -> Result<Reading, Infallible> {
+        Ok(if self.1.reads(offset, blob.len) { Reading::Sound(bytes_of(blob.len)) } else { Reading::Damaged })
     }
 }
 
@@ -62,6 +69,7 @@ impl Process {
             me,
             holder: Holder::new(me, crate::Named { listed: own.collect(), ..Default::default() }),
             census: db.census(),
+            members: db.members.clone(),
             db,
             syncing: None,
             writer: Writer::new(me),
@@ -88,30 +96,32 @@ impl Process {
 
     pub fn on_failure(&mut self, ticket: u64) {
         self.open_tickets.remove(&ticket);
-        if self.upkeep_ticket == Some(ticket) {
-            self.scrubber.start_over();
-        }
     }
 
-    pub fn apply(&mut self, now: Duration, entry: &Entry, disk: &Disk) {
-        let mut events = Vec::new();
-        let is_admitted = self.db.apply(entry, &mut events);
+    /// The holder and the writer hear of a batch only as it ends, and of the members only if they have changed.
+    pub fn apply(&mut self, now: Duration, batch: &[Entry], disk: &Disk) {
+        let (mut events, mut outcomes, members_before) = (Vec::new(), Vec::new(), self.db.members.clone());
+        for entry in batch {
+            let is_admitted = self.db.apply(entry, &mut events);
+            match entry {
+                Entry::View(group) => self.is_in_view = group.serving.get(&self.me).is_some_and(|it| it.1 == self.id),
+                Entry::Proposal { process, ticket, manifest, .. } if *process == self.id => {
+                    outcomes.push((manifest.job, if is_admitted { Outcome::Done } else { Outcome::Refused }));
+                    ticket.iter().filter(|_| is_admitted).for_each(|ticket| _ = self.open_tickets.remove(ticket));
+                }
+                Entry::Proposal { .. } => {}
+            }
+        }
         for event in &events {
             self.holder.on_event(event);
             self.census.on_event(event);
         }
-        match entry {
-            Entry::View(group) => self.is_in_view = group.serving.get(&self.me).is_some_and(|it| it.1 == self.id),
-            Entry::Proposal { process, ticket, manifest, .. } if *process == self.id => {
-                self.writer.on_outcome(now, manifest.job, if is_admitted { Outcome::Done } else { Outcome::Refused });
-                ticket.iter().filter(|_| is_admitted).for_each(|ticket| _ = self.open_tickets.remove(ticket));
-            }
-            Entry::Proposal { .. } => {}
+        if !self.db.members.stand_as(&members_before) {
+            self.members.clone_from(&self.db.members);
+            self.holder.on_members(&self.members, self.is_in_view, disk.len());
+            self.writer.on_members(now, &self.members, self.is_in_view);
         }
-        if !matches!(entry, Entry::Proposal { operation: Some(Operation::Store { .. } | Operation::Erase(_)), .. }) {
-            self.holder.on_members(&self.db.members, self.is_in_view, disk.len());
-            self.writer.on_members(now, &self.db.members, self.is_in_view);
-        }
+        outcomes.into_iter().for_each(|(job, outcome)| self.writer.on_outcome(now, job, outcome));
     }
 
     pub fn erase(&mut self, disk: &mut Disk) {
@@ -129,7 +139,7 @@ impl Process {
             return;
         }
         self.is_scrubbers_turn ^= true;
-        let (members, shelf) = (&self.db.members, &mut OwnCopies(&self.db, disk));
+        let (members, shelf) = (&self.members, &mut OwnCopies(&self.db, disk));
         let Ok(step) = match self.is_scrubbers_turn {
             true => self.scrubber.step(session, members, 0, shelf),
             false => self.repairer.step(now, members, &self.census, shelf),

@@ -173,9 +173,7 @@ impl World {
             return;
         };
         match event {
-            Event::Apply => {
-                self.log[process.db.applied..].iter().for_each(|entry| process.apply(self.now, entry, disk));
-            }
+            Event::Apply => process.apply(self.now, &self.log[process.db.applied..], disk),
             Event::Put { from, id, put } => match process.holder.allocate(&put) {
                 Ok(_) if *is_full => {
                     process.holder.undo(&put);

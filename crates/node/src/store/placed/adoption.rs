@@ -13,7 +13,7 @@ use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Content, Tables, with_secrets};
 use splitmesh_sharing::Envelope;
 use std::collections::BTreeMap;
-use std::io;
+use std::{fmt, io};
 
 /// Rows looked at together. The messages among them that share a body go on sharing it.
 const PAGE_ROWS: usize = 512;
@@ -21,12 +21,22 @@ const PAGE_ROWS: usize = 512;
 const PAGE_BYTES: usize = 4 << 20;
 
 /// One thing to adopt. A message comes with its envelope, less the secret fields.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Item {
     Outgoing(MessageId, Vec<u8>),
     Key(MessageId),
     Incoming(MessageId, Vec<u8>),
     Document(String),
+}
+
+impl fmt::Display for Item {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Outgoing(id, _) | Self::Key(id) => write!(f, "message {id} in the outbox"),
+            Self::Incoming(id, _) => write!(f, "message {id} in the inbox"),
+            Self::Document(_) => f.write_str("a draft or a sent copy of the staff page"),
+        }
+    }
 }
 
 /// Where a pass over the rows has got to: in which table, and from which row.
@@ -37,20 +47,20 @@ pub struct Page(usize, Option<i64>);
 pub struct Adoption<'a> {
     pub items: Vec<Item>,
     pub staging: Staging<'a>,
-    /// Items that are left out, since this member cannot read them.
-    pub unreadable: usize,
+    /// The first item that is left out, since this member cannot read it.
+    pub unreadable: Option<Item>,
     pub next: Option<Page>,
-    gives_up: bool,
+    is_lost: &'a dyn Fn(&Item) -> bool,
     shared: BTreeMap<u64, Option<usize>>,
 }
 
 impl Adoption<'_> {
     /// What is given up is listed with no copy, and from then on reads as damaged.
-    fn or_give_up<T: Default>(&mut self, read: Result<T>) -> Result<Option<(T, bool)>> {
+    fn or_give_up<T: Default>(&mut self, item: Item, read: Result<T>) -> Result<Option<(T, bool)>> {
         match read {
-            Err(Error::Unavailable(_)) if self.gives_up => Ok(Some((T::default(), false))),
-            Err(Error::Unavailable(_)) => {
-                self.unreadable += 1;
+            Err(Error::Unavailable(_)) if (self.is_lost)(&item) => Ok(Some((T::default(), false))),
+            Err(Error::Unavailable(_) | Error::Io(_)) => {
+                self.unreadable.get_or_insert(item);
                 Ok(None)
             }
             read => Ok(Some((read?, true))),
@@ -64,7 +74,7 @@ impl Adoption<'_> {
     }
 
     fn add_bytes(&mut self, item: Item, read: Result<Vec<u8>>) -> Result<()> {
-        let Some((bytes, is_sound)) = self.or_give_up(read)? else { return Ok(()) };
+        let Some((bytes, is_sound)) = self.or_give_up(item.clone(), read)? else { return Ok(()) };
         let slot = Slot::Blob(self.staging.add_bytes(&bytes)?);
         self.push(item, slot, is_sound);
         Ok(())
@@ -72,13 +82,12 @@ impl Adoption<'_> {
 
     fn add_message(
         &mut self,
-        item: impl FnOnce(Vec<u8>) -> Item,
+        item: impl Fn(Vec<u8>) -> Item,
         read: Result<Content>,
         shared: Option<Extent>,
     ) -> Result<()> {
-        let Some(((envelope, body), is_sound)) = self.or_give_up(read.map(|it| (it.envelope, it.body)))? else {
-            return Ok(());
-        };
+        let read = read.map(|it| (it.envelope, it.body));
+        let Some(((envelope, body), is_sound)) = self.or_give_up(item(Vec::new()), read)? else { return Ok(()) };
         let routing = with_secrets(envelope.clone(), &Envelope::default()).encode().map_err(io::Error::other)?;
         let shared = shared.filter(|_| is_sound).map(|body| self.shared.entry(body.bytes().start).or_default());
         let slot = self.staging.add_content(&Content { envelope, body }, shared, None)?;
@@ -92,10 +101,10 @@ impl Adoption<'_> {
 }
 
 impl Reader {
-    /// With `gives_up`, it also takes what this member cannot read. Such a write has no bytes.
-    pub fn adopt(&self, page: Page, gives_up: bool) -> Result<Adoption<'_>> {
+    /// It also takes what this member finds damaged, if `is_lost` says that all do. Such a write has no bytes.
+    pub fn adopt<'a>(&'a self, page: Page, is_lost: &'a dyn Fn(&Item) -> bool) -> Result<Adoption<'a>> {
         let (staging, shared) = (Staging::new(&self.db.cipher), BTreeMap::new());
-        let mut adoption = Adoption { items: Vec::new(), staging, unreadable: 0, next: None, gives_up, shared };
+        let mut adoption = Adoption { items: Vec::new(), staging, unreadable: None, next: None, is_lost, shared };
         let next = match page.0 {
             0 => self.adopt_rows("ord", "AND queue IS NOT NULL", page, &mut adoption, Self::adopt_outgoing)?,
             1 => self.adopt_rows("ord", "", page, &mut adoption, Self::adopt_incoming)?,
@@ -103,6 +112,29 @@ impl Reader {
         };
         adoption.next = next.map(|row| Page(page.0, Some(row))).or((page.0 < 2).then_some(Page(page.0 + 1, None)));
         Ok(adoption)
+    }
+
+    /// Whether this member has read its own copy of an item that is yet to be adopted, and found it damaged.
+    pub fn lacks(&self, item: &Item) -> Result<bool> {
+        let read = match item {
+            Item::Outgoing(id, _) => {
+                let row = self.db.sent(*id)?.filter(|row| row.message.has_content());
+                row.filter(|row| !row.content.body().is_placed()).map(|row| row.read_content(&self.bodies).map(drop))
+            }
+            Item::Key(id) => {
+                let key =
+                    self.db.sent(*id)?.filter(|row| row.message.has_content()).and_then(|row| Some(row.keying?.key));
+                key.filter(|key| !key.is_placed()).map(|key| self.bodies.read(key, format_args!("a key")).map(drop))
+            }
+            Item::Incoming(id, _) => {
+                let row = self.db.in_inbox(*id)?.filter(|row| !row.content.body().is_placed());
+                row.map(|row| self.bodies.read_content(*id, row.content).map(drop))
+            }
+            Item::Document(name) => {
+                self.db.document(name)?.filter(Document::is_unadopted).map(|it| it.read(&self.bodies).map(drop))
+            }
+        };
+        Ok(matches!(read, Some(Err(Error::Unavailable(_)))))
     }
 
     /// Gives the row to go on from, if the table has more.

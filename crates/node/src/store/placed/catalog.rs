@@ -26,6 +26,10 @@ impl Database {
         self.all("SELECT row FROM copies WHERE address >= ? ORDER BY address LIMIT ?", (from, limit), WHAT)
     }
 
+    pub(super) fn end_of_blobs(&self) -> Result<Address> {
+        Ok(self.prepare_cached("SELECT coalesce(max(address) + 1, 0) FROM copies")?.query_row([], |row| row.get(0))?)
+    }
+
     pub(in crate::store) fn has_blobs(&self) -> Result<bool> {
         Ok(!self.blobs(0, 1)?.is_empty())
     }
@@ -67,11 +71,11 @@ pub struct Survey {
 impl Survey {
     /// `own` has the blocks that rows name directly, and `placed` counts the blobs that they name.
     pub(in crate::store) fn take(db: &Database, me: MemberId, own: RangeSet<u64>, placed: u64) -> Result<Self> {
-        let (has_unadopted, named) = (!own.is_empty(), Named { listed: RangeSet::new(), unadopted: own });
+        let (has_unadopted, named) = (!own.is_empty(), Named { unadopted: own, ..Named::default() });
         let mut survey = Self { has_unadopted, named, census: Census::default() };
         database::scan(db, "copies", placed, |columns| {
             let blob: Blob = db.cipher.unseal(blob(columns, 0)?, WHAT)?;
-            survey.named.listed.extend(blob.offset_at(me).map(|offset| blocks(offset..offset + blob.len)));
+            blob.offset_at(me).into_iter().for_each(|at| survey.named.listed.add(blocks(at..at + blob.len)));
             survey.census.add(&blob.copies);
             Ok(true)
         })?;
@@ -90,11 +94,16 @@ pub struct Placements {
 }
 
 impl Commit<'_> {
-    /// Takes what the commit has freed out of the catalog, and counts what this member's file then holds.
+    /// Takes what has been freed out of the catalog. Call after each entry, since the next may list the same blocks, and
+    /// must find the same catalog at every member, wherever their batches end.
+    pub fn unlist_freed(&mut self) -> Result<()> {
+        let placed: Vec<_> = self.freed.extract_if(.., |bytes| is_placed(bytes)).collect();
+        placed.into_iter().try_for_each(|placed| self.catalog().remove(placed.start))
+    }
+
+    /// Counts what this member's file holds after the commit.
     pub(in crate::store) fn settle_placements(&mut self, me: MemberId) -> Result<()> {
-        for placed in self.freed.extract_if(.., |bytes| is_placed(bytes)).collect::<Vec<_>>() {
-            self.catalog().remove(placed.start)?;
-        }
+        self.unlist_freed()?;
         for event in &self.events {
             let Event::Moved { len, before, after } = event else { continue };
             let own = |copies: &Option<Vec<Location>>| {

@@ -9,7 +9,7 @@ use crate::store::{Error, Reader, Result};
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all};
 use rustix::fs::Advice;
-use splitmesh_placement::{Address, BLOCK, Blob, Location, MemberId, Shelf, Written};
+use splitmesh_placement::{Address, BLOCK, Blob, Location, MemberId, Reading, Shelf, Written};
 use splitmesh_protocol::store::{Content, with_secrets};
 use splitmesh_sharing::Envelope;
 use std::collections::BTreeMap;
@@ -236,9 +236,12 @@ impl Shelf for Reader {
         self.db.blobs(from, limit)
     }
 
-    /// A sector that cannot be read is damage, if another member has the blob.
-    fn read(&mut self, blob: &Blob, offset: u64) -> Result<Option<Bytes>> {
-        let Some(copies) = self.bodies.copies() else { return Ok(None) };
+    fn end(&mut self) -> Result<Address> {
+        self.db.end_of_blobs()
+    }
+
+    fn read(&mut self, blob: &Blob, offset: u64) -> Result<Reading> {
+        let copies = self.bodies.copies().ok_or_else(|| Error::damaged("this store is no member's"))?;
         // The kernel's copy would hide what has happened to the disk's.
         let _ = rustix::fs::fadvise(
             &*copies.file,
@@ -246,9 +249,16 @@ impl Shelf for Reader {
             blob.len.next_multiple_of(BLOCK).try_into().ok(),
             Advice::DontNeed,
         );
-        match copies.own_copy(&Locator::of(blob.clone())?, offset) {
-            Err(Error::Io(_)) if blob.copies.len() > 1 => Ok(None),
-            read => read,
-        }
+        let mut locator = Locator::of(blob.clone())?;
+        let read = || copies.own_copy(&locator, offset);
+        // One read that went wrong proves nothing.
+        Ok(match read().ok().flatten().map_or_else(read, |sound| Ok(Some(sound))) {
+            Ok(Some(sound)) => Reading::Sound(sound),
+            Ok(None) => Reading::Damaged,
+            Err(_) => {
+                locator.copies.retain(|copy| copy.member != copies.me);
+                Reading::Unreadable { is_sound_elsewhere: wait_for(copies.read_sealed(&[locator]))[0].is_ok() }
+            }
+        })
     }
 }

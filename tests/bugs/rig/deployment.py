@@ -7,7 +7,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 from .node import configure
-from .office import request
+from .office import is_mailbox_sound, request
 from .program import PROGRAM, cli, spawn
 from .verdict import need, until
 
@@ -81,6 +81,7 @@ class Deployment:
 
     def ready(self, folder):
         until(lambda: self.status(folder).get("rules_confirmed"), 60, f"{folder} did not confirm its rules", 0.2)
+        until(lambda: is_mailbox_sound(self.status(folder)), 60, f"{folder} has not published its mailbox", 0.2)
 
     def run(self, *offices):
         """Starts all relays, and these offices."""

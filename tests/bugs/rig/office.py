@@ -34,6 +34,11 @@ def request(address, token, method, path, body=None, headers=None, timeout=30):
         link.close()
 
 
+def is_mailbox_sound(status):
+    """An office that is stopped before it has published its mailbox gets no held mail."""
+    return status and not (status.get("mailbox") or {}).get("problem")
+
+
 def letter(**fields):
     """A draft as the staff page saves it."""
     empty = {"to": [], "subject": "", "text": "", "channel": None, "files": []}
@@ -84,6 +89,7 @@ class Office(Node):
 
     def ready(self):
         until(self.can_send, 60, f"{self.dir.name} cannot send")
+        until(lambda: is_mailbox_sound(self.get("/v1/status")), 60, f"{self.dir.name} has not published its mailbox")
 
     def start(self, program=None, **env):
         process = self.launch(program, **env)

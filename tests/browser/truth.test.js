@@ -132,6 +132,6 @@ test("a sent copy says until when it is kept, and is gone after that", async () 
   await tab.sees("Delivered", tab.reader);
   await network.restart(recipient(), () => {}, { ...FAKE_TIME, FAKETIME: "+31d" });
   await tab.sees("This message is no longer here");
-  await tab.sees("Nothing was sent in the last 30 days");
+  await tab.sees("No sent messages are here");
   assert.doesNotMatch(await tab.page.content(), /of the drivers/);
 });

@@ -41,6 +41,7 @@ mod server;
 mod spool;
 mod state;
 mod status;
+mod tenure;
 mod tls;
 mod tokens;
 mod turn;

@@ -9,6 +9,7 @@ use super::params::{self, Channel, Id, Query, Seconds};
 use super::parts::Part;
 use super::types::{Code, InboxEntry};
 use super::{Api, App, peers};
+use crate::runtime::Handle;
 use crate::store::{self, InboxFilter, InboxRow};
 use axum::body::Body;
 use axum::http::{HeaderName, StatusCode, header};
@@ -86,12 +87,15 @@ pub async fn entries(api: &Api, rows: &[InboxRow]) -> Result<Vec<InboxEntry>> {
     peers::vouch(api).await.map(|()| entries)
 }
 
-pub fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subject, .. }: Envelope) -> InboxEntry {
-    let (office, message) = (&api.office, &row.message);
+/// Whether the key that sent it is no longer a good one: revoked, replaced, or struck from the roster.
+pub fn is_sender_revoked(office: &Handle, InboxRow { message, .. }: &InboxRow) -> bool {
     // Mail that an earlier version stored has no record of its sender's key.
     let is_replaced = |key| message.sender_key != 0 && message.sender_key != Era::key_hash(key);
-    let sender_revoked =
-        office.roster().office(message.id.from).is_some_and(|sender| sender.revoked || is_replaced(sender.key));
+    office.roster().office(message.id.from).is_none_or(|sender| sender.revoked || is_replaced(sender.key))
+}
+
+pub fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subject, .. }: Envelope) -> InboxEntry {
+    let (office, message) = (&api.office, &row.message);
     InboxEntry {
         id: message.id.to_string(),
         from: office.office_name(message.id.from),
@@ -103,7 +107,7 @@ pub fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subje
         priority: message.stream.priority(),
         sent_at: row.sent_at_ms.and_then(rfc3339),
         received_at: message.received_at_ms.and_then(rfc3339),
-        sender_revoked,
+        sender_revoked: is_sender_revoked(office, row),
         damaged: message.damaged,
         cursor: format!("{:016x}-{}", office.incarnation.0, message.order),
         redelivered: message.is_redelivered(office.incarnation),

@@ -3,6 +3,7 @@
 use super::error::{Error, Result};
 use super::guard::{caller, permit};
 use super::outbox_room::OutboxRoom;
+use super::tenure::Tenure;
 use crate::runtime::{Failure, Handle, Operation, Precondition};
 use crate::store::DocumentEdit;
 use splitmesh_protocol::store::{Admission, Amount, Command, Draft, Payer};
@@ -95,12 +96,14 @@ impl Office {
         provided: impl IntoIterator<Item = Precondition>,
         memory: impl Send + 'static,
     ) -> Answer<Vec<Admission>> {
-        let permit = permit()?;
-        let provided = provided.into_iter().chain(permit.precondition()).collect();
+        let (permit, tenure) = (permit()?, Tenure::current());
+        let in_tenure = tenure.as_ref().map(Tenure::precondition).transpose()?;
+        let provided = provided.into_iter().chain(permit.precondition()).chain(in_tenure).collect();
         let outcome = self.handle.write(operation, provided, (memory, permit)).await?;
         if matches!(outcome, Err(Failure::Outdated)) {
             caller()?;
         }
+        tenure.iter().try_for_each(|tenure| tenure.judge(&outcome))?;
         Ok(outcome)
     }
 

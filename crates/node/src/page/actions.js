@@ -1,5 +1,6 @@
 // What can be done to one item or to many.
 
+/** @import { Seen } from "./api.js" */
 import * as api from "./api.js";
 import { persist, Refusal } from "./connection.js";
 import { byId } from "./dom.js";
@@ -36,11 +37,11 @@ export function change(call) {
 }
 
 /**
- * @param {string[]} ids
+ * @param {Seen[]} items
  * @param {boolean} read
  */
-export function markRead(ids, read) {
-  return change(() => api.mark(ids, { read }).catch(unless("unknown_message", () => {})));
+export function markRead(items, read) {
+  return change(() => api.mark(items, { read }).catch(unless("unknown_message", () => {})));
 }
 
 /**
@@ -54,37 +55,50 @@ function unless(code, instead) {
   };
 }
 
-/** @param {string[]} ids */
-export function remove(ids) {
-  const offerUndo = () => announce(words.wasRemoved, { label: words.undo, run: () => restore(ids) });
+/** @type {Seen[]} */
+let lastRemoved = [];
+
+/** @param {Seen[]} items */
+export function remove(items) {
+  // An Undo for what was removed before would be taken for this one's.
+  lastRemoved = items;
+  dismiss(DONE);
+  dismiss("remove");
+  const report = (/** @type {{ changed: string[] }} */ { changed }) => {
+    const removed = items.filter(({ id }) => !changed.includes(id));
+    if (changed.length > 0) notify("remove", "problem", words.refusals.draft_conflict);
+    if (removed.length > 0 && items === lastRemoved)
+      announce(words.wasRemoved, { label: words.undo, run: () => restore(removed) });
+  };
   // A full disk has no room for the mark, and erasing is the way to make some.
   return change(() =>
-    api.mark(ids, { removed: true }).then(
-      offerUndo,
-      unless("disk_full", () => askToErase(ids)),
+    api.mark(items, { removed: true }).then(
+      report,
+      unless("disk_full", () => askToErase(items)),
     ),
   );
 }
 
-/** @param {string[]} ids */
-export function askToErase(ids) {
+/** @param {Seen[]} items */
+export function askToErase(items) {
   if (isFetching()) return announce(words.stillFetching);
   question.returnValue = "";
   question.onclose = () => {
     if (question.returnValue !== "erase") return;
     dismiss(DONE);
     go(current().view, null, { replace: true });
-    ids.forEach((id) => change(() => api.erase(id)));
+    const kept = () => notify("remove", "problem", words.refusals.draft_conflict);
+    items.forEach((item) => change(() => api.erase(item).catch(unless("draft_conflict", kept))));
   };
   question.showModal();
 }
 
-/** @param {string[]} ids */
-export function restore(ids) {
+/** @param {Seen[]} items */
+export function restore(items) {
   dismiss(DONE);
   return change(async () => {
-    const { gone } = await api.mark(ids, { removed: false });
+    const { gone } = await api.mark(items, { removed: false });
     if (gone === 0) announce(words.wasRestored);
-    else notify("restore", "problem", words.partlyRestored(count(ids.length - gone), count(gone)));
+    else notify("restore", "problem", words.partlyRestored(count(items.length - gone), count(gone)));
   });
 }

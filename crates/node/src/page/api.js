@@ -28,8 +28,9 @@ import { Outage, request } from "./connection.js";
  *   sent_at_ms: number | null, erased_at_ms: number | null, unread: boolean, failed: boolean, removed: boolean,
  *   incomplete: boolean, damaged: boolean, maybe_repeated: boolean, sender_revoked: boolean, deliveries: Delivery[],
  *   version: Version | null, replaces: string | null, bulletin: boolean, office_count: number,
- *   exposure: Exposure | null, parts: number, parts_here: number
+ *   exposure: Exposure | null, parts: number, parts_here: number, level: number
  * }} Item In a list, `text` and `offices` are cut short.
+ * @typedef {Pick<Item, "id" | "kind" | "version" | "level" | "removed">} Seen An item as the user saw it.
  * @typedef {{
  *   items: Item[], older: string | null, unread: number, drafts: number, failed: number, indexing: boolean,
  *   disk_full: boolean, revoked: boolean, unread_urgent: number
@@ -93,45 +94,53 @@ export function item(id) {
   return ask(`mail/${id}`);
 }
 
+/** @param {Seen} item */
+function seen({ kind, version, level, removed }) {
+  return { draft: kind === "draft" ? version : null, level, removed };
+}
+
 /**
- * @param {string[]} ids
+ * @param {Seen[]} items
  * @param {{ read?: boolean, removed?: boolean }} marks
- * @returns {Promise<{ gone: number }>}
+ * @returns {Promise<{ gone: number, changed: string[] }>}
  */
-export function mark(ids, marks) {
-  return ask("mail", { method: "PATCH", body: json({ ids, ...marks }) });
+export function mark(items, marks) {
+  const named = { ids: items.map(({ id }) => id), seen: Object.fromEntries(items.map((it) => [it.id, seen(it)])) };
+  return ask("mail", { method: "PATCH", body: json({ ...named, ...marks }) });
 }
 
-/** @param {string} id */
-export function erase(id) {
-  return request(`mail/${id}`, { method: "DELETE" });
+/** @param {Seen} item */
+export function erase(item) {
+  return request(`mail/${item.id}`, { method: "DELETE", body: json(seen(item)) });
 }
+
+/** @typedef {{ id: string, token?: string | null }} Written A letter, and the token that it belongs to. */
 
 /**
- * @param {string} id
+ * @param {Written} letter
  * @param {{ letter: Letter, version: Version, based_on: Version | null }} draft
  */
-export function saveDraft(id, draft, keepalive = false) {
-  return request(`mail/${id}`, { method: "PUT", body: json(draft), keepalive });
+export function saveDraft({ id, token }, draft, keepalive = false) {
+  return request(`mail/${id}`, { method: "PUT", body: json(draft), keepalive }, token);
 }
 
 /**
- * @param {string} id
+ * @param {Written} letter
  * @param {string} file
  * @param {number} index
  * @param {Blob} body
  */
-export function putChunk(id, file, index, body) {
-  return request(`mail/${id}/files/${file}/${index}`, { method: "PUT", body });
+export function putChunk({ id, token }, file, index, body) {
+  return request(`mail/${id}/files/${file}/${index}`, { method: "PUT", body }, token);
 }
 
 /**
  * However often it is called, the letter goes once.
- * @param {string} id
+ * @param {Written} letter
  * @param {Version} version
  */
-export function send(id, version) {
-  return request(`mail/${id}/send`, { method: "POST", body: json(version) });
+export function send({ id, token }, version) {
+  return request(`mail/${id}/send`, { method: "POST", body: json(version) }, token);
 }
 
 /** @param {string} id */

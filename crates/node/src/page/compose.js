@@ -4,15 +4,16 @@
 /** @import { Snapshot } from "./draft.js" */
 import { markRead, remove } from "./actions.js";
 import * as api from "./api.js";
-import { persist, randomId, Refusal } from "./connection.js";
+import { currentToken, persist, randomId, Refusal } from "./connection.js";
 import { button, byId, el, progressBar, redraw, say } from "./dom.js";
-import { Conflict, Draft, unfinished } from "./draft.js";
+import { Conflict, Draft, unfinishedDrafts } from "./draft.js";
 import { fetchFile, fileName, isFetching } from "./files.js";
-import { count, listOf, longDate, plainName, size, someOf, words } from "./language.js";
+import { breakLongWords, count, listOf, longDate, plainName, size, someOf, words } from "./language.js";
 import { openFolder } from "./list.js";
 import { announce, dismiss, DONE, explain, notify } from "./notices.js";
 import { chooseExactName, drawRecipients, hasUnchosenText, setOffices, setRecipients } from "./recipients.js";
 import { current, go, refresh } from "./route.js";
+import { hasFailed } from "./states.js";
 
 /** @type {Letter} */
 const BLANK = {
@@ -91,7 +92,10 @@ export function write(letter = {}) {
 /** @param {Item} item */
 function quotation({ offices, kind, sent_at_ms, at_ms, text }) {
   const author = kind === "received" ? listOf(offices) : (access?.office ?? "");
-  return text && `\n\n${words.wrote(author, longDate(sent_at_ms ?? at_ms ?? 0))}\n${text.replace(/^/gm, "> ")}`;
+  return (
+    text &&
+    `\n\n${words.wrote(author, longDate(sent_at_ms ?? at_ms ?? 0))}\n${breakLongWords(text).replace(/^/gm, "> ")}`
+  );
 }
 
 /**
@@ -108,15 +112,17 @@ export function reply(item) {
 }
 
 /** @param {Item} item */
-export async function forward(item) {
-  const fetched = [];
-  for (const file of item.files.filter(({ whole }) => whole)) {
-    const content = await fetchFile(file);
-    if (!content) return;
-    fetched.push(new File([content], fileName(file), { type: file.type ?? "" }));
-  }
+export function forward(item) {
   write({ subject: prefixed("Fwd:", item), text: quotation(item), channel: item.channel });
-  attach(fetched);
+  if (item.incomplete) notify("attach", "problem", words.forwardedInPart);
+  /** @type {Promise<unknown>} */
+  let earlier = Promise.resolve();
+  for (const file of item.files.filter(({ whole }) => whole)) {
+    const fetched = earlier.then(() => fetchFile(file));
+    const lost = () => Promise.reject(new Refusal({ error: "file_incomplete", message: "" }));
+    attach({ ...file, name: fileName(file) }, async () => (await fetched) ?? lost());
+    earlier = fetched;
+  }
 }
 
 /**
@@ -136,8 +142,9 @@ export async function openDraft(id) {
     (offices) => setOffices(offices, access?.office ?? ""),
     (error) => notify("change", "problem", explain(error)),
   );
+  form.inert = false;
   if (!id) return go("write", randomId(), { replace: true });
-  const local = id === draft.id ? draft : [...unfinished].find((each) => each.id === id);
+  const local = id === draft.id && draft.isOwn ? draft : unfinishedDrafts().find((each) => each.id === id);
   if (local?.sending) return go("sent", null, { replace: true });
   if (local && (local === draft || !local.isSaved || local.uploads.size > 0)) {
     if (local !== draft) load(local);
@@ -154,8 +161,8 @@ async function loadStored(id) {
   const item = await persist(() => api.item(id)).catch((error) => {
     if (!(error instanceof Refusal && error.code === "unknown_message")) notify("change", "problem", explain(error));
   });
-  form.inert = false;
   if (current().id !== id) return false;
+  form.inert = false;
   if (item && (item.kind !== "draft" || item.removed)) {
     go(item.removed ? "removed" : "sent", id, { replace: true });
     return false;
@@ -169,9 +176,8 @@ async function loadStored(id) {
 /** Empties the form. What the office does not have yet goes on being saved. */
 export function closeForm() {
   const closed = draft;
-  if (closed.version.count === 0) return;
   load(new Draft(BLANK));
-  saveUnseen(closed);
+  if (closed.version.count > 0) saveUnseen(closed);
 }
 
 /**
@@ -180,21 +186,30 @@ export function closeForm() {
  */
 function saveUnseen(unseen) {
   unseen.save().catch((error) => {
+    if (!unseen.isOwn) return;
     const open = { label: words.open, run: () => go("write", unseen.id) };
     notify(`save ${unseen.id}`, "problem", `${words.draftNotSaved} ${explain(error)}`, open);
   });
 }
 
+/**
+ * @param {Omit<FileEntry, "id"> & { name: string }} file
+ * @param {() => Promise<Blob>} content
+ * @returns {boolean} Whether there may be room for another.
+ */
+function attach(file, content) {
+  const [name, isFull] = [plainName(file.name), draft.letter.files.length >= api.MAX_FILES];
+  if (isFull) notify("attach", "problem", words.tooManyFiles(count(api.MAX_FILES), name));
+  else if (file.bytes > api.MAX_FILE_BYTES)
+    notify("attach", "problem", words.fileTooLarge(name, size(api.MAX_FILE_BYTES)));
+  else if (byteLength(file.name) > api.MAX_FIELD_BYTES) notify("attach", "problem", words.nameTooLong);
+  else draft.attach(file, content);
+  return !isFull;
+}
+
 /** @param {File[]} files */
-function attach(files) {
-  for (const file of files) {
-    const name = plainName(file.name);
-    if (draft.letter.files.length >= api.MAX_FILES)
-      return notify("attach", "problem", words.tooManyFiles(count(api.MAX_FILES), name));
-    if (file.size > api.MAX_FILE_BYTES) notify("attach", "problem", words.fileTooLarge(name, size(api.MAX_FILE_BYTES)));
-    else if (byteLength(file.name) > api.MAX_FIELD_BYTES) notify("attach", "problem", words.nameTooLong);
-    else draft.attach(file);
-  }
+function attachChosen(files) {
+  files.every((file) => attach({ name: file.name, type: file.type || null, bytes: file.size }, async () => file));
 }
 
 /** @param {FileEntry} file */
@@ -243,6 +258,15 @@ export function drawForm() {
   );
 }
 
+/**
+ * Ends a letter's warning once it has gone again to every office that lacks it.
+ * @param {string} id
+ */
+async function dismissFailure(id) {
+  const original = await persist(() => api.item(id)).catch(() => null);
+  if (original?.deliveries.every((each) => each.sent_again || !hasFailed(each))) markRead([original], true);
+}
+
 /** @param {Draft} outgoing */
 async function send(outgoing) {
   const names = someOf(outgoing.letter.to);
@@ -258,10 +282,12 @@ async function send(outgoing) {
   try {
     await outgoing.send();
     dismiss(topic);
-    if (outgoing.letter.replaces) markRead([outgoing.letter.replaces], true);
+    if (!outgoing.isOwn) return;
+    if (outgoing.letter.replaces) dismissFailure(outgoing.letter.replaces);
     if (current().view === "sent") openFolder("sent");
     announce(words.accepted(names), { label: words.open, run: () => go("sent", outgoing.id) });
   } catch (error) {
+    if (!outgoing.isOwn) return;
     const open = { label: words.open, run: () => go("write", outgoing.id) };
     const stored = await api.item(outgoing.id).catch(() => null);
     const what = stored?.kind === "sent" ? words.states.interrupted[1] : words.notSent(names);
@@ -290,7 +316,7 @@ export function recoverUnfinished() {
   /** @type {Snapshot[]} */
   const snapshots = JSON.parse(sessionStorage.getItem("unfinished") ?? "[]");
   sessionStorage.removeItem("unfinished");
-  for (const snapshot of snapshots) {
+  for (const snapshot of snapshots.filter(({ token }) => token === currentToken())) {
     const revived = Draft.revive(snapshot);
     if (snapshot.sending) send(revived);
     else saveUnseen(revived);
@@ -299,12 +325,13 @@ export function recoverUnfinished() {
 
 // Words stay in the browser only from one load of the page to the next, and only those that the office lacks.
 addEventListener("pagehide", () => {
-  if (unfinished.size === 0) return;
-  sessionStorage.setItem("unfinished", JSON.stringify([...unfinished].map((each) => each.snapshot())));
+  const unfinished = unfinishedDrafts();
+  if (unfinished.length === 0) return;
+  sessionStorage.setItem("unfinished", JSON.stringify(unfinished.map((each) => each.snapshot())));
   for (const each of unfinished) if (!each.isSaved) each.put(true).catch(() => {});
 });
 addEventListener("pageshow", ({ persisted }) => persisted && sessionStorage.removeItem("unfinished"));
-addEventListener("beforeunload", (event) => (unfinished.size > 0 || isFetching()) && event.preventDefault());
+addEventListener("beforeunload", (event) => (unfinishedDrafts().length > 0 || isFetching()) && event.preventDefault());
 
 subject.addEventListener("input", () => draft.edit({ subject: subject.value }));
 text.addEventListener("input", () => draft.edit({ text: text.value }));
@@ -313,14 +340,14 @@ channel.addEventListener("input", () => draft.edit({ channel: channel.value.trim
 byId("attach", HTMLElement).addEventListener("click", () => picker.click());
 picker.addEventListener("change", () => {
   dismiss("attach");
-  attach([...(picker.files ?? [])]);
+  attachChosen([...(picker.files ?? [])]);
   picker.value = "";
 });
 form.addEventListener("dragover", (event) => event.dataTransfer?.types.includes("Files") && event.preventDefault());
 form.addEventListener("drop", (event) => {
   if (!event.dataTransfer?.files.length) return;
   event.preventDefault();
-  attach([...event.dataTransfer.files]);
+  attachChosen([...event.dataTransfer.files]);
 });
 // The form has no submit button, so that Enter in a field never sends.
 byId("send", HTMLElement).addEventListener("click", submit);
@@ -329,7 +356,8 @@ byId("discard", HTMLElement).addEventListener("click", async () => {
   const discarded = draft;
   go("drafts", null, { replace: true });
   if (discarded.version.count === 0) return;
-  await discarded.save().catch(() => unfinished.delete(discarded));
+  await discarded.save().catch(() => discarded.giveUp());
   dismiss(`save ${discarded.id}`);
-  if (discarded.saved) remove([discarded.id]);
+  if (discarded.saved)
+    remove([{ id: discarded.id, kind: "draft", version: discarded.saved, level: 0, removed: false }]);
 });

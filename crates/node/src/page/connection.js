@@ -32,6 +32,10 @@ function nameOf(token) {
   return /^(.+)\./.exec(token)?.[1];
 }
 
+export function currentToken() {
+  return sessionStorage.getItem("token");
+}
+
 export function wasLinkScoped() {
   return nameOf(lastTried) !== undefined;
 }
@@ -104,7 +108,7 @@ async function isProven(token, name) {
  * @param {string} path
  * @param {Options} options
  */
-export async function request(path, options = {}, token = sessionStorage.getItem("token")) {
+export async function request(path, options = {}, token = currentToken()) {
   if (!token || /[^!-~]/.test(token)) throw new Locked();
   lastTried = token;
   // Browsers offer no cryptography over plain HTTP to another machine, where the token is open to the network anyway.
@@ -160,7 +164,7 @@ export async function tryOfferedToken() {
   });
   sessionStorage.removeItem("offered token");
   if (!works) return "wrong";
-  if (token === sessionStorage.getItem("token")) return "nothing new";
+  if (token === currentToken()) return "nothing new";
   sessionStorage.setItem("token", token);
   return "adopted";
 }

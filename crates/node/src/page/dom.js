@@ -100,14 +100,14 @@ function isDouble(first, next) {
 }
 
 /**
- * A double click's first half can replace its button. The second half must not press the one that came in its place.
+ * A double click's first half can replace or hide its control. The second half must not press what came in its place.
  * @param {MouseEvent} event
  */
 function swallowStrayClick(event) {
-  const element = event.target instanceof Element ? event.target.closest("button, a") : null;
+  const element = event.target instanceof Element ? event.target.closest("button, a, label, input, summary") : null;
   const control = element?.getAttribute("data-key") ?? element;
   const first = firstClick?.event;
-  const isReplaced = first?.target instanceof Node && !first.target.isConnected;
+  const isReplaced = first?.target instanceof Element && first.target.getClientRects().length === 0;
   if (!firstClick || !isReplaced || !isDouble(first, event)) firstClick = { event, control };
   else if (control && control !== firstClick.control) {
     event.preventDefault();

@@ -1,21 +1,33 @@
 // A letter being written. The office stores it as it changes, and sends it from there.
 
 /** @import { FileEntry, Letter, Version } from "./api.js" */
-/** @typedef {{ id: string, letter: Letter, version: Version, saved: Version | null, sending: boolean }} Snapshot */
+/**
+ * @typedef {{
+ *   id: string, token: string | null, letter: Letter, version: Version, saved: Version | null, sending: boolean,
+ *   partial: [string, number][]
+ * }} Snapshot
+ */
 import * as api from "./api.js";
-import { persist, randomId, Refusal } from "./connection.js";
+import { currentToken, persist, randomId, Refusal } from "./connection.js";
 
-const TYPING_PAUSE_MS = 400;
+const SAVE_WITHIN_MS = 400;
+/** In characters. A browser lets no request of over 64 KiB outlive its page, so a longer letter is saved at once. */
+const LONGEST_TO_OUTLIVE = 16_000;
 
 /** Those that hold something which the office does not have yet. @type {Set<Draft>} */
-export const unfinished = new Set();
+const unfinished = new Set();
 
-/** Another tab has changed or sent the draft. */
+/** Those of an earlier link are not this user's to see. */
+export function unfinishedDrafts() {
+  return [...unfinished].filter((draft) => draft.isOwn);
+}
+
+/** Another tab has changed, sent or erased the draft. */
 export class Conflict extends Error {}
 
 /** @param {unknown} error */
 function isConflict(error) {
-  return error instanceof Refusal && error.code === "draft_conflict";
+  return error instanceof Refusal && ["draft_conflict", "unknown_message"].includes(error.code);
 }
 
 /** Emits "change" when its saving or its files move on, and "fork" when it takes a new id. */
@@ -27,6 +39,8 @@ export class Draft extends EventTarget {
   /** Why the last save or upload was refused. @type {unknown} */
   problem = null;
   sending = false;
+  /** It is only ever saved and sent with the token that it was begun under. */
+  token = currentToken();
   #editor = randomId();
   /** @type {Promise<void> | null} */
   #saving = null;
@@ -47,8 +61,9 @@ export class Draft extends EventTarget {
   }
 
   /** @param {Snapshot} snapshot */
-  static revive({ id, letter, version, saved }) {
+  static revive({ id, letter, version, saved, partial }) {
     const draft = new Draft(letter, id, saved);
+    draft.partial = new Map(partial);
     [draft.version, draft.#editor] = [version, version.editor];
     if (saved?.editor === version.editor && saved.count === version.count) draft.version = saved;
     draft.#changed();
@@ -57,7 +72,16 @@ export class Draft extends EventTarget {
 
   /** @returns {Snapshot} */
   snapshot() {
-    return { id: this.id, letter: this.letter, version: this.version, saved: this.saved, sending: this.sending };
+    const { id, token, letter, version, saved, sending } = this;
+    return { id, token, letter, version, saved, sending, partial: [...this.partial] };
+  }
+
+  get isOwn() {
+    return this.token === currentToken();
+  }
+
+  giveUp() {
+    unfinished.delete(this);
   }
 
   get isSaved() {
@@ -68,8 +92,9 @@ export class Draft extends EventTarget {
   edit(changes) {
     this.letter = { ...this.letter, ...changes };
     this.version = { editor: this.#editor, count: this.version.count + 1 };
-    clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => this.save().catch(() => {}), TYPING_PAUSE_MS);
+    const save = () => ((this.#timer = undefined), this.save().catch(() => {}));
+    if (JSON.stringify(this.letter).length > LONGEST_TO_OUTLIVE) save();
+    else if (!this.#timer) this.#timer = setTimeout(save, SAVE_WITHIN_MS);
     this.#changed();
   }
 
@@ -83,7 +108,7 @@ export class Draft extends EventTarget {
   /** One try, which may outlive the page. */
   async put(keepalive = false) {
     const { letter, version } = this;
-    await api.saveDraft(this.id, { letter, version, based_on: this.saved }, keepalive);
+    await api.saveDraft(this, { letter, version, based_on: this.saved }, keepalive);
     this.saved = version;
   }
 
@@ -114,12 +139,15 @@ export class Draft extends EventTarget {
     this.dispatchEvent(new Event("fork"));
   }
 
-  /** @param {File} file */
-  attach(file) {
-    const entry = { id: randomId(), name: file.name, type: file.type || null, bytes: file.size };
+  /**
+   * @param {Omit<FileEntry, "id">} file
+   * @param {() => Promise<Blob>} content
+   */
+  attach({ name, type, bytes }, content) {
+    const entry = { id: randomId(), name, type, bytes };
     this.partial.set(entry.id, 0);
     this.edit({ files: [...this.letter.files, entry] });
-    const upload = this.#upload(entry, file).catch((error) => void (this.problem = error));
+    const upload = this.#upload(entry, content).catch((error) => void (this.problem = error));
     this.uploads.set(
       entry.id,
       upload.finally(() => (this.uploads.delete(entry.id), this.#changed())),
@@ -135,14 +163,14 @@ export class Draft extends EventTarget {
 
   /**
    * @param {FileEntry} entry
-   * @param {File} file
+   * @param {() => Promise<Blob>} content
    */
-  async #upload({ id }, file) {
-    await this.save();
+  async #upload({ id }, content) {
+    const [file] = await Promise.all([content(), this.save()]);
     for (let start = 0; start < file.size && this.partial.has(id); start += api.CHUNK_BYTES) {
       // Read first: a file that has changed on disk would otherwise look like an outage.
       const chunk = new Blob([await file.slice(start, start + api.CHUNK_BYTES).arrayBuffer()]);
-      await persist(() => api.putChunk(this.id, id, start / api.CHUNK_BYTES, chunk)).catch((error) => {
+      await persist(() => api.putChunk(this, id, start / api.CHUNK_BYTES, chunk)).catch((error) => {
         if (this.partial.has(id)) throw error;
       });
       if (this.partial.has(id)) this.partial.set(id, start + chunk.size);
@@ -161,8 +189,10 @@ export class Draft extends EventTarget {
       await this.save();
       if (this.partial.size > 0 && this.problem) throw this.problem;
       if (this.id !== id) throw new Conflict();
-      await persist(() => api.send(id, this.version));
+      await persist(() => api.send(this, this.version));
     } catch (error) {
+      // The writer hears that it has gone again already, and a second Send is then meant.
+      if (error instanceof Refusal && error.code === "idempotency_conflict") this.edit({ replaces: null });
       if (!isConflict(error)) throw error;
       this.#fork();
       await this.save();

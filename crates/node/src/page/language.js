@@ -111,3 +111,11 @@ export function fold(text) {
     .replace(/[^\p{L}\p{N}]|\p{Lm}/gu, "")
     .toLowerCase();
 }
+
+/**
+ * A browser takes minutes to lay out one enormous word.
+ * @param {string} text
+ */
+export function breakLongWords(text) {
+  return text.replace(/[^ \n]+/g, (word) => word.replace(/.{2000}(?=.)/gsuy, "$&\n"));
+}

@@ -130,14 +130,14 @@ function toggle(id) {
   draw();
 }
 
-/** @param {(ids: string[]) => unknown} action */
+/** @param {(items: Item[]) => unknown} action */
 function withSelection(action) {
   return () => {
-    const ids = [...selected];
+    const items = (listing?.items ?? []).filter(({ id }) => selected.has(id));
     selected.clear();
     draw();
     focusList();
-    action(ids);
+    action(items);
   };
 }
 
@@ -148,7 +148,7 @@ function selectionTools() {
       button("erase", words.eraseNow, withSelection(askToErase)),
     ];
   }
-  const read = withSelection((ids) => markRead(ids, true));
+  const read = withSelection((items) => markRead(items, true));
   return [
     button("remove", words.remove, withSelection(remove)),
     folder === "inbox" && button("read", words.markRead, read),

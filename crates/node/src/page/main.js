@@ -177,7 +177,7 @@ async function update() {
   showItem(item || words.nothingOpen, mayOpen("write"));
   if (item && typeof item !== "string" && opened !== id) {
     opened = id;
-    if (item.unread) markRead([item.id], true);
+    if (item.unread) markRead([item], true);
   }
   return listing.indexing;
 }

@@ -6,7 +6,7 @@ import * as api from "./api.js";
 import { forward, reply, sendAgain } from "./compose.js";
 import { button, byId, el, panel, progressBar, redraw } from "./dom.js";
 import { fileName, saveAs, saveFile } from "./files.js";
-import { count, listOf, longDate, size, someOf, words } from "./language.js";
+import { breakLongWords, count, listOf, longDate, size, someOf, words } from "./language.js";
 import { tags, title } from "./list.js";
 import { dismiss, DONE } from "./notices.js";
 import { picture } from "./picture.js";
@@ -28,8 +28,8 @@ function actions(item, maySend) {
   const { id, kind, deliveries, version } = item;
   if (item.removed) {
     return [
-      button("restore", words.restore, () => (close(), restore([id])), "primary"),
-      button("erase", words.eraseNow, () => askToErase([id])),
+      button("restore", words.restore, () => (close(), restore([item])), "primary"),
+      button("erase", words.eraseNow, () => askToErase([item])),
     ];
   }
   const hasCopy = kind !== "sent_by_program";
@@ -37,7 +37,7 @@ function actions(item, maySend) {
   const failedFor = deliveries.filter((each) => hasFailed(each) && !each.sent_again).flatMap(({ to }) => to);
   const mayCancel = deliveries.some((delivery) => isUnderWay(delivery) && delivery.state !== "accepting");
   const maySendAgain = hasCopy && !isInterrupted && failedFor.length > 0;
-  const resume = () => version && change(() => api.send(id, version));
+  const resume = () => version && change(() => api.send({ id }, version));
   const whenSending = [
     kind === "received" && button("reply", words.reply, () => reply(item), "primary"),
     isInterrupted && button("resume", words.sendRest, resume, "primary"),
@@ -47,9 +47,9 @@ function actions(item, maySend) {
   ];
   return [
     ...(maySend ? whenSending : []),
-    kind === "received" && button("unread", words.markUnread, () => (close(), markRead([id], false))),
-    item.failed && button("dismiss", words.dismissFailure, () => markRead([id], true)),
-    hasCopy && !deliveries.some(isUnderWay) && button("remove", words.remove, () => (close(), remove([id]))),
+    kind === "received" && button("unread", words.markUnread, () => (close(), markRead([item], false))),
+    item.failed && button("dismiss", words.dismissFailure, () => markRead([item], true)),
+    hasCopy && !deliveries.some(isUnderWay) && button("remove", words.remove, () => (close(), remove([item]))),
   ];
 }
 
@@ -149,7 +149,7 @@ export function showItem(item, maySend = false) {
       facts(item),
       ...warnings(item),
       deliveryList(item),
-      item.text && Object.assign(el("div", "letter", item.text), { dir: "auto" }),
+      item.text && Object.assign(el("div", "letter", breakLongWords(item.text)), { dir: "auto" }),
       files.length > 0 && el("ul", "files", ...files.map(attachment)),
       footnote(item),
       exposure && panel("secrecy", words.secrecy, picture(exposure)),

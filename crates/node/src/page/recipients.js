@@ -170,7 +170,11 @@ function reveal(open) {
 
 input.addEventListener("input", () => reveal(true));
 input.addEventListener("click", () => reveal(true));
-input.addEventListener("blur", () => reveal(false));
+input.addEventListener("blur", () => {
+  // A name that was interrupted by another window may be the start of a longer one.
+  if (document.activeElement !== input) chooseExactName();
+  reveal(false);
+});
 input.addEventListener("keydown", (event) => {
   const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
   const named = shownOptions()[active] ?? exactMatch();

@@ -32,7 +32,7 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
     if letter.files.len() > MOST_FILES || letter.files.iter().any(|file| file.bytes > Piece::LARGEST_FILE) {
         return Err(Error::new(Code::TooLarge, format!("a letter has at most {MOST_FILES} files of 2 GiB each")));
     }
-    to_the_end(async move {
+    to_the_end(mail.clone(), async move {
         let (_writing, office) = (mail.writing.lock().await, &mail.api.office);
         let owner = access.owner().map(str::to_owned);
         let mut known_recipients = Default::default();
@@ -68,23 +68,27 @@ fn file_with_chunk<'a>(stored: &'a Stored, id: &str, index: u64) -> Result<&'a F
 
 /// A chunk is written once, so that a sent copy stays what was sent.
 pub async fn put_chunk(
-    mail: MailApp,
+    State(mail): MailApp,
     access: Access,
     Named((id, file, index)): ChunkName,
     body: Body,
 ) -> Result<StatusCode> {
     access.require(Right::Send)?;
-    let (bytes, _memory) = mail.api.uploads.read(body, CHUNK as usize).await?;
-    let (_writing, office) = (mail.writing.lock().await, &mail.api.office);
-    let stored = mail.own_letter(&access, &id)?;
-    let file = file_with_chunk(&stored, &file, index)?;
-    if bytes.len() as u64 != CHUNK.min(file.bytes - index * CHUNK) || !stored.has_chunks(office, file, index)? {
-        return Err(Error::bad_request("a file comes in order, in chunks of 1 MiB"));
-    }
-    if !stored.has_chunks(office, file, index + 1)? {
-        mail.write(vec![(format!("{}{index}", stored.file_prefix(file)), Some(bytes))]).await?;
-    }
-    Ok(StatusCode::NO_CONTENT)
+    let (bytes, memory) = mail.api.uploads.read(body, CHUNK as usize).await?;
+    to_the_end(mail.clone(), async move {
+        let _memory = memory;
+        let (_writing, office) = (mail.writing.lock().await, &mail.api.office);
+        let stored = mail.own_letter(&access, &id)?;
+        let file = file_with_chunk(&stored, &file, index)?;
+        if bytes.len() as u64 != CHUNK.min(file.bytes - index * CHUNK) || !stored.has_chunks(office, file, index)? {
+            return Err(Error::bad_request("a file comes in order, in chunks of 1 MiB"));
+        }
+        if !stored.has_chunks(office, file, index + 1)? {
+            mail.write(vec![(format!("{}{index}", stored.file_prefix(file)), Some(bytes))]).await?;
+        }
+        Ok(StatusCode::NO_CONTENT)
+    })
+    .await
 }
 
 pub async fn chunk(mail: MailApp, access: Access, Named((id, file, index)): ChunkName) -> Result<Vec<u8>> {

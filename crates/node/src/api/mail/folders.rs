@@ -1,34 +1,28 @@
-//! Listing, showing, marking, erasing and cancelling items.
+//! Listing and showing items.
 
 use super::index::{Entry, Folder, Only, Search};
-use super::letter::{Dispatch, Document, now_ms};
-use super::marks::{Dismissed, Read, Removed};
+use super::letter::Document;
+use super::marks::Removed;
 use super::sent::{self, Unfinished};
-use super::state::{Mail, MailApp, Named, to_the_end, unknown};
-use super::view::{Item, Kind, Listing, Marked};
-use super::{received, sweep, words};
+use super::state::{Mail, MailApp, Named, unknown};
+use super::view::{Item, Kind, Listing};
+use super::{received, words};
 use crate::api::access::Access;
 use crate::api::error::{Error, Result};
 use crate::api::params::Query;
-use crate::api::types::Code;
-use crate::store::DocumentEdit;
 use axum::Json;
-use axum::body::Body;
 use axum::extract::State;
-use axum::http::StatusCode;
 use futures_util::future::try_join_all;
 use serde::Deserialize;
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::Progress;
 use splitmesh_roster::{OfficeId, Roster};
 use std::sync::Arc;
 
 const PAGE: usize = 50;
 const MOST_TERMS: usize = 16;
-const MOST_MARKED: usize = 1000;
 
 /// An item, and what `Index::messages` gives for it.
-type Found = (Entry, Vec<MessageId>);
+pub type Found = (Entry, Vec<MessageId>);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -69,6 +63,7 @@ pub async fn list(State(mail): MailApp, access: Access, Query(query): Query<List
             Ok((found.collect::<rusqlite::Result<_>>()?, older, catalog.index.counts(&token)?, is_complete))
         })
         .await?;
+    let _turn = mail.lists.acquire().await;
     let items = items(&mail, access, found).await?.into_iter().map(Item::shortened).collect();
     let (disk_full, revoked) = (!mail.api.office.reader().disk()?.can_accept(0), mail.api.is_revoked());
     Ok(Json(Listing { items, older, counts, indexing: !is_complete, disk_full, revoked }))
@@ -90,6 +85,7 @@ async fn items(mail: &Arc<Mail>, access: Access, found: Vec<Found>) -> Result<Ve
             if entry.removed {
                 item.erased_at_ms = Removed::load(office, &entry.id)?.map(|mark| mark.due_ms());
             }
+            item.level = entry.level;
             (item.id, item.removed, item.office_count) = (entry.id, entry.removed, item.offices.len());
             all.push(view);
         }
@@ -99,7 +95,7 @@ async fn items(mail: &Arc<Mail>, access: Access, found: Vec<Found>) -> Result<Ve
 }
 
 /// Those of the items that exist and that the token opens. An item is acted on only once all of it is known.
-async fn find(mail: &Arc<Mail>, access: &Access, ids: &[String], must_be_whole: bool) -> Result<Vec<Found>> {
+pub async fn find(mail: &Arc<Mail>, access: &Access, ids: &[String], must_be_whole: bool) -> Result<Vec<Found>> {
     loop {
         let (access, ids) = (access.clone(), ids.to_vec());
         let found = mail.consult(move |catalog, _, is_complete| {
@@ -119,103 +115,7 @@ async fn find(mail: &Arc<Mail>, access: &Access, ids: &[String], must_be_whole: 
 
 pub async fn show(State(mail): MailApp, access: Access, Named(id): Named<String>) -> Result<Json<Item>> {
     let found = find(&mail, &access, &[id], false).await?;
-    items(&mail, access, found).await?.pop().map(Json).ok_or_else(unknown)
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Marks {
-    ids: Vec<String>,
-    /// On a sent item, this dismisses the warning of its failure.
-    read: Option<bool>,
-    removed: Option<bool>,
-}
-
-impl Marks {
-    fn edits(&self, (entry, messages): &Found, may_remove: bool) -> impl Iterator<Item = DocumentEdit> {
-        let (id, is_received) = (&entry.id, entry.kind == Kind::Received);
-        let read = self.read.map(|read| match (read, is_received) {
-            (true, true) => Read(entry.level).put(id),
-            (false, true) => Read::delete(id),
-            (true, false) => Dismissed(entry.level, now_ms() / 1000).put(id),
-            (false, false) => Dismissed::delete(id),
-        });
-        let removed = self.removed.filter(|_| may_remove).map(|removed| {
-            let (newest_order, messages) =
-                if is_received { (Some(entry.level), messages.clone()) } else { (None, Vec::new()) };
-            if removed { Removed { at_ms: now_ms(), newest_order, messages }.put(id) } else { Removed::delete(id) }
-        });
-        read.into_iter().chain(removed)
-    }
-}
-
-fn may_remove(mail: &Mail, access: &Access, entry: &Entry) -> bool {
-    entry.kind == Kind::Received || mail.own_letter(access, &entry.id).is_ok()
-}
-
-pub async fn mark(State(mail): MailApp, access: Access, body: Body) -> Result<Json<Marked>> {
-    let marks: Marks = mail.read_json(body).await?;
-    if marks.ids.len() > MOST_MARKED {
-        return Err(Error::new(Code::TooLarge, format!("mark at most {MOST_MARKED} items at a time")));
-    }
-    to_the_end(async move {
-        let mut found = find(&mail, &access, &marks.ids, marks.removed.is_some()).await?;
-        let _writing = mail.writing.lock().await;
-        // Undo must not report success for what has been erased meanwhile.
-        let is_gone =
-            |(entry, _): &Found| entry.removed && matches!(Removed::load(&mail.api.office, &entry.id), Ok(None));
-        found.retain(|each| !is_gone(each));
-        if found.is_empty() {
-            return Err(unknown());
-        }
-        let marked = Marked { gone: marks.ids.len() - found.len() };
-        let edits = found.iter().flat_map(|each| marks.edits(each, may_remove(&mail, &access, &each.0))).collect();
-        let written = mail.write(edits).await;
-        mail.tell_catalog(move |catalog, office| {
-            found.iter().try_for_each(|(entry, _)| catalog.file_marks(office, &entry.id, entry.kind))
-        })
-        .await?;
-        written.map(|()| Json(marked))
-    })
-    .await
-}
-
-pub async fn erase(State(mail): MailApp, access: Access, Named(id): Named<String>) -> Result<StatusCode> {
-    to_the_end(async move {
-        let found = find(&mail, &access, &[id], true).await?;
-        let _writing = mail.writing.lock().await;
-        for (entry, messages) in found.into_iter().filter(|(entry, _)| may_remove(&mail, &access, entry)) {
-            if entry.kind == Kind::Received {
-                sweep::erase(&mail, vec![entry.id], messages).await?;
-            } else {
-                sweep::erase(&mail, vec![entry.id], Vec::new()).await?;
-                sweep::erase_unused_files(&mail).await?;
-            }
-        }
-        Ok(StatusCode::NO_CONTENT)
-    })
-    .await
-}
-
-pub async fn cancel(State(mail): MailApp, access: Access, Named(id): Named<String>) -> Result<StatusCode> {
-    let found = find(&mail, &access, &[id], false).await?.pop();
-    let (entry, _) = found.filter(|(entry, _)| entry.kind != Kind::Received).ok_or_else(unknown)?;
-    let office = &mail.api.office;
-    let messages: Vec<MessageId> = match Dispatch::load(office, &entry.id)? {
-        Some(dispatch) => dispatch.messages.into_iter().flatten().collect(),
-        None => entry.id.parse().into_iter().collect(),
-    };
-    for answer in try_join_all(messages.iter().map(|id| office.cancel(*id))).await? {
-        answer.map_err(|refusal| Error::refused(refusal, office))?;
-    }
-    for id in messages {
-        if office
-            .reader()
-            .sent(id)?
-            .is_some_and(|row| matches!(row.progress, Progress::Overdue(_) | Progress::Failed { .. }))
-        {
-            return Ok(StatusCode::NO_CONTENT);
-        }
-    }
-    Err(Error::new(Code::TooLate, "all of it has been delivered"))
+    let mut item = items(&mail, access, found).await?.pop().ok_or_else(unknown)?;
+    sent::name_chunks(&mut item);
+    Ok(Json(item))
 }

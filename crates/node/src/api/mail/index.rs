@@ -182,8 +182,8 @@ impl Index {
     pub fn trim_sent(&self, place: i64) -> Result<()> {
         let sql = "SELECT id FROM items WHERE place <= ? AND kind = 3";
         for id in self.all(sql, [place], |row| row.get::<_, String>(0))? {
+            self.run("DELETE FROM sent WHERE item = (SELECT number FROM items WHERE id = ?)", [&id])?;
             self.forget(&id)?;
-            self.run("DELETE FROM sent WHERE id = ?", [id])?;
         }
         Ok(())
     }
@@ -244,8 +244,8 @@ impl Index {
             Only::Failed => "failed",
         });
         // Terms hold only letters and digits. Each is looked up alone, since they may lie in different parts.
-        let has = |Term { start, stem }: &Term| {
-            let or_stem = stem.as_ref().map(|stem| format!(" OR \"{stem}\"")).unwrap_or_default();
+        let has = |Term { start, stems }: &Term| {
+            let or_stem: String = stems.iter().map(|stem| format!(" OR \"{stem}\"")).collect();
             format!(" AND number IN (SELECT rowid / {PARTS} FROM words WHERE words MATCH '\"{start}\"*{or_stem}')")
         };
         let words: String = search.terms.iter().map(has).collect();

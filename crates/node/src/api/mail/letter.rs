@@ -165,6 +165,6 @@ impl Document for Dispatch {
 
 impl Dispatch {
     pub fn is_complete(&self) -> bool {
-        self.messages.len() == self.total
+        self.messages.len() >= self.total
     }
 }

@@ -4,6 +4,7 @@ use super::letter::File;
 use super::view::{Attachment, Item};
 use crate::api::Piece;
 use crate::api::error::Result;
+use crate::api::inbox::is_sender_revoked;
 use crate::runtime::Handle;
 use crate::store::{self, InboxRow, wait_for};
 use splitmesh_protocol::MessageId;
@@ -11,7 +12,7 @@ use splitmesh_sharing::{Envelope, Priority};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Longer text is offered as a file.
-const LONGEST_TEXT: u32 = 512 << 10;
+pub const LONGEST_TEXT: u32 = 512 << 10;
 const TEXTS_AT_ONCE: u32 = 2 * LONGEST_TEXT;
 
 pub struct Received {
@@ -134,7 +135,7 @@ pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
         parts_here,
         damaged: messages.iter().any(|each| each.is_damaged),
         maybe_repeated: first.row.message.in_doubt,
-        sender_revoked: office.roster().office(from).is_some_and(|sender| sender.revoked),
+        sender_revoked: messages.iter().any(|each| is_sender_revoked(office, &each.row)),
         files,
         ..Item::default()
     }))

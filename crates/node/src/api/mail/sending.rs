@@ -8,7 +8,7 @@ use crate::api::error::{Error, Result};
 use crate::api::send::{Options, blank_draft, check_can_send};
 use crate::api::types::Code;
 use crate::api::{FileDigest, Piece, bulletins, params};
-use crate::store::retry_key;
+use crate::store::{DocumentEdit, retry_key};
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -79,6 +79,12 @@ impl<'a> Plan<'a> {
 
     fn total(&self) -> usize {
         self.slices.len() * self.stored.letter.to.len()
+    }
+
+    /// Version 0.4 could write an older draft over a sent letter.
+    fn fits(&self, dispatch: &Dispatch) -> bool {
+        let (total, accepted) = (self.total(), dispatch.messages.len());
+        dispatch.total == total && total > 0 && accepted <= total
     }
 
     fn check(&self, mail: &Mail, access: &Access) -> Result<()> {
@@ -215,6 +221,7 @@ pub async fn record_lost_batch(mail: &Arc<Mail>, id: &str) -> Result<()> {
         return Ok(());
     }
     let plan = Plan::new(id, &stored)?;
+    plan.fits(&dispatch).then_some(()).ok_or_else(unfitting)?;
     let recipients = plan.recipients(mail)?;
     let slices = plan.batch(dispatch.messages.len() / recipients.len()).0;
     let keys = slices.flat_map(|slice| recipients.iter().map(move |to| (slice, *to)));
@@ -231,8 +238,14 @@ pub async fn record_lost_batch(mail: &Arc<Mail>, id: &str) -> Result<()> {
 }
 
 /// The part of the letter that each of a recipient's messages belongs to, in the order of sending.
-pub fn parts(id: &str, stored: &Stored) -> Result<Vec<u16>> {
-    Ok(Plan::new(id, stored)?.slices.iter().map(|slice| slice.part).collect())
+/// `None` if this is not the letter that was dispatched.
+pub fn parts(id: &str, stored: &Stored, dispatch: &Dispatch) -> Result<Option<Vec<u16>>> {
+    let plan = Plan::new(id, stored)?;
+    Ok(plan.fits(dispatch).then(|| plan.slices.iter().map(|slice| slice.part).collect()))
+}
+
+fn unfitting() -> Error {
+    Error::new(Code::Corrupt, "the copy of this letter is not the one that was sent")
 }
 
 fn not_whole() -> Error {
@@ -241,13 +254,14 @@ fn not_whole() -> Error {
 
 pub async fn send(State(mail): MailApp, access: Access, Named(id): Named<String>, body: Body) -> Result<StatusCode> {
     let version: Version = mail.read_json(body).await?;
-    to_the_end(async move {
+    to_the_end(mail.clone(), async move {
         let writing = mail.writing.lock().await;
         let stored =
             Some(mail.own_letter(&access, &id)?).filter(|stored| stored.version == version).ok_or_else(conflict)?;
         let (plan, earlier) = (Plan::new(&id, &stored)?, Dispatch::load(&mail.api.office, &id)?);
-        if earlier.is_none() {
-            plan.check(&mail, &access)?;
+        match &earlier {
+            None => plan.check(&mail, &access)?,
+            Some(earlier) => plan.fits(earlier).then_some(()).ok_or_else(unfitting)?,
         }
         if !mail.accepting.lock().insert(id.clone()) {
             return Err(Error::new(Code::Busy, "this letter is being accepted: ask again"));
@@ -275,14 +289,20 @@ async fn dispatch(
         digests: BTreeMap::new(),
     });
     if is_first_try {
-        mail.write_letter(id, vec![dispatch.put(id), Removed::delete(id)]).await?;
+        let edits = [dispatch.put(id), Removed::delete(id)].into_iter().chain(mark_original(mail, access, plan, true)?);
+        mail.write_letter(id, edits.collect()).await?;
     }
     drop(writing);
     while !dispatch.is_complete() {
         if let Err(error) = plan.accept_batch(mail, access, &mut dispatch).await {
             let is_refusal = !matches!(error.error, Code::Busy | Code::OutcomeUnknown | Code::Internal);
             if is_refusal && is_first_try && dispatch.messages.is_empty() {
+                let _writing = mail.writing.lock().await;
                 mail.write(vec![Dispatch::delete(id)]).await?;
+                // By itself, since it may need room on the disk.
+                if let Some(unmarked) = mark_original(mail, access, plan, false)? {
+                    mail.write(vec![unmarked]).await?;
+                }
             }
             return Err(error);
         }
@@ -290,17 +310,23 @@ async fn dispatch(
         let recorded = mail.write(vec![dispatch.put(id)]).await;
         recorded.map_err(|error| Error::new(Code::Busy, format!("the letter's progress was not recorded: {error}")))?;
     }
-    mark_original(mail, access, plan).await
+    Ok(())
 }
 
-async fn mark_original(mail: &Mail, access: &Access, plan: &Plan<'_>) -> Result<()> {
-    let _writing = mail.writing.lock().await;
+/// Notes on the letter that this one replaces that it has gone again to these offices, or that it has not after all.
+///
+/// Call with [`Mail::writing`] held.
+fn mark_original(mail: &Mail, access: &Access, plan: &Plan, has_gone: bool) -> Result<Option<DocumentEdit>> {
     let original = plan.stored.letter.replaces.as_ref().filter(|original| mail.own_letter(access, original).is_ok());
-    let Some(original) = original else { return Ok(()) };
+    let Some(original) = original else { return Ok(None) };
     let mut mark = SentAgain::load(&mail.api.office, original)?.unwrap_or_default();
-    mark.0.extend(plan.recipients(mail)?);
-    let marked = mail.write(vec![mark.put(original)]).await;
-    marked.map_err(|error| {
-        Error::new(Code::Busy, format!("the letter is accepted, but its original is not marked: {error}"))
-    })
+    for to in plan.recipients(mail)? {
+        if !has_gone {
+            mark.0.remove(&to);
+        } else if !mark.0.insert(to) {
+            let name = mail.api.office.office_name(to);
+            return Err(Error::new(Code::IdempotencyConflict, format!("it has been sent again to {name} already")));
+        }
+    }
+    Ok(Some(if mark.0.is_empty() { SentAgain::delete(original) } else { mark.put(original) }))
 }

@@ -17,6 +17,7 @@ use splitmesh_sharing::Priority;
 use std::collections::BTreeSet;
 
 const PAGE: usize = 500;
+const TO_ITSELF: &str = "out-";
 /// More recipients than this are shown in groups.
 const LISTED_SINGLY: usize = 8;
 
@@ -45,8 +46,17 @@ impl From<Item> for Unfinished {
     }
 }
 
+/// The item for a program's message. Mail to this office itself is an item of the inbox too, under its plain id.
+pub fn item_of(message: MessageId) -> String {
+    format!("{}{message}", if message.from == message.to { TO_ITSELF } else { "" })
+}
+
+pub fn message_of(item: &str) -> Option<MessageId> {
+    item.strip_prefix(TO_ITSELF).unwrap_or(item).parse().ok()
+}
+
 pub fn by_program(office: &Handle, id: &str) -> Result<Option<Unfinished>> {
-    let Some(row) = id.parse().ok().map(|id| office.reader().sent(id)).transpose()?.flatten() else { return Ok(None) };
+    let Some(row) = message_of(id).map(|id| office.reader().sent(id)).transpose()?.flatten() else { return Ok(None) };
     let envelope = wait_for(office.sent_envelopes(std::slice::from_ref(&row))).remove(0).unwrap_or_default();
     let item = Item {
         kind: Kind::SentByProgram,
@@ -65,8 +75,10 @@ pub fn by_program(office: &Handle, id: &str) -> Result<Option<Unfinished>> {
 pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -> Result<Option<Unfinished>> {
     // Asked first, since a letter that is not being accepted has its last record already.
     let (office, is_accepting) = (&mail.api.office, mail.accepting.lock().contains(id));
+    // A letter no longer changes once it has a dispatch, so that is read first.
+    let dispatch = Dispatch::load(office, id)?;
     let Some(stored) = Stored::load_renamed(office, id)? else { return Ok(None) };
-    let (letter, dispatch) = (&stored.letter, Dispatch::load(office, id)?);
+    let letter = &stored.letter;
     let sent_at_ms = dispatch.as_ref().map(|dispatch| dispatch.at_ms);
     let mut item = Item {
         kind: Kind::SentByProgram,
@@ -86,18 +98,24 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
         (item.version, item.replaces) = (Some(stored.version.clone()), letter.replaces.clone());
         for file in &letter.files {
             let whole = dispatch.is_some() || stored.has_chunks(office, file, file.chunks())?;
-            let pieces = (0..file.chunks()).map(|index| format!("mail/{id}/files/{}/{index}", file.id)).collect();
             item.files.push(Attachment {
                 file: file.clone(),
                 whole,
                 bytes_here: if whole { file.bytes } else { 0 },
-                pieces,
+                pieces: Vec::new(),
                 check: None,
             });
         }
     }
     let Some(dispatch) = dispatch else { return Ok(Some(item.into())) };
-    let mut recipients = recipients(office, &dispatch, &sending::parts(id, &stored)?, is_accepting, collected)?;
+    let Some(parts) = sending::parts(id, &stored, &dispatch)? else {
+        let unknown = Recipient { shortfall: Some(("unknown", None)), ..Recipient::default() };
+        return Ok(Some(Unfinished {
+            recipients: vec![unknown; letter.to.len()],
+            item: Item { damaged: true, ..item },
+        }));
+    };
+    let mut recipients = recipients(office, &dispatch, &parts, is_accepting, collected)?;
     let sent_again = SentAgain::load(office, id)?.unwrap_or_default().0;
     let sent_again = BTreeSet::from_iter(sent_again.into_iter().map(|id| office.office_name(id)));
     recipients
@@ -105,6 +123,13 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
         .zip(&letter.to)
         .for_each(|(recipient, name)| recipient.is_sent_again = sent_again.contains(name));
     Ok(Some(Unfinished { item, recipients }))
+}
+
+/// Only for an open letter, since one file can have thousands.
+pub fn name_chunks(Item { id, kind, files, .. }: &mut Item) {
+    for Attachment { file, pieces, .. } in files.iter_mut().filter(|file| file.whole && *kind == Kind::Sent) {
+        *pieces = (0..file.chunks()).map(|index| format!("mail/{id}/files/{}/{index}", file.id)).collect();
+    }
 }
 
 fn recipients(
@@ -143,19 +168,23 @@ fn is_lost(message: &Message) -> bool {
     message.state == State::Delivered && message.reason.is_some()
 }
 
-/// Lower is worse. A letter is moving while any of its messages is.
+/// The lowest speaks for the letter, which has not failed while any of its messages may yet arrive.
 fn rank(message: &Message) -> u8 {
     match message.state {
-        State::Failed if !message.maybe_delivered => 0,
-        _ if is_lost(message) => 1,
-        State::Failed => 2,
-        State::Overdue => 3,
-        State::Sending => 4,
-        State::Waiting => 5,
-        State::Held => 6,
+        State::Overdue => 0,
+        State::Sending => 1,
+        State::Waiting => 2,
+        State::Held => 3,
+        State::Failed if message.maybe_delivered => 4,
+        State::Failed => 5,
+        _ if is_lost(message) => 6,
         State::Delivered => 7,
         State::Collected => 8,
     }
+}
+
+fn may_arrive(message: &Message) -> bool {
+    message.maybe_delivered || !message.has_arrived() && !message.has_failed()
 }
 
 impl Unfinished {
@@ -187,7 +216,8 @@ impl Unfinished {
 }
 
 fn delivery(messages: &[Message], recipient: &Recipient, bytes: u64) -> Delivery {
-    let (shortfall, mut parts_arrived) = (recipient.shortfall, recipient.whole_parts.clone());
+    let shortfall = recipient.shortfall.filter(|(state, _)| *state != "failed" || !messages.iter().any(may_arrive));
+    let mut parts_arrived = recipient.whole_parts.clone();
     let missing = messages.iter().zip(&recipient.parts).filter(|(each, _)| !each.has_arrived() || is_lost(each));
     missing.for_each(|(_, part)| _ = parts_arrived.remove(part));
     let to_come: u64 = messages.iter().filter(|each| !each.has_arrived()).map(|each| u64::from(each.bytes)).sum();

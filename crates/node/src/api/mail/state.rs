@@ -5,6 +5,7 @@ use super::sync::Catalog;
 use crate::api::Api;
 use crate::api::access::Access;
 use crate::api::error::{Error, Result};
+use crate::api::tenure::Tenures;
 use crate::api::types::{Code, Right};
 use crate::runtime::Handle;
 use crate::store::DocumentEdit;
@@ -16,14 +17,19 @@ use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
+use tokio::sync::Semaphore;
 
 /// Leaves room for a document's other fields.
 const LONGEST_JSON: usize = 1000 << 10;
+/// Each holds whole letters while it reads them.
+const LISTS_AT_ONCE: usize = 4;
 
 pub struct Mail {
     pub api: Arc<Api>,
     /// Built when the page first asks, and dropped when it has not asked for a while.
-    pub catalog: Mutex<Option<Catalog>>,
+    pub catalog: Arc<tokio::sync::Mutex<Option<Catalog>>>,
+    pub lists: Semaphore,
+    pub tenures: Tenures,
     /// Held from reading a document to writing what follows from it.
     pub writing: tokio::sync::Mutex<()>,
     /// The letters whose messages are being accepted.
@@ -34,7 +40,14 @@ pub type MailApp = axum::extract::State<Arc<Mail>>;
 
 impl Mail {
     pub fn new(api: Arc<Api>) -> Self {
-        Self { api, catalog: Mutex::default(), writing: Default::default(), accepting: Mutex::default() }
+        Self {
+            api,
+            catalog: Arc::default(),
+            lists: Semaphore::new(LISTS_AT_ONCE),
+            tenures: Tenures::default(),
+            writing: Default::default(),
+            accepting: Mutex::default(),
+        }
     }
 
     /// Runs `work` off the API's thread, which other clients share.
@@ -51,12 +64,13 @@ impl Mail {
         self: &Arc<Self>,
         work: impl FnOnce(&Catalog, &Handle, bool) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let consult = |mail: &Self, office: &Handle| {
-            let mut slot = mail.catalog.lock();
-            slot.take_if(|catalog| catalog.keeper_term != office.keeper_term());
+        let mut slot = self.catalog.clone().lock_owned().await;
+        let tenure = self.tenures.hold(&self.api).await?.map(|tenure| tenure.number);
+        let consult = move |mail: &Self, office: &Handle| {
+            slot.take_if(|catalog| catalog.tenure != tenure);
             let catalog = match &mut *slot {
                 Some(catalog) => catalog,
-                None => slot.insert(Catalog::new(office)?),
+                None => slot.insert(Catalog::new(office, tenure)?),
             };
             catalog.last_used = Instant::now();
             let accepting = mail.accepting.lock().clone();
@@ -71,7 +85,8 @@ impl Mail {
         self: &Arc<Self>,
         news: impl FnOnce(&mut Catalog, &Handle) -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        self.aside(|mail, office| mail.catalog.lock().as_mut().map_or(Ok(()), |catalog| news(catalog, office))).await
+        let mut slot = self.catalog.clone().lock_owned().await;
+        self.aside(move |_, office| slot.as_mut().map_or(Ok(()), |catalog| news(catalog, office))).await
     }
 
     pub async fn write(&self, edits: Vec<DocumentEdit>) -> Result<()> {
@@ -106,9 +121,12 @@ impl Mail {
     }
 }
 
-/// Finishes `work` even if the client goes away, so that the store and the index never part.
-pub async fn to_the_end<T: Send + 'static>(work: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
-    tokio::spawn(crate::api::guard::for_same_caller(work)).await?
+/// For all that writes. It finishes `work` even if the client goes away, so that the store and the index never part.
+pub async fn to_the_end<T: Send + 'static>(
+    mail: Arc<Mail>,
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    tokio::spawn(crate::api::guard::for_same_caller(async move { mail.tenures.run(&mail.api, work).await })).await?
 }
 
 pub fn unknown() -> Error {

@@ -23,12 +23,12 @@ pub async fn run(mail: Arc<Mail>) {
     loop {
         // The second test notices a clock that has been set back.
         if (now_ms() >= next_ms || now_ms() + UNDO_MS < next_ms) && mail.api.office.keeper_term().is_some() {
-            next_ms = sweep(&mail).await.unwrap_or_else(|error| {
+            next_ms = mail.tenures.run(&mail.api, sweep(&mail)).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot erase removed mail and old sent copies; will try again");
                 0
             });
         }
-        if let Some(mut catalog) = mail.catalog.try_lock() {
+        if let Ok(mut catalog) = mail.catalog.try_lock() {
             catalog.take_if(|catalog| catalog.last_used.elapsed() > IDLE_INDEX);
         }
         tokio::time::sleep(TICK).await;
@@ -106,7 +106,7 @@ fn find_due(api: &Api, office: &Handle) -> Result<Due> {
     }
     for found in each::<Read>(office, &names) {
         let (id, Read(order)) = found?;
-        let next = office.reader().list_inbox(InboxFilter { after: Some(order - 1), ..Default::default() }, 1)?;
+        let next = office.reader().list_inbox(InboxFilter { after: order.checked_sub(1), ..Default::default() }, 1)?;
         due.documents.extend(next.iter().all(|row| row.message.order != order).then(|| Read::delete(id)));
     }
     Ok(due)

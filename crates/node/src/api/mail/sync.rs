@@ -3,7 +3,8 @@
 use super::index::{Filing, Index};
 use super::letter::{Dispatch, Document, KEEP_SENT_MS, Stored, now_ms};
 use super::marks::{Dismissed, Read, Removed};
-use super::received::Received;
+use super::received::{LONGEST_TEXT, Received};
+use super::sent::item_of;
 use super::view::Kind;
 use super::words::words;
 use crate::api::error::{Error, Result};
@@ -16,6 +17,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 const BATCH: usize = 256;
+/// A batch ends once it has this much text, so that a turn stays short.
+const BATCH_BYTES: u32 = 1 << 20;
 /// How long one request may spend on catching up.
 const TURN: Duration = Duration::from_millis(200);
 /// The same, when all that is left is to look for what has been collected or has failed.
@@ -30,6 +33,16 @@ impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         Self::new(Code::Internal, format!("the search index failed: {error}"))
     }
+}
+
+/// How many of the rows go into one batch.
+fn one_batch(rows: &[InboxRow]) -> usize {
+    let mut bytes = 0;
+    let fills = |row: &InboxRow| {
+        bytes += Some(row.message.body_len).filter(|len| *len <= LONGEST_TEXT).unwrap_or(0);
+        bytes >= BATCH_BYTES
+    };
+    rows.iter().position(fills).map_or(rows.len(), |last| last + 1)
 }
 
 /// A walk through one of the store's lists.
@@ -56,12 +69,12 @@ pub struct Catalog {
     /// Rises with each commit of the store, so that nothing is checked twice while nothing changes.
     round: u64,
     pub last_used: Instant,
-    /// It misses what is written while another member is the keeper.
-    pub keeper_term: Option<u32>,
+    /// It misses what is written under any other.
+    pub tenure: Option<u64>,
 }
 
 impl Catalog {
-    pub fn new(office: &Handle) -> Result<Self> {
+    pub fn new(office: &Handle, tenure: Option<u64>) -> Result<Self> {
         let reader = office.reader();
         let inbox = reader.list_inbox(InboxFilter { newest_first: true, ..Default::default() }, 1)?;
         let sent = reader.list_sent(Filter { newest_first: true, ..Default::default() }, 1)?;
@@ -75,7 +88,7 @@ impl Catalog {
             unread_letters: letters.into_iter().collect(),
             round: 0,
             last_used: Instant::now(),
-            keeper_term: office.keeper_term(),
+            tenure,
         })
     }
 
@@ -105,11 +118,13 @@ impl Catalog {
     /// This and the steps below do one batch, and return whether there may be more.
     fn file_new_arrivals(&mut self, office: &Handle) -> Result<bool> {
         let filter = InboxFilter { after: Some(self.inbox.newest), ..Default::default() };
-        let rows = office.reader().list_inbox(filter, BATCH)?;
-        let (count, newest) = (rows.len(), rows.last().map_or(self.inbox.newest, |row| row.message.order));
+        let mut rows = office.reader().list_inbox(filter, BATCH)?;
+        let has_more = rows.len() == BATCH || one_batch(&rows) < rows.len();
+        rows.truncate(one_batch(&rows));
+        let newest = rows.last().map_or(self.inbox.newest, |row| row.message.order);
         self.file_received(office, rows)?;
         self.inbox.newest = newest;
-        Ok(count == BATCH)
+        Ok(has_more)
     }
 
     /// Files what the index lacks, and forgets what has been collected.
@@ -117,9 +132,13 @@ impl Catalog {
         let Some(below) = self.inbox.below else { return Ok(false) };
         let filter = InboxFilter { after: Some(below), newest_first: true, ..Default::default() };
         let mut rows = office.reader().list_inbox(filter, BATCH)?;
-        let next = rows.get(BATCH - 1).map(|row| row.message.order);
+        let mut next = rows.get(BATCH - 1).map(|row| row.message.order);
         let mut gone = BTreeSet::from_iter(self.index.received_between(next.unwrap_or(0), below - 1)?);
         rows.retain(|row| !gone.remove(&row.message.order));
+        if one_batch(&rows) < rows.len() {
+            rows.truncate(one_batch(&rows));
+            next = rows.last().map(|row| row.message.order);
+        }
         self.file_received(office, rows)?;
         gone.into_iter().try_for_each(|order| self.index.forget_received(order))?;
         (self.inbox.below, self.has_read_inbox) = (next, self.has_read_inbox || next.is_none());
@@ -127,7 +146,7 @@ impl Catalog {
     }
 
     fn file_received(&self, office: &Handle, rows: Vec<InboxRow>) -> Result<()> {
-        let (transaction, has_room) = (self.index.transaction()?, self.index.bytes()? < FULL_TEXT_LIMIT);
+        let transaction = self.index.transaction()?;
         Received::visit_texts(office, &mut Received::read_all(office, rows)?, |message, text| {
             let (id, order) = (message.item_id(), message.row.message.order);
             let envelope = &message.envelope;
@@ -142,7 +161,7 @@ impl Catalog {
                 level: order,
             })?;
             self.index.add_received(item, order, message.row.message.id)?;
-            let text = text.map(|text| if has_room { text } else { text.chars().take(TEXT_START).collect() });
+            let text = text.map(|text| self.part_to_index(&text).map(str::to_owned)).transpose()?;
             let sender = Some(office.office_name(message.row.message.id.from));
             let texts = [&sender, &envelope.subject, &envelope.filename, &message.row.channel, &text];
             self.index.set_words(
@@ -153,6 +172,14 @@ impl Catalog {
             self.file_marks(office, &id, Kind::Received)
         })?;
         Ok(transaction.commit()?)
+    }
+
+    fn part_to_index<'a>(&self, text: &'a str) -> Result<&'a str> {
+        let end_of_start = text.char_indices().nth(TEXT_START).map(|(end, _)| end);
+        Ok(match end_of_start {
+            Some(end) if self.index.bytes()? >= FULL_TEXT_LIMIT => &text[..end],
+            _ => text,
+        })
     }
 
     pub fn file_marks(&self, office: &Handle, id: &str, kind: Kind) -> Result<()> {
@@ -172,8 +199,9 @@ impl Catalog {
     }
 
     fn file_letters(&mut self, office: &Handle, accepting: &BTreeSet<String>) -> Result<bool> {
-        let (transaction, rest) = (self.index.transaction()?, self.unread_letters.len().saturating_sub(BATCH));
-        for id in &self.unread_letters[rest..] {
+        let (transaction, start, mut rest) = (self.index.transaction()?, Instant::now(), self.unread_letters.len());
+        for id in self.unread_letters.iter().rev().take(BATCH).take_while(|_| start.elapsed() < TURN) {
+            rest -= 1;
             match self.file_letter(office, id, accepting.contains(id)) {
                 Err(error) if error.error == Code::Corrupt => tracing::warn!(%error, "left out a damaged letter"),
                 filed => filed?,
@@ -191,7 +219,7 @@ impl Catalog {
             Stored::load_renamed(office, id)?.map(|stored| self.file_copy(office, id, &stored, dispatch.as_ref()));
         let (item, Some(dispatch)) = (item.transpose()?, dispatch) else { return Ok(()) };
         for message in dispatch.messages.iter().flatten() {
-            self.index.forget(&message.to_string())?;
+            self.index.forget(&item_of(*message))?;
             self.index.add_sent(item, *message)?;
         }
         let fell_short = item.filter(|_| !is_accepting && !dispatch.is_complete() || dispatch.messages.contains(&None));
@@ -209,7 +237,8 @@ impl Catalog {
         let item =
             self.index.file(Filing { id, kind, owner, channel, place, urgent: letter.urgent, files, level: 0 })?;
         let names = letter.files.iter().flat_map(|file| &file.name).chain(&letter.to).chain(&letter.channel);
-        self.index.set_words(item, 0, &words(names.chain([&letter.subject, &letter.text]).map(String::as_str)))?;
+        let texts = names.chain([&letter.subject]).map(String::as_str).chain([self.part_to_index(&letter.text)?]);
+        self.index.set_words(item, 0, &words(texts))?;
         self.file_marks(office, id, kind)?;
         Ok(item)
     }
@@ -237,7 +266,7 @@ impl Catalog {
     }
 
     fn file_program_message(&self, office: &Handle, row: &SentRow, envelope: Envelope) -> Result<()> {
-        let id = row.id.to_string();
+        let id = item_of(row.id);
         let item = self.index.file(Filing {
             id: &id,
             kind: Kind::SentByProgram,
@@ -263,8 +292,8 @@ impl Catalog {
                 continue;
             };
             // What a program's message said is erased when it settles, so it is filed anew without those words.
-            if row.progress.is_settled() && self.index.number(&id.to_string())?.is_some() {
-                self.index.forget(&id.to_string())?;
+            if row.progress.is_settled() && self.index.number(&item_of(id))?.is_some() {
+                self.index.forget(&item_of(id))?;
                 self.file_program_message(office, &row, Envelope::default())?;
             } else {
                 self.note_progress(&row, item)?;

@@ -40,6 +40,8 @@ pub struct Item {
     pub at_ms: Option<u64>,
     pub sent_at_ms: Option<u64>,
     pub erased_at_ms: Option<u64>,
+    /// Rises when more of a received item arrives.
+    pub level: u64,
     pub unread: bool,
     /// It has a failure whose warning nobody has dismissed.
     pub failed: bool,
@@ -109,6 +111,8 @@ pub struct Listing {
 pub struct Marked {
     /// How many of the items were erased or collected before they could be marked.
     pub gone: usize,
+    /// The drafts that were not removed, since they have been changed or sent.
+    pub changed: Vec<String>,
 }
 
 #[derive(Serialize)]

@@ -4,13 +4,16 @@ use rust_stemmers::{Algorithm, Stemmer};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
-/// What Arabic joins to the front of a word, in this order: a conjunction, a preposition, and the article, which loses
-/// its first letter after "ل". The stemmer leaves most of these on, since any of them may also begin a word.
-const ARABIC_PROCLITICS: [&[&str]; 3] = [&["و", "ف"], &["ب", "ل", "ك"], &["ال", "ل"]];
+/// What Arabic joins to the front of a word, in this order: a conjunction, a preposition or the mark of the future,
+/// and the article, which loses its first letter after "ل".
+/// The stemmer leaves most of these on, since any of them may also begin a word.
+const ARABIC_PROCLITICS: [&[&str]; 3] = [&["و", "ف"], &["ب", "ل", "ك", "س"], &["ال", "ل"]];
 const ARABIC_ARTICLE: &str = "ال";
 const ARABIC_STRETCH: char = 'ـ';
 /// In characters. A longer word is known by its start.
 const LONGEST_WORD: usize = 32;
+/// In characters. What is left of a search's word must be a whole root, or it would find unrelated words.
+const SHORTEST_ROOT: usize = 3;
 
 fn fold(text: &str) -> String {
     if text.is_ascii() {
@@ -30,6 +33,8 @@ pub fn name(text: &str) -> String {
 
 /// With the article before it, the stemmer takes a word for a noun, and gives its singular and plural one stem.
 fn arabic_stem(word: &str) -> Option<String> {
+    // The stemmer's time grows with the square of the length.
+    let word = String::from_iter(joined(word));
     let is_arabic = word.starts_with(|c| ('\u{620}'..='\u{64a}').contains(&c));
     is_arabic
         .then(|| Stemmer::create(Algorithm::Arabic).stem(&format!("{ARABIC_ARTICLE}{word}")).into_owned())
@@ -46,14 +51,18 @@ fn readings(word: &str) -> Vec<&str> {
     })
 }
 
-/// One word of a search. A message must have a word that starts so, or one that has the stem.
+/// One word of a search. A message must have a word that starts so, or one that has one of the stems.
 pub struct Term {
     pub start: String,
-    pub stem: Option<String>,
+    pub stems: Vec<String>,
 }
 
 pub fn terms(search: &str) -> Vec<Term> {
-    let term = |start: String| Term { stem: arabic_stem(start.strip_prefix(ARABIC_ARTICLE).unwrap_or(&start)), start };
+    let term = |start: String| {
+        let bare = start.strip_prefix(ARABIC_ARTICLE).unwrap_or(&start);
+        let roots = readings(&start).into_iter().skip(1).filter(|rest| rest.chars().count() >= SHORTEST_ROOT);
+        Term { stems: [bare].into_iter().chain(roots).filter_map(arabic_stem).collect(), start }
+    };
     let search = fold(search);
     let starts = search.split_whitespace().map(|word| String::from_iter(joined(word)));
     starts.filter(|start| !start.is_empty()).map(term).collect()
@@ -86,7 +95,8 @@ mod tests {
     use super::*;
 
     fn finds(text: &str, search: &str) -> bool {
-        let matches = |term: &Term, word: &str| word.starts_with(&term.start) || term.stem.as_deref() == Some(word);
+        let matches =
+            |term: &Term, word: &str| word.starts_with(&term.start) || term.stems.iter().any(|stem| stem == word);
         terms(search).iter().all(|term| words([text]).split(' ').any(|word| matches(term, word)))
     }
 
@@ -97,6 +107,13 @@ mod tests {
             assert!(finds(text, "دواء") && finds(text, "الدواء") && !finds(text, "ماء"), "{text}");
         }
         assert!(finds("بشاحنات", "شاحنة") && finds("وقود", "الوقود"));
+        assert!(finds("وسنرسل", "نرسل") && finds("الدواء", "والدواء") && !finds("ولد", "بلد"));
+    }
+
+    #[test]
+    fn only_the_start_of_a_long_word_is_stemmed() {
+        let word = format!("كتاب{}", "١".repeat(10_000));
+        assert!(arabic_stem(&word).unwrap().chars().count() <= LONGEST_WORD + ARABIC_ARTICLE.len());
     }
 
     #[test]

@@ -48,13 +48,13 @@ export default {
   empty: {
     inbox: "Aucun message. Les nouveaux s’affichent ici d’eux-mêmes.",
     drafts: "Aucun brouillon.",
-    sent: "Aucun envoi ces 30 derniers jours.",
+    sent: "Aucun message envoyé ici. Ils sont gardés 30 jours.",
     removed: "Les messages supprimés restent ici une heure, puis sont effacés.",
   },
   noSubject: "(sans objet)",
   nobodyYet: "définir",
   toOffices: (names) => `À ${names}`,
-  byProgram: (size) => `Envoyé par un programme (${size})`,
+  byProgram: (size) => `Envoyé par un programme ou avec un autre lien (${size})`,
   fileCount: (n) => `Fichiers : ${n}`,
   urgent: "Urgent",
   failedForSome: "Échec pour certains bureaux",
@@ -90,7 +90,7 @@ export default {
   senderRevoked: "La clé de l’expéditeur a été retirée depuis. Vérifiez ce message par un autre moyen avant d’agir.",
   maybeRepeated: "Ce bureau a été interrompu à l’arrivée de ce message : vous l’avez peut-être déjà vu.",
   stillArriving: (here, all) =>
-    `Ce message est incomplet : ${here} de ses ${all} parties sont ici, ci-dessous. Le reste est en route, ou son expéditeur l’a arrêté.`,
+    `Ce message est incomplet : ${here} de ses ${all} parties sont ici, ci-dessous. Le reste est en route, ou son expéditeur l’a arrêté, ou un programme l’a pris.`,
   theText: "le texte",
   partsArrived: (parts) => `L’autre bureau a reçu : ${parts}.`,
   wasSentAgain: "Il a été renvoyé, comme nouveau message.",
@@ -133,8 +133,10 @@ export default {
   nameTooLong: "Le nom de ce fichier est trop long. Renommez-le, puis joignez-le à nouveau.",
   fileTooLarge: (name, most) => `${name} n’a pas été joint : un fichier ne peut pas dépasser ${most}.`,
   fileUnreadable: "Un fichier n’a pas pu être lu sur cet ordinateur. Retirez-le, puis joignez-le à nouveau.",
+  forwardedInPart: "Ce message n’est là qu’en partie : le reste n’est pas transféré.",
   cutShort: "Joint en partie seulement",
-  forked: "Ce brouillon a été modifié ou envoyé dans un autre onglet. Votre version devient un nouveau brouillon.",
+  forked:
+    "Ce brouillon a été modifié, envoyé ou effacé dans un autre onglet. Votre version devient un nouveau brouillon.",
   sendingTo: (names) => `Envoi à ${names}…`,
   accepted: (names) => `Votre message est enregistré et va partir pour ${names}.`,
   tooManyFiles: (most, name) =>
@@ -147,6 +149,9 @@ export default {
     outbox_full: "Trop de messages attendent de partir. Réessayez quand certains auront été relevés.",
     unknown_recipient: "L’un de ces bureaux ne fait plus partie du réseau.",
     unknown_message: "Ce message n’est plus là. Une autre personne ou un programme l’a peut-être pris.",
+    draft_conflict: "Un message a été modifié, envoyé ou remis en place entre-temps. Il est resté tel quel.",
+    idempotency_conflict:
+      "Il a déjà été renvoyé. Ouvrez-le et envoyez-le seulement si vous voulez qu’une copie de plus parte.",
     too_late: "Il est trop tard pour annuler : le message a été remis.",
     too_large: "C’est trop pour un seul message. Envoyez moins à la fois, ou à moins de bureaux.",
     forbidden: "Votre lien ne permet pas cette action, ou pas ce canal.",

@@ -1,0 +1,205 @@
+// The page sends, removes and keeps just what its user chose.
+
+/** @import { Item } from "../../crates/node/src/page/api.js" */
+/** @import { Office } from "./network.js" */
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { beforeEach, test } from "node:test";
+import { network, open, setUp } from "./browser.js";
+import { call, deliver, emptyInbox, splitmesh, until } from "./network.js";
+
+setUp();
+
+const MIB = 2 ** 20;
+const sender = () => network.office(1);
+const recipient = () => network.office(2);
+const film = (bytes = 9 * MIB) => ({ name: "film.mp4", mimeType: "video/mp4", buffer: Buffer.alloc(bytes) });
+let tokens = 0;
+
+/** A token has drafts of its own. */
+function writer() {
+  return { ...sender(), token: splitmesh(sender(), ["token", "create", `writer-${++tokens}`, "--can", "send,read"]) };
+}
+
+/**
+ * @param {Office} office
+ * @returns {Promise<Item[]>}
+ */
+async function items(office, folder = "drafts") {
+  return (await (await call(office, `mail?folder=${folder}`)).json()).items;
+}
+
+beforeEach(() => emptyInbox(recipient()));
+
+test("a double click on a draft does not press what opens beneath the pointer", async () => {
+  const owner = writer();
+  for (let n = 0; n < 12; n++) {
+    const letter = { to: ["office-3"], subject: `${n}`, text: "Half", urgent: false, bulletin: false, files: [] };
+    const body = JSON.stringify({ letter, version: { editor: "test", count: 1 } });
+    await call(owner, `mail/${randomBytes(16).toString("hex")}`, { method: "PUT", body });
+  }
+  const tab = await open(owner, { token: owner.token, width: 360 });
+  await tab.write({});
+  const { x, y, width, height } = (await tab.page.locator("#send").boundingBox()) ?? assert.fail();
+  await tab.folder("drafts");
+  await tab.rows.first().waitFor();
+  await tab.page.mouse.move(x + width - 4, y + height / 2);
+  await tab.page.mouse.down();
+  await tab.page.mouse.up();
+  await tab.sees("Draft saved");
+  await tab.page.mouse.down({ clickCount: 2 });
+  await tab.page.mouse.up({ clickCount: 2 });
+  assert.ok(await tab.text.isVisible(), "the draft was sent");
+  assert.equal((await items(owner)).length, 12);
+});
+
+test("an earlier removal's Undo does not stand for one that the office has yet to make", async () => {
+  for (const subject of ["first", "second"]) await deliver(sender(), recipient(), { subject });
+  const tab = await open(recipient());
+  await tab.read("first");
+  await tab.press("Remove");
+  await tab.sees("You can put it back");
+  await tab.read("second");
+  const marking = tab.proxy.hold(/PATCH/);
+  await tab.press("Remove");
+  assert.equal(await tab.page.getByRole("button", { name: "Undo" }).count(), 0);
+  marking.release("pass");
+  await tab.press("Undo");
+  await tab.lists(["second"]);
+});
+
+test("a cancelled letter is not called undelivered while part of it may arrive", async () => {
+  const tab = await open(sender());
+  await deliver(sender(), recipient(), {});
+  await tab.write({ to: ["office-2"], subject: "Stopped", text: "Leave tonight." });
+  await tab.attach(film(40 * MIB));
+  await until(async () => (await items(sender()))[0]?.files[0]?.whole);
+  process.kill(recipient().pid, "SIGSTOP");
+  try {
+    await tab.press("Send");
+    await tab.read("Stopped");
+    await tab.press("Cancel sending");
+    await tab.sees("It was cancelled");
+    const { messages } = await (await call(sender(), "messages?state=overdue")).json();
+    await tab.sees(messages.length > 0 ? "Not known yet" : "Not delivered", tab.reader);
+  } finally {
+    process.kill(recipient().pid, "SIGCONT");
+  }
+  await until(async () => (await items(sender(), "sent"))[0]?.deliveries[0]?.state === "failed");
+});
+
+test("a recipient whose whole name was typed is saved with the draft", async () => {
+  const owner = writer();
+  const tab = await open(owner, owner);
+  await tab.write({ to: ["office-2"] });
+  await tab.to.fill("office-3");
+  await tab.text.fill("To both");
+  await tab.sees("Draft saved");
+  assert.deepEqual((await items(owner))[0]?.offices, ["office-2", "office-3"]);
+});
+
+test("a forward whose file is slow to come leaves the next letter alone", async () => {
+  await deliver(sender(), recipient(), { subject: "Map", filename: "map.png", content_type: "image/png" });
+  const tab = await open(recipient());
+  await tab.read("Map");
+  const fetching = tab.proxy.hold(/GET \/v1\/inbox\//);
+  await tab.press("Forward");
+  await fetching.caught;
+  await tab.write({ text: "Something else" });
+  fetching.release("pass");
+  await until(async () => (await items(recipient())).some(({ files }) => files[0]?.whole));
+  assert.equal(await tab.text.inputValue(), "Something else");
+});
+
+test("a forward of a letter that has partly arrived says so", async () => {
+  const content_type = `application/vnd.splitmesh.piece; file=${"0".repeat(32)}; index=2; size=${8 * MIB + 5}`;
+  await deliver(sender(), recipient(), { subject: "Half", filename: "film.mp4", content_type }, "12345");
+  const tab = await open(recipient());
+  await tab.read("Half");
+  await tab.press("Forward");
+  await tab.sees("the rest is not forwarded");
+});
+
+test("a letter's warning stays until it has gone again to every office that lacks it", async () => {
+  const owner = writer();
+  const tab = await open(owner, owner);
+  await network.restart(recipient(), () =>
+    network.restart(network.office(3), async () => {
+      await network.restart(sender(), () => {});
+      await tab.write({ to: ["office-2", "office-3"], subject: "Both" });
+      await tab.press("Send");
+      await tab.read("Both");
+      await tab.press("Cancel sending");
+    }),
+  );
+  /** @type {string[]} */
+  const marks = [];
+  tab.proxy.rule = (request) => (request.startsWith("PATCH") && marks.push(request), "pass");
+  for (const left of ["office-3", null]) {
+    await tab.press("Send again");
+    if (left) await tab.press(`Leave out ${left}`);
+    await tab.press("Send");
+    await tab.sees("Your message is stored");
+    await tab.rows
+      .nth(left ? 1 : 2)
+      .getByRole("link")
+      .click();
+    await tab.sees("It has been sent again");
+    if (left) assert.deepEqual(marks, []);
+  }
+  await until(() => marks.length === 1);
+});
+
+test("Write takes typing while a draft is still being fetched", async () => {
+  const owner = writer();
+  const tab = await open(owner, owner);
+  await tab.write({ subject: "Earlier" });
+  await tab.sees("Draft saved");
+  await tab.folder("drafts");
+  const fetching = tab.proxy.treat(/GET \/v1\/mail\//, "drop request");
+  await tab.rows.getByRole("link").click();
+  await fetching;
+  await tab.write({});
+  await tab.text.click();
+  await tab.page.keyboard.type("Now");
+  assert.equal(await tab.text.inputValue(), "Now");
+});
+
+test("an enormous word is shown in lines, all of it", async () => {
+  const word = `a${"\u0301".repeat(20_000)}`;
+  await deliver(sender(), recipient(), { subject: "Marks" }, word);
+  const tab = await open(recipient());
+  await tab.read("Marks");
+  const lines = `${await tab.reader.locator(".letter").textContent()}`.split("\n");
+  assert.ok(lines.join("") === word && lines.every((line) => line.length <= 2000));
+});
+
+test("a file that a reload cut short says so, though the office lacked the last words", async () => {
+  const owner = writer();
+  const tab = await open(owner, owner);
+  await tab.write({ subject: "Cut" });
+  const uploading = tab.proxy.treat(/\/files\//, "drop request");
+  await tab.attach(film(MIB));
+  await uploading;
+  tab.proxy.treat(/PUT/, "drop request");
+  await tab.text.fill("Last words");
+  await tab.page.reload();
+  await tab.sees("Not fully attached");
+});
+
+test("words are saved while the typing goes on", async () => {
+  const owner = writer();
+  const tab = await open(owner, owner);
+  await tab.write({});
+  await tab.text.evaluate((field) => void setInterval(() => field.dispatchEvent(new Event("input")), 20));
+  await until(async () => (await items(owner)).length === 1);
+});
+
+test("a text too long to be saved as its tab closes is saved at once", async () => {
+  const owner = writer();
+  const tab = await open(owner, owner);
+  await tab.write({});
+  await tab.page.evaluate("window.setTimeout = () => 0; 0");
+  await tab.text.fill("word ".repeat(16_000));
+  await until(async () => (await items(owner)).length === 1);
+});

@@ -114,15 +114,26 @@ impl Client {
 
     /// Hands a message over, and returns the answer once it is durable.
     pub fn send(&self, draft: &Draft) -> Result<Receipt> {
-        self.hand_over("messages", ("to", Some(draft.to)), draft)
+        self.send_unless(draft, None)
+    }
+
+    /// The same, but refused if anything has been accepted under the key `rival`.
+    pub fn send_unless(&self, draft: &Draft, rival: Option<&str>) -> Result<Receipt> {
+        self.hand_over("messages", ("to", Some(draft.to)), draft, rival)
     }
 
     /// The same, to all offices or to those of a site, in place of `draft.to`.
     pub fn send_bulletin(&self, draft: &Draft, site: Option<&str>) -> Result<BulletinReceipt> {
-        self.hand_over("bulletins", ("site", site), draft)
+        self.hand_over("bulletins", ("site", site), draft, None)
     }
 
-    fn hand_over<T: DeserializeOwned>(&self, path: &str, recipient: (&str, Option<&str>), draft: &Draft) -> Result<T> {
+    fn hand_over<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        recipient: (&str, Option<&str>),
+        draft: &Draft,
+        rival: Option<&str>,
+    ) -> Result<T> {
         let deadline = draft.deadline.map(|deadline| deadline.as_secs().to_string());
         let priority = draft.priority.map(priority_name);
         let query = [
@@ -135,8 +146,8 @@ impl Client {
             ("deadline_s", deadline.as_deref()),
         ];
         let mut request = self.authorised(self.agent.post(self.url_of(path))).query_pairs(given(query));
-        if let Some(key) = draft.key {
-            request = request.header("Idempotency-Key", key);
+        for (name, key) in given([("Idempotency-Key", draft.key), ("Rival-Key", rival)]) {
+            request = request.header(name, as_header(key));
         }
         self.parse(self.answer(request.send(draft.body))?)
     }
@@ -349,6 +360,11 @@ pub fn priority_name(priority: Priority) -> String {
 
 fn given<'a>(query: impl IntoIterator<Item = (&'a str, Option<&'a str>)>) -> Vec<(&'a str, &'a str)> {
     query.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
+}
+
+/// A header holds only ASCII.
+fn as_header(text: &str) -> String {
+    text.chars().map(|c| if c.is_ascii() { c.to_string() } else { c.escape_unicode().to_string() }).collect()
 }
 
 fn path_of(collection: &str, id: &str) -> Result<String> {

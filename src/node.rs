@@ -12,7 +12,7 @@ pub struct NodeDir {
 }
 
 pub fn run(args: NodeDir, node: fn(&Path) -> Result<()>) -> Result<ExitCode> {
-    splitmesh_node::logging::init()?;
+    let _log = splitmesh_node::logging::init()?;
     // Renewal hooks and log rotators send SIGHUP. A node has nothing to reload on it, and must not die of it.
     signal_hook::flag::register(signal_hook::consts::SIGHUP, std::sync::Arc::default())?;
     node(&args.dir)?;

@@ -1,5 +1,6 @@
 //! `splitmesh recv`. A message is collected only after it is safely written.
 
+mod drafts;
 mod files;
 mod items;
 
@@ -7,6 +8,7 @@ use crate::client::{self, Client, LONGEST_WAIT, OfficeDir, Turn};
 use crate::output::{self, plain, say};
 use crate::{describe, exit};
 use anyhow::{Context, Result, ensure};
+use drafts::Drafts;
 use files::{OutFolder, Source};
 use indicatif::{HumanBytes, ProgressBar};
 use items::{Item, Scan, WrongDigest};
@@ -20,12 +22,13 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 const LISTED_AT_ONCE: usize = 10_000;
-/// A `recv` that is killed between saving and collecting repeats so many at most.
 const SAVED_AT_ONCE: usize = 4096;
 const BYTES_AT_ONCE: u64 = 128 << 20;
 const PAUSE: Duration = Duration::from_secs(1);
 /// For a damaged message to be fetched again, unless told to wait.
 const HEALING: Duration = Duration::from_secs(10);
+/// For an office to come back and collect what has been written, unless told to wait.
+const RESTARTING: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args, Default)]
 pub struct Args {
@@ -65,6 +68,9 @@ struct Reader {
     mode: Mode,
     json: bool,
     is_quiet: bool,
+    /// Whether it outlasts any outage of the office.
+    is_patient: bool,
+    was_reached: bool,
     channel: Option<String>,
     /// The files that have failed their digest, which are passed over from then on.
     unsound: BTreeSet<String>,
@@ -80,7 +86,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return discard(&client, id);
     }
     let mut reader = Reader::open(client, &args)?;
-    let (mut was_reached, mut damage_met) = (false, None);
+    let mut damage_met = None;
     loop {
         let patient = args.follow || (args.wait && reader.taken == 0);
         let mut may_heal = || damage_met.get_or_insert_with(Instant::now).elapsed() < HEALING;
@@ -92,8 +98,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             }
             Ok(0) if !patient => break,
             Ok(1) if matches!(reader.mode, Mode::Pipe) && !args.follow => break,
-            Ok(_) => was_reached = true,
-            Err(error) if patient && was_reached && client::may_pass(&error) => {
+            Ok(_) => {}
+            Err(error) if patient && reader.was_reached && client::may_pass(&error) => {
                 reader.progress.set_message("the office does not answer; waiting for it");
                 std::thread::sleep(PAUSE);
             }
@@ -144,6 +150,8 @@ impl Reader {
             mode,
             json: args.json,
             is_quiet: false,
+            is_patient: args.follow || args.wait,
+            was_reached: false,
             channel,
             unsound: BTreeSet::new(),
             scan,
@@ -209,18 +217,22 @@ impl Reader {
     fn take(&mut self) -> Result<Vec<Item>> {
         if let Mode::List = self.mode {
             let items = self.scan.next(&self.client, LISTED_AT_ONCE)?;
+            self.was_reached = true;
             self.print(items.iter().map(|item| (item, None)))?;
             return Ok(items);
         }
         loop {
             let turn = self.client.take_turn()?;
+            self.was_reached = true;
             // Another reader may have taken what the last scan saw.
             self.scan = Scan::for_reading(self.channel.clone());
             let wanted = if matches!(self.mode, Mode::Pipe) { 1 } else { SAVED_AT_ONCE };
             let mut items = self.scan.next(&self.client, wanted + self.unsound.len())?;
             items.retain(|item| !self.unsound.contains(&item.entry.id));
             items.truncate(first_batch(&items).min(wanted));
-            let Some(first) = items.first().map(|item| item.entry.id.clone()) else { return Ok(items) };
+            let Some(first) = items.first().map(|item| item.entry.id.clone()) else {
+                return self.clear_drafts(&turn).map(|()| items);
+            };
             let taken = match &self.mode {
                 Mode::Files(folder) => self.save(folder, items, &turn),
                 _ => self.pipe(&items[0], &turn).map(|()| items),
@@ -253,7 +265,35 @@ impl Reader {
             out.sync_all().context("cannot sync the message, so it is kept")?;
         }
         self.warn_if_revoked(item);
-        self.client.collect(&item.ids)
+        self.collect(std::slice::from_ref(item))
+    }
+
+    /// They have been written or printed, so it is the collect alone that may be repeated.
+    fn collect(&self, items: &[Item]) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            match self.client.collect(items.iter().flat_map(|item| &item.ids)) {
+                Err(error) if client::may_pass(&error) && (self.is_patient || began.elapsed() < RESTARTING) => {
+                    self.progress.set_message("the office does not answer; waiting for it");
+                    std::thread::sleep(PAUSE);
+                }
+                outcome => return outcome.context("what has been written may still be in the inbox"),
+            }
+        }
+    }
+
+    fn source<'a>(&'a self, turn: &'a Turn) -> Source<'a> {
+        Source { client: &self.client, channel: self.channel.as_deref(), turn, progress: &self.progress }
+    }
+
+    /// With nothing to take, what a killed reader has left is of no more use.
+    fn clear_drafts(&self, turn: &Turn) -> Result<()> {
+        match (&self.mode, self.source(turn)) {
+            (Mode::Files(folder), source) if folder.has_drafts(&source) => {
+                folder.take_drafts(&source).map(Drafts::forget)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn warn_if_revoked(&self, Item { entry, .. }: &Item) {
@@ -268,16 +308,22 @@ impl Reader {
         if !items[0].is_plain_message() {
             output::show_as_bar(&self.progress, 0, items[0].entry.bytes.into());
         }
-        let source = Source { client: &self.client, channel: self.channel.as_deref(), turn, progress: &self.progress };
-        let (paths, outcome) = folder.save(&items, &source);
+        let source = self.source(turn);
+        let mut drafts = folder.take_drafts(&source)?;
+        let (paths, outcome) = folder.save(&items, &mut drafts, &source);
         output::show_as_spinner(&self.progress);
         items.truncate(paths.len());
         if !items.is_empty() {
-            self.client.collect(items.iter().flat_map(|item| &item.ids))?;
+            // First, since a message's sender and subject go with it.
             self.print(items.iter().zip(paths.iter().map(|path| Some(path.as_path()))))?;
             items.iter().for_each(|item| self.warn_if_revoked(item));
+            self.collect(&items)?;
         }
-        outcome.map(|()| items)
+        if outcome.is_ok() || !drafts.has_earlier() {
+            drafts.forget();
+        }
+        // The reader that has the turn now may have deleted these drafts.
+        outcome.map(|()| items).map_err(|error| turn.confirm().err().unwrap_or(error))
     }
 
     fn print<'a>(&self, rows: impl Iterator<Item = (&'a Item, Option<&'a Path>)>) -> Result<()> {

@@ -112,15 +112,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Input::Large(_) if args.to.is_none() => bail!("a bulletin is at most 8 MiB"),
         Input::Message(body) => {
             let progress = output::spinner(format!("handing {} to the office", HumanBytes(body.len() as u64)));
-            let receipt = client.send(&Draft { body: &body, ..draft })?;
+            let as_large_file = draft.key.map(pieces::first_key);
+            let receipt = client.send_unless(&Draft { body: &body, ..draft }, as_large_file.as_deref())?;
             drop(progress);
             report(&client, &receipt, &args, || output::spinner("accepted"))
         }
         Input::Large(file) => {
             let (size, transfer) = (file.size, Transfer::begin(&client, &args.office.dir, &draft, &file)?);
-            let Message { id, state, .. } = transfer.hand_over(&client, &draft, file)?;
+            let (Message { id, state, .. }, pieces) = transfer.hand_over(&client, &draft, file)?;
             let code = report(&client, &Receipt { id, state }, &args, || output::bar(size, "accepted"))?;
             if code == ExitCode::SUCCESS {
+                if args.wait {
+                    transfer.check_none_removed(&client, &pieces)?;
+                }
                 transfer.end()?;
             }
             Ok(code)
@@ -137,6 +141,7 @@ fn report(client: &Client, receipt: &Receipt, args: &Args, progress: impl FnOnce
     let is_late = || args.timeout.is_some_and(|timeout| started.elapsed() >= timeout);
     let message = wait(client, &receipt.id, is_late, &progress)?;
     drop(progress);
+    let Some(message) = message else { return unanswered(receipt, args) };
     if args.json {
         output::json(&message)?;
     }
@@ -150,19 +155,33 @@ fn report(client: &Client, receipt: &Receipt, args: &Args, progress: impl FnOnce
     Ok(if message.has_failed() { exit::MESSAGE_FAILED } else { exit::NOTHING_YET }.into())
 }
 
-/// The message is durable by now, so the wait outlasts a restart of the office.
-fn wait(client: &Client, id: &str, is_late: impl Fn() -> bool, progress: &ProgressBar) -> Result<Message> {
+/// For a wait that has timed out with no answer at all.
+fn unanswered(receipt: &impl serde::Serialize, args: &Args) -> Result<ExitCode> {
+    if args.json {
+        output::json(receipt)?;
+    }
+    eprintln!("splitmesh: it is accepted, but the office does not answer now; it goes on when the office starts");
+    Ok(exit::NOTHING_YET.into())
+}
+
+/// The message is durable by now, so the wait outlasts a restart of the office. Gives the last that was heard of it.
+fn wait(client: &Client, id: &str, is_late: impl Fn() -> bool, progress: &ProgressBar) -> Result<Option<Message>> {
+    let mut last = None;
     loop {
         match client.message(id, POLL) {
-            Err(error) if !is_late() && client::may_pass(&error) => {
+            Err(error) if client::may_pass(&error) => {
                 progress.set_message("the office is not running; the message goes on when it starts");
                 std::thread::sleep(POLL);
             }
-            Ok(message) if !is_late() && !message.has_arrived() && !message.has_failed() => {
+            Ok(message) if !message.has_arrived() && !message.has_failed() => {
                 progress.set_position(message.pieces.map_or(0, |pieces| u64::from(pieces.arrived) * Piece::LEN));
                 progress.set_message(describe::state(&message));
+                last = Some(message);
             }
-            outcome => return outcome,
+            outcome => return outcome.map(Some),
+        }
+        if is_late() {
+            return Ok(last);
         }
     }
 }

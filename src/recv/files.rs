@@ -1,5 +1,6 @@
 //! Saving messages under names that their senders chose.
 
+use super::drafts::{Drafts, Saving};
 use super::items::Item;
 use crate::client::{Client, InboxPlace, Turn};
 use crate::output::is_deceptive;
@@ -9,12 +10,15 @@ use indicatif::ProgressBar;
 use splitmesh_node::api::InboxEntry;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tempfile::TempPath;
 
 /// Leaves room, in the usual 255 bytes, for an id and a counter.
 const MAX_STEM: usize = 160;
 const MAX_EXTENSION: usize = 16;
+/// How many of a message's names are looked at for a file that an earlier reader saved.
+const USUAL_NAMES: u32 = 8;
 
 /// Requests at once, each for a run of messages.
 const STREAMS: usize = 4;
@@ -41,13 +45,33 @@ impl OutFolder {
         Ok(Self(path.to_owned()))
     }
 
+    /// Readers of other offices or channels may use the same folder, and each has drafts of its own.
+    fn drafts_of(&self, Source { client, channel, .. }: &Source) -> PathBuf {
+        let name = blake3::derive_key("splitmesh drafts", format!("{} {channel:?}", client.token).as_bytes());
+        self.0.join(format!(".splitmesh-{}", hex::encode(&name[..8])))
+    }
+
+    pub fn has_drafts(&self, source: &Source) -> bool {
+        self.drafts_of(source).exists()
+    }
+
+    pub fn take_drafts(&self, source: &Source) -> Result<Drafts> {
+        let dir = self.drafts_of(source);
+        source.turn.confirm()?;
+        Drafts::take_over(&dir, &self.0).with_context(|| format!("cannot use {}", dir.display()))
+    }
+
     /// Returns the paths of the first messages, all durable, and the error that stopped the rest.
-    pub fn save(&self, items: &[Item], source: &Source) -> (Vec<PathBuf>, Result<()>) {
+    pub fn save(&self, items: &[Item], drafts: &mut Drafts, source: &Source) -> (Vec<PathBuf>, Result<()>) {
         let mut paths = Vec::new();
-        let outcome = self.write_all(items, source).and_then(|drafts| {
+        let outcome = self.write_all(items, drafts, source).and_then(|written| {
+            let inode = |draft: &Result<TempPath>| Some(draft.as_ref().ok()?.metadata().ok()?.ino());
+            let saving =
+                items.iter().zip(&written).filter_map(|(item, it)| Some((item.entry.id.clone(), vec![inode(it)?])));
+            drafts.remember(&Saving::from_iter(saving)).with_context(|| self.cannot_save(&items[0].entry))?;
             source.turn.confirm()?;
-            items.iter().map(|item| &item.entry).zip(drafts).try_for_each(|(message, draft)| {
-                let path = draft.and_then(|draft| Ok(self.name(draft, message)?));
+            items.iter().map(|item| &item.entry).zip(written).try_for_each(|(message, draft)| {
+                let path = draft.and_then(|draft| Ok(self.name(draft, message, drafts)?));
                 paths.push(path.with_context(|| self.cannot_save(message))?);
                 Ok(())
             })
@@ -59,7 +83,7 @@ impl OutFolder {
     }
 
     /// Each is written and synced under a hidden name, so that no other program finds half a file.
-    fn write_all(&self, items: &[Item], source: &Source) -> Result<Vec<Result<TempPath>>> {
+    fn write_all(&self, items: &[Item], drafts: &Drafts, source: &Source) -> Result<Vec<Result<TempPath>>> {
         let Source { client, channel, progress, .. } = *source;
         // Opened first, since its sync reports only the errors that come after that.
         let folder = File::open(&self.0).with_context(|| format!("cannot open {}", self.0.display()))?;
@@ -73,7 +97,7 @@ impl OutFolder {
                 let next = bodies.as_mut().and_then(|bodies| bodies.next().ok()?);
                 let body = next.filter(|(id, _)| *id == item.entry.id).map(|(_, body)| body);
                 bodies.take_if(|_| body.is_none());
-                self.write(item, body, client, progress)
+                write_draft(item, body, drafts, client, progress)
             };
             run.iter().map(write).collect::<Vec<_>>()
         });
@@ -90,27 +114,14 @@ impl OutFolder {
         format!("cannot save {} in {}, so it stays in the inbox", message.id, self.0.display())
     }
 
-    fn write(&self, item: &Item, body: Option<Vec<u8>>, client: &Client, progress: &ProgressBar) -> Result<TempPath> {
-        let (mut file, mut path) =
-            splitmesh_durable::draft_in(&self.0, splitmesh_durable::Access::Private)?.into_parts();
-        if item.count > 1 {
-            // The same name each time, so that gigabytes left by a `recv` that was killed are replaced.
-            let name = self.0.join(format!(".splitmesh-{}", item.entry.id));
-            path.persist(&name)?;
-            path = TempPath::try_from_path(name)?;
+    fn name(&self, mut file: TempPath, message: &InboxEntry, drafts: &Drafts) -> std::io::Result<PathBuf> {
+        let path_for = |attempt| self.0.join(file_name(message.filename.as_deref(), &message.id, attempt));
+        if let Some(saved) = drafts.saved_earlier(&message.id, &file, (0..USUAL_NAMES).map(path_for)) {
+            return Ok(saved);
         }
-        let mut append = |bytes: &[u8]| Ok(file.write_all(bytes).map(|()| progress.inc(bytes.len() as u64))?);
-        match body {
-            Some(body) => append(&body)?,
-            None => item.read(client, append)?,
-        }
-        Ok(path)
-    }
-
-    fn name(&self, mut file: TempPath, message: &InboxEntry) -> std::io::Result<PathBuf> {
         let mut attempt = 0;
         loop {
-            let path = self.0.join(file_name(message.filename.as_deref(), &message.id, attempt));
+            let path = path_for(attempt);
             match file.persist_noclobber(&path) {
                 Ok(()) => return Ok(path),
                 Err(taken) if taken.error.kind() == ErrorKind::AlreadyExists => file = taken.path,
@@ -121,6 +132,22 @@ impl OutFolder {
             attempt += 1;
         }
     }
+}
+
+fn write_draft(
+    item: &Item,
+    body: Option<Vec<u8>>,
+    drafts: &Drafts,
+    client: &Client,
+    progress: &ProgressBar,
+) -> Result<TempPath> {
+    let (mut file, path) = drafts.create()?.into_parts();
+    let mut append = |bytes: &[u8]| Ok(file.write_all(bytes).map(|()| progress.inc(bytes.len() as u64))?);
+    match body {
+        Some(body) => append(&body)?,
+        None => item.read(client, append)?,
+    }
+    Ok(path)
 }
 
 /// The sender's name made harmless, then that with the id, then the id with a counter.

@@ -54,12 +54,19 @@ impl Item {
     }
 }
 
+/// The sender, the channel, and what else the pieces of one file have in common.
+type File = (String, String, FileKey);
+
+fn piece_of(entry: &InboxEntry) -> Option<(File, Piece)> {
+    let piece = Piece::of(entry.content_type.as_deref(), entry.bytes)?;
+    Some(((entry.from.clone(), entry.channel.clone(), piece.file_key()), piece))
+}
+
 /// One pass through the inbox, in order of delivery.
 pub struct Scan {
     channel: Option<String>,
     cursor: Option<String>,
-    /// By sender, channel and file.
-    partial: BTreeMap<(String, String, FileKey), Item>,
+    partial: BTreeMap<File, Item>,
     /// By sender, channel and priority. It is `None` for a scan that only lists.
     damaged: Option<BTreeMap<(String, String, Priority), InboxEntry>>,
 }
@@ -85,12 +92,28 @@ impl Scan {
 
     /// The next whole items: at least `wanted`, unless the inbox ends first.
     pub fn next(&mut self, client: &Client, wanted: usize) -> Result<Vec<Item>> {
-        let (mut items, mut page) = (Vec::new(), wanted.max(FIRST_PAGE));
+        let (mut items, mut page) = (Vec::<Item>::new(), wanted.max(FIRST_PAGE));
+        // The places in `items` of the files that are whole.
+        let mut whole = BTreeMap::<File, usize>::new();
         loop {
             let entries = client.inbox(self.place(), page, Duration::ZERO)?;
             let is_last = entries.len() < page;
-            items.extend(entries.into_iter().filter_map(|entry| self.add(entry)));
-            if is_last || items.len() >= wanted {
+            let mut may_be_repeated = false;
+            for entry in entries {
+                let piece = piece_of(&entry);
+                // A first piece begins another sending of the same file.
+                piece.iter().filter(|(_, piece)| piece.index == 0).for_each(|(file, _)| _ = whole.remove(file));
+                let place = piece.as_ref().and_then(|(file, _)| whole.get(file).copied()).filter(|_| !entry.damaged);
+                if let Some(place) = place {
+                    self.cursor = Some(entry.cursor);
+                    items[place].ids.push(entry.id);
+                } else if let Some(item) = self.add(entry) {
+                    whole.extend(piece.clone().map(|(file, _)| (file, items.len())));
+                    items.push(item);
+                }
+                may_be_repeated = piece.is_some_and(|(file, _)| whole.get(&file).is_some_and(|place| *place < wanted));
+            }
+            if is_last || items.len() >= wanted && !may_be_repeated {
                 return Ok(items);
             }
             page = LARGEST_PAGE.min(2 * page);
@@ -112,10 +135,10 @@ impl Scan {
             }
         }
         let id = entry.id.clone();
-        let Some(piece) = Piece::of(entry.content_type.as_deref(), entry.bytes) else {
+        let Some((key, piece)) = piece_of(&entry) else {
             return Some(Item { entry, parts: [(0, id.clone())].into(), ids: vec![id], count: 1, sha256: None, after });
         };
-        let (key, count) = ((entry.from.clone(), entry.channel.clone(), piece.file_key()), piece.count());
+        let count = piece.count();
         let mut entry = InboxEntry { bytes: piece.size as u32, content_type: piece.content_type, ..entry };
         let (mut parts, mut ids) = Default::default();
         if let Some(earlier) = self.partial.remove(&key) {

@@ -1,11 +1,11 @@
 //! `send --to-all` and `send --to-site`.
 
-use super::{Args, POLL};
+use super::{Args, POLL, unanswered};
 use crate::client::{self, Client, Draft};
 use crate::output::{self, count, plain, say};
 use crate::{describe, exit};
-use anyhow::Result;
-use splitmesh_node::api::{BulletinReport, State};
+use anyhow::{Result, ensure};
+use splitmesh_node::api::{BulletinReceipt, BulletinReport, State};
 use std::process::ExitCode;
 use std::time::Instant;
 
@@ -16,7 +16,7 @@ pub fn send(client: &Client, draft: &Draft, args: &Args) -> Result<ExitCode> {
         let (offices, names) = (count(receipt.left_out.len(), "office"), plain(&receipt.left_out.join(", ")));
         eprintln!("splitmesh: not sent to {offices}, for which the outbox holds all that it may: {names}");
     }
-    let code = if args.wait { wait(client, &receipt.id, args)? } else { ExitCode::SUCCESS };
+    let code = if args.wait { wait(client, &receipt, args)? } else { ExitCode::SUCCESS };
     Ok(if receipt.left_out.is_empty() { code } else { exit::MESSAGE_FAILED.into() })
 }
 
@@ -28,18 +28,21 @@ pub fn undecided(report: &BulletinReport) -> usize {
         .sum()
 }
 
-fn wait(client: &Client, id: &str, args: &Args) -> Result<ExitCode> {
-    let (started, progress) = (Instant::now(), output::spinner("accepted"));
-    let report = loop {
+fn wait(client: &Client, receipt: &BulletinReceipt, args: &Args) -> Result<ExitCode> {
+    let (started, progress, mut last) = (Instant::now(), output::spinner("accepted"), None);
+    loop {
         let is_late = args.timeout.is_some_and(|timeout| started.elapsed() >= timeout);
-        match client.bulletin(id) {
-            Err(error) if !is_late && client::may_pass(&error) => progress.set_message("the office is not running"),
-            Ok(report) if !is_late && undecided(&report) > 0 => progress.set_message(describe::counts(&report)),
-            report => break report?,
+        match client.bulletin(&receipt.id) {
+            Err(error) if client::may_pass(&error) => progress.set_message("the office is not running"),
+            report => progress.set_message(describe::counts(last.insert(report?))),
+        }
+        if is_late || last.as_ref().is_some_and(|report| undecided(report) == 0) {
+            break;
         }
         std::thread::sleep(POLL);
-    };
+    }
     drop(progress);
+    let Some(report) = last else { return unanswered(receipt, args) };
     if args.json {
         output::json(&report)?;
     }
@@ -59,5 +62,7 @@ pub fn cancel(client: &Client, id: &str, json: bool) -> Result<ExitCode> {
     } else {
         say!("{id}: {}", describe::counts(&report));
     }
+    let arrived: usize = [State::Delivered, State::Collected].iter().filter_map(|state| report.counts.get(state)).sum();
+    ensure!(arrived == 0, "it has been delivered to {}, and is stopped only for the others", count(arrived, "office"));
     Ok(if undecided(&report) > 0 { exit::NOTHING_YET.into() } else { ExitCode::SUCCESS })
 }

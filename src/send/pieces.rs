@@ -4,7 +4,7 @@ use super::input::{LargeFile, Version};
 use crate::client::{self, Client, Draft};
 use crate::output;
 use anyhow::{Context, Result, bail};
-use splitmesh_node::api::{FileDigest, Message, Piece, Receipt, State};
+use splitmesh_node::api::{Code, FileDigest, Message, Piece, Receipt, State};
 use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -12,12 +12,28 @@ use std::time::{Duration, Instant};
 /// Long enough for the office to restart.
 const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(250);
+/// For the word that a whole file has been collected to come for each of its pieces.
+const COLLECTING: Duration = Duration::from_secs(10);
 
 /// One sending of one file. Its id makes each piece's idempotency key, so with the same id no piece goes twice.
 pub struct Transfer {
     id: u128,
     /// Holds the id until the transfer has ended, for a file that was given no key.
     note: Option<PathBuf>,
+    has_key: bool,
+}
+
+fn id_under(key: &str) -> [u8; 16] {
+    *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("16 of 32")
+}
+
+fn key_of_piece(id: u128, index: u32) -> String {
+    format!("piece:{id:032x}:{index}")
+}
+
+/// The key of the first piece of a file that is sent under `key`.
+pub fn first_key(key: &str) -> String {
+    key_of_piece(u128::from_be_bytes(id_under(key)), 0)
 }
 
 impl Transfer {
@@ -27,7 +43,7 @@ impl Transfer {
         let mut fresh = [0; 16];
         getrandom::fill(&mut fresh)?;
         let (id, note) = match (draft.key, &file.origin) {
-            (Some(key), _) => (*blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("16 of 32"), None),
+            (Some(key), _) => (id_under(key), None),
             (None, None) => (fresh, None),
             (None, Some((_, version))) => {
                 let note = dir.join(format!(
@@ -37,11 +53,11 @@ impl Transfer {
                 (recall_or_record(&note, fresh)?, Some(note))
             }
         };
-        Ok(Self { id: u128::from_be_bytes(id), note })
+        Ok(Self { id: u128::from_be_bytes(id), note, has_key: draft.key.is_some() })
     }
 
-    /// Returns the file as one message.
-    pub fn hand_over(&self, client: &Client, draft: &Draft, mut file: LargeFile) -> Result<Message> {
+    /// Returns the file as one message, and its pieces.
+    pub fn hand_over(&self, client: &Client, draft: &Draft, mut file: LargeFile) -> Result<(Message, Vec<Receipt>)> {
         let content_type = draft.content_type.map(str::to_owned);
         // Other bytes under the same key are another file, also to a reader that looks at no digest.
         let name = blake3::keyed_hash(&file.sha256, &self.id.to_be_bytes());
@@ -61,30 +77,54 @@ impl Transfer {
             {
                 return self.give_up(client, &receipts, "the file changed while it was being sent");
             }
-            let receipt = self.send_piece(client, &Draft { body: &body, ..*draft }, &piece);
+            let draft = &Draft { body: &body, ..*draft };
+            let mut receipt = self.send_piece(client, draft, &piece);
+            if piece.index == 0 && receipt.as_ref().is_err_and(is_conflict) {
+                // Version 0.3 described the same file without its digest.
+                piece = Piece { file: self.id, sha256: None, ..piece };
+                receipt = self.send_piece(client, draft, &piece);
+            }
             receipts.push(receipt.with_context(|| self.stopped_at(draft, &piece))?);
             progress.inc(piece.bytes());
             piece.index += 1;
         }
-        let any = |states: &[State]| receipts.iter().any(|receipt| states.contains(&receipt.state));
-        if self.note.is_some() && any(&[State::Collected]) && any(&[State::Waiting, State::Sending, State::Held]) {
-            return self.give_up(client, &receipts, "the recipient has removed the pieces that it had");
+        if receipts.iter().any(|piece| piece.state == State::Collected) {
+            self.check_none_removed(client, &receipts)?;
         }
-        patiently(true, || client.bundle(&receipts))
+        Ok((patiently(true, || client.bundle(&receipts))?, receipts))
+    }
+
+    /// A reader collects a file's pieces together, so some that stay collected without the others were discarded.
+    pub fn check_none_removed(&self, client: &Client, pieces: &[Receipt]) -> Result<()> {
+        let state = |piece: &Receipt| Ok(patiently(true, || client.message(&piece.id, Duration::ZERO))?.state);
+        let began = Instant::now();
+        loop {
+            let states = pieces.iter().map(state).collect::<Result<Vec<_>>>()?;
+            if !states.contains(&State::Collected) || states.iter().all(|state| *state == State::Collected) {
+                return Ok(());
+            }
+            if began.elapsed() >= COLLECTING {
+                return self.give_up(client, pieces, "the recipient has removed the pieces that it had");
+            }
+            std::thread::sleep(PAUSE);
+        }
     }
 
     fn give_up<T>(&self, client: &Client, receipts: &[Receipt], cause: &str) -> Result<T> {
         // Those that have been delivered are past cancelling, and never make a whole file.
         receipts.iter().rev().for_each(|receipt| drop(client.cancel(&receipt.id)));
         self.end()?;
-        bail!("{cause}, so it will not arrive whole: the same command now sends it afresh")
+        let advice = if self.has_key { "send it under a new key" } else { "the same command now sends it afresh" };
+        bail!("{cause}, so it will not arrive whole: {advice}")
     }
 
     fn send_piece(&self, client: &Client, draft: &Draft, piece: &Piece) -> Result<Receipt> {
-        let (content_type, mut key) = (piece.to_string(), format!("piece:{:032x}:{}", self.id, piece.index));
+        let (content_type, mut key) = (piece.to_string(), key_of_piece(self.id, piece.index));
+        // The same key may have sent the file while it was small enough for one message.
+        let rival = draft.key.filter(|_| piece.index == 0);
         loop {
             let draft = Draft { content_type: Some(&content_type), key: Some(&key), ..*draft };
-            match patiently(piece.index > 0, || client.send(&draft))? {
+            match patiently(piece.index > 0, || client.send_unless(&draft, rival))? {
                 failed if failed.state == State::Failed && self.note.is_some() => key = format!("after:{}", failed.id),
                 receipt => return Ok(receipt),
             }
@@ -104,6 +144,10 @@ impl Transfer {
             _ => Ok(()),
         }
     }
+}
+
+fn is_conflict(error: &anyhow::Error) -> bool {
+    client::code_of(error) == Some(Code::IdempotencyConflict)
 }
 
 /// Once the office has answered, a request outlasts its restart.

@@ -39,7 +39,9 @@ test("a double click on a draft does not press what opens beneath the pointer", 
     await call(owner, `mail/${randomBytes(16).toString("hex")}`, { method: "PUT", body });
   }
   const tab = await open(owner, { token: owner.token, width: 360 });
-  await tab.write({});
+  await tab.folder("drafts");
+  await tab.rows.first().getByRole("link").click();
+  await tab.sees("Draft saved");
   const { x, y, width, height } = (await tab.page.locator("#send").boundingBox()) ?? assert.fail();
   await tab.folder("drafts");
   await tab.rows.first().waitFor();

@@ -41,7 +41,7 @@ pub fn run(args: &Args) -> Result<()> {
     // Only a build for the tests has bugs to plant.
     std::env::var("SPLITMESH_LAB_PLANT").into_iter().for_each(splitmesh_planted::plant_in_process);
     skew::follow(panel.clone());
-    logging::init()?;
+    let _log = logging::init()?;
     let shape = |tcp| Shaper::new(tcp, spec.clone(), panel.clone());
     match spec.role {
         Role::Office => office::run_with(&args.dir, shape(Tcp::for_process(None)?)?),

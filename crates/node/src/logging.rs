@@ -1,17 +1,32 @@
 //! Structured logs on standard error: JSON lines for collectors, plain lines on a terminal.
 
+mod queue;
+
 use anyhow::{Result, anyhow};
+use queue::Queue;
+use std::fs::File;
 use std::io::{IsTerminal, stderr};
+use std::os::fd::AsFd;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 const LEVEL_VARIABLE: &str = "SPLITMESH_LOG";
 
+/// Writes the last lines when it is dropped.
+pub struct Log(Queue);
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.0.drain();
+    }
+}
+
 /// Call once, at the start of a process.
-pub fn init() -> Result<()> {
-    // A full log disk must not stop a node.
-    let logs = tracing_subscriber::fmt().with_max_level(level()?).with_writer(stderr).log_internal_errors(false);
+pub fn init() -> Result<Log> {
+    let queue = Queue::to(File::from(stderr().as_fd().try_clone_to_owned()?))?;
+    let log = Log(queue.clone());
+    let logs = tracing_subscriber::fmt().with_max_level(level()?).with_writer(move || queue.clone());
     let logs = logs.with_target(false);
     // Raft's own lines are many, and can quote a log entry. The group logs what an operator needs.
     let ours = Targets::new().with_default(LevelFilter::TRACE).with_target("openraft", LevelFilter::OFF);
@@ -19,7 +34,7 @@ pub fn init() -> Result<()> {
         true => logs.finish().with(ours).try_init(),
         false => logs.json().flatten_event(true).finish().with(ours).try_init(),
     };
-    started.map_err(|error| anyhow!(error))
+    started.map(|()| log).map_err(|error| anyhow!(error))
 }
 
 fn level() -> Result<LevelFilter> {

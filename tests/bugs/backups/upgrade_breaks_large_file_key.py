@@ -1,4 +1,3 @@
-# Expected to fail: was used for other bytes
 """`send --key K FILE` of over 8 MiB was accepted whole by 0.3. The same command after the upgrade does not give its
 id.
 

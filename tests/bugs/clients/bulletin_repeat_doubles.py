@@ -1,4 +1,3 @@
-# Expected to fail: a second copy under a new message id
 """Repeating a bulletin to reach `left_out` sends it again to an office that collected it over a day before the last
 one.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: cancel exited 0 though it stopped nothing
 """`splitmesh cancel` exits 0, "it will never be delivered", for a bulletin that every office has."""
 
 from rig.network import Network

@@ -1,4 +1,3 @@
-# Expected to fail: the bulletin then reached
 """A bulletin that was cancelled once its first recipients had it still reaches a left-out office on a repeat."""
 
 import time

@@ -1,4 +1,3 @@
-# Expected to fail at times: the office died at letter
 """The office aborts if a draft is being shown while its last change (a file taken off) is saved and it is sent.
 
 Every request is one that the staff page makes, within the page's limits, with a token that can only `send`.

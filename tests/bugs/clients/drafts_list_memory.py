@@ -1,4 +1,3 @@
-# Expected to fail: one request took an office
 """Fifty small drafts that name large files make one listing take over a gigabyte."""
 
 import os

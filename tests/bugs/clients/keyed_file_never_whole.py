@@ -1,4 +1,3 @@
-# Expected to fail: the recipient has only the last pieces
 """`send --key K --wait` of a large file exits 0 though the recipient can never have the file."""
 
 import os

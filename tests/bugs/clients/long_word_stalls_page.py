@@ -1,4 +1,3 @@
-# Expected to fail: the page gave no answer
 """A few received texts that are one long Arabic word stall the staff page, its drafts, and the office's stop."""
 
 import signal

@@ -1,4 +1,3 @@
-# Expected to fail: not in the page's Inbox
 """Mail that an office sends to itself is missing from the page's Inbox, and a send-only token can search its text."""
 
 from rig.network import Network

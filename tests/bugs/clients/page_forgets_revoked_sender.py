@@ -1,4 +1,3 @@
-# Expected to fail: shows it as sound
 """Once a seized office has a successor, the staff page shows the old key's mail with no warning."""
 
 import re

@@ -1,4 +1,3 @@
-# Expected to fail: ended with exit 3 at a restart
 """`recv --follow --out` that starts on a backlog ends with exit 3 if the office restarts during its first round."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: never printed that message's path
 """`recv --follow --out --json` saves and collects mail but never reports it, if the collect's answer is lost."""
 
 import json

@@ -1,4 +1,3 @@
-# Expected to fail: twice over: True
 """`splitmesh recv --wait | reader` writes its one message twice, and exits 0, if the office restarts meanwhile."""
 
 import os

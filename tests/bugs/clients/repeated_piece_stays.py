@@ -1,4 +1,3 @@
-# Expected to fail: Not whole yet
 """A piece that comes again after its file is whole stays in the inbox for good, as a file that is "Not whole yet"."""
 
 import hashlib

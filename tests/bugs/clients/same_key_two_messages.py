@@ -1,4 +1,3 @@
-# Expected to fail: one key gave two ids
 """`send --key K FILE`, repeated after FILE has grown past 8 MiB, sends a second message and is not refused."""
 
 from rig.network import Network

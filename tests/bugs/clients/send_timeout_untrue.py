@@ -1,4 +1,3 @@
-# Expected to fail: but send exited 3
 """`send --wait --timeout 3` ends with exit 3, "try again", and not 5, if the office is down when the time is up."""
 
 import subprocess

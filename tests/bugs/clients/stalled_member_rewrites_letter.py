@@ -1,4 +1,3 @@
-# Expected to fail at times: BUG: stall
 """A member that stalls during a draft's save writes that old draft over the letter that has since been sent.
 
 The sent copy is then not what was sent, and each member that shows it aborts, also after every restart.

@@ -1,4 +1,3 @@
-# Expected to fail at times: the inbox has none of it
 """Two `recv --out` on one folder: one that has lost its turn replaces the other's draft of a large file.
 
 The other then publishes that half-written file under its final name, collects the pieces and exits 0. With
@@ -8,6 +7,7 @@ The other then publishes that half-written file under its final name, collects t
 import http.client
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -34,7 +34,7 @@ def wait_for_draft(out, part, recv):
     while recv.poll() is None:
         need(time.monotonic() < end, "recv saves nothing")
         try:
-            if any(it.stat().st_size >= SIZE * part for it in out.iterdir()):
+            if any(it.stat().st_size >= SIZE * part for it in out.rglob("*")):
                 return
         except FileNotFoundError:
             pass
@@ -108,8 +108,7 @@ def test_at_members():
         first.kill()
         first.wait()
         stalling.signal(signal.SIGCONT)
-        for it in out.iterdir():
-            it.unlink()
+        shutil.rmtree(out, ignore_errors=True)
         time.sleep(2)
     second = recv(sound)
     wait_for_draft(out, 0.3, second)

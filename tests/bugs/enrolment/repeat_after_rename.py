@@ -1,4 +1,3 @@
-# Expected to fail: unknown_recipient
 """A send is accepted, its recipient is renamed, and the very same request is repeated under its idempotency key. It
 gets 404, as if it had never been accepted, and is delivered all the same. Control: no rename.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: has sender_revoked false
 """A stolen delegate key enrols an office while the draft of `rotate-delegate` is with the root, and that office sends
 mail. `reissue --as-in` drops it, and its mail is not marked `sender_revoked`. Control: it is enrolled before the
 export, so it is disowned and its mail is marked.

@@ -1,4 +1,3 @@
-# Expected to fail at times: confirmed with 204 and then lost
 """Two tabs' changes of one draft are both confirmed, and one is lost, when the keeper's part moves between members
 (P90, P99).
 

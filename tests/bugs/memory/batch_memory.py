@@ -1,4 +1,3 @@
-# Expected to fail: unfinished uploads
 """Batches that are still being uploaded must stay within the API's memory budget (P196).
 
 40 clients each upload a batch of 10,000 short notes (the documented limit), and pause for 6 s before the last line.

@@ -1,4 +1,3 @@
-# Expected to fail: one list of drafts
 """Listing the Drafts folder must not take many times the office's memory budget (P195, P196).
 
 A token with only `send` saves 50 drafts, each naming 100 files of 2 GiB (the documented limits), and uploads none.

@@ -1,4 +1,3 @@
-# Expected to fail: opening the page took
 """The staff page's search index must stay near its limit of 96 MiB (docs/limits.md, P189).
 
 An office's inbox holds 256 CSV reports of 500 KB, full of distinct ids, and someone opens the page. With --control

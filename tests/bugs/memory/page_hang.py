@@ -1,4 +1,3 @@
-# Expected to fail: the page's inbox gave
 """Mail from one office must not hang another office's staff page, nor keep that office from stopping (P170, P84).
 
 An office sends 40 texts of 500 KB, each one Arabic word that ends in a long run of Arabic-Indic digits. With

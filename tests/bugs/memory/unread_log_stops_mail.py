@@ -1,4 +1,3 @@
-# Expected to fail: with its log unread, mail stops
 """An office whose standard error is a full pipe must go on moving mail. With --control the pipe has room."""
 
 import fcntl

@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    logging::init()?;
+    let _log = logging::init()?;
     relay::run_with(&args.dir, Ok, |relay| {
         let mut jammer = Jammer::new(relay, args.seed);
         jammer.set(args.jam.iter().copied().fold(Jamming::default(), Jamming::with));

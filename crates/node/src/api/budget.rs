@@ -24,6 +24,8 @@ const MOST_SPOOLED: usize = 1 << 30;
 pub struct Budget {
     small: Pool,
     large: Pool,
+    /// A unit for each message of a batch that is being accepted: about what its labels, key and receipt take.
+    labels: Pool,
     spool_dir: PathBuf,
     spool_room: Arc<Semaphore>,
     /// Whether a body that would wait behind those that are being stored waits unread, and is not spooled.
@@ -37,6 +39,15 @@ struct Pool {
     not_arriving: Arc<Semaphore>,
 }
 
+impl Pool {
+    async fn reserve(&self, units: usize) -> Result<OwnedSemaphorePermit> {
+        let units = units.clamp(1, self.units) as u32;
+        let permit = timeout(LONGEST_QUEUE, self.free.clone().acquire_many_owned(units)).await;
+        let busy = || Error::new(Code::Busy, "other requests hold all of this office's memory: try again");
+        permit.ok().and_then(|permit| permit.ok()).ok_or_else(busy)
+    }
+}
+
 /// Counts a body's memory as waiting for its client.
 pub struct Arriving {
     _units: Option<OwnedSemaphorePermit>,
@@ -47,7 +58,14 @@ impl Budget {
         let all = |bytes| Arc::new(Semaphore::new(bytes / UNIT));
         let pool = |bytes| Pool { units: bytes / UNIT, free: all(bytes), not_arriving: all(bytes) };
         let spool_room = Arc::new(Semaphore::new(MOST_SPOOLED));
-        Self { small: pool(bytes / 4), large: pool(bytes / 4 * 3), spool_dir, spool_room, sheds_load: false }
+        Self {
+            small: pool(bytes / 4),
+            large: pool(bytes / 4 * 3),
+            labels: pool(bytes),
+            spool_dir,
+            spool_room,
+            sheds_load: false,
+        }
     }
 
     /// For a member, whose disk binds first. Spooling would take from it the very time that the stored bodies wait for.
@@ -73,11 +91,12 @@ impl Budget {
 
     /// What is larger than its whole pool takes all of it, and so goes alone.
     pub async fn reserve(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
-        let pool = self.pool(bytes);
-        let units = bytes.div_ceil(UNIT).clamp(1, pool.units) as u32;
-        let permit = timeout(LONGEST_QUEUE, pool.free.clone().acquire_many_owned(units)).await;
-        let busy = || Error::new(Code::Busy, "other requests hold all of this office's memory: try again");
-        permit.ok().and_then(|permit| permit.ok()).ok_or_else(busy)
+        self.pool(bytes).reserve(bytes.div_ceil(UNIT)).await
+    }
+
+    /// Call with the bodies' memory held, so that no slow client ever holds this.
+    pub async fn reserve_labels(&self, messages: usize) -> Result<OwnedSemaphorePermit> {
+        self.labels.reserve(messages).await
     }
 
     pub fn spool(&self) -> Result<Spooled> {

@@ -9,7 +9,7 @@ use super::send::{self, Options};
 use super::types::{BulletinReceipt, BulletinRecipient, BulletinReport, Code, Priority};
 use super::{Api, App};
 use crate::runtime::Failure;
-use crate::store::{Filter, SentRow};
+use crate::store::{Filter, SentRow, retry_key};
 use axum::Json;
 use axum::body::Body;
 use axum::extract::Path;
@@ -22,7 +22,7 @@ use splitmesh_protocol::store::{Admission, Content, Draft, Progress, Reason, Ref
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::names::spelling;
 use splitmesh_sharing::MAX_BODY;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use tokio::sync::OwnedSemaphorePermit;
@@ -106,11 +106,11 @@ async fn accept(
 ) -> Result<BulletinReceipt> {
     let record_name = key.map(|key| format!("key/{}", blake3::hash(key).to_hex()));
     if let Some(earlier) = record_name.as_ref().map(|name| Bundle::load(api, name)).transpose()?.flatten() {
-        narrow_repeat(&mut blanks, &earlier.rows(api)?);
+        narrow_repeat(api, &mut blanks, key.unwrap_or_default(), &earlier)?;
     }
     let (digest, body) = (blake3::hash(&body), Bytes::from(body));
     let fill = |blank: Draft| {
-        let key = key.map(|key| [key, b"\0bulletin", &blank.to.0.to_be_bytes()].concat());
+        let key = key.map(|key| key_for(key, blank.to));
         // The digest stands in for the body, which would otherwise be hashed for each recipient.
         let draft = send::fill(blank, key.as_deref(), digest.as_bytes().to_vec());
         Draft { content: Content { body: body.clone(), ..draft.content }, ..draft }
@@ -122,6 +122,12 @@ async fn accept(
             Error::new(Code::OutcomeUnknown, format!("the bulletin is accepted, but not recorded: {error}"))
         })?,
     };
+    // A cancel that came meanwhile may have missed what has just been added.
+    if let Some(bundle) = Bundle::load(api, &id)?.filter(|_| key.is_some())
+        && is_cancelled(api, &id)?
+    {
+        messages::cancel_all(api, &bundle.rows(api)?).await?;
+    }
     let left_out = left_out.into_iter().map(|office| api.office.office_name(office)).collect();
     Ok(BulletinReceipt { id, recipients, left_out })
 }
@@ -144,19 +150,42 @@ async fn record(api: &Api, name: &str, admissions: &[Admission]) -> Result<Bundl
     }
 }
 
-/// While a bulletin is under way, a repeat passes over those who have had it, whose own keys may have expired.
-/// One that has been cancelled reaches nobody new.
-fn narrow_repeat(blanks: &mut Vec<Draft>, earlier: &[SentRow]) {
-    let is_cancelled = |row: &SentRow| {
+fn key_for(key: &[u8], to: OfficeId) -> Vec<u8> {
+    [key, b"\0bulletin", &to.0.to_be_bytes()].concat()
+}
+
+fn cancel_record(id: &str) -> String {
+    format!("cancelled/{id}")
+}
+
+fn is_cancelled(api: &Api, id: &str) -> Result<bool> {
+    Ok(Bundle::load(api, &cancel_record(id))?.is_some())
+}
+
+/// While any of a bulletin's keys is in force, a repeat passes over all who were sent it, whose own keys may have
+/// expired. One that has been cancelled reaches nobody new.
+fn narrow_repeat(api: &Api, blanks: &mut Vec<Draft>, key: &[u8], earlier: &Bundle) -> Result<()> {
+    let had_it: BTreeSet<_> = earlier.messages.iter().map(|id| id.to).collect();
+    let Some(blank) = blanks.iter().find(|blank| had_it.contains(&blank.to)).cloned() else { return Ok(()) };
+    let mut rows = earlier.rows(api)?;
+    // Version 0.4 recorded a cancel only in the messages that it stopped.
+    let was_stopped = |row: &SentRow| {
         matches!(
             row.progress,
             Progress::Overdue(Reason::Cancelled) | Progress::Failed { reason: Reason::Cancelled, .. }
         )
     };
-    let is_settled: BTreeMap<_, _> = earlier.iter().map(|row| (row.id.to, row.progress.is_settled())).collect();
-    let is_under_way = blanks.iter().any(|blank| is_settled.get(&blank.to) == Some(&false));
-    let is_closed = earlier.iter().any(is_cancelled) && blanks.iter().any(|blank| is_settled.contains_key(&blank.to));
-    blanks.retain(|blank| is_settled.get(&blank.to).map_or(!is_closed, |is_settled| !(is_under_way && *is_settled)));
+    let is_closed = is_cancelled(api, &earlier.id)? || rows.iter().any(was_stopped);
+    rows.sort_by_key(|row| row.progress.is_settled());
+    for SentRow { id, .. } in rows {
+        if api.office.reader().accepted_under(retry_key(&key_for(key, id.to), &[]))? == Some(id) {
+            blanks.retain(|blank| !is_closed && !had_it.contains(&blank.to));
+            // One true repeat shows that the bytes are the same, and ties the new messages to this bulletin.
+            blanks.push(Draft { to: id.to, ..blank });
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Leaves out a recipient whose share of the outbox is full, so that one office that is away cannot stop a bulletin.
@@ -226,6 +255,9 @@ pub async fn report(
 
 /// Stops it for all who do not have it yet.
 pub async fn cancel(api: App, access: Access, id: Path<String>, query: Query<NoQuery>) -> Result<Json<BulletinReport>> {
+    let messages = rows(&api, &access, &id)?.iter().map(|row| row.id).collect();
+    let name = BulletinId::parse(&id).map(|id| id.to_string()).unwrap_or_default();
+    api.office.note(vec![Bundle { id: name.clone(), messages }.put(&cancel_record(&name))]).await?;
     messages::cancel_all(&api, &rows(&api, &access, &id)?).await?;
     report(api, access, id, query).await
 }

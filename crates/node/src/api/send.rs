@@ -8,18 +8,20 @@ use super::piece::Piece;
 use super::types::{Code, Messages, Priority, Receipt, State, parse_name};
 use super::upload::Upload;
 use super::{Api, App};
-use super::{encoding, messages};
+use super::{encoding, messages, peers};
 use crate::store::{among, retry_key};
 use axum::Json;
 use axum::body::Body;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::IntoResponse;
+use bytes::Bytes;
+use futures_util::stream;
 use serde::Deserialize;
+use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Admission, Content, Draft, RetryKey};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, MAX_BODY};
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -29,6 +31,7 @@ const MAX_KEY_LEN: usize = 1024;
 const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_BATCH_PARTS: usize = 10_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
+const RIVAL_KEY: &str = "rival-key";
 
 #[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,9 +61,11 @@ pub async fn one(
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    let blank = blank_draft(&api, &access, options.with_type_from(&headers)?)?;
     let key = idempotency_key(&access, &headers)?;
+    let to = or_earlier_recipient(&api, recipient(&api, &options), key.as_deref()).await?;
+    let blank = blank_draft_for(to, &access, options.with_type_from(&headers)?)?;
     check_not_overloaded(&api)?;
+    check_rival(&api, &access, &headers, key.as_deref()).await?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
     let mut receipts = accept(&api, vec![fill(blank, key.as_deref(), body)], memory).await?;
     Ok((StatusCode::ACCEPTED, Json(receipts.pop())))
@@ -78,35 +83,74 @@ pub async fn batch(
     check_not_overloaded(&api)?;
     let (mut upload, chunks) = Upload::begin(&api.uploads, body, MAX_BATCH_BYTES).await?;
     let mut parts = Multipart::new(Box::pin(chunks), &boundary);
-    // Finding a name in any spelling takes longer than the rest of a small part.
-    let (mut blanks, mut recipients) = (Vec::new(), BTreeMap::new());
+    let mut count = 0;
     while let Some(part) = upload.wait_for(parts.next_part()).await?? {
-        let index = blanks.len();
-        if index == MAX_BATCH_PARTS {
+        if count == MAX_BATCH_PARTS {
             return Err(Error::new(Code::TooLarge, format!("a batch has at most {MAX_BATCH_PARTS} parts")));
         }
-        let in_part = |error: Error| error.in_part(index);
-        let options = part_options(&part, defaults.clone()).map_err(in_part)?;
-        let key = part_key(&access, &part, batch_key.as_deref(), index).map_err(in_part)?;
-        let to = match recipients.entry(options.to.clone()) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(new) => *new.insert(recipient(&api, &options).map_err(in_part)?),
-        };
-        blanks.push((blank_draft_for(to, &access, options).map_err(in_part)?, key));
-        upload.add_part(parts.body(), 0, MAX_BODY).await.map_err(in_part)?;
+        // Its headers wait with the bodies, so that a slow client holds no memory for them.
+        upload.add_part(stream::iter([Ok(packed(&part))]), 0, MAX_BODY).await?;
+        upload.add_part(parts.body(), 0, MAX_BODY).await.map_err(|error| error.in_part(count))?;
+        count += 1;
     }
-    if blanks.is_empty() {
+    if count == 0 {
         return Err(Error::bad_request("a batch needs at least one part"));
     }
     drop(parts);
-    let (bodies, memory) = upload.finish().await?;
-    let count = blanks.len();
-    let mut drafts: Vec<_> =
-        blanks.into_iter().zip(bodies).map(|((blank, key), body)| fill(blank, key.as_deref(), body)).collect();
+    let (parts, memory) = upload.finish().await?;
+    let _labels = api.uploads.reserve_labels(count).await?;
+    // Finding a name in any spelling takes longer than the rest of a small part.
+    let (mut parts, mut drafts, mut recipients) = (parts.into_iter(), Vec::with_capacity(count), BTreeMap::new());
+    while let Some((part, body)) = parts.next().map(|part| unpacked(&part)).zip(parts.next()) {
+        let index = drafts.len();
+        let in_part = |error: Error| error.in_part(index);
+        let options = part_options(&part, defaults.clone()).map_err(in_part)?;
+        let key = part_key(&access, &part, batch_key.as_deref(), index).map_err(in_part)?;
+        let named = recipients.get(&options.to).copied().map_or_else(|| recipient(&api, &options), Ok);
+        named.iter().for_each(|to| _ = recipients.insert(options.to.clone(), *to));
+        let to = or_earlier_recipient(&api, named, key.as_deref()).await.map_err(in_part)?;
+        drafts.push(fill(blank_draft_for(to, &access, options).map_err(in_part)?, key.as_deref(), body));
+    }
     for draft in drafts.iter_mut().filter(|_| batch_key.is_some()) {
         draft.retry = draft.retry.map(|key| among(key, count));
     }
     Ok((StatusCode::ACCEPTED, Json(Messages { messages: accept(&api, drafts, memory).await? })))
+}
+
+fn packed(headers: &HeaderMap) -> Bytes {
+    let pairs: Vec<_> = headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())).collect();
+    postcard::to_stdvec(&pairs).expect("plain data always encodes").into()
+}
+
+fn unpacked(bytes: &[u8]) -> HeaderMap {
+    let pairs: Vec<(&str, &[u8])> = postcard::from_bytes(bytes).expect("it was packed here");
+    pairs.into_iter().filter_map(|(name, value)| name.parse::<HeaderName>().ok().zip(value.try_into().ok())).collect()
+}
+
+/// The message that was accepted under a key, if that is in force. A member may have yet to hear of it.
+async fn accepted_under(api: &Api, key: &[u8]) -> Result<Option<MessageId>> {
+    peers::catch_up(api).await?;
+    Ok(api.office.reader().accepted_under(retry_key(key, &[]))?)
+}
+
+/// A repeat goes where its first try went, though that office has been renamed since.
+async fn or_earlier_recipient(api: &Api, named: Result<OfficeId>, key: Option<&[u8]>) -> Result<OfficeId> {
+    match (named, key) {
+        (Err(unknown), Some(key)) if matches!(unknown.error, Code::UnknownRecipient | Code::AmbiguousRecipient) => {
+            accepted_under(api, key).await?.map(|id| id.to).ok_or(unknown)
+        }
+        (named, _) => named,
+    }
+}
+
+/// For a client that sends one thing under either of two keys, as `splitmesh send` does by a file's size.
+async fn check_rival(api: &Api, access: &Access, headers: &HeaderMap, key: Option<&[u8]>) -> Result<()> {
+    let Some((rival, key)) = headers.get(RIVAL_KEY).zip(key) else { return Ok(()) };
+    let is_taken = accepted_under(api, &access.own_key(rival.as_bytes())).await?.is_some();
+    if is_taken && accepted_under(api, key).await?.is_none() {
+        return Err(Error::new(Code::IdempotencyConflict, "the idempotency key was used for other bytes"));
+    }
+    Ok(())
 }
 
 fn part_options(part: &HeaderMap, defaults: Options) -> Result<Options> {

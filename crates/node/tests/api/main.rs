@@ -11,6 +11,7 @@ mod crowding;
 mod delivering;
 mod keeping;
 mod outbox;
+mod page;
 mod revoking;
 mod scopes;
 mod surface;

@@ -1,0 +1,94 @@
+//! A hidden folder beside the saved files. It holds each until it is whole, and remembers it until it is collected.
+
+use splitmesh_durable::Access;
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+
+const LIST: &str = "saving-";
+/// As `splitmesh_durable` names them.
+const DRAFT: &str = ".splitmesh-";
+
+/// By message: the inode of each file that may have been given a name.
+pub type Saving = BTreeMap<String, Vec<u64>>;
+
+/// Only the reader that has the office's turn uses it.
+pub struct Drafts {
+    dir: PathBuf,
+    lists: Vec<PathBuf>,
+    /// What readers that were cut off have left.
+    earlier: Saving,
+}
+
+impl Drafts {
+    /// Deletes other readers' drafts, so that one that has lost its turn can name no more of them.
+    pub fn take_over(dir: &Path, out: &Path) -> io::Result<Self> {
+        DirBuilder::new().mode(0o700).recursive(true).create(dir)?;
+        let (own, out, user) = (dir.symlink_metadata()?, out.metadata()?, rustix::process::geteuid());
+        if !own.is_dir() || ![user.as_raw(), out.uid()].contains(&own.uid()) {
+            return Err(io::Error::other("it is not a folder of this user's"));
+        }
+        // Drafts then go to the owner of the folder too.
+        if user.is_root() && own.uid() != out.uid() {
+            lchown(dir, Some(out.uid()), Some(out.gid()))?;
+        }
+        for draft in entries(dir, DRAFT)? {
+            fs::remove_file(draft).or_else(unless_gone)?;
+        }
+        let (lists, mut earlier) = (entries(dir, LIST)?, Saving::new());
+        // What cannot be read is saved again.
+        for list in lists.iter().filter_map(|list| serde_json::from_slice::<Saving>(&fs::read(list).ok()?).ok()) {
+            list.into_iter().for_each(|(id, inodes)| earlier.entry(id).or_default().extend(inodes));
+        }
+        Ok(Self { dir: dir.to_owned(), lists, earlier })
+    }
+
+    pub fn create(&self) -> io::Result<NamedTempFile> {
+        splitmesh_durable::draft_in(&self.dir, Access::Private)
+    }
+
+    /// Call before any of them is given a name.
+    pub fn remember(&mut self, saving: &Saving) -> io::Result<()> {
+        let list = self.dir.join(format!("{LIST}{:016x}", getrandom::u64()?));
+        splitmesh_durable::replace(&list, Access::Private, &serde_json::to_vec(saving)?)?;
+        self.lists.push(list);
+        Ok(())
+    }
+
+    /// The file among `names` that an earlier reader made of this message, if it still has the bytes of `draft`.
+    pub fn saved_earlier(&self, id: &str, draft: &Path, mut names: impl Iterator<Item = PathBuf>) -> Option<PathBuf> {
+        let inodes = self.earlier.get(id)?;
+        let hash = |path: &Path| Some(blake3::Hasher::new().update_reader(File::open(path).ok()?).ok()?.finalize());
+        let saved =
+            names.find(|path| path.symlink_metadata().is_ok_and(|it| it.is_file() && inodes.contains(&it.ino())))?;
+        (hash(&saved)? == hash(draft)?).then_some(saved)
+    }
+
+    pub fn has_earlier(&self) -> bool {
+        !self.earlier.is_empty()
+    }
+
+    /// Once all that it remembers has been collected. Whatever cannot be deleted is left to the next reader.
+    pub fn forget(mut self) {
+        self.lists.drain(..).for_each(|list| drop(fs::remove_file(list)));
+    }
+}
+
+impl Drop for Drafts {
+    /// The folder stays if anything is in it.
+    fn drop(&mut self) {
+        let _ = fs::remove_dir(&self.dir);
+    }
+}
+
+fn entries(dir: &Path, prefix: &str) -> io::Result<Vec<PathBuf>> {
+    let all = fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()?;
+    Ok(all.iter().filter(|it| it.file_name().to_string_lossy().starts_with(prefix)).map(fs::DirEntry::path).collect())
+}
+
+fn unless_gone(error: io::Error) -> io::Result<()> {
+    if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) }
+}

@@ -1,0 +1,128 @@
+//! `send` and `recv` when they are cut off or repeated: the whole bytes, once, and a true exit code.
+
+mod common;
+
+use common::{Network, Office, Process, eventually, run, seeded_bytes};
+use std::fs;
+use std::io::Read;
+use std::path::Path;
+use std::process::Stdio;
+
+const PIECE: usize = 4 << 20;
+
+fn names(folder: &str) -> Vec<String> {
+    let name = |entry: std::io::Result<fs::DirEntry>| entry.unwrap().file_name().into_string().unwrap();
+    fs::read_dir(folder).unwrap().map(name).collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+}
+
+/// It ends between saving and collecting, since it cannot print.
+fn save_without_collecting(office: &Office, out: &str) {
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    let status = Process::spawn(office.command(&["recv", "--out", out]).stdout(closed_pipe)).wait();
+    assert_eq!(status.code(), Some(141));
+}
+
+#[test]
+fn what_a_cut_off_recv_has_saved_is_reported_by_the_next_and_saved_again_only_if_it_is_gone() {
+    let network = Network::small();
+    let ((sender, recipient), out) = (network.pair(), network.path("out"));
+    let ids =
+        ["changed", "deleted", "kept"].map(|name| sender.send(recipient, b"words", &["--filename", name, "--wait"]));
+    save_without_collecting(recipient, &out);
+    assert_eq!(recipient.inbox().len(), 3);
+    fs::write(Path::new(&out).join("changed"), "other").unwrap();
+    fs::remove_file(Path::new(&out).join("deleted")).unwrap();
+    let left_by_a_kill = Path::new(&out).join(&names(&out)[0]).join(".splitmesh-half");
+    fs::write(left_by_a_kill, "wor").unwrap();
+
+    let paths = recipient.run(&["recv", "--out", &out]).ok().stdout();
+    assert_eq!(paths.lines().map(|path| fs::read(path).unwrap()).collect::<Vec<_>>(), [b"words"; 3]);
+    assert_eq!(names(&out), ["changed", &format!("changed.{}", ids[0]), "deleted", "kept"]);
+    assert_eq!(recipient.inbox().len(), 0);
+}
+
+#[test]
+fn a_pipe_gets_its_message_once_though_the_office_is_down_for_the_collect() {
+    let network = Network::small();
+    let ((sender, recipient), body) = (network.pair(), seeded_bytes(1, 1 << 20));
+    sender.send(recipient, &body, &["--wait"]);
+    let mut recv = Process::spawn(recipient.command(&["recv", "--wait"]).stdout(Stdio::piped()));
+    let (mut pipe, mut read) = (recv.0.stdout.take().unwrap(), vec![0; body.len()]);
+    pipe.read_exact(&mut read[..1]).unwrap();
+    recipient.stop();
+    pipe.read_exact(&mut read[1..]).unwrap();
+    let _recipient = recipient.start();
+    assert!(recv.wait().success() && read == body && pipe.read(&mut [0]).unwrap() == 0);
+    assert_eq!(recipient.inbox().len(), 0);
+}
+
+fn send_piece(from: &Office, to: &Office, key: &str, content_type: &str, bytes: &[u8]) -> String {
+    let headers = [("Content-Type", content_type), ("Idempotency-Key", key)];
+    let receipt = from.http("POST", &format!("/v1/messages?to={}", to.name), &headers, bytes).json();
+    receipt["id"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn a_piece_that_follows_its_whole_file_is_collected_with_it() {
+    let network = Network::small();
+    let ((sender, recipient), body) = (network.pair(), seeded_bytes(1, PIECE + 1));
+    for (key, index) in [0].into_iter().chain([1; 20]).enumerate() {
+        let piece = format!("application/vnd.splitmesh.piece; file=1; index={index}; size={}", body.len());
+        let bytes = body.chunks(PIECE).nth(index).unwrap();
+        sender.assert_delivered(&send_piece(sender, recipient, &key.to_string(), &piece, bytes));
+    }
+    assert!(recipient.run(&["recv"]).ok().0.stdout == body);
+    assert_eq!(recipient.inbox().len(), 0);
+}
+
+#[test]
+fn one_key_sends_one_thing_on_either_side_of_8_mib() {
+    let network = Network::up(2, 12);
+    let ((sender, recipient), large) = (network.pair(), seeded_bytes(1, 2 * PIECE + 1));
+    let small = &large[..2 * PIECE];
+    for (key, first, second) in [("grows", small, &*large), ("rétrécit", &large, small)] {
+        let id = sender.send(recipient, first, &["--key", key]);
+        run(&mut sender.command(&["send", "--to", &recipient.name, "--key", key]), second).fails_with("other bytes");
+        assert_eq!(sender.send(recipient, first, &["--key", key]), id);
+    }
+    let id = sender.send(recipient, b"words", &["--key", "مفتاح"]);
+    assert_eq!(sender.send(recipient, b"words", &["--key", "مفتاح"]), id);
+    assert_eq!(sender.get("/v1/messages")["messages"].as_array().unwrap().len(), 1 + 3 + 1);
+}
+
+#[test]
+fn a_file_that_version_0_3_began_under_a_key_is_carried_on() {
+    let network = Network::small();
+    let ((sender, recipient), body) = (network.pair(), seeded_bytes(1, 2 * PIECE + 1));
+    let file = &blake3::hash(b"survey").to_hex()[..32];
+    let piece = format!("application/vnd.splitmesh.piece; file={file}; index=0; size={}", body.len());
+    send_piece(sender, recipient, &format!("piece:{file}:0"), &piece, &body[..PIECE]);
+    sender.send(recipient, &body, &["--key", "survey", "--wait"]);
+    assert_eq!(recipient.inbox().len(), 3);
+    assert!(recipient.run(&["recv"]).ok().0.stdout == body);
+}
+
+#[test]
+fn a_wait_that_times_out_while_the_office_is_down_says_that_the_message_goes_on() {
+    for recipients in [&["--to", "office-2"][..], &["--to-all"]] {
+        let network = Network::up(2, 12);
+        let (sender, options) = (&network.offices[0], ["send", "--wait", "--timeout", "5", "--json"]);
+        let ran = std::thread::scope(|scope| {
+            let send = scope.spawn(|| run(sender.command(&options).args(recipients), b"words"));
+            eventually("it is accepted", || sender.get("/v1/messages")["messages"].get(0).cloned());
+            // Answers leave in order, so the first has gone once this has come.
+            sender.send(&network.offices[1], b"later", &[]);
+            sender.stop();
+            send.join().unwrap()
+        });
+        assert!(ran.code(5).json()["id"].is_string());
+    }
+}
+
+#[test]
+fn cancel_fails_for_a_bulletin_that_has_arrived() {
+    let network = Network::small();
+    let sender = &network.offices[0];
+    let id = run(&mut sender.command(&["send", "--to-all", "--wait"]), b"words").ok().stdout();
+    sender.run(&["cancel", &id]).fails_with("has been delivered to 1 office");
+}

@@ -1,4 +1,3 @@
-# Expected to fail: one message was saved as
 """`recv --out` is killed after it has saved a message and before the office has recorded the collect. It is then run
 again.
 

@@ -21,7 +21,7 @@ fn a_bulletins_record_goes_once_the_history_has_forgotten_its_messages() {
         |office: &Office, key| text(&office.post("/v1/bulletins", &[("Idempotency-Key", key)], b"a").json(202)["id"]);
     let (settled, waiting) = (send(&office, "1"), send(&office, "2"));
     office.delete(&format!("/v1/bulletins/{settled}")).json(200);
-    assert_eq!(records_of_bulletins(&network, &mut office), 4);
+    assert_eq!(records_of_bulletins(&network, &mut office), 5, "two for each, and one for the cancel");
     office.with_store(&network, |store| {
         store.set_clock(Clock::stopped_at(store.now() + Duration::from_hours(50)));
         while store.prune(store.now()).unwrap() {}

@@ -1,0 +1,14 @@
+# The repeat of an accepted send got 404 after its recipient was renamed
+
+**Found by.** An independent tester (a model), on 0.4.0.
+
+**How it showed.** A client that had lost the first answer took a delivered message for unsent.
+
+**Cause.** The name was looked up before the key.
+
+**Fix.** If the name is unknown and the key is in force, the repeat goes to that message's recipient, and is checked as any repeat is.
+Batches do the same.
+
+**Test.** `tests/bugs/enrolment/repeat_after_rename.py`.
+
+**Cost.** A repeat with the same key and bytes and a mistyped name gets the first id.

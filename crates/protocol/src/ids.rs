@@ -38,6 +38,7 @@ pub struct Stream(pub u64);
 impl Stream {
     /// Mail that names neither channel nor priority.
     pub const DEFAULT: Self = Self(Priority::Normal as u64);
+    const PARCEL_LINES: u64 = 1 << 16;
 
     pub fn of(envelope: &Envelope) -> Self {
         envelope.stream.map_or_else(|| Self::by_name(envelope), |number| Self(number << 2 | envelope.priority as u64))
@@ -56,8 +57,47 @@ impl Stream {
 
     /// Its messages carry sealed mail or receipts between an office and a mailbox.
     pub fn is_of_parcels(self) -> bool {
-        static PARCELS: LazyLock<Stream> = LazyLock::new(|| Stream::by_name(&Envelope::of_parcel(Priority::Urgent)));
-        self.0 >> 2 == PARCELS.0 >> 2
+        self.parcel_line() < Self::PARCEL_LINES
+    }
+
+    /// The streams of parcels differ from the common one in their low bits.
+    fn parcel_line(self) -> u64 {
+        static COMMON: LazyLock<Stream> = LazyLock::new(|| Stream::by_name(&Envelope::of_parcel(Priority::Urgent)));
+        (self.0 ^ COMMON.0) >> 2
+    }
+
+    fn on_parcel_line(line: u64, priority: Priority) -> Self {
+        Self(Self(line << 2).parcel_line() << 2 | priority as u64)
+    }
+
+    /// For the parcels that an office seals, and those that a mailbox has no stream left for.
+    pub fn of_parcels(priority: Priority) -> Self {
+        Self::on_parcel_line(0, priority)
+    }
+
+    /// For tombstones and receipts, which must pass all mail.
+    pub fn of_notes() -> Self {
+        Self::on_parcel_line(1, Priority::Urgent)
+    }
+
+    /// For what a mailbox holds from one sender, so that it can wait while the others' goes on.
+    pub fn of_parcels_from(sender: OfficeId, priority: Priority) -> Self {
+        Self::on_parcel_line(2 + u64::from(sender.0) % (Self::PARCEL_LINES - 2), priority)
+    }
+
+    pub fn is_of_one_senders_parcels(self) -> bool {
+        (2..Self::PARCEL_LINES).contains(&self.parcel_line())
+    }
+
+    /// The others are four at most, so an offer has room for them beside the most channels.
+    pub(crate) fn counts_as_channel(self) -> bool {
+        !self.is_of_parcels() || self.is_of_one_senders_parcels()
+    }
+
+    /// For a stream of parcels.
+    pub fn parcel_envelope(self) -> Envelope {
+        let envelope = Envelope::of_parcel(self.priority());
+        Envelope { stream: self.number_for(&envelope), ..envelope }
     }
 
     pub fn priority(self) -> Priority {
@@ -70,9 +110,9 @@ impl Stream {
 pub struct StreamKey(pub [u8; 16]);
 
 impl StreamKey {
-    /// The default channel and that of parcels have no name to hide.
+    /// The default channel has no name to hide.
     pub fn stream(self, to: OfficeId, envelope: &Envelope) -> Stream {
-        let Some(name) = envelope.channel.as_ref().filter(|_| !envelope.is_parcel()) else {
+        let Some(name) = &envelope.channel else {
             return Stream::by_name(envelope);
         };
         let number = short_hash(&[&self.0[..], &to.0.to_le_bytes(), name.as_bytes()].concat());

@@ -34,7 +34,7 @@ pub enum Warning {
     WrongRelay(Slot),
     #[error("{0} runs splitmesh 0.2 or older, and cannot link to this version: upgrade it")]
     OldProtocol(String),
-    #[error("{0} runs splitmesh 0.3, so mail to and from it waits until it is upgraded")]
+    #[error("{0} runs splitmesh 0.3 or 0.4, so mail to and from it waits until it is upgraded")]
     OldOffice(OfficeName),
     #[error("another copy of this office is running, so this one stands down and takes no mail until the other stops")]
     StandingDown,
@@ -79,6 +79,11 @@ pub enum Warning {
     KeyingFailed(MessageId, String),
     #[error("mail to {0} could not be sealed for its mailbox, and waits: {1}")]
     SealingFailed(OfficeName, String),
+    #[error(
+        "held mail from {0} was dropped unread, since its key or this office's has been revoked or replaced, \
+         or the mailbox altered it: if it is not sent again by itself, ask {0} for it"
+    )]
+    HeldMailDropped(OfficeName),
     #[error("message {0} is damaged in the store, and will not be sent")]
     Damaged(MessageId),
     #[error("the outbox was full, so it erased its copies of {0} delivered messages that nobody had collected")]

@@ -1,4 +1,3 @@
-# Expected to fail: neither delivered nor failed
 """Bunia's mail is held for Goma. Bunia is then given a new key on a new machine. Goma fetches the parcel and throws it
 away with no warning, and the old Bunia, which still runs, reads `held` for good. Control: no new key.
 """

@@ -24,9 +24,11 @@ def test():
     mailbox.start()
     b.start()
     until(b.inbox, 60, "the first did not arrive")
+    mailbox.stop()  # So that the tombstone comes only after the rollback.
     a.start()
     a.await_state(first, "delivered")
     b.stop()
+    mailbox.start()
     second = a.send(b, b"second")
     a.await_state(second, "held")
     a.stop()

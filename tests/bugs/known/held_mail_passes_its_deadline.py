@@ -1,4 +1,3 @@
-# Expected to fail: arrived after its deadline
 """Held mail passes its deadline while its sender is off, and its recipient then comes on.
 
 --control: the deadline is a week.

@@ -1,4 +1,3 @@
-# Expected to fail: mailbox_full
 """A sender queues mail until it gets 507 `disk_full`. None of it then ever goes to the recipient's (empty) mailbox."""
 
 import json

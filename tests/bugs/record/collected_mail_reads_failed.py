@@ -1,4 +1,3 @@
-# Expected to fail: that were collected read `failed`
 """No crash and no lost disk: a sender writes on 300 streams in each of 15 starts to an office that is away and has a
 mailbox. The recipient returns and collects everything. The sender must then say `collected` of it all (P22, P23,
 P27).

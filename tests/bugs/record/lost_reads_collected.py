@@ -1,4 +1,3 @@
-# Expected to fail: its sender says 'collected'
 """A damaged message that nobody could read is collected. Its sender must see `lost_by_recipient` (P43, P22).
 
 Trigger: the sender has restarted since, and has used over 64 queues, so the recipient has a watermark.

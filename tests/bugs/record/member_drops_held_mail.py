@@ -1,4 +1,3 @@
-# Expected to fail at times: the mailbox has erased them
 """An office of three members fetches held mail from its mailbox, and one member stalls for 2 s (--kill: crashes, and
 is started again). The senders are off. All the mail must still arrive in this shift (P97, P114, P106).
 

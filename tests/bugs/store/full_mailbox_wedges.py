@@ -1,4 +1,3 @@
-# Expected to fail at times: the mailbox has erased none
 """A mailbox that held mail has filled stalls on a key when its offices come for that mail, and stays so."""
 
 import os

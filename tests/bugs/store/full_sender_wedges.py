@@ -1,4 +1,3 @@
-# Expected to fail at times: no storage space
 """A sender whose own mail has filled its disk stalls on a key, and then delivers nothing, not even the mail that it
 has keyed.
 """

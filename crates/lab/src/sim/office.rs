@@ -44,6 +44,8 @@ pub struct MachineFaults {
     pub inbox_limit: Option<u64>,
     /// The bytes that the inbox may hold, less those in the outbox.
     pub disk_bytes: Option<u64>,
+    /// The bytes that the outbox may hold with its keys and parcels. It takes no new mail meanwhile.
+    pub outbox_room: Option<u64>,
     /// The month's bytes are spent, but for those kept for urgent mail.
     pub budget_spent: bool,
     /// The chance that a read of queued messages fails.
@@ -450,6 +452,8 @@ impl OfficeNode {
     fn commit(&mut self, context: &mut Context, count: usize) -> Vec<Outcome> {
         let (Some(process), disk) = (&mut self.process, &mut self.disk) else { return Vec::new() };
         process.syncing = false;
+        (disk.tables.most_outbox_bytes, disk.tables.is_full) =
+            (self.faults.outbox_room, self.faults.outbox_room.is_some());
         if !self.faults.disk_full {
             disk.running_time = context.clock();
         }

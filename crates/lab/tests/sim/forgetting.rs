@@ -218,3 +218,53 @@ fn neither_office_takes_a_forgotten_cursor_for_a_rollback_of_the_recipient() {
     });
     assert_eq!(warnings, [0; 2]);
 }
+
+#[test]
+fn unreadable_mail_that_is_given_up_is_reported_lost_though_other_cursors_are_forgotten() {
+    let mut sim = recipient_away(4, 4096);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    // Every second one is lost, so the losses make many ranges.
+    let rows = send_many(&mut sim, 80, 10);
+    sim.run_for(minutes(1));
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Start(office(SENDER))]);
+    for round in 0..3 {
+        let later = send_on(&mut sim, round * 10..round * 10 + 10);
+        sim.run_for(minutes(3));
+        later.into_iter().for_each(|row| sim.discard(sim.id(row).unwrap()));
+        sim.run_for(minutes(3));
+    }
+    assert!(count_of(&sim, "cursor forgotten") > 0);
+    act(&mut sim, [Action::Stop(office(SENDER))]);
+    for row in &rows[..] {
+        let id = sim.id(*row).unwrap();
+        if row % 2 == 0 {
+            sim.damage_in_inbox(id);
+            sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+            sim.run_for(ms(10));
+        }
+        sim.discard(id);
+        sim.run_for(ms(10));
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
+        sim.run_for(ms(10));
+        restart(&mut sim, RECIPIENT);
+    }
+    act(&mut sim, [Action::Start(office(SENDER))]);
+    sim.run_for(minutes(5));
+    for row in rows {
+        let fate = if row % 2 == 0 { Progress::DeliveredButLost } else { Progress::Collected };
+        assert_eq!(sim.progress(row), Some(fate), "row {row}");
+    }
+}
+
+#[test]
+fn held_mail_of_more_queues_than_the_table_holds_is_all_reported_collected() {
+    let mut sim = recipient_away(4, 24);
+    for _ in 0..5 {
+        let rows = send_on(&mut sim, 0..10);
+        await_held(&mut sim, &rows);
+        act(&mut sim, [Action::Stop(office(SENDER)), Action::Start(office(SENDER))]);
+    }
+    (0..4).for_each(|_| day(&mut sim));
+    assert_all_delivered(&mut sim, seconds(1));
+}

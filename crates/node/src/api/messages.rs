@@ -52,6 +52,7 @@ async fn states(api: &Api, rows: &[SentRow]) -> Result<Vec<StateAndReason>> {
     super::peers::vouch(api).await?;
     let mut activities = activities.into_iter();
     let state = |row: &SentRow| match row.progress {
+        Progress::Pending if row.is_held && api.is_revoked() => (State::Waiting, barred),
         Progress::Pending if row.is_held => (State::Held, None),
         Progress::Pending => match activities.next() {
             Some(Activity::Waiting(reason)) => (State::Waiting, Some(reason.code())),

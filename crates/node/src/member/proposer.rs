@@ -71,7 +71,7 @@ impl Proposer {
             Command::Accept(drafts) => drafts.iter().map(|draft| draft.to).collect(),
             Command::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.to).collect(),
             Command::TakeParcel { handling: Handling::Forward(draft, _), .. } => vec![draft.to],
-            Command::TakeParcel { handling: Handling::HandOver(from, _), .. } => vec![*from],
+            Command::PassParcel { from, .. } => vec![*from],
             _ => Vec::new(),
         };
         let view_state = self.shared.view_state.borrow();

@@ -9,7 +9,7 @@ use super::signals::{Signals, Stall};
 use crate::store::{Commit, Error, Result, Store, Upkeep};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{Applier, Command, Issuer, Refusal, Verdict};
+use splitmesh_protocol::store::{Applier, Change, Command, Issuer, Refusal, Verdict};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -20,6 +20,8 @@ use std::{io, mem};
 /// How long a command that nobody waits on may wait for company.
 const LINGER: Duration = Duration::from_millis(30);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// A key or a parcel that had no room is tried again well within this, if it is still wanted.
+const REFUSAL_LIFE: Duration = Duration::from_secs(5);
 
 impl From<&Stall> for Failure {
     fn from(Stall { cause, is_lack_of_room }: &Stall) -> Self {
@@ -39,6 +41,8 @@ pub struct Committer {
     /// Each commit marks these first until one succeeds, so that none can be collected as if it were sound.
     damaged: BTreeSet<MessageId>,
     stall: Option<Stall>,
+    /// Until then, queued mail counts as having no room.
+    lacks_room_until: Option<Instant>,
     /// Whether the commit that is in doubt holds a client's request.
     is_client_in_doubt: bool,
     commit_at: Option<Instant>,
@@ -62,6 +66,7 @@ impl Committer {
             clients: Vec::new(),
             damaged: BTreeSet::new(),
             stall: None,
+            lacks_room_until: None,
             is_client_in_doubt: false,
             commit_at: None,
             accepts_before_sync: is_planted(Bug::AcceptBeforeSync),
@@ -84,6 +89,9 @@ impl Committer {
                 self.commit_next()?;
             }
             self.upkeep.do_what_is_due(&mut self.store);
+            if self.lacks_room_until.take_if(|until| *until <= Instant::now()).is_some() {
+                self.publish_stall();
+            }
         };
         self.commands.extend(is_clean.then_some(Command::Stop));
         self.commit_next()?;
@@ -96,7 +104,8 @@ impl Committer {
 
     /// Sleeps until there is work, and takes in all that has come. Once told to stop, says whether cleanly.
     fn receive(&mut self, requests: &Receiver<Vec<Request>>) -> Option<bool> {
-        let wake_at = self.commit_at.into_iter().fold(self.upkeep.due_at(&self.store), Instant::min);
+        let wake_at =
+            self.commit_at.into_iter().chain(self.lacks_room_until).fold(self.upkeep.due_at(&self.store), Instant::min);
         let first = match requests.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
             Ok(first) => first,
             Err(error) => return (error == RecvTimeoutError::Disconnected).then_some(false),
@@ -142,7 +151,8 @@ impl Committer {
         let stall = stall.or(self.resolve_doubt().map(|cause| Stall { cause, is_lack_of_room: false }));
         let pause = if stall.is_some() { RETRY_AFTER } else { Duration::ZERO };
         self.commit_at = (!self.commands.is_empty() || stall.is_some()).then(|| Instant::now() + pause);
-        self.set_stall(stall);
+        self.stall = stall;
+        self.publish_stall();
         Ok(())
     }
 
@@ -152,7 +162,7 @@ impl Committer {
         self.store.checkpoint();
         let mut stall = self.commit(0, &mut Vec::new(), None).err().map(Stall::from);
         while stall.is_none() && !self.commands.is_empty() {
-            match self.commit(1, &mut Vec::new(), None) {
+            match self.commit_or_refuse_first() {
                 Ok(()) => {}
                 Err(error @ Error::Damaged(_)) => return Err(error),
                 Err(error) => stall = Some(error.into()),
@@ -164,6 +174,15 @@ impl Committer {
             self.commit_alone(client, stall.as_ref());
         }
         Ok(stall)
+    }
+
+    /// A quota, or free space in small pieces, shows only when a write fails. Under a stall the store refuses a key or a
+    /// parcel as it would have if it had known, so that the commands behind it go on.
+    fn commit_or_refuse_first(&mut self) -> Result<()> {
+        match self.commit(1, &mut Vec::new(), None) {
+            Err(error) if error.is_lack_of_room() => self.commit(1, &mut Vec::new(), Some(&error.into())),
+            outcome => outcome,
+        }
     }
 
     fn commit_alone(&mut self, client: Client, stall: Option<&Stall>) {
@@ -181,7 +200,7 @@ impl Committer {
         self.answer(&mut alone[0], Err(failure));
     }
 
-    /// A key that has no room would otherwise hold up for ever the very commands that make room. That a
+    /// A delivery that has no room would otherwise hold up for ever the very commands that make room. That a
     /// message was collected is true whatever came before, and applying it again in its turn changes nothing.
     fn settle_early(&mut self) -> Result<()> {
         let mut commit = self.store.begin()?;
@@ -221,6 +240,9 @@ impl Committer {
         self.is_client_in_doubt |= matches!(finished, Err(Error::InDoubt(_))) && !clients.is_empty();
         let (progressed, mut applied) = (finished?, applier.end_batch());
 
+        if applied.changes().iter().any(Change::is_lack_of_room) {
+            self.lacks_room_until = Some(Instant::now() + REFUSAL_LIFE);
+        }
         self.damaged.clear();
         self.commands.drain(..commands);
         if commands > 0 {
@@ -255,8 +277,10 @@ impl Committer {
         doubt
     }
 
-    fn set_stall(&mut self, stall: Option<Stall>) {
-        if self.stall == stall {
+    fn publish_stall(&self) {
+        let lack = |_| Stall { cause: "the disk has no room to send queued mail".into(), is_lack_of_room: true };
+        let stall = self.stall.clone().or_else(|| self.lacks_room_until.map(lack));
+        if *self.signals.stall.borrow() == stall {
             return;
         }
         match &stall {
@@ -265,7 +289,6 @@ impl Committer {
             }
             None => tracing::info!("the disk takes writes again"),
         }
-        self.signals.stall.send_replace(stall.clone());
-        self.stall = stall;
+        self.signals.stall.send_replace(stall);
     }
 }

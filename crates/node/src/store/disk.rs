@@ -42,6 +42,11 @@ impl Disk {
         (self.free + self.reusable).saturating_sub(2 * self.reserve)
     }
 
+    /// For the keys and parcels of mail that is queued already.
+    pub(super) fn room_to_send(self) -> u64 {
+        self.room_for_bodies() + self.reusable
+    }
+
     /// Unused space at the end of the file of bodies that is kept for the next messages.
     pub(super) fn spare_to_keep(self) -> u64 {
         self.reserve / 2

@@ -76,6 +76,13 @@ impl Tables for Commit<'_> {
         Ok((!disk.can_accept(bytes)).then(|| disk.describe_lack()))
     }
 
+    fn room_to_send(&mut self) -> Result<u64> {
+        if self.stall.is_some() || self.store.is_replica() {
+            return Ok(if self.stall.is_some() { 0 } else { u64::MAX });
+        }
+        Ok(self.store.file.disk(self.totals.space + space(&self.written))?.room_to_send())
+    }
+
     fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {
         keys::first_use(&self.store.db, key, self.now)
     }

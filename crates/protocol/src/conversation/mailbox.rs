@@ -4,13 +4,13 @@ use super::context::Context;
 use super::receive::Arrival;
 use super::state::{Announcement, Conversation, Needs};
 use crate::ids::short_hash;
-use crate::mailbox::{Address, Opened, SealedMail, parcel_for};
-use crate::store::{Command, Handling, Incoming};
-use crate::{StoreId, Time};
+use crate::mailbox::{Address, Opened, Outcome, SealedMail, parcel_for};
+use crate::store::{Command, Handling, Incoming, ParcelWord};
+use crate::{StoreId, Stream, Time, Warning};
 use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::{KemKey, Priority};
+use splitmesh_sharing::KemKey;
 
 impl Conversation {
     /// For the conversation with the office that passes parcels on.
@@ -18,8 +18,24 @@ impl Conversation {
         self.receiver.next_parcel(cx)
     }
 
-    pub fn finish_parcel(&mut self, cx: &mut Context, arrival: Arrival, handling: Handling) {
-        self.receiver.finish_parcel(cx, arrival, handling);
+    pub fn take_parcel(&mut self, cx: &mut Context, parcel: Incoming, handling: Handling) {
+        self.receiver.take_parcel(cx, parcel, handling);
+    }
+
+    pub fn pass_parcel(&mut self, cx: &mut Context, from: OfficeId, arrival: Arrival) {
+        self.receiver.pass_parcel(cx, from, arrival);
+    }
+
+    pub fn on_parcel_word(&mut self, cx: &mut Context, from: OfficeId, word: ParcelWord) {
+        self.receiver.on_parcel_word(cx, from, word);
+    }
+
+    pub fn awaits_parcel_word(&self) -> bool {
+        self.receiver.awaits_parcel_word()
+    }
+
+    pub fn stop_awaiting_parcel_word(&mut self, cx: &Context) {
+        self.receiver.stop_awaiting_parcel_word(cx);
     }
 
     /// This office is back, and its mailbox may not know it.
@@ -28,18 +44,24 @@ impl Conversation {
     }
 
     /// For the conversation with the office that the parcel says it is from.
-    pub fn open_parcel(&mut self, cx: &mut Context, own: &KemKey, parcel: &[u8], came_by: OfficeId) {
-        let Some(keys) = &self.keys else { return };
-        match keys.for_parcels().open(own, parcel) {
+    pub fn open_parcel(&mut self, cx: &mut Context, own: &KemKey, parcel: Incoming, bytes: &[u8]) -> ParcelWord {
+        match self.keys.as_ref().and_then(|keys| Some((keys.for_parcels().open(own, bytes)?, keys.theirs))) {
+            // What an ended key sealed may be a thief's, and no receipt can go back to it.
+            None if Address::is_of_mail(bytes) => cx.warn_about_peer(Warning::HeldMailDropped),
             None => {}
-            Some(Opened::Receipt(receipt)) => self.sender.on_receipt(cx, &receipt),
+            Some((Opened::Receipt(receipt), _)) => self.sender.on_receipt(cx, &receipt),
             // Its sender seals it again once it sees this store's epoch.
-            Some(Opened::Mail(header, _))
+            Some((Opened::Mail(header, _), _))
                 if Some(header.store) != cx.lineage.store && !is_planted(Bug::IgnoreSealedEpoch) => {}
-            Some(Opened::Mail(header, content)) => {
-                let (incarnation, sender_key) = (header.incarnation, short_hash(&keys.theirs.0));
-                let is_released =
-                    self.receiver.on_sealed(cx, SealedMail { header, content, mailbox: came_by, sender_key });
+            Some((Opened::Mail(header, content), their_key)) => {
+                let (incarnation, sender_key) = (header.incarnation, short_hash(&their_key.0));
+                let may_wait = parcel.stream == Stream::of_parcels_from(cx.peer, header.stream.priority());
+                let (mailbox, held_at_ms) = (parcel.id.from, parcel.received_at_ms);
+                let mail = SealedMail { header, content, mailbox, sender_key, held_at_ms, may_wait };
+                let is_released = match self.receiver.on_sealed(cx, mail) {
+                    Outcome::Waits(..) => return ParcelWord::Waits(parcel.stream),
+                    outcome => matches!(outcome, Outcome::Delivered(..)),
+                };
                 self.is_acquainted |= is_released;
                 // The adopted incarnation may have ended, and its offer must not bring older mail after this.
                 let is_adopted = self.session.adopted().is_none_or(|serial| serial.incarnation == incarnation);
@@ -50,6 +72,7 @@ impl Conversation {
                 }
             }
         }
+        ParcelWord::Opened(parcel)
     }
 
     pub(super) fn on_collected(&mut self, cx: &Context, message: &Incoming) {
@@ -100,7 +123,7 @@ impl Conversation {
         let mailbox_of = |office| cx.links.roster().mailbox(office).map(|named| named.office());
         let mailbox = mailbox_of(address.to).or_else(|| mailbox_of(address.from)).unwrap_or(came_by);
         let next = if mailbox == address.from { address.to } else { mailbox };
-        let parcel = parcel_for(cx, next, Priority::Urgent, keys.for_parcels().seal_receipt(address, &receipt));
+        let parcel = parcel_for(cx, next, Stream::of_notes(), keys.for_parcels().seal_receipt(address, &receipt));
         cx.apply(Command::Deposit(cx.peer, vec![(parcel, None)]));
         // Another may be due.
         cx.now

@@ -35,6 +35,8 @@ pub(crate) struct Needs {
     pub sealing: SealingTurn,
     /// A parcel waits to be taken.
     pub has_parcel: bool,
+    /// This mailbox is to hear that the peer's mail need wait there no longer.
+    pub resumes: Option<OfficeId>,
 }
 
 /// An answer that is owed: on the lane that the ask came by, and this many in all.
@@ -246,9 +248,11 @@ impl Conversation {
             Change::Withdrawn(row) => self.sender.on_withdrawn(row),
             Change::Collected(row) => self.on_collected(cx, row),
             Change::Deposited { queue, position, is_held } => self.sender.on_deposited(cx, *queue, *position, *is_held),
+            Change::NoRoomToKey(queue, position) => self.sender.on_no_room_to_key(cx, *queue, *position),
+            Change::NoRoomToDeposit(_, original) => self.sender.on_no_room_to_deposit(cx, *original),
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } | Change::Deadlines(_) => {}
-            Change::Leased(..) => {}
+            Change::Leased(..) | Change::ForCarrier { .. } => {}
         }
     }
 
@@ -344,6 +348,7 @@ impl Conversation {
             _ if self.sender.is_sending(id, now, tuning) => return Activity::Sending,
             _ if self.keys.is_none() => Reason::RecipientRevoked,
             _ if self.asking.is_unreachable() && self.sender.is_refused_by_mailbox(priority) => Reason::MailboxFull,
+            _ if self.asking.tries() > 0 && self.sender.has_no_room_to_deposit(priority) => Reason::DiskFull,
             _ if self.asking.tries() > 1 => Reason::RecipientUnreachable,
             _ => self.sender.reason_to_wait(now, priority, &self.their_links, tuning),
         })
@@ -395,6 +400,8 @@ impl Conversation {
             self.sender.on_recipient_revoked(cx);
         }
         wake_at = wake_at.min(self.send_parcels(cx, &mut needs)).min(self.receiver.silent_at(cx));
+        wake_at = if self.receiver.may_find_a_cursor() { cx.now } else { wake_at };
+        needs.resumes = self.receiver.take_mailbox_with_room(cx);
         needs.disk = self.withheld.is_some() || self.sender.awaits_disk(cx) || self.receiver.awaits_disk(cx);
         if cfg!(debug_assertions) {
             self.assert_invariants(cx, wake_at < Time::MAX || needs.disk || needs.probe.is_some());

@@ -1,13 +1,13 @@
 //! Seals mail for a recipient that is away, and hands it to the outbox as parcels for that one's mailbox.
 
 use super::pace::Pace;
-use super::{Address, Item, SealedHeader};
+use super::{Address, Item, SealedDeadline, SealedHeader};
 use crate::conversation::{Context, Event, Keys, Outbox, Queue};
 use crate::job::{Sealing, Work};
 use crate::links::backoff;
 use crate::pacer::time_to_send;
-use crate::store::{Command, Content, Draft, Load, Loaded, Reason, Route};
-use crate::{QueueId, StoreId, Task, Time, Warning};
+use crate::store::{Command, Content, Deadline, Draft, Load, Loaded, Reason, Route};
+use crate::{QueueId, StoreId, Stream, Task, Time, Warning};
 use bytes::Bytes;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, Error, Priority};
@@ -35,8 +35,8 @@ fn route(cx: &Context, outbox: &Outbox) -> Option<(OfficeId, Route)> {
     Some((mailbox, Route { sender, mailbox: store, recipient }))
 }
 
-pub(crate) fn parcel_for(cx: &Context, to: OfficeId, priority: Priority, body: Bytes) -> Draft {
-    let content = Content { envelope: Envelope::of_parcel(priority), body };
+pub(crate) fn parcel_for(cx: &Context, to: OfficeId, stream: Stream, body: Bytes) -> Draft {
+    let content = Content { envelope: stream.parcel_envelope(), body };
     Draft { to, content, deadline: cx.tuning.parcel_life, retry: None, payer: Default::default() }
 }
 
@@ -48,7 +48,7 @@ enum Stage {
     #[default]
     Idle,
     Loading(u64),
-    Sealing(u64, Vec<(Priority, Original)>),
+    Sealing(u64, Vec<(Stream, Original)>),
     /// Until this command is durable.
     Storing(u64),
 }
@@ -215,7 +215,13 @@ impl Depositor {
                 let owed = loaded.messages.into_iter().filter(|message| queue.is_offered(message.position));
                 let mail = owed.filter_map(|message| {
                     let item = Item::Message { seq: message.seq, in_doubt: message.position < queue.doubt_below };
-                    let header = outbox.header(cx, at, message.position, item)?;
+                    let deadline = match (message.deadline, cx.links.network_time(cx.now)) {
+                        (Deadline::Network(at), Some(now)) if !queue.is_delivered(message.position) => {
+                            Some(SealedDeadline { at_s: at.as_secs(), left_s: at.saturating_sub(now).as_secs() })
+                        }
+                        _ => None,
+                    };
+                    let header = SealedHeader { deadline, ..outbox.header(cx, at, message.position, item)? };
                     Some((header, message.content, Some((id, message.position))))
                 });
                 let mail: Vec<_> = mail.collect();
@@ -234,16 +240,16 @@ impl Depositor {
         let Some(named) = cx.links.roster().named_mailbox(cx.peer).filter(|_| !mail.is_empty()) else { return };
         let (mut parcels, mut items) = (Vec::new(), Vec::new());
         for (header, content, original) in mail {
-            let mut priority = header.stream.priority();
+            let mut stream = Stream::of_parcels(header.stream.priority());
             if let Item::Tombstone(end) = header.item {
                 let id = QueueId { peer: cx.peer, stream: header.stream, incarnation: header.incarnation };
                 outbox.get_mut(id).into_iter().for_each(|queue| queue.note_buried(end));
-                // It may then overtake the message at the mailbox, and stop it.
-                priority = Priority::Urgent;
+                // It then overtakes the message at the mailbox, and stops it.
+                stream = Stream::of_notes();
             } else {
                 outbox.note_asked(header.stream);
             }
-            parcels.push((priority, original));
+            parcels.push((stream, original));
             items.push((header, content));
         }
         let address = Address { from: cx.lineage.office, to: cx.peer };
@@ -273,7 +279,7 @@ impl Depositor {
         for (id, position) in originals() {
             outbox.get_mut(id).into_iter().for_each(|queue| queue.note_deposited(position));
         }
-        let draft = |(&(priority, original), body)| (parcel_for(cx, mailbox, priority, body), original);
+        let draft = |(&(stream, original), body)| (parcel_for(cx, mailbox, stream, body), original);
         let command = Command::Deposit(cx.peer, parcels.iter().zip(bodies).map(draft).collect());
         self.stage = Stage::Storing(cx.apply(command));
     }
@@ -288,6 +294,21 @@ impl Depositor {
             pace.on_refused(cx);
             outbox.recall_from(cx, id, position);
         }
+    }
+
+    /// This office's own disk has refused a batch: mail that begins with `original`, or else tombstones and inquiries.
+    pub fn on_no_room(&mut self, cx: &mut Context, outbox: &mut Outbox, original: Original) {
+        if let Some((id, position)) = original {
+            self.paces[id.stream.priority() as usize].on_no_room(cx);
+            outbox.recall_from(cx, id, position);
+        } else {
+            self.paused_until = self.paused_until.max(cx.now + cx.tuning.retry_pause);
+            outbox.queues_mut().iter_mut().for_each(Queue::ask_again);
+        }
+    }
+
+    pub fn has_no_room(&self, priority: Priority) -> bool {
+        self.paces[priority as usize].has_no_room
     }
 
     pub fn is_refused(&self, priority: Priority) -> bool {

@@ -85,13 +85,14 @@ impl Mailroom {
         parcel: &[u8],
         tuning: &OfficeTuning,
     ) -> Disposal {
-        let is_known = |office| roster.office(office).is_some_and(|entry| !entry.revoked);
-        let address = Address::of(parcel).filter(|Address { from, to }| from != to && is_known(*from) && is_known(*to));
+        let is_in_force = |office| roster.office(office).is_some_and(|entry| !entry.revoked);
+        let address = Address::of(parcel).filter(|Address { from, to }| from != to && roster.office(*from).is_some());
         let Some(Address { from, to }) = address else { return Disposal::Refuse };
         let serves = |office| roster.mailbox(office).is_some_and(|named| named.office() == own);
         match () {
+            _ if !is_in_force(to) => Disposal::Refuse,
             _ if to == own => Disposal::Open { from },
-            _ if from != carrier => Disposal::Refuse,
+            _ if from != carrier || !is_in_force(from) => Disposal::Refuse,
             _ if serves(to) => Disposal::Hold { to, quota_bytes: self.quota_bytes },
             _ if serves(from) => Disposal::Hold { to, quota_bytes: self.quota_bytes.min(tuning.quota_for_receipts) },
             _ => Disposal::Refuse,

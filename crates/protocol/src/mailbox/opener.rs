@@ -7,6 +7,7 @@ use crate::store::{Content, Era, Incoming, inbox_disk_for};
 use crate::wire::{Control, QueueAck};
 use crate::{Incarnation, MessageId, Stream, Time, Warning};
 use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Priority;
 use std::collections::BTreeMap;
 
 /// A parcel that has been opened.
@@ -16,6 +17,10 @@ pub(crate) struct SealedMail {
     pub mailbox: OfficeId,
     /// [`Era::key_hash`] of the key that sealed it.
     pub sender_key: u64,
+    /// When the mailbox says that it took it.
+    pub held_at_ms: Option<u64>,
+    /// It can stay at the mailbox, and hold up no other sender's mail.
+    pub may_wait: bool,
 }
 
 #[derive(Default)]
@@ -25,6 +30,8 @@ pub(crate) struct Opener {
     next_receipt: Option<NextReceipt>,
     /// When the receipts so far will have been paid for, at one in each `sealed_receipt_gap`.
     paid_at: Time,
+    /// The disk that mail waits for at a mailbox, by mailbox and priority.
+    pub held_up: BTreeMap<(OfficeId, Priority), u64>,
 }
 
 struct NextReceipt {
@@ -41,19 +48,26 @@ struct NextReceipt {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Outcome {
+pub(crate) enum Outcome {
+    /// With the message's number.
     Delivered(Place, u64),
+    /// It needs so much disk.
+    Waits(u64),
     Refused,
     Noted,
 }
 
 impl Opener {
     pub fn is_idle(&self, now: Time) -> bool {
-        self.next_receipt.is_none() && self.tombstones.is_empty() && self.paid_at <= now
+        self.next_receipt.is_none() && self.tombstones.is_empty() && self.held_up.is_empty() && self.paid_at <= now
     }
 
-    /// Returns the place and number of the message, if this delivered it.
-    pub fn on_mail(&mut self, cx: &mut Context, cursors: &mut Cursors, mail: SealedMail) -> Option<(Place, u64)> {
+    /// What waits can no longer be opened, so it needs no room.
+    pub fn on_new_key(&mut self) {
+        *self = Self { held_up: self.held_up.keys().map(|way| (*way, 0)).collect(), ..Self::default() };
+    }
+
+    pub fn on_mail(&mut self, cx: &mut Context, cursors: &mut Cursors, mail: SealedMail) -> Outcome {
         let header = &mail.header;
         let can_reopen = |(incarnation, position)| cursors.can_reopen((header.stream, incarnation), position);
         let outcome = match header.item {
@@ -74,15 +88,24 @@ impl Opener {
                 Outcome::Noted
             }
         };
+        let outcome = match outcome {
+            // The copy that heals a damaged message would lie behind it, and the reader may be waiting for that.
+            Outcome::Waits(disk) if mail.may_wait && !cursors.has_damage() => {
+                self.held_up.insert((mail.mailbox, header.stream.priority()), disk);
+                return outcome;
+            }
+            Outcome::Waits(..) => Outcome::Refused,
+            outcome => outcome,
+        };
         self.apply_tombstones(cx, cursors, mail.mailbox);
         let receipt = self.next_receipt(cx, mail.mailbox);
-        receipt.answer(cx, header);
+        receipt.answer(cx, cursors, header);
         if outcome == Outcome::Refused && receipt.refused.len() < Control::MAX_QUEUES {
             receipt.refused.insert(header.stream, header.round);
         }
         receipt.is_awaited |= header.item == Item::Inquiry;
         receipt.knew = header.knew;
-        if let Outcome::Delivered(place, seq) = outcome { Some((place, seq)) } else { None }
+        outcome
     }
 
     /// A tombstone can overtake the mail before it, and then waits for that.
@@ -92,14 +115,14 @@ impl Opener {
             if let Item::Tombstone(end) = header.item
                 && cursors.skip_for(cx, &header, end).is_some()
             {
-                self.next_receipt(cx, mailbox).answer(cx, &header);
+                self.next_receipt(cx, mailbox).answer(cx, cursors, &header);
             }
         }
     }
 
     /// The sender may never be online to hear of it directly.
-    pub fn on_collected(&mut self, cx: &Context, message: &Incoming, mailbox: OfficeId) {
-        self.next_receipt(cx, mailbox).ask(cx, (message.stream, message.id.incarnation), message.position);
+    pub fn on_collected(&mut self, cx: &Context, cursors: &Cursors, message: &Incoming, mailbox: OfficeId) {
+        self.next_receipt(cx, mailbox).ask(cx, cursors, (message.stream, message.id.incarnation), message.position);
     }
 
     fn next_receipt(&mut self, cx: &Context, mailbox: OfficeId) -> &mut NextReceipt {
@@ -143,12 +166,14 @@ impl Opener {
 }
 
 impl NextReceipt {
-    fn answer(&mut self, cx: &Context, header: &SealedHeader) {
-        header.asks.iter().for_each(|(incarnation, from)| self.ask(cx, (header.stream, *incarnation), *from));
+    fn answer(&mut self, cx: &Context, cursors: &Cursors, header: &SealedHeader) {
+        header.asks.iter().for_each(|(incarnation, from)| self.ask(cx, cursors, (header.stream, *incarnation), *from));
     }
 
-    fn ask(&mut self, cx: &Context, key: QueueKey, from: u64) {
-        if self.asked.len() < cx.tuning.most_cursors || self.asked.contains_key(&key) {
+    /// Queues of which nothing has come yet must not crowd out those that have news.
+    fn ask(&mut self, cx: &Context, cursors: &Cursors, key: QueueKey, from: u64) {
+        let most = cx.tuning.most_cursors * if cursors.has_cursor(key) { 2 } else { 1 };
+        if self.asked.len() < most || self.asked.contains_key(&key) {
             self.asked.entry(key).and_modify(|first| *first = from.min(*first)).or_insert(from);
         }
     }
@@ -160,14 +185,18 @@ impl NextReceipt {
         asked.sort_by_key(|((stream, _), _)| !self.refused.contains_key(stream));
         let most = cx.tuning.queues_per_sealed_receipt;
         let (mut queues, mut room) = (Vec::new(), most * Control::MAX_RANGES / Control::MAX_QUEUES);
-        for (key, from) in asked {
-            let mut rest = Some(from);
-            if queues.len() < most && room > 0 {
-                let told;
-                (told, rest) = cursors.tell(key, from, &mut room);
-                queues.push(told);
+        for stream in asked.chunk_by(|(a, _), (b, _)| a.0 == b.0) {
+            // The sender can use what it is told of a queue only with the earlier ones of its stream.
+            let fits = queues.is_empty() || queues.len() + stream.len() <= most;
+            for &(key, from) in stream {
+                let mut rest = Some(from);
+                if fits && queues.len() < most && room > 0 {
+                    let told;
+                    (told, rest) = cursors.tell(key, from, &mut room);
+                    queues.push(told);
+                }
+                self.asked.extend(rest.map(|from| (key, from)));
             }
-            self.asked.extend(rest.map(|from| (key, from)));
         }
         queues
     }
@@ -181,7 +210,13 @@ fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64,
     }
     let place = (header.stream, header.incarnation, position);
     let id = MessageId { from: cx.peer, to: cx.lineage.office, incarnation: header.incarnation, seq };
+    let deadline =
+        header.deadline.map(|deadline| deadline.at(mail.held_at_ms).saturating_add(cx.tuning.deadline_grace));
+    let is_late = deadline.zip(cx.links.network_time(cx.now)).is_some_and(|(deadline, now)| now > deadline);
     match cursors.judge(cx, header, seq, &content.envelope, *sender_key) {
+        Release::Due if is_late => {
+            return cursors.skip_for(cx, header, position + 1).map_or(Outcome::Refused, |()| Outcome::Noted);
+        }
         Release::Due => {}
         Release::Refused => return Outcome::Refused,
         Release::Forgotten => {
@@ -197,7 +232,7 @@ fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64,
     let disk = inbox_disk_for(content.body.len());
     if cursors.uncollected_bytes(header.stream.priority()) + disk > cx.room.inbox {
         cx.warn_about_peer(Warning::InboxFull);
-        return Outcome::Refused;
+        return Outcome::Waits(disk);
     }
     if cursors.skip_for(cx, header, position).is_none() {
         return Outcome::Refused;

@@ -16,17 +16,23 @@ pub(super) struct Pace {
     next_len: usize,
     /// Since a parcel was last held.
     refusals: u32,
+    /// Since then, this office's own disk has had no room for one.
+    pub has_no_room: bool,
     pub paused_until: Time,
 }
 
 impl Pace {
     /// A batch may go while only the last is on its way. A mailbox that has refused is tried with one message.
     pub fn allows(&self, now: Time, on_their_way: u64) -> bool {
-        now >= self.paused_until && on_their_way <= if self.refusals > 0 { 0 } else { self.messages }
+        now >= self.paused_until && on_their_way <= if self.is_wary() { 0 } else { self.messages }
+    }
+
+    fn is_wary(&self) -> bool {
+        self.refusals > 0 || self.has_no_room
     }
 
     pub fn batch_bytes(&self, cx: &Context) -> usize {
-        if self.refusals > 0 { 0 } else { cx.tuning.deposit_bytes }.max(self.next_len)
+        if self.is_wary() { 0 } else { cx.tuning.deposit_bytes }.max(self.next_len)
     }
 
     pub fn on_loaded(&mut self, stream: Stream, loaded: &Loaded) {
@@ -36,7 +42,11 @@ impl Pace {
     }
 
     pub fn on_held(&mut self) {
-        self.refusals = 0;
+        (self.refusals, self.has_no_room) = (0, false);
+    }
+
+    pub fn on_no_room(&mut self, cx: &Context) {
+        (self.paused_until, self.has_no_room) = (cx.now + cx.tuning.retry_pause, true);
     }
 
     /// The first refusal may be chance. After that, what is sent in vain must stay a small part of a metered link.

@@ -7,7 +7,7 @@
 
 use crate::store::{Content, Era};
 use crate::wire::{Control, QueueAck, cbor};
-use crate::{Incarnation, StoreId, Stream};
+use crate::{Incarnation, StoreId, Stream, Time};
 use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Decoder, Encode};
@@ -71,6 +71,27 @@ pub struct SealedHeader {
     /// `knew` may have shown it, on another store.
     #[n(14)]
     pub needs_vouching: Option<bool>,
+    /// The message is skipped if it comes later, since its sender may be off then.
+    #[n(15)]
+    pub deadline: Option<SealedDeadline>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct SealedDeadline {
+    /// In network time.
+    #[n(0)]
+    pub at_s: u64,
+    /// From when it was sealed.
+    #[n(1)]
+    pub left_s: u64,
+}
+
+impl SealedDeadline {
+    /// A sender that has just been resumed may be days behind network time. Its mailbox's date can only make this later.
+    pub(crate) fn at(self, held_at_ms: Option<u64>) -> Time {
+        let by_mailbox = Time::from_millis(held_at_ms.unwrap_or(0)).saturating_add(Time::from_secs(self.left_s));
+        Time::from_secs(self.at_s).max(by_mailbox)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -125,6 +146,10 @@ impl Address {
     pub fn of(parcel: &[u8]) -> Option<Self> {
         let (from, rest) = parcel.split_first_chunk()?;
         Some(Self { from: OfficeId(u32::from_le_bytes(*from)), to: OfficeId(u32::from_le_bytes(*rest.first_chunk()?)) })
+    }
+
+    pub(crate) fn is_of_mail(parcel: &[u8]) -> bool {
+        parcel.get(ADDRESS_LEN) == Some(&MAIL)
     }
 
     fn begin(self, kind: u8) -> Vec<u8> {

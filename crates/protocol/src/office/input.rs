@@ -44,9 +44,14 @@ impl Office {
                 return;
             }
             Change::Refused(_) | Change::Leased(..) => return,
-            Change::Parcel { from, carrier, content } => return self.open_parcel(from, carrier, &content.body),
+            Change::Parcel { from, parcel, content } => return self.open_parcel(from, parcel, &content.body),
+            Change::ForCarrier { from, carrier, word } if self.owned.holds(carrier) => {
+                return self.tell_carrier(from, carrier, word);
+            }
+            Change::ForCarrier { .. } => return,
             Change::Withdrawn(row) => row.id.to,
-            Change::Deposited { queue, .. } => queue.peer,
+            Change::Deposited { queue, .. } | Change::NoRoomToKey(queue, _) => queue.peer,
+            Change::NoRoomToDeposit(peer, _) => peer,
             Change::Collected(row) | Change::Damaged(row) => row.id.from,
         };
         if self.owned.holds(peer) {

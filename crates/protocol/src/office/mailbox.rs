@@ -1,10 +1,13 @@
 //! Connects an office to its [`Mailroom`](crate::mailbox::Mailroom). Only here does one conversation hand something to another.
 
 use super::Office;
-use crate::mailbox::Disposal;
-use crate::store::{Content, Draft, Handling};
+use crate::mailbox::{Disposal, parcel_for};
+use crate::store::{Command, Handling, Incoming, ParcelWord};
+use crate::{MAX_FRAME, Stream};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::Envelope;
+
+/// No tombstone or receipt is longer.
+const LONGEST_NOTE: usize = 2 * MAX_FRAME;
 
 impl Office {
     fn own_mailbox(&self) -> Option<OfficeId> {
@@ -35,40 +38,50 @@ impl Office {
         }
     }
 
-    /// Takes all that have come from `carrier` and are next in their streams.
+    /// Deals with all that have come from `carrier` and are next in their streams.
     pub(super) fn take_parcels(&mut self, carrier: OfficeId) {
-        while let Some(arrival) = self.call(carrier, |it, cx| it.next_parcel(cx)) {
-            let handling = self.handle_parcel(carrier, &arrival.content);
-            self.wake(carrier, |it, cx| it.finish_parcel(cx, arrival, handling));
-        }
-    }
-
-    pub(super) fn open_parcel(&mut self, from: OfficeId, carrier: OfficeId, parcel: &[u8]) {
-        if self.owned.holds(from) && self.lineage.is_current {
-            let key = self.mailroom.key().clone();
-            self.wake(from, |it, cx| it.open_parcel(cx, &key, parcel, carrier));
-        }
-    }
-
-    fn handle_parcel(&mut self, carrier: OfficeId, Content { envelope, body }: &Content) -> Handling {
-        let content = Content { envelope: Envelope::of_parcel(envelope.priority), body: body.clone() };
-        match self.mailroom.dispose(self.id(), self.roster(), carrier, body, &self.tuning.office) {
-            Disposal::Open { from } if self.owned.holds(from) => {
-                self.open_parcel(from, carrier, body);
-                Handling::Opened
-            }
-            Disposal::Open { from } => Handling::HandOver(from, content),
-            Disposal::Hold { to, quota_bytes } => Handling::Forward(
-                Box::new(Draft {
-                    to,
-                    content,
-                    deadline: self.tuning.office.parcel_life,
-                    retry: None,
-                    payer: Default::default(),
+        while self.may_open_parcels()
+            && let Some(arrival) = self.call(carrier, |it, cx| it.next_parcel(cx))
+        {
+            let (parcel, body) = (arrival.parcel, arrival.content.body.clone());
+            match self.mailroom.dispose(self.id(), self.roster(), carrier, &body, &self.tuning.office) {
+                Disposal::Open { from } if self.owned.holds(from) => self.open_parcel(from, parcel, &body),
+                Disposal::Open { from } => self.wake(carrier, |it, cx| it.pass_parcel(cx, from, arrival)),
+                Disposal::Hold { to, quota_bytes } => self.wake(carrier, |it, cx| {
+                    let is_note = parcel.stream == Stream::of_notes() && body.len() <= LONGEST_NOTE;
+                    let onward = if is_note {
+                        parcel.stream
+                    } else {
+                        Stream::of_parcels_from(carrier, parcel.stream.priority())
+                    };
+                    let draft = Box::new(parcel_for(cx, to, onward, body));
+                    it.take_parcel(cx, parcel, Handling::Forward(draft, quota_bytes));
                 }),
-                quota_bytes,
-            ),
-            Disposal::Refuse => Handling::Refuse,
+                Disposal::Refuse => self.wake(carrier, |it, cx| it.take_parcel(cx, parcel, Handling::Refuse)),
+            }
+        }
+    }
+
+    /// A receipt may tell of mail that was skipped as late, which must have expired here first.
+    fn may_open_parcels(&self) -> bool {
+        self.lineage.is_current && !self.deadlines.is_catching_up()
+    }
+
+    /// A member that gives no word is shown the parcel again.
+    pub(super) fn open_parcel(&mut self, from: OfficeId, parcel: Incoming, bytes: &[u8]) {
+        if self.owned.holds(from) && self.may_open_parcels() {
+            let key = self.mailroom.key().clone();
+            let word = self.wake(from, |it, cx| it.open_parcel(cx, &key, parcel, bytes));
+            self.tell_carrier(from, parcel.id.from, word);
+        }
+    }
+
+    /// Another member hears it through the log, behind what the parcel caused, and only if that took effect.
+    pub(super) fn tell_carrier(&mut self, from: OfficeId, carrier: OfficeId, word: ParcelWord) {
+        if self.owned.holds(carrier) {
+            self.wake(carrier, |it, cx| it.on_parcel_word(cx, from, word));
+        } else {
+            self.call(from, |_, cx| cx.apply(Command::TellCarrier { from, carrier, word }));
         }
     }
 }

@@ -23,6 +23,9 @@ impl Office {
         self.deadlines.look_again(&stored.header);
         self.claims.adopt(stored.header.epoch_state, &mut self.lineage);
 
+        for carrier in self.conversations.peers_where(|_, it| it.awaits_parcel_word()) {
+            self.wake(carrier, |it, cx| it.stop_awaiting_parcel_word(cx));
+        }
         stored.retain(|peer| has_moved(peer) && owned.holds(peer));
         self.restore(stored);
         // What they had under way went to the last owner, and they would only find that out by a timeout.

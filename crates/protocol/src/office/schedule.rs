@@ -3,6 +3,7 @@
 use super::Office;
 use crate::Time;
 use crate::conversation::Keys;
+use crate::store::ParcelWord;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::STRIPE_LEN;
 
@@ -119,6 +120,10 @@ impl Office {
         self.agenda.file(peer, &needs);
         self.outbound.file(peer, &needs);
         self.agenda.wake_all(self.mailroom.note_turn(peer, needs.sealing));
+        if let Some(mailbox) = needs.resumes {
+            self.agenda.wake(peer);
+            self.tell_carrier(peer, mailbox, ParcelWord::HasRoom);
+        }
         if needs.has_parcel {
             self.take_parcels(peer);
         }

@@ -156,7 +156,8 @@ impl Office {
             may_seal: self.mailroom.may_seal(peer),
             is_fetching: self.mailroom.is_fetching(self.now),
             may_probe: self.outbound.probes().may_probe(self.now, peer, allowance),
-            may_speculate: self.outbound.probes().may_speculate(self.now, allowance),
+            // On a disk that is short, the key of mail for an absent peer could take the room that its parcel needs.
+            may_speculate: self.outbound.probes().may_speculate(self.now, allowance) && self.inbound.inbox_room() > 0,
         }
     }
 
@@ -261,7 +262,9 @@ impl Office {
                 self.inbound.on_delivery(number, inbox_disk_for(content.body.len()));
                 self.counters.messages_received += 1;
             }
-            Task::Apply(command @ Command::TakeParcel { .. }) => self.inbound.on_parcel(number, command.content_len()),
+            Task::Apply(command @ (Command::TakeParcel { .. } | Command::PassParcel { .. })) => {
+                self.inbound.on_parcel(number, command.content_len())
+            }
             Task::Apply(Command::Key { keyings, .. }) => self.counters.messages_keyed += keyings.len() as u64,
             _ => {}
         }

@@ -33,8 +33,11 @@ pub(crate) struct Cursors {
     /// Each channel's queue with the highest rank, sorted by [`Stream::by_name`].
     latest: Vec<(Stream, QueueKey)>,
     watermark: Option<Box<Watermark>>,
-    /// The queues of the last offer, sorted. They are never forgotten.
-    offered: Box<[QueueKey]>,
+    /// The queues of the last offer, sorted, each with whether it left out more of that stream. They are never forgotten.
+    offered: Box<[(QueueKey, bool)]>,
+    /// The table has been found full, and some of its news has been told since.
+    is_full: bool,
+    has_told_more: bool,
     top_rank: u64,
     last_received: Option<Box<Latest>>,
     /// The disk that uncollected mail takes: the urgent, and all.
@@ -44,7 +47,7 @@ pub(crate) struct Cursors {
     news: BTreeMap<QueueKey, Ranges>,
     /// No ack may be sent before this command is durable.
     pub last_command: u64,
-    unsynced_skips: usize,
+    unsynced_skips: u32,
 }
 
 impl Cursors {
@@ -104,6 +107,15 @@ impl Cursors {
 
     pub fn has_news(&self) -> bool {
         !self.news.is_empty()
+    }
+
+    /// Whether a queue that found the table full should try again.
+    pub fn take_retry(&mut self) -> bool {
+        std::mem::take(&mut self.is_full) & std::mem::take(&mut self.has_told_more)
+    }
+
+    pub fn has_cursor(&self, key: QueueKey) -> bool {
+        self.queues.contains_key(&key)
     }
 
     pub fn knows(&self, incarnation: Incarnation) -> bool {
@@ -204,7 +216,7 @@ impl Cursors {
     }
 
     pub fn awaits_disk(&self, cx: &Context) -> bool {
-        self.last_command > cx.durable && self.unsynced_skips >= cx.tuning.unsynced_skips
+        self.last_command > cx.durable && self.unsynced_skips as usize >= cx.tuning.unsynced_skips
     }
 
     /// `None` if it must wait for the disk.

@@ -128,7 +128,7 @@ fn channels_to_forget(backlog: &Backlog, wanted: &BTreeSet<Stream>) -> Option<Ve
     }
     let all: BTreeSet<Stream> = backlog.queues.keys().map(|(stream, _)| stream).chain(wanted).copied().collect();
     for priority in Priority::ALL {
-        let channels = || all.iter().copied().filter(|it| it.priority() == priority && !it.is_of_parcels());
+        let channels = || all.iter().copied().filter(|it| it.priority() == priority && it.counts_as_channel());
         let Some(excess @ 1..) = channels().count().checked_sub(MAX_CHANNELS) else { continue };
         let is_idle =
             |stream: &Stream| !wanted.contains(stream) && backlog.queues_of(*stream).all(|it| it.1.others == 0);
@@ -141,6 +141,9 @@ fn channels_to_forget(backlog: &Backlog, wanted: &BTreeSet<Stream>) -> Option<Ve
 
 /// A channel keeps the number that format 3 gave it until none of its mail is unsettled, since order holds only within one.
 fn stream_of<T: Tables>(tables: &mut T, Draft { to, content, .. }: &Draft) -> Stream {
+    if content.envelope.is_parcel() {
+        return Stream::of(&content.envelope);
+    }
     let (key, by_name) = (tables.header().stream_key, Stream::by_name(&content.envelope));
     if tables.backlog(*to).has_stream(by_name) { by_name } else { key.stream(*to, &content.envelope) }
 }

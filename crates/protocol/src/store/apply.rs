@@ -14,12 +14,19 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Withdraw { queue, positions, reason } => {
             return outbox::withdraw(tables, context, *queue, positions, *reason);
         }
-        Command::Settle { queue, positions, verdict } => return outbox::settle(tables, *queue, positions, *verdict),
-        Command::Deposit(_, parcels) => return parcels::deposit(tables, context, parcels),
+        Command::Settle { queue, positions, verdict } => {
+            return outbox::settle(tables, context, *queue, positions, *verdict);
+        }
+        Command::Key { keyings, exposure } => return outbox::key(tables, keyings, exposure),
+        Command::Deposit(peer, parcels) => return parcels::deposit(tables, context, *peer, parcels),
         Command::Recall(queue, positions) => return parcels::recall(tables, context, *queue, positions),
         Command::TakeParcel { parcel, rank, era, handling } => {
             return parcels::take(tables, context, parcel, *rank, *era, handling);
         }
+        Command::PassParcel { from, parcel, content } => {
+            return Ok(vec![Change::Parcel { from: *from, parcel: *parcel, content: content.clone() }]);
+        }
+        &Command::TellCarrier { from, carrier, word } => return Ok(vec![Change::ForCarrier { from, carrier, word }]),
         Command::Collect(ids) => return inbox::collect(tables, ids),
         Command::Lease(edits) => return leases::edit(tables, edits),
         Command::Release { ids, forgets } => return outbox::release(tables, ids, *forgets),
@@ -30,7 +37,6 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
         Command::SetClock { until: Some(until), .. } if context.now > *until => {}
         Command::SetClock { offset, .. } => tables.header().clock_offset = Some((*offset, true)),
-        Command::Key { keyings, exposure } => outbox::key(tables, keyings, exposure)?,
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         Command::Deliver { id, content, in_doubt, rank, era } => {
             inbox::deliver(tables, context, *id, content, *in_doubt, *rank, *era)?;

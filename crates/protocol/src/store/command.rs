@@ -4,7 +4,7 @@ use super::{
     Contact, Content, Deadline, EpochState, Era, Incoming, Keying, Lease, LeaseEdit, LeaseKey, Outgoing, Payer, Reason,
     Watermark, outline,
 };
-use crate::{Incarnation, MessageId, QueueId, Ranges, Time};
+use crate::{Incarnation, MessageId, QueueId, Ranges, Stream, Time};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
@@ -42,7 +42,7 @@ pub enum Command {
     Expire {
         revoked: Vec<OfficeId>,
     },
-    /// The messages of one train. One that has settled meanwhile is left out.
+    /// The messages of one train. One that has settled meanwhile is left out, and all are if their keys have no room.
     Key {
         #[serde(with = "outline::keyings")]
         keyings: Vec<(MessageId, Keying)>,
@@ -103,6 +103,30 @@ pub enum Command {
     },
     /// Comes before the `ForgetCursor`s that it covers.
     SetWatermark(OfficeId, Watermark),
+    /// Shows a parcel to the member that holds the conversation with `from`. It is not taken before that one has answered.
+    PassParcel {
+        from: OfficeId,
+        parcel: Incoming,
+        #[serde(with = "outline::content")]
+        content: Content,
+    },
+    /// From the conversation with `from`, to the one with the office that passes its parcels on.
+    TellCarrier {
+        from: OfficeId,
+        carrier: OfficeId,
+        word: ParcelWord,
+    },
+}
+
+/// What became of a parcel for this office.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ParcelWord {
+    /// Earlier commands hold all that it caused.
+    Opened(Incoming),
+    /// Its message has no room, so its stream is to wait at the mailbox.
+    Waits(Stream),
+    /// Those that wait may come.
+    HasRoom,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,7 +134,7 @@ pub enum Command {
 pub enum Handling {
     /// It was for this office, and the commands before this one have acted on it.
     Opened,
-    /// It is for this office, and another member holds the conversation with the office that it is from.
+    /// Only in logs of version 0.4. It does what `PassParcel` does, and takes the parcel at once.
     HandOver(OfficeId, #[serde(with = "outline::content")] Content),
     Refuse,
     /// It goes into the outbox, if the parcels for its recipient then stay within so many bytes.
@@ -136,11 +160,12 @@ impl Command {
                 visit(Secret::Content(&mut draft.content))
             }
             Self::TakeParcel { handling: Handling::HandOver(_, content), .. } => visit(Secret::Content(content)),
+            Self::PassParcel { content, .. } => visit(Secret::Content(content)),
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Lease(_) | Self::Release { .. } => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
             Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
-            Self::SetWatermark(..) => {}
+            Self::SetWatermark(..) | Self::TellCarrier { .. } => {}
         }
     }
 
@@ -149,6 +174,7 @@ impl Command {
         match self {
             Self::Key { keyings, .. } => keyings.iter().map(|(_, keying)| keying.key.as_bytes().len()).sum(),
             Self::Deliver { content, .. } | Self::Heal { content, .. } => content.body.len(),
+            Self::PassParcel { content, .. } => content.body.len(),
             Self::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.content.body.len()).sum(),
             Self::TakeParcel { parcel, handling: Handling::Forward(..) | Handling::HandOver(..), .. } => {
                 parcel.body_len as usize
@@ -169,7 +195,8 @@ impl Command {
             Self::Skip(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
             Self::SetContact(peer, _) | Self::SetWatermark(peer, _) | Self::Deposit(peer, _) => Some(*peer),
             Self::Recall(queue, _) => Some(queue.peer),
-            Self::TakeParcel { parcel, .. } => Some(parcel.id.from),
+            Self::TakeParcel { parcel, .. } | Self::PassParcel { parcel, .. } => Some(parcel.id.from),
+            Self::TellCarrier { from, .. } => Some(*from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::Lease(_) | Self::Release { .. } => None,
@@ -210,16 +237,31 @@ pub enum Change {
         position: u64,
         is_held: bool,
     },
+    /// The keys of the train that begins at this position had no room, so no share of it may leave.
+    NoRoomToKey(QueueId, u64),
+    /// Nor had the parcels for this peer, of which the first was a sealed copy of this message, if of any.
+    NoRoomToDeposit(OfficeId, Option<(QueueId, u64)>),
     /// A parcel has come for the conversation with `from`.
     Parcel {
         from: OfficeId,
-        carrier: OfficeId,
+        parcel: Incoming,
         content: Content,
+    },
+    ForCarrier {
+        from: OfficeId,
+        carrier: OfficeId,
+        word: ParcelWord,
     },
     /// After `Expire`: the earliest deadline of each kind that is left.
     Deadlines(Vec<Deadline>),
     /// `None` if the lease has been deleted.
     Leased(LeaseKey, Option<Lease>),
+}
+
+impl Change {
+    pub fn is_lack_of_room(&self) -> bool {
+        matches!(self, Self::NoRoomToKey(..) | Self::NoRoomToDeposit(..))
+    }
 }
 
 /// All that a command's effect depends on, besides the tables.

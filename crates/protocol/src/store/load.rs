@@ -1,6 +1,6 @@
 //! Reads queued messages back. An office keeps only their positions in memory.
 
-use super::{Content, Keying, Outgoing};
+use super::{Content, Deadline, Keying, Outgoing};
 use crate::{QueueId, Ranges};
 use splitmesh_sharing::{Envelope, payload_len};
 use std::borrow::Borrow;
@@ -23,6 +23,7 @@ pub struct Load {
 pub struct Message {
     pub seq: u64,
     pub position: u64,
+    pub deadline: Deadline,
     pub content: Content,
     pub keying: Option<Keying>,
 }
@@ -60,7 +61,7 @@ pub fn load<T: Outbox>(tables: &mut T, request: &Load) -> Result<Loaded, T::Erro
             let rows = tables.rows(request.queue, range.clone(), BATCH)?;
             range.start = rows.get(BATCH - 1).map_or(range.end, |last| last.borrow().position + 1);
             for row in rows {
-                let (seq, position) = (row.borrow().id.seq, row.borrow().position);
+                let (seq, position, deadline) = (row.borrow().id.seq, row.borrow().position, row.borrow().deadline);
                 if !row.borrow().has_content() {
                     loaded.released.push(position);
                     continue;
@@ -72,7 +73,9 @@ pub fn load<T: Outbox>(tables: &mut T, request: &Load) -> Result<Loaded, T::Erro
                 };
                 room = left;
                 match tables.read(&row)? {
-                    Some((content, keying)) => loaded.messages.push(Message { seq, position, content, keying }),
+                    Some((content, keying)) => {
+                        loaded.messages.push(Message { seq, position, deadline, content, keying })
+                    }
                     None => loaded.damaged.push((position, seq)),
                 }
             }

@@ -36,6 +36,8 @@ pub struct MemoryTables {
     pub inbox: BTreeMap<u64, Received>,
     /// What `lacks_room` answers.
     pub is_full: bool,
+    /// What the outbox may take with its keys and parcels.
+    pub most_outbox_bytes: Option<u64>,
     by_position: BTreeMap<(QueueId, u64), MessageId>,
     by_deadline: BTreeMap<(Deadline, u64), MessageId>,
     by_retry_key: BTreeMap<[u8; 16], (MessageId, [u8; 16])>,
@@ -111,6 +113,10 @@ impl Tables for MemoryTables {
 
     fn lacks_room(&mut self, _: u64) -> Result<Option<String>> {
         Ok(self.is_full.then(|| "the disk is full".to_owned()))
+    }
+
+    fn room_to_send(&mut self) -> Result<u64> {
+        Ok(self.most_outbox_bytes.map_or(u64::MAX, |most| most.saturating_sub(self.header.outbox_bytes)))
     }
 
     fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {

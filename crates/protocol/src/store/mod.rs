@@ -27,7 +27,8 @@ pub use applied::{AfterChanges, Applied};
 pub use applier::{Applier, Issuer};
 pub use apply::apply;
 pub use command::{
-    Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, Refusal, RetryKey, Secret, Verdict,
+    Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, ParcelWord, Refusal, RetryKey, Secret,
+    Verdict,
 };
 pub use leases::{InboxQueue, Lease, LeaseEdit, LeaseKey};
 pub use load::{Load, Loaded, Message, Outbox, load};

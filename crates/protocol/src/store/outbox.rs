@@ -11,7 +11,13 @@ use std::borrow::{Borrow, BorrowMut};
 /// Rows in memory at once, and deadlines handled by one command.
 const BATCH: usize = 1024;
 
-pub fn key<T: Tables>(tables: &mut T, keyings: &[(MessageId, Keying)], exposure: &Exposure) -> Result<(), T::Error> {
+/// Keys that have no room are refused. If they waited, so would the later commands that make room.
+pub fn key<T: Tables>(
+    tables: &mut T,
+    keyings: &[(MessageId, Keying)],
+    exposure: &Exposure,
+) -> Result<Vec<Change>, T::Error> {
+    let has_room = keyings.iter().map(|(_, it)| it.shape.key_len() as u64).sum::<u64>() <= tables.room_to_send()?;
     let mut keyed = Vec::with_capacity(keyings.len());
     for (id, keying) in keyings {
         let Some(mut row) = tables.outgoing(*id)? else { continue };
@@ -19,12 +25,18 @@ pub fn key<T: Tables>(tables: &mut T, keyings: &[(MessageId, Keying)], exposure:
         if before.keyed {
             return Err(Inconsistent(format!("message {id} already has a ledger")).into());
         }
+        if !has_room {
+            return Ok(vec![Change::NoRoomToKey(before.queue(), before.position)]);
+        }
         let charge = Charge { key_len: keying.shape.key_len() as u32, ..before.charge };
         *row.borrow_mut() = Outgoing { keyed: true, charge, ..before };
         recount(tables, Some(&before), row.borrow());
         keyed.push((row, keying));
     }
-    if keyed.is_empty() { Ok(()) } else { tables.insert_keyings(keyed, exposure) }
+    if !keyed.is_empty() {
+        tables.insert_keyings(keyed, exposure)?;
+    }
+    Ok(Vec::new())
 }
 
 /// Brings all that is derived from the rows up to date with a new or changed one.
@@ -141,12 +153,14 @@ pub fn expire<T: Tables>(tables: &mut T, context: &Context, revoked: &[OfficeId]
 
 pub fn settle<T: Tables>(
     tables: &mut T,
+    context: &Context,
     queue: QueueId,
     positions: &Ranges,
     verdict: Verdict,
 ) -> Result<Vec<Change>, T::Error> {
-    let mut changes = Vec::new();
+    let (mut changes, network_time) = (Vec::new(), tables.header().network_time(context.now));
     for_each(tables, queue, positions, |tables, row| {
+        let is_late = matches!(row.borrow().deadline, Deadline::Network(at) if Some(at) <= network_time);
         let failed = |reason, maybe_delivered| Progress::Failed { reason, maybe_delivered };
         let may_have_arrived =
             verdict == Verdict::Forgotten || verdict == Verdict::Skipped { in_doubt: true } && row.borrow().has_left();
@@ -158,6 +172,8 @@ pub fn settle<T: Tables>(
             (Verdict::Skipped { .. } | Verdict::Forgotten, Progress::Overdue(reason)) => {
                 failed(reason, may_have_arrived)
             }
+            // A recipient skips held mail that is past its deadline, and its word can come before the expiry here.
+            (Verdict::Skipped { .. }, _) if is_late => failed(Reason::Deadline, may_have_arrived),
             (Verdict::Skipped { .. } | Verdict::Forgotten, _) => failed(Reason::Superseded, may_have_arrived),
             (Verdict::Unknowable, Progress::Overdue(_)) => failed(Reason::RecipientRevoked, true),
             (Verdict::Unknowable, unchanged) => unchanged,

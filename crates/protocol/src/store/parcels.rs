@@ -2,18 +2,25 @@
 
 use super::accept::admit;
 use super::{
-    Account, Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, Outgoing, Progress, Tables,
-    inbox_disk_for, outbox,
+    Account, Backlog, Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, MAX_CHANNELS, Outgoing,
+    Progress, Tables, inbox_disk_for, outbox,
 };
-use crate::{QueueId, Ranges};
+use crate::{QueueId, Ranges, Stream};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 use std::borrow::{Borrow, BorrowMut};
+use std::collections::BTreeSet;
+
+/// For one recipient and priority. They count as channels, so the rest of those stay for the mailbox's own mail.
+const MAX_SENDERS_STREAMS: usize = 32;
+/// A key's size against its message's, on 48 relays. More relays need less.
+const KEY_PERCENT: u64 = 250;
 
 /// The outbox's limits do not apply, or a full one could never drain. Few parcels are under way at once.
 pub fn deposit<T: Tables>(
     tables: &mut T,
     context: &Context,
+    peer: OfficeId,
     parcels: &[(Draft, Option<(QueueId, u64)>)],
 ) -> Result<Vec<Change>, T::Error> {
     let places = || parcels.iter().filter_map(|(_, original)| *original);
@@ -22,10 +29,13 @@ pub fn deposit<T: Tables>(
         originals.extend(tables.queued(queue, position..position + 1, 1)?);
     }
     originals.retain(|row| matches!(row.borrow().progress, Progress::Pending | Progress::Delivered));
-    let bytes = parcels.iter().map(|(draft, _)| draft.content.body.len() as u64).sum();
-    if originals.len() < places().count() || tables.lacks_room(bytes)?.is_some() {
+    if originals.len() < places().count() {
         let first = places().take(1);
         return Ok(first.map(|(queue, position)| Change::Deposited { queue, position, is_held: false }).collect());
+    }
+    let bytes = parcels.iter().map(|(draft, _)| draft.content.body.len() as u64).sum();
+    if !can_deposit(tables, bytes)? {
+        return Ok(vec![Change::NoRoomToDeposit(peer, places().next())]);
     }
     let (mut originals, mut admissions) = (originals.into_iter(), Vec::new());
     for (draft, place) in parcels {
@@ -38,6 +48,12 @@ pub fn deposit<T: Tables>(
         admissions.push(admission);
     }
     Ok(vec![Change::Accepted(admissions)])
+}
+
+/// Parcels may go below the bar for new messages, but never take the room that their own keys will need.
+fn can_deposit<T: Tables>(tables: &mut T, bytes: u64) -> Result<bool, T::Error> {
+    let keys = (bytes + tables.usage().unkeyed_copies()) * KEY_PERCENT / 100;
+    Ok(tables.lacks_room(bytes)?.is_none() || bytes + keys <= tables.room_to_send()?)
 }
 
 pub fn recall<T: Tables>(
@@ -71,7 +87,7 @@ pub fn take<T: Tables>(
     handling: &Handling,
 ) -> Result<Vec<Change>, T::Error> {
     let mut cursor = tables.cursor(parcel.queue())?.unwrap_or_default();
-    if cursor.next != parcel.position {
+    if !cursor.can_deliver(parcel.position) {
         return Err(Inconsistent(format!("parcel {} is not the next of its queue", parcel.id)).into());
     }
     cursor.deliver(parcel.stream, parcel.position, parcel.id.seq, rank, era);
@@ -79,11 +95,15 @@ pub fn take<T: Tables>(
     if let Handling::Forward(draft, quota) = handling
         && has_room(tables, context, parcel.id.from, draft, *quota)?
     {
-        let carriage = Carriage::HeldFor(parcel.id.from);
-        changes.push(Change::Accepted(vec![admit(tables, context, Draft::clone(draft), carriage, None)?]));
+        let (carriage, mut draft) = (Carriage::HeldFor(parcel.id.from), Draft::clone(draft));
+        let stream = Stream::of(&draft.content.envelope);
+        if stream.is_of_one_senders_parcels() && !may_use(tables.backlog(draft.to), parcel.id.from, stream) {
+            draft.content.envelope.stream = None;
+        }
+        changes.push(Change::Accepted(vec![admit(tables, context, draft, carriage, None)?]));
     }
     if let Handling::HandOver(from, content) = handling {
-        changes.push(Change::Parcel { from: *from, carrier: parcel.id.from, content: content.clone() });
+        changes.push(Change::Parcel { from: *from, parcel: *parcel, content: content.clone() });
     }
     let is_refused = changes.is_empty() && !matches!(handling, Handling::Opened);
     if is_refused {
@@ -92,6 +112,18 @@ pub fn take<T: Tables>(
     tables.put_cursor(parcel.queue(), Some(cursor))?;
     changes.push(Change::Collected(Incoming { damaged: is_refused, ..*parcel }));
     Ok(changes)
+}
+
+/// Whether a sender's parcel may go into its own stream, and not the common one. It must not pass those that are there.
+fn may_use(backlog: &Backlog, sender: OfficeId, own: Stream) -> bool {
+    if backlog.has_stream(own) {
+        return true;
+    }
+    let is_rival = |stream: &Stream| stream.priority() == own.priority() && stream.counts_as_channel();
+    let rivals: BTreeSet<Stream> = backlog.queues.keys().map(|(stream, _)| *stream).filter(is_rival).collect();
+    !backlog.common_parcels.contains_key(&(sender, Stream::of_parcels(own.priority())))
+        && rivals.len() < MAX_CHANNELS
+        && rivals.iter().filter(|stream| stream.is_of_parcels()).count() < MAX_SENDERS_STREAMS
 }
 
 /// No sender may hold more of a quota than is still free, so that none can shut out the others, and its urgent mail is

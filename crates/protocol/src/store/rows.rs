@@ -203,6 +203,8 @@ pub enum Reason {
     RecipientBudgetSpent,
     /// The recipient is away, and its mailbox takes no more from this office.
     MailboxFull,
+    /// This office's own disk has no room for its key, or for a sealed copy.
+    DiskFull,
 }
 
 impl Reason {
@@ -224,6 +226,7 @@ impl Reason {
             Self::BudgetSpent => "budget_spent",
             Self::RecipientBudgetSpent => "recipient_budget_spent",
             Self::MailboxFull => "mailbox_full",
+            Self::DiskFull => "disk_full",
         }
     }
 }
@@ -261,6 +264,8 @@ pub struct Backlog {
     pub(super) queues: BTreeMap<(Stream, Incarnation), QueueTally>,
     /// The disk that the parcels take which this office holds as a mailbox, by sender and whether they are urgent.
     pub(super) parcels: BTreeMap<(OfficeId, bool), u64>,
+    /// How many of them are in a common stream, by sender.
+    pub(super) common_parcels: BTreeMap<(OfficeId, Stream), u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -323,6 +328,10 @@ impl Backlog {
         let held = self.parcels.remove(&account).unwrap_or(0);
         let held = change(held, inbox_disk_for(message.body_len as usize));
         self.parcels.extend((held > 0).then_some((account, held)));
+        if message.stream == Stream::of_parcels(message.stream.priority()) {
+            let count = change(self.common_parcels.remove(&(sender, message.stream)).unwrap_or(0), 1);
+            self.common_parcels.extend((count > 0).then_some(((sender, message.stream), count)));
+        }
     }
 }
 
@@ -407,7 +416,7 @@ pub struct Cursor {
     pub next: u64,
     /// Never to be delivered from this store, or lost from it.
     pub skipped: Ranges,
-    /// The last few of those that were delivered, and then discarded as unreadable.
+    /// Those of them that were delivered, and then discarded as unreadable.
     pub lost: Ranges,
     /// Below this, it no longer knows what it skipped.
     pub known_from: u64,
@@ -423,7 +432,6 @@ pub struct Cursor {
 
 impl Cursor {
     const SKIPPED_RANGES_KEPT: usize = 2048;
-    const LOST_RANGES_KEPT: usize = 32;
 
     /// Moves on to `position`, past all that lies before it.
     pub(crate) fn skip_to(&mut self, position: u64) {
@@ -440,7 +448,6 @@ impl Cursor {
     pub(crate) fn lose(&mut self, position: u64) {
         self.write_off(position..position + 1);
         self.lost.insert(position..position + 1);
-        self.lost.keep_highest(Self::LOST_RANGES_KEPT);
     }
 
     /// The first of the positions that it has skipped since its last delivery.

@@ -27,6 +27,8 @@ pub trait Tables {
     fn usage(&mut self) -> &mut OutboxUsage;
     /// Why new messages of so many bytes cannot be stored, if they cannot.
     fn lacks_room(&mut self, bytes: u64) -> Result<Option<String>, Self::Error>;
+    /// The bytes that keys and parcels may still take, which is more than new messages may.
+    fn room_to_send(&mut self) -> Result<u64, Self::Error>;
     /// The message that was accepted under an idempotency key, and its fingerprint.
     fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>, Self::Error>;
 

@@ -39,13 +39,13 @@ fn a_cursor_with_too_many_skips_says_below_which_position_it_has_forgotten_them(
 }
 
 #[test]
-fn older_losses_than_a_cursor_keeps_read_as_skipped_and_none_is_reopened() {
+fn a_cursor_keeps_all_its_losses_and_reopens_none() {
     let mut cursor = Cursor::default();
     for _ in 0..33 {
         (0..2).for_each(|_| deliver_next(&mut cursor));
         cursor.lose(cursor.next - 1);
     }
-    assert!(cursor.lost.range_count() == 32 && !cursor.lost.contains(1) && cursor.skipped.contains(1));
+    assert!(cursor.lost.range_count() == 33 && cursor.lost.contains(1) && cursor.skipped.contains(1));
     cursor.skip_to(68);
     assert_eq!(
         [1, 65, 66, 67, 68, 69].map(|position| cursor.can_deliver(position)),

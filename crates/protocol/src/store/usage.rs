@@ -54,6 +54,7 @@ pub struct OutboxUsage {
     accounts: BTreeMap<Account, Amount>,
     /// How many messages have each shared body. Each commit clones the usage, and few change this.
     sharers: Arc<BTreeMap<u64, u32>>,
+    unkeyed_copies: u64,
 }
 
 impl OutboxUsage {
@@ -75,11 +76,17 @@ impl OutboxUsage {
         self.accounts.values().map(|amount| amount.messages).sum()
     }
 
+    /// The bytes of this office's own parcels that have yet to be keyed.
+    pub(super) fn unkeyed_copies(&self) -> u64 {
+        self.unkeyed_copies
+    }
+
     /// A spare that has given way counts for nothing.
     pub fn add(&mut self, message: &Outgoing) {
         if message.charge.is_released {
             return;
         }
+        self.unkeyed_copies += unkeyed_copy_len(message);
         let bytes = self.bytes_of(message, |sharers| *sharers += 1);
         let amount = self.accounts.entry(account_of(message)).or_default();
         *amount = Amount { messages: amount.messages + 1, bytes: amount.bytes + bytes };
@@ -90,6 +97,7 @@ impl OutboxUsage {
         if message.charge.is_released {
             return;
         }
+        self.unkeyed_copies -= unkeyed_copy_len(message);
         let (account, bytes) = (account_of(message), self.bytes_of(message, |sharers| *sharers -= 1));
         let before = self.accounts.remove(&account).unwrap_or_default();
         if before.messages > 1 {
@@ -110,6 +118,11 @@ impl OutboxUsage {
         });
         u64::from(key_len) + if brings_body { message.body_len.into() } else { 0 }
     }
+}
+
+fn unkeyed_copy_len(message: &Outgoing) -> u64 {
+    let is_own_parcel = message.stream.is_of_parcels() && account_of(message) != Account::MAILBOX;
+    if is_own_parcel && !message.keyed { message.body_len.into() } else { 0 }
 }
 
 fn account_of(message: &Outgoing) -> Account {

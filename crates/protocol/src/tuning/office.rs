@@ -138,6 +138,12 @@ pub struct OfficeTuning {
     pub queues_per_sealed_receipt: usize,
     /// Tombstones that wait for their predecessors, from one sender, and that are sealed at once.
     pub tombstones: usize,
+    /// How long parcels of mail wait for the tombstones and receipts that were held with them.
+    pub notes_first: Time,
+    /// A recipient skips held mail only so long after its deadline, so that its sender is surely past that too.
+    pub deadline_grace: Time,
+    /// A parcel is shown to another member again, if that has not answered in this long.
+    pub pass_parcel_again: Time,
     /// What a mailbox holds for an office that it does not serve: the receipts from those that it does.
     pub quota_for_receipts: u64,
 
@@ -332,6 +338,9 @@ impl Default for OfficeTuning {
             sealed_receipt_burst: 4,
             queues_per_sealed_receipt: Control::MAX_QUEUES,
             tombstones: 64,
+            notes_first: seconds(30),
+            deadline_grace: seconds(5),
+            pass_parcel_again: seconds(3),
             quota_for_receipts: 4 << 20,
 
             claim_wait_offline: seconds(5),

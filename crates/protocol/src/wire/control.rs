@@ -259,7 +259,7 @@ pub struct Ack {
     /// Useful shares from this sender are still arriving, at the pace of those before.
     #[n(4)]
     pub is_receiving: bool,
-    /// The recipient's disk has no room for the sender's mail of this priority or a lower one.
+    /// The recipient's disk has no room for the sender's own mail of this priority or a lower one.
     #[n(5)]
     pub full_from: Option<u8>,
     #[n(6)]
@@ -272,6 +272,9 @@ pub struct Ack {
     /// The recipient is fetching from its mailbox, so what is held there need not be sent as well.
     #[n(9)]
     pub is_fetching: Option<bool>,
+    /// The streams of parcels that are to wait, since the next one's message has no room.
+    #[n(10)]
+    pub full_streams: Option<Vec<Stream>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -360,7 +363,7 @@ impl Offer {
 
 /// These limits keep a frame within a link's largest.
 impl Control {
-    pub const PROTOCOL: u8 = 3;
+    pub const PROTOCOL: u8 = 4;
     /// No transfer's offset comes near it, and no sum of offsets overflows.
     pub const MAX_OFFSET: u64 = 1 << 42;
     pub const MAX_LANES: u8 = 8;
@@ -408,7 +411,7 @@ impl Control {
         let ack_fits = |ack: &Ack| {
             let grants = ack.grants.as_deref().unwrap_or_default();
             let offsets = grants.iter().flat_map(|grant| [grant.seen, grant.granted, grant.end]);
-            ack.queues.len() <= Self::MAX_QUEUES
+            ack.queues.len().max(ack.full_streams.as_ref().map_or(0, Vec::len)) <= Self::MAX_QUEUES
                 && ack.transfers.len().max(grants.len()) <= Self::MAX_TRANSFERS
                 && offsets.chain(ack.transfers.iter().map(|it| it.received)).all(|offset| offset <= Self::MAX_OFFSET)
         };

@@ -27,7 +27,7 @@ fn an_older_office_is_named_and_mail_waits_until_it_is_upgraded() {
     world.send(VICTIM, STOLEN, 100);
     offer_message(&mut world, false);
     let named: Vec<String> = world.victim.warnings.iter().map(ToString::to_string).collect();
-    assert_eq!(named, ["office-2 runs splitmesh 0.3, so mail to and from it waits until it is upgraded"]);
+    assert_eq!(named, ["office-2 runs splitmesh 0.3 or 0.4, so mail to and from it waits until it is upgraded"]);
     assert!(world.victim.inbox.is_empty() && world.thief.offer_heard.is_none());
     offer_message(&mut world, true);
     assert!(world.victim.inbox.len() == 1 && world.thief.offer_heard.is_some());

@@ -48,6 +48,7 @@ impl Carrier {
         let (round, predecessor, follows, began, epoch) = Default::default();
         let (stream, incarnation) = (Stream::DEFAULT, Incarnation(7));
         SealedHeader {
+            deadline: None,
             settled_below: None,
             withdraws_in: None,
             reopens: None,

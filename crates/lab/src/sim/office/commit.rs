@@ -58,6 +58,9 @@ fn settled_by(disk: &mut Disk, command: &Command) -> Vec<(MessageId, Progress)> 
 fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context, roster: &Roster, command: &Command) {
     let office = store.office;
     match *command {
+        Command::Key { ref keyings, .. } if key_bytes(keyings) > disk.tables.room_to_send().unwrap_or(0) => {
+            context.count("key without room")
+        }
         Command::Key { ref keyings, ref exposure } => {
             for (id, keying) in keyings {
                 let Some(sent) = disk.tables.sent.get(id).filter(|sent| !sent.message.progress.is_settled()) else {
@@ -101,6 +104,10 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
         }
         _ => {}
     }
+}
+
+fn key_bytes(keyings: &[(MessageId, store::Keying)]) -> u64 {
+    keyings.iter().map(|(_, keying)| keying.shape.key_len() as u64).sum()
 }
 
 fn describe(command: &Command) -> String {

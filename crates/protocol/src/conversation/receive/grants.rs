@@ -332,8 +332,7 @@ impl Grants {
         u32::try_from((bytes * 8).div_ceil(millis)).unwrap_or(u32::MAX)
     }
 
-    /// Only priorities that `may_go` wait for grants.
-    pub fn usage(&mut self, cx: &Context, may_go: impl Fn(Priority) -> bool) -> DownlinkUse {
+    pub fn usage(&mut self, cx: &Context) -> DownlinkUse {
         let (mut usage, downlink_kbit_s) = (DownlinkUse::default(), cx.room.receiving.downlink_kbit_s);
         // No one sender counts for all of the downlink, so one that lies about its pace or its progress stops no other.
         let mut most = self.path_kbit_s(cx).min(downlink_kbit_s - downlink_kbit_s / 8);
@@ -364,7 +363,7 @@ impl Grants {
             let could_use = self.rate_for(all, cx.tuning).min(most).min(flow.most_kbit_s.unwrap_or(u32::MAX));
             // One that has less than it could use keeps its place, so that no later turn takes what comes free.
             let is_short = is_steady && is_holding && held_kbit_s < could_use;
-            let turn = ((is_waiting || is_short) && may_go(priority)).then_some(turn);
+            let turn = (is_waiting || is_short).then_some(turn);
             let wanted_kbit_s = if turn.is_some() { could_use.max(held_kbit_s) } else { held_kbit_s };
             usage.flows[priority as usize] = FlowUse { held_kbit_s, wanted_kbit_s, turn, is_due: is_waiting };
             most -= wanted_kbit_s.min(most - most / 16);

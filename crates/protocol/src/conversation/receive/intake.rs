@@ -89,7 +89,7 @@ impl Receiver {
             self.grants.iter_mut().for_each(|grants| grants.remove(id));
         }
         self.pace.on_share(cx.now, is_first, cx.tuning);
-        self.unacked += frame.data.len();
+        self.unacked = self.unacked.saturating_add(frame.data.len() as u32);
         let has_news = is_first || completes_stripe || self.ack_at.is_none();
         self.ack_by(cx.now + cx.tuning.heartbeat);
         if has_news { Intake::TakenWithNews } else { Intake::Taken }

@@ -6,6 +6,7 @@ mod intake;
 mod logging;
 mod mailbox;
 mod pace;
+mod parcels;
 mod partial;
 mod space;
 mod stock;
@@ -13,7 +14,7 @@ mod transfers;
 
 pub(crate) use grants::{DownlinkUse, FlowUse};
 pub(crate) use intake::Intake;
-pub(crate) use mailbox::Arrival;
+pub(crate) use parcels::Arrival;
 pub(crate) use space::ArrivingUse;
 
 use super::context::{Context, Event, LinkHint};
@@ -27,6 +28,7 @@ use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time, Warning
 use allowance::Allowance;
 use grants::Grants;
 use pace::Pace;
+use parcels::Parcels;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::Priority;
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +40,7 @@ struct StandingOffer {
     offer: Offer,
     serial: Serial,
     era: Era,
+    parcels: Parcels,
 }
 
 #[derive(Default)]
@@ -64,7 +67,7 @@ pub(super) struct Receiver {
     /// To the sender and back, by the best lanes.
     round_trip: Time,
     /// The bytes of shares that have come since the last ack.
-    unacked: usize,
+    unacked: u32,
     stock: HeldStock,
     offer: Option<Box<StandingOffer>>,
     /// The highest priority that has no disk, and the body that did not fit.
@@ -99,11 +102,18 @@ impl Receiver {
     }
 
     pub fn is_full(&self) -> bool {
-        self.full.is_some()
+        self.full.is_some() || self.opener.as_ref().is_some_and(|opener| !opener.held_up.is_empty())
     }
 
     pub fn awaits_disk(&self, cx: &Context) -> bool {
-        self.cursors.awaits_disk(cx) || cx.room.disk_is_behind && !self.transfers.is_empty()
+        self.cursors.awaits_disk(cx)
+            || self.offer.as_ref().is_some_and(|standing| standing.parcels.awaits_disk())
+            || cx.room.disk_is_behind && !self.transfers.is_empty()
+    }
+
+    /// An ack has told of cursors that can now be forgotten, and a new queue waits for that.
+    pub fn may_find_a_cursor(&mut self) -> bool {
+        self.cursors.take_retry()
     }
 
     fn ack_by(&mut self, time: Time) {
@@ -125,7 +135,8 @@ impl Receiver {
 
     /// Nothing that came under the sender's old key counts.
     pub fn on_new_key(&mut self) {
-        (self.offer, self.grants, self.stock, self.transfers, self.allowance, self.opener) = Default::default();
+        (self.offer, self.grants, self.stock, self.transfers, self.allowance) = Default::default();
+        self.opener.iter_mut().for_each(|opener| opener.on_new_key());
     }
 
     pub fn on_collected(&mut self, cx: &Context, message: &Incoming) {
@@ -170,7 +181,9 @@ impl Receiver {
         // An epoch that the sender cannot vouch for is taken to be the highest, so that nothing passes for later.
         let known = cx.links.roster().epoch(cx.peer).map_or(0, |epoch| epoch.number);
         let era = Era { key, epoch: offer.epoch.map_or(u32::MAX, |epoch| epoch.max(known)) };
-        (self.offer, self.ask_at) = (Some(Box::new(StandingOffer { offer, serial, era })), None);
+        let mut parcels = self.offer.take().map(|last| last.parcels).unwrap_or_default();
+        parcels.on_offer(&offer);
+        (self.offer, self.ask_at) = (Some(Box::new(StandingOffer { offer, serial, era, parcels })), None);
     }
 
     /// Call before each offer.
@@ -223,8 +236,7 @@ impl Receiver {
     }
 
     pub fn downlink_use(&mut self, cx: &Context) -> DownlinkUse {
-        let may_go = |priority| self.full.is_none_or(|(from, _)| priority < from);
-        let usage = self.grants.as_mut().map(|grants| grants.usage(cx, may_go)).unwrap_or_default();
+        let usage = self.grants.as_mut().map(|grants| grants.usage(cx)).unwrap_or_default();
         let is_active = self.takes_part(cx);
         // A sender can begin transfers and never end them, so one alone does not make a crowd.
         let most = bytes_in(cx.tuning.queue_target * 2, cx.room.receiving.downlink_kbit_s).min(cx.tuning.first_window);
@@ -263,14 +275,11 @@ impl Receiver {
     /// Returns when it next has something to do unprompted.
     pub fn step(&mut self, cx: &mut Context) -> Time {
         let (now, tuning) = (cx.now, cx.tuning);
-        if let Some((priority, len)) = self.full {
-            // With a margin, or each message collected would bring a window of shares to be dropped.
-            let uncollected = self.cursors.uncollected_bytes(priority);
-            if uncollected + uncollected / 8 + len <= cx.room.inbox {
-                self.full = None;
-                self.ack_by(now);
-            }
+        if self.full.is_some_and(|(priority, len)| has_room_again(cx, &self.cursors, priority, len)) {
+            self.full = None;
+            self.ack_by(now);
         }
+        let pass_again_at = self.offer.as_mut().map_or(Time::MAX, |standing| standing.parcels.forget_unanswered(cx));
         self.has_parcel = false;
         if let Some(standing) = self.offer.take() {
             for stream in standing.offer.queues.chunk_by(|a, b| a.stream == b.stream) {
@@ -281,12 +290,12 @@ impl Receiver {
         self.transfers.start_jobs(cx);
         if self.cursors.has_news() && self.offer.is_some() {
             // A sender holds memory and its first window until its receipt, so a stream is not kept waiting.
-            let is_streaming = !self.transfers.is_empty() && self.unacked * 3 >= self.first_window(cx);
+            let is_streaming = !self.transfers.is_empty() && self.unacked as usize * 3 >= self.first_window(cx);
             self.ack_by(if is_streaming { now } else { now + tuning.receipt_delay });
         }
         let mut wake_at = self.expire(cx).min(self.unblock(cx)).min(self.stock.expire(now, tuning));
         self.erase_logs(cx);
-        wake_at = wake_at.min(self.ask_after_logged(cx));
+        wake_at = wake_at.min(self.ask_after_logged(cx)).min(pass_again_at);
         self.grants.take_if(|grants| grants.is_empty());
         if let Some(grants) = &mut self.grants {
             if grants.needs_repeating(cx) {
@@ -300,6 +309,9 @@ impl Receiver {
     fn deliver(&mut self, cx: &mut Context, stream: &[crate::wire::QueueOffer], standing: &StandingOffer) {
         let (living, first_command) = (standing.serial.incarnation, self.cursors.last_command);
         let name = stream[0].stream;
+        if standing.parcels.waits(name) {
+            self.drop_whole(name);
+        }
         while let Some(mut due) = self.cursors.seek(cx, stream, living, |place| self.transfers.peek(place)) {
             if is_planted(Bug::ReleaseOutOfOrder) {
                 due.place = self
@@ -328,10 +340,7 @@ impl Receiver {
         if self.cursors.uncollected_bytes(priority) + disk > cx.room.inbox {
             let from = self.full.map_or(Priority::Normal, |(from, _)| from).min(priority);
             self.full = Some((from, disk));
-            self.transfers
-                .places(places_of(place.0))
-                .into_iter()
-                .for_each(|place| self.transfers.drop_carrier_of(place));
+            self.drop_whole(place.0);
             cx.warn_about_peer(Warning::InboxFull);
             self.ack_by(cx.now);
             return false;
@@ -340,6 +349,10 @@ impl Receiver {
         cx.room.inbox -= disk;
         self.cursors.deliver(cx, due, incoming_id(cx, place, seq), content, era);
         true
+    }
+
+    fn drop_whole(&mut self, stream: Stream) {
+        self.transfers.places(places_of(stream)).into_iter().for_each(|place| self.transfers.drop_carrier_of(place));
     }
 
     /// An answer lists every queue of the offer, and a receipt only the news.
@@ -381,6 +394,7 @@ impl Receiver {
             transfers,
             is_receiving: self.pace.has_had_share_since(expected_since),
             full_from: self.full.map(|(from, _)| from as u8),
+            full_streams: self.offer.as_ref().and_then(|standing| standing.parcels.waiting_streams()),
             is_fetching: cx.room.is_fetching.then_some(true),
             stock: self.offer.as_ref().and_then(|_| self.stock.ack(cx)),
         }
@@ -404,6 +418,12 @@ impl Receiver {
         self.cursors.trim();
         self.offer.iter_mut().for_each(|standing| standing.offer.queues.shrink_to_fit());
     }
+}
+
+/// With a margin, or each message collected would bring a window of shares to be dropped.
+fn has_room_again(cx: &Context, cursors: &Cursors, priority: Priority, disk: u64) -> bool {
+    let uncollected = cursors.uncollected_bytes(priority);
+    uncollected + uncollected / 8 + disk <= cx.room.inbox
 }
 
 fn incoming_id(cx: &Context, place: Place, seq: u64) -> MessageId {

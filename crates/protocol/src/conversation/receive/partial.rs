@@ -250,6 +250,11 @@ impl Partial {
         matches!(self.stage, Stage::Whole(_))
     }
 
+    /// The `nth` message's body, if that is in memory.
+    pub fn body(&self, nth: usize) -> Option<Bytes> {
+        if let Stage::Whole(bodies) = &self.stage { bodies.get(nth).cloned() } else { None }
+    }
+
     /// The `nth` message goes. Returns its body if that is in memory, and whether any message is left.
     pub fn take_body(&mut self, nth: usize) -> (Option<Bytes>, bool) {
         self.waiting -= 1;

@@ -145,6 +145,12 @@ impl Transfers {
         self.whole.get(&place).map(|whole| (whole.seq, &whole.envelope))
     }
 
+    /// The number and content of a whole message, if that is in memory. It stays.
+    pub fn read(&self, place: Place) -> Option<(u64, Content)> {
+        let Whole { seq, envelope, transfer, nth, .. } = self.whole.get(&place)?;
+        Some((*seq, Content { envelope: envelope.clone(), body: self.partials.get(transfer)?.body(*nth)? }))
+    }
+
     /// The length of a whole message's body, once that is in memory. If it is spilled, it is read back.
     pub fn fetch(&mut self, place: Place) -> Option<usize> {
         let whole = self.whole.get(&place)?;

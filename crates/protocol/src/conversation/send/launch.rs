@@ -11,7 +11,7 @@ use crate::conversation::routes::Routes;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Load, Loaded, Reason};
 use crate::wire::Manifest;
-use crate::{Time, Warning};
+use crate::{QueueId, Stream, Time, Warning};
 use splitmesh_sharing::{Error, Key, Priority, Shares};
 
 impl Sender {
@@ -23,6 +23,7 @@ impl Sender {
                 .map(|transfer| transfer.take_permit(cx.durable))
                 .collect();
         }
+        self.note_room_found();
         self.wanted = None;
         self.assume_first_window(cx, path);
         self.hold_back(cx);
@@ -30,7 +31,7 @@ impl Sender {
         let may_launch = cx.room.may_send && self.paused.is_none() && path.links.basis != Basis::Guess;
         for priority in Priority::ALL.into_iter().filter(|_| may_launch) {
             self.reload(cx, priority);
-            while self.may_go(cx, priority) && self.launch(cx, path, priority).is_some() {}
+            while self.launch(cx, path, priority).is_some() {}
         }
         self.outbox.queues_mut().iter_mut().filter(|queue| !queue.is_loading()).for_each(|queue| queue.reserved = 0);
         // What could not leave yet stays in memory only while that is idle, and its turn is near.
@@ -46,8 +47,33 @@ impl Sender {
         let stock_due = self.stock.as_mut().map_or(Time::MAX, |stock| stock.step(cx, idle, &mut self.rng));
         let has_unsent = self.outbox.queues().iter().any(Queue::has_unsent);
         let train_due = if has_unsent { self.departures.next_at() } else { Time::MAX };
-        let retry_at = [self.planning.retry_at(), stock_due, train_due].into_iter().filter(|at| cx.now < *at);
+        let pauses = self.outbox.queues().iter().map(|queue| queue.paused_until);
+        let retry_at = pauses
+            .chain([self.planning.retry_at(), stock_due, train_due, self.notes_first_until(cx)])
+            .filter(|at| cx.now < *at);
         self.paused.map(|(until, _)| until).into_iter().chain(retry_at).min().unwrap_or(Time::MAX)
+    }
+
+    /// The store has refused the keys of the train with this message. That train must be gone before its command counts
+    /// as durable, which would give it a permit. The later ones of its queue could not be delivered without it.
+    pub fn on_no_room_to_key(&mut self, cx: &Context, id: QueueId, position: u64) {
+        let Some(queue) = self.outbox.get_mut(id) else { return };
+        let refused = self.transfers.iter().find(|it| it.queue == id && it.positions.contains(&position));
+        refused.into_iter().for_each(|transfer| queue.note_unkeyed(&transfer.positions));
+        queue.paused_until = cx.now + cx.tuning.retry_pause;
+        queue.awaits_room = Some(queue.awaits_room.map_or(position, |first| first.min(position)));
+        self.drop_transfers(|transfer| transfer.queue == id && transfer.positions.last() >= Some(&position));
+    }
+
+    fn note_room_found(&mut self) {
+        for queue in self.outbox.queues_mut() {
+            let Some(first) = queue.awaits_room else { continue };
+            let is_keyed =
+                |it: &Transfer| it.queue == queue.id && it.permit().is_some() && it.positions.contains(&first);
+            if !queue.owes(first) || self.transfers.iter().any(is_keyed) {
+                queue.awaits_room = None;
+            }
+        }
     }
 
     /// Takes memory that the office can spare now, or else asks for it.
@@ -73,7 +99,7 @@ impl Sender {
 
     /// The streams of one priority take turns. Within one, the oldest queue goes first.
     fn next_queue(&self, cx: &Context, path: &Path, priority: Priority) -> Option<usize> {
-        let queues = self.outbox.queues();
+        let (queues, awaits_notes) = (self.outbox.queues(), cx.now < self.notes_first_until(cx));
         let may_go = |at: &usize| {
             let queue = &queues[*at];
             let is_known = self.recipient.has_said_what_it_holds();
@@ -85,6 +111,9 @@ impl Sender {
             };
             queue.id.stream.priority() == priority
                 && queue.has_unsent()
+                && !queue.is_paused(cx.now)
+                && self.may_go(cx, queue.id.stream, || queue.is_next_damaged())
+                && !(awaits_notes && queue.id.stream.is_of_parcels() && queue.id.stream != Stream::of_notes())
                 && !self.leaves_to_mailbox(cx, queue)
                 && !self.awaits_late_receipt(cx, path, queue)
                 && !self.outbox.earlier(*at).any(Queue::has_unsent)

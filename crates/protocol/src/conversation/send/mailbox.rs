@@ -5,7 +5,7 @@ use super::queue::Queue;
 use crate::conversation::{Context, Keys};
 use crate::mailbox::{Depositor, Receipt, SealingTurn};
 use crate::store::{Load, Loaded};
-use crate::{QueueId, Time};
+use crate::{QueueId, Stream, Time};
 use bytes::Bytes;
 use splitmesh_sharing::{Error, Priority};
 
@@ -15,6 +15,7 @@ impl Sender {
     }
 
     pub fn deposit(&mut self, cx: &mut Context, keys: &Keys, is_away: bool) -> (Time, SealingTurn) {
+        self.outbox.recall_if_route_is_void(cx);
         let (wake_at, turn) = Depositor::step(&mut self.depositor, cx, &mut self.outbox, keys, is_away);
         (self.depositor.iter().map(|depositor| depositor.patience_ends_at(cx.now)).fold(wake_at, Time::min), turn)
     }
@@ -35,6 +36,14 @@ impl Sender {
 
     pub fn on_deposited(&mut self, cx: &mut Context, queue: QueueId, position: u64, is_held: bool) {
         self.depositor.get_or_insert_default().on_deposited(cx, &mut self.outbox, queue, position, is_held);
+    }
+
+    pub fn on_no_room_to_deposit(&mut self, cx: &mut Context, original: Option<(QueueId, u64)>) {
+        self.depositor.get_or_insert_default().on_no_room(cx, &mut self.outbox, original);
+    }
+
+    pub fn has_no_room_to_deposit(&self, priority: Priority) -> bool {
+        self.depositor.as_ref().is_some_and(|depositor| depositor.has_no_room(priority))
     }
 
     pub fn is_refused_by_mailbox(&self, priority: Priority) -> bool {
@@ -58,6 +67,16 @@ impl Sender {
             let kbit_s = self.downlink.kbit_s().unwrap_or(cx.tuning.nominal_kbit_s);
             self.depositor.get_or_insert_default().on_ack(cx, &self.outbox, is_fetching, kbit_s);
         }
+    }
+
+    /// Until then no parcel of mail leaves, or it could arrive before the tombstone that is held for it. The wait is
+    /// bounded, since any sender can leave notes without end.
+    pub(super) fn notes_first_until(&self, cx: &Context) -> Time {
+        let notes = Stream::of_notes();
+        if !self.outbox.queues().iter().any(|queue| queue.id.stream == notes && queue.has_work()) {
+            return Time::ZERO;
+        }
+        self.recipient.back_at().map_or(Time::MAX, |at| at + cx.tuning.notes_first)
     }
 
     /// Urgent mail goes both ways.

@@ -9,7 +9,7 @@ use crate::wire::{Ack, Control, Known, QueueOffer, Settled};
 use crate::{Incarnation, QueueId, Ranges, StoreId};
 
 /// Streams that have lately had mail stay in the offer, so that their next message needs no new one.
-const IDLE_QUEUES_KEPT: usize = 16;
+const IDLE_QUEUES_KEPT: usize = 15;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -108,7 +108,8 @@ impl Outbox {
             self.queues.insert(at, Queue::new(row.queue(), StoredQueue::default()));
             at
         });
-        let message = content.map(|content| Message { seq: row.id.seq, position: row.position, content, keying: None });
+        let (seq, position, deadline) = (row.id.seq, row.position, row.deadline);
+        let message = content.map(|content| Message { seq, position, deadline, content, keying: None });
         self.is_outdated |= !self.queues[at].add(row, message);
     }
 

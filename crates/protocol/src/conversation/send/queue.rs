@@ -39,6 +39,10 @@ pub(crate) struct Queue {
     pub was_unloaded: bool,
     /// When this process last keyed any of it.
     pub keyed_at: Time,
+    /// Nothing of it is loaded or launched before then.
+    pub paused_until: Time,
+    /// The message whose key had no room. Nothing later is keyed before it, or that could take its room for good.
+    pub awaits_room: Option<u64>,
     audit_from: u64,
     pub doubt_below: u64,
     delivered_below: u64,
@@ -98,6 +102,8 @@ impl Queue {
             reserved: 0,
             was_unloaded: false,
             keyed_at: Time::ZERO,
+            paused_until: Time::ZERO,
+            awaits_room: None,
             audit_from: 0,
             doubt_below: 0,
             delivered_below,
@@ -198,9 +204,28 @@ impl Queue {
         self.end
     }
 
+    /// The position that it would send next.
+    fn next(&self) -> Option<u64> {
+        self.ready.front().map(|message| message.position).or(self.unloaded.first())
+    }
+
     /// No incarnation of the recipient can have what it would send next.
     pub fn is_next_unkeyed(&self) -> bool {
-        self.ready.front().map(|message| message.position).or(self.unloaded.first()) >= Some(self.left_below())
+        self.next() >= Some(self.left_below())
+    }
+
+    pub fn is_next_damaged(&self) -> bool {
+        self.next().is_some_and(|next| self.damaged.contains(next))
+    }
+
+    pub fn is_paused(&self, now: Time) -> bool {
+        now < self.paused_until || self.awaits_room.is_some_and(|first| self.next() > Some(first))
+    }
+
+    /// The store has refused their keys.
+    pub fn note_unkeyed(&mut self, positions: &[u64]) {
+        let positions: Ranges = positions.iter().copied().collect();
+        self.rows.unkeyed.insert_all(&positions.intersection(&self.rows.unsettled));
     }
 
     /// No message from here on has been keyed or sealed.
@@ -451,14 +476,15 @@ impl Queue {
         // A store that delivered a message, and no longer has it or knows what it skipped, has had it collected.
         // One that has left the offer may have been skipped by a store that never had it.
         let (mut skipped, known_from) = (among_unsettled(&ack.skipped), self.known_from(cx, ack));
+        let lost = ack.lost.as_ref().map(|lost| lost.intersection(&skipped)).unwrap_or_default();
+        skipped.remove_all(&lost);
         let forgotten = skipped.within(self.doubt_below..known_from).collect::<Ranges>();
         let mut collected =
             forgotten.intersection(&self.rows.delivered).intersection(&self.rows.offered).difference(&self.damaged);
         skipped.remove_all(&collected);
-        collected.insert_all(&among_unsettled(&ack.collected).difference(&skipped));
-        let present = among_unsettled(&ack.uncollected).difference(&skipped).difference(&collected).intersection(open);
-        let lost = ack.lost.as_ref().map(|lost| lost.intersection(&skipped)).unwrap_or_default();
-        skipped.remove_all(&lost);
+        let unless_gone = |facts: &Ranges| among_unsettled(facts).difference(&skipped).difference(&lost);
+        collected.insert_all(&unless_gone(&ack.collected));
+        let present = unless_gone(&ack.uncollected).difference(&collected).intersection(open);
         Fates { skipped, lost, collected, present, first_untold, known_from }
     }
 

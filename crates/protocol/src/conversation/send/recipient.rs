@@ -1,7 +1,7 @@
 //! What a sender has heard of its recipient's living incarnation, besides credit and the fate of its mail.
 
-use crate::Time;
 use crate::wire::{Ack, TransferAck, TransferId};
+use crate::{Stream, Time};
 use splitmesh_sharing::Priority;
 
 pub(super) struct Recipient {
@@ -15,14 +15,25 @@ pub(super) struct Recipient {
     resumable: Vec<TransferAck>,
     /// It has no disk for this priority or a lower one.
     full_from: Option<Priority>,
+    /// None until it has been offered parcels.
+    parcels: Option<Box<ForParcels>>,
     /// Its last word. That outlasts a restart there, or each would draw a first window.
     is_budget_spent: bool,
 }
 
+#[derive(Default)]
+struct ForParcels {
+    /// Parcels are other offices' mail, so they wait by stream.
+    full_streams: Vec<Stream>,
+    /// When it first answered after an absence.
+    back_at: Option<Time>,
+}
+
 impl Recipient {
     pub fn new(now: Time) -> Self {
-        let (has_met, newest_ack, resumable, full_from, is_budget_spent) = Default::default();
-        Self { has_met, newest_ack, acked_at: now, awaits_answer_to: Some(0), resumable, full_from, is_budget_spent }
+        let (has_met, newest_ack, resumable, full_from, parcels, is_budget_spent) = Default::default();
+        let awaits_answer_to = Some(0);
+        Self { has_met, newest_ack, acked_at: now, awaits_answer_to, resumable, full_from, parcels, is_budget_spent }
     }
 
     pub fn has_met(&self) -> bool {
@@ -40,6 +51,14 @@ impl Recipient {
         self.awaits_answer_to = Some(count + 1);
     }
 
+    pub fn on_absence(&mut self) {
+        self.parcels.iter_mut().for_each(|parcels| parcels.back_at = None);
+    }
+
+    pub fn back_at(&self) -> Option<Time> {
+        self.parcels.as_ref()?.back_at
+    }
+
     pub fn has_said_what_it_holds(&self) -> bool {
         self.awaits_answer_to.is_none()
     }
@@ -50,6 +69,12 @@ impl Recipient {
             return None;
         }
         self.newest_ack = count;
+        if self.parcels.is_some() || ack.full_streams.is_some() || ack.queues.iter().any(|it| it.stream.is_of_parcels())
+        {
+            let parcels = self.parcels.get_or_insert_default();
+            parcels.back_at.get_or_insert(now);
+            parcels.full_streams = ack.full_streams.clone().unwrap_or_default();
+        }
         self.awaits_answer_to.take_if(|first| ack.answers >= Some(*first));
         self.full_from =
             ack.full_from.map(|from| Priority::ALL.get(usize::from(from)).copied().unwrap_or(Priority::Bulk));
@@ -70,6 +95,14 @@ impl Recipient {
 
     pub fn has_disk_for(&self, priority: Priority) -> bool {
         self.full_from.is_none_or(|from| priority < from)
+    }
+
+    pub fn has_disk_for_stream(&self, stream: Stream) -> bool {
+        if stream.is_of_parcels() {
+            self.parcels.as_ref().is_none_or(|parcels| !parcels.full_streams.contains(&stream))
+        } else {
+            self.has_disk_for(stream.priority())
+        }
     }
 
     pub fn set_budget_spent(&mut self, is_spent: bool) {

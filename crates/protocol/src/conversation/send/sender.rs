@@ -17,7 +17,7 @@ use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Losses, Outgoing, Reason, StoredQueue};
 use crate::throughput::Throughput;
 use crate::wire::{Control, Known, Offer};
-use crate::{Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Time};
+use crate::{Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Stream, Time};
 use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
@@ -169,11 +169,13 @@ impl Sender {
         links: &PeerLinks,
         tuning: &OfficeTuning,
     ) -> Reason {
+        let awaits_room = |queue: &Queue| queue.id.stream.priority() == priority && queue.awaits_room.is_some();
         match self.paused {
             _ if !self.recipient.has_budget_for(priority) => Reason::RecipientBudgetSpent,
             _ if self.planning.has_no_plan() && links.basis == Basis::Report => Reason::NoSafePlan,
             _ if self.transfers.iter().any(|transfer| transfer.is_stalled(now, tuning)) => Reason::Stalled,
             _ if !self.recipient.has_disk_for(priority) => Reason::RecipientFull,
+            _ if self.outbox.queues().iter().any(awaits_room) => Reason::DiskFull,
             Some((until, reason)) if now < until => reason,
             _ => Reason::Queued,
         }
@@ -199,6 +201,7 @@ impl Sender {
     }
 
     pub fn on_recipient_revoked(&mut self, cx: &mut Context) {
+        self.outbox.recall_if_route_is_void(cx);
         self.outbox.queues_mut().iter_mut().for_each(|queue| queue.on_recipient_revoked(cx));
     }
 
@@ -240,6 +243,7 @@ impl Sender {
             self.outbox.is_outdated = true;
         }
         self.drop_transfers(|_| true);
+        self.recipient.on_absence();
         if !is_planted(Bug::StockOutlivesRecipient) {
             self.stock.iter_mut().for_each(|stock| stock.discard());
         }
@@ -420,16 +424,26 @@ impl Sender {
         self.outbox.queues().iter().any(|queue| queue.has_work() && self.budgets_allow(cx, queue.id.stream.priority()))
     }
 
-    pub(super) fn may_go(&self, cx: &Context, priority: Priority) -> bool {
-        self.recipient.has_disk_for(priority) && self.budgets_allow(cx, priority)
+    /// A copy that takes the place of a damaged one needs no room, and the reader may be waiting for it.
+    pub(super) fn may_go(&self, cx: &Context, stream: Stream, heals: impl FnOnce() -> bool) -> bool {
+        (self.recipient.has_disk_for_stream(stream) || heals()) && self.budgets_allow(cx, stream.priority())
     }
 
     /// Leaves on disk all that may not go.
     pub(super) fn hold_back(&mut self, cx: &Context) {
-        let Some(from) = Priority::ALL.into_iter().find(|priority| !self.may_go(cx, *priority)) else { return };
-        self.drop_transfers(|transfer| transfer.priority() >= from);
-        let held = self.outbox.queues_mut().iter_mut().filter(|queue| queue.id.stream.priority() >= from);
-        held.for_each(|queue| queue.unload(0));
+        let heals = |transfer: &Transfer| {
+            let damaged = self.outbox.get(transfer.queue).map(Queue::damaged);
+            damaged.is_some_and(|damaged| transfer.positions.iter().any(|position| damaged.contains(*position)))
+        };
+        let held = self.transfers.iter().filter(|it| !self.may_go(cx, it.queue.stream, || heals(it)));
+        let held: Vec<_> = held.map(|transfer| transfer.id).collect();
+        self.drop_transfers(|transfer| held.contains(&transfer.id));
+        for at in 0..self.outbox.queues().len() {
+            let queue = &self.outbox.queues()[at];
+            if !queue.ready.is_empty() && !self.may_go(cx, queue.id.stream, || queue.is_next_damaged()) {
+                self.outbox.queues_mut()[at].unload(0);
+            }
+        }
     }
 
     /// When to send the recipient an offer, and ask for its ack.

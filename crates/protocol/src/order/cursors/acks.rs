@@ -36,7 +36,7 @@ impl Cursors {
             ack
         };
         let acks = offer.iter().map(&mut answer).collect();
-        self.news.retain(|_, news| !news.is_empty());
+        self.has_told_more |= self.news.extract_if(.., |_, news| news.is_empty()).count() > 0;
         acks
     }
 
@@ -62,6 +62,7 @@ impl Cursors {
                 self.news.insert(key, news);
                 break;
             }
+            self.has_told_more = true;
         }
         acks
     }
@@ -83,7 +84,7 @@ impl Cursors {
             damaged: queue
                 .map(|queue| queue.inbox.damaged.excerpt(0, &mut { REPEATED as usize }).0)
                 .unwrap_or_default(),
-            lost: queue.map(|queue| queue.cursor.lost.clone()).filter(|lost| !lost.is_empty()),
+            lost: None,
             latest,
             forgotten: None,
             is_overtaken: (latest.is_some() && self.is_overtaken(key)).then_some(true),
@@ -100,10 +101,17 @@ impl Cursors {
             *room = left;
             let next_of = |ranges: &Ranges| ranges.within(at..end).next().unwrap_or(end..end);
             let (uncollected, skipped) = (next_of(&inbox.uncollected), next_of(&cursor.skipped));
+            let lost = next_of(&cursor.lost);
             let (facts, until) = match at {
                 _ if uncollected.start == at => (&mut ack.uncollected, uncollected.end),
-                _ if skipped.start == at => (&mut ack.skipped, skipped.end),
-                _ if at < cursor.known_from => (&mut ack.skipped, uncollected.start.min(cursor.known_from)),
+                _ if lost.start == at => {
+                    ack.lost.get_or_insert_default().insert(lost.clone());
+                    (&mut ack.skipped, lost.end)
+                }
+                _ if skipped.start == at => (&mut ack.skipped, skipped.end.min(lost.start)),
+                _ if at < cursor.known_from => {
+                    (&mut ack.skipped, uncollected.start.min(lost.start).min(cursor.known_from))
+                }
                 _ => (&mut ack.collected, uncollected.start.min(skipped.start)),
             };
             facts.insert(at..until);

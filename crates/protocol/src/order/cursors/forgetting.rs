@@ -8,7 +8,7 @@ use super::{Cursors, Queue, queue_id};
 use crate::conversation::Context;
 use crate::order::QueueKey;
 use crate::store::{Command, Floor, Watermark};
-use crate::wire::{Latest, Offer, SealedHeader};
+use crate::wire::{Latest, Offer, QueueOffer, SealedHeader};
 use crate::{Incarnation, Stream, Warning};
 use std::collections::BTreeMap;
 
@@ -21,6 +21,10 @@ impl Queue {
             Some(_) => self.skipped_below_seq,
         }
     }
+}
+
+fn is_among(offered: &[(QueueKey, bool)], key: &QueueKey) -> bool {
+    offered.binary_search_by_key(key, |(key, _)| *key).is_ok()
 }
 
 impl Cursors {
@@ -50,11 +54,12 @@ impl Cursors {
     }
 
     pub fn on_offer(&mut self, cx: &mut Context, offer: &Offer, living: Incarnation) {
-        self.offered = offer.queues.iter().map(|queue| (queue.stream, queue.ended.unwrap_or(living))).collect();
+        let key = |queue: &QueueOffer| (queue.stream, queue.ended.unwrap_or(living));
+        self.offered = offer.queues.iter().map(|queue| (key(queue), queue.is_cut)).collect();
         self.offered.sort_unstable();
         let Some(settled) = offer.settled.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else { return };
         for (key, queue) in self.queues.iter_mut().filter(|(key, _)| key.1 == living) {
-            if self.offered.binary_search(key).is_err() {
+            if !is_among(&self.offered, key) {
                 queue.skipped_below_seq.get_or_insert(settled.next_seq);
             }
         }
@@ -92,19 +97,21 @@ impl Cursors {
         }
     }
 
-    /// `None` if the table is full of cursors that cannot go, as those with uncollected mail.
+    /// `None` if the table is full of cursors that cannot go, as those with uncollected mail, or news for their sender.
     pub(super) fn ensure_cursor(&mut self, cx: &mut Context, key: QueueKey) -> Option<()> {
         let most = cx.tuning.most_cursors;
         if self.queues.len() >= most && !self.queues.contains_key(&key) {
             let (newest, above) = (self.last_received().map(|last| last.incarnation), &self.watermark().above);
             let can_go = |old: &QueueKey, queue: &Queue| {
                 let is_in_use = old.1 == key.1 || Some(old.1) == newest;
-                (queue.passed_below_seq().is_some() || !is_in_use)
+                !self.may_be_unheard(*old, queue)
+                    && (queue.passed_below_seq().is_some() || !is_in_use)
                     && (above.len() < most || above.contains_key(&old.1) || queue.cursor.next == 0)
             };
             let (oldest, mut watermark) = (self.oldest(most.div_ceil(8), can_go), self.watermark().clone());
             if oldest.is_empty() {
                 cx.warn_about_peer(Warning::InboxFull);
+                self.is_full = true;
                 return None;
             }
             for old in oldest.iter().filter(|old| self.passed_below(**old) > 0) {
@@ -117,10 +124,18 @@ impl Cursors {
         Some(())
     }
 
+    /// Whether its sender may have yet to hear what became of its mail. A sealed receipt does not count as heard, since it
+    /// can lie at a mailbox while the sender asks directly.
+    fn may_be_unheard(&self, key: QueueKey, queue: &Queue) -> bool {
+        let is_earlier = |cut: &QueueKey| self.has_delivered(*cut) && self.queues[cut].cursor.rank < queue.cursor.rank;
+        self.news.contains_key(&key)
+            || self.offered.iter().any(|(cut, is_cut)| *is_cut && cut.0 == key.0 && is_earlier(cut))
+            || !queue.cursor.lost.is_empty() && !key.0.is_of_parcels()
+    }
+
     /// Up to `count` of the cursors that can go. A channel's latest goes last, since it keeps the earlier ones closed.
     fn oldest(&self, count: usize, can_go: impl Fn(&QueueKey, &Queue) -> bool) -> Vec<QueueKey> {
-        let is_idle =
-            |key, queue: &Queue| queue.inbox.uncollected.is_empty() && self.offered.binary_search(key).is_err();
+        let is_idle = |key, queue: &Queue| queue.inbox.uncollected.is_empty() && !is_among(&self.offered, key);
         let mut spent: Vec<_> = self.each().filter(|(key, queue)| is_idle(key, queue) && can_go(key, queue)).collect();
         if spent.is_empty() {
             return Vec::new();

@@ -62,7 +62,7 @@ impl Cursors {
             let due = self.next_offered(cx, stream, living)?;
             let Some((seq, envelope)) = decoded(due.place) else { return Some(due) };
             let (key, position) = ((due.place.0, due.place.1), due.place.2);
-            if self.known_channel(key.0).is_none() {
+            if self.known_channel(key.0).is_none() && !key.0.is_of_parcels() {
                 // The sender's last store may have had another number for this channel. If so, it must hear of it.
                 self.change(due.place, |queue, _| queue.cursor.channel = Some(Stream::by_name(envelope)));
             } else if self.may_be_forgotten(key, seq) {

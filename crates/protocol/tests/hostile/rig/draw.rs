@@ -193,6 +193,7 @@ impl<'a> Draw<'a> {
             is_receiving: self.any(),
             full_from,
             is_fetching: self.maybe(|_| true),
+            full_streams: full_from.map(|_| vec![splitmesh_protocol::Stream::of_notes()]),
             stock: self.maybe(|draw| StockAck {
                 room_kib: draw.pick(&[0, 64, u16::MAX]),
                 batches: draw.some(|draw| (draw.column(), draw.bits())),

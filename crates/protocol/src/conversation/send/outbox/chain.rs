@@ -7,7 +7,8 @@ use crate::store::{Contact, Round, Route};
 use crate::wire::{Item, Receipt, SealedHeader};
 use crate::{QueueId, Ranges, StoreId, Stream, Time};
 
-/// A queue's first parcel carries its whole proof of order. The rest need one only if that parcel is withdrawn.
+/// Until a queue has delivered, any of its parcels may be the first that is not withdrawn, so each carries the whole
+/// proof of order. After that they need one only if the recipient has forgotten the queue.
 const SHORT_PROOF: usize = 8;
 
 impl Outbox {
@@ -94,6 +95,17 @@ impl Outbox {
         self.begin_round(cx, route, Some(route.recipient));
     }
 
+    /// Mail is held no longer once the roster has ended the store that it was sealed for, or the one that it was left at.
+    pub fn recall_if_route_is_void(&mut self, cx: &mut Context) {
+        let Some(Round { route, .. }) = self.round().filter(|_| self.has_held()) else { return };
+        let roster = cx.links.roster();
+        let store_of = |id| StoreId::in_roster(roster, id).filter(|_| roster.office(id).is_some_and(|it| !it.revoked));
+        let mailbox = roster.mailbox(cx.peer).and_then(|named| store_of(named.office()));
+        if (store_of(cx.peer), mailbox) != (Some(route.recipient), Some(route.mailbox)) {
+            self.queues.iter_mut().for_each(|queue| queue.recall_from(cx, 0, false));
+        }
+    }
+
     /// For an item at `position` in the queue at `at`.
     pub fn header(&self, cx: &Context, at: usize, position: u64, item: Item) -> Option<SealedHeader> {
         let queue = &self.queues[at];
@@ -102,7 +114,7 @@ impl Outbox {
         let start = cx.lineage.start(queue.id.incarnation);
         let earlier = start.into_iter().flat_map(|start| cx.lineage.before(start));
         let proof_len = match item {
-            Item::Message { .. } if own.is_some() => SHORT_PROOF,
+            Item::Message { .. } if own.is_some() && queue.has_delivered() => SHORT_PROOF,
             Item::Message { .. } => SealedHeader::MAX_FOLLOWS,
             Item::Tombstone(_) | Item::Inquiry => 0,
         };
@@ -124,6 +136,7 @@ impl Outbox {
             Item::Tombstone(_) => (false, false),
         };
         Some(SealedHeader {
+            deadline: None,
             reopens: reopens.then_some(true),
             needs_vouching: needs_vouching.then_some(true),
             settled_below: is_first_unsettled.then(|| self.least_seq(cx.incarnation())),
@@ -191,10 +204,6 @@ impl Outbox {
                 self.queues[at].on_refused(cx, told_of(id));
                 is_refused = true;
             }
-        }
-        // The recipient has been at its mailbox, so what is still held was left since.
-        if is_news && self.has_held() {
-            self.restart_holding(cx);
         }
         if let Some(round) = round.filter(|_| is_refused) {
             self.begin_round(cx, round.route, self.contact.store);

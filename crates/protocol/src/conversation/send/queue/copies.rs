@@ -44,8 +44,7 @@ impl Queue {
 
     /// What it would send next is at the mailbox.
     pub fn is_next_held(&self) -> bool {
-        let next = self.ready.front().map(|message| message.position).or(self.unloaded.first());
-        self.copies().zip(next).is_some_and(|(copies, next)| copies.held.contains(next))
+        self.copies().zip(self.next()).is_some_and(|(copies, next)| copies.held.contains(next))
     }
 
     pub fn is_offered(&self, position: u64) -> bool {
@@ -54,6 +53,10 @@ impl Queue {
 
     pub fn is_delivered(&self, position: u64) -> bool {
         self.rows.delivered.contains(position)
+    }
+
+    pub fn has_delivered(&self) -> bool {
+        self.delivered_below > 0
     }
 
     pub fn reopens(&self, position: u64) -> bool {

@@ -1,0 +1,162 @@
+//! What `held` means, and what stops or must not stop mail that a mailbox has.
+
+use crate::mailboxes::{MAILBOX, THIRD, await_held, day, recipient_away, shift, workload};
+use crate::support::*;
+use splitmesh_lab::sim::{Mail, Reader, Sim};
+use splitmesh_lab::workload::{Action, Node, Priority};
+use splitmesh_protocol::store::{Progress, Reason};
+use std::sync::Arc;
+use std::time::Duration;
+
+fn failed(reason: Reason) -> Option<Progress> {
+    Some(Progress::Failed { reason, maybe_delivered: false })
+}
+
+#[test]
+fn a_member_that_dies_or_stalls_while_its_office_fetches_loses_no_held_mail() {
+    for (member, dies) in (0..3).flat_map(|member| [(member, true), (member, false)]) {
+        let mut sim = recipient_away(&workload());
+        let rows: Vec<usize> = (0..60).map(|nth| sim.send([SENDER, THIRD][nth % 2], RECIPIENT, 20_000)).collect();
+        await_held(&mut sim, &rows);
+        act(&mut sim, [SENDER, THIRD, MAILBOX].map(|which| Action::Stop(office(which))));
+        act(&mut sim, [Action::Start(office(RECIPIENT))]);
+        sim.found_members(RECIPIENT, 3, Duration::from_millis(5));
+        sim.run_for(seconds(20));
+        let seat = (RECIPIENT, member);
+        if dies {
+            sim.kill_member(seat, true)
+        } else {
+            sim.pause_member(seat, true)
+        }
+        act(&mut sim, [Action::Start(office(MAILBOX))]);
+        sim.run_for(seconds(10));
+        sim.drop_from_view(seat);
+        sim.run_for(minutes(2));
+        assert_eq!(sim.readings().len(), rows.len(), "member {member}, dies: {dies}");
+        assert!(sim.breaches().is_empty());
+    }
+}
+
+#[test]
+fn members_leave_held_mail_at_the_mailbox_until_it_has_room() {
+    let mut sim = recipient_away(&workload());
+    sim.set_faults(RECIPIENT, |office| (office.inbox_limit, office.reader) = (Some(1_000_000), Reader::Away));
+    let rows: Vec<usize> = (0..30).map(|nth| sim.send([SENDER, THIRD][nth % 2], RECIPIENT, 100_000)).collect();
+    await_held(&mut sim, &rows);
+    act(&mut sim, [SENDER, THIRD, MAILBOX].map(|which| Action::Stop(office(which))));
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    sim.found_members(RECIPIENT, 3, Duration::from_millis(5));
+    sim.run_for(seconds(20));
+    act(&mut sim, [Action::Start(office(MAILBOX))]);
+    sim.run_for(minutes(5));
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
+    sim.run_for(minutes(2));
+    assert_eq!(sim.readings().len(), rows.len());
+}
+
+#[test]
+fn a_cancel_stops_held_mail_of_any_priority_once_its_sender_is_off() {
+    for priority in [Priority::Urgent, Priority::Normal, Priority::Bulk] {
+        let mut sim = recipient_away(&workload());
+        let mail = Mail { priority, ..Mail::default() };
+        let rows: Vec<usize> = (0..6).map(|_| sim.send_as(SENDER, RECIPIENT, 100, mail)).collect();
+        await_held(&mut sim, &rows);
+        [0, 2, 3, 5].into_iter().for_each(|nth| sim.cancel(rows[nth]));
+        sim.run_for(seconds(10));
+        day(&mut sim);
+        assert_eq!(rows_read(&sim), [rows[1], rows[4]], "{priority:?}");
+        assert_eq!(sim.progress(rows[0]), failed(Reason::Cancelled));
+        assert_no_breach(&mut sim);
+    }
+}
+
+#[test]
+fn held_mail_behind_a_cancelled_message_arrives_though_its_channel_was_long_quiet() {
+    let mut sim = up(&workload());
+    sim.run_for(seconds(10));
+    let first = introduce(&mut sim);
+    for _ in 0..10 {
+        act(&mut sim, [Action::Stop(office(SENDER)), Action::Start(office(SENDER))]);
+        sim.send(SENDER, THIRD, 10);
+        assert!(sim.settle(minutes(1)));
+    }
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    let rows = [2_000_000, 10, 10, 10].map(|bytes| sim.send(SENDER, RECIPIENT, bytes));
+    await_held(&mut sim, &rows);
+    sim.cancel(rows[0]);
+    sim.run_for(seconds(10));
+    shift(&mut sim, RECIPIENT, minutes(1));
+    assert_eq!(rows_read(&sim).into_iter().filter(|row| *row >= rows[0] || *row == first).count(), 4);
+    assert!(sim.wait_of(rows[0]).is_none());
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_deadline_that_passes_while_the_sender_is_off_stops_held_mail() {
+    let mut sim = recipient_away(&workload());
+    let (late, next) = (sim.send_within(SENDER, RECIPIENT, 100, minutes(5)), sim.send(SENDER, RECIPIENT, 100));
+    await_held(&mut sim, &[late, next]);
+    act(&mut sim, [Action::Stop(office(SENDER))]);
+    sim.run_for(minutes(10));
+    day(&mut sim);
+    assert_eq!((rows_read(&sim), sim.progress(late)), (vec![next], failed(Reason::Deadline)));
+    assert_eq!(count_of(&sim, "outbox_rolled_back"), 0);
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn mail_is_held_no_longer_once_its_recipient_or_mailbox_is_revoked() {
+    for revoked in [RECIPIENT, MAILBOX] {
+        let mut sim = recipient_away(&workload());
+        let row = sim.send(SENDER, RECIPIENT, 100);
+        await_held(&mut sim, &[row]);
+        let update = sim.revoke(revoked).unwrap();
+        assert!(sim.hand_over(Node::Office(THIRD), &update));
+        assert!(sim.run_until(minutes(1), |sim| !sim.is_held(row)));
+    }
+}
+
+#[test]
+fn a_recipient_warns_of_held_mail_from_a_key_that_has_ended() {
+    for has_successor in [false, true] {
+        let mut sim = recipient_away(&workload());
+        let row = sim.send(SENDER, RECIPIENT, 100);
+        await_held(&mut sim, &[row]);
+        if has_successor {
+            sim.succeed(SENDER, false).unwrap();
+        } else {
+            let update = sim.revoke(SENDER).unwrap();
+            assert!(sim.hand_over(Node::Office(THIRD), &update));
+        }
+        sim.run_for(minutes(1));
+        shift(&mut sim, RECIPIENT, minutes(1));
+        assert_eq!((sim.readings().len(), count_of(&sim, "held_mail_dropped")), (0, 1));
+    }
+}
+
+fn with_parcel_life(sim: &mut Sim, life: Duration) {
+    for which in [SENDER, MAILBOX] {
+        sim.configure(which, |config| Arc::make_mut(&mut config.tuning).office.parcel_life = life);
+        act(sim, [Action::Stop(office(which)), Action::Start(office(which))]);
+    }
+}
+
+#[test]
+fn an_old_receipt_does_not_put_off_the_renewal_of_held_mail() {
+    let mut workload = workload();
+    workload.offices[SENDER].mailbox = Some(THIRD);
+    let mut sim = recipient_away(&workload);
+    with_parcel_life(&mut sim, minutes(30));
+    let first = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[first]);
+    shift(&mut sim, RECIPIENT, minutes(1));
+    act(&mut sim, [Action::Stop(office(THIRD))]);
+    shift(&mut sim, SENDER, seconds(1));
+    let second = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[second]);
+    sim.run_for(minutes(15));
+    act(&mut sim, [Action::Start(office(THIRD))]);
+    sim.run_for(minutes(17));
+    shift(&mut sim, RECIPIENT, minutes(1));
+    assert_eq!(rows_read(&sim), [first, second]);
+}

@@ -3,10 +3,11 @@
 use crate::client::{Client, OfficeDir};
 use crate::member::{Credentials, Survey};
 use crate::output::{self, say};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanBytes;
 use splitmesh_node::folder::{self, Folder};
-use splitmesh_node::{office, store};
+use splitmesh_node::office;
+use splitmesh_node::store::{self, Lacks};
 use std::fs::File;
 use std::io::{Read, Seek};
 use std::path::PathBuf;
@@ -38,14 +39,22 @@ pub struct RestoreArgs {
 pub fn backup(args: BackupArgs) -> Result<ExitCode> {
     let client = Client::open(&args.office.dir)?;
     let progress = output::spinner("copying the office's data");
-    let bytes = output::create_file(&args.out, |file| {
+    let (bytes, lacks) = output::create_file(&args.out, |file| {
         let bytes = std::io::copy(&mut client.stream("backup", &[])?, file).context("the backup was cut short")?;
         progress.set_message("reading the copy back");
         file.rewind()?;
-        store::verify_backup(file)?;
-        Ok(bytes)
+        Ok((bytes, store::verify_backup(file)?))
     })?;
     drop(progress);
+    ensure!(
+        lacks == Lacks::default(),
+        "wrote {}, but it lacks what is damaged or unreadable on the office's disk: {} bodies, keys or drafts, and {} \
+         stretches of history. The office's log names them. The rest can be restored. Keep your earlier backups, and \
+         check that disk",
+        args.out.display(),
+        lacks.content,
+        lacks.history
+    );
     say!("Wrote and verified {} ({}).", args.out.display(), HumanBytes(bytes));
     say!(
         "It opens only with this office's identity.key or `splitmesh key recovery`'s output: keep one off this machine."
@@ -81,9 +90,9 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
     office::restore(&folder, start.chain(backup), recovery_key.as_ref())?;
     drop(progress);
     if credentials.is_some() {
-        folder.remove_seat()?;
         say!(
-            "It is an office of one machine again. Erase the other members' folders, and make members and scoped tokens afresh."
+            "It is an office of one machine again. Erase the other members' folders, and make members afresh. Make each \
+             scoped token again under its old name: it gets a new secret, and keeps its drafts and sent copies."
         );
     }
     say!("Restored {}. The office can be started now.", folder.data_path().display());

@@ -62,7 +62,7 @@ fn show(finding: &Finding) -> Result<()> {
 }
 
 fn examine(folder: &Folder) -> Result<Vec<Finding>> {
-    if let Err(file) = folder.check_access() {
+    if let Err(file) = folder.check_access().and_then(|()| folder.check_owners_access()) {
         return Ok(vec![Finding::bad("folder", "wrong_owner", file.cause(), file.cure())]);
     }
     let key = folder.identity().context("cannot read the node's key")?.public();

@@ -140,6 +140,9 @@ fn show_office(status: &Status) -> Result<()> {
     if let Some(cause) = &status.roster_error {
         say!("warning: changes to the roster are in force, but not saved: {}", plain(cause));
     }
+    if store.no_room_for_inbox {
+        say!("warning: the disk has no room for incoming mail, which waits at its senders");
+    }
     if let Some(cause) = &store.disk_refusal {
         say!("warning: a message has just been refused for lack of disk: {}", plain(cause));
     }

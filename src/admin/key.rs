@@ -8,6 +8,8 @@ use splitmesh_node::folder::{self, Folder, KeyPlace, Secret};
 use splitmesh_node::office;
 use splitmesh_node::store::DiskKey;
 use splitmesh_roster::{Identity, PublicKey};
+use std::fs::File;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 pub const UNLOCKED_RISK: &str = "the key that encrypts this office's mail lies beside it, in identity.key. That protects \
@@ -79,18 +81,39 @@ impl LockArgs {
             !path.starts_with(std::path::absolute(folder.path())?),
             "a secret inside the folder would protect nothing"
         );
-        let secret = secret_in(&path)?;
+        let secret = secret_in(&path, folder)?;
         Ok(Some((if self.key_file.is_some() { KeyPlace::File(path) } else { KeyPlace::Credential }, secret)))
     }
 }
 
-fn secret_in(path: &Path) -> Result<Secret> {
+/// The secret is durable when this returns, since the key is about to depend on it.
+fn secret_in(path: &Path, folder: &Folder) -> Result<Secret> {
     if !path.try_exists()? {
         let mut secret = [0; 32];
         getrandom::fill(&mut secret)?;
         output::create_file(path, |file| Ok(std::io::Write::write_all(file, hex::encode(secret).as_bytes())?))?;
+        // A stick's file system may have no owners, and then lets the service read it as it is.
+        let _ = folder.give_to_owner(path);
     }
-    Secret::from_file(path)
+    let sync = || {
+        let file = path.canonicalize()?;
+        File::open(&file)?.sync_all()?;
+        file.ancestors()
+            .chain(path.ancestors())
+            .skip(1)
+            .filter_map(|it| File::open(it).ok())
+            .for_each(|it| drop(it.sync_all()));
+        splitmesh_durable::sync_name(&file)
+    };
+    match path.is_file().then(sync) {
+        // A file system that cannot be written has nothing to sync.
+        Some(Err(error))
+            if error.kind() != ErrorKind::InvalidInput && error.kind() != ErrorKind::ReadOnlyFilesystem =>
+        {
+            Err(error).with_context(|| format!("cannot sync {}, so nothing was changed", path.display()))
+        }
+        _ => Secret::from_file(path),
+    }
 }
 
 pub fn run(command: Command) -> Result<Report> {

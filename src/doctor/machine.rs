@@ -14,7 +14,7 @@ use std::io::{self, ErrorKind, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
-/// An office keeps up to 64 MiB in reserve, and a message can be 8 MiB.
+/// For a node that cannot be asked. An office keeps up to 64 MiB in reserve, and a message can be 8 MiB.
 const LEAST_FREE: u64 = 72 << 20;
 
 pub fn secrets(folder: &Folder) -> Result<Finding> {
@@ -92,17 +92,19 @@ fn judge_disk(free: u64, trial: Option<io::Error>, store: Option<&StoreStatus>) 
     let no_room =
         matches!(trial.as_ref().map(io::Error::kind), Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
     let refusal = store.and_then(|store| store.disk_refusal.clone());
-    let is_full = free < LEAST_FREE || no_room || refusal.is_some() || store.is_some_and(|store| store.disk_full);
+    let is_full = no_room || store.map_or(free < LEAST_FREE, StoreStatus::lacks_disk);
     let error = refusal.or(store.and_then(|store| store.write_error.clone())).or(trial.map(|error| error.to_string()));
     if is_full {
-        let cause = error.map(|error| format!("; {error}")).unwrap_or_default();
+        let closed = store.filter(|store| store.no_room_for_inbox).map(|_| "incoming mail waits at its senders".into());
+        let cause = error.or(closed).map(|error| format!("; {error}")).unwrap_or_default();
         let detail = format!("the disk or its quota is full, or nearly so ({} free{cause})", HumanBytes(free));
         let advice = "Free some space, outside the node's folder. It resumes by itself, with its backlog intact.";
         return Finding::bad("disk", "disk_full", detail, advice);
     }
     match error {
         Some(error) => {
-            let advice = "Check the folder's owner, its quota, the mount and the disk's health.";
+            let advice = "Check the folder's owner, its quota, the mount and the disk's health. If the database is \
+                          malformed, take a backup and restart the office, which mends what it can.";
             Finding::bad("disk", "disk_error", format!("writing fails: {error}"), advice)
         }
         None => Finding::good("disk", format!("{} free", HumanBytes(free))),
@@ -156,7 +158,7 @@ fn silent(folder: &Folder, role: &str, setting: &str, address: SocketAddr, seen:
             Finding::bad("process", "bad_address", detail, format!("Change `{setting}` in settings.toml."))
         }
         _ => {
-            let advice = format!("Start it: splitmesh {role} --dir {}", folder.path().display());
+            let advice = format!("Start it, as the folder's owner: splitmesh {role} --dir {}", folder.path().display());
             Finding::bad("process", "not_running", format!("the {role} is not running"), advice)
         }
     }

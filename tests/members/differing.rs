@@ -2,18 +2,21 @@
 
 use super::*;
 
-/// Flips a bit of the one entry in the index of idempotency keys, so that the key is not found. No checksum covers it.
+/// Flips a bit of the one entry in each index of idempotency keys, so that the key is not found. No checksum covers them.
 fn flip_a_bit_in_the_index_of_keys(member: &Office) {
     let path = member.dir.join("data/store.db");
     let db = rusqlite::Connection::open(&path).unwrap();
     let number = |sql: &str| db.query_row(sql, [], |row| row.get::<_, i64>(0)).unwrap() as usize;
     let page_size = number("PRAGMA page_size");
-    let page = (number("SELECT rootpage FROM sqlite_schema WHERE name = 'keys_by_prefix'") - 1) * page_size;
+    let root = |index| number(&format!("SELECT rootpage FROM sqlite_schema WHERE name = '{index}'"));
+    let pages = ["keys_by_prefix", "keys_by_prefix_again"].map(|index| (root(index) - 1) * page_size);
     db.close().unwrap();
     let mut bytes = fs::read(&path).unwrap();
-    // A leaf's first cell: its length, a header of three bytes, and then the key's prefix.
-    let cell = page + usize::from(u16::from_be_bytes([bytes[page + 8], bytes[page + 9]]));
-    bytes[cell + 5] ^= 1;
+    for page in pages {
+        // A leaf's first cell: its length, a header of three bytes, and then the key's prefix.
+        let cell = page + usize::from(u16::from_be_bytes([bytes[page + 8], bytes[page + 9]]));
+        bytes[cell + 5] ^= 1;
+    }
     fs::write(&path, bytes).unwrap();
 }
 

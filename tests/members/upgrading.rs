@@ -1,4 +1,4 @@
-//! The folders that members of version 0.3.0 left. `released/make.py` says what is in them.
+//! The folders that members of earlier versions left. `released/make.py` says what is in them.
 
 use super::*;
 use std::process::Command;
@@ -36,11 +36,20 @@ fn assert_files(office: &Office, names: &[&str]) {
 }
 
 #[test]
-fn members_of_the_last_release_open_whole_and_can_then_lose_a_disk() {
+fn members_of_version_0_3_open_whole_and_can_then_lose_a_disk() {
+    open_whole_and_lose_a_disk("0.3.0");
+}
+
+#[test]
+fn members_of_version_0_4_open_whole_and_can_then_lose_a_disk() {
+    open_whole_and_lose_a_disk("0.4.0");
+}
+
+fn open_whole_and_lose_a_disk(version: &str) {
     if std::env::var_os(IN_NAMESPACE).is_none() {
         return run_again_in_a_namespace();
     }
-    let (dir, fixture) = (tempfile::tempdir().unwrap(), "tests/members/released/network.tar.gz");
+    let (dir, fixture) = (tempfile::tempdir().unwrap(), format!("tests/members/released/{version}.tar.gz"));
     let mut unpack = Command::new("tar");
     unpack.arg("-xzf").arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(fixture)).arg("-C").arg(dir.path());
     common::run(&mut unpack, b"").ok();

@@ -7,11 +7,18 @@ use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
 use crate::replica::{Boxing, Replica, Transfer};
 use crate::status::Status;
+use crate::storage::{
+    LOG,
+    segment::Segments,
+    unapplied::{self, Standing},
+};
 use crate::system::{Folder, Server, Sockets, ThisMachine};
 use crate::tuning::Tuning;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use std::io;
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -22,9 +29,19 @@ use tokio::sync::{mpsc, oneshot, watch};
 pub fn found(config: &Config, now: Duration) -> Result<()> {
     let disk = Arc::new(Folder::open(&config.dir)?);
     let founding = member::found(&config.seat, &config.disk_key, disk, Arc::new(ThisMachine), now);
-    // On a thread of its own, since the caller may be on a runtime.
-    let run = || Builder::new_current_thread().build()?.block_on(founding);
-    Ok(thread::scope(|scope| scope.spawn(run).join()).expect("founding does not panic")?)
+    Ok(run_aside(founding)?)
+}
+
+/// For a stopped member, whose log is in `dir` and whose replica has that checkpoint.
+pub fn standing(dir: &Path, disk_key: &[u8; 32], checkpoint: &[u8]) -> io::Result<Standing> {
+    let segments = Segments::new(Arc::new(Folder::open(dir)?), Arc::new(ThisMachine), disk_key, LOG);
+    run_aside(unapplied::standing(&segments, checkpoint))
+}
+
+/// On a thread of its own, since the caller may be on a runtime.
+fn run_aside<T: Send>(work: impl Future<Output = io::Result<T>> + Send) -> io::Result<T> {
+    let run = || Builder::new_current_thread().build()?.block_on(work);
+    thread::scope(|scope| scope.spawn(run).join()).expect("work on the log does not panic")
 }
 
 /// Dropping the last clone ends the member at once, as a crash would.

@@ -23,6 +23,7 @@ mod tuning;
 
 pub use config::{Config, Connector, Dial, MemberId, PeerCheck, Seat, Socket, Wrap};
 pub use error::{Error, NotServing, ProposeError, Result};
-pub use group::{Group, found};
+pub use group::{Group, found, standing};
 pub use replica::{Delivery, Digest, Holdings, Progress, Replica, Transfer, View};
 pub use status::{Member, Phase, Role, Status};
+pub use storage::unapplied::Standing;

@@ -3,4 +3,8 @@
 mod archive;
 pub mod log;
 pub mod segment;
+pub mod unapplied;
 pub mod wal;
+
+/// How the names of the log's segments end.
+pub const LOG: &str = ".log";

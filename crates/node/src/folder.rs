@@ -12,9 +12,8 @@ use anyhow::{Context, Result, bail, ensure};
 use splitmesh_durable::Access;
 use splitmesh_group::Seat;
 use splitmesh_roster::{Identity, OwnFile, Roster};
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -132,6 +131,13 @@ impl Folder {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
+    /// A command that was cut off may have left the key in the clear.
+    pub fn erase_abandoned_drafts(&self) {
+        if let Err(error) = splitmesh_durable::erase_abandoned_drafts(&self.path) {
+            tracing::warn!(%error, "cannot erase the files `.splitmesh-*` that a command left in this folder");
+        }
+    }
+
     pub fn create_token(&self) -> Result<String> {
         let token = hex::encode(store::random::<32>()?);
         create_private(&self.token_path(), &format!("{token}\n"))?;
@@ -202,7 +208,7 @@ impl Folder {
 fn create_private(path: &Path, text: &str) -> Result<()> {
     let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let create = || -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        splitmesh_durable::create_folder(dir)?;
         splitmesh_durable::create(path, Access::Private, |file| file.write_all(text.as_bytes()))
     };
     match create() {

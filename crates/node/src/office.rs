@@ -1,6 +1,6 @@
 //! The office process: the protocol's [`Office`] with a disk, links and an HTTP API around it.
 
-use crate::api;
+use crate::api::{self, TokenFiles};
 use crate::folder::Folder;
 use crate::member::{self, Member};
 use crate::net::{Clock, LinkThreads, Links, Notices, Proxy, Tcp, Transport};
@@ -9,7 +9,7 @@ use crate::runtime::{
     fit_heap_to,
 };
 use crate::settings::OfficeSettings;
-use crate::store::{self, DiskKey, Error, Limits, Owner, Reader, Store};
+use crate::store::{self, DiskKey, Error, Limits, Owner, Reader, Restored, Store};
 use crate::traffic::{Accountant, Traffic};
 use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::Mutex;
@@ -41,6 +41,7 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let folder = Folder::at(dir);
     folder.check_access()?;
     let _lock = folder.lock_patiently()?;
+    folder.erase_abandoned_drafts();
     let (identity, roster) = (folder.identity()?, folder.roster()?);
     let settings: OfficeSettings = folder.settings()?;
     let proxy = Proxy::choose(settings.proxy.as_deref())?;
@@ -107,8 +108,11 @@ impl Process {
         let (data, key) = (folder.data_path(), DiskKey::of(identity));
         let owner = Owner { network: roster.network(), office: *id };
         let explain = |error: Error| {
-            let advice =
-                "unless the disk is at fault, move that folder aside: the member then gets a copy from the others";
+            if !matches!(error, Error::Damaged(_) | Error::Unreadable(_)) {
+                return explain(error, &data);
+            }
+            let advice = "unless the disk is at fault, move that folder aside and keep it: the member then gets a copy \
+                          from the others. If there are none, restore a backup";
             anyhow::Error::new(error).context(format!("cannot use the store in {} ({advice})", data.display()))
         };
         let own_id = seat.member;
@@ -187,30 +191,40 @@ impl Process {
     }
 }
 
-/// Fills the stopped office's empty data folder. A backup that was made under another key needs that one's `recovery_key`.
+/// Fills the stopped office's empty data folder, and makes it a plain office. A backup that was made under another
+/// key needs that one's `recovery_key`.
 pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey>) -> Result<()> {
     let advice = "if this office is the successor of the one that made the backup, give `--recovery-key`";
-    change_data(folder, advice, |dir, owner, key| store::restore(backup, dir, owner, key, recovery_key))
+    change_data(folder, advice, |dir, owner, key| {
+        let restored = Restored::from(backup, dir, owner, key, recovery_key)?;
+        TokenFiles::of(folder).reserve_those_of(&restored)?;
+        // As a member, it would take the backup's records of tokens for the living ones.
+        if folder.seat()?.is_some() {
+            folder.remove_seat()?;
+        }
+        Ok(restored.put_in_place()?)
+    })
 }
 
 /// Takes over the data folder of a former key.
 pub fn adopt(folder: &Folder, recovery_key: &DiskKey) -> Result<()> {
     change_data(folder, "the recovery key is not this data's", |dir, owner, key| {
-        store::rekey(dir, owner, key, recovery_key)
+        store::rekey(dir, owner, key, recovery_key)?;
+        Ok(ShareFiles::erase_all(dir)?)
     })
 }
 
 fn change_data(
     folder: &Folder,
     advice_on_wrong_key: &'static str,
-    change: impl FnOnce(&Path, Owner, &DiskKey) -> store::Result<()>,
+    change: impl FnOnce(&Path, Owner, &DiskKey) -> Result<()>,
 ) -> Result<()> {
     let _lock = folder.lock().context("stop the office first")?;
     let (identity, roster) = (folder.identity()?, folder.roster()?);
     let owner = Owner { network: roster.network(), office: office_id(identity.public(), &roster)? };
     match change(&folder.data_path(), owner, &DiskKey::of(&identity)) {
-        Err(error @ Error::WrongKey) => Err(error).context(advice_on_wrong_key),
-        changed => changed.map_err(anyhow::Error::new).and_then(|()| folder.give_data_to_owner()),
+        Err(error) if matches!(error.downcast_ref(), Some(Error::WrongKey)) => Err(error.context(advice_on_wrong_key)),
+        changed => changed.and(folder.give_data_to_owner()),
     }
 }
 

@@ -9,6 +9,7 @@
 //! One thread owns the [`Store`] and changes it a [`Commit`] at a time. Others look through a [`Reader`].
 
 mod backup;
+mod bad_sectors;
 mod bodies;
 mod body_disk;
 mod cipher;
@@ -21,11 +22,14 @@ mod effects;
 mod error;
 mod filter;
 mod gained;
+pub(crate) mod group_log;
 mod history;
 mod integrity;
 mod keys;
 mod leases;
+mod mend;
 mod outbox_reading;
+mod pieces;
 mod placed;
 mod prune;
 mod reader;
@@ -34,8 +38,10 @@ mod recover;
 mod rekey;
 mod repeated_bodies;
 mod replica;
+mod restore;
 mod rows;
 mod shared_bodies;
+mod snapshot;
 mod spares;
 mod syncer;
 mod tables;
@@ -46,7 +52,7 @@ mod write_behind;
 #[cfg(test)]
 mod tests;
 
-pub use backup::{Backups, restore, verify_backup};
+pub use backup::{Backups, Lacks, verify_backup};
 pub use bodies::Pins;
 pub use body_disk::BodyDisk;
 pub use cipher::DiskKey;
@@ -64,8 +70,10 @@ pub use placed::{
 pub use reader::{HistoryUse, InboxFilter, Reader};
 pub use recover::FIRST_STORE_MARK;
 pub use rekey::rekey;
+pub use restore::Restored;
 pub use rows::Owner;
 pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};
+pub use snapshot::Snapshot;
 pub use syncer::Syncer;
 pub use upkeep::Upkeep;
 
@@ -82,7 +90,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 /// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
-const COMMITS_TO_CHECKPOINT: u64 = 36;
+const COMMITS_TO_CHECKPOINT: u64 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -107,6 +115,7 @@ enum Role {
 
 pub struct Store {
     dir: PathBuf,
+    key: DiskKey,
     role: Role,
     limits: Limits,
     clock: Clock,
@@ -126,6 +135,9 @@ pub struct Store {
     /// The number of the last commit before the latest checkpoint.
     checkpointed: u64,
     doubt: Option<commit::Doubt>,
+    /// The padding of a commit is written after its sync, and later commits count only if it is on the disk. So after a
+    /// sync that may have failed and dropped it, the log is written again before the next commit.
+    is_log_in_doubt: bool,
 }
 
 impl Store {
@@ -174,7 +186,13 @@ impl Store {
     }
 
     pub fn backups(&self) -> Backups {
-        Backups::new(self.dir.clone(), self.db.cipher.clone(), self.pins.clone(), self.history_watchers.clone())
+        Backups::new(
+            self.dir.clone(),
+            self.key.clone(),
+            self.db.cipher.clone(),
+            self.pins.clone(),
+            self.history_watchers.clone(),
+        )
     }
 
     pub fn load(&self, request: &Load) -> Result<Loaded> {
@@ -191,7 +209,8 @@ impl Store {
     pub fn checkpoint(&mut self) {
         self.checkpointed = self.totals.commits;
         // If this fails the log only grows, and a commit that then has no room reports it.
-        let _ = self.db.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
+        let copied = self.db.execute_batch("PRAGMA wal_checkpoint(PASSIVE)").map_err(Error::from);
+        self.is_log_in_doubt |= copied.is_err_and(|error| !error.is_lack_of_room());
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {

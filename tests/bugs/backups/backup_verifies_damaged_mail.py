@@ -1,4 +1,3 @@
-# Expected to fail: the verified backup lacks
 """`backup` says "Wrote and verified" of a copy in which queued mail and a draft cannot be read, and gives no sign of
 that.
 

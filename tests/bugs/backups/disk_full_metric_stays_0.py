@@ -1,4 +1,3 @@
-# Expected to fail: while splitmesh_disk_full was 0
 """Sends are refused with 507 `disk_full`, and the metric `disk_full` and the status say that they are not.
 
 --control: the disk is filled further, to below the reserve.

@@ -1,4 +1,3 @@
-# Expected to fail: were neither delivered nor failed
 """An upgrade from 0.2 is killed late. The operator goes back to the old version, which starts and accepts mail. The
 next upgrade then overwrites that store with the stale copy from the first attempt.
 

@@ -1,4 +1,3 @@
-# Expected to fail: no token opens the draft
 """A restore of an office of members leaves the drafts and sent copies of its scoped tokens out of everybody's reach.
 
 --control: the same with an office of one machine.

@@ -1,4 +1,3 @@
-# Expected to fail at times: never arrived, though no disk was lost
 """Two of four members are away for a while, and come back with sound disks. The snapshots that they take overwrite
 their files of bodies, because one body from before the office grew has not been adopted. Mail that only they held
 is lost.

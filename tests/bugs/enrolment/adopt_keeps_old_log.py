@@ -1,4 +1,3 @@
-# Expected to fail: as the former key wrote them
 """`key adopt` of a member's data leaves the members' log in the successor's folder, still under the former key, also
 after a start. Control: the former office never had members.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: the successor answers 404
 """Three members are stopped one after another for a change of key, and the last two accept mail meanwhile. `key adopt`
 takes the first one's data with no word, and the successor has no record of that mail. Control: the mail is accepted
 at all three, and a backup is restored.

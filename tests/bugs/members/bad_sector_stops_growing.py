@@ -1,4 +1,3 @@
-# Expected to fail: no new member serves
 """One unreadable sector in `bodies` keeps an office from ever growing, and so from leaving its failing disk (P101,
 P102).
 

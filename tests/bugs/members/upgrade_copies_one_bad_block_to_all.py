@@ -1,4 +1,3 @@
-# Expected to fail at times: failed/corrupt
 """Upgrading members of 0.3 replaces two good copies of a body by the one that is bad (P142, P97).
 
 Three members of 0.3 each hold all of 20 waiting messages. They are stopped one after another while mail is still
@@ -15,7 +14,16 @@ import time
 from rig.group import Group
 from rig.office import digest
 from rig.program import release
-from rig.verdict import CONTROL, run, say
+from rig.verdict import CONTROL, run, say, until
+
+
+def go_on_without_old_logs(members):
+    """Follows the advice of those that refuse to start, and says whether all serve."""
+    for member in members:
+        if member.is_dead() and member.said("only version 0.3 can apply"):
+            (member.data / "group").rename(member.dir / "group.aside")
+            member.launch()
+    return all(member.serves() for member in members)
 
 
 def test():
@@ -43,6 +51,7 @@ def test():
     before = [member.said("taking a snapshot") for member in net.members]
     for member in net.members:
         member.launch()
+    until(lambda: go_on_without_old_logs(net.members), 90, "the members do not serve")
     say("upgraded; failures_to_spare:", net.healthy()["failures_to_spare"])
     say(
         "took a snapshot:",

@@ -1,4 +1,3 @@
-# Expected to fail at times: with no failure reported
 """The upgrade drops the log of 0.3, so accepted mail that only one member had applied has a single copy (P97, P142).
 
 Three members of 0.3 are stopped one after another while mail is being sent at member 3 (member 2 with SIGKILL, the
@@ -14,7 +13,7 @@ import time
 
 from rig.group import Group
 from rig.program import release
-from rig.verdict import CONTROL, run, say, until
+from rig.verdict import CONTROL, need, run, say, until
 
 
 def test():
@@ -46,6 +45,15 @@ def attempt():
     shutil.rmtree(third.data)
     for member in net.members:
         member.launch(released if CONTROL else None)
+    until(lambda: second.is_dead() or all(member.serves() for member in net.members), 60, "the members do not start")
+    if second.is_dead():
+        need(second.said("only version 0.3 can apply"), second.last_words())
+        # As docs/members.md says.
+        for upgraded in first, third:
+            upgraded.stop()
+            upgraded.data.rename(upgraded.dir / "data.aside")
+        for member in net.members:
+            member.launch(released)
     until(lambda: all(member.serves() for member in net.members), 60, "the members do not serve")
     unknown = [id for id in accepted if first.call("GET", f"/v1/messages/{id}")[0] == 404]
     say(len(unknown), "of", len(accepted), "accepted messages are unknown")

@@ -1,4 +1,3 @@
-# Expected to fail at times: give 404 at the successor
 """`key adopt` of the data of a lone member, after a power cut, drops the mail that only the members' log held. It also
 leaves that log, under the former key, in the successor's folder.
 
@@ -14,7 +13,7 @@ import time
 
 from rig.network import Network
 from rig.power import Disk
-from rig.program import must
+from rig.program import cli, must
 from rig.verdict import CONTROL, need, run
 
 
@@ -53,12 +52,17 @@ def test():
     shutil.rmtree(successor.data)
     successor.token = (successor.dir / "token").read_text().strip()
     (hub.data).rename(successor.data)
-    print(must("key", "adopt", "--dir", successor.dir, "--recovery-key", recovery))
+    adopt = ("key", "adopt", "--dir", successor.dir, "--recovery-key", recovery)
+    if (refusal := cli(*adopt)).returncode:
+        need(not CONTROL and "start that member once" in refusal.err, refusal.err)
+        successor.data.rename(hub.data)
+        hub.start()
+        hub.stop()
+        hub.data.rename(successor.data)
+        must(*adopt)
+    if (successor.data / "group").exists():
+        return "the members' log stays in the successor's folder"
     successor.start()
-    print(
-        "left in data/group:",
-        {it.name: len(it.read_bytes().rstrip(b"\0")) for it in successor.dir.glob("data/group/*")},
-    )
     lost = [id for id in accepted if successor.call("GET", f"/v1/messages/{id}")[0] == 404]
     need(len(accepted) >= 10, "too little was accepted")
     return (

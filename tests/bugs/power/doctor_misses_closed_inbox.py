@@ -1,4 +1,3 @@
-# Expected to fail: the office takes no mail
 """An office's disk is too full for it to take any mail. Its `doctor`, its status and the fleet view all say that it is
 well.
 

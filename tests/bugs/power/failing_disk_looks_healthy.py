@@ -1,4 +1,3 @@
-# Expected to fail: 25 sends in 25 s got
 """Every write and sync of an office fails with EIO, so it refuses every send. Its status, log and fleet report show
 nothing.
 

@@ -1,4 +1,3 @@
-# Expected to fail: a revoked token reads mail again
 """A `restore` at a lone member is cut off while it rebuilds, and the machine starts the office again, as systemd does
 after a power cut. It serves the backup as a member, with the tokens that have since been revoked. --control: the
 restore ends.
@@ -7,7 +6,7 @@ restore ends.
 from rig.disks import faulty
 from rig.network import Network
 from rig.program import cli, must
-from rig.verdict import CONTROL, run, until, within
+from rig.verdict import CONTROL, need, run, until, within
 
 
 def test():
@@ -23,8 +22,9 @@ def test():
     must("token", "revoke", "--dir", hub.dir, "stolen")
     hub.stop()
     (hub.data).rename(hub.dir / "data.old")
-    cut_off = {} if CONTROL else faulty(hub.dir, at=1, kind="kill", only="data/rebuilt/bodies")
-    print("restore: exit", cli("restore", "--dir", hub.dir, net.home / "backup", **cut_off).returncode)
+    cut_off = {} if CONTROL else faulty(hub.dir, at=1, kind="kill", only="data/restoring/rebuilt/bodies")
+    restored = cli("restore", "--dir", hub.dir, net.home / "backup", **cut_off)
+    need((restored.returncode == 0) == CONTROL, f"the restore exited {restored.returncode}")
     process = hub.launch()
     within(lambda: process.poll() is not None or hub.serves(), 20)
     if (got := stolen.call("GET", f"/v1/inbox/{id}"))[0] == 200:

@@ -1,4 +1,3 @@
-# Expected to fail: in the locked folder opens its mail
 """A `key unlock` that is cut off leaves the key in the clear in a hidden file. `doctor` says that the key is locked,
 and a later `key lock` says so too, but the folder alone opens the mail. --control: the unlock is not cut off.
 """

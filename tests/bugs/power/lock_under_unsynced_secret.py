@@ -1,4 +1,3 @@
-# Expected to fail: does not unlock
 """`key lock` makes the locked key durable and erases the clear one, but does not sync the secret that it was given.
 After a power cut (or once the stick is pulled) nothing opens the office. --control: the secret was synced
 beforehand.

@@ -1,4 +1,3 @@
-# Expected to fail: still holds these bytes
 """A member's `data` is a volume of its own, so it has root's `lost+found`. `member remove` says that the member erases
 its mail. The member stops at that folder and erases nothing that is listed after it, at this start and at every
 later one.

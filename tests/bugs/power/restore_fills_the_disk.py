@@ -1,4 +1,3 @@
-# Expected to fail: and sends get 507
 """A backup of 22 KB is restored on an empty disk of 128 MiB. The office's first start fills that disk with zeros. It
 then refuses every send for good, though it holds no mail any more.
 

@@ -1,4 +1,3 @@
-# Expected to fail: the service cannot start for root's files
 """`sudo splitmesh doctor`, as docs/operations.md gives it, cannot see `wrong_owner`, and advises the command that
 causes it.
 

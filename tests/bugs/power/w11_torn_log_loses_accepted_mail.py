@@ -1,4 +1,3 @@
-# Expected to fail: accepted messages are gone
 """A power cut tears the one block of store.db-wal that was being written, and mail that had got 202 is gone with no
 sign (W11).
 

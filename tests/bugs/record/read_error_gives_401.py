@@ -1,4 +1,3 @@
-# Expected to fail: never revoked got 401
 """One member's disk fails its reads for a moment. A valid scoped token must not be told 401, which programs and the
 page take to mean that it was revoked (P46, P55; docs/store.md: a failed read is 500).
 """

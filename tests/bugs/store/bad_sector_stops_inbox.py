@@ -1,4 +1,3 @@
-# Expected to fail: though two are sound
 """One sector of one received message cannot be read. It is never fetched again, and the whole inbox cannot "
 "be listed."""
 

@@ -1,4 +1,3 @@
-# Expected to fail: sound messages are stuck
 """One sector of a queued message cannot be read. No mail of that priority reaches that recipient again, in any
 channel.
 """

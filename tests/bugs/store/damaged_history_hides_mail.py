@@ -1,4 +1,3 @@
-# Expected to fail: new mail is missing from
 """One bit of one old block of history is flipped. Lists of newer mail, and the staff page's inbox, then fail."""
 
 import contextlib

@@ -1,4 +1,3 @@
-# Expected to fail: disk_error
 """One sector of the table of idempotency keys is zeroed. The office starts, and refuses every keyed send for good."""
 
 import collections

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes network.tar.gz with the binary of version 0.3.0: make.py SPLITMESH SCRATCH.
+"""Makes VERSION.tar.gz with the binary of that version: make.py SPLITMESH SCRATCH VERSION.
 
 Member 3 is stopped early and so is behind. The others are killed. Each body is its file name, repeated.
 """
@@ -50,5 +50,5 @@ for member in hub["members"][:2]:
     os.kill(member["pid"], signal.SIGKILL)
 network.terminate()
 network.wait()
-fixture = Path(__file__).parent / "network.tar.gz"
+fixture = Path(__file__).parent / f"{sys.argv[3]}.tar.gz"
 subprocess.run(["tar", "-czf", fixture, "--owner=0", "--group=0", "--exclude=logs", "-C", scratch, "."], check=True)

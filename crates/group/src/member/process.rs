@@ -15,6 +15,7 @@ use crate::net::wire::{Hello, Speaker};
 use crate::raft::Raft;
 use crate::replica::AnyReplica;
 use crate::status::{Phase, Status};
+use crate::storage::LOG;
 use crate::storage::log::Log;
 use crate::storage::segment::Segments;
 use crate::storage::wal::{Base, Change, Wal};
@@ -29,7 +30,6 @@ use std::time::Duration;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
 
-const LOG: &str = ".log";
 const ARCHIVE: &str = ".archive";
 /// Version 0.3 kept bodies in such files until they were applied.
 const SPOOL: &str = ".spool";

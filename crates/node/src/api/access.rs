@@ -18,19 +18,25 @@ pub struct Access {
 
 impl Access {
     pub fn of(tokens: &Arc<Tokens>, secret: &str) -> Result<Self> {
-        let scoped = if tokens.is_own(secret) { None } else { Some(tokens.find(secret).ok_or_else(unauthorized)?) };
+        let scoped = if tokens.is_own(secret) {
+            None
+        } else {
+            Some(tokens.find(secret).map_err(unchecked)?.ok_or_else(unauthorized)?)
+        };
         Ok(Self { scoped: scoped.map(Arc::new), tokens: tokens.clone() })
     }
 
     /// Fails if the token has been revoked since the request began.
     pub fn confirm(&self) -> Result<()> {
-        self.scoped.as_ref().is_none_or(|token| self.tokens.still_has(token)).then_some(()).ok_or_else(unauthorized)
+        let is_in_force = self.scoped.as_ref().map_or(Ok(true), |token| self.tokens.still_has(token));
+        is_in_force.map_err(unchecked)?.then_some(()).ok_or_else(unauthorized)
     }
 
     pub fn permit(&self) -> Result<Permit> {
         self.scoped
             .as_ref()
-            .map_or(Some(Permit::Unconditional), |token| self.tokens.permit(token))
+            .map_or(Ok(Some(Permit::Unconditional)), |token| self.tokens.permit(token))
+            .map_err(unchecked)?
             .ok_or_else(unauthorized)
     }
 
@@ -109,6 +115,12 @@ impl<S: Sync> FromRequestParts<S> for Access {
 
 fn forbidden(message: impl Into<String>) -> Error {
     Error::new(Code::Forbidden, message)
+}
+
+/// The cause is only logged, since whoever asks may be a stranger.
+pub(super) fn unchecked(error: anyhow::Error) -> Error {
+    tracing::error!(error = format!("{error:#}"), "cannot check a token");
+    Error::new(Code::Internal, "the office cannot read its tokens just now: try again")
 }
 
 fn unauthorized() -> Error {

@@ -49,8 +49,11 @@ impl Source for Ledgers {
     async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<AuditEntry>> {
         // A ledger is some kilobytes of JSON.
         let asked = asked.min(50);
-        let rows =
-            self.0.office.reader().list_sent(Filter { after, with_parcels: true, ..Filter::default() }, asked)?;
+        let rows = self
+            .0
+            .office
+            .reader()
+            .list_sent(Filter { after, with_parcels: true, needs_all: true, ..Filter::default() }, asked)?;
         let views = messages::views(&self.0, &rows).await?;
         let entries = rows.iter().zip(views).filter_map(|(row, view)| self.entry(row, view).transpose());
         let items = entries.collect::<Result<_>>()?;

@@ -46,7 +46,7 @@ impl BulletinId {
     fn rows(&self, api: &Api) -> Result<Vec<SentRow>> {
         let Self { incarnation, first, last } = *self;
         let most = api.office.roster().offices().count();
-        let filter = Filter { after: first.checked_sub(1), ..Filter::default() };
+        let filter = Filter { after: first.checked_sub(1), needs_all: true, ..Filter::default() };
         let mut rows =
             api.office.reader().list_sent(filter, most.min(last.saturating_sub(first).saturating_add(1) as usize))?;
         rows.retain(|row| row.order <= last && row.id.incarnation == incarnation);

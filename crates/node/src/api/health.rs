@@ -67,7 +67,7 @@ fn health_of(status: &Status) -> Health {
         uncollected: store.inbox_messages,
         safe_plan: office.can_send,
         disk_free_bytes: store.disk_free_bytes,
-        disk_full: store.disk_full,
+        disk_full: store.lacks_disk(),
         disk_failing: store.write_error.is_some(),
         budget_spent: Some(status.traffic.budget_spent),
     }

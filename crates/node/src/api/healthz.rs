@@ -31,7 +31,10 @@ pub async fn answer(
     let mut headers = None;
     if let Ok(Query(Challenge { challenge, token })) = query {
         let end_of_lookup = Instant::now() + LOOKUP_TIME;
-        let key = api.tokens.proof_key(token.as_deref());
+        let key = match api.tokens.proof_key(token.as_deref()) {
+            Ok(key) => key,
+            Err(error) => return super::access::unchecked(error).into_response(),
+        };
         if token.is_some() {
             sleep_until(end_of_lookup).await;
         }

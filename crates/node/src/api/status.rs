@@ -9,6 +9,7 @@ use crate::net::Notices;
 use crate::traffic::TrafficStatus;
 use axum::Json;
 use splitmesh_protocol::{OfficeStatus, OperatorStatus};
+use splitmesh_sharing::MAX_BODY;
 
 const OUTBOX_FULL: &str = "the outbox is full: wait for mail to be delivered, cancel some, or raise its limits";
 
@@ -78,6 +79,11 @@ async fn store_status(api: &Api) -> Result<StoreStatus> {
     let reader = api.office.reader();
     let (totals, disk, history) = (reader.totals()?, reader.disk()?, reader.history_use()?);
     let stall = api.office.signals.stall.borrow().clone();
+    let refusal = api.office.signals.disk_refusal();
+    let (disk_refusal, failure) =
+        (refusal.clone().filter(|it| it.is_lack_of_room), refusal.filter(|it| !it.is_lack_of_room));
+    // A disk that fills comes to rest with room for less than the next message.
+    let next_message = if disk_refusal.is_some() { MAX_BODY as u64 } else { 0 };
     Ok(StoreStatus {
         outbox_messages: totals.header.outbox_messages,
         outbox_bytes: totals.header.outbox_bytes,
@@ -88,12 +94,20 @@ async fn store_status(api: &Api) -> Result<StoreStatus> {
         history_limit_bytes: history.limit_bytes,
         history_forgotten_early: history.forgotten_early,
         disk_free_bytes: disk.free,
-        disk_full: !disk.can_accept(0) || stall.as_ref().is_some_and(|stall| stall.is_lack_of_room),
-        write_error: stall.map(|stall| stall.cause),
-        disk_refusal: api.office.signals.disk_refusal(),
+        disk_full: !disk.can_accept(next_message) || stall.as_ref().is_some_and(|stall| stall.is_lack_of_room),
+        no_room_for_inbox: disk.inbox_room() < MAX_BODY as u64,
+        write_error: stall.or(failure).map(|stall| stall.cause),
+        disk_refusal: disk_refusal.map(|refusal| refusal.cause),
         outbox_full,
         outbox_refusal: api.office.outbox_room.refusal(),
     })
+}
+
+impl StoreStatus {
+    /// Whether sends or incoming mail are refused for that cause. The metric, `doctor` and the fleet all go by this.
+    pub fn lacks_disk(&self) -> bool {
+        self.disk_full || self.disk_refusal.is_some() || self.no_room_for_inbox
+    }
 }
 
 pub async fn metrics(api: &Api) -> Result<Metrics> {
@@ -186,6 +200,11 @@ fn store_metrics(metrics: &mut Metrics, store: &StoreStatus) {
         .gauge("splitmesh_history_limit_bytes", "The limit on that space.", store.history_limit_bytes)
         .counter("splitmesh_history_forgotten_early_total", "Ledgers that it cut short.", store.history_forgotten_early)
         .gauge("splitmesh_disk_free_bytes", "Free space on the store's disk.", store.disk_free_bytes)
-        .gauge("splitmesh_disk_full", "1 while new messages are refused for lack of disk.", u32::from(store.disk_full))
+        .gauge(
+            "splitmesh_disk_full",
+            "1 while mail is refused for lack of disk, either way.",
+            u32::from(store.lacks_disk()),
+        )
+        .gauge("splitmesh_disk_failing", "1 while writes to the disk fail.", u32::from(store.write_error.is_some()))
         .counter("splitmesh_commits_total", "Commits in the life of the store.", store.commits);
 }

@@ -49,7 +49,8 @@ pub struct Scope {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Record {
-    sha256: Digest,
+    /// `None` after a restore, until the token is made again.
+    sha256: Option<Digest>,
     /// Random. A token of version 0.3 has none, and owns what is filed under its bare name.
     id: Option<String>,
     can: BTreeSet<Right>,
@@ -58,17 +59,18 @@ struct Record {
 }
 
 impl Record {
-    /// A new token's secret, and what is kept of it.
-    fn mint(name: &str, Scope { can, channels, outbox_mb }: Scope, is_taken: bool) -> Result<(String, Self)> {
+    /// A new token's secret, and what is kept of it. `former` is the record that has this name, if any has.
+    fn mint(name: &str, Scope { can, channels, outbox_mb }: Scope, former: Option<Self>) -> Result<(String, Self)> {
         check_name(name)?;
         channels.iter().flatten().try_for_each(|channel| check_channel(channel)).map_err(anyhow::Error::msg)?;
         ensure!(outbox_mb != Some(0), "a token's part of the outbox is 1 MiB or more");
+        let is_taken = former.as_ref().is_some_and(|former| former.sha256.is_some());
         ensure!(!is_taken, "there is a token named {name} already: revoke it first, or choose another name");
         let mut random = [0; 40];
         getrandom::fill(&mut random).map_err(|error| anyhow!("the system's random source failed: {error}"))?;
-        let id = hex::encode(&random[32..]);
-        let secret = format!("{name}.{id}.{}", hex::encode(&random[..32]));
-        let record = Self { sha256: Digest::of(&secret), id: Some(id), can, channels, outbox_mb };
+        let id = former.map_or_else(|| Some(hex::encode(&random[32..])), |former| former.id);
+        let secret = format!("{}.{}", owner_of(name, id.as_deref()), hex::encode(&random[..32]));
+        let record = Self { sha256: Some(Digest::of(&secret)), id, can, channels, outbox_mb };
         Ok((secret, record))
     }
 }
@@ -78,16 +80,24 @@ pub struct Token {
     /// Its name and its id.
     pub owner: String,
     pub scope: Scope,
-    digest: Digest,
+    digest: Option<Digest>,
     /// Its record as it was stored.
     stored: Vec<u8>,
 }
 
 impl Token {
     fn new(name: &str, Record { sha256, id, can, channels, outbox_mb }: Record, stored: Vec<u8>) -> Self {
-        let owner = id.map_or_else(|| name.to_owned(), |id| format!("{name}.{id}"));
+        let owner = owner_of(name, id.as_deref());
         Self { name: name.to_owned(), owner, scope: Scope { can, channels, outbox_mb }, digest: sha256, stored }
     }
+}
+
+fn owner_of(name: &str, id: Option<&str>) -> String {
+    id.map_or_else(|| name.to_owned(), |id| format!("{name}.{id}"))
+}
+
+fn name_of(owner: &str) -> &str {
+    owner.split_once('.').map_or(owner, |(name, _)| name)
 }
 
 fn document_of(name: &str) -> String {
@@ -149,64 +159,68 @@ impl Tokens {
         Digest::of(secret).matches(&self.own)
     }
 
-    /// The scoped token that `secret` is.
-    pub fn find(&self, secret: &str) -> Option<Token> {
-        let digest = Digest::of(secret);
-        self.named_or_logged(secret.split_once('.')?.0).filter(|token| token.digest.matches(&digest))
+    /// The scoped token that `secret` is. This and the next three fail if the disk does, which proves no revocation.
+    pub fn find(&self, secret: &str) -> Result<Option<Token>> {
+        let (digest, Some((name, _))) = (Digest::of(secret), secret.split_once('.')) else { return Ok(None) };
+        Ok(self.named_unless_damaged(name)?.filter(|token| token.digest.is_some_and(|own| own.matches(&digest))))
     }
 
-    pub fn still_has(&self, token: &Token) -> bool {
-        self.stored(&token.name).is_ok_and(|stored| stored.as_ref() == Some(&token.stored))
+    pub fn still_has(&self, token: &Token) -> Result<bool> {
+        Ok(self.stored(&token.name)?.as_ref() == Some(&token.stored))
     }
 
     /// `None` if it has been revoked.
-    pub fn permit(&self, token: &Token) -> Option<Permit> {
+    pub fn permit(&self, token: &Token) -> Result<Option<Permit>> {
         let permit = match &self.home {
             Home::Files(files) => {
                 let mut locks = self.locks.lock();
                 locks.retain(|_, lock| lock.strong_count() > 0);
-                let held = locks.get(&token.owner).and_then(Weak::upgrade);
-                let lock = held.or_else(|| files.hold(&token.name).map(Arc::new))?;
+                let lock = match locks.get(&token.owner).and_then(Weak::upgrade) {
+                    None => files.hold(&token.name)?.map(Arc::new),
+                    held => held,
+                };
+                let Some(lock) = lock else { return Ok(None) };
                 locks.insert(token.owner.clone(), Arc::downgrade(&lock));
                 Permit::Lock { _file: lock }
             }
             Home::Replica(_) => Permit::Provided(Precondition::new(document_of(&token.name), Some(&token.stored))),
         };
-        self.still_has(token).then_some(permit)
-    }
-
-    /// Whether the token of this [`Token::owner`] has been revoked. One that cannot be read has not.
-    pub fn is_revoked(&self, owner: &str) -> bool {
-        self.owned_by(owner).is_ok_and(|token| token.is_none())
-    }
-
-    fn owned_by(&self, owner: &str) -> Result<Option<Token>> {
-        let name = owner.split_once('.').map_or(owner, |(name, _)| name);
-        Ok(self.named(name)?.filter(|token| token.owner == owner))
+        Ok(self.still_has(token)?.then_some(permit))
     }
 
     /// What proves the office to the holder of a token, who gives its [`Token::owner`]. Nobody can guess that, and
     /// any other text gets a key of its own, so a stranger's answers never change.
-    pub fn proof_key(&self, owner: Option<&str>) -> Digest {
-        let Some(owner) = owner else { return self.own };
+    pub fn proof_key(&self, owner: Option<&str>) -> Result<Digest> {
+        let Some(owner) = owner else { return Ok(self.own) };
         let decoy = Digest(blake3::keyed_hash(&self.own.0, owner.as_bytes()).into());
-        self.owned_by(owner).ok().flatten().map_or(decoy, |token| token.digest)
+        let token = self.named_unless_damaged(name_of(owner))?.filter(|token| token.owner == owner);
+        Ok(token.and_then(|token| token.digest).unwrap_or(decoy))
     }
 
-    /// A stranger must not learn from an error that the name exists.
-    fn named_or_logged(&self, name: &str) -> Option<Token> {
-        self.named(name)
+    /// Whether the token of this [`Token::owner`] has been revoked. One that cannot be read has not.
+    pub fn is_revoked(&self, owner: &str) -> bool {
+        self.named(name_of(owner)).is_ok_and(|token| token.is_none_or(|token| token.owner != owner))
+    }
+
+    /// A stranger must not learn from a lasting error that the name exists.
+    fn named_unless_damaged(&self, name: &str) -> Result<Option<Token>> {
+        let token = self.stored(name)?.map(|stored| self.parse(name, stored)).transpose();
+        Ok(token
             .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "cannot check a token"))
-            .ok()?
+            .unwrap_or(None))
     }
 
     fn named(&self, name: &str) -> Result<Option<Token>> {
-        if let Home::Files(files) = &self.home {
-            return files.named(name);
-        }
-        let parse = |stored: Vec<u8>| Ok(Token::new(name, serde_json::from_slice(&stored)?, stored));
-        let token: Result<_, serde_json::Error> = self.stored(name)?.map(parse).transpose();
-        token.with_context(|| format!("the record of {name} is damaged: revoke that token"))
+        self.stored(name)?.map(|stored| self.parse(name, stored)).transpose()
+    }
+
+    fn parse(&self, name: &str, stored: Vec<u8>) -> Result<Token> {
+        let record = match &self.home {
+            Home::Files(files) => files.parse(name, &stored)?,
+            Home::Replica(_) => serde_json::from_slice(&stored)
+                .with_context(|| format!("the record of {name} is damaged: revoke that token"))?,
+        };
+        Ok(Token::new(name, record, stored))
     }
 
     fn stored(&self, name: &str) -> Result<Option<Vec<u8>>> {

@@ -239,7 +239,10 @@ pub struct StoreStatus {
     pub history_forgotten_early: u64,
     pub disk_free_bytes: u64,
     pub disk_full: bool,
-    /// Why keys, receipts or deliveries are not being stored.
+    /// Incoming mail may have to wait at its senders.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_room_for_inbox: bool,
+    /// Why keys, receipts or deliveries are not being stored, or why a message's write has failed in the last minute.
     pub write_error: Option<String>,
     /// Why a message was refused in the last minute, unless one has been accepted since.
     pub disk_refusal: Option<String>,

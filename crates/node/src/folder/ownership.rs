@@ -4,42 +4,57 @@ use super::Folder;
 use anyhow::Result;
 use rustix::fs::{Access, access};
 use rustix::io::Errno;
+use rustix::process::geteuid;
+use std::fs::Metadata;
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
 const ROOT: u32 = 0;
 
-/// A file that this process needs, and that another user's ownership keeps from it.
+/// A file that the node's user needs, and that another user's ownership keeps from it.
 #[derive(Debug, thiserror::Error)]
 #[error("{}. {}", self.cause(), self.cure())]
 pub struct ForeignFile {
     folder: PathBuf,
     path: PathBuf,
     owner: u32,
+    user: u32,
 }
 
 impl ForeignFile {
     pub fn cause(&self) -> String {
         let owner = if self.owner == ROOT { "root".into() } else { format!("user {}", self.owner) };
-        format!("{} belongs to {owner}, and this user cannot use it", self.path.display())
+        format!("{} belongs to {owner}, and user {} cannot use it", self.path.display(), self.user)
     }
 
     pub fn cure(&self) -> String {
-        let (user, folder) = (rustix::process::geteuid().as_raw(), self.folder.display());
-        format!("If this is the node's own user, have root run: chown -R {user} {folder}")
+        let (user, folder) = (self.user, self.folder.display());
+        format!("If that is the node's own user, have root run: chown -R {user} {folder}")
     }
 }
 
 impl Folder {
     pub fn check_access(&self) -> Result<(), ForeignFile> {
+        self.check_access_of(geteuid().as_raw(), |path, _, need| access(path, need) != Err(Errno::ACCESS))
+    }
+
+    /// Root may use any file, so it asks for the folder's owner. A node that is running evidently has what it needs.
+    pub fn check_owners_access(&self) -> Result<(), ForeignFile> {
+        let is_asked = |folder: &Metadata| geteuid().is_root() && folder.uid() != ROOT && self.lock().is_ok();
+        let Some(folder) = self.path.metadata().ok().filter(is_asked) else { return Ok(()) };
+        self.check_access_of(folder.uid(), |_, file, need| {
+            let mode = if file.gid() == folder.gid() { file.mode() >> 3 } else { file.mode() };
+            Access::from_bits_truncate(mode).contains(need)
+        })
+    }
+
+    fn check_access_of(&self, user: u32, may: impl Fn(&Path, &Metadata, Access) -> bool) -> Result<(), ForeignFile> {
         let read = [self.identity_path(), self.settings_path(), self.token_path(), self.seat_path()];
         let written = [self.roster_path()].into_iter().chain(tree(&self.data_path()));
         let needs = read.into_iter().map(|path| (path, Access::READ_OK));
         for (path, need) in needs.chain(written.map(|path| (path, Access::READ_OK | Access::WRITE_OK))) {
-            let owner = path.metadata().ok().map(|file| file.uid());
-            let other_user = owner.filter(|owner| *owner != rustix::process::geteuid().as_raw());
-            if let Some(owner) = other_user.filter(|_| access(&path, need) == Err(Errno::ACCESS)) {
-                return Err(ForeignFile { folder: self.path.clone(), path, owner });
+            if let Some(file) = path.metadata().ok().filter(|file| file.uid() != user && !may(&path, file, need)) {
+                return Err(ForeignFile { folder: self.path.clone(), path, owner: file.uid(), user });
             }
         }
         Ok(())
@@ -47,13 +62,13 @@ impl Folder {
 
     /// Otherwise the office could not use what root has made for it.
     pub fn give_data_to_owner(&self) -> Result<()> {
+        Ok(tree(&self.data_path()).iter().try_for_each(|path| self.give_to_owner(path))?)
+    }
+
+    pub fn give_to_owner(&self, path: &Path) -> std::io::Result<()> {
         let owner = self.path.metadata()?;
-        for path in tree(&self.data_path()) {
-            if path.symlink_metadata()?.uid() == ROOT && owner.uid() != ROOT {
-                lchown(path, Some(owner.uid()), Some(owner.gid()))?;
-            }
-        }
-        Ok(())
+        let is_roots = path.symlink_metadata()?.uid() == ROOT && owner.uid() != ROOT;
+        if is_roots { lchown(path, Some(owner.uid()), Some(owner.gid())) } else { Ok(()) }
     }
 }
 

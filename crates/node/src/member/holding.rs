@@ -29,6 +29,8 @@ enum Work {
     Probe,
     BeforeSync,
     AfterSync,
+    /// It drops the sender once it has paused, and then hears whether a snapshot has been accepted.
+    Pause(mpsc::Sender<()>, mpsc::Receiver<bool>),
     /// A snapshot has replaced the database, which names these blocks.
     Reopen(Named, BodyDisk, mpsc::Sender<Written>),
     Stop,
@@ -109,6 +111,17 @@ impl Holding {
         self.signals.pinned_until.lock().insert(member, Instant::now() + life);
     }
 
+    /// Nothing is written or erased while `accept` adds a snapshot's content to the file. If that succeeds, it stays so
+    /// until [`Self::reopen`], since the old holder would take that content for free space.
+    pub fn while_paused<E>(&self, accept: impl FnOnce() -> Result<(), E>) -> Result<(), E> {
+        let ((paused, pausing), (outcome, awaited)) = (mpsc::channel(), mpsc::channel());
+        self.send(Work::Pause(paused, awaited));
+        let _ = pausing.recv();
+        let accepted = accept();
+        let _ = outcome.send(accepted.is_ok());
+        accepted
+    }
+
     pub fn reopen(&self, dir: &Path, named: Named) -> io::Result<()> {
         open(dir, &self.signals).map(|(disk, to_sync)| self.send(Work::Reopen(named, disk, to_sync)))
     }
@@ -165,6 +178,15 @@ impl Thread {
             let patience = self.erase_at.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
             match work.recv_timeout(patience) {
                 Ok(Work::Stop) | Err(RecvTimeoutError::Disconnected) => break,
+                Ok(Work::Pause(paused, is_accepted)) => {
+                    drop(paused);
+                    if is_accepted.recv() == Ok(true) {
+                        match work.iter().find(|work| matches!(work, Work::Reopen(..) | Work::Stop)) {
+                            Some(reopen @ Work::Reopen(..)) => self.take(reopen),
+                            _ => return,
+                        }
+                    }
+                }
                 Ok(work) => self.take(work),
                 Err(RecvTimeoutError::Timeout) => {}
             }
@@ -203,7 +225,7 @@ impl Thread {
             Work::Reopen(named, disk, to_sync) => {
                 (self.holder, self.disk, self.to_sync) = (Holder::new(self.me, named), disk, to_sync);
             }
-            Work::Stop => {}
+            Work::Pause(..) | Work::Stop => {}
         }
     }
 

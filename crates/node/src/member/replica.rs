@@ -3,7 +3,7 @@
 use super::shared::{Placement, Shared};
 use super::store_thread::Work;
 use super::transfers;
-use crate::store::Store;
+use crate::store::Snapshot;
 use bytes::Bytes;
 use splitmesh_group::{Delivery, Digest, Holdings, MemberId, Progress, Replica, Transfer};
 use std::io::{self, Read, Write};
@@ -79,7 +79,9 @@ impl Replica for StoreReplica {
     }
 
     fn install(&self, snapshot: &mut dyn Read) -> io::Result<()> {
-        Store::receive_snapshot(&self.dir, snapshot).map_err(io::Error::other)?;
+        let backups = self.shared.backups.lock().clone();
+        let snapshot = Snapshot::receive(&self.dir, backups.key(), snapshot).map_err(io::Error::other)?;
+        self.shared.holding.while_paused(|| snapshot.accept(&backups.reader(0)?)).map_err(io::Error::other)?;
         let (done, reopened) = oneshot::channel();
         let _ = self.store_thread.send(Work::Reopen(done));
         reopened.blocking_recv().map_err(io::Error::other)

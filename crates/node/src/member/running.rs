@@ -34,10 +34,10 @@ const LOADERS: usize = 16;
 const MOST_NUDGES: usize = 16;
 
 fn config(folder: &Folder, identity: &Identity, seat: Seat) -> Result<Config> {
-    let disk_key = blake3::derive_key("splitmesh 3 group", &DiskKey::of(identity).0);
+    let disk_key = store::group_log::key(&DiskKey::of(identity));
     Ok(Config {
         seat,
-        dir: folder.data_path().join("group"),
+        dir: store::group_log::folder(&folder.data_path()),
         connector: member_connector(identity)?,
         disk_key,
         wrap: None,

@@ -45,8 +45,8 @@ pub struct Signals {
     pub stall: watch::Sender<Option<Stall>>,
     /// Set if the process is to start again once it has stopped, and with a seat, as the first member of a group.
     pub restart: Mutex<Option<Option<Seat>>>,
-    /// When and why a message was last refused for lack of disk, unless one has been accepted since.
-    disk_refusal: Mutex<Option<(Instant, String)>>,
+    /// When and why the disk last made it refuse a message, unless one has been accepted since.
+    disk_refusal: Mutex<Option<(Instant, Stall)>>,
     /// One channel a message, so that a commit wakes only the clients that it concerns.
     watched: Mutex<BTreeMap<MessageId, watch::Sender<()>>>,
 }
@@ -68,7 +68,7 @@ impl Signals {
         }
     }
 
-    pub fn disk_refusal(&self) -> Option<String> {
+    pub fn disk_refusal(&self) -> Option<Stall> {
         self.disk_refusal.lock().clone().filter(|(at, _)| at.elapsed() < REFUSAL_LIFE).map(|(_, cause)| cause)
     }
 
@@ -95,16 +95,26 @@ impl Signals {
             Ok(admissions) if admissions.iter().any(|admission| matches!(admission, Admission::New(..))) => {
                 self.set_disk_refusal(None);
             }
-            Err(Failure::Refused(Refusal::NoRoom(cause))) => self.set_disk_refusal(Some(cause)),
+            Err(Failure::Refused(Refusal::NoRoom(cause))) => {
+                self.set_disk_refusal(Some(Stall { cause: cause.clone(), is_lack_of_room: true }));
+            }
+            Err(Failure::Disk(cause)) => {
+                self.set_disk_refusal(Some(Stall { cause: cause.clone(), is_lack_of_room: false }))
+            }
             _ => {}
         }
     }
 
-    fn set_disk_refusal(&self, cause: Option<&str>) {
-        if let Some(cause) = cause.filter(|_| self.disk_refusal().is_none()) {
-            tracing::error!(cause, "refusing new messages for lack of disk");
+    fn set_disk_refusal(&self, refusal: Option<Stall>) {
+        let was_lack_of_room = self.disk_refusal().map(|earlier| earlier.is_lack_of_room);
+        match refusal.as_ref().filter(|refusal| Some(refusal.is_lack_of_room) != was_lack_of_room) {
+            Some(Stall { cause, is_lack_of_room: true }) => {
+                tracing::error!(cause, "refusing new messages for lack of disk")
+            }
+            Some(Stall { cause, .. }) => tracing::error!(cause, "refusing new messages, since the disk fails"),
+            None => {}
         }
-        *self.disk_refusal.lock() = cause.map(|cause| (Instant::now(), cause.to_owned()));
+        *self.disk_refusal.lock() = refusal.map(|refusal| (Instant::now(), refusal));
     }
 
     pub fn watch(&self, id: MessageId) -> MessageWatch<'_> {

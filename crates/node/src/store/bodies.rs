@@ -8,7 +8,7 @@ use super::database::Database;
 use super::disk::Disk;
 use super::placed::{Copies, Part, Peers};
 use super::write_behind::{Write, WriteBehind};
-use super::{Error, Result, database};
+use super::{Error, Result, bad_sectors, database};
 use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,14 @@ pub struct Extent {
 impl Extent {
     pub fn new(offset: u64, len: u32, salt: [u8; 16]) -> Self {
         Self { offset, len, salt }
+    }
+
+    pub fn salt(self) -> [u8; 16] {
+        self.salt
+    }
+
+    pub fn moved_to(self, offset: u64) -> Self {
+        Self { offset, ..self }
     }
 
     fn end(self) -> u64 {
@@ -89,6 +97,10 @@ impl StoredContent {
 
     pub fn body(self) -> Extent {
         self.body
+    }
+
+    pub fn envelope_len(self) -> u16 {
+        self.envelope_len
     }
 
     fn envelope(self) -> Extent {
@@ -204,7 +216,7 @@ impl BodyFile {
     pub fn read(&self, extent: Extent, what: fmt::Arguments) -> Result<Vec<u8>> {
         match &self.placed {
             Some((copies, db)) if extent.is_placed() => Ok(copies.read_one(db, extent.offset, Part::Whole)?.body),
-            _ => self.read_own(Source::File(&self.file).open_body(&self.cipher, extent, what)),
+            _ => self.read_own(extent, Source::File(&self.file).open_body(&self.cipher, extent, what), what),
         }
     }
 
@@ -222,7 +234,8 @@ impl BodyFile {
             return Ok(copies.read_one(db, content.body.offset, Part::Envelope)?.into_content()?.envelope);
         }
         let what = format_args!("the envelope of message {id}");
-        Envelope::decode(&self.read_own(Source::File(&self.file).open_envelope(&self.cipher, content, what))?)
+        let read = Source::File(&self.file).open_envelope(&self.cipher, content, what);
+        Envelope::decode(&self.read_own(content.envelope(), read, what)?)
             .ok_or_else(|| Error::damaged(format!("the envelope of message {id} is malformed")))
     }
 
@@ -235,8 +248,16 @@ impl BodyFile {
     }
 
     /// Another member may have a good copy of what this one has yet to adopt, and will then adopt it.
-    fn read_own(&self, read: Result<Vec<u8>>) -> Result<Vec<u8>> {
+    fn read_own(&self, extent: Extent, read: Result<Vec<u8>>, what: fmt::Arguments) -> Result<Vec<u8>> {
+        let place = (extent.salt, extent.offset);
         match read {
+            Ok(bytes) => {
+                bad_sectors::note_read(place);
+                Ok(bytes)
+            }
+            Err(Error::Io(error)) if self.placed.is_none() && bad_sectors::note_failure(place, &self.file) => {
+                Err(Error::damaged(format!("{what} lies on a sector that cannot be read: {error}")))
+            }
             Err(Error::Damaged(_)) if self.copies().is_some_and(|copies| copies.peers.is_some()) => {
                 Err(Error::Unavailable("a message's content".into()))
             }

@@ -5,7 +5,7 @@ use super::history::RowKey;
 use super::placed::Staged;
 use super::repeated_bodies::RepeatedBodies;
 use super::rows::{Record, RecordKey, Totals};
-use super::{Error, Result, Role, Store};
+use super::{Error, Result, Role, Store, database};
 use rusqlite::Params;
 use splitmesh_placement::{Event, Members};
 use splitmesh_protocol::store::{self, Backlog, Change, Command, Context, Cursor, OutboxUsage};
@@ -201,6 +201,10 @@ impl Commit<'_> {
         if let Some(bodies) = self.store.bodies().filter(|_| !self.written.is_empty()) {
             bodies.sync()?;
         }
+        if self.store.is_log_in_doubt && !self.store.is_replica() {
+            database::write_log_again(&self.store.dir)?;
+            self.store.is_log_in_doubt = false;
+        }
         self.totals.commits += 1;
         self.totals.space = self.totals.space + space(&self.written) - space(&self.freed);
         self.totals.running_time = self.now;
@@ -208,9 +212,11 @@ impl Commit<'_> {
         let _watchers = self.store.history_watchers.before_commit(&self.history_changes);
         match self.execute("COMMIT", []) {
             Ok(_) => Ok(()),
-            // The kernel took none of the write, so the log lacks the commit's end.
-            Err(error) if error.is_lack_of_room() => Err(error),
+            Err(error) if error.is_lack_of_room() && self.store.db.void_failed_commit(&self.store.dir).is_ok() => {
+                Err(error)
+            }
             Err(error) => {
+                self.store.is_log_in_doubt = true;
                 let (cause, written) = (error.to_string(), mem::take(&mut self.written));
                 self.store.doubt = Some(Doubt { cause: cause.clone(), written });
                 Err(Error::InDoubt(cause))

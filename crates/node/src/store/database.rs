@@ -3,14 +3,15 @@
 use super::cipher::{Cipher, DiskKey};
 use super::error::is_lack_of_room;
 use super::{Error, Result};
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, Params, Row};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io;
 use std::ops::Deref;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -18,6 +19,7 @@ use std::time::SystemTime;
 pub const FILE: &str = "store.db";
 pub const LOG_INDEX_FILE: &str = "store.db-shm";
 pub const LOG_FILE: &str = "store.db-wal";
+const LOG_COPY_FILE: &str = "store.db-wal.new";
 pub const FORMAT: u32 = 4;
 
 pub struct Schema {
@@ -46,7 +48,7 @@ pub const SCHEMA: Schema = Schema {
         "forgotten_early",
         "copies",
     ],
-    sql: &[LIVE_TABLES, HISTORY_TABLES, CATALOG_TABLE],
+    sql: &[LIVE_TABLES, HISTORY_TABLES, CATALOG_TABLE, SECOND_INDEX_OF_KEYS],
 };
 
 const LIVE_TABLES: &str = "
@@ -68,6 +70,9 @@ const LIVE_TABLES: &str = "
 /// Empty but for a member's store.
 pub const CATALOG_TABLE: &str = "CREATE TABLE IF NOT EXISTS copies (address INTEGER PRIMARY KEY, row BLOB);";
 
+/// An index has no checksum, and a key that it misses seems free. One flipped bit cannot hide a key from two.
+pub const SECOND_INDEX_OF_KEYS: &str = "CREATE INDEX IF NOT EXISTS keys_by_prefix_again ON keys (prefix);";
+
 /// As in format 2.
 pub const HISTORY_TABLES: &str = "
     CREATE TABLE keys (ord INTEGER PRIMARY KEY, prefix INTEGER, row BLOB);
@@ -85,8 +90,6 @@ const CACHE_KIB: i32 = 384;
 
 /// A commit changes a few bytes in each page that it touches.
 const PAGE_BYTES: u32 = 1024;
-/// SQLite's own checkpoint holds up the commit that sets it off, so the store makes its own well before.
-const MOST_LOG_PAGES: u32 = 4096;
 
 /// A member's commits wait for no sync, so another thread copies its log as it grows, and it is emptied less often.
 const MEMBERS_LOG_PAGES: u32 = 64 << 10;
@@ -244,8 +247,11 @@ pub fn open_private(path: &Path) -> io::Result<File> {
 
 pub fn connect(dir: &Path) -> Result<Connection> {
     // This VFS keeps the log's index in memory, so opening needs no free disk.
-    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let db = Connection::open_with_flags_and_vfs(dir.join(FILE), flags, "unix-excl")?;
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX | OpenFlags::SQLITE_OPEN_URI;
+    // A power cut can tear a block. With `psow=0`, no write shares one with an earlier commit that it could not mend.
+    let uri =
+        format!("file:{}?psow=0", percent_encode(dir.join(FILE).as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC));
+    let db = Connection::open_with_flags_and_vfs(uri, flags, "unix-excl")?;
     // A store that is refused must stay as it was found.
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // Otherwise a statement with a bound LIMIT is compiled afresh for each use.
@@ -253,28 +259,59 @@ pub fn connect(dir: &Path) -> Result<Connection> {
     check_format(format(&db)?)?;
     db.pragma_update(None, "cache_size", -CACHE_KIB)?;
     db.pragma_update(None, "synchronous", "FULL")?;
-    db.pragma_update(None, "wal_autocheckpoint", MOST_LOG_PAGES)?;
+    // The store makes its own, and so hears when one fails.
+    db.pragma_update(None, "wal_autocheckpoint", 0)?;
     db.pragma_update(None, "journal_size_limit", 8 << 20)?;
     db.set_prepared_statement_cache_capacity(64);
     Ok(db)
 }
 
-/// The last incarnation may have left a commit whose sync never came or failed, and this one is about to act on it. After
-/// a failed sync Linux keeps the pages but takes them for written, so only writing them again gets them to the disk.
-pub fn make_log_durable(dir: &Path) -> io::Result<()> {
-    let log = open_private(&dir.join(LOG_FILE))?;
-    let (len, mut chunk) = (log.metadata()?.len(), vec![0; 64 << 10]);
-    for offset in (0..len).step_by(chunk.len()) {
-        chunk.truncate((len - offset) as usize);
-        log.read_exact_at(&mut chunk, offset)?;
-        match log.write_all_at(&chunk, offset) {
+impl Database {
+    /// The last incarnation may have left a commit whose sync never came or failed, and this one is about to act on it.
+    /// After a failed sync Linux keeps the pages but takes them for written, so only writing them again gets them to the
+    /// disk. They go to a new file, since a power cut could tear what is written over.
+    pub fn with_durable_log(self, dir: &Path) -> Result<Self> {
+        let (cipher, path, copy) = (self.cipher.clone(), dir.join(LOG_FILE), dir.join(LOG_COPY_FILE));
+        drop(self);
+        let log = open_private(&path)?;
+        let copied =
+            open_private(&copy).and_then(|copy| write_again(&log, &copy)).and_then(|()| fs::rename(&copy, path));
+        match copied.inspect_err(|_| drop(fs::remove_file(copy))) {
             // An office must start on a full disk, or nobody could collect the mail that fills it.
-            Err(error) if is_lack_of_room(&error) => break,
-            written => written?,
+            Err(error) if is_lack_of_room(&error) => write_log_again(dir)?,
+            copied => copied?,
+        }
+        sync_folder(dir)?;
+        Self::open(dir, cipher)
+    }
+
+    /// A commit that ran out of room in its padding is whole in the log. This writes one that changes nothing in its
+    /// place, which spoils it even if there is no room to finish.
+    pub fn void_failed_commit(&self, dir: &Path) -> Result<()> {
+        if !self.is_autocommit() {
+            self.execute_batch("ROLLBACK")?;
+        }
+        match self.pragma_update(None, "user_version", FORMAT).map_err(Error::from) {
+            Err(error) if error.is_lack_of_room() => Ok(open_private(&dir.join(LOG_FILE))?.sync_all()?),
+            written => written,
         }
     }
-    log.sync_all()?;
-    sync_folder(dir)
+}
+
+/// In place, and as far as a full disk allows.
+pub fn write_log_again(dir: &Path) -> io::Result<()> {
+    let log = open_private(&dir.join(LOG_FILE))?;
+    write_again(&log, &log).or_else(|error| if is_lack_of_room(&error) { log.sync_all() } else { Err(error) })
+}
+
+fn write_again(from: &File, to: &File) -> io::Result<()> {
+    let (len, mut chunk) = (from.metadata()?.len(), vec![0; 64 << 10]);
+    for offset in (0..len).step_by(chunk.len()) {
+        chunk.truncate((len - offset) as usize);
+        from.read_exact_at(&mut chunk, offset)?;
+        to.write_all_at(&chunk, offset)?;
+    }
+    to.set_len(len).and_then(|()| to.sync_all())
 }
 
 pub fn sync_folder(dir: &Path) -> io::Result<()> {
@@ -302,7 +339,7 @@ impl NewDatabase {
     pub const FILE: &str = "store.db.new";
 
     pub fn begin(dir: &Path, schema: &Schema) -> Result<(Self, Connection)> {
-        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        splitmesh_durable::create_folder(dir)?;
         let path = dir.join(Self::FILE);
         open_private(&path)?.set_len(0)?;
         let db = Connection::open(path)?;

@@ -13,6 +13,8 @@ pub struct Filter<'a> {
     pub newest_first: bool,
     /// Parcels to and from mailboxes are no client's mail, but they have ledgers.
     pub with_parcels: bool,
+    /// A damaged block of history then fails the list. Otherwise its messages are left out.
+    pub needs_all: bool,
 }
 
 impl Filter<'_> {

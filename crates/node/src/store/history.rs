@@ -82,7 +82,13 @@ pub fn list(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: u
         && let Some(span) = spans.next().transpose()?
     {
         if last.replace(span) != Some(span) {
-            let mut rows = rows(db, span)?;
+            let mut rows = match rows(db, span) {
+                Err(error @ Error::Damaged(_)) if !filter.needs_all => {
+                    tracing::warn!(%error, cursors = ?orders(span), "a list leaves out some settled messages");
+                    continue;
+                }
+                rows => rows?,
+            };
             if filter.newest_first {
                 rows.reverse();
             }

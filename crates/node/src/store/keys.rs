@@ -45,12 +45,14 @@ pub fn insert_row(db: &Database, order: u64, key: [u8; 16], row: &[u8]) -> Resul
 /// the keys that have expired by `now` have been deleted yet.
 pub fn first_use(db: &Database, key: [u8; 16], now: Time) -> Result<Option<(MessageId, [u8; 16])>> {
     let (wanted, mut found) = (prefix(db, key), None);
-    for_each(db, "SELECT row, ord FROM keys WHERE prefix = ?", [wanted], |columns| {
+    let sql = "SELECT row, ord FROM keys INDEXED BY keys_by_prefix WHERE prefix = ?1
+               UNION ALL SELECT row, ord FROM keys INDEXED BY keys_by_prefix_again WHERE prefix = ?1";
+    for_each(db, sql, [wanted], |columns| {
         let (order, stored, fingerprint): (u64, _, _) = db.cipher.unseal(blob(columns, 0)?, WHAT)?;
         if order != columns.get::<_, u64>(1)? || prefix(db, stored) != wanted {
             return Err(misfiled(WHAT));
         }
-        if stored == key {
+        if stored == key && found.is_none() {
             let row = message(db, order)?;
             let has_expired = row.progress.is_settled() && HOUR * hour_of(row.changed) + RETRY_WINDOW <= now;
             found = found.or((!has_expired).then_some((row.id, fingerprint)));

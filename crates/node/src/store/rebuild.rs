@@ -1,7 +1,8 @@
 //! Replaces a store by a copy under a new key.
 //!
 //! The copy is built in a folder beside the old files. Once its database has its name the change has happened, and the
-//! old files are overwritten with zeros and replaced. A crash before that leaves the old store as it was.
+//! old files are overwritten with zeros and replaced. A crash before that leaves the old store as it was. The old database
+//! gives up its name just before, so that no earlier version goes on with a store that is about to be replaced.
 
 use super::bodies::{self, Bodies, Extent, StoredContent, space};
 use super::cipher::DiskKey;
@@ -13,11 +14,13 @@ use rangemap::RangeSet;
 use rusqlite::types::Value;
 use rusqlite::{Connection, params_from_iter};
 use splitmesh_protocol::store::Content;
-use std::fs::{self, File};
+use std::fs::{self, DirEntry, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 pub const FOLDER: &str = "rebuilt";
+const REPLACED_DATABASE: &str = "store.db.replaced";
 
 pub struct NewStore {
     pub db: Database,
@@ -40,6 +43,8 @@ pub fn rebuild(
         fill(&mut store)?;
         store.db.change("INSERT INTO totals VALUES (?)", [store.db.cipher.seal(&store.totals)])?;
         store.bodies.sync()?;
+        fs::rename(dir.join(database::FILE), dir.join(REPLACED_DATABASE))?;
+        sync_folder(dir)?;
         new.finish(store.db.into_connection())
     };
     let built = build(&dir.join(FOLDER));
@@ -80,27 +85,69 @@ impl NewStore {
 
 /// Finishes a change that has happened, and clears away one that has not.
 pub fn resume(dir: &Path) -> Result<()> {
-    let new = dir.join(FOLDER);
-    if !new.try_exists()? {
-        return Ok(());
-    }
+    let (new, replaced) = (dir.join(FOLDER), dir.join(REPLACED_DATABASE));
     if new.join(database::FILE).try_exists()? {
         sync_folder(&new)?;
         sync_folder(dir)?;
+        shred(&replaced)?;
         shred(&dir.join(database::LOG_FILE))?;
         shred(&dir.join(commit_count::FILE))?;
         // A reader of the old database may still have its index mapped, so the new one must get another.
         shred(&dir.join(database::LOG_INDEX_FILE))?;
         for file in [bodies::FILE, database::FILE] {
             if new.join(file).try_exists()? {
-                shred(&dir.join(file))?;
-                fs::rename(new.join(file), dir.join(file))?;
+                replace(&dir.join(file), &new.join(file))?;
             }
             sync_folder(dir)?;
             sync_folder(&new)?;
         }
+    } else if replaced.try_exists()? {
+        fs::rename(replaced, dir.join(database::FILE))?;
+        sync_folder(dir)?;
     }
-    Ok(fs::remove_dir_all(new)?)
+    Ok(abandon(dir)?)
+}
+
+fn replace(old: &Path, new: &Path) -> io::Result<()> {
+    // A power cut in the middle of a rename can leave the file with both names.
+    if old.try_exists()? && old.metadata()?.ino() == new.metadata()?.ino() {
+        return fs::remove_file(new);
+    }
+    shred(old).and_then(|()| fs::rename(new, old))
+}
+
+/// Clears away a copy of which nothing is in use, even one whose database has its name.
+pub fn abandon(dir: &Path) -> io::Result<()> {
+    let new = dir.join(FOLDER);
+    if !new.try_exists()? {
+        return Ok(());
+    }
+    if new.join(database::FILE).try_exists()? {
+        fs::remove_file(new.join(database::FILE))?;
+        sync_folder(&new)?;
+    }
+    fs::remove_dir_all(new)
+}
+
+/// None if the folder is absent. A file system's own `lost+found` is root's, and no part of the store.
+pub fn entries(dir: &Path) -> io::Result<Vec<DirEntry>> {
+    let mut entries: Vec<_> =
+        if dir.try_exists()? { fs::read_dir(dir)?.collect::<io::Result<_>>()? } else { Vec::new() };
+    entries.retain(|entry| entry.file_name() != "lost+found");
+    Ok(entries)
+}
+
+/// Overwrites and removes all that a folder holds. It goes on past an error, and gives the first.
+pub fn destroy(dir: &Path) -> io::Result<()> {
+    let mut entries = entries(dir)?;
+    // The database has the key to the rest.
+    entries.sort_by_key(|entry| entry.file_name() != database::FILE);
+    let destroy_one = |entry: DirEntry| match entry.file_type()? {
+        kind if kind.is_dir() => destroy(&entry.path()).and_then(|()| fs::remove_dir(entry.path())),
+        kind if kind.is_file() => shred(&entry.path()),
+        _ => fs::remove_file(entry.path()),
+    };
+    entries.into_iter().map(destroy_one).reduce(io::Result::and).unwrap_or(Ok(()))
 }
 
 /// Overwrites a file with zeros and removes it, if it is there.

@@ -5,8 +5,9 @@ use super::cipher::DiskKey;
 use super::commit_count::{self, CommitCount};
 use super::database::{self, Database, NewDatabase, blob, misfiled};
 use super::documents::Document;
+use super::mend::mend;
 use super::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
-use super::{Error, Limits, Result, Role, Store, Survey, rebuild, rekey, upgrade};
+use super::{Error, Limits, Result, Role, Store, Survey, group_log, rebuild, rekey, restore, upgrade};
 use crate::net::Clock;
 use crate::store::Owner;
 use rangemap::RangeSet;
@@ -31,16 +32,21 @@ impl Store {
         incarnation: Incarnation,
         limits: Limits,
     ) -> Result<(Self, Stored)> {
-        let mut db = Self::connect(dir, owner, key)?;
+        let mut db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
+        if !db.has_blobs()? && CommitCount::open(dir, db.totals()?.commits).and_then(|_| mend(&db, dir, key))? {
+            drop(db);
+            db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
+        }
         if db.has_blobs()? {
             drop(db);
             rekey(dir, owner, key, key)?;
-            db = Self::connect(dir, owner, key)?;
+            db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
         }
         let plain = |db: &Database, used: RangeSet<u64>, _| {
             Ok(Role::Plain { incarnation, bodies: Bodies::open(dir, db.cipher.clone(), &used)?.into() })
         };
-        Self::recover(dir, db, limits, plain)
+        let opened = Self::recover(dir, key, db, limits, plain)?;
+        group_log::erase(dir).map(|()| opened)
     }
 
     pub fn open_replica(
@@ -55,7 +61,8 @@ impl Store {
             survey = Survey::take(db, member, used, placed)?;
             Ok(Role::Replica { member, placements: Default::default() })
         };
-        let (mut store, _) = Self::recover(dir, Self::connect(dir, owner, key)?, limits, replica)?;
+        let db = Self::connect(dir, owner, key, group_log::refuse_upgrade_if_behind)?;
+        let (mut store, _) = Self::recover(dir, key, db, limits, replica)?;
         // A snapshot has the figure of the member that gave it.
         let in_use = survey.named.listed.iter().chain(survey.named.unadopted.iter());
         store.totals.space = in_use.map(|blocks| blocks.end - blocks.start).sum();
@@ -64,10 +71,17 @@ impl Store {
         Ok((store, survey))
     }
 
-    fn connect(dir: &Path, owner: Owner, key: &DiskKey) -> Result<Database> {
+    fn connect(
+        dir: &Path,
+        owner: Owner,
+        key: &DiskKey,
+        check_log: fn(&Database, &Path, &DiskKey) -> Result<()>,
+    ) -> Result<Database> {
+        restore::refuse_if_unfinished(dir)?;
         rebuild::resume(dir)?;
         ensure_database(dir, owner, key)?;
         let db = Database::unlock(upgrade::connect(dir, owner, key, EpochState::First)?, key)?;
+        check_log(&db, dir, key)?;
         upgrade::format_3::upgrade(&db, Some(dir))?;
         if db.totals()?.owner == owner { Ok(db) } else { Err(Error::Foreign) }
     }
@@ -75,6 +89,7 @@ impl Store {
     /// `role` is given the blocks that rows name in the file, and how many blobs they name in the catalog.
     fn recover(
         dir: &Path,
+        key: &DiskKey,
         db: Database,
         limits: Limits,
         role: impl FnOnce(&Database, RangeSet<u64>, u64) -> Result<Role>,
@@ -93,13 +108,15 @@ impl Store {
             stored.header.epoch_state = EpochState::Old;
         }
         rebuild::shred(&dir.join(FIRST_STORE_MARK))?;
-        database::make_log_durable(dir)?;
+        let db = db.with_durable_log(dir)?;
+        db.execute_batch(database::SECOND_INDEX_OF_KEYS)?;
         let (file, pins) = match &role {
             Role::Plain { bodies, .. } => (bodies.file(db.cipher.clone()), bodies.pins()),
             Role::Replica { .. } => (BodyFile::open(dir, db.cipher.clone())?, Default::default()),
         };
         let store = Self {
             dir: dir.to_owned(),
+            key: key.clone(),
             pins,
             history_watchers: Default::default(),
             role,
@@ -116,6 +133,7 @@ impl Store {
             packing: Default::default(),
             checkpointed: totals.commits,
             doubt: None,
+            is_log_in_doubt: false,
         };
         Ok((store, stored))
     }

@@ -9,10 +9,10 @@ use super::history::{self, Block};
 use super::rebuild::{self, NewStore};
 use super::recover::{read_live_rows, scan};
 use super::rows::{Filed, InboxRow, OutboxRow, Record};
-use super::{Error, Result, keys, upgrade};
+use super::{Error, Result, group_log, keys, upgrade};
 use crate::store::Owner;
 use splitmesh_flow::Ledger;
-use splitmesh_protocol::store::RetryKey;
+use splitmesh_protocol::store::{EpochState, RetryKey};
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -23,8 +23,9 @@ const ONLY_A_PART: &str = "this is one member's store, and other members hold so
 pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) -> Result<()> {
     rebuild::resume(dir)?;
     let old = Database::unlock(database::connect(dir)?, recovery_key)?;
+    group_log::refuse_if_behind(&old, dir, recovery_key)?;
     upgrade::format_3::upgrade(&old, Some(dir))?;
-    let totals = old.totals()?;
+    let mut totals = old.totals()?;
     if totals.owner != owner {
         return Err(Error::Foreign);
     }
@@ -36,6 +37,8 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
         false => Err(Error::Backup(ONLY_A_PART.into())),
     })?;
     let bodies = BodyFile::open(dir, old.cipher.clone())?.for_member(dir, member, None)?;
+    // Nothing says that this disk is the latest.
+    totals.header.epoch_state = EpochState::Old;
     rebuild::rebuild(dir, key, totals, move |new| {
         copy_sent(&old, &bodies, new)?;
         scan(&old, totals.header.inbox_messages, |row: InboxRow| {
@@ -50,7 +53,8 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
         })?;
         scan(&old, totals.records, |record: Record| new.db.insert(&record))?;
         copy_history(&old, new)
-    })
+    })?;
+    group_log::erase(dir)
 }
 
 /// Visits the rows of a query that are sound. The others could not be filed under the new key.

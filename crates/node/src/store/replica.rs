@@ -2,12 +2,11 @@
 //! comes from the log too.
 
 use super::rows::{Record, Replication};
-use super::{Commit, DiskKey, Pins, Placements, Result, Role, Store, Survey, backup, bodies, rebuild};
+use super::{Commit, DiskKey, Pins, Placements, Result, Role, Store, Survey, rebuild};
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{self, Change, Command, Context};
 use splitmesh_protocol::{Incarnation, Time};
 use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -39,19 +38,6 @@ impl Store {
         self.db.replication()
     }
 
-    /// Puts a snapshot beside the store in `dir`. It takes that one's place at the next opening.
-    ///
-    /// The file of bodies stays, unless the snapshot has content that is yet to be adopted.
-    pub fn receive_snapshot(dir: &Path, snapshot: impl Read) -> Result<()> {
-        rebuild::resume(dir)?;
-        let (new, db) = backup::fill(snapshot, &dir.join(rebuild::FOLDER))?;
-        let bodies = dir.join(rebuild::FOLDER).join(bodies::FILE);
-        if bodies.metadata()?.len() == 0 {
-            std::fs::remove_file(bodies)?;
-        }
-        new.finish(db)
-    }
-
     /// Opens the snapshot that has been received. Its readers must be reopened.
     pub fn reopen(self, member: MemberId, key: &DiskKey) -> Result<(Self, Survey)> {
         let (dir, owner, limits, pins) = (self.dir.clone(), self.totals.owner, self.limits, self.pins());
@@ -63,15 +49,7 @@ impl Store {
 
     /// Overwrites and removes every file under the folder of a closed store, the log's too.
     pub fn destroy(dir: &Path) -> Result<()> {
-        for entry in std::fs::read_dir(dir)? {
-            let entry = entry?;
-            match entry.file_type()? {
-                kind if kind.is_dir() => Self::destroy(&entry.path())?,
-                kind if kind.is_file() => rebuild::shred(&entry.path())?,
-                _ => {}
-            }
-        }
-        Ok(())
+        Ok(rebuild::destroy(dir)?)
     }
 }
 

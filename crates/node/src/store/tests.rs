@@ -5,6 +5,7 @@ mod history;
 mod keeping;
 mod model;
 mod reading;
+mod replacing;
 mod upgrade;
 
 use super::*;
@@ -40,6 +41,10 @@ const LIMITS: Limits = Limits {
 
 fn open(dir: &Path, run: u64) -> Result<(Store, Stored)> {
     Store::open(dir, OWNER, &KEY, Incarnation(run), LIMITS)
+}
+
+fn restore(backup: &[u8], dir: &Path, owner: Owner, key: &DiskKey, recovery_key: Option<&DiskKey>) -> Result<()> {
+    Restored::from(backup, dir, owner, key, recovery_key)?.put_in_place()
 }
 
 fn fresh() -> (TempDir, Store) {

@@ -57,6 +57,10 @@ fn an_upgrade_that_fails_or_is_cut_off_at_any_call_loses_nothing() {
             drop(open(&dir));
             disk.mend();
             disk.lose_power();
+            // An earlier version would go on with it, and the copy would later replace what that had accepted.
+            let header = std::fs::read(dir.join("store.db")).unwrap_or_default();
+            let is_old_usable = header.starts_with(b"SQLite") && header[63] < 3;
+            assert!(!(is_old_usable && dir.join("rebuilt/store.db").exists()), "{fixture}: call {nth}");
             assert!(contents(&dir) == whole, "{fixture}: call {nth}, {verdict:?}, crash: {is_crash}");
             assert_eq!(std::fs::read_dir(&dir).unwrap().count(), released::FILES.len());
             disk.failures() > 0

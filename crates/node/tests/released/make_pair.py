@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes a fixture of format 2 or 3 with its release: make_pair.py SPLITMESH SCRATCH FORMAT. Needs zstd."""
+"""Makes a fixture of format 2 or later with its release: make_pair.py SPLITMESH SCRATCH FORMAT. Needs zstd."""
 
 import json
 import os

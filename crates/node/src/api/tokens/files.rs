@@ -1,12 +1,13 @@
 //! A plain office's token records: a file `token-NAME.toml` for each. They can be changed while it is stopped.
 
-use super::{Record, Scope, Token, check_name};
+use super::{DOCUMENT_PREFIX, Record, Scope, Token, check_name};
 use crate::folder::Folder;
+use crate::store::Restored;
 use anyhow::{Context, Result, anyhow};
 use splitmesh_durable::Access;
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
 pub struct TokenFiles {
@@ -18,14 +19,27 @@ impl TokenFiles {
         Self { dir: folder.path().to_owned() }
     }
 
-    /// Returns the token, which is stored nowhere.
+    /// Returns the token, which is stored nowhere. Hold [`Self::lock`].
     pub fn create(&self, name: &str, scope: Scope) -> Result<String> {
+        let (secret, record) = Record::mint(name, scope, self.record(name)?.map(|(former, _)| former))?;
+        self.write(name, &record).map(|()| secret)
+    }
+
+    /// Keeps the names and ids of a backup's tokens, so that they can be made again. No secret opens them, since any
+    /// may have been revoked after the backup.
+    pub(crate) fn reserve_those_of(&self, restored: &Restored) -> Result<()> {
+        for (name, stored) in restored.members_notes(DOCUMENT_PREFIX)? {
+            if let (Ok(record), None) = (serde_json::from_slice(&stored), self.stored(&name)?) {
+                self.write(&name, &Record { sha256: None, can: BTreeSet::new(), ..record })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&self, name: &str, record: &Record) -> Result<()> {
         let path = self.path(name)?;
-        let (secret, record) = Record::mint(name, scope, path.exists())?;
-        let text = toml::to_string(&record)?;
-        splitmesh_durable::create(&path, Access::Private, |file| file.write_all(text.as_bytes()))
-            .with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(secret)
+        splitmesh_durable::replace(&path, Access::Private, toml::to_string(record)?.as_bytes())
+            .with_context(|| format!("cannot create {}", path.display()))
     }
 
     /// Returns once the token's writes that are under way have ended.
@@ -43,8 +57,11 @@ impl TokenFiles {
     }
 
     /// Keeps [`Self::revoke`] from returning, unless that has removed the record already.
-    pub(super) fn hold(&self, name: &str) -> Option<File> {
-        File::open(self.path(name).ok()?).ok().filter(|record| record.try_lock_shared().is_ok())
+    pub(super) fn hold(&self, name: &str) -> Result<Option<File>> {
+        match File::open(self.path(name)?) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            record => Ok(Some(record?).filter(|record| record.try_lock_shared().is_ok())),
+        }
     }
 
     /// Held while the files are changed, and by an office from when it takes them into its store until it is a member.
@@ -72,8 +89,12 @@ impl TokenFiles {
     /// With the file's bytes.
     pub(super) fn record(&self, name: &str) -> Result<Option<(Record, Vec<u8>)>> {
         let Some(stored) = self.stored(name)? else { return Ok(None) };
+        Ok(Some((self.parse(name, &stored)?, stored)))
+    }
+
+    pub(super) fn parse(&self, name: &str, stored: &[u8]) -> Result<Record> {
         let damaged = || format!("token-{name}.toml in {} is damaged: revoke that token", self.dir.display());
-        Ok(Some((toml::from_slice(&stored).with_context(damaged)?, stored)))
+        toml::from_slice(stored).with_context(damaged)
     }
 
     pub(super) fn stored(&self, name: &str) -> Result<Option<Vec<u8>>> {

@@ -47,10 +47,12 @@ pub async fn create(api: App, access: Access, body: Body) -> Result<Json<NewToke
         serde_json::from_slice(&json).map_err(|error| Error::bad_request(error.to_string()))?;
     let scope = Scope { can, channels, outbox_mb };
     loop {
-        let is_taken = api.tokens.stored(&name).map_err(internal)?.is_some();
+        let stored = api.tokens.stored(&name).map_err(internal)?;
+        let former =
+            stored.as_deref().map(serde_json::from_slice).transpose().map_err(|error| internal(error.into()))?;
         let (token, record) =
-            Record::mint(&name, scope.clone(), is_taken).map_err(|error| Error::bad_request(error.to_string()))?;
-        let is_free = Precondition::new(document_of(&name), None);
+            Record::mint(&name, scope.clone(), former).map_err(|error| Error::bad_request(error.to_string()))?;
+        let is_free = Precondition::new(document_of(&name), stored.as_deref());
         if api.office.note_provided([is_free], vec![edit(&name, Some(&record))]).await? {
             return Ok(Json(NewToken { token }));
         }

@@ -3,29 +3,72 @@
 //! One transaction over all of it could last an hour. The database's log would grow for so long, nothing could be
 //! erased, and a member that took the snapshot would start an hour behind. See journal/history-ahead.md.
 
+use super::salvage::{self, Salvage};
 use super::stream::{Entry, EntryWriter};
 use crate::store::Result;
-use crate::store::database::{self, Database, misfiled};
+use crate::store::database::{self, Database, for_each, misfiled};
 use crate::store::history::{RowKey, Table, Watcher};
 use rusqlite::params_from_iter;
 use std::io::Write;
 
 const PAGE_BYTES: usize = if cfg!(test) { 8 << 10 } else { 1 << 20 };
+const READ_TRIES: u32 = 3;
 
 /// Afterwards the stream lacks only what `watcher` has yet to give.
-pub fn send_ahead(db: &Database, watcher: &Watcher, stream: &mut EntryWriter<impl Write>) -> Result<()> {
+pub fn send_ahead(
+    db: &Database,
+    watcher: &Watcher,
+    stream: &mut EntryWriter<impl Write>,
+    salvage: &mut Salvage,
+) -> Result<()> {
     for table in Table::ALL {
-        let mut after = Some(RowKey::new(table, &[i64::MIN; 3]));
-        while let Some(last_sent) = after {
-            begin_and_catch_up(db, watcher, stream)?;
-            after = add_page(db, last_sent, stream)?;
-            db.execute_batch("COMMIT")?;
-            if stream.unsent_bytes() >= PAGE_BYTES {
-                stream.send()?;
-            }
+        let (mut first, mut last) = (RowKey::new(table, &[i64::MIN; 3]), RowKey::new(table, &[i64::MAX; 3]));
+        let Err(error) = send_rows(db, watcher, stream, Way::Up, &mut first) else { continue };
+        salvage.pass_over(table.name(), error)?;
+        // What lies beyond a bad page is reached from the other end.
+        send_rows(db, watcher, stream, Way::Down, &mut last).or_else(salvage::ignore_bad_page)?;
+        if table == Table::Keys {
+            add_lost_keys(db, first.columns()[0], last.columns()[0], stream).or_else(salvage::ignore_bad_page)?;
         }
     }
     Ok(())
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Up,
+    Down,
+}
+
+/// Sends the rows beyond `reached`, and moves that along.
+fn send_rows(
+    db: &Database,
+    watcher: &Watcher,
+    stream: &mut EntryWriter<impl Write>,
+    way: Way,
+    reached: &mut RowKey,
+) -> Result<()> {
+    let mut failures = 0;
+    loop {
+        begin_and_catch_up(db, watcher, stream)?;
+        let (before, has_more) = (*reached, add_page(db, way, reached, stream));
+        if !db.is_autocommit() {
+            db.execute_batch("ROLLBACK")?;
+        }
+        failures = if *reached == before { failures + 1 } else { 0 };
+        match has_more {
+            Ok(false) => return Ok(()),
+            Err(error) if failures >= READ_TRIES => return Err(error),
+            _ if stream.unsent_bytes() >= PAGE_BYTES => stream.send()?,
+            _ => {}
+        }
+    }
+}
+
+/// The index still knows them. With no row they read as damaged, so that a repeat is refused and not sent twice.
+fn add_lost_keys(db: &Database, after: i64, before: i64, stream: &mut EntryWriter<impl Write>) -> Result<()> {
+    let sql = "SELECT ord, prefix, x'' FROM keys INDEXED BY keys_by_prefix WHERE ord > ? AND ord < ?";
+    for_each(db, sql, [after, before], |row| stream.add_row(place(Table::Keys), row))
 }
 
 /// Opens a transaction, and brings the rows that have been sent up to it.
@@ -47,26 +90,26 @@ pub fn begin_and_catch_up(db: &Database, watcher: &Watcher, stream: &mut EntryWr
     Ok(())
 }
 
-/// Gives the last row that it added, unless the table has no more.
-fn add_page(db: &Database, after: RowKey, stream: &mut EntryWriter<impl Write>) -> Result<Option<RowKey>> {
-    let (key, table, end) = (after.table.primary_key(), place(after.table), stream.unsent_bytes() + PAGE_BYTES);
-    let mut select =
-        db.prepare_cached(&format!("SELECT * {} ORDER BY {}", after.table.where_key(">"), key.join(", ")))?;
-    let mut rows = select.query(params_from_iter(after.columns()))?;
+/// Says whether the table may have more.
+fn add_page(db: &Database, way: Way, reached: &mut RowKey, stream: &mut EntryWriter<impl Write>) -> Result<bool> {
+    let (table, end) = (reached.table, stream.unsent_bytes() + PAGE_BYTES);
+    let (key, (beyond, direction)) = (table.primary_key(), if way == Way::Up { (">", "ASC") } else { ("<", "DESC") });
+    let order = Vec::from_iter(key.iter().map(|column| format!("{column} {direction}"))).join(", ");
+    let mut select = db.prepare_cached(&format!("SELECT * {} ORDER BY {order}", table.where_key(beyond)))?;
+    let mut rows = select.query(params_from_iter(reached.columns()))?;
     while let Some(row) = rows.next()? {
-        stream.add_row(table, row)?;
+        let next = RowKey::new(table, &(0..key.len()).map(|at| row.get(at)).collect::<rusqlite::Result<Vec<_>>>()?);
+        // A damaged table could otherwise be read in a circle.
+        if next == *reached || (next > *reached) != (way == Way::Up) {
+            return Err(misfiled("a row of the history"));
+        }
+        stream.add_row(place(table), row)?;
+        *reached = next;
         if stream.unsent_bytes() >= end {
-            let last = (0..key.len()).map(|at| row.get(at)).collect::<rusqlite::Result<Vec<_>>>()?;
-            let last = RowKey::new(after.table, &last);
-            // A damaged table could otherwise be read in a circle.
-            return if last.columns() > after.columns() {
-                Ok(Some(last))
-            } else {
-                Err(misfiled("a row of the history"))
-            };
+            return Ok(true);
         }
     }
-    Ok(None)
+    Ok(false)
 }
 
 fn place(table: Table) -> usize {

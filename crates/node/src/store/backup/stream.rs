@@ -10,6 +10,7 @@ use std::io::{self, Read, Write};
 
 const MAGIC: &[u8; 16] = b"splitmesh backup";
 const MAX_ENTRY: usize = 4 << 20;
+const CHUNK: usize = 256 << 10;
 
 /// It is stored by position, so new variants go at the end. A table is named by its place in the schema.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +30,17 @@ pub enum Entry<'a> {
     End([u8; 32]),
     /// The row of the history with this primary key has gone since it was sent.
     Deleted { table: usize, key: Vec<i64> },
+    /// Only if it lacks anything.
+    Lacks(Lacks),
+}
+
+/// What a backup's maker found damaged, or could not read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lacks {
+    /// Bodies, keys and documents.
+    pub content: u64,
+    /// Stretches of the tables of settled mail and of idempotency keys.
+    pub history: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -97,7 +109,15 @@ impl<W: Write> EntryWriter<W> {
         })
     }
 
-    pub fn finish(mut self) -> io::Result<()> {
+    pub fn send_content(&mut self, start: u64, sealed: &[u8]) -> io::Result<()> {
+        let mut chunks = (start..).step_by(CHUNK).zip(sealed.chunks(CHUNK));
+        chunks.try_for_each(|(offset, bytes)| self.send_entry(&Entry::Content { offset, bytes }))
+    }
+
+    pub fn finish(mut self, lacks: Lacks) -> io::Result<()> {
+        if lacks != Lacks::default() {
+            self.add(&Entry::Lacks(lacks));
+        }
         self.send_entry(&Entry::End(self.digest.finalize().into()))?;
         self.out.flush()
     }

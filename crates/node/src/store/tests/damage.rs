@@ -78,7 +78,9 @@ fn a_cut_database_or_log_is_refused() {
     for (file, checkpointed) in [(database::FILE, true), (database::LOG_FILE, false)] {
         let (files, sent) = stopped(20, checkpointed);
         let len = files[file].len();
-        for keep in [0, 1, 100, 4096, len / 2, len - 4096] {
+        // The log ends with up to a block and a page of padding.
+        let padding = if file == database::LOG_FILE { 4096 + 1048 } else { 0 };
+        for keep in [0, 1, 100, 4096, len / 2, len - padding.max(4096) - 1] {
             let error = reopen(&files, &sent, file, |bytes| bytes.truncate(keep)).unwrap_err();
             // SQLite gives one error for a short database and for a read that failed.
             let may_be_a_failed_read = file == database::FILE && matches!(error, Error::Unreadable(_));
@@ -94,6 +96,89 @@ fn cut_bodies_fail_only_the_messages_past_the_cut() {
     let files = stop(&dir, store, false);
     let cut = position(&files[bodies::FILE], &key).unwrap() + 10;
     assert_eq!(reopen(&files, &sent, bodies::FILE, |bytes| bytes.truncate(cut)).unwrap(), [17, 18, 19]);
+}
+
+/// A stopped store with 300 keys, and where the root of that table or index begins.
+fn with_keys(tree: &str) -> (TempDir, Vec<MessageId>, usize) {
+    let (dir, store, sent) = filled(300);
+    let root = store.db.query_row("SELECT rootpage FROM sqlite_schema WHERE name = ?", [tree], |row| row.get(0));
+    stop(&dir, store, true);
+    (dir, sent, root.map(|page: usize| (page - 1) * 1024).unwrap())
+}
+
+fn change_database(dir: &TempDir, change: impl FnOnce(&mut [u8])) {
+    let mut bytes = fs::read(dir.path().join(database::FILE)).unwrap();
+    change(&mut bytes);
+    fs::write(dir.path().join(database::FILE), bytes).unwrap();
+}
+
+/// Where the first child of an inner page begins.
+fn first_child(bytes: &[u8], page: usize) -> usize {
+    let cell = page + usize::from(u16::from_be_bytes([bytes[page + 12], bytes[page + 13]]));
+    (u32::from_be_bytes(bytes[cell..][..4].try_into().unwrap()) as usize - 1) * 1024
+}
+
+/// How many repeats are refused as damaged. Each of the others must be known for a repeat.
+fn refused_repeats(store: &mut Store, sent: &[MessageId]) -> usize {
+    let is_refused = |id: &&MessageId| match store.begin().unwrap().apply(&Command::Accept(vec![draft(id.seq)])) {
+        Err(Error::Damaged(_)) => true,
+        answer => {
+            assert!(matches!(&answer.unwrap()[..], [Change::Accepted(it)] if matches!(it[..], [Admission::Repeat(_)])));
+            false
+        }
+    };
+    sent.iter().filter(is_refused).count()
+}
+
+#[test]
+fn a_flipped_bit_in_an_index_hides_no_idempotency_key() {
+    for index in ["keys_by_prefix", "keys_by_prefix_again"] {
+        let (dir, sent, root) = with_keys(index);
+        change_database(&dir, |bytes| {
+            let leaf = first_child(bytes, root);
+            bytes[leaf + usize::from(u16::from_be_bytes([bytes[leaf + 8], bytes[leaf + 9]])) + 7] ^= 1;
+        });
+        assert_eq!(refused_repeats(&mut open(dir.path(), 2).unwrap().0, &sent), 0);
+    }
+}
+
+#[test]
+fn a_bad_page_of_keys_costs_only_the_repeats_of_its_own_keys() {
+    for (tree, is_root, lost) in [("keys", false, 1..30), ("keys", true, 300..301), ("keys_by_prefix", true, 0..1)] {
+        let (dir, sent, root) = with_keys(tree);
+        change_database(&dir, |bytes| {
+            let page = if is_root { root } else { first_child(bytes, root) };
+            bytes[page..][..512].fill(0);
+        });
+        let mut store = open(dir.path(), 2).unwrap().0;
+        assert!(lost.contains(&refused_repeats(&mut store, &sent)), "{tree}");
+        assert!(sent.iter().all(|&id| is_intact(&mut store, id)));
+        accept_new(&mut store, 300..320);
+    }
+}
+
+#[test]
+fn a_bad_page_of_history_fails_a_snapshot_and_is_counted_by_a_backup() {
+    let (dir, sent, root) = with_keys("history");
+    change_database(&dir, |bytes| bytes[root..][..512].fill(0));
+    let (backups, mut backup) = (open(dir.path(), 2).unwrap().0.backups(), Vec::new());
+    assert!(backups.write_snapshot(std::io::sink()).is_err());
+    backups.write(&mut backup).unwrap();
+    assert_eq!(verify_backup(&backup[..]).unwrap(), Lacks { content: 0, history: 1 });
+    let copy = tempfile::tempdir().unwrap();
+    restore(&backup, copy.path(), OWNER, &KEY, None).unwrap();
+    assert!(is_intact(&mut open(copy.path(), 3).unwrap().0, sent[299]));
+}
+
+#[test]
+fn a_damaged_block_of_history_is_left_out_of_lists_but_fails_an_audit() {
+    let (_dir, mut store, sent) = filled(300);
+    apply(&mut store, sent.iter().map(|&id| settle(id)));
+    pass(&mut store, 13 * HOUR);
+    store.db.change("UPDATE history SET row = x'00' WHERE span = 1", []).unwrap();
+    let list = |needs_all| store.reader().unwrap().list_sent(Filter { needs_all, ..Filter::default() }, 999);
+    assert_eq!(list(false).unwrap().len(), 300 - 128);
+    assert!(matches!(list(true), Err(Error::Damaged(_))));
 }
 
 #[test]

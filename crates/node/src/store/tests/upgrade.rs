@@ -30,9 +30,11 @@ const SENDER: Fixture = Fixture {
 };
 const RECIPIENT: Fixture =
     Fixture { folder: "format-2/recipient", sent: 0, unsettled: &[], uncollected: &[135, 140], starts: 0, ..SENDER };
-const ENCRYPTED: [Fixture; 2] = [
+const ENCRYPTED: [Fixture; 4] = [
     Fixture { folder: "format-3/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
     Fixture { folder: "format-3/recipient", ..RECIPIENT },
+    Fixture { folder: "format-4/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
+    Fixture { folder: "format-4/recipient", ..RECIPIENT },
 ];
 
 /// Those that were not encrypted.
@@ -67,7 +69,7 @@ impl Fixture {
     }
 
     fn is_encrypted(&self) -> bool {
-        self.folder.starts_with("format-3")
+        ENCRYPTED.iter().any(|fixture| fixture.folder == self.folder)
     }
 
     fn key(&self) -> DiskKey {
@@ -112,6 +114,9 @@ impl Fixture {
             if self.is_encrypted() {
                 (added.position, added.sent_at_ms) = (None, None);
             }
+            if self.folder.starts_with("format-4") {
+                assert_eq!(added.stream.take().is_some(), self.on_channel.contains(&n));
+            }
             assert!(content.body == self.body(n) && added == Envelope::default(), "its shares would change");
             assert_eq!(
                 keying.map(|keying| (*keying.ledger).clone()),
@@ -127,10 +132,10 @@ impl Fixture {
         assert_eq!(inbox.len(), self.uncollected.len());
         for ((row, &n), rank) in inbox.iter().zip(self.uncollected).zip(1..) {
             assert_eq!(reader.body(row).unwrap().unwrap(), self.body(n));
+            let channel = Stream::by_name(&reader.envelope(row).unwrap().unwrap());
+            assert!(row.message.stream == channel || self.folder.starts_with("format-4"));
             let (_, cursor) = stored.cursors.iter().find(|(queue, _)| *queue == row.message.queue()).unwrap();
-            assert!(
-                cursor.next > row.message.position && cursor.rank >= rank && cursor.channel == Some(row.message.stream)
-            );
+            assert!(cursor.next > row.message.position && cursor.rank >= rank && cursor.channel == Some(channel));
         }
     }
 

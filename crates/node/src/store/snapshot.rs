@@ -1,0 +1,67 @@
+//! Replaces a member's database by another's. Its file of bodies stays, since it may have the only copies of some mail.
+//!
+//! Content that is yet to be adopted comes with a snapshot. The taker goes on using its own copy of each piece if that is
+//! sound, and adds the others at the end of its file.
+
+use super::backup::unpack;
+use super::database::{self, Database, NewDatabase};
+use super::{DiskKey, Reader, Result, bodies, rebuild};
+use rangemap::RangeSet;
+use splitmesh_placement::BLOCK;
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+/// Lies whole beside the store, which it has not touched.
+#[must_use]
+pub struct Snapshot {
+    dir: PathBuf,
+    new: NewDatabase,
+    db: Database,
+}
+
+impl Snapshot {
+    pub fn receive(dir: &Path, key: &DiskKey, snapshot: impl Read) -> Result<Self> {
+        rebuild::abandon(dir)?;
+        let receive = || {
+            let (new, db, mut packing) = unpack(snapshot, &dir.join(rebuild::FOLDER))?;
+            let db = Database::unlock(db, key)?;
+            packing.correct_rows(&db).map(|()| Self { dir: dir.to_owned(), new, db })
+        };
+        receive().inspect_err(|_| drop(rebuild::abandon(dir)))
+    }
+
+    /// It takes the place of the store that `old` reads, at the next opening. From the call until then, nothing else may
+    /// write or erase in the file of bodies. After a failure that store is as it was.
+    pub fn accept(self, old: &Reader) -> Result<()> {
+        let (dir, own) = (self.dir.clone(), database::open_private(&self.dir.join(bodies::FILE))?);
+        let len = own.metadata()?.len();
+        let accept = || {
+            if len > 0 {
+                self.move_content_to(&own, len, old)?;
+            }
+            self.new.finish(self.db.into_connection())
+        };
+        accept().inspect_err(|_| drop(rebuild::abandon(&dir).and_then(|()| own.set_len(len))))
+    }
+
+    fn move_content_to(&self, own: &File, mut end: u64, old: &Reader) -> Result<()> {
+        let (path, cipher) = (self.dir.join(rebuild::FOLDER).join(bodies::FILE), &self.db.cipher);
+        let (brought, mut kept) = (File::open(&path)?, RangeSet::new());
+        self.db.move_pieces(|subject, piece| {
+            // The old database may be damaged, and be replaced for that reason.
+            let copy = old.db.piece_of(subject).ok().flatten().filter(|copy| copy.has_lengths_of(piece));
+            if let Some(copy) = copy.filter(|copy| !kept.overlaps(&copy.bytes()) && copy.read(own, cipher).1) {
+                kept.insert(copy.bytes());
+                return Ok(copy.body);
+            }
+            let (start, (sealed, _)) = (end.next_multiple_of(BLOCK), piece.read(&brought, cipher));
+            own.write_all_at(&sealed, start)?;
+            end = start + sealed.len() as u64;
+            Ok(piece.body.moved_to(start))
+        })?;
+        own.sync_all()?;
+        Ok(rebuild::shred(&path)?)
+    }
+}

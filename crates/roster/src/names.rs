@@ -37,14 +37,23 @@ pub fn spelt_out(name: &str) -> String {
 pub fn spelling(name: &str) -> String {
     // By way of capitals, so that ß meets ss, and ς meets σ.
     let lower = name.nfkd().flat_map(char::to_uppercase).flat_map(char::to_lowercase);
-    let mut folded = String::with_capacity(name.len());
-    for c in lower.filter(|c| !is_unseen(*c)) {
-        match c.is_ascii() || is_separator(c) {
-            true => folded.push(c),
-            false => folded.extend(skeleton(c.encode_utf8(&mut [0; 4])).flat_map(char::to_lowercase)),
-        }
+    letters(&lower.filter(|c| !is_unseen(*c)).map(plain_form).collect::<String>())
+}
+
+/// A digit goes by its value. Anything else goes by its look, unless that would make a letter a digit or punctuation.
+fn plain_form(c: char) -> String {
+    if c.is_ascii() || is_separator(c) {
+        return c.into();
     }
-    letters(&folded)
+    if category(c) == GeneralCategory::DecimalNumber {
+        // Unicode keeps each script's ten digits together and in order.
+        let earlier = ('0'..c).rev().take_while(|c| category(*c) == GeneralCategory::DecimalNumber);
+        return (earlier.count() % 10).to_string();
+    }
+    let look: String = skeleton(c.encode_utf8(&mut [0; 4])).flat_map(char::to_lowercase).collect();
+    // Such as the ʼ of Nʼdjamena, which most people type as an apostrophe.
+    let may_be_dropped = category(c) == GeneralCategory::ModifierLetter;
+    if look.contains(|c: char| c.is_numeric() || is_separator(c) && !may_be_dropped) { c.into() } else { look }
 }
 
 /// The same for names that Unicode's list of confusables says look alike.
@@ -75,8 +84,12 @@ fn is_unseen(c: char) -> bool {
         || CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(c)
 }
 
+fn category(c: char) -> GeneralCategory {
+    CodePointMapData::<GeneralCategory>::new().get(c)
+}
+
 fn is_separator(c: char) -> bool {
-    let category = CodePointMapData::<GeneralCategory>::new().get(c);
+    let category = category(c);
     c.is_whitespace()
         || GeneralCategoryGroup::Punctuation.contains(category)
         || category == GeneralCategory::ModifierSymbol

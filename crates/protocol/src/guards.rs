@@ -17,7 +17,6 @@ use floods::Floods;
 use network_time::NetworkTime;
 use splitmesh_flow::{Lane, OperatorId, Slot};
 use splitmesh_roster::{Identity, OfficeId};
-use std::collections::BTreeMap;
 use std::time::Duration;
 use twins::Twins;
 
@@ -35,13 +34,12 @@ pub(crate) struct Guards {
     twins: Twins,
     floods: Floods,
     blame: Blame,
-    bad_frames: BTreeMap<OperatorId, u64>,
 }
 
 impl Guards {
     pub fn new(identity: &Identity, seed: u64) -> Self {
-        let (clock, floods, blame, bad_frames) = Default::default();
-        Self { clock, twins: Twins::new(identity, seed), floods, blame, bad_frames }
+        let (clock, floods, blame) = Default::default();
+        Self { clock, twins: Twins::new(identity, seed), floods, blame }
     }
 
     /// Since the Unix epoch, once enough relays have told the time that jammers cannot move it.
@@ -65,7 +63,7 @@ impl Guards {
     }
 
     pub fn bad_frames(&self, operator: OperatorId) -> u64 {
-        self.bad_frames.get(&operator).copied().unwrap_or(0)
+        self.blame.bad_frames(operator)
     }
 
     /// Tells the relays which senders' frames this member is to get.
@@ -84,9 +82,7 @@ impl Guards {
 
     /// For a body that does not parse or fails its tag.
     pub fn note_bad_tag(&mut self, now: Time, links: &Links, from: OfficeId, back: Lane) {
-        if let Some(operator) = self.blame.note_bad_tag(now, links.roster(), from, back) {
-            *self.bad_frames.entry(operator).or_default() += 1;
-        }
+        self.blame.note_bad_tag(now, links.roster(), from, back, links.tuning().key_change_time());
     }
 
     pub fn floods(&mut self) -> &mut Floods {
@@ -126,6 +122,6 @@ impl Guards {
     /// `has_linked` says that the office has most of the links that it will get. Returns when to be called again.
     pub fn advance(&mut self, now: Time, links: &mut Links, rng: &mut fastrand::Rng, has_linked: bool) -> Time {
         self.floods.pardon_successors(links);
-        self.twins.advance(now, links, rng, has_linked)
+        self.twins.advance(now, links, rng, has_linked).min(self.blame.advance(now, links.roster()))
     }
 }

@@ -253,7 +253,9 @@ fn a_jammer_that_forges_in_many_names_through_honest_relays_is_muted_there() {
     assert_eq!(junk_in(&mut mesh, office, 10, |mesh, tick| flood(mesh, tick + 200)), 0);
 }
 
-fn accused(mesh: &Mesh, process: usize) -> Vec<(String, u64)> {
+/// Once all that has come so far counts.
+fn accused(mesh: &mut Mesh, process: usize) -> Vec<(String, u64)> {
+    mesh.run_for(SECOND * 10);
     let operators = mesh.processes[process].links.operator_status().into_iter();
     operators.filter(|operator| operator.bad_shares > 0).map(|operator| (operator.name, operator.bad_shares)).collect()
 }
@@ -271,7 +273,10 @@ fn only_the_operator_of_a_jammer_is_accused() {
     mesh.run_for(SECOND);
     assert!(mesh.processes[office].got.iter().filter(|(_, kind, _)| *kind == FORGED).count() > 6);
     // Its three siblings passed the first on, and it delivered the last.
-    assert_eq!(accused(&mesh, office), [(mesh.network.roster.operator_name(mesh.slot(0).operator).unwrap().into(), 4)]);
+    assert_eq!(
+        accused(&mut mesh, office),
+        [(mesh.network.roster.operator_name(mesh.slot(0).operator).unwrap().into(), 4)]
+    );
 }
 
 #[test]
@@ -281,7 +286,7 @@ fn a_sender_that_has_not_heard_of_a_new_key_gets_nobody_accused() {
         mesh.send_on_each_relay(friend, OFFICE, &[kind]);
         mesh.run_for(SECOND);
     }
-    assert_eq!(accused(&mesh, office), []);
+    assert_eq!(accused(&mut mesh, office), []);
 }
 
 #[test]
@@ -293,7 +298,18 @@ fn frames_of_an_office_that_has_been_succeeded_get_nobody_accused() {
     mesh.processes[office].links.submit_update(mesh.now, &succession).unwrap();
     mesh.run_for(SECOND);
     assert!(mesh.processes[office].got.iter().any(|(_, kind, _)| *kind == FORGED));
-    assert_eq!(accused(&mesh, office), []);
+    assert_eq!(accused(&mut mesh, office), []);
+}
+
+#[test]
+fn a_successor_of_whom_the_recipient_has_yet_to_hear_gets_nobody_accused() {
+    let (mut mesh, office, friend) = two_offices();
+    assert_eq!(frames_reaching(&mut mesh, friend, [office]), [RELAYS]);
+    mesh.send_on_each_relay(friend, OFFICE, &[FORGED]);
+    mesh.run_for(SECOND * 3);
+    let (_, succession) = mesh.network.succeed(FRIEND).unwrap();
+    mesh.processes[office].links.submit_update(mesh.now, &succession).unwrap();
+    assert_eq!(accused(&mut mesh, office), []);
 }
 
 fn assign(mesh: &mut Mesh, process: usize, incarnation: u64, assignment: Assignment) {

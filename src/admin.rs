@@ -16,7 +16,7 @@ mod signatory;
 mod sites;
 
 pub use key::{UNLOCKED_ADVICE, UNLOCKED_RISK};
-pub use roster::twin_warnings;
+pub use roster::{can_publish, twin_warnings};
 
 use crate::output::{self, say};
 use anyhow::{Context, Result};

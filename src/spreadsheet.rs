@@ -7,7 +7,7 @@ use std::path::Path;
 use unicode_normalization::UnicodeNormalization;
 
 const MAX_BYTES: u64 = 64 << 20;
-const SEPARATORS: [u8; 4] = *b",;\t|";
+pub const SEPARATORS: [u8; 4] = *b",;\t|";
 /// How far down the header may be.
 const TITLE_ROWS: usize = 50;
 
@@ -57,6 +57,13 @@ struct Header {
     names: Vec<String>,
 }
 
+impl Row<'_> {
+    /// The lines of its cells after each one's first. They are rows if two stray quotation marks enclose them.
+    pub fn inner_lines(&self) -> impl Iterator<Item = &str> {
+        self.cells.iter().flat_map(|cell| cell.lines().skip(1))
+    }
+}
+
 impl Header {
     fn unused(&self) -> Vec<String> {
         let is_unused = |place: &usize| self.places.iter().all(|(_, used)| used != place);
@@ -82,6 +89,9 @@ fn read_text(path: &Path) -> Result<String> {
 
 fn parse_rows<T>(text: &str, columns: &[Column], mut parse: impl FnMut(&Row) -> Result<T>) -> Result<Vec<T>> {
     let (separator, titles, names) = find_header(text, columns)?;
+    if let Some(line) = open_quote(text, separator) {
+        bail!("line {line}: a cell begins with a quotation mark that is never closed, which hides all the rows below");
+    }
     let header = Header { places: locate(&names, columns)?, names };
     if let unused @ [_, ..] = &header.unused()[..] {
         let (unused, known) = (some_of(unused), known_names(columns));
@@ -116,6 +126,12 @@ fn records(text: &str, separator: u8) -> impl Iterator<Item = (u64, Vec<String>)
         (line + blank_lines as u64, record.iter().map(|cell| cell.trim().to_owned()).collect::<Vec<_>>())
     });
     rows.filter(|(_, cells)| cells.iter().any(|cell| !cell.is_empty()))
+}
+
+/// The reader takes all the rest for such a cell, so one more row would not be a row of its own.
+fn open_quote(text: &str, separator: u8) -> Option<u64> {
+    let (line, cells) = records(&format!("{text}\nend"), separator).last()?;
+    (cells != ["end"]).then_some(line)
 }
 
 /// The separator, the number of rows above the header, and the header's cells.
@@ -201,7 +217,8 @@ mod tests {
 
     #[test]
     fn an_unusable_file_is_refused_with_the_cause() {
-        let cases: [(&[u8], &str); 5] = [
+        let cases: [(&[u8], &str); 6] = [
+            (b"name,mbit_s,notes\na,1,\"new\nb,2,\n", "line 2: a cell begins with a quotation mark"),
             (b"", "empty"),
             (b"name,mbit_s\n", "no rows"),
             (b"name;speed\na;1\n", "a column `mbit_s`"),

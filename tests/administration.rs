@@ -204,10 +204,13 @@ fn a_new_delegate_key_undoes_what_a_thief_signed_with_the_old() {
     }
     agency.run("delegate revoke --dir delegate goma").fails_with("signs nothing");
     agency.run("delegate revoke --dir second planted").fails_with("`reissue` its list first");
-    agency.ok("delegate reissue --dir second --as-in good --out net");
+    assert_eq!(agency.json("delegate reissue --dir second --as-in good --out net")["left_void"], json!(["hq"]));
+    assert_eq!(agency.roster("net")["offices"][0]["revoked"], true);
+    agency.ok("delegate reissue --dir second --as-in good --bring-back hq --out net");
 
     let roster = agency.roster("net");
     assert_eq!(roster["offices"][0]["key"], agency.ok("key show --dir hq"));
+    assert_eq!(roster["offices"][0]["revoked"], false);
     assert_eq!([&roster["offices"][2]["revoked"], &roster["warnings"]], [&json!(true), &json!([])]);
 }
 
@@ -308,4 +311,72 @@ fn a_column_that_an_import_does_not_use_is_named() {
     agency.write("offices.csv", format!("Name,Key,Location\nWau,{},south\n", agency.new_office("wau")));
     let said = agency.run("delegate import --dir delegate offices.csv --dry-run").ok().stderr();
     assert!(said.contains("not used: \"Location\"") && said.contains("site"), "{said}");
+}
+
+#[test]
+fn a_number_that_is_also_another_relays_or_offices_name_voids_neither() {
+    let agency = Agency::enrolled(2, 0, 0);
+    agency.ok("operator replace --dir north 0 --name 1 --relay-dir new");
+    agency.run("operator vacate --dir north 1").fails_with("give '#0' or '#1'");
+    agency.ok("operator vacate --dir north #0");
+    assert_eq!(
+        agency.roster("north")["relays"].as_array().unwrap().iter().map(|relay| &relay["name"]).collect::<Vec<_>>(),
+        ["north-1"]
+    );
+
+    agency.ok("delegate rename --dir delegate hq #1");
+    agency.run("delegate revoke --dir delegate #1").fails_with("is the name of office #0");
+}
+
+#[test]
+fn a_replacement_that_keeps_the_key_says_so_and_one_that_was_cut_off_can_be_repeated() {
+    let agency = Agency::enrolled(1, 0, 0);
+    let replace = "operator replace --dir north north-0 --relay-dir";
+    assert!(agency.ok(&format!("{replace} north-0")).contains("no key was voided"));
+    assert_eq!(agency.json(&format!("{replace} new"))["changed"], true);
+    for lost in [&["roster", "request"][..], &["roster", "request", "identity.key"]] {
+        lost.iter().for_each(|file| std::fs::remove_file(agency.path("new").join(file)).unwrap());
+        assert_eq!(agency.json(&format!("{replace} new"))["key"], agency.ok("key show --dir new"));
+    }
+    agency.run(&format!("{replace} root")).fails_with("give each relay a new folder");
+}
+
+#[test]
+fn a_change_whose_file_has_no_folder_is_not_signed() {
+    let agency = Agency::enrolled(1, 0, 0);
+    let vacate = "operator vacate --dir north north-0 --out stick/net";
+    agency.run(vacate).fails_with("there is no folder");
+    std::fs::create_dir(agency.path("stick")).unwrap();
+    agency.ok(vacate);
+}
+
+#[test]
+fn stray_quotation_marks_hide_no_row_from_an_import() {
+    let agency = Agency::chartered(1, 0, 0);
+    for (last_note, cause) in
+        [("", "line 2: a cell begins with a quotation mark"), ("old\"", "line 2: a quotation mark makes")]
+    {
+        agency.write(
+            "offices.csv",
+            format!("name,key,notes\nBeni,{},\"new\nGoma,{},{last_note}\n", office_key(1), office_key(2)),
+        );
+        agency.run("delegate import --dir delegate offices.csv").fails_with(cause);
+    }
+}
+
+#[test]
+fn a_new_operator_key_takes_in_what_the_old_one_signed_after_the_draft() {
+    let agency = Agency::enrolled(2, 0, 0);
+    agency.ok(&format!("network change-operator net north --key {}", agency.ok("key new --dir second")));
+    agency.ok("network sign net --dir root --yes");
+    agency.ok("operator vacate --dir north north-0");
+    agency.ok("roster update --dir hq north");
+    for dir in ["hq", "second"] {
+        agency.ok(&format!("roster update --dir {dir} net"));
+    }
+    assert_eq!(agency.json("roster update --dir second hq")["new"], 1);
+    agency.ok("operator reissue --dir second");
+    agency.ok("roster update --dir hq second");
+    let roster = agency.roster("hq");
+    assert_eq!([&roster["relays"][0]["name"], &roster["warnings"]], [&json!("north-1"), &json!([])]);
 }

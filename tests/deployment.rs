@@ -61,11 +61,12 @@ fn one_unattended_command_replaces_a_relay_on_another_host() {
     let line = format!("operator replace --dir north north-0 --relay-dir new --address {} --json", free_address());
     let through = format!("'{}'", env!("CARGO_BIN_EXE_splitmesh"));
     let replace = || common::run(agency.command(&line).args(["--through", &through]), b"").ok().json();
-    let replaced = replace();
+    let mut replaced = replace();
     let _relay = agency.start_relay("new");
 
     assert_delivers(&hq, &goma, 2);
     assert_eq!(agency.roster("goma")["relays"][0]["key"], replaced["key"]);
+    assert_eq!(std::mem::replace(&mut replaced["changed"], false.into()), true);
     assert_eq!(replace(), replaced);
 }
 

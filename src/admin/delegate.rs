@@ -2,7 +2,7 @@
 
 use super::Report;
 use super::import::{self, Application, Links, Outcome};
-use super::signatory::{Signatory, SignatoryArgs};
+use super::signatory::{ReissueArgs, Signatory, SignatoryArgs};
 use super::sites::{NewSites, Sites};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -93,13 +93,7 @@ pub enum Command {
         remove: bool,
     },
     /// Sign the whole list of offices again, as a new delegate key must do first
-    Reissue {
-        #[command(flatten)]
-        signatory: SignatoryArgs,
-        /// Take the offices from this roster, made before the old key was stolen. Any enrolled since are revoked
-        #[arg(long, value_name = "FILE")]
-        as_in: Option<PathBuf>,
-    },
+    Reissue(ReissueArgs),
 }
 
 pub fn run(command: Command) -> Result<Report> {
@@ -120,7 +114,9 @@ pub fn run(command: Command) -> Result<Report> {
             })
         }
         Command::Rename { signatory, name, new_name } => {
-            change(open(signatory)?, &name, "has its new name", |_, office| {
+            let signatory = open(signatory)?;
+            signatory.publish_earlier_changes()?;
+            change(signatory, &name, "has its new name", |_, office| {
                 Ok(OfficeEntry { name: new_name, ..office.clone() })
             })
         }
@@ -128,12 +124,15 @@ pub fn run(command: Command) -> Result<Report> {
         Command::Mailbox { signatory, name, offices, remove, .. } => {
             allow_mailbox(open(signatory)?, &name, &offices, !remove)
         }
-        Command::Reissue { signatory, as_in } => open(signatory)?.reissue(as_in.as_deref()),
+        Command::Reissue(args) => as_delegate(Signatory::open_to_reissue(args.signatory)?)?.reissue(&args.earlier),
     }
 }
 
 fn open(args: SignatoryArgs) -> Result<Signatory> {
-    let signatory = Signatory::open(args)?;
+    as_delegate(Signatory::open(args)?)
+}
+
+fn as_delegate(signatory: Signatory) -> Result<Signatory> {
     ensure!(signatory.signer == Signer::Delegate, "that folder holds an operator's key, not the delegate's");
     Ok(signatory)
 }
@@ -167,6 +166,14 @@ fn change(
 fn find<'a>(roster: &'a Roster, name: &str) -> Result<(OfficeId, &'a OfficeEntry)> {
     let numbered = name.strip_prefix('#').and_then(|number| number.parse().ok()).map(OfficeId);
     let id = numbered.map_or_else(|| roster.find_office(name), Ok)?;
+    if let Some((other, _)) =
+        roster.offices_spelt_like(name).find(|(other, office)| *other != id && office.name == name)
+    {
+        anyhow::bail!(
+            "{name:?} is the name of office #{}, and the number of another: give a name without the #",
+            other.0
+        );
+    }
     Ok((id, roster.enrolled_office(id).with_context(|| format!("there is no office {name}"))?))
 }
 

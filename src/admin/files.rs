@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use splitmesh_node::folder::Folder;
-use splitmesh_roster::{Roster, file};
+use splitmesh_roster::{Applied, Roster, Signer, Update, file};
 use std::path::Path;
 
 /// The roster in a folder, or in a file from elsewhere, which has all its signatures checked.
@@ -24,6 +24,27 @@ pub fn merge(roster: &mut Roster, other: &Roster) -> Result<usize> {
     Ok(roster.apply_all(&other.updates_since(&Default::default()))?)
 }
 
+/// Adds what `other` has to `roster`, and returns it. Only a refused update of these `signers` is an error, so that
+/// trouble in another's list holds nobody up.
+pub fn take_in(roster: &mut Roster, other: &Roster, signers: &[Signer]) -> Result<Vec<Update>> {
+    let mut taken = Vec::new();
+    for update in other.updates_since(&Default::default()) {
+        match roster.apply(&update) {
+            Ok(Applied::New) => taken.push(update),
+            Err(error) if signers.contains(&update.signer()) && !error.is_outdated() => return Err(error.into()),
+            _ => {}
+        }
+    }
+    Ok(taken)
+}
+
+/// For a new key that has yet to reissue: adds what `other` has from the key before it. Returns how much was new.
+pub fn take_in_late(roster: &mut Roster, other: &Roster, signer: Signer) -> usize {
+    let updates = other.updates_since(&Default::default());
+    let own = updates.iter().filter(|update| update.signer() == signer);
+    own.filter(|update| roster.apply_late(update).is_ok_and(|applied| applied == Applied::New)).count()
+}
+
 /// Nodes and signers trust their own roster unchecked, so only checked updates may reach it.
 pub fn refuse_own_roster(path: &Path) -> Result<()> {
     let folder = Folder::at(path.parent().unwrap_or(path));
@@ -38,6 +59,8 @@ pub fn refuse_own_roster(path: &Path) -> Result<()> {
 /// Fails unless the path is free, or holds a roster of the same network with nothing that `roster` lacks.
 pub fn check_replaceable(path: &Path, roster: &Roster) -> Result<()> {
     refuse_own_roster(path)?;
+    let folder = std::path::absolute(path)?.with_file_name("");
+    ensure!(folder.is_dir(), "cannot write {}: there is no folder {}", path.display(), folder.display());
     if path.exists() {
         let is_covered = || -> Result<()> {
             let lacking = merge(&mut roster.clone(), &file::import(path)?)?;

@@ -199,16 +199,27 @@ fn listener_for(address: &str) -> Result<SocketAddr> {
 fn create_relay(folder: &Folder, order: RelayOrder) -> Result<Report> {
     let kept = folder.path().join("request");
     let is_new = !kept.exists();
-    if is_new {
-        key::create(folder)?;
+    // The settings come first, since they show that a key with no request is from a run of this that was cut off.
+    let was_begun =
+        !folder.roster_path().exists() && folder.settings().is_ok_and(|own: RelaySettings| own == order.settings);
+    if is_new && !was_begun {
+        ensure!(
+            !folder.identity_path().exists(),
+            "{} already holds a key: give each relay a new folder",
+            folder.path().display()
+        );
         folder.create_settings(&order.settings)?;
+    }
+    if is_new && !folder.identity_path().exists() {
+        key::create(folder)?;
     }
     let identity = folder.identity()?;
     let entry = RelayEntry { key: identity.public(), ..order.entry };
     let enrolment = Enrolment::new(&identity, order.network, order.slot, entry);
     let request = format!("{REQUEST_PREFIX}{}", hex::encode(postcard::to_stdvec(&enrolment)?));
     if is_new {
-        std::fs::write(&kept, &request).with_context(|| format!("cannot write {}", kept.display()))?;
+        splitmesh_durable::replace(&kept, splitmesh_durable::Access::Public, request.as_bytes())
+            .with_context(|| format!("cannot write {}", kept.display()))?;
     }
     let is_same = std::fs::read_to_string(&kept)? == request;
     ensure!(is_same, "{} already holds another relay: give each relay a new folder", folder.path().display());

@@ -2,7 +2,7 @@
 
 use super::Report;
 use super::init::{Errand, RelayDetails, parse_request};
-use super::signatory::{Signatory, SignatoryArgs};
+use super::signatory::{ReissueArgs, Signatory, SignatoryArgs};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use splitmesh_flow::{OperatorId, Slot};
@@ -48,13 +48,7 @@ pub enum Command {
         slot: String,
     },
     /// Sign the whole list of relays again, as a new operator key must do first
-    Reissue {
-        #[command(flatten)]
-        signatory: SignatoryArgs,
-        /// Take the relays from this roster, made before the old key was stolen
-        #[arg(long, value_name = "FILE")]
-        as_in: Option<PathBuf>,
-    },
+    Reissue(ReissueArgs),
 }
 
 #[derive(clap::Args)]
@@ -82,6 +76,7 @@ pub fn run(command: Command) -> Result<Report> {
         }
         Command::Replace { signatory, slot, relay } => {
             let (signatory, operator) = open(signatory)?;
+            signatory.publish_earlier_changes()?;
             let slot = find_slot(&signatory.roster, operator, &slot)?;
             install(signatory, slot, relay)
         }
@@ -98,16 +93,20 @@ pub fn run(command: Command) -> Result<Report> {
         }
         Command::Vacate { signatory, slot } => {
             let (mut signatory, operator) = open(signatory)?;
+            signatory.publish_earlier_changes()?;
             let slot = find_slot(&signatory.roster, operator, &slot)?;
             signatory.record(signatory.roster.sign_vacancy(&signatory.identity, slot).map(|update| vec![update]))?;
             signatory.hand_out(Report::new(format!("Slot {} is vacant.", slot.index), json!({ "slot": slot.index })))
         }
-        Command::Reissue { signatory, as_in } => open(signatory)?.0.reissue(as_in.as_deref()),
+        Command::Reissue(args) => as_operator(Signatory::open_to_reissue(args.signatory)?)?.0.reissue(&args.earlier),
     }
 }
 
 fn open(args: SignatoryArgs) -> Result<(Signatory, OperatorId)> {
-    let signatory = Signatory::open(args)?;
+    as_operator(Signatory::open(args)?)
+}
+
+fn as_operator(signatory: Signatory) -> Result<(Signatory, OperatorId)> {
     let Signer::Operator(id) = signatory.signer else {
         bail!("that folder holds the delegate's key, not an operator's")
     };
@@ -120,7 +119,12 @@ fn slots(roster: &Roster, operator: OperatorId) -> impl Iterator<Item = Slot> {
 
 fn find_slot(roster: &Roster, operator: OperatorId, wanted: &str) -> Result<Slot> {
     let is_named = |slot: &Slot| roster.relay(*slot).is_some_and(|relay| relay.name == wanted);
-    match (wanted.parse(), &slots(roster, operator).filter(is_named).collect::<Vec<_>>()[..]) {
+    let number = wanted.strip_prefix('#').unwrap_or(wanted).parse();
+    match (number, &slots(roster, operator).filter(is_named).collect::<Vec<_>>()[..]) {
+        (Ok(index), named @ [slot, ..]) if named.iter().all(|slot| slot.index != index) => bail!(
+            "{wanted:?} is the name of the relay in slot {0}, and the number of another slot: give '#{0}' or '#{index}'",
+            slot.index
+        ),
         (Ok(index), _) => Ok(Slot { operator, index }),
         (_, [slot]) => Ok(*slot),
         (_, []) => bail!("this operator has no relay named {wanted:?}; `splitmesh roster show --all` lists them"),
@@ -130,11 +134,16 @@ fn find_slot(roster: &Roster, operator: OperatorId, wanted: &str) -> Result<Slot
 
 fn enrol(signatory: &mut Signatory, request: Enrolment) -> Result<Report> {
     let (slot, entry) = (request.slot, &request.entry);
-    let json =
-        json!({ "slot": slot.index, "name": entry.name, "key": entry.key.to_string(), "address": entry.address });
-    let report = Report::new(format!("Relay {} at {} holds slot {}.", entry.name, entry.address, slot.index), json);
-    if signatory.roster.relay(slot) != Some(entry) {
+    let is_change = signatory.roster.relay(slot) != Some(entry);
+    let json = json!({ "slot": slot.index, "name": entry.name, "key": entry.key.to_string(), "address": entry.address,
+                       "changed": is_change });
+    let mut report = Report::new(format!("Relay {} at {} holds slot {}.", entry.name, entry.address, slot.index), json);
+    if is_change {
         signatory.record(signatory.roster.sign_relay(&signatory.identity, request).map(|update| vec![update]))?;
+    } else {
+        report
+            .lines
+            .push("It already did, with the same key, so no key was voided. A new key needs a new folder.".into());
     }
     Ok(report)
 }

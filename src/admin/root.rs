@@ -28,6 +28,9 @@ pub struct Args {
 
 pub fn sign(args: &Args) -> Result<Report> {
     let root = Folder::at(&args.dir).identity()?;
+    // Two commands at once would both find the journal clear.
+    let turn = File::open(&args.dir)?;
+    turn.lock().with_context(|| format!("cannot lock {}", args.dir.display()))?;
     let mut draft = Draft::open(&args.file)?;
     ensure!(!review::changes(&draft).is_empty(), "{} holds no draft: all in it is signed", args.file.display());
     ensure!(

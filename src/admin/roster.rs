@@ -8,7 +8,9 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use splitmesh_node::api::Status;
 use splitmesh_node::folder::Folder;
+use splitmesh_protocol::OfficeStatus;
 use splitmesh_roster::names::spelt_out;
+use splitmesh_roster::quorum::Quorum;
 use splitmesh_roster::{Member, OfficeId, PublicKey, Roster, Signer, file};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -70,11 +72,14 @@ pub fn update(folder: &Folder, offered: &Roster) -> Result<Report> {
     let lock = folder.lock();
     let is_first = !folder.roster_path().exists();
     let mut roster = if is_first { offered.clone() } else { folder.roster()? };
-    let new = files::merge(&mut roster, offered)?;
+    let mut new = files::merge(&mut roster, offered)?;
+    if let Some(signer) = roster.signer_with(key) {
+        new += files::take_in_late(&mut roster, offered, signer);
+    }
     let is_old = new == 0 && roster.digest() != offered.digest();
     let (is_running, mut published) = (lock.is_err() && folder.token_path().exists(), false);
     if is_running {
-        published = publish(folder.path(), &roster)?;
+        published = publish(folder.path(), &roster, &[Signer::Root, Signer::Delegate])?;
     } else {
         let _lock = lock.context("the folder is in use, and only an office takes updates while it runs")?;
         folder.roster_file()?.save(&roster)?;
@@ -90,20 +95,28 @@ pub fn update(folder: &Folder, offered: &Roster) -> Result<Report> {
     Ok(Report { lines: vec![outcome, format!("This folder's key is {role}.")], json })
 }
 
-/// Hands a running office whatever it lacks. Returns whether more relays than there are jammers then show it.
-pub fn publish(office: &Path, roster: &Roster) -> Result<bool> {
-    let (lacking, client) = (roster.updates_since(&Folder::at(office).roster()?.versions()), Client::open(office)?);
+/// Hands a running office whatever it lacks. Returns whether the office's roster is then published.
+/// It fails if the office would refuse what one of `signers` has signed.
+pub fn publish(office: &Path, roster: &Roster, signers: &[Signer]) -> Result<bool> {
+    let (mut held, client) = (Folder::at(office).roster()?, Client::open(office)?);
+    let lacking = files::take_in(&mut held, roster, signers)?;
     client.post("roster", &file::encode_updates(&lacking))?;
     let (started, _progress) = (Instant::now(), spinner("waiting for the relays to show it"));
     loop {
         let status: Status = client.get("status", &[])?;
-        let is_hopeless =
-            has_tried_its_links(&status) && status.office.links_up <= usize::from(roster.rules().policy.jammers);
+        let is_hopeless = has_tried_its_links(&status) && !can_publish(&held, &status.office);
         if status.office.roster_published || is_hopeless || started.elapsed() > PUBLISHING {
             return Ok(status.office.roster_published);
         }
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Whether the office has links to enough relays to tell that a change is published.
+pub fn can_publish(roster: &Roster, office: &OfficeStatus) -> bool {
+    let links =
+        office.operators.iter().filter_map(|it| Some((roster.charter().operator_named(&it.name)?, it.links_up)));
+    office.links_up > usize::from(roster.rules().policy.jammers) && Quorum::of(roster).is_met_by(links)
 }
 
 pub fn publication(is_published: bool) -> &'static str {

@@ -2,12 +2,14 @@
 
 use super::{Report, files, roster};
 use crate::client::Client;
+use crate::output::{count, some_of};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use splitmesh_node::folder::Folder;
-use splitmesh_roster::{Error, Identity, PublicKey, Roster, Signer, Update, file};
+use splitmesh_roster::{Applied, Error, Identity, Reissue, Roster, Signer, Update, file};
+use std::collections::BTreeSet;
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 #[derive(clap::Args)]
 pub struct SignatoryArgs {
@@ -22,6 +24,24 @@ pub struct SignatoryArgs {
     out: Option<PathBuf>,
 }
 
+#[derive(clap::Args)]
+pub struct ReissueArgs {
+    #[command(flatten)]
+    pub signatory: SignatoryArgs,
+    #[command(flatten)]
+    pub earlier: EarlierList,
+}
+
+#[derive(clap::Args)]
+pub struct EarlierList {
+    /// Take the list from this roster, made before the old key was stolen. Keys that were enrolled or voided since are void
+    #[arg(long, value_name = "FILE")]
+    as_in: Option<PathBuf>,
+    /// An office or relay of that roster whose key was voided since, by the thief. Give it once for each
+    #[arg(long, value_name = "NAME", requires = "as_in")]
+    bring_back: Vec<String>,
+}
+
 pub struct Signatory {
     pub identity: Identity,
     pub roster: Roster,
@@ -32,7 +52,14 @@ pub struct Signatory {
 }
 
 impl Signatory {
+    /// Refuses a folder whose list has forked from the office's, since one more change could hide that.
     pub fn open(args: SignatoryArgs) -> Result<Self> {
+        let signatory = Self::open_to_reissue(args)?;
+        signatory.unpublished()?;
+        Ok(signatory)
+    }
+
+    pub fn open_to_reissue(args: SignatoryArgs) -> Result<Self> {
         let (folder, dir) = (Folder::at(&args.dir), args.dir.display());
         let identity = folder.identity()?;
         ensure!(!folder.settings_path().exists(), "{dir} is a node's folder: --dir needs the one with the signing key");
@@ -42,7 +69,9 @@ impl Signatory {
         let mut roster = files::held_by(&folder)?;
         if let Some(office) = &args.office {
             Client::open(office)?.get::<serde_json::Value>("status", &[])?;
-            roster = caught_up(roster, Folder::at(office).roster()?, identity.public())?;
+            let office = Folder::at(office).roster()?;
+            ensure!(roster.network() == office.network(), "that office belongs to another network");
+            files::take_in(&mut roster, &office, &[Signer::Root])?;
         }
         if let Some(out) = &args.out {
             files::check_replaceable(out, &roster)?;
@@ -51,6 +80,28 @@ impl Signatory {
             format!("the key in {dir} signs nothing: its roster is older than its appointment, or it was retired")
         })?;
         Ok(Self { identity, roster, signer, args, _turn: turn })
+    }
+
+    /// Whether this key has signed anything that the office lacks.
+    fn unpublished(&self) -> Result<bool> {
+        let Some(office) = &self.args.office else { return Ok(false) };
+        let lacking = files::take_in(&mut Folder::at(office).roster()?, &self.roster, &[self.signer]).context(
+            "that office refuses what this folder has signed. If the folder was put back from a backup, and no later \
+             roster has left it, delete its file `roster` and `roster update` it from the office",
+        )?;
+        Ok(lacking.iter().any(|update| update.signer() == self.signer))
+    }
+
+    /// For a command that takes a name away. If it was cut off after signing, its repeat finds that name no more.
+    pub fn publish_earlier_changes(&self) -> Result<()> {
+        if let (Some(office), true) = (&self.args.office, self.unpublished()?) {
+            let is_published = roster::publish(office, &self.roster, &[self.signer])?;
+            eprintln!(
+                "splitmesh: this key had signed changes that the office lacked. {}",
+                roster::publication(is_published)
+            );
+        }
+        Ok(())
     }
 
     /// Makes what was signed durable. Only then may it leave, or a crash could lead to its version being signed twice.
@@ -69,32 +120,83 @@ impl Signatory {
 
     /// Sends the roster wherever the arguments ask, and says so.
     pub fn hand_out(self, mut report: Report) -> Result<Report> {
-        let kept = || "the change is signed and kept, but not passed on; run the same command again";
+        let kept = || {
+            let dir = self.args.dir.display();
+            format!(
+                "the change is signed and kept, but not passed on: run `splitmesh roster update --dir OFFICE {dir}`"
+            )
+        };
         if let Some(out) = &self.args.out {
             file::save(out, &self.roster).with_context(kept)?;
             report.lines.push(format!("Wrote the roster to {}.", out.display()));
         }
-        let office = self.args.office.as_ref();
-        let published = office.map(|office| roster::publish(office, &self.roster)).transpose().with_context(kept)?;
-        report.json["published"] = json!(published == Some(true));
-        let without_office = "Not published yet: it spreads once a node with this roster runs.";
-        report.lines.push(published.map_or(without_office, roster::publication).into());
+        report.json["published"] = json!(false);
+        let Some(office) = &self.args.office else {
+            report.lines.push("Not published yet: it spreads once a node with this roster runs.".into());
+            return Ok(report);
+        };
+        let is_shown = roster::publish(office, &self.roster, &[self.signer]).with_context(kept)?;
+        let mut held = Folder::at(office).roster()?;
+        let own = self.roster.updates_since(&Default::default());
+        let is_held = own.iter().filter(|update| update.signer() == self.signer).all(|update| {
+            // What the key before it signed may have been overtaken.
+            self.roster.is_late(update) || held.apply(update).is_ok_and(|applied| applied == Applied::Known)
+        });
+        let is_published = is_shown && is_held;
+        ensure!(
+            is_published || held.signer_with(self.identity.public()).is_some(),
+            "the change is not published, since this key was retired meanwhile: make it again with the new key"
+        );
+        report.json["published"] = json!(is_published);
+        report.lines.push(match held.member(&Folder::at(office).identity()?.public()) {
+            Some(_) => roster::publication(is_published).into(),
+            None => "That office's key is void, so no relay tells it whether this is published. To make sure, run the \
+                     command again with another office."
+                .into(),
+        });
         Ok(report)
     }
 
-    pub fn reissue(mut self, as_in: Option<&Path>) -> Result<Report> {
-        let good = as_in.map_or_else(|| Ok(self.roster.clone()), files::read)?;
-        self.record(self.roster.reissue(&self.identity, &good))?;
-        self.hand_out(Report::new("Signed the whole list again.", json!({})))
+    pub fn reissue(mut self, earlier: &EarlierList) -> Result<Report> {
+        let as_in = earlier.as_in.as_deref().map(files::read).transpose()?;
+        let (mut office, mut is_checked) = (None, false);
+        if let Some(dir) = &self.args.office {
+            // Once the relays have the charter, the old key's list can grow no more.
+            is_checked = roster::publish(dir, &self.roster.charters_alone(), &[Signer::Root])?;
+            office = Some(Folder::at(dir).roster()?);
+        }
+        let before = office.clone().unwrap_or_else(|| self.roster.clone());
+        let terms =
+            Reissue { as_in: as_in.as_ref(), bring_back: &earlier.bring_back, office: office.as_ref(), is_checked };
+        let reissued = self.roster.reissue(&self.identity, terms);
+        let left_void = reissued.as_ref().map(|reissued| reissued.left_void.clone()).unwrap_or_default();
+        self.record(reissued.map(|reissued| reissued.updates))?;
+
+        let changed = changed_names(&before, &self.roster, self.signer);
+        let mut report =
+            Report::new("Signed the whole list again.", json!({ "changed": changed, "left_void": left_void }));
+        if !changed.is_empty() {
+            report.lines.push(format!("That changes {}: {}.", count(changed.len(), "name"), some_of(&changed)));
+        }
+        if !left_void.is_empty() {
+            report.lines.push(format!(
+                "These keys were voided after that roster was made, and stay void: {}. For each that the thief voided, \
+                 run this again with `--bring-back NAME`.",
+                left_void.join(", ")
+            ));
+        }
+        self.hand_out(report)
     }
 }
 
-/// Takes only what the versions call for, so that a fork in another signer's list cannot block this one's work.
-fn caught_up(own: Roster, office: Roster, key: PublicKey) -> Result<Roster> {
-    ensure!(own.network() == office.network(), "that office belongs to another network");
-    // A roster that knows of a rotation takes no more of the old key's entries, and the office's are the later ones.
-    let is_new_key = own.signer_with(key).is_some_and(|signer| own.awaits_reissue(signer));
-    let (mut base, other) = if is_new_key { (office, own) } else { (own, office) };
-    base.apply_all(&other.updates_since(&base.versions()))?;
-    Ok(base)
+/// The names in the signer's list that stand for another key in force than before, or for none.
+fn changed_names(before: &Roster, after: &Roster, signer: Signer) -> Vec<String> {
+    let in_force = |roster: &Roster| -> BTreeSet<_> {
+        let offices = roster.offices().filter(|(_, office)| signer == Signer::Delegate && !office.revoked);
+        let relays = roster.relays().filter(|(slot, _)| signer == Signer::Operator(slot.operator));
+        let offices = offices.map(|(_, office)| (office.name.clone(), office.key));
+        offices.chain(relays.map(|(_, relay)| (relay.name.clone(), relay.key))).collect()
+    };
+    let names: BTreeSet<_> = (&in_force(before) ^ &in_force(after)).into_iter().map(|(name, _)| name).collect();
+    names.into_iter().collect()
 }

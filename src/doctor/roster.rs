@@ -63,7 +63,7 @@ pub fn spread(roster: &Roster, office: Option<&OfficeStatus>) -> Option<Finding>
         let advice =
             "Mail waits meanwhile. If it lasts over a minute, have the operators run `doctor` on their relays.";
         ("too few relays confirm that this office has the newest charter and revocations".to_owned(), advice)
-    } else if office.is_some_and(|office| !office.roster_published) {
+    } else if office.is_some_and(|office| !office.roster_published && crate::admin::can_publish(roster, office)) {
         let advice = "Keep the office running. If it lasts over a minute, look for `roster_refused` in a relay's log.";
         ("the relays' roster differs from this office's, and its changes may not be published".to_owned(), advice)
     } else {

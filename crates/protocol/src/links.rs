@@ -1,5 +1,6 @@
 //! What offices and relays both do with a link: find out who is on it, and queue for it.
 
+mod late_updates;
 mod rate_limit;
 mod ration;
 mod spacing;
@@ -14,6 +15,7 @@ use crate::fair_queue::{FairQueue, Queue, Source};
 use crate::tuning::{LinkTuning, RelayTuning, Tuning};
 use crate::wire::{Frame, FrameError, OutgoingFrame, Refusal, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, UnsealedAction, Warning};
+use late_updates::LateUpdates;
 use ration::Ration;
 use rustc_hash::FxHashMap;
 use spacing::{Meter, Spacer};
@@ -81,6 +83,7 @@ pub(crate) struct Links {
     /// What this office has asked of its relays.
     spacing_ms: u8,
     witnesses: Witnesses,
+    late_updates: LateUpdates,
     /// The answers to syncs that have more pages.
     answers: BTreeMap<LinkId, Answer>,
     /// All the bytes of updates that were new when they came.
@@ -98,7 +101,7 @@ pub(crate) struct Links {
 impl Links {
     pub fn new(own_key: PublicKey, roster: Roster, tuning: Arc<Tuning>) -> Self {
         Self {
-            witnesses: Witnesses::new(roster.member(&own_key), &tuning.relay),
+            witnesses: Witnesses::new(roster.member(&own_key), &roster, &tuning.relay),
             own: roster.member(&own_key),
             own_key,
             roster,
@@ -114,6 +117,7 @@ impl Links {
             spacer: Spacer::new(&tuning.relay.spacing),
             meter: Meter::default(),
             spacing_ms: 0,
+            late_updates: LateUpdates::default(),
             answers: BTreeMap::new(),
             news_bytes: 0,
             rations: BTreeMap::new(),
@@ -145,6 +149,11 @@ impl Links {
 
     pub fn witnesses(&self) -> &Witnesses {
         &self.witnesses
+    }
+
+    /// For a relay that has lost touch with a witness. False if it is too soon after the last doubt.
+    pub fn doubt_witnesses(&mut self, now: Time) -> bool {
+        self.witnesses.doubt(now)
     }
 
     /// How long its handshake took, which for an accepted link is about one round trip, and when it last spoke.

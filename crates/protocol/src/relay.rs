@@ -66,6 +66,8 @@ pub struct Relay {
     next_upkeep: Time,
     /// Since when its witnesses have been too few, or about to be.
     in_doubt_since: Option<Time>,
+    /// One has closed its link or left a ping unanswered, and the others have yet to be asked again.
+    has_lost_a_witness: bool,
     rng: fastrand::Rng,
     stats: RelayStats,
 }
@@ -94,6 +96,7 @@ impl Relay {
             neighbour_on: FxHashMap::default(),
             next_upkeep: now,
             in_doubt_since: None,
+            has_lost_a_witness: false,
             rng: fastrand::Rng::with_seed(seed),
             stats: RelayStats::default(),
         })
@@ -248,6 +251,7 @@ impl Relay {
     }
 
     fn on_down(&mut self, now: Time, link: LinkId, member: Option<Member>) {
+        self.has_lost_a_witness |= matches!(member, Some(Member::Relay(slot)) if slot.operator != self.slot.operator);
         if let Some(neighbour) = self.neighbour_on.remove(&link).and_then(|slot| self.neighbours.get_mut(&slot)) {
             neighbour.dialled.take_if(|dialled| *dialled == link);
             neighbour.accepted.take_if(|accepted| *accepted == link);
@@ -291,6 +295,12 @@ impl Relay {
         let pinged = self.neighbours.values().filter_map(|neighbour| neighbour.pinged);
         let silent: Vec<LinkId> = pinged.filter(|(_, at)| now >= *at + timeout).map(|(link, _)| link).collect();
         silent.into_iter().for_each(|link| self.links.close(link));
+        let has_missed_a_round = |(slot, neighbour): (&Slot, &Neighbour)| {
+            let waited = neighbour.pinged.map_or(Time::ZERO, |(_, at)| now - at);
+            slot.operator != self.slot.operator && (upkeep_pause / 2..upkeep_pause * 3 / 2).contains(&waited)
+        };
+        self.has_lost_a_witness |= self.neighbours.iter().any(has_missed_a_round);
+        self.has_lost_a_witness = self.has_lost_a_witness && !self.links.doubt_witnesses(now);
 
         // Its witnesses are asked in every round. A dead link within the operator is less pressing.
         if self.rng.u8(..4) == 0
@@ -307,7 +317,7 @@ impl Relay {
         self.ask_witnesses(now);
     }
 
-    /// Keeps links to enough relays of other operators, and pings the one that testified longest ago, or all in doubt.
+    /// Keeps links to enough relays of other operators, and pings the two that testified longest ago, or all in doubt.
     fn ask_witnesses(&mut self, now: Time) {
         let (upkeep_pause, retry) = (self.links.tuning().upkeep_pause, self.links.link_tuning().retry);
         let is_in_doubt = self.links.witnesses().want_renewal(now);
@@ -326,20 +336,33 @@ impl Relay {
             Some(_) => witnesses_asked(self.roster()),
         };
         let missing = wanted.saturating_sub(linked.len());
+        // Where doubt lasts, a link that brings no answer casts no vote.
+        let unanswered_since =
+            self.in_doubt_since.filter(|since| now >= *since + upkeep_pause).map(|_| now - upkeep_pause / 2);
+        let may_vote =
+            |slot: &Slot| unanswered_since.zip(self.neighbours[slot].pinged).is_none_or(|(since, (_, at))| at > since);
+        let mut uncast = self.links.witnesses().quorum().uncast(linked.iter().map(|(slot, _)| *slot).filter(may_vote));
 
         linked.retain(|(slot, _)| self.neighbours[slot].pinged.is_none());
         linked.sort_by_key(|(slot, _)| self.neighbours[slot].answered_at);
-        linked.truncate(if is_in_doubt { usize::MAX } else { 1 });
+        linked.truncate(if is_in_doubt { usize::MAX } else { 2 });
         linked.into_iter().for_each(|(slot, _)| self.ping(now, slot));
 
-        if missing > 0 {
+        uncast.remove(&self.slot.operator);
+        if missing > 0 || !uncast.is_empty() {
             let longest = if is_in_doubt { upkeep_pause } else { retry.longest };
             let may_dial = |slot: &Slot| {
                 slot.operator != self.slot.operator
                     && self.neighbours.get(slot).is_none_or(|known| known.may_dial(now, retry.shortest, longest))
             };
-            let unlinked = self.links.roster().relays().map(|(slot, _)| slot).filter(may_dial);
-            for slot in self.rng.choose_multiple(unlinked, missing) {
+            let mut unlinked: Vec<Slot> = self.links.roster().relays().map(|(slot, _)| slot).filter(may_dial).collect();
+            self.rng.shuffle(&mut unlinked);
+            let (voters, others): (Vec<_>, Vec<_>) = unlinked.into_iter().partition(|slot| {
+                uncast.get_mut(&slot.operator).filter(|votes| **votes > 0).map(|votes| *votes -= 1).is_some()
+            });
+            let count =
+                if doubted_for == Some(Time::ZERO) { missing.max(voters.len() / 2) } else { missing.max(voters.len()) };
+            for slot in voters.into_iter().chain(others).take(count) {
                 self.link_to(now, slot, longest);
             }
         }

@@ -2,14 +2,15 @@
 
 use crate::Applied;
 use crate::claims::{Claims, Content};
+use crate::delta::{Item, SignedDelta};
 use crate::error::require;
 use crate::identity::encode;
 use crate::identity::short_hash;
-use crate::list::{Item, List, SignedDelta};
+use crate::list::List;
 use crate::sync::CLAIM_BITS;
 use crate::update::{FORMAT, Kind};
-use crate::{Enrolment, Error, MAX_OFFICES, MAX_UPDATE, NetworkId, Proposal, PublicKey};
-use crate::{Roster, Signer, Update};
+use crate::{Charter, Enrolment, Error, MAX_UPDATE, NetworkId, Proposal, PublicKey};
+use crate::{Roster, Signer, SigningKey, Update};
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -50,7 +51,28 @@ impl Roster {
 
     /// Checks an update and takes it in. An error leaves the roster as it was.
     pub fn apply(&mut self, update: &Update) -> Result<Applied, Error> {
-        let applied = self.judge(update)?;
+        self.take(update, false)
+    }
+
+    /// Whether a retired key signed this, for a list that its successor has yet to sign.
+    pub fn is_late(&self, update: &Update) -> bool {
+        match &update.kind {
+            Kind::Relays(delta) => {
+                self.relays.get(usize::from(delta.body.list)).is_some_and(|list| list.is_late(&delta.body))
+            }
+            Kind::Offices(delta) => self.offices.is_late(&delta.body),
+            Kind::Roles(delta) => self.roles.is_late(&delta.body),
+            Kind::Charter(_) | Kind::Card(_) | Kind::Profile(_) => false,
+        }
+    }
+
+    /// Like [`Self::apply`], for an update that [is late](Self::is_late) here, but that an honest node has taken.
+    pub fn apply_late(&mut self, update: &Update) -> Result<Applied, Error> {
+        self.take(update, true)
+    }
+
+    fn take(&mut self, update: &Update, takes_late: bool) -> Result<Applied, Error> {
+        let applied = self.judge(update, takes_late)?;
         if applied == Applied::New {
             self.admit(update);
             let relay = if let Kind::Relays(delta) = &update.kind { delta.body.items[0].1.as_ref() } else { None };
@@ -73,15 +95,15 @@ impl Roster {
         Ok(new)
     }
 
-    fn judge(&self, update: &Update) -> Result<Applied, Error> {
+    fn judge(&self, update: &Update, takes_late: bool) -> Result<Applied, Error> {
         if update.format != FORMAT {
             return Err(Error::Format(update.format));
         }
         let applied = match &update.kind {
             Kind::Charter(proposal) => self.judge_charter(proposal),
-            Kind::Relays(delta) => self.judge_relays(delta),
-            Kind::Offices(delta) => self.judge_delegates(&self.offices, delta),
-            Kind::Roles(delta) => self.judge_delegates(&self.roles, delta),
+            Kind::Relays(delta) => self.judge_relays(delta, takes_late),
+            Kind::Offices(delta) => self.judge_delegates(&self.offices, delta, takes_late),
+            Kind::Roles(delta) => self.judge_delegates(&self.roles, delta, takes_late),
             Kind::Card(card) => self.cards.judge(card, self.network, &self.offices),
             Kind::Profile(profile) => self.profiles.judge(profile, self.network, &self.offices),
         }?;
@@ -108,7 +130,7 @@ impl Roster {
         Ok(Applied::New)
     }
 
-    fn judge_relays(&self, signed: &SignedDelta<Option<Enrolment>>) -> Result<Applied, Error> {
+    fn judge_relays(&self, signed: &SignedDelta<Option<Enrolment>>, takes_late: bool) -> Result<Applied, Error> {
         let delta = &signed.body;
         delta.validate()?;
         let (id, (place, relay)) = (OperatorId(delta.list), &delta.items[0]);
@@ -118,8 +140,8 @@ impl Roster {
             return Err(Error::Outdated { signer, version: delta.version });
         }
         let index = u16::try_from(*place).ok().filter(|index| *index < operator.slots).ok_or(Error::Gap(signer))?;
-        self.relays[usize::from(id.0)].judge(delta, signer, || {
-            signed.verify(self.network, operator.signer.key, signer)?;
+        self.relays[usize::from(id.0)].judge(delta, signer, takes_late, || {
+            self.verify_in_epoch(signed, signer, |charter| Some(charter.operator(id)?.signer))?;
             relay.iter().try_for_each(|relay| self.verify_relay(relay, Slot { operator: id, index }))
         })
     }
@@ -134,11 +156,37 @@ impl Roster {
         }
     }
 
-    fn judge_delegates<T: Item>(&self, list: &List<T>, signed: &SignedDelta<T>) -> Result<Applied, Error> {
+    fn judge_delegates<T: Item>(
+        &self,
+        list: &List<T>,
+        signed: &SignedDelta<T>,
+        takes_late: bool,
+    ) -> Result<Applied, Error> {
         signed.body.validate()?;
-        list.judge(&signed.body, Signer::Delegate, || {
-            signed.verify(self.network, self.charter().delegate.key, Signer::Delegate)?;
-            validate_by_office(signed)
+        list.judge(&signed.body, Signer::Delegate, takes_late, || {
+            self.verify_in_epoch(signed, Signer::Delegate, |charter| Some(charter.delegate))?;
+            self.validate_by_office(signed)
+        })
+    }
+
+    /// Checks the signature by the key that was appointed for the delta's epoch.
+    fn verify_in_epoch<T: Item>(
+        &self,
+        signed: &SignedDelta<T>,
+        signer: Signer,
+        key_in: impl Fn(&Charter) -> Option<SigningKey>,
+    ) -> Result<(), Error> {
+        let mut keys = self.charters.iter().filter_map(|held| key_in(&held.charter));
+        let appointed = keys.rfind(|key| key.epoch == signed.body.epoch).ok_or(Error::BadSignature(signer))?;
+        signed.verify(self.network, appointed.key, signer)
+    }
+
+    fn validate_by_office<T: Item>(&self, signed: &SignedDelta<T>) -> Result<(), Error> {
+        signed.body.validate()?;
+        let ids = self.new_ids(signed.body.epoch);
+        signed.body.items.iter().try_for_each(|(id, item)| {
+            require!(*id < ids.end, "the delegate's key has no office id past {}", ids.end - 1);
+            item.validate()
         })
     }
 
@@ -161,8 +209,8 @@ impl Roster {
                 }
                 relay.iter().try_for_each(|relay| relay.entry.validate())
             }
-            Kind::Offices(signed) => validate_by_office(signed),
-            Kind::Roles(signed) => validate_by_office(signed),
+            Kind::Offices(signed) => self.validate_by_office(signed),
+            Kind::Roles(signed) => self.validate_by_office(signed),
             Kind::Card(signed) => signed.body.content.validate(),
             Kind::Profile(signed) => signed.body.content.validate(),
         }
@@ -198,13 +246,13 @@ impl Roster {
         for (operator, list) in charter.operators.iter().zip(lists) {
             if operator.removed {
                 *list = Arc::new(List::new(operator.signer.epoch));
-            } else if list.mark().epoch != operator.signer.epoch {
-                Arc::make_mut(list).begin_epoch(operator.signer.epoch);
+            } else if operator.signer.epoch == charter.version {
+                Arc::make_mut(list).appoint(charter.version);
             }
         }
-        if self.offices.mark().epoch != charter.delegate.epoch {
-            Arc::make_mut(&mut self.offices).begin_epoch(charter.delegate.epoch);
-            Arc::make_mut(&mut self.roles).begin_epoch(charter.delegate.epoch);
+        if charter.delegate.epoch == charter.version {
+            Arc::make_mut(&mut self.offices).appoint(charter.version);
+            Arc::make_mut(&mut self.roles).appoint(charter.version);
         }
         self.rules = Arc::new(charter.rules());
         Arc::make_mut(&mut self.charters).push(proposal.clone());
@@ -214,19 +262,17 @@ impl Roster {
     fn settle(&mut self, suspects: impl IntoIterator<Item = PublicKey>) {
         let suspects = self.contested_keys().chain(suspects);
         self.contested = suspects.filter(|&key| self.slots_of(key).count() > 1).collect();
-        let relays: Vec<_> = self.relays.iter().map(|list| list.summary()).collect();
-        let lists = (self.network, self.charters.len(), relays, self.offices.summary(), self.roles.summary());
+        let relays: Vec<_> = self.relays.iter().map(|list| fingerprint(list)).collect();
+        let lists = (self.network, self.charters.len(), relays, fingerprint(&self.offices), fingerprint(&self.roles));
         let claims = self.cards.sum() ^ self.profiles.sum();
         self.digest = short_hash(blake3::hash(&encode(&lists)).into()) & !CLAIM_BITS | claims & CLAIM_BITS;
     }
 }
 
-fn validate_by_office<T: Item>(signed: &SignedDelta<T>) -> Result<(), Error> {
-    signed.body.validate()?;
-    signed.body.items.iter().try_for_each(|(id, item)| {
-        require!(*id < MAX_OFFICES, "a network has at most {MAX_OFFICES} offices");
-        item.validate()
-    })
+/// A retired key's list and its reissue may well have one summary.
+fn fingerprint<T: Item>(list: &List<T>) -> (u32, u64) {
+    let (head, sum) = list.summary();
+    (head, sum ^ list.retired_epoch().map_or(0, |epoch| u64::from(epoch).reverse_bits()))
 }
 
 fn first_charter(updates: &[Update]) -> Result<&Proposal, Error> {

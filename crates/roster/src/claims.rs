@@ -41,7 +41,8 @@ impl Content for Card {
     }
 
     fn view(&self, enrolled: &OfficeEntry) -> Result<OfficeEntry, Error> {
-        Ok(OfficeEntry { card: self.clone(), ..enrolled.clone() })
+        // The site decides whose bulletins it gets, so only the delegate gives it.
+        Ok(OfficeEntry { card: Card { site: enrolled.card.site.clone(), ..self.clone() }, ..enrolled.clone() })
     }
 }
 

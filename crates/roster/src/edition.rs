@@ -1,5 +1,6 @@
 //! How far a roster has come with what tightens the rules: the charter, and the offices' keys.
 
+use crate::delta::Mark;
 use crate::sync::CLAIM_BITS;
 use crate::{Roster, Signer};
 use minicbor::{Decode, Encode};
@@ -15,22 +16,26 @@ pub struct Edition {
     /// What that list adds up to, unless it is whole.
     #[n(2)]
     pub partial_sum: Option<u64>,
+    /// That list's epoch, while it is still a retired key's.
+    #[n(3)]
+    pub retired_epoch: Option<u32>,
 }
 
 impl Roster {
     pub fn edition(&self) -> Edition {
         let (offices, sum) = self.offices.summary();
-        Edition { charter: self.charter().version, offices, partial_sum: (!self.offices.is_whole()).then_some(sum) }
+        let partial_sum = (!self.offices.is_whole()).then_some(sum);
+        Edition { charter: self.charter().version, offices, partial_sum, retired_epoch: self.offices.retired_epoch() }
     }
 
     /// Whether a roster of that edition holds no charter or revocation that this one lacks.
     pub fn covers(&self, theirs: Edition) -> bool {
-        let own = self.edition();
-        // Nothing more is taken from a delegate key that has been retired.
-        let has_their_offices = theirs.charter < self.charter().delegate.epoch
-            || theirs.offices <= self.offices.mark().version
-            || (theirs.offices, theirs.partial_sum) == (own.offices, own.partial_sum);
-        theirs.charter <= own.charter && has_their_offices
+        let Some(held) = self.charters.get((theirs.charter as usize).saturating_sub(1)) else { return false };
+        let (own, whole) = (self.edition(), self.offices.mark());
+        let epoch = theirs.retired_epoch.unwrap_or(held.charter.delegate.epoch);
+        theirs.offices == 0
+            || Mark { epoch, version: theirs.offices } <= whole
+            || (epoch, theirs.offices, theirs.partial_sum) == (whole.epoch, own.offices, own.partial_sum)
     }
 
     /// Whether a roster with this digest is the same, but for the offices' own cards and profiles.

@@ -47,6 +47,11 @@ pub enum Error {
     NotASigner(PublicKey),
     #[error("{0} has a new key, which must sign its whole list again before it changes anything")]
     NeedsReissue(Signer),
+    #[error(
+        "the new key of {0} signed its list from an old roster, and would undo a later change such as a revocation: \
+         run its `reissue` again with `--office` added, or with `--as-in` and a roster that has that change"
+    )]
+    StaleReissue(Signer),
     #[error("this belongs to another network")]
     OtherNetwork,
     #[error("{0}")]

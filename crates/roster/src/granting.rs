@@ -46,12 +46,6 @@ impl Roster {
         self.sign_roles(delegate, changed)
     }
 
-    /// It always signs something, since only a whole list from the new key ends what a thief gave with the old.
-    pub(crate) fn reissue_roles(&self, delegate: &Identity, good: &Roster) -> Result<Vec<Update>, Error> {
-        let cleared = self.roles.iter().map(|(id, _)| id).chain([0]).map(|id| (id, Roles::default()));
-        self.sign_roles(delegate, cleared.chain(good.roles.iter().map(|(id, roles)| (id, *roles))).collect())
-    }
-
     fn sign_roles(&self, delegate: &Identity, roles: BTreeMap<u32, Roles>) -> Result<Vec<Update>, Error> {
         let deltas = self.roles.sign(self.as_signer(delegate, Signer::Delegate)?, self.network, roles)?;
         Ok(deltas.into_iter().map(Kind::Roles).map(Update::new).collect())

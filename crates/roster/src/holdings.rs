@@ -2,7 +2,7 @@
 //!
 //! A large import is whole only with its last update, so until then [`Versions`](crate::Versions) show no progress.
 
-use crate::list::Mark;
+use crate::delta::Mark;
 use crate::update::Kind;
 use crate::{Roster, Update};
 use minicbor::{Decode, Encode};

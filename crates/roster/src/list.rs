@@ -5,68 +5,16 @@
 //! So the signer adds a **seal**: the sum, over all places, of the version that last wrote each. A stale or empty
 //! place can only lower that sum, so it matches exactly when the list is whole.
 
+use crate::delta::{Delta, Ending, Item, Mark, SignedDelta};
 use crate::error::require;
-use crate::identity::Statement;
 use crate::identity::short_hash;
 use crate::index::{self, Index};
 use crate::names::spelling;
 use crate::signed::Signed;
-use crate::{Applied, Enrolment, Error, Identity, NetworkId, OfficeEntry, PublicKey, Signer};
-use serde::{Deserialize, Serialize};
+use crate::{Applied, Error, Identity, NetworkId, PublicKey, Signer};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
-use std::sync::Arc;
-
-pub(crate) trait Item: Serialize + Clone + Eq {
-    const PURPOSE: &'static str;
-    /// A delta is kept while any of its items is current, so this bounds the dead weight that a signer can plant.
-    const MOST_IN_A_DELTA: usize;
-    fn key(&self) -> Option<PublicKey>;
-
-    fn former_keys(&self) -> &[PublicKey] {
-        &[]
-    }
-
-    fn validate(&self) -> Result<(), Error> {
-        Ok(())
-    }
-
-    /// `None` unless it is looked up by name.
-    fn name(&self) -> Option<&str> {
-        None
-    }
-}
-
-impl Item for Option<Enrolment> {
-    const PURPOSE: &'static str = "splitmesh roster 1 relays";
-    const MOST_IN_A_DELTA: usize = 1;
-
-    fn key(&self) -> Option<PublicKey> {
-        self.as_ref().map(|relay| relay.entry.key)
-    }
-}
-
-impl Item for OfficeEntry {
-    const PURPOSE: &'static str = "splitmesh roster 1 offices";
-    const MOST_IN_A_DELTA: usize = 48;
-
-    fn key(&self) -> Option<PublicKey> {
-        Some(self.key)
-    }
-
-    fn former_keys(&self) -> &[PublicKey] {
-        &self.former_keys
-    }
-
-    fn validate(&self) -> Result<(), Error> {
-        OfficeEntry::validate(self)
-    }
-
-    fn name(&self) -> Option<&str> {
-        Some(&self.name)
-    }
-}
 
 /// The first bytes of each key that the item has or had.
 fn key_prefixes(item: &impl Item) -> Vec<u64> {
@@ -77,57 +25,14 @@ fn spellings(item: &impl Item) -> Vec<String> {
     item.name().map(spelling).into_iter().collect()
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Delta<T> {
-    /// The operator's id, or 0 in the list of offices.
-    pub list: u16,
-    pub epoch: u32,
-    pub version: u32,
-    /// Only on the last of the deltas that were signed together.
-    pub seal: Option<u64>,
-    /// By rising place.
-    pub items: Vec<(u32, T)>,
-}
-
-pub(crate) type SignedDelta<T> = Arc<Signed<Delta<T>>>;
-
-impl<T: Item> Statement for Delta<T> {
-    const PURPOSE: &'static str = T::PURPOSE;
-}
-
-impl<T: Item> Delta<T> {
-    pub fn mark(&self) -> Mark {
-        Mark { epoch: self.epoch, version: self.version }
-    }
-
-    fn item(&self, place: u32) -> Option<&T> {
-        // Most deltas write consecutive places, and this is on the path of every frame.
-        let guess = self.items.get(place.checked_sub(self.items.first()?.0)? as usize).filter(|item| item.0 == place);
-        let search = || self.items.binary_search_by_key(&place, |item| item.0).ok().map(|at| &self.items[at]);
-        guess.or_else(search).map(|item| &item.1)
-    }
-
-    pub fn validate(&self) -> Result<(), Error> {
-        let most = T::MOST_IN_A_DELTA;
-        require!((1..=most).contains(&self.items.len()), "this kind of update holds from 1 to {most} entries");
-        require!(self.items.is_sorted_by(|a, b| a.0 < b.0), "an update's entries must be in order, each once");
-        require!(self.version > 0, "versions start at 1");
-        Ok(())
-    }
-}
-
-/// A point in a list's history: a delta's, or how far a copy is known to be whole.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Mark {
-    pub epoch: u32,
-    pub version: u32,
-}
-
 #[derive(Clone)]
 pub(crate) struct List<T> {
-    places: Vec<Option<SignedDelta<T>>>,
+    places: BTreeMap<u32, SignedDelta<T>>,
+    /// That of the key in force. The list stays in its own until that key's first delta, so that copies which differ
+    /// in what the retired key signed still tell so.
+    signers_epoch: u32,
     whole: Mark,
-    /// The highest version of this epoch, its seal, and what the places add up to.
+    /// The highest version of its epoch, its seal, and what the places add up to.
     head: u32,
     seal: Option<u64>,
     sum: u64,
@@ -142,7 +47,8 @@ pub(crate) struct List<T> {
 impl<T: Item> List<T> {
     pub fn new(epoch: u32) -> Self {
         Self {
-            places: Vec::new(),
+            places: BTreeMap::new(),
+            signers_epoch: epoch,
             whole: Mark { epoch, version: 0 },
             head: 0,
             seal: None,
@@ -154,9 +60,17 @@ impl<T: Item> List<T> {
         }
     }
 
-    pub fn begin_epoch(&mut self, epoch: u32) {
+    pub fn appoint(&mut self, epoch: u32) {
+        self.signers_epoch = epoch;
+        if self.whole.epoch == 0 {
+            self.begin_epoch(epoch);
+        }
+    }
+
+    fn begin_epoch(&mut self, epoch: u32) {
         let (places, kept) = (std::mem::take(&mut self.places), std::mem::take(&mut self.kept));
-        *self = Self { has_leftovers: !places.is_empty(), places, kept, ..Self::new(epoch) };
+        let signers_epoch = self.signers_epoch;
+        *self = Self { has_leftovers: !places.is_empty(), places, kept, signers_epoch, ..Self::new(epoch) };
     }
 
     pub fn mark(&self) -> Mark {
@@ -167,22 +81,32 @@ impl<T: Item> List<T> {
         self.whole.version == self.head
     }
 
-    /// Equal for copies that hold the same deltas.
+    /// Its epoch, if all that it holds is from a key that has been retired.
+    pub fn retired_epoch(&self) -> Option<u32> {
+        (self.whole.epoch < self.signers_epoch && !self.places.is_empty()).then_some(self.whole.epoch)
+    }
+
+    /// Whether the delta is a retired key's, and that key's list has not yet given way to a later one.
+    pub fn is_late(&self, delta: &Delta<T>) -> bool {
+        (self.whole.epoch..self.signers_epoch).contains(&delta.epoch)
+    }
+
+    /// Equal for copies of one epoch that hold the same deltas.
     pub fn summary(&self) -> (u32, u64) {
         (self.head, self.sum)
     }
 
     pub fn awaits_reissue(&self) -> bool {
-        self.has_leftovers
+        self.has_leftovers || self.retired_epoch().is_some()
     }
 
     /// One more than the highest place that was written.
     pub fn end(&self) -> u32 {
-        self.places.len() as u32
+        self.places.last_key_value().map_or(0, |(last, _)| last + 1)
     }
 
     fn writer(&self, place: u32) -> Option<&Delta<T>> {
-        Some(&self.places.get(place as usize)?.as_ref()?.body)
+        Some(&self.places.get(&place)?.body)
     }
 
     pub fn get(&self, place: u32) -> Option<&T> {
@@ -190,7 +114,7 @@ impl<T: Item> List<T> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
-        (0..self.end()).filter_map(|place| Some((place, self.get(place)?)))
+        self.places.iter().filter_map(|(&place, writer)| Some((place, writer.body.item(place)?)))
     }
 
     /// Of several, which only a list that is not whole can hold, the one written last.
@@ -234,35 +158,46 @@ impl<T: Item> List<T> {
         &self,
         delta: &Delta<T>,
         signer: Signer,
+        takes_late: bool,
         verify: impl FnOnce() -> Result<(), Error>,
     ) -> Result<Applied, Error> {
         let version = delta.version;
-        if delta.epoch > self.whole.epoch {
+        if delta.epoch > self.signers_epoch {
             return Err(Error::Gap(signer));
         }
         let kept = self.kept.get(&delta.mark()).map(|(kept, _)| &kept.body);
         if kept == Some(delta) {
             return Ok(Applied::Known);
         }
-        if delta.epoch < self.whole.epoch {
+        if delta.epoch < self.signers_epoch && !(takes_late && self.is_late(delta)) {
             return Err(Error::Outdated { signer, version });
         }
-        let writes = version > self.whole.version && delta.items.iter().any(|item| self.is_written_by(item.0, delta));
+        let writes = delta.mark() > self.whole && delta.items.iter().any(|item| self.is_written_by(item.0, delta));
         if kept.is_none() && !writes {
             return Err(Error::Outdated { signer, version });
         }
         verify()?;
-        if kept.is_some() { Err(Error::Fork { signer, version }) } else { Ok(Applied::New) }
+        if kept.is_some() {
+            return Err(Error::Fork { signer, version });
+        }
+        let undoes_unseen_change = |(place, item): &(u32, T)| {
+            let unseen = self.writer(*place).filter(|held| delta.has_not_seen(held));
+            unseen.and_then(|held| held.item(*place)).is_some_and(|held| item.grants_beyond(held))
+        };
+        if delta.items.iter().any(undoes_unseen_change) { Err(Error::StaleReissue(signer)) } else { Ok(Applied::New) }
     }
 
     /// Returns the places that changed.
     pub fn insert(&mut self, signed: &SignedDelta<T>) -> Vec<u32> {
         let delta = &signed.body;
+        if delta.epoch > self.whole.epoch {
+            self.begin_epoch(delta.epoch);
+        }
         let places = delta.items.iter().map(|item| item.0);
         let mut changed: Vec<u32> = places.filter(|&place| self.is_written_by(place, delta)).collect();
         changed.iter().for_each(|&place| self.write(place, Some(signed.clone())));
         if delta.version > self.head {
-            (self.head, self.seal) = (delta.version, delta.seal);
+            (self.head, self.seal) = (delta.version, delta.ending.seal());
         }
         if self.seal == Some(self.sum) {
             self.whole.version = self.head;
@@ -274,8 +209,8 @@ impl<T: Item> List<T> {
     fn write(&mut self, place: u32, writer: Option<SignedDelta<T>>) {
         let weight = self.weight(writer.as_ref().map(|signed| &signed.body));
         self.sum = self.sum - self.weight(self.writer(place)) + weight;
-        self.places.resize(self.end().max(place + 1) as usize, None);
-        let old = std::mem::replace(&mut self.places[place as usize], writer.clone());
+        let old = self.places.remove(&place);
+        self.places.extend(writer.clone().map(|writer| (place, writer)));
         let [was, is] = [&old, &writer].map(|signed| signed.as_ref()?.body.item(place));
         self.by_key.update(place, was, is, key_prefixes);
         self.by_name.update(place, was, is, spellings);
@@ -299,19 +234,60 @@ impl<T: Item> List<T> {
             return Vec::new();
         }
         let is_left_over = |place: &u32| self.writer(*place).is_some_and(|delta| delta.epoch != self.whole.epoch);
-        let leftovers: Vec<u32> = (0..self.end()).filter(is_left_over).collect();
+        let leftovers: Vec<u32> = self.places.keys().copied().filter(is_left_over).collect();
         leftovers.iter().for_each(|&place| self.write(place, None));
-        self.places.truncate(self.places.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
         leftovers
+    }
+
+    /// The items, with those that a retired key wrote later in the other copies.
+    pub fn latest<'a>(&'a self, others: &[&'a Self]) -> BTreeMap<u32, T> {
+        let mut writers: BTreeMap<u32, &Delta<T>> =
+            self.places.iter().map(|(at, signed)| (*at, &signed.body)).collect();
+        let retired = others.iter().flat_map(|other| &other.places).filter(|(_, s)| s.body.epoch < self.signers_epoch);
+        for (&place, Signed { body: theirs, .. }) in retired.map(|(place, signed)| (place, &**signed)) {
+            let held = writers.entry(place).or_insert(theirs);
+            let is_voided = held.item(place).zip(theirs.item(place)).is_some_and(|(held, theirs)| held.voids(theirs));
+            if (held.mark() <= theirs.mark() || held.has_not_seen(theirs)) && !is_voided {
+                *held = theirs;
+            }
+        }
+        writers.into_iter().filter_map(|(place, writer)| Some((place, writer.item(place)?.clone()))).collect()
+    }
+
+    /// How far [`Self::latest`] has seen the retired key's list. `None` if no more of it can matter.
+    pub fn seen(&self, others: &[&Self]) -> Option<Mark> {
+        let whole = |list: &Self| (list.whole.epoch < self.signers_epoch).then_some(list.whole);
+        let own = whole(self).or_else(|| self.kept.values().filter_map(|(kept, _)| kept.body.ending.seen()).max())?;
+        let last_leftover = |list: &Self| list.kept.keys().rfind(|mark| mark.epoch < self.signers_epoch).copied();
+        others.iter().filter_map(|other| whole(other).or_else(|| last_leftover(other))).chain([own]).max()
     }
 
     /// Signs the deltas that write these items on top of this copy.
     pub fn sign(
         &self,
-        (identity, signer): (&Identity, Signer),
+        signer: (&Identity, Signer),
         network: NetworkId,
         items: BTreeMap<u32, T>,
     ) -> Result<Vec<SignedDelta<T>>, Error> {
+        // An entry that keeps its key is no better checked than it was.
+        let kept_keys =
+            items.iter().filter(|(place, item)| self.get(**place).is_some_and(|old| old.key() == item.key()));
+        let seen = kept_keys.filter_map(|(place, _)| self.writer(*place)?.ending.seen()).min();
+        self.sign_having_seen(signer, network, items, seen)
+    }
+
+    pub fn sign_having_seen(
+        &self,
+        (identity, signer): (&Identity, Signer),
+        network: NetworkId,
+        items: BTreeMap<u32, T>,
+        seen: Option<Mark>,
+    ) -> Result<Vec<SignedDelta<T>>, Error> {
+        if self.whole.epoch < self.signers_epoch {
+            let mut begun = self.clone();
+            begun.begin_epoch(self.signers_epoch);
+            return begun.sign_having_seen((identity, signer), network, items, seen);
+        }
         if !self.is_whole() {
             return Err(Error::Gap(signer));
         }
@@ -327,8 +303,8 @@ impl<T: Item> List<T> {
             version += 1;
             let chunk: Vec<_> = items.by_ref().take(T::MOST_IN_A_DELTA).collect();
             sum += chunk.iter().map(|item| u64::from(version) - self.weight(self.writer(item.0))).sum::<u64>();
-            let seal = items.peek().is_none().then_some(sum);
-            let delta = Delta { list, epoch: self.whole.epoch, version, seal, items: chunk };
+            let ending = Ending::new(items.peek().is_none().then_some(sum), seen);
+            let delta = Delta { list, epoch: self.whole.epoch, version, ending, items: chunk };
             deltas.push(Signed::new(identity, network, delta));
         }
         Ok(deltas)

@@ -1,7 +1,7 @@
 //! What the delegate allows an office, beyond sending and receiving mail.
 
 use crate::PublicKey;
-use crate::list::Item;
+use crate::delta::Item;
 use serde::{Deserialize, Serialize};
 
 /// One bit a role. A node keeps and passes on the bits that it does not know.
@@ -14,5 +14,9 @@ impl Item for Roles {
 
     fn key(&self) -> Option<PublicKey> {
         None
+    }
+
+    fn grants_beyond(&self, other: &Self) -> bool {
+        self.0 != 0 && self != other
     }
 }

@@ -6,11 +6,12 @@ use crate::list::List;
 use crate::names::{self, NameError, Twins};
 use crate::profile::EncodedProfile;
 use crate::roles::Roles;
-use crate::{Card, Epoch};
+use crate::{Card, Epoch, MAX_OFFICES};
 use crate::{Charter, Enrolment, Member, NetworkId, OfficeEntry, OfficeId, Proposal, PublicKey, RelayEntry, Signer};
 use splitmesh_flow::{OperatorId, Rules, Slot};
 use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// In characters: room for the longest name with all its accents written apart.
@@ -72,7 +73,9 @@ impl Roster {
 
     /// By id, revoked ones included.
     pub fn offices(&self) -> impl Iterator<Item = (OfficeId, &OfficeEntry)> {
-        (0..self.offices.end()).map(OfficeId).filter_map(|id| Some((id, self.office(id)?)))
+        self.offices
+            .iter()
+            .map(|(id, enrolled)| (OfficeId(id), self.cards.get(OfficeId(id)).map_or(enrolled, |held| &held.view)))
     }
 
     pub fn office(&self, id: OfficeId) -> Option<&OfficeEntry> {
@@ -131,7 +134,15 @@ impl Roster {
 
     /// The id that the next office to be enrolled gets.
     pub fn next_office_id(&self) -> OfficeId {
-        OfficeId(self.offices.end())
+        OfficeId(self.offices.end().max(self.new_ids(self.charter().delegate.epoch).start))
+    }
+
+    /// The ids that the delegate's key of this epoch gives out. Each key has its own, since none can know all that the
+    /// last one gave, and mail may be waiting for any of those.
+    pub(crate) fn new_ids(&self, epoch: u32) -> Range<u32> {
+        let earlier = self.charters.iter().map(|held| &held.charter).take_while(|charter| charter.version < epoch);
+        let keys = earlier.filter(|charter| charter.delegate.epoch == charter.version).count() as u32;
+        keys.saturating_mul(MAX_OFFICES)..(keys + 1).saturating_mul(MAX_OFFICES)
     }
 
     /// `None` for a stranger, and for a key that was revoked or replaced.

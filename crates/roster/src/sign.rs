@@ -7,7 +7,7 @@ use crate::profile::Profile;
 use crate::signed::Signed;
 use crate::update::Kind;
 use crate::{Card, Enrolment, Error, Identity, MAX_OFFICES, Member, OfficeEntry, OfficeId, Roster, Signer, Update};
-use crate::{Epoch, NamedMailbox, PublicKey};
+use crate::{Epoch, NamedMailbox};
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -92,7 +92,10 @@ impl Roster {
         entries: BTreeMap<OfficeId, OfficeEntry>,
     ) -> Result<Vec<Update>, Error> {
         self.refuse_new_twins(&entries)?;
-        self.sign_entries(delegate, entries)
+        let signer = self.as_signer(delegate, Signer::Delegate)?;
+        self.check_offices(&entries)?;
+        let items = entries.into_iter().map(|(id, entry)| (id.0, entry)).collect();
+        Ok(self.offices.sign(signer, self.network, items)?.into_iter().map(Kind::Offices).map(Update::new).collect())
     }
 
     /// Twins that are enrolled already can still be revoked, succeeded and renamed.
@@ -109,24 +112,15 @@ impl Roster {
         Ok(())
     }
 
-    fn sign_entries(
-        &self,
-        delegate: &Identity,
-        entries: BTreeMap<OfficeId, OfficeEntry>,
-    ) -> Result<Vec<Update>, Error> {
-        let signer = self.as_signer(delegate, Signer::Delegate)?;
-        self.check_offices(&entries)?;
-        let items = entries.into_iter().map(|(id, entry)| (id.0, entry)).collect();
-        Ok(self.offices.sign(signer, self.network, items)?.into_iter().map(Kind::Offices).map(Update::new).collect())
-    }
-
-    fn check_offices(&self, entries: &BTreeMap<OfficeId, OfficeEntry>) -> Result<(), Error> {
+    pub(crate) fn check_offices(&self, entries: &BTreeMap<OfficeId, OfficeEntry>) -> Result<(), Error> {
         let untouched = || self.offices.iter().filter(|(id, _)| !entries.contains_key(&OfficeId(*id)));
         let mut names: BTreeSet<_> = untouched().map(|(_, office)| office.name.to_lowercase()).collect();
         let mut keys: BTreeSet<_> = untouched().map(|(_, office)| office.key).collect();
+        let ids = self.new_ids(self.charter().delegate.epoch);
+        let has_room = untouched().count() + entries.len() <= MAX_OFFICES as usize;
         for (id, office) in entries {
             let (name, key) = (&office.name, office.key);
-            require!(id.0 < MAX_OFFICES, "a network has at most {MAX_OFFICES} offices");
+            require!(has_room && id.0 < ids.end, "a network has at most {MAX_OFFICES} offices");
             office.validate()?;
             require!(names.insert(name.to_lowercase()), "there is already an office named {name:?}");
             require!(keys.insert(key), "the key of office {name:?} is already another office's");
@@ -134,24 +128,6 @@ impl Roster {
             require!(!is_new_key || self.slots_of(key).next().is_none(), "the key of office {name:?} is a relay's");
         }
         Ok(())
-    }
-
-    /// Signs a whole list again, as a new key must do first.
-    ///
-    /// The entries come from `good`, which is this roster, or an earlier copy from before a key was stolen.
-    pub fn reissue(&self, identity: &Identity, good: &Roster) -> Result<Vec<Update>, Error> {
-        if good.network != self.network {
-            return Err(Error::OtherNetwork);
-        }
-        let Some(Signer::Operator(id)) = self.signer_with(identity.public()) else {
-            let since = self.offices.iter().map(|(id, office)| (OfficeId(id), disowned(id, office)));
-            let trusted = good.offices.iter().map(|(id, office)| (OfficeId(id), office.clone()));
-            let offices = self.sign_entries(identity, since.chain(trusted).collect())?;
-            return Ok([self.reissue_roles(identity, good)?, offices].concat());
-        };
-        let relay_at = |place| good.relays.get(usize::from(id.0))?.get(place)?.clone();
-        let slots = 0..u32::from(self.charter().operators[usize::from(id.0)].slots);
-        self.sign_slots(identity, id, slots.map(|place| (place, relay_at(place))).collect())
     }
 
     pub(crate) fn as_signer<'a>(
@@ -162,10 +138,4 @@ impl Roster {
         let key = identity.public();
         if self.signer_with(key) == Some(signer) { Ok((identity, signer)) } else { Err(Error::NotASigner(key)) }
     }
-}
-
-/// Holds the id of an office that nobody vouches for, so that mail queued for it never reaches a later office.
-fn disowned(id: u32, office: &OfficeEntry) -> OfficeEntry {
-    let nobodys_key = PublicKey(blake3::derive_key("splitmesh roster 1 disowned office", &id.to_le_bytes()));
-    OfficeEntry { name: format!("disowned-{id}"), revoked: true, ..office.succeeded_by(nobodys_key) }
 }

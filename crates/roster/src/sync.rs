@@ -1,7 +1,7 @@
 //! Finding what another copy of the roster lacks.
 
 use crate::claims::Buckets;
-use crate::list::Mark;
+use crate::delta::Mark;
 use crate::update::Kind;
 use crate::{Charter, Roster, Update};
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,11 @@ impl Roster {
         profiles.chain(self.cards.unlike(&ours, theirs).map(Kind::Card)).collect()
     }
 
+    pub fn charters_alone(&self) -> Self {
+        let charters: Vec<_> = self.charters.iter().cloned().map(Kind::Charter).map(Update::new).collect();
+        Self::trusted(&charters).expect("they made this roster")
+    }
+
     /// What a roster at those versions may lack, in an order that applies.
     pub fn updates_since(&self, theirs: &Versions) -> Vec<Update> {
         let marks = theirs.relays.iter().copied().chain(std::iter::repeat(Mark::default()));
@@ -81,7 +86,6 @@ impl Roster {
         let relays = self.relays.iter().zip(marks).flat_map(|(list, mark)| list.since(mark)).map(Kind::Relays);
         let claims = theirs.claims.iter().flat_map(|theirs| self.claims_unlike(theirs));
         let mut kinds: Vec<_> = charters.chain(offices).chain(roles).chain(relays).chain(claims).collect();
-        kinds.retain(|kind| self.last_charter_for(kind) >= theirs.charter.min(self.charter().version));
         kinds.sort_by_key(|kind| self.last_charter_for(kind));
         kinds.into_iter().map(Update::new).collect()
     }

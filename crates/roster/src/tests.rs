@@ -6,7 +6,9 @@ mod epochs;
 mod files;
 mod keys;
 mod names;
+mod quorum;
 mod refusals;
+mod rotation;
 
 use crate::founding::{Blueprint, Founded, Keys, RelaySpec};
 use crate::*;
@@ -46,6 +48,14 @@ fn listed(roster: &Roster, operator: &Identity, slot: Slot, relay: Enrolment) ->
 
 fn card_at(site: &str) -> Card {
     Card { site: site.into(), ..Card::default() }
+}
+
+fn card_with(links: u16) -> Card {
+    Card { links: Some(links), ..Card::default() }
+}
+
+fn reissue(roster: &Roster, signer: &Identity) -> Vec<Update> {
+    roster.reissue(signer, Reissue::default()).unwrap().updates
 }
 
 fn catch_up(roster: &mut Roster, peer: &Roster) {

@@ -1,7 +1,7 @@
 //! The signed changes that travel between nodes.
 
 use crate::claims::SignedClaim;
-use crate::list::{Item, SignedDelta};
+use crate::delta::{Item, SignedDelta};
 use crate::profile::EncodedProfile;
 use crate::roles::Roles;
 use crate::{Card, Enrolment, Member, OfficeEntry, OfficeId, Proposal, PublicKey, Signer};
@@ -59,6 +59,10 @@ impl Update {
     pub fn offices(&self) -> impl Iterator<Item = (OfficeId, &OfficeEntry)> {
         let items = if let Kind::Offices(delta) = &self.kind { &delta.body.items[..] } else { &[] };
         items.iter().map(|(id, office)| (OfficeId(*id), office))
+    }
+
+    pub fn hash(&self) -> [u8; 32] {
+        blake3::hash(&crate::identity::encode(self)).into()
     }
 
     pub fn as_proposal(&self) -> Option<&Proposal> {

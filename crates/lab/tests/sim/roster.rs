@@ -185,3 +185,38 @@ fn an_import_of_30_000_offices_spreads_from_one_office_within_a_minute() {
     assert!(fetched < size * 3 / 2, "an office fetched {fetched} bytes for {size}");
     introduce(&mut sim);
 }
+
+#[test]
+fn the_side_of_a_split_that_may_lack_a_published_change_keys_nothing_and_publishes_nothing() {
+    for (leave, come_back) in [(Action::Cut as fn(_) -> _, Action::Heal as fn(_) -> _), (Action::Kill, Action::Start)] {
+        let mut sim = network(3);
+        introduce(&mut sim);
+        // The seven operators that are left allow a safe plan, and the five with six jammers could have published.
+        let far_side = || (7..12).map(Target::Operator);
+        act(&mut sim, far_side().map(leave));
+        sim.run_for(seconds(35));
+        let update = sim.revoke(PUBLISHER).unwrap();
+        assert!(sim.hand_over(Node::Office(RECIPIENT), &update));
+        send_many(&mut sim, 20, 4_000);
+        sim.run_for(minutes(2));
+        let status = sim.status(SENDER).unwrap();
+        assert_eq!((status.rules_confirmed, status.counters.messages_keyed), (false, 1));
+        assert!(!sim.status(RECIPIENT).unwrap().roster_published);
+
+        act(&mut sim, far_side().map(come_back));
+        assert_all_delivered(&mut sim, minutes(2));
+        assert!(sim.run_until(minutes(1), |sim| sim.status(RECIPIENT).unwrap().roster_published));
+    }
+}
+
+#[test]
+fn six_silent_relays_and_an_operators_outage_leave_the_rules_confirmed_throughout() {
+    let mut sim = network(3);
+    introduce(&mut sim);
+    let jammers = [1, 13, 25, 37, 49, 61].map(|relay| Target::Node(Node::Relay(relay)));
+    act(&mut sim, jammers.into_iter().chain([Target::Operator(0)]).map(Action::Cut));
+    assert!(!sim.run_until(minutes(3), |sim| !sim.status(SENDER).unwrap().rules_confirmed));
+    let update = sim.revoke(PUBLISHER).unwrap();
+    assert!(sim.hand_over(Node::Office(SENDER), &update));
+    assert!(sim.run_until(seconds(5), |sim| sim.status(SENDER).unwrap().roster_published));
+}

@@ -25,8 +25,8 @@ use tempfile::TempDir;
 /// Enough for a safe plan, with little to spare.
 pub const SAFE_FLEET: u16 = 48;
 
-/// A network takes about 1,400 files, and a machine with many cores runs as many tests at once.
-const MOST_NETWORKS: usize = 10;
+/// A network takes about 2,500 files, and a machine with many cores runs as many tests at once.
+const MOST_NETWORKS: usize = 5;
 static NETWORKS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
 /// A place among the running networks. A start that panics gives it back too.

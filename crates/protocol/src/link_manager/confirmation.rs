@@ -7,11 +7,14 @@ use crate::tuning::Backoff;
 use crate::wire::Frame;
 use splitmesh_flow::Slot;
 use splitmesh_roster::Update;
+use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub(super) struct Confirmation {
     /// Until enough relays show this office's own roster.
     of_roster: Option<Rounds>,
+    /// Until a quorum shows its lists.
+    of_publication: Option<Rounds>,
     /// While too few relays have lately vouched for its rules.
     of_rules: Option<Rounds>,
     rules_were_confirmed: bool,
@@ -44,9 +47,9 @@ impl LinkManager {
         self.links.witnesses().confirm_rules(now)
     }
 
-    /// Whether more relays than there are jammers have shown all that this office was handed or started with.
+    /// Whether a quorum of relays has shown all that this office was handed or started with.
     pub fn roster_is_published(&self) -> bool {
-        self.links.witnesses().have_shown_lists()
+        self.links.witnesses().is_published()
     }
 
     /// Whether more live relays than there are jammers last showed this office's own roster, with every claim.
@@ -81,7 +84,8 @@ impl LinkManager {
                 self.ping(now, slot);
             }
         }
-        self.confirmation.of_roster = Some(Rounds { since: now, next: now + self.tuning.links.retry.shortest });
+        let rounds = Some(Rounds { since: now, next: now + self.tuning.links.retry.shortest });
+        (self.confirmation.of_roster, self.confirmation.of_publication) = (rounds, rounds);
     }
 
     /// Returns when to be called again.
@@ -98,7 +102,7 @@ impl LinkManager {
             self.confirmation.of_rules = None;
             return Time::MAX;
         }
-        self.seek_for_rules(now).min(self.seek_for_roster(now))
+        self.seek_for_rules(now).min(self.seek_for_roster(now)).min(self.seek_for_publication(now))
     }
 
     fn seek_for_rules(&mut self, now: Time) -> Time {
@@ -113,6 +117,24 @@ impl LinkManager {
             slots.into_iter().for_each(|slot| self.ping(now, slot));
         }
         self.confirmation.of_rules.insert(rounds).next
+    }
+
+    fn seek_for_publication(&mut self, now: Time) -> Time {
+        let of_publication = self.confirmation.of_publication.take();
+        if self.roster_is_published() {
+            return Time::MAX;
+        }
+        // At a start, the first ping on each link does the asking.
+        let mut rounds = of_publication.unwrap_or(Rounds { since: now, next: now + self.tuning.relay.upkeep_pause });
+        if rounds.take_if_due(now, self.tuning.links.retry.doubling()) {
+            let witnesses = self.links.witnesses();
+            let showing: BTreeSet<Slot> = witnesses.showing_lists(self.roster()).collect();
+            for (operator, votes) in witnesses.quorum().uncast(showing.iter().copied()) {
+                let slots = self.pick_live(votes, |_, slot| slot.operator == operator && !showing.contains(&slot));
+                slots.into_iter().for_each(|slot| self.ping(now, slot));
+            }
+        }
+        self.confirmation.of_publication.insert(rounds).next
     }
 
     fn seek_for_roster(&mut self, now: Time) -> Time {

@@ -3,7 +3,7 @@
 use super::ration::Ration;
 use super::{Link, LinkEvent, Links};
 use crate::tuning::Rate;
-use crate::wire::Refusal;
+use crate::wire::{Frame, Refusal};
 use crate::{LinkId, Notice, OfficeName, Time, Warning};
 use splitmesh_roster::{Applied, Member, PublicKey, Signer, Update};
 use std::collections::BTreeSet;
@@ -76,6 +76,10 @@ impl Links {
         matches!(applied, Ok(Applied::New))
     }
 
+    fn is_of_removed_relay(&self, link: LinkId) -> bool {
+        matches!(self.table[&link].member, Some(Member::Relay(slot)) if self.roster.relay(slot).is_none())
+    }
+
     /// The roster's errors know an office only by its number.
     fn explain(&self, signer: Signer, error: &splitmesh_roster::Error) -> String {
         let Signer::Office(office) = signer else { return error.to_string() };
@@ -89,11 +93,17 @@ impl Links {
         from: Option<LinkId>,
     ) -> Result<Applied, splitmesh_roster::Error> {
         let contested: BTreeSet<PublicKey> = self.roster.contested_keys().collect();
-        let applied = self.roster.apply(update)?;
+        let is_attested = match from.and_then(|link| self.table.get(&link)?.member) {
+            Some(Member::Relay(holder)) if self.roster.is_late(update) => {
+                self.late_updates.note(holder, update) > self.jammers()
+            }
+            _ => false,
+        };
+        let applied = if is_attested { self.roster.apply_late(update) } else { self.roster.apply(update) }?;
         if matches!(applied, Applied::New) {
             self.notices.push_back(Notice::RosterUpdated(update.clone()));
             self.own = self.roster.member(&self.own_key);
-            self.witnesses.on_roster_changed(&self.roster, from.is_none());
+            self.witnesses.on_roster_changed(&self.roster, update.signer(), from.is_none());
             for key in self.roster.contested_keys().filter(|key| !contested.contains(key)) {
                 let slots: Vec<String> = self.roster.slots_of(key).map(|slot| slot.to_string()).collect();
                 let cause = format!("one key is listed in slots {}, so it holds none", slots.join(" and "));
@@ -101,7 +111,13 @@ impl Links {
             }
             let is_affected = |state: &Link| state.key.is_some_and(|key| update.may_change(key, state.member));
             let affected = self.table.iter().filter(|(_, state)| is_affected(state)).map(|(link, _)| *link);
-            affected.collect::<BTreeSet<LinkId>>().into_iter().for_each(|link| self.judge(now, link));
+            for link in affected.collect::<BTreeSet<LinkId>>() {
+                // A removed operator's relays would otherwise never hear of it, and go on vouching for the old rules.
+                if update.as_proposal().is_some() && self.is_of_removed_relay(link) {
+                    self.send_upkeep(link, &Frame::Update(Box::new(update.clone())));
+                }
+                self.judge(now, link);
+            }
             self.events.push_back(LinkEvent::RosterChanged(Box::new(update.clone()), from));
         }
         Ok(applied)

@@ -4,7 +4,7 @@ use crate::founding::OfficeSpec;
 /// Makes one change of any kind, as its signer would.
 fn change(net: &mut Founded, rng: &mut fastrand::Rng) -> Vec<Update> {
     let (office, operator) = (rng.usize(..net.offices.len()), rng.u16(..2));
-    let (id, slot) = (OfficeId(office as u32), slot(operator, rng.u16(..4)));
+    let (id, slot) = (net.roster.offices().nth(office).unwrap().0, slot(operator, rng.u16(..4)));
     let new_key = Identity::from_seed(std::array::from_fn(|_| rng.u8(..)));
     let (mut updates, before) = (Vec::new(), net.roster.clone());
     match rng.u8(..15) {
@@ -20,18 +20,18 @@ fn change(net: &mut Founded, rng: &mut fastrand::Rng) -> Vec<Update> {
             net.offices.push(key);
             updates.push(update);
         }
-        3 | 4 => updates.extend(before.sign_card(&net.offices[office], card_at(&rng.u32(..).to_string()))),
+        3 | 4 => updates.extend(before.sign_card(&net.offices[office], card_with(rng.u16(1..)))),
         5 => updates.push(before.sign_vacancy(&net.operators[usize::from(operator)], slot).unwrap()),
         6 => {
             updates.push(net.amend(|charter| charter.delegate = charter.appoint(new_key.public())).unwrap());
-            updates.extend(net.roster.reissue(&new_key, &before).unwrap());
+            updates.extend(reissue(&net.roster, &new_key));
             net.delegate = new_key;
         }
         7 => {
             let at = usize::from(operator);
             updates
                 .push(net.amend(|charter| charter.operators[at].signer = charter.appoint(new_key.public())).unwrap());
-            updates.extend(net.roster.reissue(&new_key, &before).unwrap());
+            updates.extend(reissue(&net.roster, &new_key));
             net.operators[at] = new_key;
         }
         8 => updates.push(net.amend(|charter| charter.operators[2].removed = true).unwrap()),
@@ -124,15 +124,15 @@ fn a_withheld_revocation_cannot_hide_behind_later_versions() {
     node.apply(&net.succeed(OfficeId(1)).unwrap().1).unwrap();
     assert_ne!(node.digest(), net.roster.digest());
     assert!(net.roster.updates_since(&node.versions()).contains(&revocation));
-    assert!(node.reissue(&net.delegate, &node).unwrap_err().is_gap());
+    assert!(node.reissue(&net.delegate, Reissue::default()).unwrap_err().is_gap());
 }
 
 #[test]
 fn two_cards_with_one_version_settle_on_the_same_one() {
     let net = network();
-    let [mut a, mut b] = ["here", "there"].map(|site| {
+    let [mut a, mut b] = [1, 2].map(|links| {
         let mut roster = net.roster.clone();
-        roster.apply(&roster.sign_card(&net.offices[0], card_at(site)).unwrap()).unwrap();
+        roster.apply(&roster.sign_card(&net.offices[0], card_with(links)).unwrap()).unwrap();
         roster
     });
     assert_ne!(a.digest(), b.digest());

@@ -118,7 +118,7 @@ fn entries_from_an_epoch_that_has_not_begun_are_refused() {
     let mut net = network();
     let mut updates = net.roster.updates_since(&Versions::default());
     let charter = net.amend(|charter| charter.delegate = charter.appoint(identity(9).public())).unwrap();
-    let reissued = net.roster.reissue(&identity(9), &net.roster).unwrap();
+    let reissued = reissue(&net.roster, &identity(9));
     updates.extend(reissued.iter().cloned().chain([charter]));
     assert!(matches!(file::decode_own(&file::encode_updates(&updates)), Err(Error::Damaged(_))));
 }
@@ -128,7 +128,7 @@ fn entries_from_an_epoch_that_has_not_begun_are_refused() {
 fn a_released_roster_and_its_cards_still_verify() {
     let bytes = include_bytes!("released.roster");
     let roster = Roster::verified(&file::decode_updates(bytes).unwrap()).unwrap();
-    assert_eq!(roster.office(OfficeId(0)).unwrap().card.site, "Goma");
+    assert_eq!(roster.cards.get(OfficeId(0)).unwrap().signed.body.content.site, "Goma");
     assert!(roster.office(OfficeId(1)).unwrap().revoked);
     assert_eq!((roster.relays().count(), roster.epoch(OfficeId(0))), (12, None));
     assert_eq!(file::export(&roster), bytes);

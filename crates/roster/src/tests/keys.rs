@@ -28,7 +28,7 @@ fn rotating_a_signer_drops_no_member_at_any_step() {
     .unwrap();
     assert!(matches!(net.roster.sign_vacancy(&operator, slot(0, 0)), Err(Error::NeedsReissue(_))));
 
-    let updates = [&delegate, &operator].map(|signer| net.roster.reissue(signer, &net.roster).unwrap()).concat();
+    let updates = [&delegate, &operator].map(|signer| reissue(&net.roster, signer)).concat();
     for update in &updates {
         assert!(net.roster.awaits_reissue(update.signer()));
         let newcomer = Roster::verified(&net.roster.updates_since(&Versions::default())).unwrap();
@@ -53,13 +53,14 @@ fn what_a_stolen_key_signed_is_undone_on_every_node() {
     let delegate = identity(1);
     net.amend(|charter| charter.delegate = charter.appoint(delegate.public())).unwrap();
     assert!(refusal(&net.roster, &too_late).is_outdated());
-    net.roster.apply_all(&net.roster.reissue(&delegate, &good).unwrap()).unwrap();
+    let terms = Reissue { as_in: Some(&good), bring_back: &["office-0".into()], ..Reissue::default() };
+    net.roster.apply_all(&net.roster.reissue(&delegate, terms).unwrap().updates).unwrap();
     catch_up(&mut thief.roster, &net.roster);
 
     assert_same(&thief.roster, &net.roster);
     assert_eq!(net.roster.member(&net.offices[0].public()), Some(Member::Office(OfficeId(0))));
     assert!(net.roster.was_revoked(&seen.public()));
-    assert_eq!(net.roster.next_office_id(), OfficeId(6));
+    assert_eq!(net.roster.next_office_id(), OfficeId(MAX_OFFICES));
 }
 
 #[test]
@@ -104,8 +105,20 @@ fn an_observer_that_a_thief_named_ends_with_a_reissue_that_never_knew_of_it() {
     assert!(victim.observers().eq([OfficeId(3)]));
 
     net.amend(|charter| charter.delegate = charter.appoint(identity(9).public())).unwrap();
-    net.roster.apply_all(&net.roster.reissue(&identity(9), &net.roster).unwrap()).unwrap();
+    net.roster.apply_all(&reissue(&net.roster, &identity(9))).unwrap();
     catch_up(&mut victim, &net.roster);
     assert_eq!(victim.observers().count(), 0);
     assert_same(&victim, &net.roster);
+}
+
+#[test]
+fn an_offices_site_is_the_delegates_word_whatever_its_card_says() {
+    let mut net = network();
+    let card = Card { links: Some(7), ..card_at("Kivu") };
+    net.roster.apply(&net.roster.sign_card(&net.offices[0], card).unwrap()).unwrap();
+    assert_eq!(net.roster.office(OfficeId(0)).unwrap().card, card_with(7));
+
+    let moved = OfficeEntry { card: card_at("Ituri"), ..net.roster.enrolled_office(OfficeId(0)).unwrap().clone() };
+    net.roster.apply_all(&net.roster.sign_offices(&net.delegate, [(OfficeId(0), moved)].into()).unwrap()).unwrap();
+    assert_eq!(net.roster.office(OfficeId(0)).unwrap().card, Card { links: Some(7), ..card_at("Ituri") });
 }

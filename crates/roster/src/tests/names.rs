@@ -85,9 +85,36 @@ fn twins_in_an_old_roster_stay_enrolled_and_are_reported_and_never_guessed_betwe
     assert!(matches!(error, NameError::Ambiguous { .. }) && error.to_string().contains(r"G\u{43e}ma"), "{error}");
 
     net.revoke(twin).unwrap();
-    net.roster.reissue(&net.delegate, &net.roster).unwrap();
+    reissue(&net.roster, &net.delegate);
     let renamed = OfficeEntry { name: "Goma East".into(), ..net.roster.office(twin).unwrap().clone() };
     net.roster.apply_all(&net.roster.sign_offices(&net.delegate, [(twin, renamed)].into()).unwrap()).unwrap();
     assert!(net.roster.twins().is_empty());
     assert_eq!(["Góma", "goma east"].map(|name| net.roster.office_named(name)), [Some(real), Some(twin)]);
+}
+
+#[test]
+fn no_digit_or_letter_is_dropped_or_taken_for_another() {
+    let mut net = network();
+    let apart = [
+        ["مخيم ١", "مخيم ١٠"],
+        ["اردوگاه ۵", "اردوگاه ۵۰۰"],
+        ["Camp 8", "Camp ৪"],
+        ["Лагерь 6", "Лагерь б"],
+        ["חפה", "חיפה"],
+        ["ナガ", "ナガノ"],
+    ];
+    for [name, other] in apart {
+        let id = enrol(&mut net, name).unwrap();
+        assert_eq!([name, other].map(|name| net.roster.office_named(name)), [Some(id), None], "{other}");
+    }
+    let tenth = enrol(&mut net, "مخيم ١٠").unwrap();
+    assert_eq!(["مخيم ١٠", "مخيم ۱۰", "مخيم 10"].map(|name| net.roster.office_named(name)), [Some(tenth); 3]);
+}
+
+#[test]
+fn enrolled_names_that_differ_only_in_the_script_of_a_digit_each_keep_their_office() {
+    let mut net = network();
+    let names = ["Camp 2", "Camp ٢"];
+    let ids = names.map(|name| Some(enrol_unchecked(&mut net, name)));
+    assert_eq!(names.map(|name| net.roster.office_named(name)), ids);
 }

@@ -34,7 +34,7 @@ fn two_lists_with_one_version_are_refused_and_a_reissue_heals_the_fork() {
     }
 
     for signer in [&net.operators[1], &net.delegate] {
-        let updates = net.roster.reissue(signer, &net.roster).unwrap();
+        let updates = reissue(&net.roster, signer);
         net.roster.apply_all(&updates).unwrap();
     }
     catch_up(&mut twin.roster, &net.roster);
@@ -106,14 +106,14 @@ fn an_office_signs_only_its_own_card_and_only_until_it_is_revoked() {
         refusal(&net.roster, &Update::new(Kind::Card(Signed::new(&thief, network, claim))));
     }
 
-    let own = net.roster.sign_card(&thief, card_at("nowhere")).unwrap();
+    let own = net.roster.sign_card(&thief, card_with(7)).unwrap();
     net.roster.apply(&own).unwrap();
-    assert_eq!(net.roster.office(OfficeId(0)).unwrap().card.site, "nowhere");
+    assert_eq!(net.roster.office(OfficeId(0)).unwrap().card.links, Some(7));
     let (successor, _) = net.succeed(OfficeId(0)).unwrap();
-    assert_eq!(net.roster.office(OfficeId(0)).unwrap().card.site, "");
+    assert_eq!(net.roster.office(OfficeId(0)).unwrap().card.links, Some(240));
     assert!(refusal(&net.roster, &own).is_outdated());
-    net.roster.apply(&net.roster.sign_card(&successor, card_at("home")).unwrap()).unwrap();
-    assert_eq!(net.roster.office(OfficeId(0)).unwrap().card.site, "home");
+    net.roster.apply(&net.roster.sign_card(&successor, card_with(9)).unwrap()).unwrap();
+    assert_eq!(net.roster.office(OfficeId(0)).unwrap().card.links, Some(9));
 }
 
 #[test]

@@ -1,0 +1,146 @@
+//! Signing a whole list again, as a new key must do first. No key that was voided comes back unless it is named.
+
+use crate::delta::{Item, SignedDelta};
+use crate::error::require;
+use crate::list::List;
+use crate::roles::Roles;
+use crate::update::Kind;
+use crate::{Error, Identity, OfficeEntry, OfficeId, PublicKey, Roster, Signer, Update};
+use splitmesh_flow::OperatorId;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Copy, Default)]
+pub struct Reissue<'a> {
+    /// A roster from before the old key was stolen, whose entries are signed in place of the latest.
+    pub as_in: Option<&'a Roster>,
+    /// The names of those entries that come back although their keys were voided since.
+    pub bring_back: &'a [String],
+    /// A running office's roster, which may hold more of what the old key signed.
+    pub office: Option<&'a Roster>,
+    /// The relays hold what that office does. Otherwise each node refuses what would undo a change that it has.
+    pub is_checked: bool,
+}
+
+#[derive(Debug)]
+pub struct Reissued {
+    pub updates: Vec<Update>,
+    /// The names of the entries of `as_in` whose keys stay void.
+    pub left_void: Vec<String>,
+}
+
+/// One list, in the signer's roster and in the others that it was given.
+struct Copies<'a, T> {
+    own: &'a List<T>,
+    others: Vec<&'a List<T>>,
+    as_in: Option<&'a List<T>>,
+    is_checked: bool,
+}
+
+impl<'a, T: Item> Copies<'a, T> {
+    fn new(own: &'a List<T>, terms: Reissue<'a>, list_in: impl Fn(&'a Roster) -> Option<&'a List<T>>) -> Self {
+        let as_in = terms.as_in.and_then(&list_in);
+        let others = as_in.into_iter().chain(terms.office.and_then(list_in)).collect();
+        Self { own, others, as_in, is_checked: terms.is_checked }
+    }
+
+    fn latest(&self) -> BTreeMap<u32, T> {
+        self.own.latest(&self.others)
+    }
+
+    fn trusted(&self) -> impl Iterator<Item = (u32, &'a T)> {
+        self.as_in.into_iter().flat_map(List::iter)
+    }
+
+    fn sign(
+        &self,
+        roster: &Roster,
+        signer: (&Identity, Signer),
+        items: BTreeMap<u32, T>,
+        kind: fn(SignedDelta<T>) -> Kind,
+    ) -> Result<Vec<Update>, Error> {
+        let seen = self.own.seen(&self.others).filter(|_| !self.is_checked);
+        let deltas = self.own.sign_having_seen(signer, roster.network, items, seen)?;
+        Ok(deltas.into_iter().map(kind).map(Update::new).collect())
+    }
+}
+
+impl Roster {
+    pub fn reissue(&self, identity: &Identity, terms: Reissue) -> Result<Reissued, Error> {
+        if terms.as_in.iter().chain(&terms.office).any(|other| other.network != self.network) {
+            return Err(Error::OtherNetwork);
+        }
+        match self.signer_with(identity.public()) {
+            Some(Signer::Operator(id)) => self.reissue_relays((identity, Signer::Operator(id)), id, terms),
+            _ => {
+                let signer = self.as_signer(identity, Signer::Delegate)?;
+                let Reissued { updates, left_void } = self.reissue_offices(signer, terms)?;
+                Ok(Reissued { updates: [self.reissue_roles(signer, terms)?, updates].concat(), left_void })
+            }
+        }
+    }
+
+    fn reissue_offices(&self, signer: (&Identity, Signer), terms: Reissue) -> Result<Reissued, Error> {
+        let copies = Copies::new(&self.offices, terms, |roster| Some(&*roster.offices));
+        let (mut offices, mut left_void) = (copies.latest(), Vec::new());
+        if let Some(good) = terms.as_in {
+            let named = terms.bring_back.iter().map(|name| good.find_office(name));
+            let named: BTreeSet<_> = named.collect::<Result<_, _>>().map_err(|why| Error::Invalid(why.to_string()))?;
+            let latest = std::mem::take(&mut offices);
+            offices.extend(latest.iter().map(|(id, office)| (*id, disowned(*id, office))));
+            for (id, office) in copies.trusted() {
+                let was_voided =
+                    !office.revoked && latest.get(&id).is_some_and(|now| now.revoked || now.key != office.key);
+                let stays_void = was_voided && !named.contains(&OfficeId(id));
+                left_void.extend(stays_void.then(|| office.name.clone()));
+                offices.insert(id, OfficeEntry { revoked: office.revoked || stays_void, ..office.clone() });
+            }
+        }
+        self.check_offices(&offices.iter().map(|(id, office)| (OfficeId(*id), office.clone())).collect())?;
+        Ok(Reissued { updates: copies.sign(self, signer, offices, Kind::Offices)?, left_void })
+    }
+
+    /// It always signs something, since only a whole list from the new key ends what a thief gave with the old.
+    fn reissue_roles(&self, signer: (&Identity, Signer), terms: Reissue) -> Result<Vec<Update>, Error> {
+        let copies = Copies::new(&self.roles, terms, |roster| Some(&*roster.roles));
+        let mut roles = copies.latest();
+        if terms.as_in.is_some() {
+            roles.values_mut().for_each(|roles| *roles = Roles::default());
+            roles.extend(copies.trusted().map(|(id, roles)| (id, *roles)));
+        }
+        roles.entry(0).or_default();
+        copies.sign(self, signer, roles, Kind::Roles)
+    }
+
+    fn reissue_relays(&self, signer: (&Identity, Signer), id: OperatorId, terms: Reissue) -> Result<Reissued, Error> {
+        let at = usize::from(id.0);
+        let copies = Copies::new(&self.relays[at], terms, |roster| roster.relays.get(at).map(|list| &**list));
+        let (mut relays, mut left_void) = (copies.latest(), Vec::new());
+        if terms.as_in.is_some() {
+            let trusted = || copies.trusted().filter_map(|(place, relay)| Some((place, relay.as_ref()?)));
+            for name in terms.bring_back {
+                require!(
+                    trusted().any(|(_, relay)| relay.entry.name == *name),
+                    "that roster has no relay named {name:?}"
+                );
+            }
+            let latest = std::mem::take(&mut relays);
+            for (place, relay) in trusted() {
+                let was_voided = latest.get(&place).is_some_and(|now| now.key() != Some(relay.entry.key));
+                if was_voided && !terms.bring_back.contains(&relay.entry.name) {
+                    left_void.push(relay.entry.name.clone());
+                } else {
+                    relays.insert(place, Some(relay.clone()));
+                }
+            }
+        }
+        let slots = 0..u32::from(self.charter().operators[at].slots);
+        let relays = slots.map(|place| (place, relays.remove(&place).flatten())).collect();
+        Ok(Reissued { updates: copies.sign(self, signer, relays, Kind::Relays)?, left_void })
+    }
+}
+
+/// Holds the id of an office that nobody vouches for, so that `rename` and `succeed` can bring back a real one.
+fn disowned(id: u32, office: &OfficeEntry) -> OfficeEntry {
+    let nobodys_key = PublicKey(blake3::derive_key("splitmesh roster 1 disowned office", &id.to_le_bytes()));
+    OfficeEntry { name: format!("disowned-{id}"), revoked: true, ..office.succeeded_by(nobodys_key) }
+}

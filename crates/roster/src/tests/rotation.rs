@@ -1,0 +1,137 @@
+//! The old key goes on signing while the charter that retires it is with the root.
+
+use super::*;
+use crate::founding::OfficeSpec;
+
+const GOMA: OfficeId = OfficeId(2);
+const DELEGATE: u8 = 1;
+const OPERATOR: u8 = 2;
+
+/// Returns the network after `meanwhile` and the rotation, and the roster that went to the root.
+fn rotated(meanwhile: impl FnOnce(&mut Founded)) -> (Founded, Roster) {
+    let mut net = network();
+    let mut draft = net.roster.clone();
+    meanwhile(&mut net);
+    let charter = net.amend(|charter| {
+        charter.delegate = charter.appoint(identity(DELEGATE).public());
+        charter.operators[0].signer = charter.appoint(identity(OPERATOR).public());
+    });
+    draft.apply(&charter.unwrap()).unwrap();
+    (net, draft)
+}
+
+fn vacate(net: &mut Founded) {
+    net.roster.apply(&net.roster.sign_vacancy(&net.operators[0], slot(0, 1)).unwrap()).unwrap();
+}
+
+fn sign_again(roster: &mut Roster, signer: u8, terms: Reissue) -> Vec<String> {
+    let reissued = roster.reissue(&identity(signer), terms).unwrap();
+    roster.apply_all(&reissued.updates).unwrap();
+    reissued.left_void
+}
+
+fn is_refused_as_stale(node: &Roster, signers: &Roster) -> bool {
+    matches!(node.clone().apply_all(&signers.updates_since(&node.versions())), Err(Error::StaleReissue(_)))
+}
+
+#[test]
+fn no_id_that_the_old_key_gave_is_given_again() {
+    let spec = OfficeSpec { name: "Yambio".into(), card: Card::default() };
+    let (mut net, mut draft) = rotated(|net| _ = net.enrol_office(&spec).unwrap());
+    let given = net.roster.office_named("Yambio").unwrap();
+    sign_again(&mut draft, DELEGATE, Reissue::default());
+    catch_up(&mut net.roster, &draft);
+
+    let zinder = OfficeEntry::new("Zinder".into(), identity(9).public(), Card::default());
+    let next = draft.next_office_id();
+    let too_late = network().roster.offices.sign(
+        (&net.delegate, Signer::Delegate),
+        draft.network(),
+        [(next.0, zinder.clone())].into(),
+    );
+    let too_late = Update::new(update::Kind::Offices(too_late.unwrap().remove(0)));
+    assert!(refusal(&network().roster, &too_late).to_string().contains("no office id past"));
+
+    net.roster.apply_all(&draft.sign_offices(&identity(DELEGATE), [(next, zinder)].into()).unwrap()).unwrap();
+    assert_eq!((net.roster.office(given), net.roster.office_named("Zinder")), (None, Some(next)));
+    assert_same(&file::decode_own(&file::export(&net.roster)).unwrap(), &net.roster);
+}
+
+#[test]
+fn copies_that_differ_in_what_the_old_key_signed_tell_so_and_can_come_together() {
+    let (net, mut behind) = rotated(|net| {
+        net.revoke(GOMA).unwrap();
+        vacate(net);
+    });
+    assert!(!behind.covers(net.roster.edition()) && net.roster.covers(behind.edition()));
+    let lacking = net.roster.updates_since(&behind.versions());
+    assert_eq!(lacking.len(), 2);
+    for update in &lacking {
+        assert!(!behind.has_same_lists(net.roster.digest()));
+        assert!(behind.is_late(update) && refusal(&behind, update).is_outdated());
+        assert_eq!(behind.apply_late(update).unwrap(), Applied::New);
+    }
+    assert_same(&behind, &net.roster);
+    assert_same(&Roster::verified(&behind.updates_since(&Versions::default())).unwrap(), &behind);
+
+    sign_again(&mut behind, DELEGATE, Reissue::default());
+    let mut thief = network();
+    thief.revoke(GOMA).unwrap();
+    assert!(behind.apply_late(&thief.revoke(OfficeId(0)).unwrap()).unwrap_err().is_outdated());
+}
+
+#[test]
+fn a_reissue_from_an_old_roster_undoes_no_revocation_and_the_next_one_keeps_it() {
+    let (mut net, mut draft) = rotated(|net| {
+        net.revoke(GOMA).unwrap();
+        vacate(net);
+    });
+    for signer in [DELEGATE, OPERATOR] {
+        sign_again(&mut draft, signer, Reissue::default());
+        assert!(is_refused_as_stale(&net.roster, &draft));
+        sign_again(&mut draft, signer, Reissue { office: Some(&net.roster), ..Reissue::default() });
+        catch_up(&mut net.roster, &draft);
+    }
+    assert_same(&net.roster, &draft);
+    assert!(draft.was_revoked(&net.offices[2].public()) && draft.relay(slot(0, 1)).is_none());
+}
+
+#[test]
+fn a_later_change_to_an_entry_of_such_a_reissue_undoes_none_either() {
+    let (net, mut draft) = rotated(|net| _ = net.revoke(GOMA).unwrap());
+    sign_again(&mut draft, DELEGATE, Reissue::default());
+    let moved = OfficeEntry { card: card_at("Kivu"), ..draft.office(GOMA).unwrap().clone() };
+    let update = draft.sign_offices(&identity(DELEGATE), [(GOMA, moved)].into()).unwrap().remove(0);
+    assert!(matches!(refusal(&net.roster, &update), Error::StaleReissue(Signer::Delegate)));
+}
+
+#[test]
+fn a_checked_reissue_ends_what_a_thief_signed_for_one_node_alone() {
+    let (mut victim, mut draft) = rotated(|net| _ = net.revoke(GOMA).unwrap());
+    let office = draft.clone();
+    sign_again(&mut draft, DELEGATE, Reissue { office: Some(&office), is_checked: true, ..Reissue::default() });
+    catch_up(&mut victim.roster, &draft);
+    assert_same(&victim.roster, &draft);
+}
+
+#[test]
+fn an_earlier_roster_brings_a_voided_key_back_only_by_name() {
+    let good = network().roster;
+    let (mut net, _) = rotated(|net| {
+        net.revoke(GOMA).unwrap();
+        net.succeed(OfficeId(3)).unwrap();
+        net.enrol_relay(&relay_at(slot(0, 2))).unwrap();
+        vacate(net);
+    });
+    let relay = |index| good.relay(slot(0, index)).unwrap();
+    let terms = Reissue { as_in: Some(&good), ..Reissue::default() };
+    assert_eq!(sign_again(&mut net.roster, DELEGATE, terms), ["office-2", "office-3"]);
+    assert_eq!(sign_again(&mut net.roster, OPERATOR, terms), [1, 2].map(|index| relay(index).name.clone()));
+    let voided = [net.offices[2].public(), net.offices[3].public(), relay(1).key, relay(2).key];
+    assert_eq!(voided.map(|key| net.roster.member(&key).is_some()), [false; 4]);
+
+    sign_again(&mut net.roster, DELEGATE, Reissue { bring_back: &["Office 3".into()], ..terms });
+    sign_again(&mut net.roster, OPERATOR, Reissue { bring_back: &[relay(2).name.clone()], ..terms });
+    assert_eq!(voided.map(|key| net.roster.member(&key).is_some()), [false, true, false, true]);
+    assert!(net.roster.reissue(&identity(DELEGATE), Reissue { bring_back: &["Kabul".into()], ..terms }).is_err());
+}

@@ -2,6 +2,7 @@
 
 use super::error::{Error, Result};
 use super::parts::Listener;
+use super::roster::fellows::{self, Holding};
 use super::state::Reports;
 use super::{Api, App};
 use crate::runtime::{Failure, Peers};
@@ -17,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::store::Reason;
 use splitmesh_protocol::{Activity, MessageId, Office};
-use splitmesh_roster::OfficeId;
+use splitmesh_roster::{OfficeId, Update};
 use splitmesh_sharing::Priority;
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -44,6 +45,8 @@ enum Question {
     Listener,
     /// For the member named, which the asker cannot reach.
     Relayed(u16, Box<Question>),
+    RosterUpdates(Holding),
+    FetchRoster,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,7 +76,9 @@ pub fn not_serving(api: &Api) -> Error {
 /// Returns once this member has all that any member had confirmed before the call.
 pub async fn catch_up(api: &Api) -> Result<()> {
     let Some(group) = api.office.group() else { return Ok(()) };
-    group.barrier().await.map_err(|_| not_serving(api))
+    group.barrier().await.map_err(|_| not_serving(api))?;
+    fellows::fetch_if_stale(api).await;
+    Ok(())
 }
 
 /// Returns once a majority has matched all that this member can have shown so far. Call it between reading and answering.
@@ -148,6 +153,25 @@ async fn ask_all<T: DeserializeOwned>(api: &Api, question: &Question) -> Vec<T> 
     let Some(peers) = &api.office.peers else { return Vec::new() };
     let answers = join_all(peers.others().into_iter().map(|member| ask_briefly(peers, member, question))).await;
     answers.into_iter().flatten().collect()
+}
+
+/// Also those that hold no conversations. Each member that serves hears at least the leader.
+async fn ask_all_heard<T: DeserializeOwned>(api: &Api, question: &Question) -> Vec<T> {
+    let (Some(peers), Ok(question)) = (&api.office.peers, postcard::to_stdvec(question)) else { return Vec::new() };
+    let members: Vec<u16> = peers.group.status().borrow().members.iter().map(|member| member.id).collect();
+    let heard = members.into_iter().filter(|member| *member != peers.own_id && peers.group.hears(*member));
+    let answers = heard.map(|member| tokio::time::timeout(PATIENCE, peers.group.ask(member, question.clone().into())));
+    join_all(answers).await.into_iter().filter_map(|answer| postcard::from_bytes(&answer.ok()?.ok()?).ok()).collect()
+}
+
+/// From each member that answers, what it has beyond that.
+pub async fn roster_updates(api: &Api, holding: Holding) -> Vec<Vec<Update>> {
+    ask_all_heard(api, &Question::RosterUpdates(holding)).await
+}
+
+/// Has the other members take this one's roster now, and not at their next turn.
+pub async fn have_roster_fetched(api: &Api) {
+    ask_all_heard::<()>(api, &Question::FetchRoster).await;
 }
 
 fn own_activities(office: &Office, ids: &[(MessageId, Priority)]) -> Vec<Activity> {
@@ -228,6 +252,8 @@ async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
                 .ok()
                 .map(Vec::from);
         }
+        Question::RosterUpdates(holding) => postcard::to_stdvec(&holding.lacks(&office.roster())),
+        Question::FetchRoster => postcard::to_stdvec(&fellows::fetch(api).await),
         Question::Listener => postcard::to_stdvec(&(own_id(api), api.listener)),
         Question::Request { method, uri, message } => {
             let request = Request::builder().method(&*method).uri(uri).extension(Forwarded);

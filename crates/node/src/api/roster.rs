@@ -1,5 +1,7 @@
 //! Who is in the network, and handing it signed changes.
 
+pub mod fellows;
+
 use super::App;
 use super::error::{Error, Result};
 use super::types::Code;
@@ -66,5 +68,6 @@ pub async fn submit(api: App, body: Body) -> Result<impl IntoResponse> {
     let (reply, saved) = tokio::sync::oneshot::channel();
     api.office.ask(|_, notices, _| notices.confirm_roster_saved(|outcome| drop(reply.send(outcome)))).await?;
     saved.await.unwrap_or_else(|error| Err(error.to_string())).map_err(|cause| Error::new(Code::Internal, cause))?;
+    super::peers::have_roster_fetched(&api).await;
     Ok(Json(json!({ "new": new, "known": total - new })))
 }

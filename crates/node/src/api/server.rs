@@ -67,6 +67,7 @@ impl Server {
         runtime.spawn(outbox_room::watch(api.clone()));
         runtime.spawn(bundles::sweep(api.clone()));
         runtime.spawn(Index::forget_when_cut_off(api.clone()));
+        runtime.spawn(super::roster::fellows::keep_level(api.clone()));
         let router = router(api.clone());
         runtime.spawn(super::peers::answer_questions(api, router.clone()));
         // The links and the store need files too.

@@ -8,6 +8,7 @@ use splitmesh_group::{Group, MemberId};
 use splitmesh_protocol::ShardMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Instant;
 use tokio::sync::{mpsc, oneshot, watch};
 
 /// A question for the API, and where its answer goes.
@@ -26,6 +27,8 @@ pub struct Peers {
     pub group: Group,
     pub view_state: watch::Receiver<ViewState>,
     pub is_overloaded: Arc<AtomicBool>,
+    /// When this member last asked the others for roster updates, while it served.
+    pub roster_fetched_at: Mutex<Option<Instant>>,
     questions: Mutex<Option<mpsc::UnboundedReceiver<Question>>>,
 }
 
@@ -37,7 +40,14 @@ impl Peers {
         is_overloaded: Arc<AtomicBool>,
         questions: mpsc::UnboundedReceiver<Question>,
     ) -> Self {
-        Self { own_id, group, view_state, is_overloaded, questions: Mutex::new(Some(questions)) }
+        Self {
+            own_id,
+            group,
+            view_state,
+            is_overloaded,
+            roster_fetched_at: Mutex::default(),
+            questions: Mutex::new(Some(questions)),
+        }
     }
 
     /// Only the first call gets them.

@@ -1,4 +1,3 @@
-# Expected to fail: the seized office
 """Goma was seized and revoked, and mail waits for its successor. Later the delegate's key is stolen, and the guide is
 followed: `reissue --as-in --office`, then "revoke again" ten seconds later. The seized key reads the mail in
 between. Control: the roster is from after the revocation.

@@ -36,7 +36,7 @@ def test():
     net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
     net.cli("roster", "update", "--dir", "HQ", "change.roster")
     net.cli("roster", "update", "--dir", "new-delegate", "change.roster")
-    net.cli("delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster", "--office", "HQ")
+    net.cli("delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster", "--bring-back", "Goma", "--office", "HQ")
     time.sleep(6)
     net.start("Goma")
     net.ready("Goma")

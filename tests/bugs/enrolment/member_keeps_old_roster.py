@@ -1,4 +1,3 @@
-# Expected to fail: at member 2 (/healthz 200)
 """One of three members loses its way to the relays, and still reaches the other two. It goes on serving, with /healthz
 200, and never hears of roster changes that its own office has published: a thief's mail is not marked, mail for a
 new office is refused, a bulletin leaves that office out unnamed, and mail for a name that has passed to another

@@ -1,4 +1,3 @@
-# Expected to fail at times: left under the old rules
 """North and south turn out to have one owner, and are removed while Goma is off. Their relays never hear of that, and
 go on confirming the old rules. Goma starts with every relay in reach, theirs 20 ms away and the others 450 ms, and
 sends shares to both before it has the charter. Control: their relays are switched off after the removal. With

@@ -1,4 +1,3 @@
-# Expected to fail: repeated as told, these fail
 """`operator vacate` cannot write its file, and says "run the same command again". The same command then fails for
 good, and the relay stays in the network. `replace --name` and `delegate rename` do likewise. Control: the folder
 for --out is there from the start.

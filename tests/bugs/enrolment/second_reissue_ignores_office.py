@@ -1,4 +1,3 @@
-# Expected to fail: undid a revocation
 """Goma is revoked while the draft of `rotate-delegate` is with the root. The new key runs `reissue`, reads "Not
 published yet", and runs it again with --office, which should sign the list as that office has it. The revocation is
 undone. Control: --office from the first.

@@ -1,4 +1,3 @@
-# Expected to fail: the repeat fails after
 """`operator replace` meets a full disk, or is killed, on the relay's host. The same command then fails for good. After
 a power cut that follows a success, it says that the folder "already holds another relay". --control: no fault.
 """

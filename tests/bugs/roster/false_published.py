@@ -1,4 +1,3 @@
-# Expected to fail: yet Goma then read
 """`delegate revoke --office` says "revoked" and "Published", and no node has the revocation. The delegate's folder is
 put back from a backup, and first signs without --office. Control: it is not put back.
 """

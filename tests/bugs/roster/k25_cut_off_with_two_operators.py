@@ -1,4 +1,3 @@
-# Expected to fail: wholly through the one owner
 """K25: two offices are cut off together with two operators, while the rest of the network learns that those have one
 owner. Goma goes on sending, and all the shares pass through that one owner. Control: the charter is published
 before the cut. Policy 2 spies and 1 jammer, 24 relays. With --full: the default policy, and 102 relays.

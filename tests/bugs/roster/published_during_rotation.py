@@ -1,4 +1,3 @@
-# Expected to fail at times: and Goma then read
 """A revocation signed just as the delegate's key is rotated reads "Published through the office", though every relay
 refused it. No fault is injected. Control: the revocation comes 6 s before the charter.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: which Goma had sent to Yambio
 """Mail for an office that a reissue dropped is delivered to the next office that is enrolled. Control: Yambio is
 enrolled before the export, so the reissue keeps it.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: one root signed two charters
 """One root signs two different charters of one version, with no --supersede, if the first command is still at its
 question. Control: the first is answered before the second starts.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: a published revocation was undone
 """An office that was off during a revocation, and is handed the charter that rotates the delegate's key, never learns
 of the revocation, though every relay has it. `reissue --office` through it then brings the seized key back
 everywhere. Control: the office is started before it is handed the charter.

@@ -96,3 +96,16 @@ def roll_back(node, copy):
         if path.is_file() and not (copy / path.relative_to(node.data)).exists():
             path.unlink()
     subprocess.run(["cp", "-a", f"{copy}/.", node.data], check=True)
+
+
+def written_by(node, action):
+    """What `action` gives, and the first and the last place in `bodies` that it wrote."""
+    path = node.data / "bodies"
+    before, result, after = path.read_bytes(), action(), path.read_bytes()
+    before = before.ljust(len(after), b"\0")
+    places = [
+        at
+        for at in range(0, len(after), 64)
+        if before[at : at + 64] != after[at : at + 64] and any(after[at : at + 64])
+    ]
+    return result, places[0], places[-1]

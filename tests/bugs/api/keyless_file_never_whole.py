@@ -1,4 +1,3 @@
-# Expected to fail: send exits 0
 """`send --wait` of a large file times out, and its office is off for a while. The recipient discards the part that it
 has. The office comes back, and the same `send` is run again, as docs/cli.md says. It exits 0, and the file is never
 whole. Control: nothing is discarded.

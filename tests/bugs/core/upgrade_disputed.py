@@ -10,6 +10,7 @@ import signal
 import sys
 import time
 
+from rig.group import go_on_without_old_logs
 from rig.network import Network
 from rig.program import PROGRAM, release
 from rig.verdict import CONTROL, need, run, until, within
@@ -48,7 +49,7 @@ def test():
             m.kill()
             m.program = PROGRAM
             m.launch()
-        if within(lambda: all(m.serves() for m in hub), 25):
+        if within(lambda: go_on_without_old_logs(hub), 25):
             return print("outvoted:", [m.name for m in hub if "differs from the majority" in m.logged()])
     print(hub[2].cli("member list").out)
     need(any("no majority agrees" in m.logged() for m in hub), "it stopped for another reason")

@@ -16,8 +16,10 @@ def test():
     away = net.offices[1]
     away.stop()
     net.healthy()
+    net.members[0].stop()  # So that the copies lie at the other two.
     bodies = [os.urandom(40_000) for _ in range(30)]
-    sent = {net.members[number % 3].insist(away, body): digest(body) for number, body in enumerate(bodies)}
+    sent = {net.members[1].insist(away, body): digest(body) for body in bodies}
+    net.members[0].start()
     net.healthy()
     victims = net.members[2:] if CONTROL else net.members[1:]
     for member in victims:

@@ -13,7 +13,7 @@ import signal
 import threading
 import time
 
-from rig.group import Group
+from rig.group import Group, go_on_without_old_logs
 from rig.office import digest
 from rig.program import release
 from rig.verdict import CONTROL, run, say, until
@@ -39,7 +39,7 @@ def test():
         member.launch()
     for _ in range(2):
         threading.Thread(target=trickle, daemon=True).start()
-    until(lambda: all(member.serves() for member in net.members), 60, "the upgraded members do not serve")
+    until(lambda: go_on_without_old_logs(net.members), 60, "the upgraded members do not serve")
     third.kill()
     size = (third.data / "bodies").stat().st_size
     os.truncate(third.data / "bodies", 0)

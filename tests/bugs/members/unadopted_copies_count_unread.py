@@ -12,10 +12,10 @@ import os
 import threading
 import time
 
-from rig.group import Group
+from rig.group import Group, go_on_without_old_logs
 from rig.office import digest
 from rig.program import release
-from rig.verdict import CONTROL, SetUpFailed, run, say
+from rig.verdict import CONTROL, SetUpFailed, run, say, until
 
 
 def test():
@@ -38,6 +38,7 @@ def test():
         member.launch()
     for _ in range(2):
         threading.Thread(target=trickle, daemon=True).start()
+    until(lambda: go_on_without_old_logs(net.members), 60, "the upgraded members do not serve")
     net.healthy()
     third.kill()
     if not CONTROL:

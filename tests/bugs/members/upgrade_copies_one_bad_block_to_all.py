@@ -11,19 +11,10 @@ import os
 import threading
 import time
 
-from rig.group import Group
+from rig.group import Group, go_on_without_old_logs
 from rig.office import digest
 from rig.program import release
 from rig.verdict import CONTROL, run, say, until
-
-
-def go_on_without_old_logs(members):
-    """Follows the advice of those that refuse to start, and says whether all serve."""
-    for member in members:
-        if member.is_dead() and member.said("only version 0.3 can apply"):
-            (member.data / "group").rename(member.dir / "group.aside")
-            member.launch()
-    return all(member.serves() for member in members)
 
 
 def test():

@@ -10,6 +10,19 @@ from .program import PROGRAM, must
 from .verdict import until
 
 
+def go_on_without_old_logs(members):
+    """After an upgrade from 0.3, follows the advice of those that refuse to start. Says whether all serve."""
+    for member in members:
+        if (
+            member.is_dead()
+            and "only version 0.3 can apply" in member.last_words()
+            and (member.data / "group").exists()
+        ):
+            (member.data / "group").rename(member.dir / "group.aside")
+            member.launch()
+    return all(member.serves() for member in members)
+
+
 class Group(Network):
     def __init__(self, members=3, offices=2, program=PROGRAM):
         super().__init__(offices, 48, members, program)

@@ -1,4 +1,3 @@
-# Expected to fail: the sender says delivered with no reason
 """A delivered message is damaged after its sender's spare has given way. Both offices are online. The sender never
 reads `lost_by_recipient`, and the recipient is told for ever that it is being fetched again. Control: the spare is
 still there.

@@ -1,4 +1,3 @@
-# Expected to fail at times: data/arriving-* has
 """An office loses power with a large message 90% there. Its sender hands that to the mailbox, and ends its shift. The
 office returns, gets the message from its mailbox and collects it. Its share log must then be erased (P152, P150).
 

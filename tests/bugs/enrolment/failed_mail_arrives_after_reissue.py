@@ -1,4 +1,3 @@
-# Expected to fail: Goma then got it
 """Mail is held for Goma. A stolen delegate key revokes Goma, the mail is cancelled and reads `failed`, and `reissue
 --as-in` brings Goma back. The mailbox then delivers it. Control: no revocation, so the cancel reads `overdue` until
 Goma has answered.

@@ -1,4 +1,3 @@
-# Expected to fail at times: superseded
 """An office sends its last mail while it is still catching up on the roster, and then loses its disk. Mail that its
 new store accepts, with its epoch held, fails as `superseded` after a plain restart: again and again.
 """

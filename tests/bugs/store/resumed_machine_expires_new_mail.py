@@ -1,4 +1,3 @@
-# Expected to fail: ('failed', 'deadline')
 """An office's virtual machine is suspended for 8 days, so its clocks stand still. Mail that it accepts on waking
 expires at once.
 

@@ -70,3 +70,20 @@ fn a_keyed_message_past_its_deadline_is_overdue_until_its_recipient_answers() {
     assert_eq!(sim.progress(row) == Some(Progress::Collected), rows_read(&sim).contains(&row));
     assert_no_breach(&mut sim);
 }
+
+#[test]
+fn a_step_in_network_time_expires_old_mail_and_none_that_was_dated_by_the_time_before() {
+    let mut sim = network(2);
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    let old = sim.send_within(SENDER, RECIPIENT, 1_000, minutes(60));
+    sim.run_for(minutes(5));
+    act(&mut sim, [Action::Cut(office(SENDER))]);
+    (0..72).for_each(|relay| sim.skew_clock(Node::Relay(relay), 8 * 24 * 3_600_000));
+    let new = sim.send_within(SENDER, RECIPIENT, 1_000, minutes(60));
+    sim.run_for(minutes(10));
+    act(&mut sim, [Action::Heal(office(SENDER))]);
+    sim.run_for(minutes(10));
+    assert!(sim.progress(old) != Some(Progress::Pending) && sim.progress(new) == Some(Progress::Pending));
+    sim.run_for(minutes(45));
+    assert_ne!(sim.progress(new), Some(Progress::Pending));
+}

@@ -276,3 +276,26 @@ fn after_a_thief_has_claimed_the_last_epoch_mail_flows_and_a_new_key_claims_agai
     act(&mut sim, [Action::Start(office(RECIPIENT))]);
     assert_read_within(&mut sim, row, minutes(2));
 }
+
+#[test]
+fn a_new_store_can_follow_mail_that_the_last_sent_while_its_roster_was_behind() {
+    use crate::mailboxes::{THIRD, await_held, day, workload};
+    use splitmesh_lab::workload::Node;
+    use splitmesh_protocol::wire::Frame;
+    let mut sim = up(&workload());
+    sim.run_for(seconds(10));
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Wipe { office: THIRD }]);
+    sim.run_for(seconds(10));
+    sim.set_filter(Some(Box::new(|at, frame| at != Node::Office(SENDER) || !matches!(frame, Frame::Update(_)))));
+    act(&mut sim, [Action::Start(office(SENDER))]);
+    sim.send(SENDER, RECIPIENT, 10);
+    sim.run_for(seconds(5));
+    sim.set_filter(None);
+    assert!(sim.settle(minutes(2)));
+    act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Wipe { office: SENDER }]);
+    sim.run_for(seconds(30));
+    let row = sim.send(SENDER, RECIPIENT, 10);
+    await_held(&mut sim, &[row]);
+    day(&mut sim);
+    assert_eq!(sim.progress(row), Some(Progress::Collected));
+}

@@ -160,3 +160,46 @@ fn an_old_receipt_does_not_put_off_the_renewal_of_held_mail() {
     shift(&mut sim, RECIPIENT, minutes(1));
     assert_eq!(rows_read(&sim), [first, second]);
 }
+
+#[test]
+fn cancelled_mail_for_a_revoked_office_fails_only_once_its_held_copy_is_too_late() {
+    let mut sim = recipient_away(&workload());
+    let row = sim.send_within(SENDER, RECIPIENT, 100, minutes(30));
+    await_held(&mut sim, &[row]);
+    let update = sim.revoke(RECIPIENT).unwrap();
+    assert!(sim.hand_over(Node::Office(THIRD), &update));
+    sim.run_for(minutes(1));
+    sim.cancel(row);
+    sim.run_for(minutes(25));
+    assert_eq!(sim.progress(row), Some(Progress::Overdue(Reason::Cancelled)));
+    sim.run_for(minutes(8));
+    assert_eq!(sim.progress(row), Some(Progress::Failed { reason: Reason::RecipientRevoked, maybe_delivered: true }));
+}
+
+#[test]
+fn a_message_that_is_damaged_at_both_ends_is_reported_lost() {
+    let mut sim = network(2);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    sim.run_for(seconds(10));
+    sim.damage(sim.id(row).unwrap());
+    sim.damage_in_inbox(sim.id(row).unwrap());
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+    sim.run_for(minutes(1));
+    assert_eq!(sim.progress(row), Some(Progress::DeliveredButLost));
+}
+
+#[test]
+fn shares_of_a_message_that_then_comes_by_mailbox_leave_the_share_log() {
+    let mut workload = workload();
+    workload.offices[RECIPIENT].down_mbit_s = 1.0;
+    let mut sim = up(&workload);
+    sim.run_for(seconds(10));
+    let row = sim.send(SENDER, RECIPIENT, 2_000_000);
+    sim.run_for(seconds(20));
+    assert_eq!(sim.logged_transfers(RECIPIENT), 1);
+    act(&mut sim, [Action::Kill(office(RECIPIENT))]);
+    await_held(&mut sim, &[row]);
+    shift(&mut sim, RECIPIENT, minutes(3));
+    assert_eq!((rows_read(&sim), sim.logged_transfers(RECIPIENT)), (vec![row], 0));
+}

@@ -120,6 +120,13 @@ impl Tables for Commit<'_> {
         })
     }
 
+    fn pending_after(&mut self, order: u64, limit: usize) -> Result<Vec<OutboxRow>> {
+        let sql = "SELECT row FROM sent WHERE ord > ? AND deadline IS NOT NULL ORDER BY ord LIMIT ?";
+        self.store.db.find_all(sql, (order, limit), OutboxRow::WHAT, |OutboxRow { message, .. }| {
+            message.progress == Progress::Pending && message.order > order
+        })
+    }
+
     fn update_outgoing(&mut self, mut row: OutboxRow) -> Result<()> {
         self.note_outgoing(&row.message);
         let Outgoing { id, order, progress, .. } = row.message;

@@ -397,7 +397,7 @@ impl Conversation {
             self.sender.suspend(self.session.count());
         }
         if cx.links.roster().office(cx.peer).is_none_or(|office| office.revoked) {
-            self.sender.on_recipient_revoked(cx);
+            wake_at = wake_at.min(self.sender.on_recipient_revoked(cx));
         }
         wake_at = wake_at.min(self.send_parcels(cx, &mut needs)).min(self.receiver.silent_at(cx));
         wake_at = if self.receiver.may_find_a_cursor() { cx.now } else { wake_at };

@@ -26,6 +26,7 @@ impl Office {
             Change::Accepted(admissions) => {
                 for admission in admissions {
                     let Admission::New(row, content) = admission else { continue };
+                    self.clock_steps.on_accepted(row.order);
                     if !self.owned.holds(row.id.to) {
                         continue;
                     }

@@ -3,6 +3,7 @@
 mod agenda;
 mod arrivals;
 mod card;
+mod clock_steps;
 mod conversations;
 mod deadlines;
 mod epoch;
@@ -55,6 +56,7 @@ pub struct Office {
     claims: epoch::Claims,
     health: HealthReports,
     mailroom: Mailroom,
+    clock_steps: clock_steps::ClockSteps,
     deadlines: deadlines::Deadlines,
     conversations: conversations::Conversations,
     agenda: agenda::Agenda,

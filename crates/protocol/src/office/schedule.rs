@@ -15,11 +15,11 @@ impl Office {
         self.card.keep_true(now, &mut self.links, &self.identity, &self.tuning);
         self.apply_link_changes();
         let signer = self.owned.keeper_since().map(|_| &self.identity);
-        let was_current = self.lineage.is_current;
+        let (was_current, knew_epoch) = (self.lineage.is_current, self.lineage.highest_epoch.is_some());
         self.claims.advance(now, signer, &mut self.links, &mut self.lineage, &mut self.events);
         if !was_current {
             self.lineage.store = self.claims.store(&self.identity);
-            if self.lineage.is_current {
+            if self.lineage.is_current || !knew_epoch && self.lineage.highest_epoch.is_some() {
                 self.agenda.wake_all(self.conversations.peers());
             }
         }
@@ -27,6 +27,7 @@ impl Office {
         let deadline = if self.owned.is_empty() {
             Time::MAX
         } else {
+            self.clock_steps.advance(now, &self.links, &mut self.events, &self.tuning.office);
             self.deadlines.advance(now, &self.links, &mut self.events, &self.tuning.office)
         };
         let deadline =

@@ -3,6 +3,7 @@
 use super::Office;
 use super::agenda::Agenda;
 use super::arrivals::Inbound;
+use super::clock_steps::ClockSteps;
 use super::conversations::Conversations;
 use super::deadlines::Deadlines;
 use super::epoch::Claims;
@@ -22,6 +23,7 @@ use crate::store::{Command, EpochState, Start, Stored, inbox_disk_for};
 use crate::wire::forward_header;
 use crate::{Incarnation, MessageId, OfficeConfig, OfficeName, OwnedShards, StartError, Task, Time, Warning};
 use splitmesh_flow::Planner;
+use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::{Identity, OfficeId, Roster};
 use std::cell::OnceCell;
 
@@ -93,6 +95,7 @@ impl Office {
             health: HealthReports::new(identity, id, seed),
             mailroom: Mailroom::new(identity, &config),
             deadlines: Deadlines::new(&stored.header),
+            clock_steps: ClockSteps::new(now, stored.header.accepted),
             conversations: Conversations::new(now, rng),
             agenda: Agenda::default(),
             inbound: Inbound::new(memory_bytes - sending - stock.iter().sum::<usize>(), has_predecessor),
@@ -152,7 +155,10 @@ impl Office {
             disk_is_behind: self.inbound.memory().is_disk_behind(),
             inbox: self.inbound.inbox_room(),
             is_budget_spent: self.is_budget_spent,
-            may_send: !self.deadlines.is_catching_up() && self.links.rules_are_confirmed(self.now),
+            // Mail that is delivered under an offer with no epoch could never be proved earlier than a later store's.
+            may_send: !self.deadlines.is_catching_up()
+                && self.links.rules_are_confirmed(self.now)
+                && (self.lineage.highest_epoch.is_some() || is_planted(Bug::RulesNeedNoWitness)),
             may_seal: self.mailroom.may_seal(peer),
             is_fetching: self.mailroom.is_fetching(self.now),
             may_probe: self.outbound.probes().may_probe(self.now, peer, allowance),

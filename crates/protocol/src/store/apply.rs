@@ -37,6 +37,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
         Command::SetClock { until: Some(until), .. } if context.now > *until => {}
         Command::SetClock { offset, .. } => tables.header().clock_offset = Some((*offset, true)),
+        Command::StepClock { network_time, after } => outbox::step_clock(tables, context, *network_time, *after)?,
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         Command::Deliver { id, content, in_doubt, rank, era } => {
             inbox::deliver(tables, context, *id, content, *in_doubt, *rank, *era)?;

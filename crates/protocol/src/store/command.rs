@@ -116,6 +116,11 @@ pub enum Command {
         carrier: OfficeId,
         word: ParcelWord,
     },
+    /// Network time has stepped forward to this. The deadlines of messages with an order above `after` move with it.
+    StepClock {
+        network_time: Time,
+        after: u64,
+    },
 }
 
 /// What became of a parcel for this office.
@@ -165,7 +170,7 @@ impl Command {
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
             Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
-            Self::SetWatermark(..) | Self::TellCarrier { .. } => {}
+            Self::SetWatermark(..) | Self::TellCarrier { .. } | Self::StepClock { .. } => {}
         }
     }
 
@@ -199,7 +204,7 @@ impl Command {
             Self::TellCarrier { from, .. } => Some(*from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
-            Self::Lease(_) | Self::Release { .. } => None,
+            Self::Lease(_) | Self::Release { .. } | Self::StepClock { .. } => None,
             Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {
                 None
             }
@@ -217,7 +222,8 @@ pub enum Verdict {
     },
     /// It will never deliver it, and no longer knows whether it has.
     Forgotten,
-    /// The recipient is revoked, so nobody is left to say.
+    /// The recipient is revoked, so nobody is left to say. A revocation can be undone, so a message with a sealed copy
+    /// stays overdue until its deadline would stop that copy.
     Unknowable,
 }
 

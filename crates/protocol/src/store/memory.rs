@@ -144,6 +144,11 @@ impl Tables for MemoryTables {
         Ok(due.take(limit).map(|(_, id)| self.sent[id].message).collect())
     }
 
+    fn pending_after(&mut self, order: u64, limit: usize) -> Result<Vec<Outgoing>> {
+        let later: BTreeMap<_, _> = self.by_deadline.iter().map(|((_, order), id)| (*order, id)).collect();
+        Ok(later.range(order + 1..).take(limit).map(|(_, id)| self.sent[id].message).collect())
+    }
+
     fn update_outgoing(&mut self, row: Outgoing) -> Result<()> {
         let sent = self.sent.get_mut(&row.id).ok_or_else(|| Inconsistent(format!("message {} is missing", row.id)))?;
         self.by_deadline.remove(&(std::mem::replace(&mut sent.message, row).deadline, row.order));

@@ -10,6 +10,8 @@ use std::borrow::{Borrow, BorrowMut};
 
 /// Rows in memory at once, and deadlines handled by one command.
 const BATCH: usize = 1024;
+/// So long after its deadline, no recipient delivers a sealed copy.
+const COPY_OUTLIVES_DEADLINE: Time = Time::from_secs(60);
 
 /// Keys that have no room are refused. If they waited, so would the later commands that make room.
 pub fn key<T: Tables>(
@@ -123,6 +125,27 @@ fn give_up<T: Tables>(
     Ok([Change::Withdrawn(Outgoing { progress, ..message })].into_iter().chain(of_original).collect())
 }
 
+pub fn step_clock<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    network_time: Time,
+    mut after: u64,
+) -> Result<(), T::Error> {
+    let Some(before) = tables.header().network_time(context.now).filter(|it| *it < network_time) else { return Ok(()) };
+    tables.header().clock_offset = Some((network_time - context.now, true));
+    loop {
+        let rows = tables.pending_after(after, BATCH)?;
+        let Some(last) = rows.last() else { return Ok(()) };
+        after = last.borrow().order;
+        for mut row in rows {
+            if let Deadline::Network(at) = &mut row.borrow_mut().deadline {
+                *at = at.saturating_add(network_time - before);
+                tables.update_outgoing(row)?;
+            }
+        }
+    }
+}
+
 pub fn expire<T: Tables>(tables: &mut T, context: &Context, revoked: &[OfficeId]) -> Result<Vec<Change>, T::Error> {
     let (now, header) = (context.now, *tables.header());
     let running = |until| Deadline::Running(Time::ZERO)..=Deadline::Running(until);
@@ -160,7 +183,13 @@ pub fn settle<T: Tables>(
 ) -> Result<Vec<Change>, T::Error> {
     let (mut changes, network_time) = (Vec::new(), tables.header().network_time(context.now));
     for_each(tables, queue, positions, |tables, row| {
-        let is_late = matches!(row.borrow().deadline, Deadline::Network(at) if Some(at) <= network_time);
+        let before: Outgoing = *row.borrow();
+        let is_late_by =
+            |time| matches!(before.deadline, Deadline::Network(at) if Some(at.saturating_add(time)) <= network_time);
+        // A deadline in running time was in no parcel's header, so waiting for it would stop nothing.
+        let may_yet_arrive = before.carriage.was_sealed()
+            && matches!(before.deadline, Deadline::Network(_))
+            && !is_late_by(COPY_OUTLIVES_DEADLINE);
         let failed = |reason, maybe_delivered| Progress::Failed { reason, maybe_delivered };
         let may_have_arrived =
             verdict == Verdict::Forgotten || verdict == Verdict::Skipped { in_doubt: true } && row.borrow().has_left();
@@ -173,11 +202,14 @@ pub fn settle<T: Tables>(
                 failed(reason, may_have_arrived)
             }
             // A recipient skips held mail that is past its deadline, and its word can come before the expiry here.
-            (Verdict::Skipped { .. }, _) if is_late => failed(Reason::Deadline, may_have_arrived),
+            (Verdict::Skipped { .. }, _) if is_late_by(Time::ZERO) => failed(Reason::Deadline, may_have_arrived),
             (Verdict::Skipped { .. } | Verdict::Forgotten, _) => failed(Reason::Superseded, may_have_arrived),
-            (Verdict::Unknowable, Progress::Overdue(_)) => failed(Reason::RecipientRevoked, true),
+            (Verdict::Unknowable, Progress::Overdue(_)) if !may_yet_arrive => failed(Reason::RecipientRevoked, true),
             (Verdict::Unknowable, unchanged) => unchanged,
         };
+        if verdict == Verdict::Unknowable && progress.is_settled() {
+            changes.push(Change::Withdrawn(Outgoing { progress, ..before }));
+        }
         set_progress(tables, row, progress).map(|change| changes.extend(change))
     })?;
     Ok(changes)

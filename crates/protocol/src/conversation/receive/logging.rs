@@ -20,17 +20,18 @@ impl Receiver {
             let partial = self.transfers.get(id).filter(|partial| partial.to_come() > cx.tuning.first_window);
             partial.and_then(|partial| partial.time_left(cx.now, cx.tuning.horizon)) > Some(SLOW)
         };
-        if let Some(&transfer) = self.logged.get(&id).or(is_slow(id).then_some(&id))
+        let name = self.logged.iter().find(|(_, logged)| **logged == id).map(|(name, _)| *name);
+        if let Some(transfer) = name.or(is_slow(id).then_some(id))
             && cx.room.inbox > LEAST_INBOX_ROOM
         {
-            self.logged.insert(id, transfer);
+            self.logged.insert(transfer, id);
             cx.emit(Event::Log(LogEdit::Append(LogName { from: cx.peer, transfer }, frame.to_bytes())));
         }
     }
 
     /// The sender has said that it will finish none of them.
     pub fn drop_logged(&mut self) {
-        self.transfers.drop_if(|id, _| self.logged.contains_key(&id));
+        self.transfers.drop_if(|id, _| self.logged.values().any(|logged| *logged == id));
     }
 
     /// Mail can be withdrawn, lost with its sender's disk or delivered another way, and no offer need follow. So once
@@ -40,7 +41,7 @@ impl Receiver {
         let Some(since) = self.pace.last_share_at().filter(|_| !self.logged.is_empty()) else { return Time::MAX };
         let due_after = |asked_at: Time| asked_at + ((asked_at - since) / 8).max(cx.tuning.heartbeat * 2);
         if cx.now >= due_after(self.asked_after_logged_at.max(since)) {
-            if self.logged.keys().any(is_idle) {
+            if self.logged.values().any(is_idle) {
                 self.ask_at = Some(cx.now);
             }
             self.asked_after_logged_at = cx.now;
@@ -50,7 +51,7 @@ impl Receiver {
 
     /// Erases the logs of transfers that have been delivered or dropped.
     pub(super) fn erase_logs(&mut self, cx: &mut Context) {
-        for (_, transfer) in self.logged.extract_if(.., |id, _| self.transfers.get(*id).is_none()) {
+        for (transfer, _) in self.logged.extract_if(.., |_, id| self.transfers.get(*id).is_none()) {
             cx.emit(Event::Log(LogEdit::Erase(LogName { from: cx.peer, transfer })));
         }
     }
@@ -68,8 +69,8 @@ impl Receiver {
             // Stock ends with this office's incarnation, so the sender starts the transfer again as one that spends none.
             let id = TransferId::of(&Manifest { spends: None, ..manifest }.encode());
             self.take_share(cx, id, &frame, key);
-            self.logged.extend(self.transfers.get(id).map(|_| (id, name)));
+            self.logged.extend(self.transfers.get(id).map(|_| (name, id)));
         }
-        self.logged.values().any(|logged| *logged == name)
+        self.logged.contains_key(&name)
     }
 }

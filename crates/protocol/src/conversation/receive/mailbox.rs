@@ -14,6 +14,7 @@ impl Receiver {
         if let Outcome::Delivered(place, seq) = outcome {
             self.transfers.discard(place);
             self.transfers.note_finished(place.1, seq..seq + 1);
+            self.transfers.drop_finished();
         }
         outcome
     }

@@ -47,7 +47,7 @@ struct StandingOffer {
 pub(super) struct Receiver {
     cursors: Cursors,
     transfers: Transfers,
-    /// The transfers that are in the share log, with their names there.
+    /// The names in the share log, each with its transfer. One that was begun twice has two.
     logged: BTreeMap<TransferId, TransferId>,
     asked_after_logged_at: Time,
     /// Most senders need none.

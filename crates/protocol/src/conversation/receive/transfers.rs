@@ -64,6 +64,14 @@ impl Transfers {
         finished.keep_highest(FINISHED_RANGES);
     }
 
+    /// Drops what is still arriving of messages that have all come another way.
+    pub fn drop_finished(&mut self) {
+        let is_needless =
+            |(_, partial): &(TransferId, &Partial)| partial.is_arriving() && self.is_finished(&partial.manifest);
+        let needless: Vec<TransferId> = self.iter().filter(is_needless).map(|(id, _)| id).collect();
+        self.drop_if(|id, _| needless.contains(&id));
+    }
+
     /// Some finished message is needed again, or the sender has long been quiet.
     pub fn forget_finished(&mut self) {
         self.finished.clear();

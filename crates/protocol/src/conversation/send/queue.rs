@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 
 /// Ranges of positions in one load.
 const LOAD_RANGES: usize = 256;
+const ASK_STORE_AGAIN: Time = Time::from_secs(60);
 
 pub(crate) struct Queue {
     pub id: QueueId,
@@ -43,6 +44,8 @@ pub(crate) struct Queue {
     pub paused_until: Time,
     /// The message whose key had no room. Nothing later is keyed before it, or that could take its room for good.
     pub awaits_room: Option<u64>,
+    /// When to have the store look at its overdue mail, if its recipient is revoked.
+    ask_store_at: Time,
     audit_from: u64,
     pub doubt_below: u64,
     delivered_below: u64,
@@ -104,6 +107,7 @@ impl Queue {
             keyed_at: Time::ZERO,
             paused_until: Time::ZERO,
             awaits_room: None,
+            ask_store_at: Time::ZERO,
             audit_from: 0,
             doubt_below: 0,
             delivered_below,
@@ -372,6 +376,8 @@ impl Queue {
         }
         if row.progress.is_settled() {
             self.forget(&position);
+        } else {
+            self.ask_store_at = Time::ZERO;
         }
     }
 
@@ -396,10 +402,18 @@ impl Queue {
         self.forget_copies(settled);
     }
 
-    /// Nobody is left to say what became of the messages that are overdue.
-    pub fn on_recipient_revoked(&mut self, cx: &mut Context) {
-        let overdue = self.rows.unsettled.difference(&self.rows.offered).difference(&self.rows.delivered);
-        self.settle(cx, overdue, Verdict::Unknowable);
+    /// Nobody is left to say what became of the messages that are overdue. The store fails those that can no longer
+    /// arrive, and is asked again about the rest. Returns when.
+    pub fn on_recipient_revoked(&mut self, cx: &mut Context) -> Time {
+        let positions = self.rows.unsettled.difference(&self.rows.offered).difference(&self.rows.delivered);
+        if positions.is_empty() {
+            return Time::MAX;
+        }
+        if cx.now >= self.ask_store_at {
+            self.ask_store_at = cx.now + ASK_STORE_AGAIN;
+            cx.apply(Command::Settle { queue: self.id, positions, verdict: Verdict::Unknowable });
+        }
+        self.ask_store_at
     }
 
     fn settle(&mut self, cx: &mut Context, positions: Ranges, verdict: Verdict) -> u64 {
@@ -525,6 +539,9 @@ impl Queue {
         self.rows.delivered.insert_all(present);
         self.rows.offered.insert_all(present);
         self.forget_copies(present);
+        // Its copy there is unreadable, and the one here has given way or is damaged too.
+        let beyond_healing = ack.damaged.intersection(&self.rows.delivered).difference(&self.rows.offered);
+        self.settle(cx, beyond_healing, Verdict::Skipped { in_doubt: false });
         self.reopened.iter_mut().for_each(|reopened| reopened.remove_all(&ack.uncollected));
         effect
     }

@@ -200,9 +200,10 @@ impl Sender {
         self.outbox.on_store_named(store);
     }
 
-    pub fn on_recipient_revoked(&mut self, cx: &mut Context) {
+    /// Returns when to be called again.
+    pub fn on_recipient_revoked(&mut self, cx: &mut Context) -> Time {
         self.outbox.recall_if_route_is_void(cx);
-        self.outbox.queues_mut().iter_mut().for_each(|queue| queue.on_recipient_revoked(cx));
+        self.outbox.queues_mut().iter_mut().map(|queue| queue.on_recipient_revoked(cx)).fold(Time::MAX, Time::min)
     }
 
     pub(super) fn note_progress(&mut self, now: Time) {

@@ -5,13 +5,16 @@ use crate::member::{Credentials, Survey};
 use crate::output::{self, say};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanBytes;
+use splitmesh_group::Seat;
 use splitmesh_node::folder::{self, Folder};
 use splitmesh_node::office;
 use splitmesh_node::store::{self, Lacks};
 use std::fs::File;
 use std::io::{Read, Seek};
+use std::net::{TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -86,6 +89,9 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
              empty its `data` and start it. To go back to the backup, stop every member first"
         );
     }
+    if let Some(address) = folder.seat()?.as_ref().and_then(listening_peer) {
+        bail!("a member that is paused, or of another version, seems to run at {address}: stop every member first");
+    }
     let progress = output::spinner("restoring");
     office::restore(&folder, start.chain(backup), recovery_key.as_ref())?;
     drop(progress);
@@ -97,4 +103,13 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
     }
     say!("Restored {}. The office can be started now.", folder.data_path().display());
     Ok(ExitCode::SUCCESS)
+}
+
+/// Such a member gives no answer to a survey.
+fn listening_peer(seat: &Seat) -> Option<&String> {
+    let listens = |peer: &&String| {
+        let mut addresses = peer.to_socket_addrs().into_iter().flatten();
+        addresses.any(|address| TcpStream::connect_timeout(&address, Duration::from_secs(2)).is_ok())
+    };
+    seat.peers.iter().filter(|peer| **peer != seat.address).find(listens)
 }

@@ -76,6 +76,7 @@ fn a_passphrase_is_the_same_however_its_file_was_saved() {
     let public = with("la route d'Abéché", &["key", "new", "--passphrase"]).ok().stdout();
     assert_eq!(with("\u{feff}la route d'Abe\u{301}che\u{301}\r\n", &["key", "show"]).ok().stdout(), public);
     with("la route d'Abeche", &["key", "show"]).fails_with("does not unlock");
+    with("la route d'Abéché", &["key", "lock", "--passphrase"]).fails_with("the old secret as the new passphrase");
 }
 
 #[test]

@@ -74,6 +74,11 @@ pub struct LockArgs {
 impl LockArgs {
     fn secret(&self, folder: &Folder) -> Result<Option<(KeyPlace, Secret)>> {
         let Some(path) = self.key_file.as_ref().or(self.credential.as_ref()) else {
+            let is_locked = folder.key_place().is_ok_and(|place| place.is_some());
+            ensure!(
+                !(self.passphrase && is_locked && std::env::var_os("SPLITMESH_KEY_FILE").is_some()),
+                "SPLITMESH_KEY_FILE would give the old secret as the new passphrase too: unset it, or run `key unlock` first"
+            );
             return self.passphrase.then(|| Ok((KeyPlace::Passphrase, Secret::new_passphrase()?))).transpose();
         };
         let path = std::path::absolute(path)?;

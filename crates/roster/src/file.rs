@@ -115,8 +115,8 @@ impl Form {
             updates.push(form.update(payload)?);
             rest = &rest[payload.len() + FRAMING_LEN..];
         }
-        // A crash can tear only what was appended, and leaves nothing whole behind it.
-        if ((bytes.len() - rest.len()) as u64) < written_whole || ends_with_frame(rest) {
+        // A power cut can leave any part of what was appended, all of which is fetched again.
+        if ((bytes.len() - rest.len()) as u64) < written_whole {
             return Err(Error::Damaged("it is cut short, or a checksum fails"));
         }
         Ok(updates)
@@ -132,10 +132,15 @@ impl Form {
     pub fn appendable_since(&self, file: &mut File) -> Result<Option<u64>, Error> {
         let (mut header, mut tail) = ([0; HEADER_LEN], Vec::new());
         file.read_exact(&mut header)?;
-        let longest_frame = u64::from(u16::MAX) + FRAMING_LEN as u64;
-        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(longest_frame)))?;
+        let written_whole = parse_header(&header)?;
+        file.seek(SeekFrom::Start(written_whole))?;
         file.read_to_end(&mut tail)?;
-        Ok((header.starts_with(self.magic()) && ends_with_frame(&tail)).then_some(parse_header(&header)?))
+        let mut rest = &tail[..];
+        while let Some(payload) = first_payload(rest) {
+            rest = &rest[payload.len() + FRAMING_LEN..];
+        }
+        let is_whole = rest.is_empty() && file.metadata()?.len() >= written_whole;
+        Ok((header.starts_with(self.magic()) && is_whole).then_some(written_whole))
     }
 }
 
@@ -156,11 +161,6 @@ fn first_payload(bytes: &[u8]) -> Option<&[u8]> {
     let (payload, rest) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
     let (checksum, rest) = rest.split_first_chunk::<CHECKSUM_LEN>()?;
     (rest.starts_with(length) && blake3::hash(payload).as_bytes().starts_with(checksum)).then_some(payload)
-}
-
-fn ends_with_frame(bytes: &[u8]) -> bool {
-    let length = bytes.last_chunk::<2>().map(|length| usize::from(u16::from_le_bytes(*length)) + FRAMING_LEN);
-    length.and_then(|length| first_payload(&bytes[bytes.len().checked_sub(length)?..])).is_some()
 }
 
 pub(crate) fn read(path: &Path) -> Result<Vec<u8>, Error> {

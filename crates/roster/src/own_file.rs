@@ -53,19 +53,18 @@ impl OwnFile {
         at(&self.path, || Ok(splitmesh_durable::replace(&self.path, Access::Public, &bytes)?))
     }
 
-    /// Returns false if the file must be written afresh: its tail is torn, it is in the other form, or overwritten
-    /// entries may take up half of it.
+    /// Returns false if the file must be written afresh: for these updates, or since its tail is torn, it is in the
+    /// other form, or overwritten entries may take up half of it.
     fn append(&self, updates: &[Update]) -> Result<bool, Error> {
+        // A revocation or a tighter policy must outlive a power cut, and what is appended may not.
+        if updates.iter().any(|update| matches!(update.kind, Kind::Charter(_) | Kind::Offices(_) | Kind::Roles(_))) {
+            return Ok(false);
+        }
         let mut file = File::options().read(true).append(true).open(&self.path)?;
         let length = file.metadata()?.len();
         let is_fit = self.form.appendable_since(&mut file)?.is_some_and(|whole| length <= 2 * whole + GROWTH_ALLOWED);
         if is_fit {
             file.write_all(&self.form.frames(updates))?;
-            // A revocation or a tighter policy must outlive a power cut. The rest is only fetched again.
-            if updates.iter().any(|update| matches!(update.kind, Kind::Charter(_) | Kind::Offices(_) | Kind::Roles(_)))
-            {
-                file.sync_data()?;
-            }
         }
         Ok(is_fit)
     }

@@ -1,4 +1,3 @@
-# Expected to fail: not a whole roster file
 """An office does not start after a power cut, because relay updates that it never synced reached the disk out of
 order.
 

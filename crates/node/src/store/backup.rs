@@ -118,8 +118,8 @@ impl Backups {
         // What is damaged goes as it is, and fails its checksum after a restore as it does now.
         let (file, mut damaged) = (fs::File::open(self.dir.join(bodies::FILE))?, BTreeSet::new());
         for piece in pieces {
-            let (start, (sealed, is_sound)) = (piece.bytes().start, piece.read(&file, &self.cipher));
-            damaged.extend((!is_sound).then_some(start));
+            let (start, (sealed, opened)) = (piece.bytes().start, piece.read(&file, &self.cipher));
+            damaged.extend(opened.is_none().then_some(start));
             stream.send_content(start, &sealed)?;
         }
         if let Some(copies) = gather_from {

@@ -1,7 +1,7 @@
 //! Mends a plain office's database whose tables of keys or history have a bad page, which would fail every write to them.
 
 use super::database::Database;
-use super::{Backups, DiskKey, Error, Result, Snapshot, rebuild};
+use super::{Backups, DiskKey, Error, Snapshot};
 use std::io::{self, BufWriter};
 use std::path::Path;
 
@@ -19,8 +19,8 @@ fn has_bad_page(db: &Database, table: &str) -> bool {
 }
 
 /// Replaces the database by a copy of all that can be read, if it has such a page. Connect afresh if it has done so.
-pub fn mend(db: &Database, dir: &Path, key: &DiskKey) -> Result<bool> {
-    let Some(table) = TABLES.into_iter().find(|table| has_bad_page(db, table)) else { return Ok(false) };
+pub fn mend(db: &Database, dir: &Path, key: &DiskKey) -> bool {
+    let Some(table) = TABLES.into_iter().find(|table| has_bad_page(db, table)) else { return false };
     tracing::error!(table, "the database has a bad page, so it is copied without that; check the disk");
     let backups = Backups::new(dir.to_owned(), key.clone(), db.cipher.clone(), Default::default(), Default::default());
     let (copy, to_copy) = io::pipe()?;
@@ -35,6 +35,7 @@ pub fn mend(db: &Database, dir: &Path, key: &DiskKey) -> Result<bool> {
             _ => received,
         }
     });
-    received.and_then(|received| received.accept(&backups.reader(0)?)).inspect_err(|_| drop(rebuild::abandon(dir)))?;
-    Ok(true)
+    // The office must start all the same, or nobody could read its mail or take a backup.
+    let mended = received.and_then(|received| received.accept(&backups.reader(0)?));
+    mended.inspect_err(|error| tracing::error!(%error, "cannot mend the database, so it is used as it is")).is_ok()
 }

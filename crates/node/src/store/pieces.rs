@@ -38,19 +38,19 @@ impl Piece {
         (self.body.len, self.envelope_len) == (other.body.len, other.envelope_len)
     }
 
-    /// Its sealed bytes, and whether they are sound. What cannot be read is zeros.
-    pub fn read(self, file: &File, cipher: &Cipher) -> (Vec<u8>, bool) {
+    /// Its sealed bytes, in which what cannot be read is zeros. If they are sound, also its body and envelope.
+    pub fn read(self, file: &File, cipher: &Cipher) -> (Vec<u8>, Option<[Vec<u8>; 2]>) {
         let Range { start, end } = self.bytes();
         let (mut sealed, what) = (vec![0; (end - start) as usize], format_args!("a piece"));
         let _ = (0..READ_TRIES).any(|_| file.read_exact_at(&mut sealed, start).is_ok());
         let source = Source::Memory { bytes: &sealed, start };
-        let is_sound = source.open_body(cipher, self.body, what).is_ok()
-            && self.content().is_none_or(|content| source.open_envelope(cipher, content, what).is_ok());
-        (sealed, is_sound)
+        let envelope = self.content().map_or(Ok(Vec::new()), |content| source.open_envelope(cipher, content, what));
+        let opened = source.open_body(cipher, self.body, what).ok().zip(envelope.ok());
+        (sealed, opened.map(Into::into))
     }
 }
 
-/// What a piece holds. Two members' pieces that have the same subject open to the same bytes.
+/// What a piece holds. Members that agree have the same bytes for one subject.
 #[derive(Clone, PartialEq)]
 pub enum Subject {
     Outgoing(MessageId),

@@ -33,7 +33,7 @@ impl Store {
         limits: Limits,
     ) -> Result<(Self, Stored)> {
         let mut db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
-        if !db.has_blobs()? && CommitCount::open(dir, db.totals()?.commits).and_then(|_| mend(&db, dir, key))? {
+        if !db.has_blobs()? && CommitCount::open(dir, db.totals()?.commits).map(|_| mend(&db, dir, key))? {
             drop(db);
             db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
         }

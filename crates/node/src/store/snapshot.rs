@@ -1,10 +1,11 @@
 //! Replaces a member's database by another's. Its file of bodies stays, since it may have the only copies of some mail.
 //!
 //! Content that is yet to be adopted comes with a snapshot. The taker goes on using its own copy of each piece if that is
-//! sound, and adds the others at the end of its file.
+//! sound and no sound one that comes differs from it, and adds the others at the end of its file.
 
 use super::backup::unpack;
 use super::database::{self, Database, NewDatabase};
+use super::pieces::Piece;
 use super::{DiskKey, Reader, Result, bodies, rebuild};
 use rangemap::RangeSet;
 use splitmesh_placement::BLOCK;
@@ -52,11 +53,14 @@ impl Snapshot {
         self.db.move_pieces(|subject, piece| {
             // The old database may be damaged, and be replaced for that reason.
             let copy = old.db.piece_of(subject).ok().flatten().filter(|copy| copy.has_lengths_of(piece));
-            if let Some(copy) = copy.filter(|copy| !kept.overlaps(&copy.bytes()) && copy.read(own, cipher).1) {
+            let (sealed, opened) = piece.read(&brought, cipher);
+            let will_do =
+                |copy: &Piece| copy.read(own, cipher).1.is_some_and(|own| opened.as_ref().is_none_or(|it| *it == own));
+            if let Some(copy) = copy.filter(|copy| !kept.overlaps(&copy.bytes())).filter(will_do) {
                 kept.insert(copy.bytes());
                 return Ok(copy.body);
             }
-            let (start, (sealed, _)) = (end.next_multiple_of(BLOCK), piece.read(&brought, cipher));
+            let start = end.next_multiple_of(BLOCK);
             own.write_all_at(&sealed, start)?;
             end = start + sealed.len() as u64;
             Ok(piece.body.moved_to(start))

@@ -56,6 +56,17 @@ fn a_snapshots_taker_ends_with_whichever_copy_is_sound() {
 }
 
 #[test]
+fn a_taker_that_has_other_bytes_under_an_id_takes_its_sources() {
+    let ((_dir, mut source), copy) = (fresh(), tempfile::tempdir().unwrap());
+    restore(&backup_of(&source), copy.path(), OWNER, &KEY, None).unwrap();
+    let mut taker = open(copy.path(), 1).unwrap().0;
+    let other = Content { body: noise("other", content(0).body.len()).into(), ..content(0) };
+    let id = accept_new(&mut source, [0])[0].id;
+    assert_eq!(accept_all(&mut taker, vec![Draft { content: other, ..draft(0) }])[0].id, id);
+    assert!(load(&mut take_snapshot(&source, taker), id).unwrap().content.body == content(0).body);
+}
+
+#[test]
 fn a_snapshot_never_leaves_its_taker_an_older_version_of_a_document() {
     let write = |store: &mut Store, text: &str| {
         let mut commit = store.begin().unwrap();

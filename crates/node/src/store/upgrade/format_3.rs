@@ -150,12 +150,14 @@ fn rewrite<Old: serde::de::DeserializeOwned, New: Filed>(
 /// Returns the disk that the unsettled messages take.
 fn rewrite_outbox(db: &Database) -> Result<u64> {
     let (mut usage, mut first_sharers) = (OutboxUsage::default(), BTreeMap::new());
+    // Whether a bulletin's messages share their body differs from member to member, and what they are charged must not.
+    let is_plain = db.replication()?.is_none();
     rewrite(db, |old: OutboxRow| {
         let OutboxRow {
             id, order, stream, position, body_len, sent_at_ms, deadline, keyed, progress, carriage, ..
         } = old;
         let OutboxRow { channel, content, shared_body, keying, changed, .. } = old;
-        let shared = shared_body.filter(|_| !progress.is_settled());
+        let shared = shared_body.filter(|_| is_plain && !progress.is_settled());
         let charge = Charge {
             shared_body: shared.map(|body| *first_sharers.entry(body.bytes().start).or_insert(order)),
             key_len: keying.as_ref().map_or(0, |keying| keying.key.len),

@@ -80,7 +80,8 @@ fn check_journal(journal: &Path, charter: &Charter, supersede: bool) -> Result<(
 fn note(journal: &Path, charter: &Charter) -> std::io::Result<()> {
     let mut file = File::options().create(true).append(true).open(journal)?;
     file.write_all(format!("{}\n", entry(charter)).as_bytes())?;
-    file.sync_all()
+    file.sync_all()?;
+    splitmesh_durable::sync_name(journal)
 }
 
 fn entry(charter: &Charter) -> String {

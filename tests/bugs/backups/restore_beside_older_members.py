@@ -4,12 +4,12 @@ make a second office beside them. --control: they are stopped.
 
 from rig.group import Group
 from rig.program import cli, release
-from rig.verdict import CONTROL, need, run
+from rig.verdict import CONTROL, need, run, until
 
 
 def test():
     net = Group(program=release("0.4"))
-    net.healthy()
+    until(lambda: all(member.serves() for member in net.members), 60, "the members do not serve")
     first, backup = net.members[0], net.home / "backup"
     need(first.cli("backup", "--out", backup).returncode == 0, "no backup")
     for member in net.members if CONTROL else [first]:

@@ -1,7 +1,7 @@
 //! Mends a plain office's database whose tables of keys or history have a bad page, which would fail every write to them.
 
 use super::database::Database;
-use super::{Backups, DiskKey, Error, Snapshot};
+use super::{Backups, DiskKey, Error, Result, Snapshot};
 use std::io::{self, BufWriter};
 use std::path::Path;
 
@@ -22,6 +22,11 @@ fn has_bad_page(db: &Database, table: &str) -> bool {
 pub fn mend(db: &Database, dir: &Path, key: &DiskKey) -> bool {
     let Some(table) = TABLES.into_iter().find(|table| has_bad_page(db, table)) else { return false };
     tracing::error!(table, "the database has a bad page, so it is copied without that; check the disk");
+    // The office must start all the same, or nobody could read its mail or take a backup.
+    copy(db, dir, key).inspect_err(|error| tracing::error!(%error, "cannot mend the database, so it stays")).is_ok()
+}
+
+fn copy(db: &Database, dir: &Path, key: &DiskKey) -> Result<()> {
     let backups = Backups::new(dir.to_owned(), key.clone(), db.cipher.clone(), Default::default(), Default::default());
     let (copy, to_copy) = io::pipe()?;
     let received = std::thread::scope(|scope| {
@@ -35,7 +40,5 @@ pub fn mend(db: &Database, dir: &Path, key: &DiskKey) -> bool {
             _ => received,
         }
     });
-    // The office must start all the same, or nobody could read its mail or take a backup.
-    let mended = received.and_then(|received| received.accept(&backups.reader(0)?));
-    mended.inspect_err(|error| tracing::error!(%error, "cannot mend the database, so it is used as it is")).is_ok()
+    received?.accept(&backups.reader(0)?)
 }

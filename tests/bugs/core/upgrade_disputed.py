@@ -1,4 +1,3 @@
-# Expected to fail at times: their databases differ
 """Members of 0.3 are restarted one at a time, and a bulletin is sent while each is away. Nobody has collected those
 yet. Later all serve, and are upgraded as docs/members.md says. The office must come back (P142).
 

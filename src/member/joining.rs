@@ -63,10 +63,10 @@ pub fn replace(folder: &Folder, credentials: &Credentials, old: &Leaver, new: &N
 }
 
 fn found(folder: &Folder, address: &str, listen: Option<SocketAddr>) -> Result<()> {
+    let connector = member_connector(&folder.identity()?)?;
     let _progress = output::spinner("restarting this office as member 1");
     let body = serde_json::json!({ "address": address, "listen": listen });
     let seat: Seat = serde_json::from_slice(&Client::open(folder.path())?.post_json("members", &body)?)?;
-    let connector = member_connector(&folder.identity()?)?;
     let started = Instant::now();
     while !admin::list(&seat, &connector).is_ok_and(|statuses| statuses.iter().any(|it| it.phase == Phase::Serving)) {
         ensure!(started.elapsed() < FOUNDING, "the office has not come back as member 1 at {address}: see its log");

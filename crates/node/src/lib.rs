@@ -9,6 +9,7 @@ pub mod net;
 pub mod office;
 mod page;
 pub mod relay;
+mod restart;
 mod runtime;
 pub mod settings;
 pub mod store;

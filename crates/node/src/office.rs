@@ -4,6 +4,7 @@ use crate::api::{self, TokenFiles};
 use crate::folder::Folder;
 use crate::member::{self, Member};
 use crate::net::{Clock, LinkThreads, Links, Notices, Proxy, Tcp, Transport};
+use crate::restart;
 use crate::runtime::{
     Committer, Driver, Handle, Loader, Mailbox, Request, ScratchFile, ShareFiles, Signals, StoreAccess, Workers,
     fit_heap_to,
@@ -17,10 +18,9 @@ use splitmesh_group::Seat;
 use splitmesh_protocol::{Incarnation, Office, OfficeConfig};
 use splitmesh_roster::{Identity, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::MAX_BODY;
-use std::io::Read;
-use std::os::unix::process::CommandExt;
+use std::cell::Cell;
+use std::io::{self, Read};
 use std::path::Path;
-use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -30,6 +30,9 @@ const BURST_PERIOD: Duration = Duration::from_micros(500);
 
 /// One alone would only add a hand-over to every frame.
 const FEWEST_LINK_THREADS: u16 = 2;
+
+/// Before a member whose disk has failed starts again.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Runs the office in `dir` until SIGINT or SIGTERM.
 pub fn run(dir: &Path) -> Result<()> {
@@ -42,6 +45,7 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     folder.check_access()?;
     let _lock = folder.lock_patiently()?;
     folder.erase_abandoned_drafts();
+    restart::take_over()?;
     let (identity, roster) = (folder.identity()?, folder.roster()?);
     let settings: OfficeSettings = folder.settings()?;
     let proxy = Proxy::choose(settings.proxy.as_deref())?;
@@ -51,18 +55,13 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
 
     let (seat, signals) = (folder.seat()?, Arc::new(Signals::new(roster.clone())));
-    let process = Process { folder, identity, roster, settings, proxy, id, signals };
+    let process =
+        Process { folder, identity, roster, settings, proxy, id, signals, has_started: restart::is_restarted().into() };
     match seat {
         None => process.run_alone(transport)?,
-        Some(seat) => process.run_as_member(seat, transport)?,
+        Some(seat) => process.run_as_member(seat, transport).or_else(|error| process.outlast(error))?,
     }
-    if process.signals.restart.lock().is_none() {
-        return Ok(());
-    }
-    let mut arguments = std::env::args_os();
-    let failed =
-        Command::new(std::env::current_exe()?).arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
-    Err(failed).context("cannot start again: start this office by hand")
+    if process.signals.restart.lock().is_some() { restart::start_again(&process.identity) } else { Ok(()) }
 }
 
 struct Process {
@@ -73,9 +72,24 @@ struct Process {
     proxy: Proxy,
     id: OfficeId,
     signals: Arc<Signals>,
+    /// Until then somebody is watching, and an error is for them to see.
+    has_started: Cell<bool>,
 }
 
 impl Process {
+    /// A member that has run starts again after a disk error, for as long as that lasts. Only a start makes sure again
+    /// of what a failed sync may have dropped.
+    fn outlast(&self, error: anyhow::Error) -> Result<()> {
+        let is_of_store = matches!(error.downcast_ref(), Some(Error::Database(_) | Error::InDoubt(_)));
+        if !self.has_started.get() || !(is_of_store || error.chain().any(|cause| cause.is::<io::Error>())) {
+            return Err(error);
+        }
+        tracing::error!(error = format!("{error:#}"), "this member cannot go on, and tries a new start");
+        std::thread::sleep(RETRY_AFTER);
+        self.signals.restart(None);
+        Ok(())
+    }
+
     fn run_alone(&self, transport: impl Transport) -> Result<()> {
         let Self { folder, identity, roster, settings, id, signals, .. } = self;
         let incarnation = Incarnation(u64::from_le_bytes(store::random()?));
@@ -153,7 +167,7 @@ impl Process {
         start_store: impl FnOnce(Arc<Mutex<Reader>>, Mailbox, mpsc::Receiver<Vec<Request>>) -> Result<JoinHandle<T>>,
         judge: impl FnOnce(T) -> Result<()>,
     ) -> Result<()> {
-        let Self { folder, identity, roster, settings, proxy, id, signals } = self;
+        let Self { folder, identity, roster, settings, proxy, id, signals, has_started } = self;
         let traffic = Arc::new(Traffic::open(&folder.data_path(), settings.monthly_budget()));
         let (transport, accountant) = (traffic.meter.around(transport), Accountant::start(traffic.clone())?);
         let notices = Notices::new(folder.roster_file()?, roster.clone())?;
@@ -172,6 +186,7 @@ impl Process {
         let store = start_store(reader, to_driver, requests)?;
         let (outbox, inbox) = (header.outbox_messages, header.inbox_messages);
         tracing::info!(name, api = %server.address(), outbox, inbox, "office started");
+        has_started.set(true);
 
         let driven = if settings.threads < FEWEST_LINK_THREADS {
             Links::new(identity, transport, clock).and_then(|mut links| {

@@ -1,4 +1,3 @@
-# Expected to fail at times: mail still reads waiting/queued
 """Waiting mail must move again by itself once a slow disk has recovered (P32).
 
 An office that has been a group, and is down to one member, restarts with mail in its outbox, and accepts more. Its

@@ -1,4 +1,3 @@
-# Expected to fail at times: mail still reads waiting/queued
 """Waiting mail must move again by itself once slow disks have recovered (P32): late_clock_stops_mail.py with three
 members.
 

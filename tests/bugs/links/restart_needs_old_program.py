@@ -1,4 +1,3 @@
-# Expected to fail: cannot start again
 """A member must live through the restart of the other two, also when its program file has been replaced, as an upgrade
 does.
 

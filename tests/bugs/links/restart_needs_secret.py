@@ -1,4 +1,3 @@
-# Expected to fail: cannot read the key's secret
 """A running member must live through the restart of the other two, also when its key is locked (P105).
 
 The third member's key is locked with --key-file. The file is taken away once it has started, as a USB stick would

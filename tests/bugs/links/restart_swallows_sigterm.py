@@ -1,4 +1,3 @@
-# Expected to fail at times: after SIGTERM the member still runs
 """A member must stop on SIGTERM (P84), also when that comes just as it finds that the other two have restarted.
 
 Two of three members are killed and started. The third gets SIGTERM as soon as it logs that it will start again.

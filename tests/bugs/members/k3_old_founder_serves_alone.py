@@ -6,12 +6,10 @@
 
 import os
 import shutil
-import time
 
 from rig.group import Group
-from rig.office import digest
 from rig.program import must
-from rig.verdict import CONTROL, run, say, until, within
+from rig.verdict import CONTROL, need, run, until, within
 
 
 def test():
@@ -27,8 +25,7 @@ def test():
     until(first.serves, 30, "member 1 did not start")
     others = [net.add(), net.add()]
     net.healthy()
-    earlier, later = os.urandom(1000), os.urandom(1000)
-    sent = {first.insist("office-2", earlier): digest(earlier)}
+    first.insist("office-2", os.urandom(1000))
     for member in net.members:
         member.kill()
     shutil.rmtree(first.data if CONTROL else first.dir)
@@ -37,20 +34,12 @@ def test():
     else:
         old.rename(first.dir)
     first.launch()
-    if id := within(lambda: first.try_send("office-2", later), 12):
-        say("member 1 serves alone, and lists", len(first.get("/v1/messages")["messages"]), "of 2 accepted messages")
-        sent[id] = digest(later)
-    for member in others:
-        member.launch()
-    time.sleep(10)
-    say(
-        "members that serve:",
-        [it.serves() for it in net.members],
-        "that have exited:",
-        [it.is_dead() for it in net.members],
-    )
-    if lost := net.deliver(net.offices[1], sent, 25):
-        return f"the founder served alone on an old folder, and accepted mail did not arrive: {lost}"
+    if within(lambda: first.try_send("office-2", os.urandom(1000)), 12):
+        listed = len(first.get("/v1/messages")["messages"])
+        for member in others:
+            member.launch()
+        need(within(first.is_dead, 60), "the founder went on alone after the others were back")
+        return f"the founder served alone on an old folder, and listed {listed} of 2 accepted messages"
 
 
 run(test)

@@ -1,4 +1,3 @@
-# Expected to fail: cannot read the key's secret
 """An office's key is locked under a file on a stick, which is taken out once it has started. `member add` makes the
 running office restart before it finds that the key cannot be read, so the command fails and the office is down.
 

@@ -113,6 +113,8 @@ async fn deliver(process: &Process, plan: Plan) {
                 let is_sound = process.replica.is_whole();
                 if let Some(new) = own.filter(|own| own.view == view.number && own.era == era && is_sound) {
                     outbox.begin(new);
+                    // A leader has just logged this, whatever the last tick found.
+                    process.health.lock().leaderless = 0;
                 }
                 batch.view = View { is_own: outbox.session().is_some(), ..view };
                 batch.deliveries.push((Some(source), Delivery::View { view: batch.view.clone(), now }));

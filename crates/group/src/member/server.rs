@@ -89,6 +89,12 @@ fn answer_member<'a>(
     if process.peers.is_superseded(caller.process) {
         return at_once(Reply::Superseded);
     }
+    // A lone member that is called by one it never added has an old folder. Its log would outrank theirs, and keep them from serving what they have confirmed.
+    let is_stranger = caller.member >= process.applied().next_member;
+    if is_stranger && *process.is_own.borrow() && process.membership().addresses.len() == 1 {
+        process.end_as_outdated(caller.member);
+        return at_once(Reply::Unable);
+    }
     match request {
         Request::Pulse => at_once(Reply::Pulse(report::own_pulse(process))),
         Request::Poll => later(start::answer(process, caller)),

@@ -282,6 +282,43 @@ fn a_founder_whose_disk_dates_from_before_the_others_first_started_waits_for_the
 }
 
 #[test]
+fn a_founder_that_serves_alone_on_an_old_folder_stops_when_the_others_call_and_leaves_them_their_mail() {
+    with_group(1, 10, |world| async move {
+        let alone = world.computer(0).disk.0.lock().image.clone();
+        let seat = world.computer(0).seat.clone();
+        for _ in 0..2 {
+            let seat = world.operator().add(&world.new_address()).await.unwrap();
+            world.start(world.buy(seat, Default::default(), true));
+        }
+        world.until("it has grown", 10, || world.all_serve()).await;
+        pause(1000..=2000).await;
+        *world.longest_gap.lock() = None;
+        pause(1000..=2000).await;
+        let confirmed = world.computer(1).disk.0.lock().image.store.positions.clone();
+        // The history does fork, for as long as the founder is alone.
+        world.oracle.lock().is_lossy = true;
+        world.oracle.lock().has_lost_majority = true;
+        (0..3).for_each(|site| world.cut_power(site));
+        world.swap_disk(0, |image| *image = alone);
+        world.computer(0).seat = seat;
+        world.start(0);
+        world.until("it serves alone", 10, || world.node(0).is_some_and(|it| *it.process.is_own.borrow())).await;
+        // The test is its operator from here on.
+        let founder = world.node(0).unwrap();
+        (1..3).for_each(|site| world.start(site));
+        world.computer(0).is_member = false;
+        let is_refused =
+            || matches!(&*founder.process.fate.borrow(), Some(Phase::Refused(why)) if why.contains("older"));
+        world.until("it stops", 5, is_refused).await;
+        world.swap_disk(0, |image| *image = Default::default());
+        world.computer(0).is_member = true;
+        world.start(0);
+        world.until("all are back", 15, || world.all_serve()).await;
+        assert!(!confirmed.is_empty() && world.computer(0).disk.0.lock().image.store.positions == confirmed);
+    });
+}
+
+#[test]
 fn a_killed_member_is_out_of_the_view_at_once() {
     for count in [3, 6] {
         with_group(count, 30, |world| async move {

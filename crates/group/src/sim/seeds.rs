@@ -102,6 +102,12 @@ fn run_all(seeds: Range<u64>, threads: usize) {
     assert_eq!(failures.into_inner(), 0, "seeds failed");
 }
 
+/// A member enters the view between two ticks, with its count of leaderless ticks at the limit.
+#[test]
+fn a_member_that_enters_just_as_a_cut_heals_stays_in_the_view() {
+    run_all(2_068_711..2_068_712, 1);
+}
+
 #[test]
 fn promises_hold_under_faults() {
     run_all(0..300, 2);

@@ -125,6 +125,9 @@ pub fn decode(text: &str, path: &Path) -> Result<Identity> {
     let Ok(locked) = toml::from_str::<Locked>(text) else {
         return hex::FromHex::from_hex(text.trim()).map(Identity::from_seed).map_err(|_| malformed());
     };
+    if let Some(identity) = crate::restart::key_from_before() {
+        return Ok(identity);
+    }
     let mut unlocked = UNLOCKED.lock();
     if let Some((_, identity)) = unlocked.as_ref().filter(|(known, _)| known == text) {
         return Ok(identity.clone());

@@ -112,7 +112,7 @@ impl Member {
         shared.writing.connect(Some(transfers.clone()));
         let backups = shared.backups.lock().clone().for_member(member, Arc::new(transfers.clone()));
         *shared.backups.lock() = backups;
-        let mender = Mender::new(transfers, new_reader(&shared)?, limits.outbox);
+        let mender = Mender::new(transfers.clone(), new_reader(&shared)?, limits.outbox);
         let mender = thread::Builder::new().name("mending".into()).spawn(move || mender.run(&nudged))?;
         let (disk_key, stopper, work) = (DiskKey::of(identity), process.clone(), (to_store.clone(), work));
         let store_thread = thread::Builder::new().name("store".into()).spawn(move || {
@@ -121,7 +121,8 @@ impl Member {
             outcome
         })?;
         runtime.spawn(keep_seat(Folder::at(folder.path()), seat, group.status()));
-        runtime.spawn(checking::run(shared.clone(), group.clone(), new_reader(&shared)?));
+        runtime.spawn(checking::watch_live_rows(transfers.clone(), new_reader(&shared)?));
+        runtime.spawn(checking::watch_history(transfers, new_reader(&shared)?));
         let (timed, mut status) = (shared.clone(), group.status());
         runtime.spawn(async move { timed.writing.keep_time().await });
         runtime.spawn(async move {

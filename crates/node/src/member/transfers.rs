@@ -3,7 +3,7 @@
 use super::holding::{PIN_LIFE, Stored};
 use super::mending::Nudge;
 use super::shared::Shared;
-use crate::store::{self, Item, Peers, wait_for};
+use crate::store::{self, Item, Peers, Reader, wait_for};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all, ready};
@@ -31,8 +31,9 @@ enum Request {
     Suspect(Address),
     /// Erase nothing for this long.
     Pin(Duration),
-    /// Is its own copy of this damaged? Any content in the answer says so.
+    /// Is its own copy of this damaged? This and the next are answered with content for a yes.
     Lacks(Item),
+    HasSoundHistory(u64),
 }
 
 fn head(value: &impl Serialize) -> Bytes {
@@ -75,6 +76,14 @@ impl Transfers {
         let (members, request) = (self.group.status().borrow().members.clone(), Request::Lacks(item.clone()));
         let lacks = |member| wait_for(self.ask(member, &request)).is_some_and(|answer| !answer.is_empty());
         !members.is_empty() && members.iter().all(|it| it.is_serving) && members.iter().all(|it| lacks(it.id))
+    }
+
+    pub async fn is_history_sound_elsewhere(&self, span: u64) -> bool {
+        let others: Vec<_> =
+            self.shared.placement.lock().members.ids().filter(|id| *id != self.shared.member).collect();
+        let answers =
+            join_all(others.into_iter().map(|member| self.ask(member, &Request::HasSoundHistory(span)))).await;
+        answers.into_iter().flatten().any(|answer| !answer.is_empty())
     }
 
     async fn pin_all(&self, life: Duration) {
@@ -134,14 +143,8 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
             let reading = tokio::task::spawn_blocking(move || read(&file, &ranges));
             return reading.map(|read| Transfer { head: Bytes::new(), content: read.unwrap_or_default() }).boxed();
         }
-        Ok(Request::Lacks(item)) => {
-            let shared = shared.clone();
-            let reading = tokio::task::spawn_blocking(move || lacks(&shared, &item));
-            let content = |lacks| Bytes::from_static(if lacks { &[1] } else { &[] });
-            return reading
-                .map(move |it| Transfer { head: Bytes::new(), content: content(it.unwrap_or(false)) })
-                .boxed();
-        }
+        Ok(Request::Lacks(item)) => return yes_if(shared, move |reader| reader.lacks(&item)),
+        Ok(Request::HasSoundHistory(span)) => return yes_if(shared, move |reader| reader.is_history_sound(span)),
         Ok(Request::Suspect(address)) => drop(shared.nudges.try_send(Nudge::Suspect(address))),
         Ok(Request::Pin(life)) => shared.holding.pin_for(from, life),
         Ok(Request::Put(_)) | Err(_) => {}
@@ -149,10 +152,19 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
     ready(Transfer::default()).boxed()
 }
 
-fn lacks(shared: &Shared, item: &Item) -> bool {
-    let (session, backups) = (shared.own_session(), shared.backups.lock().clone());
-    let lacks = backups.reader(0).and_then(|reader| reader.lacks(item)).unwrap_or(false);
-    lacks && session.is_some() && shared.own_session() == session
+/// A store that cannot be read, or is being replaced, gives no yes.
+fn yes_if(
+    shared: &Arc<Shared>,
+    question: impl FnOnce(&Reader) -> store::Result<bool> + Send + 'static,
+) -> BoxFuture<'static, Transfer> {
+    let shared = shared.clone();
+    let is_so = tokio::task::spawn_blocking(move || {
+        let (session, backups) = (shared.own_session(), shared.backups.lock().clone());
+        let is_so = backups.reader(0).and_then(|reader| question(&reader)).unwrap_or(false);
+        is_so && session.is_some() && shared.own_session() == session
+    });
+    let content = |is_so| Bytes::from_static(if is_so { &[1] } else { &[] });
+    is_so.map(move |is_so| Transfer { head: Bytes::new(), content: content(is_so.unwrap_or(false)) }).boxed()
 }
 
 /// What cannot be read stays zeros, which the asker finds to be damage.

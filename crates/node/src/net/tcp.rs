@@ -54,6 +54,7 @@ impl Tcp {
     pub fn for_process(listen: Option<SocketAddr>) -> Result<Self> {
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
         let mut signals = Signals::new([SIGTERM, SIGINT]).context("cannot handle signals")?;
+        crate::restart::note_signals().context("cannot handle signals")?;
         let mut tcp = Self::new(listen)?;
         tcp.poll.registry().register(&mut signals, SIGNALS, Interest::READABLE)?;
         tcp.signals = Some(signals);

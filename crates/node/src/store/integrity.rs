@@ -1,10 +1,13 @@
 //! Checks of a member's database that no command has asked for.
 
+use super::error::unless_damaged;
 use super::recover::read_live_rows;
-use super::{Error, Reader, Result, Survey, bodies};
+use super::{Error, Reader, Result, Survey, bodies, history};
 
 /// Idempotency keys that one transaction checks.
 const PAGE: usize = 4096;
+/// Blocks of the history that one step checks.
+const BLOCKS: usize = 64;
 
 impl Reader {
     /// SQLite's own check, which covers what no row's checksum does. It reads the whole database.
@@ -18,6 +21,22 @@ impl Reader {
         let (_snapshot, mut placed) = (self.db.unchecked_transaction()?, 0);
         read_live_rows(&self.db, &self.db.totals()?, |bytes| placed += u64::from(bodies::is_placed(&bytes)))?;
         Survey::take(&self.db, 0, Default::default(), placed).map(drop)
+    }
+
+    /// Checks the next blocks of the history, if there are any. Gives the span to go on from, and those that are damaged.
+    pub fn check_history_from(&self, span: u64) -> Result<Option<(u64, Vec<u64>)>> {
+        let mut statement = self.db.prepare_cached("SELECT span FROM history WHERE span >= ? ORDER BY span LIMIT ?")?;
+        let spans = statement.query_map((span, BLOCKS), |row| row.get(0))?.collect::<rusqlite::Result<Vec<u64>>>()?;
+        let mut damaged = Vec::new();
+        for &span in &spans {
+            damaged.extend((!self.is_history_sound(span)?).then_some(span));
+        }
+        Ok(spans.last().map(|last| (last.max(&span) + 1, damaged)))
+    }
+
+    /// A span that has yet to be packed, or has expired, is sound.
+    pub fn is_history_sound(&self, span: u64) -> Result<bool> {
+        Ok(unless_damaged(history::rows(&self.db, span))?.is_some())
     }
 
     /// That the index finds the next keys after an order, since one that it misses seems free. Gives the last, if any.

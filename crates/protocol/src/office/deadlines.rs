@@ -3,7 +3,7 @@
 use crate::conversation::Events;
 use crate::link_manager::LinkManager;
 use crate::store::{Command, Deadline, Header};
-use crate::{OfficeTuning, Time};
+use crate::{Office, OfficeTuning, Time};
 
 pub(super) struct Deadlines {
     /// Network time less running time, as it is stored, and whether this incarnation has heard it.
@@ -18,6 +18,17 @@ pub(super) struct Deadlines {
     is_catching_up: bool,
     /// For a member, a reading of its own clock, and one of the store's that it heard at that moment.
     clocks: Option<(Time, Time)>,
+    /// Until the store's clock reads this, it may yet take a member's last `SetClock`.
+    unsettled_until: Option<Time>,
+    /// Those that came too late while the store had no fresh offset. Each doubles the time that the next is given.
+    late_settings: u32,
+}
+
+impl Office {
+    /// A member's store passes over a `SetClock` that comes late, and only the offset in its header shows that.
+    pub fn on_stored_offset(&mut self, store_time: Time, offset: Option<(Time, bool)>) {
+        self.deadlines.on_stored_offset(store_time, offset);
+    }
 }
 
 impl Deadlines {
@@ -31,6 +42,8 @@ impl Deadlines {
             expiring: 0,
             is_catching_up: has_mail,
             clocks: None,
+            unsettled_until: None,
+            late_settings: 0,
         }
     }
 
@@ -41,6 +54,13 @@ impl Deadlines {
 
     pub fn set_store_time(&mut self, now: Time, store_time: Time) {
         self.clocks = Some((now, store_time));
+    }
+
+    fn on_stored_offset(&mut self, store_time: Time, offset: Option<(Time, bool)>) {
+        if self.unsettled_until.take_if(|until| *until < store_time).is_some() {
+            self.offset = offset;
+            self.late_settings = if offset.is_some_and(|(_, is_fresh)| is_fresh) { 0 } else { self.late_settings + 1 };
+        }
     }
 
     fn store_time(&self, now: Time) -> Time {
@@ -83,7 +103,9 @@ impl Deadlines {
             self.next_clock_check = now + tuning.clock_step;
             if stored.is_none_or(|stored| stored.abs_diff(offset) >= tuning.clock_step) {
                 self.offset = Some((offset, true));
-                events.apply(Command::SetClock { offset, until: self.clocks.map(|_| now + tuning.clock_step) });
+                let patience = tuning.clock_step.saturating_mul(2u32.saturating_pow(self.late_settings));
+                self.unsettled_until = self.clocks.map(|_| now + patience);
+                events.apply(Command::SetClock { offset, until: self.unsettled_until });
                 if self.expiring > 0 || self.network.is_some() && self.due() <= now {
                     self.is_catching_up = true;
                 }

@@ -10,8 +10,8 @@ pub struct Applied {
     adds_to_inbox: bool,
     /// Set by another member.
     epoch_state: Option<EpochState>,
-    /// The clock of a member's log.
-    store_time: Option<Time>,
+    /// The clock of a member's log, and its offset as the header has it.
+    store_clock: Option<(Time, Option<(Time, bool)>)>,
     rest: AfterChanges,
 }
 
@@ -39,8 +39,8 @@ impl Applied {
         self.rest.durable_commands = Some(commands);
     }
 
-    pub(super) fn note_store_time(&mut self, store_time: Time) {
-        self.store_time = Some(store_time);
+    pub(super) fn note_store_clock(&mut self, store_time: Time, offset: Option<(Time, bool)>) {
+        self.store_clock = Some((store_time, offset));
     }
 
     pub(super) fn note_shards(&mut self, owned: OwnedShards, stored: Stored) {
@@ -57,13 +57,16 @@ impl Applied {
 
     /// Whether the office would hear nothing.
     pub fn is_empty(&self) -> bool {
-        self.changes.is_empty() && self.store_time.is_none() && self.rest.durable_commands.is_none()
+        self.changes.is_empty() && self.store_clock.is_none() && self.rest.durable_commands.is_none()
     }
 
     /// The office hears of the changes, then of its shards, and only then that its commands are durable: one that came
     /// after its conversation had moved took no effect, and that conversation must be gone before it could act on it.
     pub fn tell(self, office: &mut Office, now: Time) -> AfterChanges {
-        self.store_time.into_iter().for_each(|store_time| office.on_store_time(now, store_time));
+        if let Some((store_time, offset)) = self.store_clock {
+            office.on_store_time(now, store_time);
+            office.on_stored_offset(store_time, offset);
+        }
         self.epoch_state.into_iter().for_each(|epoch_state| office.on_epoch_state(epoch_state));
         self.changes.into_iter().for_each(|change| office.on_change(now, change));
         self.rest

@@ -91,7 +91,7 @@ impl Applier {
     ) -> Result<Applied, E> {
         let mut applied = Some(self.end_batch()).filter(|_| member.is_some()).unwrap_or_default();
         let owned = member.map(|member| self.shard_map.owned_by(member)).unwrap_or_default();
-        applied.note_store_time(store_time);
+        applied.note_store_clock(store_time, header.clock_offset);
         if self.told.as_ref() != Some(&owned) {
             let before = self.told.replace(owned.clone()).unwrap_or_default();
             let is_gained = |peer| owned.holds(peer) && owned.term_of(peer) != before.term_of(peer);

@@ -1,0 +1,19 @@
+# Losing more disks than the office tolerates, and shrinking onto a bad one
+
+**Found by.** The developers (models), in 0.4: the second half by the placement simulator's seed 1114.
+
+**How it showed.** Two of three disks are lost at once, and mail that lay on just those two is gone. Or an office goes down to one member
+whose disk has failed unnoticed, and the leaving member erases the only good copies.
+
+**Cause.** The first is what `tolerates` means. In the second, the staying member's copies counted on the strength of a read that could be
+ten minutes old.
+
+**Fix.** The second is fixed: when the copies wanted fall to one, no member's copies count until it has read them all again, and the other
+goes only then. **For the first no fix is possible:** when every disk that held a body is gone, nothing in the office has it. More copies
+only move the limit, and the operator chooses it with `member tolerate`. The loss is reported, as `corrupt`, and removing the dead members
+now takes `--lose-mail`.
+
+**Test.** The placement simulator no longer avoids shrinking after an unnoticed loss, and 6,000 seeds passed.
+`tests/bugs/known/two_disks_of_three.py` is expected to fail.
+
+**Cost.** Going down to one member takes one more read of all its mail.

@@ -89,6 +89,7 @@ fn with_folder(from: &Folder, new: &Newcomer, take_seat: impl FnOnce() -> Result
     DirBuilder::new().mode(0o700).create(&new.out).with_context(|| format!("cannot create {}", new.out.display()))?;
     let to = Folder::at(&new.out);
     let fill = || {
+        splitmesh_durable::sync_name(&new.out)?;
         to.create_settings(&settings)?;
         copy(&from.token_path(), &to.token_path())?;
         copy(&from.roster_path(), &to.roster_path())?;

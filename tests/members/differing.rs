@@ -76,3 +76,53 @@ fn a_member_finds_damage_that_no_command_has_touched_and_copies_its_database_afr
     group.stop(0, Signal::KILL);
     assert_eq!(send(&members[2..], &field, 0), sent);
 }
+
+#[test]
+fn of_two_members_that_differ_the_damaged_one_gives_way_when_the_third_has_lost_its_disk() {
+    let mut group = Group::up();
+    let (members, field) = (group.members.clone(), group.field.clone());
+    let sent = send(&members[2..], &field, 0);
+    members[2].wait_for_state(&sent, "delivered");
+    group.stop(2, Signal::TERM);
+    flip_a_bit_in_the_index_of_keys(&members[2]);
+    group.start(2);
+    wait_until_serving(&members[2], 3);
+    group.stop(0, Signal::KILL);
+    fs::remove_dir_all(members[0].dir.join("data")).unwrap();
+    eventually("it says that it is damaged", || {
+        assert_eq!(
+            members[2].http("POST", "/v1/messages?to=office-2", &[("Idempotency-Key", "0")], &body(0)).status,
+            503
+        );
+        members[1].run(&["member", "list"]).stdout().contains("it is damaged").then_some(())
+    });
+    group.start(0);
+    assert_eq!(send(&members[2..], &field, 0), sent);
+}
+
+#[test]
+fn a_member_finds_a_damaged_block_of_its_history_that_nobody_has_read_and_copies_it_afresh() {
+    let mut group = Group::up();
+    let (members, field) = (group.members.clone(), group.field.clone());
+    let sent: Vec<_> = (0..140).map(|number| send(&members, &field, number * 7)).collect();
+    for id in &sent {
+        eventually("it is collected", || {
+            (field.http("DELETE", &format!("/v1/inbox/{id}"), &[], b"").status == 204).then_some(())
+        });
+    }
+    members[2].wait_for_state(&sent[139], "collected");
+    eventually("it has packed a block, which is then spoilt", || {
+        group.stop(2, Signal::TERM);
+        let database = rusqlite::Connection::open(members[2].dir.join("data/store.db")).unwrap();
+        let spoilt = database.execute("UPDATE history SET row = CAST(row || x'00' AS BLOB)", []).unwrap();
+        database.close().unwrap();
+        group.start(2);
+        wait_until_serving(&members[2], 3);
+        (spoilt > 0).then_some(())
+    });
+    eventually("it has found the damage", || findings(&members[0]).contains("member_differed").then_some(()));
+    assert_eq!(
+        insist(&members[2..], "GET", &format!("/v1/messages/{}", sent[3]), &[], b"").json()["state"],
+        "collected"
+    );
+}

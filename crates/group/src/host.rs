@@ -34,6 +34,9 @@ pub trait Network: Send + Sync {
     fn connect(&self, address: &str, traffic: Traffic) -> BoxFuture<'static, io::Result<Connection>>;
 }
 
+/// A power cut during a write can destroy all of each block that it touches.
+pub const BLOCK: usize = 4096;
+
 /// A flat folder.
 pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;

@@ -39,6 +39,8 @@ pub struct Tuning {
     pub purge_every: u32,
     /// The most that the log holds in memory of what is applied, and the most of what is not.
     pub log_bytes: usize,
+    /// The most applied entries that it holds. Each can take a whole block of its files, however little it weighs.
+    pub log_entries: usize,
     /// The most that it keeps for a member that is away.
     pub absence_bytes: usize,
     /// The size at which a message or a batch is closed.
@@ -69,6 +71,7 @@ impl Default for Tuning {
             admin_patience: Duration::from_secs(15),
             purge_every: 25,
             log_bytes: 32 * MIB,
+            log_entries: 16_384,
             absence_bytes: 512 * MIB,
             batch_bytes: 2 * MIB,
             submits_in_flight: 4,

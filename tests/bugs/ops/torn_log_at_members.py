@@ -1,6 +1,5 @@
-# Expected to fail at times: accepted messages are gone
-"""All members lose power, which tears the one block of data/group that each was writing. Accepted mail is gone with no
-sign (P105, P124).
+"""All members lose power, which tears the one block of data/group that each was writing. Accepted mail must
+still be there (P105, P124).
 
 Syncs take 20 ms. The members are stopped at one instant. The only damage is to the 4 KiB block of the log that an
 unfinished write was changing: it reads as zeros. Every other byte is as of its last sync. --control: that block

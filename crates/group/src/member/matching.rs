@@ -46,6 +46,8 @@ struct State {
     dispute: Option<Dispute>,
     /// As found when the last split began.
     is_intact: Option<bool>,
+    /// It has found itself damaged in a tie, and testifies no more.
+    has_given_way: bool,
     times_outvoted: u32,
 }
 
@@ -61,7 +63,7 @@ impl Matching {
     pub fn start_from(&self, applied: Option<LogId>, digest: Digest) {
         *self.announcements.lock() = Announcements::default();
         let mut state = self.state.lock();
-        (state.digests, state.dispute) = (RecentDigests::default(), None);
+        (state.digests, state.dispute, state.has_given_way) = (RecentDigests::default(), None, false);
         applied.into_iter().for_each(|entry| state.digests.push(entry, digest, 1));
         state.unconfirmed.clear();
         self.applying.send_replace(applied);
@@ -191,9 +193,10 @@ async fn compare(process: &Arc<Process>, entry: LogId) {
     loop {
         if tally.has_majority(own) {
             matching.state.lock().dispute = None;
+            matching.state.lock().has_given_way = false;
             return note_match(process, entry);
         }
-        if let Some(source) = tally.outvoter() {
+        if let Some(source) = tally.outvoter().or_else(|| give_way_in_a_tie(process, &tally)) {
             return yield_to(process, source, entry).await;
         }
         if tally.has_forgotten() && process.applied().applied > Some(entry) && !tally.differs() {
@@ -217,6 +220,26 @@ async fn compare(process: &Arc<Process>, entry: LogId) {
             }
         }
     }
+}
+
+/// A voter that lacks the entry decides nothing, since it would have to copy one side. So if only such are left, a replica
+/// that fails its own check gives way to those that pass theirs, if they agree. Gives one of them.
+fn give_way_in_a_tie(process: &Process, tally: &Tally) -> Option<MemberId> {
+    let has_given_way = process.matching.state.lock().has_given_way;
+    (has_given_way || process.matching.is_intact() == Some(false)).then_some(())?;
+    let is_intact = |voter| process.health.lock().pulse(voter).and_then(|pulse| pulse.is_intact);
+    // The intact ones see no more dispute once this one has given way, and then say nothing of their checks.
+    let (source, digest) = tally.dissent().find(|&(voter, _)| is_intact(voter).unwrap_or(has_given_way))?;
+    let dead = process.standing.lock().declared_dead.clone();
+    let cannot_contest = |voter: MemberId| match tally.heard.get(&voter) {
+        _ if voter == process.me => true,
+        Some(&Testimony::Digest(other)) => other == digest || is_intact(voter) == Some(false),
+        Some(testimony) => *testimony == Testimony::Lacking,
+        None => dead.contains(&voter),
+    };
+    tally.membership.all_voters().into_iter().all(cannot_contest).then_some(())?;
+    process.matching.state.lock().has_given_way = true;
+    Some(source)
 }
 
 fn note_stalemate(process: &Arc<Process>, tally: &Tally, entry: LogId) {
@@ -300,6 +323,7 @@ pub async fn testify(process: &Process, entry: LogId) -> Reply {
     };
     _ = timeout(process.tuning.tick, applied).await;
     Reply::Testimony(match process.matching.digest_at(entry) {
+        _ if process.matching.state.lock().has_given_way => Testimony::Lacking,
         Some(digest) => Testimony::Digest(digest),
         None if process.applied().applied >= Some(entry) => Testimony::Forgotten,
         None if process.log.contains(entry) == Some(true) => Testimony::NotYet,

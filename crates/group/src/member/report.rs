@@ -12,6 +12,7 @@ pub fn own_pulse(process: &Process) -> Pulse {
     let in_view = applied.session_of(process.me).is_some_and(|(_, serving)| serving == process.id);
     let has_given_up = in_view && process.outbox.session().is_none();
     let is_able = process.replica.is_whole() && !process.is_stopping() && process.standing.lock().has_caught_up;
+    let is_intact = process.matching.is_intact();
     let health = process.health.lock();
     Pulse {
         process: process.id,
@@ -21,6 +22,7 @@ pub fn own_pulse(process: &Process) -> Pulse {
         is_ready: is_able && health.keeps_up() && health.broken == 0,
         now: process.now(),
         is_strained: health.is_overloaded || health.ticks_behind() > process.tuning.silence,
+        is_intact,
     }
 }
 

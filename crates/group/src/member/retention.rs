@@ -47,13 +47,14 @@ pub async fn purge(process: &Process, raft: &Raft, membership: &Membership) {
     }
 }
 
-/// Keeps the applied entries in memory to `log_bytes`.
+/// Keeps the applied entries in memory to `log_bytes` and `log_entries`.
 pub async fn archive_for_ever(process: Arc<Process>) {
     let (tuning, log) = (&process.tuning, &process.log);
     loop {
         sleep(tuning.longest_retry).await;
         let end = durable(&process).min(next_index(*process.committed.borrow()));
+        let is_long = || log.weight_of(0..end) > tuning.log_bytes || log.count_below(end) > tuning.log_entries;
         // On a full disk, the next purge makes the room.
-        while log.weight_of(0..end) > tuning.log_bytes && log.archive(end, tuning.batch_bytes).await.is_ok() {}
+        while is_long() && log.archive(end, tuning.batch_bytes).await.is_ok() {}
     }
 }

@@ -37,6 +37,9 @@ pub async fn run(process: &Arc<Process>) {
                 None => sleep(process.tuning.tick).await,
             }
         };
+        if verdict.is_abandoned {
+            return process.end_as_diverged();
+        }
         let floor = verdict.floor;
         adopt(process, verdict, &answers);
         // Whoever set the floor may restart and lose it. Starting over is the one safe way to lower it.
@@ -203,7 +206,7 @@ fn own_answer(process: &Process) -> Answer {
 }
 
 fn adopt(process: &Process, verdict: Verdict, answers: &[Answer]) {
-    let Verdict { mut ballot, floor, is_in_doubt, mut witnesses } = verdict;
+    let Verdict { mut ballot, floor, is_in_doubt, mut witnesses, .. } = verdict;
     if is_in_doubt {
         let rank = process.machine.unix_seconds().max(ballot.term.era.rank + 1);
         let era = Era { rank, incarnation: process.machine.random_u64() };

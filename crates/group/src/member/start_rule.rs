@@ -15,6 +15,8 @@ pub struct Verdict {
     pub is_in_doubt: bool,
     /// Processes known to have started before that era.
     pub witnesses: Vec<u64>,
+    /// A majority runs on without the era of this disk's last entry. That ranks higher only since a clock was set back.
+    pub is_abandoned: bool,
 }
 
 /// The latest that anyone has applied, and all that may yet follow it.
@@ -71,7 +73,11 @@ pub fn judge(me: MemberId, answers: &[Answer], declared_dead: &BTreeSet<MemberId
         // Every new era restarts the office, so the learners, who can be many, leave it to the voters to draw one.
         voters.contains(&me).then_some(()).ok_or(Vec::new())?;
     }
-    Ok(Verdict { ballot, floor, is_in_doubt, witnesses: witnesses.into_iter().collect() })
+    let own_era = answer_of(me).and_then(|own| own.last).map(|last| last.leader.term.era);
+    let is_running = |member| member != me && answer_of(member).is_some_and(|answer| !answer.is_fresh);
+    let is_abandoned = sets.iter().all(|set| is_majority(set, is_running))
+        && answers.iter().all(|answer| answer.member == me || Some(answer.ballot.term.era) < own_era);
+    Ok(Verdict { ballot, floor, is_in_doubt, witnesses: witnesses.into_iter().collect(), is_abandoned })
 }
 
 #[cfg(test)]

@@ -196,7 +196,7 @@ pub enum Testimony {
     /// It has logged the entry, and has yet to apply it.
     #[n(1)]
     NotYet,
-    /// Its log lacks the entry.
+    /// Its log lacks the entry, or its replica has given way to an intact one.
     #[n(2)]
     Lacking,
     /// Its replica is past the entry.
@@ -224,6 +224,9 @@ pub struct Pulse {
     pub now: Duration,
     #[n(6)]
     pub is_strained: bool,
+    /// What its replica's own check found, while replicas differ.
+    #[n(7)]
+    pub is_intact: Option<bool>,
 }
 
 /// What a member tells one that is starting.

@@ -2,7 +2,7 @@
 
 use super::store::Store;
 use super::{chance, pause};
-use crate::host::Disk;
+use crate::host::{BLOCK, Disk};
 use crate::replica::Holdings;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
@@ -54,7 +54,7 @@ impl SimDisk {
         })))
     }
 
-    /// Each file keeps some part of what was not synced.
+    /// Each file keeps some part of what was not synced, and may lose all of the block in which that begins.
     pub fn lose_power(&self) {
         let drive = &mut *self.0.lock();
         if let Some(synced) = drive.synced_store.take().filter(|_| chance(80)) {
@@ -63,6 +63,9 @@ impl SimDisk {
         for file in drive.image.files.values_mut() {
             let kept = if fastrand::bool() { file.synced } else { fastrand::usize(file.synced..=file.bytes.len()) };
             file.bytes.truncate(kept);
+            if kept > file.synced && kept % 2 == 1 {
+                file.bytes.iter_mut().skip(file.synced / BLOCK * BLOCK).take(BLOCK).for_each(|byte| *byte = 0);
+            }
             file.synced = kept;
         }
     }

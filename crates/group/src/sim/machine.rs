@@ -11,11 +11,12 @@ pub struct SimMachine {
     pub epoch: Instant,
     /// What each snapshot takes, beyond the usual.
     pub snapshot_time: Mutex<Duration>,
+    pub clock_set_back: Mutex<Duration>,
 }
 
 impl SimMachine {
     pub fn new() -> Self {
-        Self { epoch: Instant::now(), snapshot_time: Mutex::default() }
+        Self { epoch: Instant::now(), snapshot_time: Mutex::default(), clock_set_back: Mutex::default() }
     }
 }
 
@@ -26,7 +27,7 @@ impl Machine for SimMachine {
 
     /// Fast, because a disk cannot really be swapped within a second.
     fn unix_seconds(&self) -> u64 {
-        self.epoch.elapsed().as_millis() as u64
+        (self.epoch.elapsed() - *self.clock_set_back.lock()).as_millis() as u64
     }
 
     fn produce(&self, producer: Producer) -> Pieces {

@@ -318,6 +318,49 @@ fn a_founder_that_serves_alone_on_an_old_folder_stops_when_the_others_call_and_l
     });
 }
 
+/// All disks go back, with the clock. The first then gets back its disk from the lost incarnation, which has a higher rank.
+async fn return_from_a_lost_incarnation(world: &Arc<World>, restarts_all: bool) {
+    let restart_all = async || {
+        (0..3).for_each(|site| world.cut_power(site));
+        (0..3).for_each(|site| world.start(site));
+        world.until("all are back", 15, || world.all_serve()).await;
+    };
+    let image = |site| world.computer(site).disk.0.lock().image.clone();
+    let early = [0, 1, 2].map(image);
+    pause(60_000..=60_000).await;
+    restart_all().await;
+    let lost = image(0);
+    world.oracle.lock().is_lossy = true;
+    world.oracle.lock().has_lost_majority = true;
+    (0..).zip(early).for_each(|(site, early)| world.swap_disk(site, |image| *image = early));
+    *world.machine.clock_set_back.lock() = Duration::from_secs(60);
+    restart_all().await;
+    world.node(1).unwrap().propose().await.unwrap();
+    pause(1000..=1000).await;
+    let confirmed = image(1).store.positions;
+    world.swap_disk(0, |image| *image = lost);
+    world.start(0);
+    if restarts_all {
+        restart_all().await;
+    }
+    pause(5000..=5000).await;
+    world.until("all are back", 15, || world.all_serve()).await;
+    let positions = image(1).store.positions;
+    assert!(confirmed.keys().all(|tag| positions.contains_key(tag)), "the old disk has won");
+}
+
+#[test]
+fn a_disk_from_a_lost_incarnation_displaces_no_running_majority_whatever_the_clock_said() {
+    with_group(3, 5, |world| async move { return_from_a_lost_incarnation(&world, false).await });
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic(expected = "the old disk has won")]
+fn a_disk_from_a_lost_incarnation_loses_when_all_start_together_whatever_the_clock_said() {
+    with_group(3, 1, |world| async move { return_from_a_lost_incarnation(&world, true).await });
+}
+
 #[test]
 fn a_killed_member_is_out_of_the_view_at_once() {
     for count in [3, 6] {
@@ -359,6 +402,24 @@ fn two_replicas_that_differ_stop_and_keep_their_data_until_the_third_decides() {
         assert!(is_disputed(wrong) && is_disputed(right) && is_corrupt(wrong) && !is_corrupt(right));
         world.start(away);
         world.until("all are back", 15, || world.all_serve() && !is_corrupt(wrong)).await;
+    });
+}
+
+#[test]
+fn a_damaged_replica_gives_way_to_an_intact_one_when_the_third_is_behind_the_log() {
+    with_group(3, 20, |world| async move {
+        let wrong = fastrand::usize(..3);
+        let behind = other_than(&world, wrong);
+        world.swap_disk(behind, |image| *image = Default::default());
+        world.flip_bit(wrong);
+        let is_disputed = || world.node(wrong).unwrap().process.status.borrow().phase == Phase::Disputed;
+        world.until("it has stopped", 20, is_disputed).await;
+        world.start(behind);
+        world.until("all are back", 30, || world.all_serve()).await;
+        for site in 0..3 {
+            let store = world.computer(site).disk.0.lock().image.store.clone();
+            assert!(!store.is_corrupt());
+        }
     });
 }
 
@@ -493,6 +554,25 @@ fn a_leader_that_cannot_read_the_log_for_an_absent_member_goes_on_and_gives_it_a
         world.start(away);
         world.until("it is back", 15, || world.all_serve()).await;
         assert_eq!(world.leader(), Some(leader));
+    });
+}
+
+#[test]
+fn the_blocks_of_small_entries_do_not_pile_up_while_a_member_is_away() {
+    with_tuned_group(&Tuning { log_entries: 20, ..Tuning::default() }, 3, 3, |world| async move {
+        let leader = world.leader().unwrap();
+        let away = other_than(&world, leader);
+        world.kill(away);
+        let log_bytes = || -> usize {
+            let files = &world.computer(leader).disk.0.lock().image.files.clone();
+            files.iter().filter(|(name, _)| name.ends_with(".log")).map(|(_, file)| file.bytes.len()).sum()
+        };
+        pause(10_000..=10_000).await;
+        let early = log_bytes();
+        pause(90_000..=90_000).await;
+        assert!(log_bytes() < 4 * early, "{early} bytes grew to {}", log_bytes());
+        world.start(away);
+        world.until("it is back", 15, || world.all_serve()).await;
     });
 }
 

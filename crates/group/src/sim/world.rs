@@ -271,17 +271,6 @@ impl World {
         computer.is_weak = true;
     }
 
-    /// Whether this one of two replicas that differ says that it is damaged, and the voter that would decide is behind the log.
-    fn is_in_a_tie(&self, site: Site, node: &Node) -> bool {
-        let Some(leader) = self.leader().and_then(|leader| self.node(leader)) else { return false };
-        let mut others = self.members().into_iter().filter(|&other| other != site).filter_map(|other| self.node(other));
-        node.process.status.borrow().is_intact == Some(false)
-            && others.any(|other| {
-                leader.process.membership().is_voter(other.process.me)
-                    && other.process.log.last() < leader.process.log.purged()
-            })
-    }
-
     /// As an init system and an operator would.
     async fn supervise(self: Arc<Self>) {
         loop {
@@ -304,7 +293,6 @@ impl World {
                     Some(Phase::Refused(why)) if why.contains("another process") => self.kill(site),
                     Some(Phase::Removed) if self.computer(site).is_leaving => continue,
                     Some(fate) => panic!("site {site} is {fate:?}"),
-                    None if self.is_in_a_tie(site, &node) => self.swap_disk(site, |image| *image = Image::default()),
                     None if must_restart => self.kill(site),
                     None => continue,
                 }

@@ -128,6 +128,11 @@ impl Log {
         held.weight_before(held.position(range.end)).saturating_sub(held.weight_before(held.position(range.start)))
     }
 
+    /// Of the entries in memory.
+    pub fn count_below(&self, index: u64) -> usize {
+        self.held.lock().position(index)
+    }
+
     /// The lowest index from which the log weighs at most `weight`.
     pub fn start_of_last(&self, weight: usize) -> u64 {
         let held = self.held.lock();

@@ -2,9 +2,10 @@
 //!
 //! A file begins with its key, sealed under the disk key, so overwriting that erases the whole file. A record is its
 //! length and its ciphertext, with its offset for a nonce. A file is never written again after a restart or an error,
-//! so no nonce repeats, and nothing follows a torn record.
+//! so no nonce repeats, and nothing follows a torn record. Each flush ends in a record of zeros that fills its last block,
+//! so that the next one tears nothing that was synced.
 
-use crate::host::{Disk, Machine};
+use crate::host::{BLOCK, Disk, Machine};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
 use std::io;
@@ -68,7 +69,7 @@ impl Segments {
             let (mut records, mut offset) = (Vec::new(), HEADER_LEN as u64);
             while let Some(record) = segment.open(offset, &mut bytes[offset as usize..]) {
                 offset = record.place.end;
-                records.push(record);
+                records.extend(Some(record).filter(|record| record.bytes.iter().any(|&byte| byte != 0)));
             }
             // The last process may have died before it synced what was just read.
             self.disk.write(&self.name(number), 0, Vec::new()).await?;
@@ -90,7 +91,9 @@ impl Segments {
     }
 
     /// Makes the records durable with one sync.
-    pub async fn flush(&self, tail: Tail) -> io::Result<Tail> {
+    pub async fn flush(&self, mut tail: Tail) -> io::Result<Tail> {
+        let least = tail.unwritten.len() + LENGTH_LEN + TAG_LEN;
+        tail.add(&[&[0; BLOCK][..least.next_multiple_of(BLOCK) - least]]);
         let written = tail.written + tail.unwritten.len() as u64;
         let mut unwritten = self.disk.write(&self.name(tail.segment.number), tail.written, tail.unwritten).await?;
         unwritten.clear();

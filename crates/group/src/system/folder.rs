@@ -9,8 +9,6 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-/// The last, partly written page stays, or the next write would have to read it back.
-const PAGE: u64 = 4096;
 /// How far a file is filled with zeros beyond its last write.
 const LEAST_AHEAD: u64 = 64 << 10;
 const MOST_AHEAD: u64 = 512 << 10;
@@ -69,8 +67,8 @@ impl Disk for Folder {
             }
             file.sync_data()?;
             // These pages are almost never read. Freed at once, they serve the next write, and evict nothing.
-            if let Some(whole_pages) = NonZeroU64::new(end / PAGE * PAGE) {
-                fadvise(&file, 0, Some(whole_pages), Advice::DontNeed)?;
+            if let Some(written) = NonZeroU64::new(end) {
+                fadvise(&file, 0, Some(written), Advice::DontNeed)?;
             }
             if offset == 0 {
                 folder.sync_all()?;

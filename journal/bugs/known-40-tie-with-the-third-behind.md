@@ -1,0 +1,21 @@
+# Two members differ, the third is behind the log, and all stay stopped
+
+**Found by.** The developers (models), in 0.4, with the group's simulator.
+
+**How it showed.** One member's database is damaged while the third voter is away or wiped. The two stop. The third returns, but it would
+have to copy one of the two, so it cannot decide. The office stayed stopped until somebody moved the damaged database aside.
+
+**Cause.** Each member checked its own database and said what it found, but none acted on that, since an intact file can hold a wrong outcome.
+
+**Fix.** If every other voter lacks the entry, is damaged too, or is intact and agrees with the other intact ones, a damaged member stops
+testifying and copies an intact one. That is what the guide told the operator to do, except that the member keeps its bodies. An intact
+file with a wrong outcome beside a damaged one would be a second fault, and the operator could not have told either. While the third is
+only away, both still wait for it.
+
+What is left: if both pass their checks, or both fail, nothing in the office says which is right. Going on with either could confirm a wrong
+outcome, so they stay stopped, and `two_replicas_that_differ_stop_and_keep_their_data_until_the_third_decides` holds them to that.
+
+**Test.** `a_damaged_replica_gives_way_to_an_intact_one_when_the_third_is_behind_the_log`, and on real processes
+`of_two_members_that_differ_the_damaged_one_gives_way_when_the_third_has_lost_its_disk`. The simulator's operator no longer breaks ties.
+
+**Cost.** One more field in a member's pulse.

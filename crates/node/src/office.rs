@@ -237,9 +237,10 @@ fn change_data(
     let _lock = folder.lock().context("stop the office first")?;
     let (identity, roster) = (folder.identity()?, folder.roster()?);
     let owner = Owner { network: roster.network(), office: office_id(identity.public(), &roster)? };
-    match change(&folder.data_path(), owner, &DiskKey::of(&identity)) {
+    let changed = change(&folder.data_path(), owner, &DiskKey::of(&identity));
+    match changed.and(folder.give_data_to_owner()) {
         Err(error) if matches!(error.downcast_ref(), Some(Error::WrongKey)) => Err(error.context(advice_on_wrong_key)),
-        changed => changed.and(folder.give_data_to_owner()),
+        changed => changed,
     }
 }
 

@@ -5,11 +5,13 @@
 //! | `store.db` | SQLite: outbox, inbox, ledgers and conversations, and no content |
 //! | `bodies` | Bodies, envelopes, keys and documents, overwritten with zeros once they are done with |
 //! | `commits` | The number of the last commit, which exposes a database that has lost its end |
+//! | `ballast` | Nothing. A plain office gives its room up when the disk is full |
 //!
 //! One thread owns the [`Store`] and changes it a [`Commit`] at a time. Others look through a [`Reader`].
 
 mod backup;
 mod bad_sectors;
+mod ballast;
 mod bodies;
 mod body_disk;
 mod cipher;
@@ -58,7 +60,7 @@ pub use body_disk::BodyDisk;
 pub use cipher::DiskKey;
 pub(crate) use cipher::{ValueKey, random};
 pub use commit::Commit;
-pub use disk::Disk;
+pub use disk::{Disk, Gauge};
 pub use documents::DocumentEdit;
 pub use error::{Error, Result};
 pub use filter::Filter;
@@ -138,6 +140,8 @@ pub struct Store {
     /// The padding of a commit is written after its sync, and later commits count only if it is on the disk. So after a
     /// sync that may have failed and dropped it, the log is written again before the next commit.
     is_log_in_doubt: bool,
+    /// `None` until it has looked.
+    has_ballast: Option<bool>,
 }
 
 impl Store {
@@ -173,6 +177,10 @@ impl Store {
 
     pub fn disk(&self) -> Result<Disk> {
         Ok(self.file.disk(self.totals.space)?)
+    }
+
+    pub fn gauge(&self) -> Gauge {
+        Gauge { bodies: self.file_of_bodies(), in_use: self.totals.space }
     }
 
     /// One thread encrypts and writes large commits' content, until more are added.

@@ -73,6 +73,13 @@ impl Space {
         std::mem::take(&mut self.just_freed).into_iter().for_each(|blocks| self.to_erase.insert(blocks));
     }
 
+    /// The unused blocks that hold only zeros.
+    pub fn erased(&self) -> RangeSet<u64> {
+        let mut erased = self.free.clone();
+        self.just_freed.iter().chain(self.to_erase.iter()).for_each(|blocks| erased.remove(blocks.clone()));
+        erased
+    }
+
     /// Past this offset the file holds only zeros, and can be cut off.
     pub fn end_of_content(&self) -> u64 {
         let unerased = [&self.just_freed, &self.to_erase].into_iter().filter_map(|set| Some(set.last()?.end));

@@ -1,5 +1,5 @@
-"""`restore` at a stopped member, while the others still run version 0.4 and so answer no survey of this one. It must not
-make a second office beside them. --control: they are stopped.
+"""`restore` at a stopped member, while the others still run version 0.4 and so answer no survey of this one. It must
+not make a second office beside them. --control: they are stopped.
 """
 
 from rig.group import Group

@@ -1,4 +1,3 @@
-# Expected to fail: one bulletin of 5 MiB takes
 """A bulletin of 5 MiB is queued for 20 offices that are off. Its sender then grows to three members.
 
 --control: the bulletin is sent after the growing.

@@ -1,4 +1,3 @@
-# Expected to fail: its draft is gone
 """An office is restored on a new machine from its backup and the four files that docs/operations.md says to keep. Its
 first start erases for good each scoped token's drafts that were last saved over 30 days ago, though no token was
 revoked.

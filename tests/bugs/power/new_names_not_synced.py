@@ -1,4 +1,3 @@
-# Expected to fail: gone after exit 0 and a power cut
 """`key new`, `init office`, `member add` and a root's first `network sign` report success before the folder that holds
 their new name is synced. A power cut that keeps only what was synced takes the key, the folder or the root's
 journal away. --control: the cut keeps all names, as the journal of ext4 would.

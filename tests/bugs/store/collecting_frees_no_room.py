@@ -1,4 +1,3 @@
-# Expected to fail: a send gets (507
 """Another program fills the disk. Staff collect 200 MiB, as docs/store.md says, and the office still refuses every
 send.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: at a recipient that is online
 """Another program fills an idle recipient's disk. Mail for it never reads `recipient_full`."""
 
 import collections

@@ -1,4 +1,3 @@
-# Expected to fail: collecting gives (507
 """Another program fills the disk to its last byte. The documented cure, collecting the inbox, then gets 507 itself."""
 
 import os

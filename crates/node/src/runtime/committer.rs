@@ -81,9 +81,15 @@ impl Committer {
     /// Fails only if the office's own command meets damage, since the office cannot go on without that command.
     fn run(&mut self, requests: &Receiver<Vec<Request>>) -> Result<()> {
         let is_clean = loop {
+            if self.signals.gauge.lock().replace(self.store.gauge()).is_none() {
+                self.upkeep.forget_inbox_room();
+            }
             self.driver.post(self.upkeep.new_inbox_room(&self.store).map(Event::InboxRoom));
             if let Some(is_clean) = self.receive(requests) {
                 break is_clean;
+            }
+            if let Err(error) = self.store.keep_room_for_database() {
+                tracing::debug!(%error, "cannot keep room for the database");
             }
             if !self.clients.is_empty() || self.commit_at.is_some_and(|at| at <= Instant::now()) {
                 self.commit_next()?;

@@ -15,6 +15,8 @@ use splitmesh_sharing::OsEntropy;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
+const LOOK_AT_DISK_EVERY: Time = Time::from_millis(10);
+
 pub struct Driver {
     office: Office,
     notices: Notices,
@@ -24,6 +26,9 @@ pub struct Driver {
     loader: Option<Loader>,
     workers: Option<Workers>,
     signals: Arc<Signals>,
+    /// As the office was last told.
+    inbox_room: u64,
+    look_at_disk_at: Time,
 }
 
 impl Driver {
@@ -36,7 +41,9 @@ impl Driver {
         workers: Option<Workers>,
         signals: Arc<Signals>,
     ) -> Self {
-        let driver = Self { office, notices, accountant, committer, loader, workers, signals };
+        let (inbox_room, look_at_disk_at) = (0, Time::ZERO);
+        let driver =
+            Self { office, notices, accountant, committer, loader, workers, signals, inbox_room, look_at_disk_at };
         driver.publish();
         driver
     }
@@ -52,6 +59,7 @@ impl Driver {
             trimmer.trim_if_due(links.now());
             let now = links.now();
             events.try_iter().for_each(|event| self.on_event(event, now));
+            self.notice_filled_disk(now);
             self.office.set_budget_spent(self.accountant.is_budget_spent());
             let due = self.office.advance(now);
             let has_news = self.hand_out_tasks(now);
@@ -74,13 +82,34 @@ impl Driver {
                 rest.tell(&mut self.office, now);
             }
             Event::Loaded(request, loaded) => self.office.on_loaded(now, &request, loaded),
-            Event::InboxRoom(bytes) => self.office.set_inbox_room(now, bytes),
+            Event::InboxRoom(bytes) => self.set_inbox_room(now, bytes),
             Event::Done(done) => self.office.on_done(now, done),
             Event::Call(call) => {
                 self.notices.drain(&mut self.office);
                 self.publish();
                 call(&mut self.office, &self.notices, now);
             }
+        }
+    }
+
+    fn set_inbox_room(&mut self, now: Time, bytes: u64) {
+        self.inbox_room = bytes;
+        self.office.set_inbox_room(now, bytes);
+    }
+
+    /// An idle committer does not see another program fill the disk. A delivery that then had no room would hold up every
+    /// answer to its sender, which would never hear why.
+    fn notice_filled_disk(&mut self, now: Time) {
+        if now < self.look_at_disk_at {
+            return;
+        }
+        self.look_at_disk_at = now + LOOK_AT_DISK_EVERY;
+        let gauge = self.signals.gauge.lock().clone();
+        let room = gauge.and_then(|gauge| gauge.measure().ok()).map(|disk| disk.inbox_room());
+        if let Some(room) = room.filter(|room| *room < self.inbox_room / 2) {
+            self.set_inbox_room(now, room);
+            self.signals.gauge.lock().take();
+            let _ = self.committer.send(Vec::new());
         }
     }
 

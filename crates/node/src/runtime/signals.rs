@@ -1,7 +1,7 @@
 //! What the driver and the committer tell the API without being asked.
 
 use super::request::{Answer, Failure};
-use crate::store::Error;
+use crate::store::{Error, Gauge};
 use parking_lot::Mutex;
 use splitmesh_group::Seat;
 use splitmesh_protocol::store::{Admission, Change, Refusal};
@@ -43,6 +43,8 @@ pub struct Signals {
     pub inbox_events: broadcast::Sender<Vec<Change>>,
     pub queue_freed: watch::Sender<()>,
     pub stall: watch::Sender<Option<Stall>>,
+    /// A plain office's. The driver takes it away to have the committer report the inbox's room afresh.
+    pub gauge: Mutex<Option<Gauge>>,
     /// Set if the process is to start again once it has stopped, and with a seat, as the first member of a group.
     pub restart: Mutex<Option<Option<Seat>>>,
     /// When and why the disk last made it refuse a message, unless one has been accepted since.
@@ -62,6 +64,7 @@ impl Signals {
             inbox_events: broadcast::Sender::new(COMMITS_KEPT),
             queue_freed: watch::Sender::new(()),
             stall: watch::Sender::new(None),
+            gauge: Mutex::default(),
             restart: Mutex::default(),
             disk_refusal: Mutex::default(),
             watched: Mutex::default(),

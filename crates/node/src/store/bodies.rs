@@ -382,6 +382,10 @@ impl Bodies {
         self.space.has_bytes_to_erase() || !self.freed_while_pinned.is_empty()
     }
 
+    pub fn give_back_if_needed(&mut self) -> io::Result<()> {
+        self.disk.give_back_if_needed(&self.space)
+    }
+
     /// Does one step of a round of erasing, and says whether the round has more.
     pub fn erase(&mut self) -> io::Result<bool> {
         // A little is left to the kernel or the next commit. A lot would hold that commit up.

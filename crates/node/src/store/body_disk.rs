@@ -1,11 +1,14 @@
-//! The file of bodies as mere bytes: how far it may grow, zeroing what is unused, and giving back its end.
+//! The file of bodies as mere bytes: how far it may grow, zeroing what is unused, and giving that back.
 
 use super::disk::{Disk, start_writing};
 use super::{bodies, database};
+use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
 use splitmesh_placement::{BLOCK, Space};
 use std::fs::File;
 use std::io::{self, IoSlice, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -19,12 +22,17 @@ pub struct BodyDisk {
     len: u64,
     /// The disk has been seen to have room for a file this long.
     allowed_len: u64,
+    /// Since it last gave back all that it could.
+    has_erased: bool,
+    has_holes: bool,
 }
 
 impl BodyDisk {
     pub fn open(dir: &Path) -> io::Result<Self> {
         let file = database::open_private(&dir.join(bodies::FILE))?;
-        Ok(Self { len: file.metadata()?.len(), file: file.into(), allowed_len: 0 })
+        let metadata = file.metadata()?;
+        let (len, has_holes) = (metadata.len(), metadata.blocks() * 512 < metadata.len());
+        Ok(Self { len, file: file.into(), allowed_len: 0, has_erased: false, has_holes })
     }
 
     pub fn file(&self) -> &Arc<File> {
@@ -86,12 +94,29 @@ impl BodyDisk {
     pub fn zero_some(&mut self, space: &mut Space) -> io::Result<bool> {
         let mut zeroed = 0;
         while let Some(step) = space.next_to_erase(ZEROS.len() as u64).filter(|_| zeroed < ERASE_STEP) {
-            let in_file = step.end.min(self.len).saturating_sub(step.start);
-            self.file.write_all_at(&ZEROS[..in_file as usize], step.start)?;
-            zeroed += in_file;
+            let in_file = step.start..step.end.min(self.len).max(step.start);
+            zeroed += in_file.end - in_file.start;
+            self.zero(in_file)?;
             space.note_erased(step);
         }
         Ok(zeroed >= ERASE_STEP)
+    }
+
+    /// Zeros in a hole would take disk again.
+    fn zero(&mut self, bytes: Range<u64>) -> io::Result<()> {
+        let zeros = &ZEROS[..(bytes.end - bytes.start) as usize];
+        self.has_erased = true;
+        if !self.has_holes {
+            return self.file.write_all_at(zeros, bytes.start);
+        }
+        let mut block = [0; BLOCK as usize];
+        for (offset, zeros) in bytes.step_by(block.len()).zip(zeros.chunks(block.len())) {
+            let block = &mut block[..zeros.len()];
+            if self.file.read_exact_at(block, offset).is_err() || block != zeros {
+                self.file.write_all_at(zeros, offset)?;
+            }
+        }
+        Ok(())
     }
 
     /// Says whether the round has more. If not, it gives back the end of the file as far as that has been zeroed.
@@ -108,6 +133,25 @@ impl BodyDisk {
             self.file.set_len(kept)?;
             self.len = kept;
         }
-        Ok(false)
+        self.give_back_if_needed(space).map(|()| false)
+    }
+
+    /// Makes holes of the unused blocks, if the database needs their room.
+    pub fn give_back_if_needed(&mut self, space: &Space) -> io::Result<()> {
+        if !self.has_erased || !self.measure(self.len)?.starves_database() {
+            return Ok(());
+        }
+        // A hole drops zeros that have yet to reach the disk.
+        self.file.sync_data()?;
+        self.has_holes = true;
+        for blocks in space.erased().iter().filter(|blocks| blocks.start < self.len) {
+            let (hole, end) = (FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, blocks.end.min(self.len));
+            match rustix::fs::fallocate(&self.file, hole, blocks.start, end - blocks.start) {
+                Err(Errno::OPNOTSUPP) => break,
+                punched => punched?,
+            }
+        }
+        self.has_erased = false;
+        Ok(())
     }
 }

@@ -20,7 +20,7 @@ pub const FILE: &str = "store.db";
 pub const LOG_INDEX_FILE: &str = "store.db-shm";
 pub const LOG_FILE: &str = "store.db-wal";
 const LOG_COPY_FILE: &str = "store.db-wal.new";
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 pub struct Schema {
     pub format: u32,

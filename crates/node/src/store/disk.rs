@@ -1,9 +1,11 @@
 //! Who may take the last of the disk. New messages stop first, then keys and deliveries, and the
 //! database last, so that an office full of its own messages can still get rid of them.
 
+use rustix::fs::{AtFlags, StatxFlags};
 use std::fs::File;
-use std::io::{self, Seek, SeekFrom};
+use std::io;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
 const LARGEST_RESERVE: u64 = 64 << 20;
 
@@ -16,11 +18,12 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub(super) fn measure(mut bodies: &File, in_use: u64) -> io::Result<Self> {
+    pub(super) fn measure(bodies: &File, in_use: u64) -> io::Result<Self> {
         let disk = rustix::fs::fstatvfs(bodies)?;
         // Once a file's times have been read, Linux stamps its next write afresh, and a sync may then write its inode too.
-        let len = bodies.seek(SeekFrom::End(0))?;
-        let unplaced = Self { free: 0, reusable: len.saturating_sub(in_use), reserve: 0 };
+        let file = rustix::fs::statx(bodies, "", AtFlags::EMPTY_PATH, StatxFlags::SIZE | StatxFlags::BLOCKS)?;
+        let without_holes = file.stx_size.min(file.stx_blocks * 512);
+        let unplaced = Self { free: 0, reusable: without_holes.saturating_sub(in_use), reserve: 0 };
         Ok(unplaced.on_volume(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize))
     }
 
@@ -52,9 +55,32 @@ impl Disk {
         self.reserve / 2
     }
 
+    /// Another program has taken what is kept for the database, which cannot use space inside the file of bodies.
+    pub(super) fn starves_database(self) -> bool {
+        self.free < self.reserve / 4
+    }
+
+    /// How much to hold back against that, if there is room for it.
+    pub(super) fn ballast(self) -> Option<u64> {
+        (self.free > self.reserve).then_some(self.reserve / 32)
+    }
+
     /// How much the file of bodies may grow.
     pub(super) fn room_for_bodies(self) -> u64 {
         self.free.saturating_sub(self.reserve / 2)
+    }
+}
+
+/// Lets another thread measure the disk, for the store as it was when this was made.
+#[derive(Clone)]
+pub struct Gauge {
+    pub(super) bodies: Arc<File>,
+    pub(super) in_use: u64,
+}
+
+impl Gauge {
+    pub fn measure(&self) -> io::Result<Disk> {
+        Disk::measure(&self.bodies, self.in_use)
     }
 }
 

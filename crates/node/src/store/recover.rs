@@ -109,7 +109,7 @@ impl Store {
         }
         rebuild::shred(&dir.join(FIRST_STORE_MARK))?;
         let db = db.with_durable_log(dir)?;
-        db.execute_batch(database::SECOND_INDEX_OF_KEYS)?;
+        upgrade::from_format_4(&db)?;
         let (file, pins) = match &role {
             Role::Plain { bodies, .. } => (bodies.file(db.cipher.clone()), bodies.pins()),
             Role::Replica { .. } => (BodyFile::open(dir, db.cipher.clone())?, Default::default()),
@@ -134,6 +134,7 @@ impl Store {
             checkpointed: totals.commits,
             doubt: None,
             is_log_in_doubt: false,
+            has_ballast: None,
         };
         Ok((store, stored))
     }

@@ -10,7 +10,7 @@ pub use released::schema as released_schema;
 use super::bodies::{self, StoredContent};
 use super::cipher::{DiskKey, unchecksummed};
 use super::commit_count::CommitCount;
-use super::database::{self, blob, for_each, scan};
+use super::database::{self, Database, blob, for_each, scan};
 use super::rebuild::{NewStore, rebuild};
 use super::rows::{Filed, InboxRow, LedgerRow, OutboxRow, Record, StoredKeying, Totals};
 use super::{Error, Result, keys};
@@ -60,6 +60,15 @@ pub fn connect(dir: &Path, owner: Owner, key: &DiskKey, epoch_state: EpochState)
         if format == 1 { copy.first_keys() } else { copy.history() }
     })?;
     database::connect(dir)
+}
+
+/// No row changes, but from here on rows and the members' log can hold what 0.4 would misread.
+pub fn from_format_4(db: &Database) -> Result<()> {
+    if database::format(db)? == 4 {
+        db.execute_batch(database::SECOND_INDEX_OF_KEYS)?;
+        db.pragma_update(None, "user_version", database::FORMAT)?;
+    }
+    Ok(())
 }
 
 impl Copy<'_> {

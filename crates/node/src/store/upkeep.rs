@@ -71,6 +71,11 @@ impl Upkeep {
         self.new_inbox_room_on(store.disk().ok()?, store)
     }
 
+    /// The next measurement is news, whatever it is.
+    pub fn forget_inbox_room(&mut self) {
+        self.inbox_room = RoomReporter::default();
+    }
+
     pub fn new_inbox_room_on(&mut self, disk: Disk, store: &Store) -> Option<u64> {
         self.inbox_room.report(disk.inbox_room(), &store.totals().header)
     }

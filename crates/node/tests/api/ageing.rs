@@ -31,7 +31,7 @@ fn a_bulletins_record_goes_once_the_history_has_forgotten_its_messages() {
 }
 
 #[test]
-fn a_draft_that_is_30_days_old_is_erased_only_if_its_token_is_revoked() {
+fn an_old_draft_is_erased_only_once_its_token_has_been_gone_for_30_days() {
     let network = Network::start(0);
     let (mut office, ids) = (network.office(0), ["a", "b"].map(|digit| digit.repeat(32)));
     let letter = json!({"to": [], "subject": "", "text": "private", "urgent": false, "bulletin": false, "files": []});
@@ -54,10 +54,21 @@ fn a_draft_that_is_30_days_old_is_erased_only_if_its_token_is_revoked() {
             stored["saved_at_ms"] = (stored["saved_at_ms"].as_u64().unwrap() - 30 * 86_400_000).into();
             (name, Some(stored.to_string().into()))
         };
-        let edits: Vec<_> = drafts(store).into_iter().map(backdate).collect();
+        let edits: Vec<_> =
+            drafts(store).into_iter().filter(|name| !name.starts_with("ownerless/")).map(backdate).collect();
         assert_eq!(edits.len(), 2);
         let mut commit = store.begin().unwrap();
         commit.edit_documents(&edits).unwrap();
+        commit.finish().unwrap();
+    });
+    let mark = format!("ownerless/{}", ids[1]);
+    let missed_at = |store: &splitmesh_node::store::Store| store.reader().unwrap().document(&mark).unwrap();
+    eventually("its token is missed", || office.with_store(&network, |store| missed_at(store)).is_some());
+    office.with_store(&network, |store| {
+        assert_eq!(drafts(store).len(), 3, "both drafts, and the mark");
+        let earlier = serde_json::from_slice::<u64>(&missed_at(store).unwrap()).unwrap() - 30 * 86_400_000;
+        let mut commit = store.begin().unwrap();
+        commit.edit_documents(&[(mark.clone(), Some(earlier.to_string().into()))]).unwrap();
         commit.finish().unwrap();
     });
     eventually("one is erased", || office.with_store(&network, |store| drafts(store).len()) == 1);

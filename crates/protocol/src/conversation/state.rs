@@ -72,8 +72,9 @@ pub(super) enum Announcement {
 }
 
 pub(crate) struct Conversation {
-    /// None while the peer is revoked.
+    /// None while the peer is revoked, or missing from a roster that is older than the store, as after a restore.
     pub(super) keys: Option<Keys>,
+    is_revoked: bool,
     pub(super) session: Session,
     pub(super) asking: Asking,
     pub(super) absence: Option<Box<Absence>>,
@@ -115,6 +116,7 @@ impl Conversation {
         let mut rng = fastrand::Rng::with_seed(seed);
         Self {
             keys,
+            is_revoked: false,
             session: Session::new(term),
             asking: Asking::default(),
             absence: None,
@@ -346,7 +348,8 @@ impl Conversation {
     pub fn activity(&self, now: Time, (id, priority): (MessageId, Priority), tuning: &OfficeTuning) -> Activity {
         Activity::Waiting(match () {
             _ if self.sender.is_sending(id, now, tuning) => return Activity::Sending,
-            _ if self.keys.is_none() => Reason::RecipientRevoked,
+            _ if self.is_revoked => Reason::RecipientRevoked,
+            _ if self.keys.is_none() => Reason::RecipientUnreachable,
             _ if self.asking.is_unreachable() && self.sender.is_refused_by_mailbox(priority) => Reason::MailboxFull,
             _ if self.asking.tries() > 0 && self.sender.has_no_room_to_deposit(priority) => Reason::DiskFull,
             _ if self.asking.tries() > 1 => Reason::RecipientUnreachable,
@@ -396,7 +399,8 @@ impl Conversation {
         } else {
             self.sender.suspend(self.session.count());
         }
-        if cx.links.roster().office(cx.peer).is_none_or(|office| office.revoked) {
+        self.is_revoked = cx.links.roster().office(cx.peer).is_some_and(|office| office.revoked);
+        if self.is_revoked {
             wake_at = wake_at.min(self.sender.on_recipient_revoked(cx));
         }
         wake_at = wake_at.min(self.send_parcels(cx, &mut needs)).min(self.receiver.silent_at(cx));

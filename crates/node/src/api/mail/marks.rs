@@ -32,6 +32,14 @@ impl Document for SentAgain {
     const PREFIX: &str = "sent-again/";
 }
 
+/// When the token that wrote a letter was first found to be gone.
+#[derive(Serialize, Deserialize)]
+pub struct Ownerless(pub u64);
+
+impl Document for Ownerless {
+    const PREFIX: &str = "ownerless/";
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Removed {
     pub at_ms: u64,

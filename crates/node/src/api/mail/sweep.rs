@@ -1,7 +1,7 @@
 //! Erases what is due: removed items, old sent copies, and the files and marks that nothing needs.
 
 use super::letter::{Dispatch, Document, FILE_PREFIX, KEEP_SENT_MS, Stored, now_ms};
-use super::marks::{Dismissed, Read, Removed, SentAgain, UNDO_MS};
+use super::marks::{Dismissed, Ownerless, Read, Removed, SentAgain, UNDO_MS};
 use super::received::Received;
 use super::state::Mail;
 use crate::api::Api;
@@ -10,7 +10,7 @@ use crate::api::types::Code;
 use crate::runtime::Handle;
 use crate::store::{DocumentEdit, InboxFilter};
 use splitmesh_protocol::MessageId;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +40,8 @@ struct Due {
     items: Vec<String>,
     messages: Vec<MessageId>,
     documents: Vec<DocumentEdit>,
+    /// These need free disk, and the rest does not.
+    new_marks: Vec<DocumentEdit>,
     /// The letters that are not all accepted.
     unfinished: Vec<String>,
     next_ms: u64,
@@ -61,6 +63,9 @@ async fn sweep(mail: &Arc<Mail>) -> Result<u64> {
         mail.write(due.documents).await?;
     }
     erase_unused_files(mail).await?;
+    if !due.new_marks.is_empty() {
+        mail.write(due.new_marks).await?;
+    }
     Ok(due.next_ms)
 }
 
@@ -93,13 +98,22 @@ fn find_due(api: &Api, office: &Handle) -> Result<Due> {
             due.unfinished.push(id.to_owned());
         }
     }
-    // Nobody can open a revoked token's drafts, or erase them.
+    // Nobody can open a revoked token's drafts, or erase them. But its file may only be missing, as after a restore.
+    let mut ownerless = each::<Ownerless>(office, &names).collect::<Result<BTreeMap<_, _>>>()?;
     for found in each::<Stored>(office, &names) {
         let (id, Stored { owner, saved_at_ms, .. }) = found?;
-        if saved_at_ms + KEEP_SENT_MS <= now && owner.is_some_and(|owner| api.tokens.is_revoked(&owner)) {
-            due.items.push(id.to_owned());
+        if !owner.is_some_and(|owner| api.tokens.is_revoked(&owner)) {
+            continue;
+        }
+        match ownerless.remove(id) {
+            None => due.new_marks.push(Ownerless(now).put(id)),
+            Some(Ownerless(since_ms)) if since_ms.max(saved_at_ms) + KEEP_SENT_MS <= now => {
+                due.items.push(id.to_owned())
+            }
+            Some(_) => {}
         }
     }
+    due.documents.extend(ownerless.into_keys().map(Ownerless::delete));
     for found in each::<Dismissed>(office, &names) {
         let (id, Dismissed(_, at_s)) = found?;
         due.documents.extend((at_s * 1000 + KEEP_SENT_MS <= now).then(|| Dismissed::delete(id)));
@@ -132,7 +146,8 @@ pub async fn erase(mail: &Arc<Mail>, items: Vec<String>, messages: Vec<MessageId
     if !messages.is_empty() {
         office.collect(messages).await?.map_err(|refusal| Error::refused(refusal, office))?;
     }
-    let deletions = [Stored::delete, Read::delete, Dismissed::delete, Removed::delete, SentAgain::delete];
+    let deletions =
+        [Stored::delete, Read::delete, Dismissed::delete, Removed::delete, SentAgain::delete, Ownerless::delete];
     mail.write(items.iter().flat_map(|id| deletions.map(|delete| delete(id))).collect()).await?;
     mail.tell_catalog(move |catalog, _| Ok(items.iter().try_for_each(|id| catalog.index.forget(id))?)).await
 }

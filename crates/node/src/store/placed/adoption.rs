@@ -15,7 +15,7 @@ use splitmesh_sharing::Envelope;
 use std::collections::BTreeMap;
 use std::{fmt, io};
 
-/// Rows looked at together. The messages among them that share a body go on sharing it.
+/// Rows looked at together, and then those that share a body with one of them.
 const PAGE_ROWS: usize = 512;
 /// A page ends early once it has this much.
 const PAGE_BYTES: usize = 4 << 20;
@@ -106,7 +106,10 @@ impl Reader {
         let (staging, shared) = (Staging::new(&self.db.cipher), BTreeMap::new());
         let mut adoption = Adoption { items: Vec::new(), staging, unreadable: None, next: None, is_lost, shared };
         let next = match page.0 {
-            0 => self.adopt_rows("ord", "AND queue IS NOT NULL", page, &mut adoption, Self::adopt_outgoing)?,
+            0 => match self.adopt_rows("ord", "AND queue IS NOT NULL", page, &mut adoption, Self::adopt_outgoing)? {
+                Some(next) => self.adopt_other_sharers(next, &mut adoption)?,
+                None => None,
+            },
             1 => self.adopt_rows("ord", "", page, &mut adoption, Self::adopt_incoming)?,
             _ => self.adopt_rows("name", "", page, &mut adoption, Self::adopt_document)?,
         };
@@ -154,6 +157,25 @@ impl Reader {
                 return Ok(Some(key));
             }
             adopt(self, self.db.cipher.unseal(&row, T::WHAT)?, adoption)?;
+        }
+        Ok(None)
+    }
+
+    /// A bulletin's messages follow each other, and each page that had some would store its body again. Their keys wait
+    /// for the next pass. Gives the row to go on from, if the table has more.
+    fn adopt_other_sharers(&self, mut from: i64, adoption: &mut Adoption) -> Result<Option<i64>> {
+        let sql = "SELECT row FROM sent WHERE ord >= ? AND queue IS NOT NULL ORDER BY ord LIMIT 1";
+        while let Some(row) = self.db.all::<OutboxRow>(sql, [from], OutboxRow::WHAT)?.pop() {
+            if row.message.has_content() {
+                let shared = row.shared_body.filter(|body| adoption.shared.contains_key(&body.bytes().start));
+                if shared.is_none() {
+                    return Ok(Some(from));
+                }
+                let envelope = self.bodies.read_envelope(row.message.id, row.content);
+                let read = envelope.map(|envelope| Content { envelope, body: Default::default() });
+                adoption.add_message(|routing| Item::Outgoing(row.message.id, routing), read, shared)?;
+            }
+            from = row.message.order as i64 + 1;
         }
         Ok(None)
     }

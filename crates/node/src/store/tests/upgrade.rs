@@ -186,6 +186,7 @@ fn a_released_store_opens_whole_is_packed_and_expires() {
     for fixture in FIXTURES.into_iter().chain(ENCRYPTED) {
         let dir = fixture.store();
         let (mut store, stored) = fixture.open(&dir).unwrap();
+        assert_eq!(database::format(&store.db).unwrap(), database::FORMAT);
         // Format 3 can tell that it has been copied.
         assert_eq!(stored.header.epoch_state, if fixture.is_encrypted() { EpochState::Old } else { EpochState::First });
         fixture.assert_is_whole(&mut store, &stored);

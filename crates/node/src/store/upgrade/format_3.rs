@@ -92,7 +92,7 @@ impl From<Contact> for store::Contact {
     }
 }
 
-/// Does nothing to a later format. With `dir`, a database that has lost its end is refused first.
+/// To format 4, and does nothing to a later one. With `dir`, a database that has lost its end is refused first.
 pub fn upgrade(db: &Database, dir: Option<&Path>) -> Result<()> {
     if database::format(db)? != 3 {
         return Ok(());
@@ -122,7 +122,7 @@ pub fn upgrade(db: &Database, dir: Option<&Path>) -> Result<()> {
         rows::Totals { header, commits, owner, file, running_time, records: records + watermarks, documents, space };
     db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
     db.execute_batch(database::CATALOG_TABLE)?;
-    db.pragma_update(None, "user_version", database::FORMAT)?;
+    db.pragma_update(None, "user_version", 4)?;
     Ok(db.execute_batch("RELEASE upgrade")?)
 }
 

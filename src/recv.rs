@@ -86,14 +86,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return discard(&client, id);
     }
     let mut reader = Reader::open(client, &args)?;
-    let mut damage_met = None;
+    let (mut damage_met, mut damaged) = (None, BTreeSet::new());
     loop {
         let patient = args.follow || (args.wait && reader.taken == 0);
         let mut may_heal = || damage_met.get_or_insert_with(Instant::now).elapsed() < HEALING;
         match reader.round(patient) {
             Ok(0) if reader.scan.damaged().count() > 0 && (patient || may_heal()) => std::thread::sleep(PAUSE),
             // The office has waited for it, and will now list it as damaged.
-            Err(error) if client::code_of(&error) == Some(Code::Corrupt) && (patient || may_heal()) => {
+            Err(error)
+                if client::code_of(&error) == Some(Code::Corrupt)
+                    && (damaged.insert(error.to_string()) || patient || may_heal()) =>
+            {
                 std::thread::sleep(PAUSE);
             }
             Ok(0) if !patient => break,

@@ -1,15 +1,23 @@
 //! Loopback ports that stay free while their node is down.
 //!
 //! The kernel would hand a port that it chose to some outgoing connection, as soon as the node died. So ports come
-//! from below its range, in blocks, and a network claims a block against other networks by listening on its first port.
+//! from outside its range, in blocks, and a network claims a block against other networks by listening on its first port.
 
 use anyhow::{Context, Result, bail};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
 const FIRST_PORT: u16 = 10_240;
 const BLOCK_LEN: u16 = 128;
-/// Linux picks ports from 32,768 up, and other systems from higher still.
-const BLOCKS: u16 = (32_768 - FIRST_PORT) / BLOCK_LEN;
+const KERNELS_RANGE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+
+/// The first port of each block that the kernel leaves alone.
+fn blocks() -> Result<Vec<u16>> {
+    let range = std::fs::read_to_string(KERNELS_RANGE).with_context(|| format!("cannot read {KERNELS_RANGE}"))?;
+    let ends = range.split_whitespace().map(str::parse).collect::<Result<Vec<u16>, _>>()?;
+    let [low, high] = ends[..] else { bail!("{KERNELS_RANGE} is not two numbers") };
+    let all = (FIRST_PORT..=u16::MAX - BLOCK_LEN).step_by(BLOCK_LEN.into());
+    Ok(all.filter(|first| first + BLOCK_LEN <= low || *first > high).collect())
+}
 
 /// Blocks that are this network's until it is dropped.
 #[derive(Default)]
@@ -26,8 +34,10 @@ impl Claim {
     pub fn fresh(count: usize) -> Result<(Self, Vec<SocketAddr>)> {
         let (mut claim, mut free) = (Self::default(), Vec::new());
         // A random start keeps clear of most networks that are stopped for now.
-        let start = getrandom::u32()? as u16 % BLOCKS;
-        for first in (0..BLOCKS).map(|step| FIRST_PORT + (start + step) % BLOCKS * BLOCK_LEN) {
+        let mut blocks = blocks()?;
+        let start = getrandom::u32()? as usize % blocks.len().max(1);
+        blocks.rotate_left(start);
+        for first in blocks {
             let Ok(guard) = TcpListener::bind(loopback(first)) else { continue };
             claim.guards.push(guard);
             let block = (first + 1..first + BLOCK_LEN).map(loopback);
@@ -36,7 +46,10 @@ impl Claim {
                 return Ok((claim, free));
             }
         }
-        bail!("only {} of the {count} loopback ports that this network needs are free", free.len())
+        bail!(
+            "only {} of the {count} loopback ports that this network needs are free and outside {KERNELS_RANGE}",
+            free.len()
+        )
     }
 
     /// Claims the blocks that an earlier run had.

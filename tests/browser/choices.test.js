@@ -5,6 +5,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { beforeEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { network, open, setUp } from "./browser.js";
 import { call, deliver, emptyInbox, splitmesh, until } from "./network.js";
 
@@ -204,4 +205,30 @@ test("a text too long to be saved as its tab closes is saved at once", async () 
   await tab.page.evaluate("window.setTimeout = () => 0; 0");
   await tab.text.fill("word ".repeat(16_000));
   await until(async () => (await items(owner)).length === 1);
+});
+
+test("a letter that is not all sent can be cancelled, and only then removed", async () => {
+  const token = splitmesh(sender(), ["token", "create", "cramped", "--can", "send,read", "--outbox-mb", "10"]);
+  const tab = await open(sender(), { token });
+  await network.restart(recipient(), async () => {
+    await tab.write({ to: ["office-2"], subject: "Too much", text: "The list." });
+    await tab.attach(film(16 * MIB));
+    await tab.press("Send");
+    await tab.sees("Too many messages are waiting");
+    await tab.read("Too much");
+    await tab.sees("Not all sent", tab.reader);
+    assert.equal(await tab.reader.getByRole("button", { name: "Remove" }).count(), 0);
+    await tab.press("Cancel sending");
+    await tab.press("Remove");
+    await tab.sees("You can put it back");
+  });
+});
+
+test("a file is saved though the office takes long to check it", async () => {
+  const bytes = randomBytes(9 * MIB);
+  splitmesh(sender(), ["send", "--to", "office-2", "--filename", "survey.zip", "--wait"], bytes);
+  const tab = await open(recipient());
+  await tab.read("survey.zip");
+  tab.proxy.rule = (request) => sleep(request.includes("check_only") ? 11_000 : 0, /** @type {const} */ ("pass"));
+  assert.ok((await tab.saved(() => tab.press("Save survey.zip"), bytes.length)).bytes.equals(bytes));
 });

@@ -13,7 +13,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 export const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 60_000);
 /** Debian's libfaketime, for an office's wall clock alone. */
 export const FAKE_TIME = { LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1", FAKETIME_DONT_FAKE_MONOTONIC: "1" };
-const binary = process.env.SPLITMESH ?? "target/debug/splitmesh";
+export const binary = process.env.SPLITMESH ?? "target/debug/splitmesh";
 
 /**
  * Waits until `probe` gives something truthy, and returns that.

@@ -1,4 +1,3 @@
-# Expected to fail: with memory_mb = 40
 """100 clients each ask POST /v1/inbox/bodies for 30,000 ids and read slowly. Control: 100 ids each."""
 
 import http.client

@@ -1,4 +1,3 @@
-# Expected to fail: one flipped bit, and no item of
 """One bit flips in a Removed mark (with --draft: in a draft's file). The whole page (or all of Drafts) then fails,
 also after a restart.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: after the file was left out
 """A file that is too large for the disk is attached to a draft, and left out again. Its chunks stay, so the office
 takes no mail until the next hourly sweep. Control: the draft is erased.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: the office has the whole file
 """The page is opened while one piece of a letter's file is damaged. It is fetched again, but the page never joins it
 to its letter: the file cannot be saved, and the letter says that the rest is on its way. Control: the page is
 opened after the healing.

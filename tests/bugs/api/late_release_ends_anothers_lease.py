@@ -1,4 +1,3 @@
-# Expected to fail: and worker three got
 """A slow worker's lease lapses and a second worker claims the message. The first shuts down and releases, as
 docs/api.md says. A third worker now gets it while the second's lease has an hour to run. Control: the first does
 not release.

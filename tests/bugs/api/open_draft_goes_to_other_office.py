@@ -1,4 +1,3 @@
-# Expected to fail: the office that was chosen got nothing
 """A draft is reopened, its recipient is renamed, and the writer types on. The draft no longer follows that office, and
 goes to the one that has taken over its name (with --no-heir: to nobody). Control: the renames come before the draft
 is reopened.

@@ -1,4 +1,3 @@
-# Expected to fail: aborted requests
 """Save on the page never ends for a sound file of 160 MiB on a disk that reads 12 MB/s (with --damaged: for a small
 damaged file whose sender is off), and until a reload nothing can be erased. Control: the disk is quick, or the file
 sound.

@@ -1,4 +1,3 @@
-# Expected to fail: it could not be cancelled
 """A letter that reads "Not all sent" has parts waiting in the outbox. The page offers no Cancel, but Remove and Erase,
 and those parts are delivered afterwards. Control: there is room for the whole letter.
 """

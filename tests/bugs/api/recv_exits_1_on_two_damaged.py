@@ -1,4 +1,3 @@
-# Expected to fail: recv exits 1
 """Two messages are damaged while their sender is off, and a sound one from another office is behind them. `recv` exits
 1 and gives nothing. Control: only one is damaged.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: after its revocation had returned
 """A member that is cut off goes on serving a download after `token revoke` has returned, though it answers 503 to all
 else. Control: it is not cut off.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: a search for bukavu finds none
 """While the page is open, an office is renamed. Its mail is listed under the new name, which search does not find.
 Control: the page is first opened after the rename.
 """

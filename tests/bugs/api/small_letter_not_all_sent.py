@@ -1,4 +1,3 @@
-# Expected to fail at times: reads 'Not all sent'
 """Short letters are sent until the disk is full. The last reads "Not all sent", and is neither a draft nor accepted in
 the page's eyes, yet all of it is delivered. Control: the disk has room.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: cannot start again
 """The kernel's range of local ports starts below 32768. While an office from `up` is down, outgoing connections are
 made.
 

@@ -28,20 +28,30 @@ const QUICK_SEND: Duration = Duration::from_millis(40);
 pub async fn listed(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<impl IntoResponse> {
     let limit = query.limit;
     let (inbox, after) = Inbox::open(api.0.clone(), &access, query).await?;
-    let rows = Some(Walk::new(Rows(inbox), after, limit));
+    let rows = Rest::Listed(Walk::new(Rows(inbox), after, limit).into());
     respond(Batches { api: api.0, rows, unread: VecDeque::new(), is_vouched_for: false, most_bytes: LEAST_BATCH_BYTES })
         .await
 }
 
 /// In the order of the ids, without those that are not in the inbox.
 pub async fn named(api: App, access: Access, body: Body) -> Result<impl IntoResponse> {
-    let mut unread = VecDeque::new();
+    let (mut unread, mut orders) = (VecDeque::new(), VecDeque::new());
     for id in params::ids(&api, body).await? {
         inbox::check_addressed_here(&api, id)?;
-        unread.extend(inbox::opened(&api, &access, id)?);
+        match inbox::opened(&api, &access, id)? {
+            Some(row) if unread.len() < BATCH_MESSAGES => unread.push_back(row),
+            row => orders.extend(row.map(|row| row.message.order)),
+        }
     }
     peers::vouch(&api).await?;
-    respond(Batches { api: api.0, rows: None, unread, is_vouched_for: true, most_bytes: LEAST_BATCH_BYTES }).await
+    respond(Batches {
+        api: api.0,
+        rows: Rest::Named(orders),
+        unread,
+        is_vouched_for: true,
+        most_bytes: LEAST_BATCH_BYTES,
+    })
+    .await
 }
 
 /// The answer ends before a message that cannot be read, so that no cursor passes it.
@@ -82,6 +92,30 @@ impl Source for Rows {
     }
 }
 
+/// The rows that come after those at hand.
+enum Rest {
+    Listed(Box<Walk<Rows>>),
+    /// By inbox order, since a slow client must not keep all the rows in memory.
+    Named(VecDeque<u64>),
+}
+
+impl Rest {
+    async fn next(&mut self, api: &Api) -> Result<Option<InboxRow>> {
+        let orders = match self {
+            Self::Listed(rows) => return rows.next().await,
+            Self::Named(orders) => orders,
+        };
+        while let Some(order) = orders.pop_front() {
+            let filter = store::InboxFilter { after: order.checked_sub(1), ..Default::default() };
+            if let Some(row) = api.office.reader().list_inbox(filter, 1)?.pop().filter(|row| row.message.order == order)
+            {
+                return Ok(Some(row));
+            }
+        }
+        Ok(None)
+    }
+}
+
 enum Batch {
     Read(Loaded),
     /// The next message cannot be read now.
@@ -91,8 +125,7 @@ enum Batch {
 
 struct Batches {
     api: Arc<Api>,
-    /// `None` if `unread` began with them all.
-    rows: Option<Walk<Rows>>,
+    rows: Rest,
     unread: VecDeque<InboxRow>,
     /// A majority has matched what `unread` was read from. On a busy member that takes a commit's time, which must
     /// not be spent on every megabyte.
@@ -152,9 +185,8 @@ impl Batches {
     }
 
     async fn read_more_rows(&mut self) -> Result<()> {
-        let Some(rows) = &mut self.rows else { return Ok(()) };
         for _ in 0..BATCH_MESSAGES {
-            let Some(row) = rows.next().await? else { break };
+            let Some(row) = self.rows.next(&self.api).await? else { break };
             self.unread.push_back(row);
             self.is_vouched_for = false;
         }

@@ -166,8 +166,24 @@ async fn hand_out(api: &Arc<Api>, takes: Vec<Take>, lease: Duration) -> Result<V
     Ok(entries)
 }
 
-/// Ends the lease that holds each of the messages, if one does. Its other messages are free again too.
-pub async fn release(api: App, access: Access, body: Body) -> Result<StatusCode> {
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReleaseQuery {
+    /// As the claim gave it for the first message. It tells that claim from a later one.
+    attempts: Option<u32>,
+}
+
+impl ReleaseQuery {
+    /// A worker whose lease has lapsed must not end the next worker's.
+    fn is_from_holder(&self, access: &Access, lease: &Lease, first: u64) -> bool {
+        let is_same_claim = |attempts| attempts == queues::attempts_of(&lease.attempts, first);
+        access.owner().is_none_or(|owner| lease.holder.as_deref() == Some(owner))
+            && self.attempts.map_or(first > lease.lapsed_through, is_same_claim)
+    }
+}
+
+/// Ends the caller's lease on each of the messages, if it has one. Its other messages are free again too.
+pub async fn release(api: App, access: Access, Query(query): Query<ReleaseQuery>, body: Body) -> Result<StatusCode> {
     let mut first_named = BTreeMap::new();
     for id in params::ids(&api, body).await? {
         inbox::check_addressed_here(&api, id)?;
@@ -182,6 +198,7 @@ pub async fn release(api: App, access: Access, body: Body) -> Result<StatusCode>
         let end = |(queue, first): (&InboxQueue, &u64)| {
             let lease =
                 index.queues.lease(queue).filter(|it| *first <= it.last && leases::is_running(&api, it, now))?;
+            query.is_from_holder(&access, lease, *first).then_some(())?;
             Some(Change::new(queue, Some(lease), Lease { version, until: None, holder: None, ..lease.clone() }))
         };
         first_named.iter().filter_map(end).collect()

@@ -116,8 +116,11 @@ pub async fn read(api: App, access: Access, Id(id): Id, Query(query): Query<Read
     if query.check_only {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
+    // Read before the answer begins, so that damage gets a status of its own.
+    let first = inbox::load_present(&api, ids[0]).await?;
     let body = download::respond(|mut download| async move {
-        for id in ids {
+        download.send(first, &api.downloads).await?;
+        for &id in &ids[1..] {
             download.send(inbox::load_present(&api, id).await?, &api.downloads).await?;
         }
         download.flush().await

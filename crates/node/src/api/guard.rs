@@ -15,9 +15,11 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::future::{Either, select};
 use hyper::body::{Frame, SizeHint};
+use splitmesh_group::{Phase, Status};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
+use tokio::sync::watch;
 
 pub const RECHECK_EVERY: Duration = Duration::from_secs(1);
 
@@ -77,14 +79,16 @@ async fn serve(
     if access.name().is_none() {
         return run(request).await;
     }
-    let guarded = |body| Body::new(Guarded { body, access: access.clone() });
-    let answer = CALLER.scope(Some(access.clone()), run(request.map(guarded)));
+    // A member that has lost the others would not hear of a revocation.
+    let group = api.office.group().filter(|_| matches!(need, Need::Latest)).map(|group| group.status().clone());
+    let guarded = |body, group| Body::new(Guarded { body, access: access.clone(), group });
+    let answer = CALLER.scope(Some(access.clone()), run(request.map(|body| guarded(body, None))));
     match select(pin!(answer), pin!(revocation(&access))).await {
         Either::Left((response, _)) => {
             let response = access.confirm().and(response)?;
             // An error or an `accepted` holds no mail, and breaking it off would leave its client with no answer.
             let may_hold_mail = response.status().is_success() && response.status() != StatusCode::ACCEPTED;
-            Ok(if may_hold_mail { response.map(guarded) } else { response })
+            Ok(if may_hold_mail { response.map(|body| guarded(body, group)) } else { response })
         }
         Either::Right((revoked, _)) => Err(revoked),
     }
@@ -99,10 +103,11 @@ async fn revocation(access: &Access) -> Error {
     }
 }
 
-/// A body that breaks off once its token is revoked.
+/// A body that breaks off once its token is revoked, or may have been.
 struct Guarded {
     body: Body,
     access: Access,
+    group: Option<watch::Receiver<Status>>,
 }
 
 impl HttpBody for Guarded {
@@ -115,6 +120,9 @@ impl HttpBody for Guarded {
     ) -> Poll<Option<std::result::Result<Frame<Bytes>, axum::Error>>> {
         // The check follows the read, so nothing that was stored after the revocation gets out.
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        if frame.is_some() && self.group.as_ref().is_some_and(|group| !matches!(group.borrow().phase, Phase::Serving)) {
+            return Poll::Ready(Some(Err(axum::Error::new("this member no longer serves"))));
+        }
         Poll::Ready(self.access.confirm().map_or_else(|revoked| Some(Err(axum::Error::new(revoked))), |()| frame))
     }
 

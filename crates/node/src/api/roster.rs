@@ -23,6 +23,7 @@ pub fn operator_name(roster: &Roster, id: OperatorId) -> String {
 pub async fn offices(api: App) -> impl IntoResponse {
     #[derive(Serialize)]
     struct Office<'a> {
+        id: splitmesh_roster::OfficeId,
         name: &'a str,
         site: &'a str,
         revoked: bool,
@@ -34,8 +35,12 @@ pub async fn offices(api: App) -> impl IntoResponse {
     }
 
     let roster = api.office.roster();
-    let offices =
-        roster.offices().map(|(_, entry)| Office { name: &entry.name, site: &entry.card.site, revoked: entry.revoked });
+    let offices = roster.offices().map(|(id, entry)| Office {
+        id,
+        name: &entry.name,
+        site: &entry.card.site,
+        revoked: entry.revoked,
+    });
     Json(Offices { offices: offices.collect() }).into_response()
 }
 

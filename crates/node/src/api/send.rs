@@ -178,16 +178,12 @@ fn part_key(access: &Access, headers: &HeaderMap, batch_key: Option<&[u8]>, inde
     }
 }
 
-/// All that can be checked before the body is read.
-pub fn blank_draft(api: &Api, access: &Access, options: Options) -> Result<Draft> {
-    blank_draft_for(recipient(api, &options)?, access, options)
-}
-
 fn recipient(api: &Api, options: &Options) -> Result<OfficeId> {
     let name = options.to.as_ref().ok_or_else(|| Error::bad_request("name the recipient, as in `?to=NAME`"))?;
     params::office(api, name)
 }
 
+/// All that can be checked before the body is read.
 pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Result<Draft> {
     if options.site.is_some() {
         return Err(Error::bad_request("only a bulletin goes to a `site`: see /v1/bulletins"));

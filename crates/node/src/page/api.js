@@ -6,16 +6,16 @@ import { Outage, request } from "./connection.js";
  * @typedef {{
  *   office: string, can: string[], channels: string[] | null, can_send: boolean, why_not: string | null
  * }} Access
- * @typedef {{ name: string, site: string, revoked: boolean }} Office
+ * @typedef {{ id: number, name: string, site: string, revoked: boolean }} Office
  * @typedef {{ operator: string, shares: number }} OperatorShares
  * @typedef {{ z: number, k: number, worst_coalition: number, by_operator: OperatorShares[] }} Exposure
  * @typedef {{
  *   to: string[], state: string, reason: string | null, maybe_delivered: boolean, bytes_arrived: number,
- *   parts_arrived: number[], sent_again: boolean
+ *   parts_arrived: number[], sent_again: boolean, pending: boolean
  * }} Delivery
  * @typedef {{ id: string, name: string | null, type: string | null, bytes: number }} FileEntry
  * @typedef {FileEntry & { whole: boolean, bytes_here: number, pieces: string[], check: string | null }} Attachment
- * @typedef {Office & {
+ * @typedef {Omit<Office, "id"> & {
  *   last_contact: string | null, version: string | null, undelivered: number | null, uncollected: number | null,
  *   disk_free_bytes: number | null,
  *   trouble: "never_heard" | "silent" | "disk_full" | "disk_failing" | "no_safe_plan" | "budget_spent" | null
@@ -28,7 +28,7 @@ import { Outage, request } from "./connection.js";
  *   sent_at_ms: number | null, erased_at_ms: number | null, unread: boolean, failed: boolean, removed: boolean,
  *   incomplete: boolean, damaged: boolean, maybe_repeated: boolean, sender_revoked: boolean, deliveries: Delivery[],
  *   version: Version | null, replaces: string | null, bulletin: boolean, office_count: number,
- *   exposure: Exposure | null, parts: number, parts_here: number, level: number
+ *   exposure: Exposure | null, parts: number, parts_here: number, level: number, office_ids: Record<string, number>
  * }} Item In a list, `text` and `offices` are cut short.
  * @typedef {Pick<Item, "id" | "kind" | "version" | "level" | "removed">} Seen An item as the user saw it.
  * @typedef {{
@@ -37,8 +37,8 @@ import { Outage, request } from "./connection.js";
  * }} Listing
  * @typedef {{
  *   to: string[], subject: string, text: string, channel: string | null, urgent: boolean, files: FileEntry[],
- *   bulletin: boolean, replaces: string | null
- * }} Letter
+ *   bulletin: boolean, replaces: string | null, recipients?: Record<string, number>
+ * }} Letter Its `recipients` say which office each name meant when it was chosen.
  */
 
 export const MAX_FILES = 100;
@@ -121,7 +121,11 @@ export function erase(item) {
  * @param {{ letter: Letter, version: Version, based_on: Version | null }} draft
  */
 export function saveDraft({ id, token }, draft, keepalive = false) {
-  return request(`mail/${id}`, { method: "PUT", body: json(draft), keepalive }, token);
+  return request(
+    `mail/${id}`,
+    { method: "PUT", body: json({ ...draft, recipients: draft.letter.recipients }), keepalive },
+    token,
+  );
 }
 
 /**

@@ -57,9 +57,9 @@ function byteLength(field) {
 }
 
 /** @param {Item} item */
-function letterOf({ offices, subject, text, channel, urgent, bulletin, files, replaces }) {
+function letterOf({ offices, office_ids, subject, text, channel, urgent, bulletin, files, replaces }) {
   const entries = files.map(({ id, name, type, bytes }) => ({ id, name, type, bytes }));
-  return { to: offices, subject, text, channel, urgent, bulletin, files: entries, replaces };
+  return { to: offices, recipients: office_ids, subject, text, channel, urgent, bulletin, files: entries, replaces };
 }
 
 /** @param {Draft} next */
@@ -108,7 +108,13 @@ function prefixed(prefix, { subject }) {
 
 /** @param {Item} item */
 export function reply(item) {
-  write({ to: item.offices, subject: prefixed("Re:", item), text: quotation(item), channel: item.channel });
+  write({
+    to: item.offices,
+    recipients: item.office_ids,
+    subject: prefixed("Re:", item),
+    text: quotation(item),
+    channel: item.channel,
+  });
 }
 
 /** @param {Item} item */

@@ -18,7 +18,8 @@ export class Refusal extends Error {
   }
 }
 
-/** @typedef {{ method?: string, body?: Blob, keepalive?: boolean, onBytes?: (count: number) => void }} Options */
+/** @typedef {{ method?: string, body?: Blob, keepalive?: boolean, busyMs?: number, onBytes?: (count: number) => void }} Options
+ * `busyMs` is how long the office may rightly work before it answers. */
 
 /** The token that the listener has proved that it knows, since the last failed request. */
 let proven = "";
@@ -45,9 +46,9 @@ export function wasLinkScoped() {
  * @param {string} url
  * @param {Options & { headers?: Record<string, string> }} options
  */
-async function exchange(url, { onBytes, ...options }) {
+async function exchange(url, { onBytes, busyMs = 0, ...options }) {
   const silence = new AbortController();
-  let timer = setTimeout(() => silence.abort(), SILENCE_MS + (options.body?.size ?? 0) / SLOWEST_BYTES_PER_MS);
+  let timer = setTimeout(() => silence.abort(), SILENCE_MS + busyMs + (options.body?.size ?? 0) / SLOWEST_BYTES_PER_MS);
   try {
     const response = await fetch(url, { ...options, signal: silence.signal, cache: "no-store" });
     const reader = response.body?.getReader();

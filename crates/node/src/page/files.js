@@ -8,6 +8,10 @@ import { announce, dismiss, explain, notify } from "./notices.js";
 
 /** Chromium holds only so much in blobs, so a larger file goes straight to disk. Firefox puts blobs on disk itself. */
 const LARGEST_HELD = 256 * 2 ** 20;
+/** The office waits a while for a damaged piece to be fetched again. */
+const HEALING_MS = 20_000;
+/** It reads a whole file to check it, from a disk that may be this slow. */
+const CHECKED_BYTES_PER_MS = 1000;
 
 /** The files being fetched, by their first piece. @type {Set<string | undefined>} */
 const underWay = new Set();
@@ -35,11 +39,13 @@ async function fetchInto(file, sink) {
   notify(topic, "working", text, bar);
   try {
     const { check } = file;
-    if (check) await persist(() => request(check));
+    if (check) await persist(() => request(check, { busyMs: HEALING_MS + file.bytes / CHECKED_BYTES_PER_MS }));
     for (const path of file.pieces) {
       const before = bar.value;
       await writer.write(
-        await persist(() => ((bar.value = before), request(path, { onBytes: (n) => (bar.value += n) }))),
+        await persist(
+          () => ((bar.value = before), request(path, { busyMs: HEALING_MS, onBytes: (n) => (bar.value += n) })),
+        ),
       );
     }
     await writer.close();

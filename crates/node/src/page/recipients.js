@@ -1,7 +1,7 @@
 // The To box: finds offices by name or place, and never guesses between two.
 
 /** @import { Office } from "./api.js" */
-/** @typedef {{ to: string[], bulletin: boolean }} Choice */
+/** @typedef {{ to: string[], bulletin: boolean, recipients?: Record<string, number> }} Choice */
 /** @typedef {Choice & { label: string, hint: string, folded: string }} Option */
 import { button, byId, el, redraw, say } from "./dom.js";
 import { count, fold, words } from "./language.js";
@@ -30,8 +30,9 @@ export function setOffices(all, ownName) {
   const order = new Intl.Collator(undefined, { numeric: true });
   offices = all
     .filter(({ name, revoked }) => name !== ownName && !revoked)
-    .map(({ name, site }) => ({
+    .map(({ id, name, site }) => ({
       to: [name],
+      recipients: { [name]: id },
       bulletin: false,
       label: name,
       hint: site,
@@ -45,8 +46,8 @@ export function setOffices(all, ownName) {
  * @param {Choice} choice
  * @param {(choice: Choice) => void} listener
  */
-export function setRecipients({ to, bulletin }, listener) {
-  [chosen, onChange, input.value, active, isOpen] = [{ to, bulletin }, listener, "", -1, false];
+export function setRecipients({ to, bulletin, recipients }, listener) {
+  [chosen, onChange, input.value, active, isOpen] = [{ to, bulletin, recipients }, listener, "", -1, false];
   drawRecipients();
 }
 
@@ -79,8 +80,10 @@ function groups() {
   return matching(named)
     .slice(0, MOST_GROUPS)
     .map((group) => {
-      const to = offices.filter(({ hint }) => !group.hint || hint === group.hint).map(({ label }) => label);
-      return { ...group, to, hint: words.bulletinTo(count(to.length)) };
+      const all = offices.filter(({ hint }) => !group.hint || hint === group.hint);
+      const to = all.map(({ label }) => label);
+      const recipients = Object.fromEntries(all.flatMap((each) => Object.entries(each.recipients ?? {})));
+      return { ...group, to, recipients, hint: words.bulletinTo(count(to.length)) };
     })
     .filter(({ to }) => to.length > 1);
 }
@@ -91,13 +94,13 @@ function shownOptions() {
 
 /** @param {Choice} choice */
 function choose(choice) {
-  setRecipients(choice, onChange);
+  setRecipients({ ...choice, recipients: { ...chosen.recipients, ...choice.recipients } }, onChange);
   onChange(chosen);
 }
 
 /** @param {Option} option */
-function add({ to, bulletin }) {
-  choose({ to: [...new Set([...chosen.to, ...to])], bulletin: bulletin || chosen.bulletin });
+function add({ to, bulletin, recipients }) {
+  choose({ to: [...new Set([...chosen.to, ...to])], bulletin: bulletin || chosen.bulletin, recipients });
 }
 
 /** The one office whose whole name has been typed. */

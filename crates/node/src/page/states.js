@@ -36,8 +36,8 @@ function outcome({ state, reason, maybe_delivered, parts_arrived }) {
  * Removing such a letter would not stop it, and would hide its failure.
  * @param {Delivery} delivery
  */
-export function isUnderWay({ state }) {
-  return ["accepting", "waiting", "sending", "held"].includes(state);
+export function isUnderWay({ state, pending }) {
+  return pending || state === "accepting";
 }
 
 /** @param {Delivery} delivery */

@@ -7,7 +7,11 @@ use splitmesh_node::api::Right;
 const ID: &str = "0123456789abcdef0123456789abcdef";
 
 fn save(office: &Office, files: Value) -> Value {
-    let version = json!({"editor": "a", "count": 1});
+    save_as(office, 1, files)
+}
+
+fn save_as(office: &Office, count: u64, files: Value) -> Value {
+    let version = json!({"editor": "a", "count": count});
     let letter =
         json!({"to": ["office-1"], "subject": "", "text": "x", "urgent": false, "bulletin": false, "files": files});
     office.page_call("PUT", &format!("/v1/mail/{ID}"), &json!({"letter": letter, "version": version}));
@@ -84,4 +88,27 @@ fn undo_from_many_tabs_at_once_finds_the_message_each_time() {
         mark(true);
         std::thread::scope(|tabs| (0..4).for_each(|_| drop(tabs.spawn(|| assert_eq!(mark(false)["gone"], 0)))));
     }
+}
+
+#[test]
+fn a_file_that_is_left_out_of_its_draft_is_erased_at_once() {
+    let office = Network::start(0).office(0);
+    let (chunk, with_file) = (format!("/v1/mail/{ID}/files/{ID}/0"), json!([{"id": ID, "bytes": 4}]));
+    save_as(&office, 1, with_file.clone());
+    office.unchecked_call("PUT", &chunk, &[], b"film").bytes(204);
+    save_as(&office, 2, json!([]));
+    save_as(&office, 3, with_file);
+    office.unchecked_call("GET", &chunk, &[], b"").error(404, "unknown_message");
+}
+
+#[test]
+fn a_letter_that_is_under_way_is_neither_removed_nor_erased() {
+    let office = Network::start(0).office(0);
+    let (path, version) = (format!("/v1/mail/{ID}"), save(&office, json!([])));
+    office.page_call("POST", &format!("{path}/send"), &version);
+    let remove = || office.page_call("PATCH", "/v1/mail", &json!({"ids": [ID], "removed": true}))["changed"].take();
+    assert_eq!(remove(), json!([ID]));
+    office.unchecked_call("DELETE", &path, &[], b"{}").error(409, "draft_conflict");
+    office.page_call("POST", &format!("{path}/cancel"), &Value::Null);
+    assert_eq!(remove(), json!([]));
 }

@@ -183,3 +183,20 @@ fn a_lease_does_not_run_while_its_claim_reads_the_entries() {
     assert_eq!(claim(&recipient, "lease_s=9")[0]["damaged"], true);
     assert!(claim(&recipient, "").is_empty() || start.elapsed().as_secs() >= 10 + 9);
 }
+
+#[test]
+fn a_worker_whose_lease_has_lapsed_does_not_release_the_next_workers() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, recipient) = (network.office(0), network.office(1));
+    let named = json!({ "ids": send_all(&sender, vec![vec![]]) }).to_string();
+    recipient.await_inbox(1);
+    assert_eq!(claim(&recipient, "lease_s=0.1")[0]["attempts"], 1);
+    assert_eq!(claim(&recipient, "lease_s=600&wait_s=60")[0]["attempts"], 2);
+    let stranger = recipient.scoped("stranger", &[Right::Read], &[]);
+    for (client, query) in [(&*recipient, ""), (&*recipient, "?attempts=1"), (&stranger, "?attempts=2")] {
+        client.post(&format!("/v1/inbox/release{query}"), &[], named.as_bytes()).bytes(204);
+        assert!(claim(&recipient, "").is_empty(), "{query}");
+    }
+    recipient.post("/v1/inbox/release?attempts=2", &[], named.as_bytes()).bytes(204);
+    assert_eq!(claim(&recipient, "")[0]["attempts"], 3);
+}

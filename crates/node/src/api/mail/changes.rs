@@ -39,9 +39,16 @@ struct Seen {
 }
 
 impl Seen {
-    fn is_same_draft(&self, office: &Handle, entry: &Entry) -> Result<bool> {
+    /// A draft must be the one that was seen. A letter must not be under way, since removal would not stop it.
+    fn may_go(&self, mail: &Mail, entry: &Entry) -> Result<bool> {
+        let office = &mail.api.office;
         let stored = if entry.kind == Kind::Draft { Stored::load(office, &entry.id)? } else { None };
-        Ok(stored.map(|stored| stored.version) == self.draft)
+        let dispatch = if entry.kind == Kind::Sent { Dispatch::load(office, &entry.id)? } else { None };
+        let is_pending =
+            |id: &MessageId| matches!(office.reader().sent(*id), Ok(Some(row)) if row.progress == Progress::Pending);
+        let is_accepting = mail.accepting.lock().contains(&entry.id);
+        let is_under_way = is_accepting || dispatch.is_some_and(|it| it.messages.iter().flatten().any(is_pending));
+        Ok(stored.map(|stored| stored.version) == self.draft && !is_under_way)
     }
 
     fn level(&self, entry: &Entry) -> u64 {
@@ -116,7 +123,7 @@ pub async fn mark(State(mail): MailApp, access: Access, body: Body) -> Result<Js
         for each @ (entry, _) in &found {
             let seen = marks.seen.get(&entry.id).unwrap_or(&unnamed);
             let may_remove = may_remove(&mail, &access, entry);
-            if marks.removed == Some(true) && !seen.is_same_draft(&mail.api.office, entry)? {
+            if marks.removed == Some(true) && !seen.may_go(&mail, entry)? {
                 marked.changed.push(entry.id.clone());
             } else {
                 edits.extend(marks.edits(each, seen.level(entry), may_remove));
@@ -143,7 +150,7 @@ pub async fn erase(State(mail): MailApp, access: Access, Named(id): Named<String
         for (entry, messages) in found.into_iter().filter(|(entry, _)| may_remove(&mail, &access, entry)) {
             let is_received = entry.kind == Kind::Received;
             let has_grown = is_received && seen.level(&entry) < entry.level;
-            if has_grown || seen.removed && !entry.removed || !seen.is_same_draft(&mail.api.office, &entry)? {
+            if has_grown || seen.removed && !entry.removed || !seen.may_go(&mail, &entry)? {
                 return Err(Error::new(Code::DraftConflict, "this item has changed since, so it was not erased"));
             }
             sweep::erase(&mail, vec![entry.id], if is_received { messages } else { Vec::new() }).await?;

@@ -11,6 +11,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
 
 const MOST_FILES: usize = 100;
 
@@ -21,13 +23,16 @@ struct Save {
     version: Version,
     /// The last version that the editor knows to be stored.
     based_on: Option<Version>,
+    /// The office that each name meant when the editor was shown it.
+    #[serde(default)]
+    recipients: BTreeMap<String, OfficeId>,
 }
 
 /// A draft may break the rules for a message, since it is better kept than refused.
 pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>, body: Body) -> Result<StatusCode> {
     access.require(Right::Send)?;
     check_id(&id)?;
-    let Save { letter, version, based_on } = mail.read_json(body).await?;
+    let Save { letter, version, based_on, recipients } = mail.read_json(body).await?;
     letter.files.iter().try_for_each(|file| check_id(&file.id).map(drop))?;
     if letter.files.len() > MOST_FILES || letter.files.iter().any(|file| file.bytes > Piece::LARGEST_FILE) {
         return Err(Error::new(Code::TooLarge, format!("a letter has at most {MOST_FILES} files of 2 GiB each")));
@@ -35,7 +40,7 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
     to_the_end(mail.clone(), async move {
         let (_writing, office) = (mail.writing.lock().await, &mail.api.office);
         let owner = access.owner().map(str::to_owned);
-        let mut known_recipients = Default::default();
+        let (mut known_recipients, mut drops_a_file) = (BTreeMap::new(), false);
         if let Some(old) = Stored::load(office, &id)? {
             let is_same_editor = old.version.editor == version.editor;
             if old.owner != owner || !is_same_editor && Some(&old.version) != based_on.as_ref() {
@@ -44,17 +49,19 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
             if is_same_editor && old.version.count >= version.count {
                 return Ok(StatusCode::NO_CONTENT);
             }
-            // Another editor has loaded the draft under the present names.
-            if is_same_editor {
-                known_recipients = old.recipients;
-            }
+            drops_a_file = old.letter.files.iter().any(|old| letter.files.iter().all(|file| file.id != old.id));
+            known_recipients = old.recipients;
         }
+        known_recipients.extend(recipients);
         if Dispatch::load(office, &id)?.is_some() {
             return Err(conflict());
         }
         let recipients = Stored::identify(&letter.to, &known_recipients, &office.roster());
         let stored = Stored { owner, letter, version, saved_at_ms: now_ms(), recipients };
         mail.write_letter(&id, vec![stored.put(&id), Removed::delete(&id)]).await?;
+        if drops_a_file {
+            super::sweep::erase_unused_files(&mail).await?;
+        }
         Ok(StatusCode::NO_CONTENT)
     })
     .await

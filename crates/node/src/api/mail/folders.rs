@@ -10,6 +10,7 @@ use super::{received, words};
 use crate::api::access::Access;
 use crate::api::error::{Error, Result};
 use crate::api::params::Query;
+use crate::api::types::Code;
 use axum::Json;
 use axum::extract::State;
 use futures_util::future::try_join_all;
@@ -77,13 +78,18 @@ async fn items(mail: &Arc<Mail>, access: Access, found: Vec<Found>) -> Result<Ve
             let view = match entry.kind {
                 Kind::Received => received::item(office, &messages)?.map(Unfinished::from),
                 Kind::SentByProgram => sent::by_program(office, &entry.id)?,
-                Kind::Draft | Kind::Sent => sent::letter(mail, &access, &entry.id, &messages)?,
+                Kind::Draft | Kind::Sent => match sent::letter(mail, &access, &entry.id, &messages) {
+                    Err(error) if error.error == Code::Corrupt => {
+                        Some(Item { kind: entry.kind, damaged: true, ..Item::default() }.into())
+                    }
+                    view => view?,
+                },
             };
             let Some(mut view) = view else { continue };
             let (item, is_received) = (&mut view.item, entry.kind == Kind::Received);
             (item.unread, item.failed) = (entry.needs_attention && is_received, entry.needs_attention && !is_received);
             if entry.removed {
-                item.erased_at_ms = Removed::load(office, &entry.id)?.map(|mark| mark.due_ms());
+                item.erased_at_ms = Removed::load_if_sound(office, &entry.id)?.map(|mark| mark.due_ms());
             }
             item.level = entry.level;
             (item.id, item.removed, item.office_count) = (entry.id, entry.removed, item.offices.len());

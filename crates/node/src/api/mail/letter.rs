@@ -30,6 +30,11 @@ pub trait Document: Serialize + DeserializeOwned {
         decoded.map_err(|error| Error::new(Code::Corrupt, format!("the record of {id} cannot be read: {error}")))
     }
 
+    /// For a mark, whose loss must not hide its item.
+    fn load_if_sound(office: &Handle, id: &str) -> Result<Option<Self>> {
+        Self::load(office, id).or_else(|error| if error.error == Code::Corrupt { Ok(None) } else { Err(error) })
+    }
+
     fn put(&self, id: &str) -> DocumentEdit {
         (format!("{}{id}", Self::PREFIX), Some(serde_json::to_vec(self).expect("documents hold only what JSON can")))
     }
@@ -108,11 +113,13 @@ impl Stored {
     /// With its recipients under their present names.
     pub fn load_renamed(office: &Handle, id: &str) -> Result<Option<Self>> {
         let Some(mut stored) = Self::load(office, id)? else { return Ok(None) };
-        stored.letter.to.iter_mut().for_each(|name| {
-            if let Some(id) = stored.recipients.get(name) {
+        let chosen = std::mem::take(&mut stored.recipients);
+        for name in &mut stored.letter.to {
+            if let Some(id) = chosen.get(name) {
                 *name = office.office_name(*id);
+                stored.recipients.insert(name.clone(), *id);
             }
-        });
+        }
         Ok(Some(stored))
     }
 

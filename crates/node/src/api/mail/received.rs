@@ -19,7 +19,7 @@ pub struct Received {
     pub row: InboxRow,
     pub envelope: Envelope,
     piece: Option<Piece>,
-    is_damaged: bool,
+    pub is_damaged: bool,
 }
 
 impl Received {
@@ -122,6 +122,7 @@ pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
     let from = first.row.message.id.from;
     Ok(Some(Item {
         offices: vec![office.office_name(from)],
+        office_ids: [(office.office_name(from), from)].into(),
         subject: first.envelope.subject.clone().unwrap_or_default(),
         text: text.unwrap_or_default(),
         bytes: messages.iter().map(|each| u64::from(each.row.message.body_len)).sum(),

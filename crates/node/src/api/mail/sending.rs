@@ -5,7 +5,7 @@ use super::marks::{Removed, SentAgain};
 use super::state::{Mail, MailApp, Named, conflict, to_the_end};
 use crate::api::access::{Access, key_of};
 use crate::api::error::{Error, Result};
-use crate::api::send::{Options, blank_draft, check_can_send};
+use crate::api::send::{Options, blank_draft_for, check_can_send};
 use crate::api::types::Code;
 use crate::api::{FileDigest, Piece, bulletins, params};
 use crate::store::{DocumentEdit, retry_key};
@@ -102,8 +102,12 @@ impl<'a> Plan<'a> {
     }
 
     fn recipients(&self, mail: &Mail) -> Result<Vec<OfficeId>> {
-        let offices =
-            self.stored.letter.to.iter().map(|name| params::office(&mail.api, name)).collect::<Result<Vec<_>>>()?;
+        // By id, since a name may pass to another office at any moment.
+        let chosen = |name: &String| {
+            self.stored.recipients.get(name).filter(|id| mail.api.office.roster().office(**id).is_some())
+        };
+        let office = |name: &String| chosen(name).map_or_else(|| params::office(&mail.api, name), |id| Ok(*id));
+        let offices = self.stored.letter.to.iter().map(office).collect::<Result<Vec<_>>>()?;
         let is_each_once = BTreeSet::from_iter(&offices).len() == offices.len();
         is_each_once.then_some(offices).ok_or_else(|| Error::bad_request("an office is named twice"))
     }
@@ -111,7 +115,6 @@ impl<'a> Plan<'a> {
     fn blank(&self, mail: &Mail, access: &Access, slice: &Slice) -> Result<Draft> {
         let letter = &self.stored.letter;
         let options = Options {
-            to: letter.to.first().cloned(),
             filename: slice.file.and_then(|file| file.name.clone()),
             content_type: slice.content_type.clone(),
             subject: Some(letter.subject.trim().to_owned()).filter(|subject| !subject.is_empty()),
@@ -119,7 +122,7 @@ impl<'a> Plan<'a> {
             priority: letter.urgent.then_some(Priority::Urgent).or(letter.bulletin.then_some(Priority::Bulk)),
             ..Options::default()
         };
-        let mut draft = blank_draft(&mail.api, access, options)?;
+        let mut draft = blank_draft_for(mail.api.office.id, access, options)?;
         let part = Part {
             letter: check_id(self.id)? as u64,
             index: slice.part,
@@ -214,7 +217,7 @@ impl<'a> Plan<'a> {
 /// Call with [`Mail::writing`] held.
 pub async fn record_lost_batch(mail: &Arc<Mail>, id: &str) -> Result<()> {
     let office = &mail.api.office;
-    let Some((stored, mut dispatch)) = Stored::load(office, id)?.zip(Dispatch::load(office, id)?) else {
+    let Some((stored, mut dispatch)) = Stored::load_renamed(office, id)?.zip(Dispatch::load(office, id)?) else {
         return Ok(());
     };
     if dispatch.is_complete() || mail.accepting.lock().contains(id) {
@@ -291,6 +294,8 @@ async fn dispatch(
     if is_first_try {
         let edits = [dispatch.put(id), Removed::delete(id)].into_iter().chain(mark_original(mail, access, plan, true)?);
         mail.write_letter(id, edits.collect()).await?;
+    } else if !dispatch.is_complete() {
+        mail.write_letter(id, vec![Removed::delete(id)]).await?;
     }
     drop(writing);
     while !dispatch.is_complete() {
@@ -307,7 +312,11 @@ async fn dispatch(
             return Err(error);
         }
         // If this is lost, the idempotency keys give the same messages to the next try, or to the sweep.
-        let recorded = mail.write(vec![dispatch.put(id)]).await;
+        let recorded = match mail.write(vec![dispatch.put(id)]).await {
+            // The letter may have taken the last room itself.
+            Err(error) if error.error == Code::DiskFull => mail.api.office.note(vec![dispatch.put(id)]).await,
+            recorded => recorded,
+        };
         recorded.map_err(|error| Error::new(Code::Busy, format!("the letter's progress was not recorded: {error}")))?;
     }
     Ok(())
@@ -319,7 +328,7 @@ async fn dispatch(
 fn mark_original(mail: &Mail, access: &Access, plan: &Plan, has_gone: bool) -> Result<Option<DocumentEdit>> {
     let original = plan.stored.letter.replaces.as_ref().filter(|original| mail.own_letter(access, original).is_ok());
     let Some(original) = original else { return Ok(None) };
-    let mut mark = SentAgain::load(&mail.api.office, original)?.unwrap_or_default();
+    let mut mark = SentAgain::load_if_sound(&mail.api.office, original)?.unwrap_or_default();
     for to in plan.recipients(mail)? {
         if !has_gone {
             mark.0.remove(&to);

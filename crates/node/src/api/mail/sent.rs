@@ -8,7 +8,7 @@ use super::view::{Attachment, Delivery, Item, Kind};
 use crate::api::access::Access;
 use crate::api::error::Result;
 use crate::api::messages::views;
-use crate::api::types::{Message, State};
+use crate::api::types::{Code, Message, State};
 use crate::runtime::Handle;
 use crate::store::SentRow;
 use crate::store::wait_for;
@@ -83,6 +83,7 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
     let mut item = Item {
         kind: Kind::SentByProgram,
         offices: letter.to.clone(),
+        office_ids: stored.recipients.clone(),
         bytes: letter.text.len() as u64 + letter.files.iter().map(|file| file.bytes).sum::<u64>(),
         channel: letter.channel.clone(),
         urgent: letter.urgent,
@@ -97,7 +98,12 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
         (item.subject, item.text) = (letter.subject.clone(), letter.text.clone());
         (item.version, item.replaces) = (Some(stored.version.clone()), letter.replaces.clone());
         for file in &letter.files {
-            let whole = dispatch.is_some() || stored.has_chunks(office, file, file.chunks())?;
+            // One that is damaged must be attached again, like one that was cut short.
+            let whole = dispatch.is_some()
+                || match stored.has_chunks(office, file, file.chunks()) {
+                    Err(error) if error.error == Code::Corrupt => false,
+                    has_all => has_all?,
+                };
             item.files.push(Attachment {
                 file: file.clone(),
                 whole,
@@ -116,7 +122,7 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
         }));
     };
     let mut recipients = recipients(office, &dispatch, &parts, is_accepting, collected)?;
-    let sent_again = SentAgain::load(office, id)?.unwrap_or_default().0;
+    let sent_again = SentAgain::load_if_sound(office, id)?.unwrap_or_default().0;
     let sent_again = BTreeSet::from_iter(sent_again.into_iter().map(|id| office.office_name(id)));
     recipients
         .iter_mut()
@@ -165,7 +171,7 @@ fn recipients(
 }
 
 fn is_lost(message: &Message) -> bool {
-    message.state == State::Delivered && message.reason.is_some()
+    message.state == State::Delivered && message.reason.as_deref() == Some("lost_by_recipient")
 }
 
 /// The lowest speaks for the letter, which has not failed while any of its messages may yet arrive.
@@ -178,8 +184,9 @@ fn rank(message: &Message) -> u8 {
         State::Failed if message.maybe_delivered => 4,
         State::Failed => 5,
         _ if is_lost(message) => 6,
-        State::Delivered => 7,
-        State::Collected => 8,
+        State::Delivered if message.reason.is_some() => 7,
+        State::Delivered => 8,
+        State::Collected => 9,
     }
 }
 
@@ -232,6 +239,7 @@ fn delivery(messages: &[Message], recipient: &Recipient, bytes: u64) -> Delivery
         state,
         reason,
         maybe_delivered,
+        pending: messages.iter().any(|each| matches!(each.state, State::Waiting | State::Sending | State::Held)),
         bytes_arrived,
         parts_arrived,
         sent_again: recipient.is_sent_again,

@@ -67,7 +67,7 @@ impl Mail {
         let mut slot = self.catalog.clone().lock_owned().await;
         let tenure = self.tenures.hold(&self.api).await?.map(|tenure| tenure.number);
         let consult = move |mail: &Self, office: &Handle| {
-            slot.take_if(|catalog| catalog.tenure != tenure);
+            slot.take_if(|catalog| catalog.tenure != tenure || !catalog.has_present_names(office));
             let catalog = match &mut *slot {
                 Some(catalog) => catalog,
                 None => slot.insert(Catalog::new(office, tenure)?),

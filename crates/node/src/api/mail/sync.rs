@@ -11,9 +11,11 @@ use crate::api::error::{Error, Result};
 use crate::api::types::Code;
 use crate::runtime::Handle;
 use crate::store::{Filter, InboxFilter, InboxRow, SentRow, wait_for};
+use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Progress, Reason};
+use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, Priority};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 const BATCH: usize = 256;
@@ -66,6 +68,10 @@ pub struct Catalog {
     has_read_inbox: bool,
     sent: Walk,
     unread_letters: Vec<String>,
+    /// By inbox order, those that could not be read when they were filed.
+    damaged: BTreeMap<u64, MessageId>,
+    /// The names that mail has been filed under.
+    names: BTreeMap<OfficeId, String>,
     /// Rises with each commit of the store, so that nothing is checked twice while nothing changes.
     round: u64,
     pub last_used: Instant,
@@ -80,16 +86,27 @@ impl Catalog {
         let sent = reader.list_sent(Filter { newest_first: true, ..Default::default() }, 1)?;
         let names = reader.document_names("")?;
         let letters: BTreeSet<_> = Stored::ids(&names).chain(Dispatch::ids(&names)).map(str::to_owned).collect();
+        let names = office.roster().offices().map(|(id, entry)| (id, entry.name.clone())).collect();
         Ok(Self {
             index: Index::new()?,
             has_read_inbox: inbox.is_empty(),
             inbox: Walk::down_from(inbox.first().map(|row| row.message.order)),
             sent: Walk::down_from(sent.first().map(|row| row.order)),
             unread_letters: letters.into_iter().collect(),
+            damaged: BTreeMap::new(),
+            names,
             round: 0,
             last_used: Instant::now(),
             tenure,
         })
+    }
+
+    /// Whether no office has been renamed since the last call.
+    pub fn has_present_names(&mut self, office: &Handle) -> bool {
+        office
+            .roster()
+            .offices()
+            .all(|(id, entry)| *self.names.entry(id).or_insert_with(|| entry.name.clone()) == entry.name)
     }
 
     /// Returns whether all mail is now in the index.
@@ -98,7 +115,9 @@ impl Catalog {
         // Arrivals first, or they would hide as many that have been collected.
         self.file_new_arrivals(office)?;
         let totals = office.reader().totals()?;
-        self.round = totals.commits + 1;
+        if std::mem::replace(&mut self.round, totals.commits + 1) != self.round {
+            self.file_healed(office)?;
+        }
         if self.inbox.below.is_none() && self.index.count_received()? > totals.header.inbox_messages {
             self.inbox.below = Some(self.inbox.newest + 1);
         }
@@ -145,11 +164,25 @@ impl Catalog {
         Ok(next.is_some())
     }
 
-    fn file_received(&self, office: &Handle, rows: Vec<InboxRow>) -> Result<()> {
-        let transaction = self.index.transaction()?;
+    /// One whose labels could not be read was filed as an item of its own.
+    fn file_healed(&mut self, office: &Handle) -> Result<()> {
+        for (order, id) in self.damaged.clone() {
+            let row = office.reader().in_inbox(id)?;
+            if row.as_ref().is_none_or(|row| !row.message.damaged) {
+                self.index.forget_received(order)?;
+                self.damaged.remove(&order);
+                self.file_received(office, row.into_iter().collect())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn file_received(&mut self, office: &Handle, rows: Vec<InboxRow>) -> Result<()> {
+        let (transaction, mut damaged) = (self.index.transaction()?, Vec::new());
         Received::visit_texts(office, &mut Received::read_all(office, rows)?, |message, text| {
             let (id, order) = (message.item_id(), message.row.message.order);
             let envelope = &message.envelope;
+            damaged.extend(message.is_damaged.then_some((order, message.row.message.id)));
             let item = self.index.file(Filing {
                 id: &id,
                 kind: Kind::Received,
@@ -171,6 +204,7 @@ impl Catalog {
             )?;
             self.file_marks(office, &id, Kind::Received)
         })?;
+        self.damaged.extend(damaged);
         Ok(transaction.commit()?)
     }
 
@@ -184,10 +218,11 @@ impl Catalog {
 
     pub fn file_marks(&self, office: &Handle, id: &str, kind: Kind) -> Result<()> {
         let seen = match kind {
-            Kind::Received => Read::load(office, id)?.map(|mark| mark.0),
-            _ => Dismissed::load(office, id)?.map(|mark| mark.0),
+            Kind::Received => Read::load_if_sound(office, id)?.map(|mark| mark.0),
+            _ => Dismissed::load_if_sound(office, id)?.map(|mark| mark.0),
         };
-        let removed = Removed::load(office, id)?.map(|mark| mark.newest_order.map_or(i64::MAX, |order| order as i64));
+        let removed =
+            Removed::load_if_sound(office, id)?.map(|mark| mark.newest_order.map_or(i64::MAX, |order| order as i64));
         Ok(self.index.set_marks(id, seen.unwrap_or(0), removed.unwrap_or(-1))?)
     }
 

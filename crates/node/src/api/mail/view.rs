@@ -3,7 +3,8 @@
 use super::letter::{File, Version};
 use crate::api::types::ExposureView;
 use serde::Serialize;
-use std::collections::BTreeSet;
+use splitmesh_roster::OfficeId;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// In characters.
 const PREVIEW: usize = 160;
@@ -27,6 +28,8 @@ pub struct Item {
     pub kind: Kind,
     /// The sender, or the recipients.
     pub offices: Vec<String>,
+    /// Which office each of those names means, whatever it is called later. A list has none.
+    pub office_ids: BTreeMap<String, OfficeId>,
     /// A list names only the first few.
     pub office_count: usize,
     pub subject: String,
@@ -80,6 +83,8 @@ pub struct Delivery {
     pub state: String,
     pub reason: Option<String>,
     pub maybe_delivered: bool,
+    /// Some of it is in the outbox, and has not been cancelled.
+    pub pending: bool,
     pub bytes_arrived: u64,
     /// The parts of a letter that are there whole. Its text is the first, if it has one, and then come its files.
     pub parts_arrived: BTreeSet<u16>,
@@ -88,8 +93,8 @@ pub struct Delivery {
 
 impl Delivery {
     pub fn has_fate_of(&self, other: &Self) -> bool {
-        let [own, other] =
-            [self, other].map(|it| (&it.state, &it.reason, it.maybe_delivered, &it.parts_arrived, it.sent_again));
+        let [own, other] = [self, other]
+            .map(|it| (&it.state, &it.reason, it.maybe_delivered, it.pending, &it.parts_arrived, it.sent_again));
         own == other
     }
 }
@@ -131,6 +136,7 @@ impl Item {
         self.files.iter_mut().for_each(|file| file.pieces.clear());
         self.deliveries.iter_mut().for_each(|delivery| delivery.to.clear());
         self.offices.truncate(NAMES);
+        self.office_ids.clear();
         self.exposure = None;
         self
     }

@@ -189,10 +189,12 @@ export default {
       "This office has used up its data for the month. It will go by itself next month, if its time has not run out. Urgent mail still goes.",
     recipient_budget_spent:
       "The other office has used up its data for the month. It will go by itself next month, if its time has not run out. Urgent mail still goes.",
+    disk_full: "This computer's disk is too full to prepare it. It will go by itself once there is space.",
     no_randomness: "This computer cannot make a secret key just now. Tell whoever looks after it.",
   },
   whyStopped: {
     passed_over: "Too much other mail is already waiting to go there, so the bulletin passed it over.",
+    unconfirmed: "This office no longer follows it, so ask the other office whether it has it.",
     deadline: "Its time ran out.",
     cancelled: "It was cancelled.",
     corrupt: "The copy on this computer's disk was damaged.",

@@ -184,10 +184,12 @@ export default {
       "Esta oficina ha agotado sus datos del mes. Saldrá solo el mes que viene, si su plazo no ha vencido. El correo urgente sigue saliendo.",
     recipient_budget_spent:
       "La otra oficina ha agotado sus datos del mes. Saldrá solo el mes que viene, si su plazo no ha vencido. El correo urgente sigue saliendo.",
+    disk_full: "El disco de este equipo está demasiado lleno para prepararlo. Saldrá solo en cuanto haya espacio.",
     no_randomness: "Este equipo no puede crear ahora una clave secreta. Avise a quien lo administra.",
   },
   whyStopped: {
     passed_over: "Ya hay demasiado correo esperando para ese destino, así que el boletín lo omitió.",
+    unconfirmed: "Esta oficina ya no lo sigue: pregunte a la otra oficina si lo tiene.",
     deadline: "Se agotó su plazo.",
     cancelled: "Se canceló.",
     corrupt: "La copia en el disco de este equipo estaba dañada.",

@@ -190,10 +190,13 @@ export default {
       "Ce bureau a épuisé ses données du mois. Il partira seul le mois prochain, si son délai n’a pas expiré. Le courrier urgent part toujours.",
     recipient_budget_spent:
       "L’autre bureau a épuisé ses données du mois. Il partira seul le mois prochain, si son délai n’a pas expiré. Le courrier urgent part toujours.",
+    disk_full:
+      "Le disque de cet ordinateur est trop plein pour le préparer. Il partira tout seul dès qu’il y aura de la place.",
     no_randomness: "Cet ordinateur ne peut pas créer de clé secrète pour l’instant. Prévenez la personne qui le gère.",
   },
   whyStopped: {
     passed_over: "Trop de courrier attend déjà pour cette destination : le bulletin ne lui a pas été envoyé.",
+    unconfirmed: "Ce bureau ne le suit plus : demandez à l’autre bureau s’il l’a.",
     deadline: "Son délai est écoulé.",
     cancelled: "Il a été annulé.",
     corrupt: "La copie sur le disque de cet ordinateur était endommagée.",

@@ -4,13 +4,13 @@ mod agency;
 mod common;
 
 use agency::{Agency, OPERATORS, free_address};
-use common::{Network, Office, eventually, run, seeded_bytes, splitmesh};
+use common::{Network, Office, Process, eventually, run, seeded_bytes, splitmesh};
 use serde_json::Value;
 use splitmesh_node::folder::Folder;
 use splitmesh_roster::{OfficeEntry, file};
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -28,6 +28,15 @@ fn diagnose(dir: &Path) -> Vec<String> {
 #[track_caller]
 fn await_diagnosis(dir: &Path, problems: &[&str]) {
     eventually(&format!("doctor finds exactly {problems:?}"), || (diagnose(dir) == problems).then_some(()));
+}
+
+/// What `doctor` says of an office that is stopped depends only on these.
+fn start_relays_and_wait(agency: &Agency, slots: u16) -> Vec<Process> {
+    let relays = agency.start_relays(slots);
+    for relay in agency.roster("hq")["relays"].as_array().unwrap() {
+        eventually("a relay listens", || TcpStream::connect(relay["address"].as_str().unwrap()).ok());
+    }
+    relays
 }
 
 fn finding(report: &Value, check: &str) -> Value {
@@ -129,9 +138,9 @@ fn replace_relays(agency: &Agency, label: &str, options: impl Fn() -> String) {
 #[test]
 fn doctor_tells_interception_from_missing_names_and_an_old_roster() {
     let agency = Agency::enrolled(1, 0, 0);
-    let _old_relays = agency.start_relays(1);
+    let _old_relays = start_relays_and_wait(&agency, 1);
     replace_relays(&agency, "same-address", String::new);
-    await_diagnosis(&agency.path("hq"), &["not_running", "old_roster"]);
+    assert_eq!(diagnose(&agency.path("hq")), ["not_running", "old_roster"]);
 
     let login_page = server_that_says("HTTP/1.1 302 Found\r\nLocation: /login\r\n\r\n");
     replace_relays(&agency, "behind-login", || format!("--address {login_page}"));
@@ -145,10 +154,10 @@ fn doctor_tells_interception_from_missing_names_and_an_old_roster() {
 #[test]
 fn doctor_finds_a_key_that_is_exposed_or_not_enrolled_and_an_office_with_too_few_links() {
     let agency = Agency::enrolled(2, 1, 1);
-    let _relays = agency.start_relays(2);
+    let _relays = start_relays_and_wait(&agency, 2);
     agency.new_office("stranger");
     agency.ok("roster update --dir stranger net");
-    await_diagnosis(&agency.path("stranger"), &["not_running", "not_enrolled"]);
+    assert_eq!(diagnose(&agency.path("stranger")), ["not_running", "not_enrolled"]);
     fs::set_permissions(agency.path("stranger/identity.key"), fs::Permissions::from_mode(0o640)).unwrap();
     assert_eq!(diagnose(&agency.path("stranger"))[0], "exposed_secret");
 

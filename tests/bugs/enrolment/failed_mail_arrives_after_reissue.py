@@ -35,7 +35,8 @@ def test():
     net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
     net.cli("roster", "update", "--dir", "HQ", "change.roster")
     net.cli("roster", "update", "--dir", "new-delegate", "change.roster")
-    net.cli("delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster", "--bring-back", "Goma", "--office", "HQ")
+    terms = "--as-in", "good.roster", "--bring-back", "Goma"
+    net.cli("delegate", "reissue", "--dir", "new-delegate", *terms, "--office", "HQ")
     time.sleep(6)
     net.start("Goma")
     net.ready("Goma")

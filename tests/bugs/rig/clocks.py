@@ -2,10 +2,14 @@
 
 import glob
 import os
+import subprocess
 import tempfile
 from pathlib import Path
 
 from .network import Network
+
+# libfaketime names its shared memory by process id, and every script's processes have the same ids.
+subprocess.run(["mount", "-t", "tmpfs", "clocks", "/dev/shm"], check=True)
 
 
 def faketime(**settings):

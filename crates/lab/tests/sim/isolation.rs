@@ -5,6 +5,7 @@ use splitmesh_lab::sim::{Options, Reader, Sim, Thief, uniform_workload};
 use splitmesh_lab::workload::{Action, Claims, Jam, Node, Target};
 use splitmesh_protocol::Activity;
 use splitmesh_protocol::store::Reason;
+use splitmesh_sharing::Shape;
 use std::time::Duration;
 
 const THIRD: usize = 2;
@@ -73,6 +74,29 @@ fn a_stolen_office_that_floods_a_link_with_junk_has_its_lanes_muted() {
     }
     rows.into_iter().for_each(|row| assert_read_within(&mut sim, row, seconds(2)));
     assert_eq!((count_of(&sim, "junk_flood") > 0, count_of(&sim, "muted")), (true, 0));
+}
+
+/// An open bug. The recipient sees nothing of the flood until it has queued on its line.
+#[test]
+#[should_panic(expected = "a thief held up another office's mail")]
+fn one_frame_of_a_thief_on_each_link_does_not_bury_a_thin_line() {
+    let mut workload = uniform_workload(12, 240, 3);
+    workload.offices[RECIPIENT].down_mbit_s = 0.4;
+    workload.offices[THIRD].up_mbit_s = 100.0;
+    let mut sim = up(&workload);
+    introduce(&mut sim);
+    let before = sim.send(SENDER, RECIPIENT, 1_000);
+    assert_read_within(&mut sim, before, seconds(5));
+    Thief::new(&sim, THIRD, RECIPIENT).unwrap().send_shares(
+        &mut sim,
+        Shape::new(240, 40, 200, 8 << 20).unwrap(),
+        0..240,
+    );
+    sim.run_for(seconds(2));
+    let row = sim.send(SENDER, RECIPIENT, 1_000);
+    assert!(sim.run_until(minutes(10), |sim| sim.wait_of(row).is_some()));
+    let wait = sim.wait_of(row).unwrap();
+    assert!(wait <= seconds(30), "a thief held up another office's mail for {wait:?}");
 }
 
 #[test]

@@ -176,3 +176,25 @@ fn a_train_on_stock_stays_under_its_cap_when_every_relay_is_replaced_and_it_is_r
     assert_all_delivered(&mut sim, minutes(2));
     assert!(count_of(&sim, "share sent to a copy") > 0);
 }
+
+/// Two runs of one seed stand for two copies of a memory image, whose kernels then draw afresh.
+fn key_bytes_in_common(before_the_image: fn(&mut Sim)) -> usize {
+    let [one, other] = [1, 2].map(|copy| {
+        let mut sim = thin_network(72);
+        before_the_image(&mut sim);
+        sim.reseed(SENDER, copy);
+        let row = sim.send(SENDER, RECIPIENT, 10_000);
+        let key = |sim: &Sim| Some(sim.key_of(sim.id(row)?)?.to_vec());
+        assert!(sim.run_until(minutes(1), |sim| key(sim).is_some()));
+        key(&sim).unwrap()
+    });
+    16 * one.chunks_exact(16).zip(other.chunks_exact(16)).filter(|(one, other)| one == other).count()
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "two messages have one stock of key")]
+fn a_machine_that_is_resumed_twice_uses_no_key_twice() {
+    assert_eq!(key_bytes_in_common(|_| {}), 0);
+    assert_eq!(key_bytes_in_common(stock_up), 0, "two messages have one stock of key");
+}

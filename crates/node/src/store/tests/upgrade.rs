@@ -299,6 +299,19 @@ fn a_channel_keeps_its_old_number_only_until_its_mail_has_settled() {
     assert_ne!(accept_all(&mut store, vec![Draft { to, content, ..draft(2) }])[0].stream, by_name);
 }
 
+/// An open bug. Control frames hold the number, and a stolen key opens those.
+#[test]
+#[should_panic(expected = "confirms a guess of its name")]
+fn new_mail_hides_the_name_of_a_channel_that_had_mail_at_the_upgrade() {
+    let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
+    let (mut store, stored) = fixture.open(&dir).unwrap();
+    let to = stored.outbox.keys().next().unwrap().peer;
+    let envelope = Envelope { channel: Some("cases".into()), ..Envelope::default() };
+    let (guessed, content) = (Stream::by_name(&envelope), Content { envelope, ..content(0) });
+    let sent = accept_all(&mut store, vec![Draft { to, content, ..draft(0) }])[0];
+    assert_ne!(sent.stream, guessed, "the channel's number confirms a guess of its name");
+}
+
 /// An upgrade in place writes only to the log, so a crash leaves some first part of that.
 #[test]
 fn a_crash_at_any_point_of_an_upgrade_in_place_loses_nothing() {

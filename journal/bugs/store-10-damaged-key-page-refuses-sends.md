@@ -13,6 +13,6 @@ small tables, and replaces a bad database by such a copy. Until then the failure
 **Test.** `a_bad_page_of_keys_costs_only_the_repeats_of_its_own_keys` and the test after it in `store/tests/damage.rs`;
 `tests/bugs/store/damaged_key_page_refuses_sends.py`.
 
-**Cost.** Each start reads the table of keys. Mending needs as much free disk as `data` takes.
+**Cost.** Each start reads the table of keys. Mending needs as much free disk as `store.db` takes.
 
-**What we got wrong, and what is left.** With several bad pages in one table, all that lies between the first and the last is left out.
+**What we got wrong, and what is left.** The first version [lost keys and ledgers](tools-1-mend-forgets-keys.md). With several bad pages in one table, all that lies between the first and the last is left out.

@@ -14,5 +14,5 @@ complete.
 
 **Cost.** None.
 
-**What we got wrong, and what is left.** A malformed page of the history's own tables still fails the lists that reach it, until a backup
-has been restored.
+**What we got wrong, and what is left.** This did not cover [a malformed page](tools-4-bad-history-page-stops-page.md) of the history's own
+tables.

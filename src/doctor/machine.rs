@@ -9,6 +9,7 @@ use indicatif::HumanBytes;
 use splitmesh_node::api::{Certificate, Status, StoreStatus};
 use splitmesh_node::folder::{Folder, KeyPlace};
 use splitmesh_node::settings::{OfficeSettings, RelaySettings};
+use splitmesh_node::store::SUSPECT_MARK;
 use splitmesh_roster::{PublicKey, Roster};
 use std::io::{self, ErrorKind, Write};
 use std::net::{SocketAddr, TcpListener};
@@ -16,6 +17,9 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 /// For a node that cannot be asked. An office keeps up to 64 MiB in reserve, and a message can be 8 MiB.
 const LEAST_FREE: u64 = 72 << 20;
+
+const MENDING: &str = "Check the disk's health. If the database is malformed, take a backup and restart the office, \
+                       which mends what it safely can. If that does not help, restore the backup on a sound disk.";
 
 pub fn secrets(folder: &Folder) -> Result<Finding> {
     for path in [folder.identity_path(), folder.token_path()].iter().filter(|path| path.exists()) {
@@ -85,7 +89,11 @@ pub fn disk(folder: &Folder, store: Option<&StoreStatus>) -> Result<Finding> {
     let space = rustix::fs::statvfs(path)?;
     // A quota, a read-only mount and a lack of inodes show only on a write.
     let trial = tempfile::tempfile_in(path).and_then(|mut file| file.write_all(&[1; 4096]).and(file.sync_all()));
-    Ok(judge_disk(space.f_bavail.saturating_mul(space.f_frsize), trial.err(), store))
+    let finding = judge_disk(space.f_bavail.saturating_mul(space.f_frsize), trial.err(), store);
+    if finding.problem.is_none() && data.join(SUSPECT_MARK).exists() {
+        return Ok(Finding::bad("disk", "disk_error", "a page of the database could not be read", MENDING));
+    }
+    Ok(finding)
 }
 
 fn judge_disk(free: u64, trial: Option<io::Error>, store: Option<&StoreStatus>) -> Finding {
@@ -103,8 +111,7 @@ fn judge_disk(free: u64, trial: Option<io::Error>, store: Option<&StoreStatus>) 
     }
     match error {
         Some(error) => {
-            let advice = "Check the folder's owner, its quota, the mount and the disk's health. If the database is \
-                          malformed, take a backup and restart the office, which mends what it can.";
+            let advice = format!("Check the folder's owner, its quota and the mount. {MENDING}");
             Finding::bad("disk", "disk_error", format!("writing fails: {error}"), advice)
         }
         None => Finding::good("disk", format!("{} free", HumanBytes(free))),

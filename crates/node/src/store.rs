@@ -65,6 +65,7 @@ pub use documents::DocumentEdit;
 pub use error::{Error, Result};
 pub use filter::Filter;
 pub use keys::{among, retry_key};
+pub use mend::SUSPECT_MARK;
 pub use placed::{
     Adoption, Copies, Item, Locator, Opened, Page, Part, Peers, Placements, Sealer, Slot, Staged, Staging, Survey,
     stand_in_for, stand_ins, wait_for,

@@ -1,7 +1,9 @@
 """Disks that are small, damaged, slow or failing."""
 
+import contextlib
 import os
 import shutil
+import sqlite3
 import subprocess
 import tempfile
 from pathlib import Path
@@ -56,10 +58,27 @@ def flip(node, at):
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
 
 
-def bad_sector(node, at):
-    """The environment to start the node in, and the file whose presence makes that sector of `bodies` unreadable."""
-    flag = Path(f"{node.dir}.bad")
-    return {"LD_PRELOAD": library("bad_sector.c"), "BAD_AT": str(at), "BAD_FLAG": str(flag)}, flag
+def root_page(node, tree):
+    """Where a table or an index begins in a stopped node's `store.db`, into which this copies the log."""
+    with contextlib.closing(sqlite3.connect(node.data / "store.db")) as db:
+        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        return (db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [tree]).fetchone()[0] - 1) * 1024
+
+
+def zero_database(node, at, count):
+    with open(node.data / "store.db", "r+b") as file:
+        os.pwrite(file.fileno(), bytes(count), at)
+
+
+def bad_sector(node, at, file="bodies"):
+    """The environment to start the node in, and the file whose presence makes that sector unreadable."""
+    flag, path = Path(f"{node.dir}.bad"), (node.data / file).resolve()
+    return {
+        "LD_PRELOAD": library("bad_sector.c"),
+        "BAD_FILE": str(path),
+        "BAD_AT": str(at),
+        "BAD_FLAG": str(flag),
+    }, flag
 
 
 def fit_switches(*nodes):

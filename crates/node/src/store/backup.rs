@@ -74,15 +74,26 @@ impl Backups {
 
     /// A member gathers the content from all, and its backup is that of a member which holds everything.
     pub fn write(&self, out: impl Write) -> Result<()> {
-        self.write_with(out, self.reader(0)?.copies(), &mut Salvage::allowed())
+        self.write_with(out, self.reader(0)?.copies(), &mut Salvage::allowed(), true)
     }
 
     /// For another member. It leaves the catalog as it is, and what that lists with its holders.
     pub fn write_snapshot(&self, out: impl Write) -> Result<()> {
-        self.write_with(out, None, &mut Salvage::forbidden())
+        self.write_with(out, None, &mut Salvage::forbidden(), true)
     }
 
-    fn write_with(&self, out: impl Write, gather_from: Option<&Copies>, salvage: &mut Salvage) -> Result<()> {
+    /// For mending the database where it is.
+    pub(super) fn write_rows(&self, out: impl Write) -> Result<()> {
+        self.write_with(out, None, &mut Salvage::cautious(), false)
+    }
+
+    fn write_with(
+        &self,
+        out: impl Write,
+        gather_from: Option<&Copies>,
+        salvage: &mut Salvage,
+        has_content: bool,
+    ) -> Result<()> {
         let db = Database::open(&self.dir, self.cipher.clone())?;
         let (watcher, mut stream) = (self.watchers.watch(), EntryWriter::new(out));
         history::send_ahead(&db, &watcher, &mut stream, salvage)?;
@@ -93,7 +104,9 @@ impl Backups {
         drop(watcher);
         read_live_rows(&db, &db.totals()?, drop)?;
         let (mut pieces, mut lacks) = (Vec::new(), Lacks::default());
-        db.visit_pieces(|_, piece| pieces.push(piece))?;
+        if has_content {
+            db.visit_pieces(|_, piece| pieces.push(piece))?;
+        }
         let mut gathering = Gathering::after(pieces.iter().map(|piece| piece.bytes().end).max().unwrap_or(0), &db)?;
         for (table, name) in database::SCHEMA.tables.iter().enumerate().filter(|(_, name)| Table::named(name).is_none())
         {

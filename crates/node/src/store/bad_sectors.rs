@@ -1,5 +1,6 @@
 //! Tells a sector that can never be read from an error that passes, which must cost no mail.
 
+use super::{Error, Result};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 use splitmesh_placement::BLOCK;
@@ -30,6 +31,23 @@ pub fn note_failure(place: Place, file: &File) -> bool {
     let (since, failures) = failing.entry(place).or_insert((Instant::now(), 0));
     *failures = failures.saturating_add(1);
     *failures >= FEWEST_FAILURES && since.elapsed() >= PATIENCE
+}
+
+/// For a copy of the whole store, which cannot come back to a read later.
+pub fn insist<T>(file: &File, read: impl Fn() -> Result<T>) -> Result<T> {
+    let since = Instant::now();
+    loop {
+        match read() {
+            Err(Error::Io(_)) if since.elapsed() < PATIENCE && can_read_elsewhere(file) => {
+                std::thread::sleep(PATIENCE / FEWEST_FAILURES);
+            }
+            Err(Error::Io(error)) if can_read_elsewhere(file) => {
+                tracing::warn!(%error, "a sector of `bodies` cannot be read, so what lies there counts as damaged");
+                return Err(Error::damaged("a sector cannot be read"));
+            }
+            read => return read,
+        }
+    }
 }
 
 /// Either end of the file will do, since one of them may be the bad sector.

@@ -91,6 +91,10 @@ const CACHE_KIB: i32 = 384;
 /// A commit changes a few bytes in each page that it touches.
 const PAGE_BYTES: u32 = 1024;
 
+/// Of SQLite's log, and of each page in it.
+const LOG_HEADER_BYTES: u64 = 32;
+const FRAME_HEADER_BYTES: u64 = 24;
+
 /// A member's commits wait for no sync, so another thread copies its log as it grows, and it is emptied less often.
 const MEMBERS_LOG_PAGES: u32 = 64 << 10;
 const MEMBERS_CACHE_KIB: i32 = 16 << 10;
@@ -286,13 +290,19 @@ impl Database {
     }
 
     /// A commit that ran out of room in its padding is whole in the log. This writes one that changes nothing in its
-    /// place, which spoils it even if there is no room to finish.
+    /// place. If that has no room either, it may not have written a byte, so the log is cut after its last good commit.
     pub fn void_failed_commit(&self, dir: &Path) -> Result<()> {
         if !self.is_autocommit() {
             self.execute_batch("ROLLBACK")?;
         }
         match self.pragma_update(None, "user_version", FORMAT).map_err(Error::from) {
-            Err(error) if error.is_lack_of_room() => Ok(open_private(&dir.join(LOG_FILE))?.sync_all()?),
+            Err(error) if error.is_lack_of_room() => {
+                let frames: u64 = self.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
+                let page_bytes: u64 = self.pragma_query_value(None, "page_size", |row| row.get(0))?;
+                let log = open_private(&dir.join(LOG_FILE))?;
+                log.set_len(log.metadata()?.len().min(LOG_HEADER_BYTES + frames * (FRAME_HEADER_BYTES + page_bytes)))?;
+                Ok(log.sync_all()?)
+            }
             written => written,
         }
     }

@@ -6,12 +6,15 @@
 mod block;
 mod changes;
 mod pack;
+mod reindex;
 
 pub use block::{Block, Settled};
 pub use changes::{RowKey, Table, Watcher, Watchers};
 pub use pack::index_rows;
+pub use reindex::reindex;
 
 use super::database::Database;
+use super::mend::suspect;
 use super::rows::{SentRow, Stage};
 use super::{Error, Filter, Result};
 use rusqlite::{OptionalExtension, params};
@@ -28,7 +31,8 @@ pub fn orders(span: u64) -> RangeInclusive<u64> {
 
 fn decode<T>(db: &Database, span: u64, decode: impl Fn(&Block) -> Option<Vec<T>>) -> Result<Vec<T>> {
     let (sql, params) = ("SELECT row FROM history WHERE span = ?", [span]);
-    let Some(block) = db.find(sql, params, WHAT, |block: &Block| block.span == span)? else { return Ok(Vec::new()) };
+    let found = db.find(sql, params, WHAT, |block: &Block| block.span == span);
+    let Some(block) = found.inspect_err(|error| suspect(db, error))? else { return Ok(Vec::new()) };
     decode(&block).ok_or_else(|| Error::damaged(format!("{WHAT} is malformed")))
 }
 
@@ -45,7 +49,7 @@ pub fn by_order(db: &Database, order: u64) -> Result<Option<SentRow>> {
 }
 
 pub fn by_id(db: &Database, id: MessageId) -> Result<Option<SentRow>> {
-    let Some(span) = span_of(db, id)? else { return Ok(None) };
+    let Some(span) = span_of(db, id).inspect_err(|error| suspect(db, error))? else { return Ok(None) };
     Ok(rows(db, span)?.into_iter().find(|row| row.id == id))
 }
 
@@ -69,6 +73,10 @@ fn span_of(db: &Database, id: MessageId) -> Result<Option<u64>> {
 
 /// The first `limit` that pass the filter, among the orders `within`.
 pub fn list(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usize) -> Result<Vec<SentRow>> {
+    search(db, filter, within, limit).inspect_err(|error| suspect(db, error))
+}
+
+fn search(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usize) -> Result<Vec<SentRow>> {
     let is_wanted = |row: &SentRow| within.contains(&row.order) && filter.passes(row);
     let mut found = Vec::new();
     if matches!(filter.stage, Some(Stage::Pending | Stage::Overdue)) {

@@ -5,7 +5,7 @@ use super::cipher::DiskKey;
 use super::commit_count::{self, CommitCount};
 use super::database::{self, Database, NewDatabase, blob, misfiled};
 use super::documents::Document;
-use super::mend::mend;
+use super::mend::{SUSPECT_MARK, mend};
 use super::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
 use super::{Error, Limits, Result, Role, Store, Survey, group_log, rebuild, rekey, restore, upgrade};
 use crate::net::Clock;
@@ -33,7 +33,7 @@ impl Store {
         limits: Limits,
     ) -> Result<(Self, Stored)> {
         let mut db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
-        if !db.has_blobs()? && CommitCount::open(dir, db.totals()?.commits).map(|_| mend(&db, dir, key))? {
+        if !db.has_blobs()? && CommitCount::open(dir, db.totals()?.commits).map(|_| mend(&db, dir, key, false))? {
             drop(db);
             db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
         }
@@ -68,6 +68,7 @@ impl Store {
         store.totals.space = in_use.map(|blocks| blocks.end - blocks.start).sum();
         store.members = store.db.members()?.unwrap_or_default().1;
         store.db.commit_without_syncing()?;
+        rebuild::shred(&dir.join(SUSPECT_MARK))?;
         Ok((store, survey))
     }
 

@@ -1,11 +1,13 @@
 //! Gives a store to a successor. All of it is encrypted afresh, since the old key may be in a thief's hands.
 
+use super::bad_sectors::insist;
 use super::bodies::BodyFile;
 use super::cipher::DiskKey;
 use super::commit_count::CommitCount;
 use super::database::{self, Database, blob, for_each};
 use super::documents::{Document, Place};
 use super::history::{self, Block};
+use super::mend::mend;
 use super::rebuild::{self, NewStore};
 use super::recover::{read_live_rows, scan};
 use super::rows::{Filed, InboxRow, OutboxRow, Record};
@@ -21,8 +23,8 @@ const ONLY_A_PART: &str = "this is one member's store, and other members hold so
 
 /// Makes the store in `dir`, which `recovery_key` opens, one that only `key` does. A member's becomes a plain one.
 pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) -> Result<()> {
-    rebuild::resume(dir)?;
-    let old = Database::unlock(database::connect(dir)?, recovery_key)?;
+    let connect = || rebuild::resume(dir).and_then(|()| Database::unlock(database::connect(dir)?, recovery_key));
+    let mut old = connect()?;
     group_log::refuse_if_behind(&old, dir, recovery_key)?;
     upgrade::format_3::upgrade(&old, Some(dir))?;
     let mut totals = old.totals()?;
@@ -31,6 +33,10 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
     }
     CommitCount::open(dir, totals.commits)?;
     read_live_rows(&old, &totals, drop)?;
+    if old.replication()?.is_none() && mend(&old, dir, recovery_key, true) {
+        drop(old);
+        old = connect()?;
+    }
     let member = old.members()?.unwrap_or_default().0;
     old.visit_blobs(|blob| match blob.copies.is_empty() || blob.offset_at(member).is_some() {
         true => Ok(()),
@@ -42,12 +48,13 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
     rebuild::rebuild(dir, key, totals, move |new| {
         copy_sent(&old, &bodies, new)?;
         scan(&old, totals.header.inbox_messages, |row: InboxRow| {
-            let content = new.copy_content(bodies.read_content(row.message.id, row.content))?;
+            let content =
+                new.copy_content(insist(&bodies.file, || bodies.read_content(row.message.id, row.content)))?;
             new.db.insert(&InboxRow { content, ..row })
         })?;
         scan(&old, totals.documents, |mut document: Document| {
             if document.stored_bytes().is_some() {
-                document.place = Place::InBodies(new.copy_bytes(document.read(&bodies))?);
+                document.place = Place::InBodies(new.copy_bytes(insist(&bodies.file, || document.read(&bodies)))?);
             }
             new.db.insert(&document)
         })?;
@@ -73,19 +80,20 @@ fn for_each_sound<T: serde::de::DeserializeOwned>(
 }
 
 fn copy_sent(old: &Database, bodies: &BodyFile, new: &mut NewStore) -> Result<()> {
+    let read = |extent| insist(&bodies.file, || bodies.read(extent, format_args!("a key or a body")));
     let mut shared_bodies = BTreeMap::new();
     for_each_sound(old, &format!("SELECT row FROM {}", OutboxRow::TABLE), |mut row: OutboxRow, _| {
         if !row.message.has_content() {
             return new.db.insert(&row);
         }
-        row.content = new.copy_content(bodies.read_content(row.message.id, row.content))?;
+        row.content = new.copy_content(insist(&bodies.file, || bodies.read_content(row.message.id, row.content)))?;
         if let Some(keying) = &mut row.keying {
-            keying.key = new.copy_bytes(bodies.read(keying.key, format_args!("a key")))?;
+            keying.key = new.copy_bytes(read(keying.key))?;
         }
         if let Some(body) = &mut row.shared_body {
             let start = body.bytes().start;
             let copied = shared_bodies.get(&start).copied();
-            *body = copied.map_or_else(|| new.copy_bytes(bodies.read(*body, format_args!("a body"))), Ok)?;
+            *body = copied.map_or_else(|| new.copy_bytes(read(*body)), Ok)?;
             shared_bodies.insert(start, *body);
         }
         new.db.insert(&row)
@@ -102,6 +110,10 @@ fn copy_history(old: &Database, new: &NewStore) -> Result<()> {
         history::index_rows(&block.rows().unwrap_or_default())
             .into_iter()
             .try_for_each(|(to, order, seq)| new.db.index_block(to, order, seq))
+    })?;
+    // The others stay damaged, or an audit would pass without them.
+    for_each(old, "SELECT span FROM history", [], |columns| {
+        new.db.change("INSERT OR IGNORE INTO history VALUES (?, 1, x'')", [columns.get::<_, i64>(0)?]).map(drop)
     })?;
     for_each_sound(old, "SELECT row FROM keys", |(order, key, fingerprint), _| {
         keys::insert(&new.db, order, RetryKey { key, fingerprint })

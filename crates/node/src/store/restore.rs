@@ -6,7 +6,7 @@ use super::database::{self, Database, sync_folder};
 use super::documents::Document;
 use super::rebuild::{self, destroy, entries};
 use super::recover::FIRST_STORE_MARK;
-use super::{Error, Owner, Result, rekey, upgrade};
+use super::{Error, Owner, Result, history, rekey, upgrade};
 use splitmesh_protocol::store::EpochState;
 use std::fs;
 use std::io::Read;
@@ -80,6 +80,9 @@ fn build(backup: impl Read, dir: &Path, owner: Owner, key: &DiskKey, recovery_ke
     db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
     packing.correct_rows(&db)?;
     packing.correct_catalog(&db)?;
+    if packing.lacks_history {
+        history::reindex(&db)?;
+    }
     let needs_rebuilding = recovery_key.is_some() || db.has_blobs()?;
     new.finish(db.into_connection())?;
     if needs_rebuilding { rekey(dir, owner, key, recovery_key.unwrap_or(key)) } else { Ok(()) }

@@ -3,11 +3,11 @@
 //! One transaction over all of it could last an hour. The database's log would grow for so long, nothing could be
 //! erased, and a member that took the snapshot would start an hour behind. See journal/history-ahead.md.
 
-use super::salvage::{self, Salvage};
-use super::stream::{Entry, EntryWriter};
+use super::salvage::{Salvage, is_whole};
+use super::stream::{Column, Entry, EntryWriter};
 use crate::store::Result;
 use crate::store::database::{self, Database, for_each, misfiled};
-use crate::store::history::{RowKey, Table, Watcher};
+use crate::store::history::{RowKey, SPAN, Table, Watcher};
 use rusqlite::params_from_iter;
 use std::io::Write;
 
@@ -26,9 +26,13 @@ pub fn send_ahead(
         let Err(error) = send_rows(db, watcher, stream, Way::Up, &mut first) else { continue };
         salvage.pass_over(table.name(), error)?;
         // What lies beyond a bad page is reached from the other end.
-        send_rows(db, watcher, stream, Way::Down, &mut last).or_else(salvage::ignore_bad_page)?;
-        if table == Table::Keys {
-            add_lost_keys(db, first.columns()[0], last.columns()[0], stream).or_else(salvage::ignore_bad_page)?;
+        is_whole(send_rows(db, watcher, stream, Way::Down, &mut last))?;
+        let between = [first.columns()[0], last.columns()[0]];
+        match table {
+            Table::Keys if !add_lost_keys(db, between, stream)? => salvage.forget_keys()?,
+            Table::Blocks => add_lost_blocks(db, between, stream)?,
+            // A restore makes the others again.
+            Table::Keys | Table::Index | Table::Expiries => {}
         }
     }
     Ok(())
@@ -65,10 +69,31 @@ fn send_rows(
     }
 }
 
-/// The index still knows them. With no row they read as damaged, so that a repeat is refused and not sent twice.
-fn add_lost_keys(db: &Database, after: i64, before: i64, stream: &mut EntryWriter<impl Write>) -> Result<()> {
-    let sql = "SELECT ord, prefix, x'' FROM keys INDEXED BY keys_by_prefix WHERE ord > ? AND ord < ?";
-    for_each(db, sql, [after, before], |row| stream.add_row(place(Table::Keys), row))
+/// Says whether an index still knows them all. With no row they read as damaged, so that a repeat is refused and not sent
+/// twice.
+fn add_lost_keys(db: &Database, between: [i64; 2], stream: &mut EntryWriter<impl Write>) -> Result<bool> {
+    for index in ["keys_by_prefix", "keys_by_prefix_again"] {
+        let sql = format!("SELECT ord, prefix, x'' FROM keys INDEXED BY {index} WHERE ord > ? AND ord < ?");
+        if is_whole(for_each(db, &sql, between, |row| stream.add_row(place(Table::Keys), row)))? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// With no row they read as damaged, so that an audit fails and does not pass without them.
+fn add_lost_blocks(db: &Database, between: [i64; 2], stream: &mut EntryWriter<impl Write>) -> Result<()> {
+    let mut add = |span| {
+        let columns = vec![Column::Integer(span), Column::Integer(1), Column::Blob(&[])];
+        stream.add(&Entry::Row { table: place(Table::Blocks), columns });
+    };
+    // Each block has an expiry. Without those, any span may have had one.
+    let sql = "SELECT DISTINCT span FROM expiries WHERE span > ? AND span < ? AND what <= 1";
+    if !is_whole(for_each(db, sql, between, |row| Ok(row.get(0).map(&mut add)?)))? {
+        let spans = (db.totals()?.header.accepted / SPAN + 1) as i64;
+        (between[0].max(-1) + 1..between[1].min(spans)).for_each(add);
+    }
+    Ok(())
 }
 
 /// Opens a transaction, and brings the rows that have been sent up to it.

@@ -3,27 +3,41 @@
 
 use crate::store::{Error, Result};
 
-/// How many stretches have been left out. `None` if none may be.
-pub struct Salvage(Option<u64>);
+pub struct Salvage {
+    /// How many stretches have been left out. `None` if none may be.
+    lost: Option<u64>,
+    /// Whether idempotency keys may go without a trace, so that their repeats are sent again.
+    may_forget_keys: bool,
+}
 
 impl Salvage {
     pub fn allowed() -> Self {
-        Self(Some(0))
+        Self { lost: Some(0), may_forget_keys: true }
+    }
+
+    /// For a copy that no operator has asked for.
+    pub fn cautious() -> Self {
+        Self { lost: Some(0), may_forget_keys: false }
     }
 
     pub fn forbidden() -> Self {
-        Self(None)
+        Self { lost: None, may_forget_keys: false }
     }
 
     pub fn pass_over(&mut self, table: &str, error: Error) -> Result<()> {
-        let Some(lost) = self.0.as_mut().filter(|_| is_bad_page(&error)) else { return Err(error) };
+        let Some(lost) = self.lost.as_mut().filter(|_| is_bad_page(&error)) else { return Err(error) };
         tracing::warn!(table, %error, "the copy that is being made lacks a part of the history");
         *lost += 1;
         Ok(())
     }
 
     pub fn stretches_lost(&self) -> u64 {
-        self.0.unwrap_or(0)
+        self.lost.unwrap_or(0)
+    }
+
+    pub fn forget_keys(&self) -> Result<()> {
+        let what = "idempotency keys are lost with both their indexes, so a repeat under one would be sent again";
+        self.may_forget_keys.then(|| tracing::warn!("{what}")).ok_or_else(|| Error::damaged(what))
     }
 }
 
@@ -31,7 +45,7 @@ fn is_bad_page(error: &Error) -> bool {
     matches!(error, Error::Unreadable(_) | Error::Damaged(_))
 }
 
-/// For a further look at a stretch that has been passed over.
-pub fn ignore_bad_page(error: Error) -> Result<()> {
-    if is_bad_page(&error) { Ok(()) } else { Err(error) }
+/// For a further look at a stretch that has been passed over. Says whether that met no bad page.
+pub fn is_whole(look: Result<()>) -> Result<bool> {
+    look.map(|()| true).or_else(|error| if is_bad_page(&error) { Ok(false) } else { Err(error) })
 }

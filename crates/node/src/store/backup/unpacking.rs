@@ -19,6 +19,8 @@ pub struct Packing {
     /// By the offset at which each run began in that file.
     runs: BTreeMap<u64, Range<u64>>,
     end: u64,
+    /// Its maker passed over a bad page.
+    pub lacks_history: bool,
 }
 
 impl Packing {
@@ -83,7 +85,10 @@ pub fn unpack(backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connection,
         }
         Entry::Content { offset, .. } if bodies::is_placed(&(offset..offset)) => Err(damaged_backup()),
         Entry::Content { offset, bytes } => Ok(bodies.write_all_at(bytes, packing.add(offset, bytes.len() as u64))?),
-        Entry::Lacks(_) => Ok(()),
+        Entry::Lacks(lacks) => {
+            packing.lacks_history = lacks.history > 0;
+            Ok(())
+        }
         Entry::End(_) => Ok(bodies.sync_all()?),
     })?;
     Ok((new, db, packing))

@@ -61,7 +61,7 @@ impl Commit<'_> {
         self.schedule_expiry(span, added.iter().map(|message| message.row.changed))?;
         messages.append(&mut added);
         messages.sort_by_key(|message| message.row.order);
-        self.note_runs(&messages)?;
+        self.store.db.note_runs(messages.iter().map(|message| &message.row))?;
         self.replace_block(span, &indexed, &messages)?;
         Ok(true)
     }
@@ -100,16 +100,6 @@ impl Commit<'_> {
         Ok(sound)
     }
 
-    fn note_runs(&mut self, messages: &[Settled]) -> Result<()> {
-        let sql = "INSERT INTO runs VALUES (?1, ?2, ?3)
-                   ON CONFLICT DO UPDATE SET first = min(first, ?2), last = max(last, ?3)";
-        for run in messages.chunk_by(|a, b| a.row.id.incarnation == b.row.id.incarnation) {
-            let (first, last) = (&run[0].row, &run[run.len() - 1].row);
-            self.execute(sql, params![first.id.incarnation.0 as i64, first.order, last.order])?;
-        }
-        Ok(())
-    }
-
     fn replace_block(&mut self, span: u64, indexed: &Index, messages: &[Settled]) -> Result<()> {
         let wanted = index(messages);
         let cipher = self.store.db.cipher.clone();
@@ -135,6 +125,17 @@ impl Commit<'_> {
 type Index = BTreeSet<(OfficeId, u64, u64)>;
 
 impl Database {
+    /// `rows` are in their order.
+    pub(super) fn note_runs<'a>(&self, rows: impl Iterator<Item = &'a SentRow>) -> Result<()> {
+        let sql = "INSERT INTO runs VALUES (?1, ?2, ?3)
+                   ON CONFLICT DO UPDATE SET first = min(first, ?2), last = max(last, ?3)";
+        for run in Vec::from_iter(rows).chunk_by(|a, b| a.id.incarnation == b.id.incarnation) {
+            let (first, last) = (run[0], run[run.len() - 1]);
+            self.change(sql, params![first.id.incarnation.0 as i64, first.order, last.order])?;
+        }
+        Ok(())
+    }
+
     pub fn index_block(&self, to: OfficeId, order: u64, seq: u64) -> Result<()> {
         let values = (self.cipher.recipient_column(to), order, seq);
         self.change("INSERT OR REPLACE INTO history_index VALUES (?, ?, ?)", values).map(drop)

@@ -158,6 +158,61 @@ fn a_bad_page_of_keys_costs_only_the_repeats_of_its_own_keys() {
 }
 
 #[test]
+fn keys_that_no_index_knows_any_more_are_not_forgotten_by_a_start() {
+    for trees in [&["keys", "keys_by_prefix"][..], &["keys", "keys_by_prefix", "keys_by_prefix_again"]] {
+        let (dir, store, sent) = filled(300);
+        spoil_roots(&dir, store, trees);
+        let mut store = open(dir.path(), 2).unwrap().0;
+        for id in &sent {
+            assert!(store.begin().unwrap().apply(&Command::Accept(vec![draft(id.seq)])).is_err());
+        }
+        assert_eq!(dir.path().join(SUSPECT_MARK).exists(), trees.len() == 3, "it is mended only if it can be");
+    }
+}
+
+fn spoil_roots(dir: &TempDir, store: Store, trees: &[&str]) {
+    let root = |tree| store.db.query_row("SELECT rootpage FROM sqlite_schema WHERE name = ?", [tree], |row| row.get(0));
+    let roots: Vec<usize> = trees.iter().map(|tree| root(tree).unwrap()).collect();
+    stop(dir, store, true);
+    change_database(dir, |bytes| roots.iter().for_each(|page| bytes[(page - 1) * 1024..][..512].fill(0)));
+}
+
+#[test]
+fn a_bad_page_of_history_is_mended_and_what_it_held_reads_as_damaged_until_it_expires() {
+    for trees in [&["runs"][..], &["history_index"], &["expiries"], &["history"], &["history", "expiries"]] {
+        let (dir, mut store, sent) = filled(300);
+        apply(&mut store, sent.iter().map(|&id| settle(id)));
+        pass(&mut store, 13 * HOUR);
+        spoil_roots(&dir, store, trees);
+        drop(open(dir.path(), 2).unwrap().0.reader().unwrap().sent(sent[0]));
+        let (mut store, stored) = open(dir.path(), 3).unwrap();
+        assert_ne!(stored.header.epoch_state, store::EpochState::Old);
+        let (reader, is_lost) = (store.reader().unwrap(), trees.contains(&"history"));
+        for &id in &sent {
+            let found = reader.sent(id);
+            assert!(if is_lost { matches!(found, Err(Error::Damaged(_))) } else { found.unwrap().is_some() });
+        }
+        let list = |needs_all| reader.list_sent(Filter { needs_all, ..Filter::default() }, 999);
+        assert_eq!((list(false).unwrap().len(), list(true).is_err()), (if is_lost { 0 } else { 300 }, is_lost));
+        pass(&mut store, LIMITS.retention + DAY);
+        assert_eq!([count(&store, "history"), count(&store, "keys")], [0, 0], "{trees:?}");
+    }
+}
+
+#[test]
+fn a_successor_takes_over_a_history_with_a_bad_page_and_fails_its_audit() {
+    let (dir, mut store, sent) = filled(300);
+    apply(&mut store, sent[..256].iter().map(|&id| settle(id)));
+    pass(&mut store, 13 * HOUR);
+    spoil_roots(&dir, store, &["history"]);
+    rekey(dir.path(), OWNER, &KEY, &KEY).unwrap();
+    let mut store = open(dir.path(), 2).unwrap().0;
+    assert!(is_intact(&mut store, sent[299]));
+    let audit = store.reader().unwrap().list_sent(Filter { needs_all: true, ..Filter::default() }, 999);
+    assert!(matches!(audit, Err(Error::Damaged(_))));
+}
+
+#[test]
 fn a_bad_page_of_history_fails_a_snapshot_and_is_counted_by_a_backup() {
     let (dir, sent, root) = with_keys("history");
     change_database(&dir, |bytes| bytes[root..][..512].fill(0));

@@ -1,0 +1,50 @@
+"""One block of `store.db` has the roots of the keys, an index of them and the history. First it cannot be read during
+one start, which must cost nothing. Then it is zeroed: no repeat may be delivered again, and no audit may pass.
+
+--control: it stays sound.
+"""
+
+import time
+
+from rig.disks import bad_sector, root_page, zero_database
+from rig.network import Network
+from rig.verdict import CONTROL, need, run, until
+
+
+def test():
+    a, b = Network(2, 48).offices
+    b.greet(a)
+    ids = a.batch(b, [({"Idempotency-Key": f"k{n}"}, b"pay %d" % n) for n in range(300)])
+    need(len(b.take(300, 60)) == 300, "not delivered")
+    a.await_state(ids[-1], "collected")
+    time.sleep(3)
+    a.stop()
+    at = root_page(a, "keys") // 4096 * 4096
+    need(at <= root_page(a, "history") < at + 4096, "the history begins in another block")
+
+    env, flag = bad_sector(a, at, "store.db")
+    CONTROL or flag.touch()
+    a.launch(**env)
+    until(lambda: a.serves() or a.is_dead(), 60, "it neither serves nor exits")
+    a.stop()
+    a.start()
+    if lost := sum(a.state(id) != "collected" for id in ids):
+        return f"a read error that passed cost the history of {lost} messages"
+
+    a.stop()
+    CONTROL or zero_database(a, root_page(a, "keys") // 4096 * 4096, 4096)
+    a.start()
+    a.ready()
+    for n in range(300):
+        a.call("POST", f"/v1/messages?to={b}", b"pay %d" % n, Idempotency_Key=f"k{n}")
+    last = a.send(b, b"new", Idempotency_Key="new")
+    a.await_state(last, "delivered")
+    if again := len(b.inbox()) - 1:
+        return f"{again} repeats under their keys were delivered a second time"
+    if any(a.call("GET", f"/v1/messages/{id}")[0] == 404 for id in ids):
+        return "sent messages are unknown"
+    if not CONTROL and a.cli("audit export", "--out", "audit").returncode == 0:
+        return "an audit passes without the ledgers that were lost"
+
+
+run(test)

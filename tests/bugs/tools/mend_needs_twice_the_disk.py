@@ -1,0 +1,31 @@
+"""A page of an index of keys goes bad on a disk that is over half full of mail. A start must still mend it.
+
+--control: it stays sound.
+"""
+
+import os
+
+from rig.disks import free_mib, root_page, small_disk, zero_database
+from rig.network import Network
+from rig.office import MIB
+from rig.verdict import CONTROL, run, until
+
+
+def test():
+    a, away = Network(2, 48).offices
+    away.stop()
+    a.stop()
+    small_disk(a, 128)
+    a.start()
+    for _ in range(18):
+        a.send(away, os.urandom(4 * MIB))
+    a.stop()
+    at = root_page(a, "keys_by_prefix")
+    CONTROL or zero_database(a, at, 512)
+    a.launch()
+    until(lambda: a.serves() or a.is_dead(), 60, "it neither serves nor exits")
+    if not a.try_send(away, b"under a key"):
+        return f"with {free_mib(a)} MiB of 128 free, it takes no keyed send: {a.last_words()}"
+
+
+run(test)

@@ -147,6 +147,12 @@ fn exports_of_a_period_are_checked_together_and_the_missing_offices_named() {
     assert_eq!(seen, [json!([first.name, null, 1]), json!([first.name, "2020-01-01", 0])]);
     assert_eq!(report["missing"], json!([second.name]));
 
+    let all = fs::read_to_string(format!("{folder}/all")).unwrap();
+    fs::write(format!("{folder}/all"), format!("{all}\n{all}")).unwrap();
+    check().fails_with("it goes on after its last line");
+    fs::write(format!("{folder}/all"), format!("{all}\r\n\r\n")).unwrap();
+    check().ok();
+
     let widened = fs::read_to_string(format!("{folder}/none")).unwrap().replace("2020-01-01", "2030-01-01");
     fs::write(format!("{folder}/none"), widened).unwrap();
     assert_eq!(check().code(1).json()["exports"][1]["signature"], "bad");

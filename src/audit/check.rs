@@ -3,7 +3,7 @@
 use super::format::{Day, FORMAT, Footer, Header, Period};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
-use splitmesh_node::api::AuditEntry;
+use splitmesh_node::api::{AuditCoverage, AuditEntry};
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::{OfficeEntry, OfficeId, PublicKey, Roster};
 use std::fs::File;
@@ -19,6 +19,8 @@ pub struct Checked {
     #[serde(flatten)]
     pub period: Period,
     pub made_on: Option<Day>,
+    #[serde(skip)]
+    pub coverage: Option<AuditCoverage>,
     pub ledgers: u64,
     pub signature: Signature,
     #[serde(skip)]
@@ -71,7 +73,8 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
         breaches.extend(fault.map(|reason| Breach { id, reason: reason.to_string() }));
     };
     ensure!(footer.ledgers == ledgers, "it should hold {} ledgers, and holds {ledgers}", footer.ledgers);
-    ensure!(next_line()?.is_empty(), "it goes on after its last line; keep each export in a file of its own");
+    let goes_on = source.bytes().find(|byte| !byte.as_ref().is_ok_and(u8::is_ascii_whitespace)).transpose()?.is_some();
+    ensure!(!goes_on, "it goes on after its last line; keep each export in a file of its own");
 
     let mut signature = [0; 64];
     let is_whole = hex::decode_to_slice(footer.signature.unwrap_or_default(), &mut signature).is_ok();
@@ -81,6 +84,7 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
         office: office.map(|office| office.name.clone()),
         period: header.period,
         made_on: header.made_on,
+        coverage: header.coverage,
         ledgers,
         signature,
         breaches,

@@ -2,9 +2,9 @@
 
 use super::format::{Day, FORMAT, Footer, Header, Period};
 use crate::client::Client;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitmesh_node::api::AuditEntry;
+use splitmesh_node::api::{AuditCoverage, AuditEntry};
 use splitmesh_node::folder::Folder;
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -23,19 +23,26 @@ pub fn export(dir: &Path, period: Period, out: impl Write) -> Result<u64> {
     let (identity, roster) = (folder.identity()?, folder.roster()?);
     let own = roster.offices().find(|(_, office)| office.key == identity.public());
     let (office, _) = own.context("the roster no longer lists this office's key")?;
+    let read_coverage = || client.get::<AuditCoverage>("audit/coverage", &[]);
+    let coverage = read_coverage()?;
     let mut page: Page = client.get("audit", &[PAGE])?;
 
     let mut lines = Lines { out: BufWriter::new(out), hasher: blake3::Hasher::new() };
     let network = roster.network();
     let (office, made_on) = (Some(office), Some(Day::today()));
-    lines.write(&Header { splitmesh_audit: FORMAT, network: network.to_string(), office, period, made_on })?;
+    let (splitmesh_audit, network_id) = (FORMAT, network.to_string());
+    lines.write(&Header { splitmesh_audit, network: network_id, office, period, made_on, coverage: Some(coverage) })?;
     let mut ledgers = 0;
     while let Some(last) = page.ledgers.last() {
-        for entry in page.ledgers.iter().filter(|entry| period.holds(entry.accepted_at)) {
+        for entry in page.ledgers.iter().filter(|entry| period.takes(entry)) {
             lines.write(entry)?;
             ledgers += 1;
         }
         page = client.get("audit", &[PAGE, ("after", &last.cursor)])?;
+    }
+    match period.gap(coverage) {
+        Some(gap) => eprintln!("splitmesh: this export will not pass an audit: {gap}"),
+        None => ensure!(period.gap(read_coverage()?).is_none(), "the office forgot ledgers of the period meanwhile"),
     }
     let signature = identity.sign_export(network, lines.hasher.finalize().into());
     lines.write(&Footer { ledgers, signature: Some(hex::encode(signature)) })?;

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
+use splitmesh_node::api::{AuditCoverage, AuditEntry};
 use splitmesh_roster::OfficeId;
 use std::fmt;
 use std::str::FromStr;
@@ -20,6 +21,8 @@ pub struct Header {
     pub period: Period,
     /// Version 0.3 does not say.
     pub made_on: Option<Day>,
+    /// Version 0.4 does not say.
+    pub coverage: Option<AuditCoverage>,
 }
 
 /// Without it, an export that was cut short would pass.
@@ -31,7 +34,7 @@ pub struct Footer {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::Args)]
 pub struct Period {
-    /// Only messages accepted on this day or later, such as 2027-03-01 (UTC)
+    /// Only messages that may have left on this day or later, such as 2027-03-01 (UTC)
     #[arg(long, value_name = "DATE")]
     pub from: Option<Day>,
     /// Only messages accepted on this day or earlier
@@ -50,7 +53,29 @@ impl Period {
         [wanted.from, wanted.until].into_iter().flatten().all(|day| self.holds(day.0 * DAY_S))
     }
 
-    pub fn holds(self, unix_s: u64) -> bool {
+    /// Mail that waited may have been keyed in any period from its acceptance on, so each of them takes it.
+    pub fn takes(self, entry: &AuditEntry) -> bool {
+        let (since, until) = (Self { until: None, ..self }, Self { from: None, ..self });
+        let Some(keyed_by) = entry.keyed_by else { return until.holds(entry.accepted_at) };
+        // An office that has reached no relay dates mail by its own clock, which may be wrong either way.
+        until.holds(keyed_by.min(entry.accepted_at)) && since.holds(keyed_by.max(entry.accepted_at))
+    }
+
+    /// Why an office with this coverage may lack ledgers of the period, if it may.
+    pub fn gap(self, coverage: AuditCoverage) -> Option<String> {
+        let from = self.from?;
+        match coverage.whole_from {
+            None => Some("its office could not tell which ledgers it lacks; export it again once it is online".into()),
+            Some(whole_from) if whole_from > from.0 * DAY_S => Some(format!(
+                "its office has every ledger only from {}, as it forgot earlier ones, or its store or key was replaced \
+                 or restored; use an export from before that for the days until then",
+                Day(whole_from.div_ceil(DAY_S))
+            )),
+            Some(_) => None,
+        }
+    }
+
+    fn holds(self, unix_s: u64) -> bool {
         let day = Day(unix_s / DAY_S);
         self.from.is_none_or(|from| from <= day) && self.until.is_none_or(|until| day <= until)
     }

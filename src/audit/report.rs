@@ -115,6 +115,10 @@ fn period_fault(export: &Checked, wanted: Period) -> Option<String> {
     if !export.period.covers(wanted) {
         return Some(format!("it covers {}, and the audit {wanted}", export.period));
     }
+    let claimed = Period { from: wanted.from.or(export.period.from), ..wanted };
+    if let Some(gap) = export.coverage.and_then(|coverage| claimed.gap(coverage)) {
+        return Some(gap);
+    }
     let last_day = wanted.until?.min(Day::today());
     let too_early = export.made_on.filter(|day| *day < last_day)?;
     Some(format!("it was made on {too_early}, and lacks the days since; export it again"))

@@ -36,6 +36,9 @@ pub(crate) struct Profile {
     pub epoch: Option<Epoch>,
     #[n(1)]
     pub mailbox: Option<NamedMailbox>,
+    /// When its store began to serve under this key and epoch, in Unix seconds of network time.
+    #[n(2)]
+    pub store_since: Option<u64>,
 }
 
 /// The mailbox that an office asks for. It serves only if the delegate allows that too.

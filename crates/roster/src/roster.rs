@@ -87,6 +87,12 @@ impl Roster {
         self.profiles.get(office)?.view.epoch
     }
 
+    /// The Unix time since which no other store has sent an office's mail, or `None` until a later store has said so.
+    pub fn store_since(&self, office: OfficeId) -> Option<u64> {
+        let is_first_store = self.epoch(office).is_none() && self.office(office)?.former_keys.is_empty();
+        if is_first_store { Some(0) } else { self.profiles.get(office)?.view.store_since }
+    }
+
     /// The entry as the delegate signed it, without the office's own card.
     pub fn enrolled_office(&self, id: OfficeId) -> Option<&OfficeEntry> {
         self.offices.get(id.0)

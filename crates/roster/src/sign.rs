@@ -19,7 +19,15 @@ impl Roster {
 
     /// An office's claim of an epoch. It changes nothing in a roster that holds a higher one.
     pub fn sign_epoch(&self, identity: &Identity, epoch: Epoch) -> Result<Update, Error> {
-        self.sign_profile(identity, |profile| profile.epoch = Some(epoch))
+        self.sign_profile(identity, |profile| {
+            profile.store_since = profile.store_since.filter(|_| profile.epoch == Some(epoch));
+            profile.epoch = Some(epoch);
+        })
+    }
+
+    /// An office says when its present store took over, in Unix seconds.
+    pub fn sign_store_since(&self, identity: &Identity, since: u64) -> Result<Update, Error> {
+        self.sign_profile(identity, |profile| profile.store_since = Some(since))
     }
 
     /// An office names its mailbox, or none.

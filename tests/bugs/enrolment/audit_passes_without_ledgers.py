@@ -1,4 +1,3 @@
-# Expected to fail: the audit passes without
 """An office sends mail, and is then succeeded by a new machine. The successor's export for that day holds no ledger,
 and the audit passes with the office counted as present. Control: the successor takes over the data with `key
 adopt`.

@@ -1,4 +1,3 @@
-# Expected to fail: in neither of two consecutive exports
 """Mail that is accepted in one period, and leaves after that period's export, is in no export, and both audits pass.
 The clocks stand just before midnight. Control: the recipient is online, so the mail leaves at once.
 """

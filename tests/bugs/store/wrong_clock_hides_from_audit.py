@@ -1,4 +1,3 @@
-# Expected to fail: a signed export of today lacks
 """Mail that an office with a wrong clock accepts before it reaches a relay is in no audit of the day on which it was
 accepted.
 """

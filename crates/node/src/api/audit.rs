@@ -5,11 +5,14 @@ use super::error::Result;
 use super::listing::{self, Page, Source};
 use super::messages;
 use super::params::Query;
-use super::types::{AuditEntry, Message};
+use super::types::{AuditCoverage, AuditEntry, Message};
 use super::{Api, App};
-use crate::store::{Error, Filter, SentRow};
+use crate::store::{Error, Filter, SentRow, Totals};
+use axum::Json;
 use axum::response::Response;
 use serde::Deserialize;
+use splitmesh_protocol::Time;
+use splitmesh_protocol::store::EpochState;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -26,10 +29,30 @@ pub async fn export(api: App, access: Access, Query(query): Query<AuditQuery>) -
     listing::respond("ledgers", Ledgers(api.0), after, query.limit).await
 }
 
+pub async fn coverage(api: App, access: Access) -> Result<Json<AuditCoverage>> {
+    access.require_all_channels()?;
+    let forgotten_until = api.office.reader().forgotten_until()?;
+    let totals = api.office.reader().totals()?;
+    let (roster, office) = (api.office.roster(), api.office.id);
+    let is_current = match totals.header.epoch_state {
+        EpochState::First => roster.epoch(office).is_none(),
+        EpochState::Holding(epoch) => roster.epoch(office) == Some(epoch),
+        EpochState::New | EpochState::Old | EpochState::Claiming(_) => false,
+    };
+    let store_since = roster.store_since(office).filter(|_| is_current);
+    let kept_since = forgotten_until.map_or(Some(0), |until| latest_date(&totals, until));
+    Ok(Json(AuditCoverage { whole_from: store_since.zip(kept_since).map(|(store, kept)| store.max(kept)) }))
+}
+
+/// Running time leaves out the time that the office was off, so the true date can only be earlier.
+fn latest_date(totals: &Totals, running_time: Time) -> Option<u64> {
+    totals.header.network_time(running_time).map(|time| time.as_secs())
+}
+
 struct Ledgers(Arc<Api>);
 
 impl Ledgers {
-    fn entry(&self, row: &SentRow, view: Message) -> Result<Option<AuditEntry>> {
+    fn entry(&self, row: &SentRow, view: Message, totals: &Totals) -> Result<Option<AuditEntry>> {
         let Message { id, to, state, cursor, accepted_at, exposure: Some(exposure), .. } = view else {
             return Ok(None);
         };
@@ -39,7 +62,8 @@ impl Ledgers {
         };
         let sharing = stored.as_ref().map(|stored| format!("{:016x}", stored.sharing.0));
         let (shape, ledger) = stored.map(|stored| (stored.shape, stored.ledger)).unzip();
-        Ok(Some(AuditEntry { id, to, state, cursor, accepted_at, exposure, sharing, shape, ledger }))
+        let keyed_by = latest_date(totals, row.settled_at().unwrap_or(totals.running_time));
+        Ok(Some(AuditEntry { id, to, state, cursor, accepted_at, keyed_by, exposure, sharing, shape, ledger }))
     }
 }
 
@@ -54,8 +78,8 @@ impl Source for Ledgers {
             .office
             .reader()
             .list_sent(Filter { after, with_parcels: true, needs_all: true, ..Filter::default() }, asked)?;
-        let views = messages::views(&self.0, &rows).await?;
-        let entries = rows.iter().zip(views).filter_map(|(row, view)| self.entry(row, view).transpose());
+        let (views, totals) = (messages::views(&self.0, &rows).await?, self.0.office.reader().totals()?);
+        let entries = rows.iter().zip(views).filter_map(|(row, view)| self.entry(row, view, &totals).transpose());
         let items = entries.collect::<Result<_>>()?;
         Ok(Page { items, resume_after: listing::resume_after(&rows, asked, |row| row.order) })
     }

@@ -45,6 +45,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/tokens", post(manage::create).get(manage::list))
         .route("/v1/tokens/{name}", delete(manage::revoke))
         .route("/v1/audit", get(audit::export))
+        .route("/v1/audit/coverage", get(audit::coverage))
         .route("/v1/backup", get(backup::stream));
     let directory = Router::new().route("/v1/offices", get(roster::offices));
 

@@ -189,10 +189,18 @@ pub struct AuditEntry {
     pub state: State,
     pub cursor: String,
     pub accepted_at: u64,
+    /// The latest Unix time at which it can have been keyed, if the office knows the network's time.
+    pub keyed_by: Option<u64>,
     pub exposure: ExposureView,
     pub sharing: Option<String>,
     pub shape: Option<Shape>,
     pub ledger: Option<Ledger>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct AuditCoverage {
+    /// The office has the ledger of all that it keyed since this Unix time. `None` until it has reached its relays.
+    pub whole_from: Option<u64>,
 }
 
 /// The body of `POST /v1/tokens`, and an item of `GET /v1/tokens`. A misspelt `channels` would open them all.

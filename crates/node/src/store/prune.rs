@@ -1,5 +1,6 @@
 //! Packing settled messages and later forgetting them, so that the disk levels off.
 
+use super::database::Database;
 use super::error::unless_damaged;
 use super::history::{self, SPAN, Table};
 use super::keys::{HOUR, RETRY_WINDOW, hour_of};
@@ -21,6 +22,13 @@ const TIME_UNSTORED: Duration = Duration::from_secs(1);
 enum Expiring {
     Keys,
     Messages,
+    /// Nothing: the one such row marks the latest hour of which messages are gone.
+    Gone,
+}
+
+pub(super) fn forgotten_until(db: &Database) -> Result<Option<Time>> {
+    let mut hour = db.prepare_cached("SELECT max(hour) FROM expiries WHERE what = ?")?;
+    Ok(hour.query_row([Expiring::Gone as u8], |row| row.get::<_, Option<u32>>(0))?.map(|hour| HOUR * hour))
 }
 
 /// What is to be packed. None of it need survive a restart, since each start sweeps.
@@ -116,17 +124,25 @@ impl Commit<'_> {
         Ok(true)
     }
 
+    fn forget_and_mark(&mut self, span: u64, hour: u32) -> Result<u64> {
+        if forgotten_until(&self.store.db)? < Some(HOUR * hour) {
+            self.take_expiry(Expiring::Gone, Time::MAX, Duration::ZERO)?;
+            self.add_expiry(Expiring::Gone, hour, 0)?;
+        }
+        self.forget(span, HOUR * hour)
+    }
+
     /// Past the limit on size, the oldest go early. Those whose keys still count have no such expiry yet.
     fn expire_messages(&mut self, now: Time) -> Result<bool> {
         let limits = self.store.limits;
         if let Some((hour, span)) = self.take_expiry(Expiring::Messages, now, limits.retention)? {
-            return self.forget(span, HOUR * hour).map(|_| true);
+            return self.forget_and_mark(span, hour).map(|_| true);
         }
         if self.store.db.bytes_in_use()? <= limits.history_bytes {
             return Ok(false);
         }
         let Some((hour, span)) = self.take_expiry(Expiring::Messages, now, Duration::ZERO)? else { return Ok(false) };
-        let messages = self.forget(span, HOUR * hour)?;
+        let messages = self.forget_and_mark(span, hour)?;
         let sql = "INSERT INTO forgotten_early VALUES (0, ?1) ON CONFLICT DO UPDATE SET messages = messages + ?1";
         self.execute(sql, [messages])?;
         if self.store.packing.next_warning <= now {

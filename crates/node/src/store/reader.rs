@@ -119,6 +119,11 @@ impl Reader {
         Ok(HistoryUse { bytes: self.db.bytes_in_use()?, limit_bytes: self.history_limit, forgotten_early })
     }
 
+    /// Every message that settled after this running time is still known. `None` if all are.
+    pub fn forgotten_until(&self) -> Result<Option<splitmesh_protocol::Time>> {
+        super::prune::forgotten_until(&self.db)
+    }
+
     pub fn sent(&self, id: MessageId) -> Result<Option<SentRow>> {
         if let Some(row) = self.db.sent(id)? {
             return Ok(Some(row.into()));

@@ -163,6 +163,11 @@ impl SentRow {
     pub fn bytes(&self) -> u32 {
         self.bytes
     }
+
+    /// In running time.
+    pub fn settled_at(&self) -> Option<Time> {
+        self.progress.is_settled().then_some(self.changed)
+    }
 }
 
 impl From<OutboxRow> for SentRow {

@@ -4,7 +4,7 @@ use super::Office;
 use crate::mailbox::{Disposal, parcel_for};
 use crate::store::{Command, Handling, Incoming, ParcelWord};
 use crate::{MAX_FRAME, Stream};
-use splitmesh_roster::OfficeId;
+use splitmesh_roster::{OfficeId, Update};
 
 /// No tombstone or receipt is longer.
 const LONGEST_NOTE: usize = 2 * MAX_FRAME;
@@ -30,12 +30,22 @@ impl Office {
     pub(super) fn keep_profile_true(&mut self) {
         let may_sign = self.lineage.is_current && self.owned.keeper_since().is_some() && !self.links.is_standing_down();
         if may_sign
-            && let Some(update) =
-                self.mailroom.corrected_profile(self.lineage.office, &self.identity, self.links.roster())
+            && let Some(update) = self
+                .mailroom
+                .corrected_profile(self.lineage.office, &self.identity, self.links.roster())
+                .or_else(|| self.dated_profile())
         {
             // If it is refused, the status says that the mailbox is not published.
             let _ = self.links.submit_update(self.now, &update);
         }
+    }
+
+    /// A store that took over may lack ledgers of the time before, which an audit must know.
+    fn dated_profile(&self) -> Option<Update> {
+        if self.roster().store_since(self.id()).is_some() || !self.links.is_member() {
+            return None;
+        }
+        self.roster().sign_store_since(&self.identity, self.links.network_time(self.now)?.as_secs()).ok()
     }
 
     /// Deals with all that have come from `carrier` and are next in their streams.

@@ -162,7 +162,10 @@ fn a_late_settler_and_its_neighbours_each_get_their_own_time() {
     pass(&mut store, 3 * HOUR);
     assert!(!is_known(&store, early) && is_known(&store, late) && count(&store, "keys") == 0);
     pass(&mut store, 2 * DAY);
-    assert!(["history", "history_index", "runs", "expiries"].iter().all(|table| count(&store, table) == 0));
+    assert!(["history", "history_index", "runs"].iter().all(|table| count(&store, table) == 0));
+    let forgotten_until = store.reader().unwrap().forgotten_until().unwrap().unwrap();
+    assert!((2 * DAY..=2 * DAY + HOUR).contains(&forgotten_until), "{forgotten_until:?}");
+    assert_eq!(count(&store, "expiries"), 1, "only the mark of what is gone");
 }
 
 /// 500 messages every six hours. Gives the size of all files at the end of each day.

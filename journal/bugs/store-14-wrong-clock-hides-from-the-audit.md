@@ -1,0 +1,18 @@
+# Mail that was accepted with a wrong clock was in no audit
+
+**Found by.** An independent tester (a model), on real processes.
+
+**How it showed.** An office with its clock 2,000 days slow accepted mail before it reached a relay. Today's export lacked it.
+
+**Cause.** With no network time, a message is dated by the machine's clock, and the export chose by that date.
+
+**Fix.** An export also goes by [the latest time of keying](roster-6-waiting-mail-in-no-audit.md), which comes from running time and the relays'
+clocks. It takes the span between the two dates, so a fast clock hides nothing either.
+
+**Test.** `tests/bugs/store/wrong_clock_hides_from_audit.py`.
+
+**Cost.** Such a message can be in several exports.
+
+**Tried, and wrong guesses.** Correcting the date when the network's time is heard needs the running time of acceptance, which is not stored.
+
+**What is left.** The recipient still reads the sender's wrong date in `sent_at`. Nothing is decided by it.

@@ -25,6 +25,11 @@ pub(crate) trait Item: Serialize + Clone + Eq {
         false
     }
 
+    /// Whether no changes by one signer can lead from `other` to this.
+    fn is_stranger_to(&self, _other: &Self) -> bool {
+        false
+    }
+
     fn validate(&self) -> Result<(), Error> {
         Ok(())
     }
@@ -66,6 +71,10 @@ impl Item for OfficeEntry {
 
     fn voids(&self, other: &Self) -> bool {
         !other.revoked && if self.key == other.key { self.revoked } else { self.former_keys.contains(&other.key) }
+    }
+
+    fn is_stranger_to(&self, other: &Self) -> bool {
+        self.first_key().zip(other.first_key()).is_some_and(|(own, others)| own != others)
     }
 
     fn validate(&self) -> Result<(), Error> {

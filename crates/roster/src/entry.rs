@@ -136,6 +136,11 @@ impl OfficeEntry {
         Self { name, key, revoked: false, card, former_keys: Vec::new() }
     }
 
+    /// The key that it was enrolled with, unless that may have been forgotten.
+    pub(crate) fn first_key(&self) -> Option<PublicKey> {
+        (self.former_keys.len() < FORMER_KEYS_KEPT).then(|| *self.former_keys.first().unwrap_or(&self.key))
+    }
+
     /// The same office under a new key.
     pub fn succeeded_by(&self, key: PublicKey) -> Self {
         let mut former_keys = self.former_keys.clone();

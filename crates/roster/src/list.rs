@@ -177,7 +177,12 @@ impl<T: Item> List<T> {
             return Err(Error::Outdated { signer, version });
         }
         verify()?;
-        if kept.is_some() {
+        // A copy of the signer's folder that writes a place twice leaves no two deltas with one version.
+        let takes_anothers_place = |(place, item): &(u32, T)| {
+            let held = self.writer(*place).filter(|held| held.epoch == delta.epoch && held.version < version);
+            held.and_then(|held| held.item(*place)).is_some_and(|held| item.is_stranger_to(held))
+        };
+        if kept.is_some() || delta.items.iter().any(takes_anothers_place) {
             return Err(Error::Fork { signer, version });
         }
         let undoes_unseen_change = |(place, item): &(u32, T)| {

@@ -1,65 +1,11 @@
-"""K25: two offices are cut off together with two operators, while the rest of the network learns that those have one
-owner. Goma goes on sending, and all the shares pass through that one owner. Control: the charter is published
-before the cut. Policy 2 spies and 1 jammer, 24 relays. With --full: the default policy, and 102 relays.
-"""
+"""K25: an office that is cut off with two merged operators goes on sending through them for good."""
 
-import os
-import subprocess
-import sys
-import time
-
-from rig.deployment import Deployment
-from rig.verdict import CONTROL, run, until, within
-
-
-def sh(*a):
-    subprocess.run(a, check=True)
+from rig.island import leaks_after
+from rig.verdict import run
 
 
 def test():
-    net = Deployment()
-    full = "--full" in sys.argv
-    island = subprocess.Popen(["unshare", "-n", "sleep", "600"])
-    until(
-        lambda: os.readlink(f"/proc/{island.pid}/ns/net") != os.readlink("/proc/self/ns/net"),
-        5,
-        "no namespace",
-        step=0.2,
-    )
-    there = ["nsenter", "-t", str(island.pid), "-n"]
-    sh("ip", "link", "add", "name", "v0", "type", "veth", "peer", "name", "v1", "netns", str(island.pid))
-    sh("sh", "-c", "ip addr add 10.9.0.1/24 dev v0; ip link set v0 up")
-    sh(*there, "sh", "-c", "ip link set lo up; ip addr add 10.9.0.2/24 dev v1; ip link set v1 up")
-    net.found(
-        ("north", "south", "east") if full else ("north", "south", "east", "west"),
-        34 if full else 6,
-        None if full else (2, 1),
-        host=lambda op: "10.9.0.2" if op in ("north", "south") else "10.9.0.1",
-    )
-    for folder in ("Goma", "Bunia", *net.relays["north"], *net.relays["south"]):
-        net.prefix[folder] = there
-    for folder in ("HQ", "Goma", "Bunia"):
-        net.enrol(folder)
-    net.run("HQ", "Goma", "Bunia")
-    time.sleep(5)
-    net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.cli("network", "same-owner", "change.roster", "north", "south")
-    net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
-    if CONTROL:
-        net.cli("roster", "update", "--dir", "HQ", "change.roster", show=True)
-        time.sleep(8)
-    sh("ip", "link", "set", "v0", "down")
-    if not CONTROL:
-        net.cli("roster", "update", "--dir", "HQ", "change.roster", show=True)
-    time.sleep(70)  # longer than any relay's word lasts
-    print("Goma's rules_confirmed:", net.status("Goma").get("rules_confirmed"))
-    id = net.send("Goma", "Bunia", os.urandom(20000))
-    within(lambda: net.message("Goma", id).get("state") == "delivered", 15, step=0.2)
-    m = net.message("Goma", id)
-    print(m["state"], m["reason"], m["exposure"])
-    net.cli("audit", "export", "--dir", "Goma", "--out", "goma.ledgers")
-    r = net.cli("audit", "check", "goma.ledgers", "--roster", "change.roster", must=False, show=True)
-    if "BREACH" in r.out and m["state"] == "delivered":
+    if leaks_after(70):  # longer than any relay's word lasts
         return "70 s after the merger was published, a new message went wholly through the one owner"
 
 

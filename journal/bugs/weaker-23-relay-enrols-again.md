@@ -1,0 +1,10 @@
+# A machine that enrols again counts as another relay (W23)
+
+**Found by.** The project's own documents, which admitted it.
+
+**How it showed.** By reading: one spy that moves to another slot while a message is retried sees two of its shares.
+
+**Cause.** The cap is counted by slot.
+
+**Fix.** None is possible. With a new key and address, the spy's enrolment is byte for byte what a new machine would send, and a spy can hand its
+shares to a fellow anyway. Within one operator the move gains nothing beyond a further slot of the 26, and the operator must sign for each.

@@ -16,3 +16,5 @@ fix is possible.
 **Tried, and wrong guesses.** Argued, and not built. Asking the relays before each keying, with each relay asking a quorum in turn, would close it for
 all mail that is accepted after "Published". That adds two round trips and some hundreds of frames to every message, against about 80 for its shares.
 Saying "Published" only once every word has lapsed costs mail nothing and makes the word exact, but stops no share from leaving.
+An office could also pause when it loses its own quorum of operators. That would pass the script, but not help one that never reached more than
+the two. With no wait after the cut, the script mostly passed, since the office had not yet narrowed its plan to them; from 2 to 9 s it failed 8 of 8.

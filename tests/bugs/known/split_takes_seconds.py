@@ -6,7 +6,7 @@ from rig.verdict import run
 
 
 def test():
-    if leaks_after(0, others=("east", "west", "coast", "lakes")):
+    if leaks_after(3, others=("east", "west", "coast", "lakes")):
         return "just after the merger was published, a new message went wholly through the one owner"
 
 

@@ -58,9 +58,9 @@ struct Header {
 }
 
 impl Row<'_> {
-    /// The lines of its cells after each one's first. They are rows if two stray quotation marks enclose them.
+    /// The lines of those cells that have several. They are rows if two stray quotation marks enclose them.
     pub fn inner_lines(&self) -> impl Iterator<Item = &str> {
-        self.cells.iter().flat_map(|cell| cell.lines().skip(1))
+        self.cells.iter().filter(|cell| cell.contains('\n')).flat_map(|cell| cell.lines())
     }
 }
 

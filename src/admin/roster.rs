@@ -99,7 +99,11 @@ pub fn update(folder: &Folder, offered: &Roster) -> Result<Report> {
 /// It fails if the office would refuse what one of `signers` has signed.
 pub fn publish(office: &Path, roster: &Roster, signers: &[Signer]) -> Result<bool> {
     let (mut held, client) = (Folder::at(office).roster()?, Client::open(office)?);
-    let lacking = files::take_in(&mut held, roster, signers)?;
+    let mut lacking = files::take_in(&mut held, roster, signers)?;
+    // An office asks its relays afresh only when it is handed something, and it may have got the change by a link.
+    if lacking.is_empty() {
+        lacking.extend(roster.charters_alone().updates_since(&Default::default()).pop());
+    }
     client.post("roster", &file::encode_updates(&lacking))?;
     let (started, _progress) = (Instant::now(), spinner("waiting for the relays to show it"));
     loop {

@@ -13,7 +13,7 @@ pub(crate) trait Item: Serialize + Clone + Eq {
     const MOST_IN_A_DELTA: usize;
     fn key(&self) -> Option<PublicKey>;
 
-    /// Whether putting this in the place of `other` gives a key a right or a name that it has not got there.
+    /// Whether putting this in the place of `other` gives a key a right, a place or a name that it has not got there.
     fn grants_beyond(&self, other: &Self) -> bool;
 
     fn former_keys(&self) -> &[PublicKey] {
@@ -62,7 +62,7 @@ impl Item for OfficeEntry {
     }
 
     fn grants_beyond(&self, other: &Self) -> bool {
-        !self.revoked && (other.revoked || self.key != other.key || self.name != other.name)
+        self.key != other.key || self.name != other.name || other.revoked && !self.revoked
     }
 
     fn former_keys(&self) -> &[PublicKey] {

@@ -10,32 +10,37 @@ use minicbor::{Decode, Encode};
 pub struct Edition {
     #[n(0)]
     pub charter: u32,
-    /// The highest version in the list of offices.
+    /// The highest version in the list of offices, from the key in force.
     #[n(1)]
     pub offices: u32,
     /// What that list adds up to, unless it is whole.
     #[n(2)]
     pub partial_sum: Option<u64>,
-    /// That list's epoch, while it is still a retired key's.
+    /// The epoch and version of the latest update in that list from a retired key.
     #[n(3)]
-    pub retired_epoch: Option<u32>,
+    pub retired: Option<(u32, u32)>,
 }
 
 impl Roster {
     pub fn edition(&self) -> Edition {
         let (offices, sum) = self.offices.summary();
         let partial_sum = (!self.offices.is_whole()).then_some(sum);
-        Edition { charter: self.charter().version, offices, partial_sum, retired_epoch: self.offices.retired_epoch() }
+        let offices = if self.offices.retired_epoch().is_some() { 0 } else { offices };
+        let retired = self.offices.last_retired().map(|mark| (mark.epoch, mark.version));
+        Edition { charter: self.charter().version, offices, partial_sum, retired }
     }
 
     /// Whether a roster of that edition holds no charter or revocation that this one lacks.
     pub fn covers(&self, theirs: Edition) -> bool {
         let Some(held) = self.charters.get((theirs.charter as usize).saturating_sub(1)) else { return false };
-        let (own, whole) = (self.edition(), self.offices.mark());
-        let epoch = theirs.retired_epoch.unwrap_or(held.charter.delegate.epoch);
-        theirs.offices == 0
-            || Mark { epoch, version: theirs.offices } <= whole
-            || (epoch, theirs.offices, theirs.partial_sum) == (whole.epoch, own.offices, own.partial_sum)
+        let (whole, (head, sum)) = (self.offices.mark(), self.offices.summary());
+        let holds = |latest: Mark| {
+            latest <= whole || (latest.epoch, latest.version, theirs.partial_sum) == (whole.epoch, head, Some(sum))
+        };
+        let current = Mark { epoch: held.charter.delegate.epoch, version: theirs.offices };
+        let retired = theirs.retired.map(|(epoch, version)| Mark { epoch, version });
+        let latest = if theirs.offices == 0 { retired } else { Some(current) };
+        latest.is_none_or(holds) && !retired.is_some_and(|retired| self.offices.overlooks(retired))
     }
 
     /// Whether a roster with this digest is the same, but for the offices' own cards and profiles.

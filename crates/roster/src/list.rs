@@ -86,6 +86,23 @@ impl<T: Item> List<T> {
         (self.whole.epoch < self.signers_epoch && !self.places.is_empty()).then_some(self.whole.epoch)
     }
 
+    /// The latest of its deltas that a retired key signed.
+    pub fn last_retired(&self) -> Option<Mark> {
+        self.last_before(self.signers_epoch)
+    }
+
+    fn last_before(&self, epoch: u32) -> Option<Mark> {
+        self.kept.range(..Mark { epoch, version: 0 }).next_back().map(|(mark, _)| *mark)
+    }
+
+    /// Whether it rests on a reissue that had not seen this delta of a retired key, and has not got that delta either.
+    pub fn overlooks(&self, retired: Mark) -> bool {
+        let has_not_seen = |delta: &Delta<T>| {
+            retired.epoch < delta.epoch && delta.ending.seen().is_some_and(|seen| seen < retired)
+        };
+        self.last_retired() < Some(retired) && self.kept.values().any(|(kept, _)| has_not_seen(&kept.body))
+    }
+
     /// Whether the delta is a retired key's, and that key's list has not yet given way to a later one.
     pub fn is_late(&self, delta: &Delta<T>) -> bool {
         (self.whole.epoch..self.signers_epoch).contains(&delta.epoch)
@@ -189,7 +206,13 @@ impl<T: Item> List<T> {
             let unseen = self.writer(*place).filter(|held| delta.has_not_seen(held));
             unseen.and_then(|held| held.item(*place)).is_some_and(|held| item.grants_beyond(held))
         };
-        if delta.items.iter().any(undoes_unseen_change) { Err(Error::StaleReissue(signer)) } else { Ok(Applied::New) }
+        // A folder that never had the list would drop all of it.
+        let is_blind = delta.ending.seen().is_some_and(|seen| seen.version == 0)
+            && self.places.values().any(|held| delta.has_not_seen(&held.body));
+        if is_blind || delta.items.iter().any(undoes_unseen_change) {
+            return Err(Error::StaleReissue(signer));
+        }
+        Ok(Applied::New)
     }
 
     /// Returns the places that changed.
@@ -263,7 +286,7 @@ impl<T: Item> List<T> {
     pub fn seen(&self, others: &[&Self]) -> Option<Mark> {
         let whole = |list: &Self| (list.whole.epoch < self.signers_epoch).then_some(list.whole);
         let own = whole(self).or_else(|| self.kept.values().filter_map(|(kept, _)| kept.body.ending.seen()).max())?;
-        let last_leftover = |list: &Self| list.kept.keys().rfind(|mark| mark.epoch < self.signers_epoch).copied();
+        let last_leftover = |list: &Self| list.last_before(self.signers_epoch);
         others.iter().filter_map(|other| whole(other).or_else(|| last_leftover(other))).chain([own]).max()
     }
 
@@ -278,6 +301,7 @@ impl<T: Item> List<T> {
         let kept_keys =
             items.iter().filter(|(place, item)| self.get(**place).is_some_and(|old| old.key() == item.key()));
         let seen = kept_keys.filter_map(|(place, _)| self.writer(*place)?.ending.seen()).min();
+        let seen = seen.or((self.whole.epoch < self.signers_epoch).then_some(self.whole));
         self.sign_having_seen(signer, network, items, seen)
     }
 

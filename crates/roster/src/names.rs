@@ -2,7 +2,7 @@
 
 use crate::error::require;
 use crate::{Error, check_name};
-use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory, GeneralCategoryGroup};
+use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory, GeneralCategoryGroup, Script};
 use icu_properties::{CodePointMapData, CodePointSetData};
 use std::collections::BTreeMap;
 use unicode_normalization::UnicodeNormalization;
@@ -40,7 +40,8 @@ pub fn spelling(name: &str) -> String {
     letters(&lower.filter(|c| !is_unseen(*c)).map(plain_form).collect::<String>())
 }
 
-/// A digit goes by its value. Anything else goes by its look, unless that would make a letter a digit or punctuation.
+/// A digit goes by its value. Anything else goes by its look, unless that would make a letter a digit, punctuation or
+/// another letter of its own script.
 fn plain_form(c: char) -> String {
     if c.is_ascii() || is_separator(c) {
         return c.into();
@@ -50,10 +51,27 @@ fn plain_form(c: char) -> String {
         let earlier = ('0'..c).rev().take_while(|c| category(*c) == GeneralCategory::DecimalNumber);
         return (earlier.count() % 10).to_string();
     }
-    let look: String = skeleton(c.encode_utf8(&mut [0; 4])).flat_map(char::to_lowercase).collect();
+    let look_of = |c: char| skeleton(c.encode_utf8(&mut [0; 4])).flat_map(char::to_lowercase).collect::<String>();
+    let look = look_of(c);
+    if !matches!(CodePointMapData::<Script>::new().get(c), Script::Latin | Script::Common) {
+        // Unicode's list gives σ, θ and ο one look. Only ο has it as a capital too, and so stands for a Latin o.
+        let is_latin_in_both_cases =
+            c.is_lowercase() && look.is_ascii() && c.to_uppercase().all(|capital| look_of(capital) == look);
+        return if is_latin_in_both_cases { look } else { arabic_form(c).into() };
+    }
     // Such as the ʼ of Nʼdjamena, which most people type as an apostrophe.
     let may_be_dropped = category(c) == GeneralCategory::ModifierLetter;
     if look.contains(|c: char| c.is_numeric() || is_separator(c) && !may_be_dropped) { c.into() } else { look }
+}
+
+/// Persian and Urdu keyboards have characters of their own for three letters of Arabic.
+fn arabic_form(c: char) -> char {
+    match c {
+        '\u{6a9}' => '\u{643}',
+        '\u{649}' | '\u{6cc}' => '\u{64a}',
+        '\u{6c1}' => '\u{647}',
+        _ => c,
+    }
 }
 
 /// The same for names that Unicode's list of confusables says look alike.

@@ -65,6 +65,13 @@ class Deployment:
         self.cli("delegate", "enrol", "--dir", delegate, name, "--key", self.init_office(name), *more, show=show)
         self.cli("roster", "update", "--dir", name, delegate)
 
+    def rotate(self, draft):
+        """Appoints the key in `new-delegate`, on a roster that was exported earlier, and hands that to HQ."""
+        self.cli("network", "rotate-delegate", draft, "--key", self.key("key", "new", "--dir", "new-delegate"))
+        self.cli("network", "sign", draft, "--dir", "root", "--yes")
+        self.cli("roster", "update", "--dir", "HQ", draft, show=True)
+        self.cli("roster", "update", "--dir", "new-delegate", draft)
+
     def start(self, folder):
         verb = "relay" if folder in self.all_relays() else "office"
         with open(f"{folder}.log", "ab") as log:

@@ -17,21 +17,27 @@ def sh(*a):
     subprocess.run(a, check=True)
 
 
-def leaks_after(seconds, others=("east", "west")):
-    """Whether a message that is sent so long after the cut and the merger goes wholly through the one owner."""
-    net = Deployment()
-    full = "--full" in sys.argv
-    island = subprocess.Popen(["unshare", "-n", "sleep", "600"])
+def island():
+    """A second network namespace behind the link v0. Gives the command that runs another there."""
+    holder = subprocess.Popen(["unshare", "-n", "sleep", "600"])
     until(
-        lambda: os.readlink(f"/proc/{island.pid}/ns/net") != os.readlink("/proc/self/ns/net"),
+        lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != os.readlink("/proc/self/ns/net"),
         5,
         "no namespace",
         step=0.2,
     )
-    there = ["nsenter", "-t", str(island.pid), "-n"]
-    sh("ip", "link", "add", "name", "v0", "type", "veth", "peer", "name", "v1", "netns", str(island.pid))
+    there = ["nsenter", "-t", str(holder.pid), "-n"]
+    sh("ip", "link", "add", "name", "v0", "type", "veth", "peer", "name", "v1", "netns", str(holder.pid))
     sh("sh", "-c", "ip addr add 10.9.0.1/24 dev v0; ip link set v0 up")
     sh(*there, "sh", "-c", "ip link set lo up; ip addr add 10.9.0.2/24 dev v1; ip link set v1 up")
+    return there
+
+
+def leaks_after(seconds, others=("east", "west")):
+    """Whether a message that is sent so long after the cut and the merger goes wholly through the one owner."""
+    net = Deployment()
+    full = "--full" in sys.argv
+    there = island()
     net.found(
         ("north", "south", "east") if full else ("north", "south", *others),
         34 if full else 6,

@@ -45,12 +45,18 @@ impl BulletinId {
 
     fn rows(&self, api: &Api) -> Result<Vec<SentRow>> {
         let Self { incarnation, first, last } = *self;
-        let most = api.office.roster().offices().count();
-        let filter = Filter { after: first.checked_sub(1), needs_all: true, ..Filter::default() };
-        let mut rows =
-            api.office.reader().list_sent(filter, most.min(last.saturating_sub(first).saturating_add(1) as usize))?;
-        rows.retain(|row| row.order <= last && row.id.incarnation == incarnation);
-        Ok(rows)
+        let (mut rows, mut recipients) = (Vec::<SentRow>::new(), BTreeSet::new());
+        loop {
+            let after = rows.last().map(|row| row.order).or(first.checked_sub(1));
+            let page = api.office.reader().list_sent(Filter { after, needs_all: true, ..Filter::default() }, PAGE)?;
+            let before = rows.len();
+            // A bulletin has one row for each recipient, which bounds what a made-up range can load.
+            let is_its = |row: &SentRow| row.order <= last && row.id.incarnation == incarnation;
+            rows.extend(page.into_iter().take_while(|row| is_its(row) && recipients.insert(row.id.to)));
+            if rows.len() < before + PAGE {
+                return Ok(rows);
+            }
+        }
     }
 }
 

@@ -119,6 +119,8 @@ impl Links {
                 self.judge(now, link);
             }
             self.events.push_back(LinkEvent::RosterChanged(Box::new(update.clone()), from));
+        } else if from.is_none() && update.signer() == Signer::Root {
+            self.witnesses.recount_publication(&self.roster);
         }
         Ok(applied)
     }

@@ -5,7 +5,7 @@
 //! nobody up: it must hand over the signed update.
 //!
 //! A relay also needs the word of a [`Quorum`], and a change is published once a quorum shows it. So where the network
-//! splits, the side that lacks a published change confirms nothing.
+//! splits between operators, the side that lacks a published change confirms nothing.
 
 use crate::Time;
 use crate::tuning::RelayTuning;
@@ -120,7 +120,7 @@ impl Witnesses {
         self.have_shown_lists
     }
 
-    /// Whether a quorum has shown this office's lists, since it was last handed a change to them.
+    /// Whether a quorum has shown this office's lists, since it was last handed a change to them or a charter.
     pub fn is_published(&self) -> bool {
         self.is_published
     }
@@ -178,6 +178,12 @@ impl Witnesses {
         }
         self.have_shown_lists &= !was_handed_over;
         self.is_published &= !was_handed_over || matches!(signer, Signer::Office(_));
+        self.count(roster);
+    }
+
+    /// Changes that came by a link leave the flag alone, or every office would ask a quorum after each.
+    pub(super) fn recount_publication(&mut self, roster: &Roster) {
+        self.is_published = false;
         self.count(roster);
     }
 

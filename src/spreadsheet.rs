@@ -7,7 +7,7 @@ use std::path::Path;
 use unicode_normalization::UnicodeNormalization;
 
 const MAX_BYTES: u64 = 64 << 20;
-pub const SEPARATORS: [u8; 4] = *b",;\t|";
+const SEPARATORS: [u8; 4] = *b",;\t|";
 /// How far down the header may be.
 const TITLE_ROWS: usize = 50;
 
@@ -58,9 +58,11 @@ struct Header {
 }
 
 impl Row<'_> {
-    /// The lines of those cells that have several. They are rows if two stray quotation marks enclose them.
-    pub fn inner_lines(&self) -> impl Iterator<Item = &str> {
-        self.cells.iter().filter(|cell| cell.contains('\n')).flat_map(|cell| cell.lines())
+    /// The parts of those cells that hold a separator. They are cells of a row if two stray quotation marks enclose it.
+    pub fn inner_cells(&self) -> impl Iterator<Item = &str> {
+        let is_separator = |c| SEPARATORS.map(char::from).contains(&c);
+        let enclosing = self.cells.iter().filter(move |cell| cell.contains(is_separator));
+        enclosing.flat_map(move |cell| cell.lines().flat_map(move |line| line.split(is_separator)))
     }
 }
 

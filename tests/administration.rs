@@ -362,6 +362,8 @@ fn stray_quotation_marks_hide_no_row_from_an_import() {
         );
         agency.run("delegate import --dir delegate offices.csv").fails_with(cause);
     }
+    agency.write("offices.csv", format!("country,name,key\n\",Beni,{}\n\",Goma,{}\n", office_key(1), office_key(2)));
+    agency.run("delegate import --dir delegate offices.csv").fails_with("line 2: a quotation mark makes");
 }
 
 #[test]

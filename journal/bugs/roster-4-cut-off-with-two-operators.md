@@ -23,3 +23,4 @@ the whole 60 s of a word's life.
 
 **What is left.** The smaller side needs 15 to 30 s to notice, in the simulator: see [K26](known-26-rules-take-seconds.md). Quorums need not meet
 across a charter that adds or removes many operators.
+Nor does it hold for [a regional cut](admin-1-regional-cut.md).

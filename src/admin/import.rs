@@ -3,7 +3,7 @@
 use super::signatory::Signatory;
 use super::sites::{NewSites, Sites};
 use super::{Report, operator_named};
-use crate::spreadsheet::{self, Column, Row, SEPARATORS};
+use crate::spreadsheet::{self, Column, Row};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use splitmesh_flow::OperatorId;
@@ -113,8 +113,8 @@ fn operators(roster: &Roster, names: &str) -> Result<Vec<OperatorId>> {
 }
 
 fn application(row: &Row) -> Result<Application> {
-    let holds_key = |line: &str| line.split(SEPARATORS.map(char::from)).any(|cell| cell.parse::<PublicKey>().is_ok());
-    ensure!(!row.inner_lines().any(holds_key), "a quotation mark makes the rows below part of one of its cells");
+    let hides_a_key = row.inner_cells().any(|cell| cell.trim().parse::<PublicKey>().is_ok());
+    ensure!(!hides_a_key, "a quotation mark makes the rows below part of one of its cells");
     let text = |column| row.optional(column).map(|_| row.text(column).map(str::to_owned)).transpose();
     let links =
         row.optional("links").map(|cell| cell.parse().or_else(|_| row.whole_number("links").map(Some).map(Links)));

@@ -97,9 +97,8 @@ impl<T: Item> List<T> {
 
     /// Whether it rests on a reissue that had not seen this delta of a retired key, and has not got that delta either.
     pub fn overlooks(&self, retired: Mark) -> bool {
-        let has_not_seen = |delta: &Delta<T>| {
-            retired.epoch < delta.epoch && delta.ending.seen().is_some_and(|seen| seen < retired)
-        };
+        let has_not_seen =
+            |delta: &Delta<T>| retired.epoch < delta.epoch && delta.ending.seen().is_some_and(|seen| seen < retired);
         self.last_retired() < Some(retired) && self.kept.values().any(|(kept, _)| has_not_seen(&kept.body))
     }
 
@@ -208,7 +207,9 @@ impl<T: Item> List<T> {
         };
         // A folder that never had the list would drop all of it.
         let is_blind = delta.ending.seen().is_some_and(|seen| seen.version == 0)
-            && self.places.values().any(|held| delta.has_not_seen(&held.body));
+            && self.iter().any(|(place, item)| {
+                item.key().is_some() && self.writer(place).is_some_and(|held| delta.has_not_seen(held))
+            });
         if is_blind || delta.items.iter().any(undoes_unseen_change) {
             return Err(Error::StaleReissue(signer));
         }

@@ -54,13 +54,15 @@ fn a_look_alike_is_refused_but_never_taken_for_the_office() {
 #[test]
 fn a_letter_never_finds_an_office_that_has_another_of_its_script() {
     let mut net = network();
-    for (name, other) in [("Τομέας Σ", "Τομέας Θ"), ("Ζώνη Ο", "Ζώνη Σ"), ("ثمر", "پمر"), ("ハリ", "パリ"), ("각가", "가까")] {
+    for (name, other) in
+        [("Τομέας Σ", "Τομέας Θ"), ("Ζώνη Ο", "Ζώνη Σ"), ("ثمر", "پمر"), ("ハリ", "パリ"), ("각가", "가까")]
+    {
         enrol(&mut net, name).unwrap();
         assert_eq!(net.roster.office_named(other), None, "{other}");
     }
     for alphabet in ['α'..='ω', 'а'..='џ', 'ա'..='ֆ', 'א'..='ת', 'ა'..='ჰ'] {
         let is_plain = |c: &char| unicode_normalization::is_nfkd(&c.to_string()) && *c != 'ς';
-        let mut seen = BTreeMap::new();
+        let mut seen = std::collections::BTreeMap::new();
         for letter in alphabet.filter(is_plain) {
             assert_eq!(seen.insert(crate::names::spelling(&letter.to_string()), letter), None, "{letter}");
         }

@@ -106,6 +106,43 @@ fn a_later_change_to_an_entry_of_such_a_reissue_undoes_none_either() {
 }
 
 #[test]
+fn a_reissue_from_an_old_roster_undoes_no_succession() {
+    let mut before = network();
+    before.revoke(GOMA).unwrap();
+    let (net, _) = rotated(|net| {
+        net.revoke(GOMA).unwrap();
+        net.succeed(GOMA).unwrap();
+    });
+    catch_up(&mut before.roster, &net.roster.charters_alone());
+    sign_again(&mut before.roster, DELEGATE, Reissue::default());
+    assert!(is_refused_as_stale(&net.roster, &before.roster));
+}
+
+#[test]
+fn a_new_key_that_never_had_the_list_drops_none_of_it() {
+    let (net, _) = rotated(|_| {});
+    let (mut enrols, mut reissues) = (net.roster.charters_alone(), net.roster.charters_alone());
+    let juba = OfficeEntry::new("Juba".into(), identity(9).public(), Card::default());
+    let updates = enrols.sign_offices(&identity(DELEGATE), [(enrols.next_office_id(), juba)].into()).unwrap();
+    enrols.apply_all(&updates).unwrap();
+    sign_again(&mut reissues, OPERATOR, Reissue::default());
+    assert!(is_refused_as_stale(&net.roster, &enrols) && is_refused_as_stale(&net.roster, &reissues));
+}
+
+#[test]
+fn a_node_that_refuses_a_reissue_does_not_vouch_for_one_that_took_it() {
+    let (mut net, mut draft) = rotated(|net| _ = net.revoke(GOMA).unwrap());
+    assert_eq!(net.roster.edition().offices, 0, "version 0.4 would take it for the new key's");
+    sign_again(&mut draft, DELEGATE, Reissue::default());
+    let juba = OfficeEntry::new("Juba".into(), identity(9).public(), Card::default());
+    let enrolment = draft.sign_offices(&identity(DELEGATE), [(draft.next_office_id(), juba)].into()).unwrap();
+    draft.apply_all(&enrolment).unwrap();
+    assert!(!draft.covers(net.roster.edition()));
+    net.roster.apply_all(&enrolment).unwrap();
+    assert!(!draft.covers(net.roster.edition()) && net.roster.covers(net.roster.edition()));
+}
+
+#[test]
 fn a_checked_reissue_ends_what_a_thief_signed_for_one_node_alone() {
     let (mut victim, mut draft) = rotated(|net| _ = net.revoke(GOMA).unwrap());
     let office = draft.clone();

@@ -7,7 +7,7 @@ whole network.
 
 **Cause.** "Reissue first" was said only if the signer's own copy had entries. Its one update was a whole, sealed list.
 
-**Fix.** A key's first update says how far it had seen the old list, like a reissue. A node that has entries refuses one that had seen none. The same
+**Fix.** A key's first update says how far it had seen the old list, like a reissue. A node that has entries refuses one that had not seen them. The same
 held for an operator's `reissue` from an empty folder.
 
 **Test.** `a_new_key_that_never_had_the_list_drops_none_of_it`.

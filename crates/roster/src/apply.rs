@@ -71,6 +71,17 @@ impl Roster {
         self.take(update, true)
     }
 
+    /// Whether the update gives no key anything, and can only take a right away.
+    pub fn only_voids(&self, update: &Update) -> bool {
+        match &update.kind {
+            Kind::Offices(delta) => delta.body.items.iter().all(|(id, office)| {
+                office.revoked && self.offices.get(*id).is_none_or(|held| !office.grants_beyond(held))
+            }),
+            Kind::Relays(delta) => delta.body.items.iter().all(|(_, relay)| relay.is_none()),
+            Kind::Charter(_) | Kind::Roles(_) | Kind::Card(_) | Kind::Profile(_) => false,
+        }
+    }
+
     fn take(&mut self, update: &Update, takes_late: bool) -> Result<Applied, Error> {
         let applied = self.judge(update, takes_late)?;
         if applied == Applied::New {

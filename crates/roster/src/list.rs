@@ -205,12 +205,12 @@ impl<T: Item> List<T> {
             let unseen = self.writer(*place).filter(|held| delta.has_not_seen(held));
             unseen.and_then(|held| held.item(*place)).is_some_and(|held| item.grants_beyond(held))
         };
-        // A folder that never had the list would drop all of it.
-        let is_blind = delta.ending.seen().is_some_and(|seen| seen.version == 0)
+        // Once whole, the new list would drop an entry that it does not know of, with its id or its revocation.
+        let drops_unseen_key = delta.ending.seen().is_some()
             && self.iter().any(|(place, item)| {
                 item.key().is_some() && self.writer(place).is_some_and(|held| delta.has_not_seen(held))
             });
-        if is_blind || delta.items.iter().any(undoes_unseen_change) {
+        if drops_unseen_key || delta.items.iter().any(undoes_unseen_change) {
             return Err(Error::StaleReissue(signer));
         }
         Ok(Applied::New)

@@ -26,7 +26,7 @@ def test():
         net.cli("cancel", "--dir", "HQ", receipt["id"], must=False, show=True)
     net.rotate("change.roster")
     net.cli("delegate", "reissue", "--dir", "new-delegate", show=True)
-    net.cli("roster", "update", "--dir", "HQ", "new-delegate", show=True)
+    net.cli("roster", "update", "--dir", "HQ", "new-delegate", must=False, show=True)
     say(api("HQ", "GET", f"/v1/bulletins/{receipt['id']}"))
     net.cli("cancel", "--dir", "HQ", receipt["id"], must=False, show=True)
     net.cli("delegate", "reissue", "--dir", "new-delegate", "--as-in", "all.roster", "--office", "HQ", show=True)

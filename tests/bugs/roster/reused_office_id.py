@@ -28,7 +28,8 @@ def test():
     net.cli("roster", "update", "--dir", "HQ", "change.roster", show=True)
     net.cli("roster", "update", "--dir", "new-delegate", "change.roster")
     net.cli("delegate", "reissue", "--dir", "new-delegate", "--out", "reissued.roster", show=True)
-    net.cli("roster", "update", "--dir", "HQ", "reissued.roster", show=True)
+    if net.cli("roster", "update", "--dir", "HQ", "reissued.roster", must=False, show=True).returncode:
+        net.cli("delegate", "reissue", "--dir", "new-delegate", "--office", "HQ", show=True)
     time.sleep(8)
     print("after the reissue:", net.message("Goma", id))
     net.enrol("Zinder", "--office", "HQ", delegate="new-delegate", show=True)

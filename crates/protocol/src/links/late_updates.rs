@@ -1,7 +1,7 @@
 //! Counts the relays that hold an update whose key was retired before it got here.
 //!
-//! It may be a revocation that was published in good time, or what a thief has signed since. Only the first can be
-//! held by an honest relay.
+//! It may be a revocation that was published in good time, or what a thief has signed since. An honest relay holds the
+//! second only if it missed the rotation, and no quorum has missed one that was published.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use splitmesh_flow::Slot;
@@ -16,13 +16,13 @@ pub(super) struct LateUpdates {
 }
 
 impl LateUpdates {
-    /// Returns how many relays have now shown it.
-    pub fn note(&mut self, holder: Slot, update: &Update) -> usize {
+    /// Returns the relays that have now shown it.
+    pub fn note(&mut self, holder: Slot, update: &Update) -> Vec<Slot> {
         let (held, hash) = (self.by_holder.entry(holder).or_default(), update.hash());
         if held.len() >= MOST_FROM_A_RELAY {
             held.clear();
         }
         held.insert(hash);
-        self.by_holder.values().filter(|held| held.contains(&hash)).count()
+        self.by_holder.iter().filter(|(_, held)| held.contains(&hash)).map(|(slot, _)| *slot).collect()
     }
 }

@@ -95,7 +95,10 @@ impl Links {
         let contested: BTreeSet<PublicKey> = self.roster.contested_keys().collect();
         let is_attested = match from.and_then(|link| self.table.get(&link)?.member) {
             Some(Member::Relay(holder)) if self.roster.is_late(update) => {
-                self.late_updates.note(holder, update) > self.jammers()
+                let holders = self.late_updates.note(holder, update);
+                holders.len() > self.jammers()
+                    && (self.roster.only_voids(update)
+                        || self.witnesses.quorum().is_met_by(splitmesh_roster::quorum::tally(holders)))
             }
             _ => false,
         };

@@ -40,6 +40,9 @@ fn no_id_that_the_old_key_gave_is_given_again() {
     let (mut net, mut draft) = rotated(|net| _ = net.enrol_office(&spec).unwrap());
     let given = net.roster.office_named("Yambio").unwrap();
     sign_again(&mut draft, DELEGATE, Reissue::default());
+    assert!(is_refused_as_stale(&net.roster, &draft));
+    // The enrolment may have reached too few relays for a check to find it.
+    sign_again(&mut draft, DELEGATE, Reissue { is_checked: true, ..Reissue::default() });
     catch_up(&mut net.roster, &draft);
 
     let zinder = OfficeEntry::new("Zinder".into(), identity(9).public(), Card::default());

@@ -245,7 +245,7 @@ impl<'a> Draw<'a> {
                     charter: draw.number() as u32,
                     offices: draw.number() as u32,
                     partial_sum: draw.maybe(Self::number),
-                    retired_epoch: draw.maybe(|draw| draw.number() as u32),
+                    retired: draw.maybe(|draw| (draw.number() as u32, draw.number() as u32)),
                 }),
                 is_unconfirmed: self.maybe(Self::any),
             },

@@ -55,6 +55,11 @@ fn what_a_stolen_key_signed_is_undone_on_every_node() {
     assert!(refusal(&net.roster, &too_late).is_outdated());
     let terms = Reissue { as_in: Some(&good), bring_back: &["office-0".into()], ..Reissue::default() };
     net.roster.apply_all(&net.roster.reissue(&delegate, terms).unwrap().updates).unwrap();
+    // Only the relays can tell the thief's entry from a real one that the signer has missed.
+    let unchecked = thief.roster.clone().apply_all(&net.roster.updates_since(&thief.roster.versions()));
+    assert!(matches!(unchecked, Err(Error::StaleReissue(_))));
+    let terms = Reissue { is_checked: true, ..terms };
+    net.roster.apply_all(&net.roster.reissue(&delegate, terms).unwrap().updates).unwrap();
     catch_up(&mut thief.roster, &net.roster);
 
     assert_same(&thief.roster, &net.roster);

@@ -84,6 +84,8 @@ pub struct OfficeSettings {
     /// These two default to a quarter of the whole.
     pub outbox_mb_per_recipient: Option<u64>,
     pub outbox_messages_per_recipient: Option<u64>,
+    /// Whether a full outbox erases its copies of delivered mail, and does not refuse new mail.
+    pub spares_give_way: bool,
     /// How long a ledger outlives its message.
     pub ledger_retention_days: u32,
     /// Past this size of `store.db`, the oldest ledgers are forgotten early.
@@ -110,6 +112,7 @@ impl Default for OfficeSettings {
             outbox_messages: 1_000_000,
             outbox_mb_per_recipient: None,
             outbox_messages_per_recipient: None,
+            spares_give_way: false,
             ledger_retention_days: 90,
             history_mb: 65_536,
         }

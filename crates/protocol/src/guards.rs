@@ -10,7 +10,7 @@ mod twins;
 pub(crate) use floods::{Excess, Junk, Kind};
 
 use crate::links::Links;
-use crate::wire::{Assignment, Frame, cost_on_link};
+use crate::wire::{Assignment, Frame, StartRank, cost_on_link};
 use crate::{Incarnation, LinkId, OfficeTuning, Time};
 use blame::Blame;
 use floods::Floods;
@@ -55,6 +55,14 @@ impl Guards {
     /// Another running copy of this office has proved itself. This one sends and gets no bodies meanwhile.
     pub fn is_standing_down(&self) -> bool {
         self.twins.is_standing_down()
+    }
+
+    pub fn set_start(&mut self, start: StartRank) {
+        self.twins.start = Some(start);
+    }
+
+    pub fn witnesses_of_missed_start(&self) -> usize {
+        self.twins.saw_missed_start.len()
     }
 
     /// Whether the sender has tagged under this office's key for so long that none of its older frames is on its way.
@@ -110,7 +118,10 @@ impl Guards {
                 twins.on_heard(now, links, || clock.read(now));
             }
             Frame::Deliver { body, .. } => floods.on_arrival(now, cost_on_link(body.len()) as u64),
-            Frame::Vacancy { after_ms } => twins.on_vacancy(now, slot, Time::from_millis((*after_ms).into())),
+            Frame::Vacancy { after_ms, has_missed_a_start } => {
+                twins.saw_missed_start.extend(has_missed_a_start.map(|_| slot));
+                twins.on_vacancy(now, slot, Time::from_millis((*after_ms).into()));
+            }
             Frame::Twin { nonce, proof } => {
                 twins.on_heard(now, links, || clock.read(now));
                 twins.on_twin_frame(now, links, link, *nonce, proof.as_deref());

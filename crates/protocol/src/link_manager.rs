@@ -215,8 +215,13 @@ impl LinkManager {
             // Whoever it is, it is in the roster and may have a newer one.
             None if self.dialler.is_seed(link) => {
                 // It speaks as another incarnation, so that it displaces no link.
-                let hello =
-                    Frame::Hello { incarnation: self.rng.u64(..), serves: false, nonce: None, assignment: None };
+                let hello = Frame::Hello {
+                    incarnation: self.rng.u64(..),
+                    serves: false,
+                    nonce: None,
+                    assignment: None,
+                    start: None,
+                };
                 self.links.send_upkeep(link, &hello);
                 self.links.ping(now, link);
             }

@@ -15,6 +15,7 @@ def test():
     net = Network()
     net.ready()
     a, b, c = net.offices
+    a.restart("spares_give_way = true")
     secret = a.scoped("program", "--can", "send", "--outbox-mb", 100 if CONTROL else 1).token
 
     def send():

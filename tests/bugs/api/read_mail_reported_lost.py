@@ -1,4 +1,3 @@
-# Expected to fail: its sender says lost_by_recipient
 """One read of a message gives a wrong bit, and later reads are sound. The reader gets the right bytes and collects
 them, and the sender is told `lost_by_recipient`. Control: no bad read.
 """

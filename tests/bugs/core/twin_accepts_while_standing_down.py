@@ -1,4 +1,3 @@
-# Expected to fail at times: the copy accepted a message
 """A copy of a running office starts, and a program that retries sends to it as soon as its API is up. The copy never
 serves, so it must refuse (P132), or else its mail must arrive or fail (P3).
 

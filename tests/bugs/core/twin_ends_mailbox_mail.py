@@ -1,4 +1,3 @@
-# Expected to fail at times: superseded
 """A standby copy takes over while its office is cut off, sends one message, and is stopped. The office, which is back
 and says `can_send`, then sends new mail by way of the recipient's mailbox. That must arrive (P114, P132).
 

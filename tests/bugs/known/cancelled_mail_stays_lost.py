@@ -1,4 +1,3 @@
-# Expected to fail: ('delivered', 'lost_by_recipient')
 """Held mail arrives in spite of its cancel. A snapshot rolls the recipient back, and later mail of the channel gets
 there first.
 

@@ -1,4 +1,3 @@
-# Expected to fail: and no message reads `lost_by_recipient`
 """Uncollected mail lies in 101 channels, so the sender forgets one. The recipient then loses its disk.
 
 --control: it lies in 100 channels.

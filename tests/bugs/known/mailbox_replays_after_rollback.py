@@ -1,4 +1,3 @@
-# Expected to fail: shown again with no `redelivered`
 """Held mail is collected. Snapshots then roll the recipient and its mailbox back to before it was fetched.
 
 --control: nothing goes back.

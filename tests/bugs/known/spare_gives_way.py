@@ -1,4 +1,3 @@
-# Expected to fail: are gone for good
 """A sender's outbox is short of room, so its spare copies of delivered mail give way. The recipient then loses its
 disk with that mail uncollected.
 

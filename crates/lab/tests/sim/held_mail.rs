@@ -203,3 +203,17 @@ fn shares_of_a_message_that_then_comes_by_mailbox_leave_the_share_log() {
     shift(&mut sim, RECIPIENT, minutes(3));
     assert_eq!((rows_read(&sim), sim.logged_transfers(RECIPIENT)), (vec![row], 0));
 }
+
+#[test]
+fn relays_tell_a_recipient_of_its_rollback_so_that_it_opens_no_parcel_twice() {
+    let mut sim = recipient_away(&workload());
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[row]);
+    sim.run_for(seconds(10));
+    let both = [MAILBOX, RECIPIENT];
+    act(&mut sim, both.map(|office| Action::Snapshot { office }));
+    shift(&mut sim, RECIPIENT, minutes(1));
+    act(&mut sim, both.map(|office| Action::Restore { office }));
+    sim.run_for(minutes(2));
+    assert_eq!(rows_read(&sim), [row]);
+}

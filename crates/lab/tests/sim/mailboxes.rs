@@ -227,6 +227,8 @@ fn an_epoch_that_is_claimed_on_a_peers_word_voids_no_held_mail() {
     let row = sim.send(SENDER, RECIPIENT, 10);
     await_held(&mut sim, &[row]);
 
+    // Only the peer is to tell of the rollback.
+    sim.set_filter(Some(Box::new(|_, frame| !matches!(frame, Frame::Vacancy { has_missed_a_start: Some(_), .. }))));
     act(&mut sim, [Action::Stop(office(SENDER)), Action::Stop(office(MAILBOX)), Action::Restore { office: RECIPIENT }]);
     sim.send(THIRD, RECIPIENT, 10);
     sim.run_for(minutes(1));

@@ -58,7 +58,7 @@ impl Error {
     }
 
     pub fn refused(failure: Failure, office: &Handle) -> Self {
-        let advice = "wait for some to be delivered, cancel some, or raise the limit in the settings";
+        let advice = "wait for recipients to collect some, cancel some, or raise the limit in the settings";
         match failure {
             Failure::Refused(Refusal::KeyConflict(index)) => Self::new(
                 Code::IdempotencyConflict,
@@ -72,7 +72,7 @@ impl Error {
             }
             Failure::Refused(Refusal::AccountFull { .. }) => Self::new(
                 Code::OutboxFull,
-                "this token's part of the outbox is full: wait for some to be delivered, cancel some, or make a token with a larger `--outbox-mb`",
+                "this token's part of the outbox is full: wait for recipients to collect some, cancel some, or make a token with a larger `--outbox-mb`",
             ),
             Failure::Refused(Refusal::RecipientFull(to)) => Self::new(
                 Code::OutboxFull,
@@ -81,7 +81,7 @@ impl Error {
             Failure::Refused(Refusal::TooManyChannels(to)) => Self::new(
                 Code::OutboxFull,
                 format!(
-                    "{MAX_CHANNELS} channels of that priority have undelivered mail for {}: use one of those, or wait",
+                    "{MAX_CHANNELS} channels of that priority have uncollected mail for {}: use one of those, or wait",
                     office.office_name(to)
                 ),
             ),

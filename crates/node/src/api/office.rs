@@ -4,12 +4,14 @@ use super::error::{Error, Result};
 use super::guard::{caller, permit};
 use super::outbox_room::OutboxRoom;
 use super::tenure::Tenure;
+use super::types::Code;
 use crate::runtime::{Failure, Handle, Operation, Precondition};
-use crate::store::DocumentEdit;
-use splitmesh_protocol::store::{Admission, Amount, Command, Draft, Payer};
+use crate::store::{self, DocumentEdit, InboxRow};
+use splitmesh_protocol::store::{Admission, Amount, Command, Content, Draft, Payer};
 use splitmesh_protocol::{MessageId, Warning};
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 type Answer<T> = Result<std::result::Result<T, Failure>>;
 
@@ -28,13 +30,14 @@ impl Deref for Office {
 }
 
 impl Office {
-    pub fn new(handle: Handle, limits: Amount) -> Self {
-        Self { handle, outbox_room: OutboxRoom::new(limits) }
+    pub fn new(handle: Handle, limits: Amount, spares_give_way: bool) -> Self {
+        Self { handle, outbox_room: OutboxRoom::new(limits, spares_give_way) }
     }
 
-    /// Charges the drafts to the caller's part of the outbox, and has spares give way if there is no room.
+    /// Charges the drafts to the caller's part of the outbox. If there is no room, spares may give way.
     pub async fn accept(&self, mut drafts: Vec<Draft>, memory: impl Send + Sync + 'static) -> Answer<Vec<Admission>> {
-        self.wait_for_epoch().await;
+        self.wait_for_relays().await;
+        self.check_serves()?;
         let (payer, memory) = (caller()?.map_or_else(Payer::default, |access| access.payer()), Arc::new(memory));
         let mut last_body = None;
         for draft in &mut drafts {
@@ -43,8 +46,9 @@ impl Office {
             last_body = body;
         }
         loop {
-            let outcome =
-                self.write(Operation::Apply(Command::Accept(drafts.clone()).into()), None, memory.clone()).await?;
+            let outcome = self
+                .write(Operation::Apply(self.outbox_room.accept(drafts.clone()).into()), None, memory.clone())
+                .await?;
             if let Err(Failure::Refused(refusal)) = &outcome
                 && self.outbox_room.make_room_for(self, &drafts, refusal).await?
             {
@@ -53,6 +57,25 @@ impl Office {
             self.outbox_room.note_outcome(self, payer.account, &outcome).await;
             return Ok(outcome);
         }
+    }
+
+    pub fn check_serves(&self) -> Result<()> {
+        if self.signals.is_standing_down.load(Relaxed) {
+            return Err(Error::new(Code::StandingDown, "another copy of this office is running: stop one of the two"));
+        }
+        Ok(())
+    }
+
+    /// A message that was marked damaged and now reads whole loses its mark, or collecting it would report it lost.
+    pub async fn bodies(&self, rows: &[InboxRow]) -> Vec<store::Result<Option<Content>>> {
+        let contents = self.handle.bodies(rows).await;
+        for (row, content) in rows.iter().zip(&contents) {
+            if row.message.damaged && matches!(content, Ok(Some(_))) {
+                // Mail is read also while nothing can be written.
+                let _ = self.apply(Command::MarkSound(row.message.id)).await;
+            }
+        }
+        contents
     }
 
     pub async fn collect(&self, ids: Vec<MessageId>) -> Answer<()> {

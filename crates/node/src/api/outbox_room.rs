@@ -1,4 +1,5 @@
-//! Makes room in a full outbox by having spares give way, and knows why sends are being refused.
+//! Knows why sends are being refused, and has spares give way: to accepted mail that cannot leave for lack of disk, and
+//! to anything else only if the settings say so.
 //!
 //! A spare is the copy of a message that its recipient has, and has yet to collect.
 
@@ -28,6 +29,7 @@ const REFUSAL_LIFE: Duration = Duration::from_secs(60);
 
 pub struct OutboxRoom {
     limits: Amount,
+    spares_give_way: bool,
     /// When each search last found nothing. Held during a search.
     in_vain: tokio::sync::Mutex<BTreeMap<Search, Instant>>,
     /// The last of each account that has had nothing accepted since.
@@ -58,8 +60,18 @@ enum Lack {
 }
 
 impl OutboxRoom {
-    pub fn new(limits: Amount) -> Self {
-        Self { limits, in_vain: Default::default(), refusals: Mutex::default(), last_to_send: Mutex::default() }
+    pub fn new(limits: Amount, spares_give_way: bool) -> Self {
+        Self {
+            limits,
+            spares_give_way,
+            in_vain: Default::default(),
+            refusals: Mutex::default(),
+            last_to_send: Mutex::default(),
+        }
+    }
+
+    pub fn accept(&self, drafts: Vec<Draft>) -> Command {
+        if self.spares_give_way { Command::AcceptOverSpares(drafts) } else { Command::Accept(drafts) }
     }
 
     /// Whether any spare has given way, so that the drafts are worth another try.
@@ -82,7 +94,7 @@ impl OutboxRoom {
         let search = Search { account: payer.account, takes_from_others, lack };
         let needed = if lack == Lack::Bytes { bytes } else { messages };
         // No spare is given up for what could never fit.
-        Ok(needed <= limit && self.release(office, search, needed.max(limit / STEPS)).await?)
+        Ok(self.spares_give_way && needed <= limit && self.release(office, search, needed.max(limit / STEPS)).await?)
     }
 
     async fn release(&self, office: &Office, search: Search, wanted: u64) -> Result<bool> {
@@ -162,7 +174,7 @@ impl OutboxRoom {
         // With no spare at all, every row counts as a message.
         let short_of_messages = (header.outbox_messages >= self.limits.messages).then(|| self.search_all(Lack::Rows));
         let Some(search) = short_of_bytes.map(|(search, _)| search).or(short_of_messages) else { return Ok(false) };
-        Ok(self.find(office, search, 1).await?.is_empty())
+        Ok(!self.spares_give_way || self.find(office, search, 1).await?.is_empty())
     }
 
     /// How to look for spares, and how much to ask of them, if the outbox has no room for a row or for `headroom` bytes.
@@ -191,11 +203,19 @@ pub async fn watch(api: Arc<Api>) {
 async fn relieve(office: &Office) -> Result<bool> {
     let (room, header) = (&office.outbox_room, office.reader().totals()?.header);
     let is_disk_short = header.outbox_bytes > 0 && office.reader().disk()?.inbox_room() < MAX_BODY as u64;
-    let for_the_disk = is_disk_short.then(|| (room.search_all(Lack::Bytes), header.outbox_bytes / STEPS));
+    let may_free_disk = is_disk_short && (room.spares_give_way || is_mail_stopped_by_disk(office).await?);
+    let for_the_disk = may_free_disk.then(|| (room.search_all(Lack::Bytes), header.outbox_bytes / STEPS));
     // Room for the largest parcel, unless the outbox is tiny.
     let headroom = (2 * MAX_BODY as u64).min(room.limits.bytes / 4);
-    let Some((search, wanted)) = room.shortage(&header, headroom).or(for_the_disk) else { return Ok(false) };
+    let for_the_limits = room.shortage(&header, headroom).filter(|_| room.spares_give_way);
+    let Some((search, wanted)) = for_the_limits.or(for_the_disk) else { return Ok(false) };
     room.release(office, search, wanted).await
+}
+
+/// It is too late to refuse such mail, and it has no other copy.
+async fn is_mail_stopped_by_disk(office: &Office) -> Result<bool> {
+    let lacks_room = office.signals.stall.borrow().as_ref().is_some_and(|stall| stall.is_lack_of_room);
+    Ok(lacks_room && office.ask(|office, _, now| office.status(now).undelivered > 0).await?)
 }
 
 /// The oldest spares of the account that free `wanted`, or else the oldest of the others.
@@ -240,7 +260,7 @@ mod tests {
 
     #[test]
     fn a_refusal_is_forgotten_after_its_minute() {
-        let room = OutboxRoom::new(Amount::default());
+        let room = OutboxRoom::new(Amount::default(), false);
         let shown = [Duration::ZERO, REFUSAL_LIFE].map(|age| {
             let refused = Refused { at: Instant::now() - age, refusal: Refusal::OutboxFull, cause: String::new() };
             room.refusals.lock().insert(Account::OFFICE, refused);

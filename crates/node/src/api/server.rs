@@ -49,7 +49,7 @@ impl Server {
         let api = Arc::new(Api {
             claims: Index::new(office.incarnation, office.group().is_some()).into(),
             tokens: Arc::new(Tokens::open(folder, &office)?),
-            office: Office::new(office, outbox),
+            office: Office::new(office, outbox, settings.spares_give_way),
             traffic,
             folder: folder.clone(),
             founding: Default::default(),

@@ -68,7 +68,9 @@ impl Proposer {
     /// A body is best held by the member that holds the conversation in which it goes on.
     fn stage(&self, staging: &mut Staging, command: &mut Command) -> io::Result<Vec<Option<Content>>> {
         let peers = match &*command {
-            Command::Accept(drafts) => drafts.iter().map(|draft| draft.to).collect(),
+            Command::Accept(drafts) | Command::AcceptOverSpares(drafts) => {
+                drafts.iter().map(|draft| draft.to).collect()
+            }
             Command::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.to).collect(),
             Command::TakeParcel { handling: Handling::Forward(draft, _), .. } => vec![draft.to],
             Command::PassParcel { from, .. } => vec![*from],

@@ -89,8 +89,8 @@ impl Handle {
         self.roster().office(id).map_or_else(|| format!("#{}", id.0), |office| office.name.clone())
     }
 
-    /// Returns at once, except in the first seconds on a new or restored store.
-    pub async fn wait_for_epoch(&self) {
+    /// Returns at once, except in the first moments of a start.
+    pub async fn wait_for_relays(&self) {
         // The sender lives as long as `self` does.
         let _ = self.signals.awaits_epoch.subscribe().wait_for(|awaits| !awaits).await;
     }

@@ -94,7 +94,7 @@ impl Operation {
     }
 
     pub(super) fn is_accept(&self) -> bool {
-        matches!(self, Self::Apply(command) if matches!(**command, Command::Accept(_)))
+        matches!(self, Self::Apply(command) if command.drafts().is_some())
     }
 }
 

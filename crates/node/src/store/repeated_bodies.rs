@@ -17,7 +17,7 @@ pub fn address(body: &Bytes) -> (usize, usize) {
 
 impl RepeatedBodies {
     pub fn of(command: &Command) -> Self {
-        let Command::Accept(drafts) = command else { return Self::default() };
+        let Some(drafts) = command.drafts() else { return Self::default() };
         let mut addresses: Vec<_> =
             drafts.iter().map(|draft| address(&draft.content.body)).filter(|(_, len)| *len > 0).collect();
         addresses.sort_unstable();

@@ -7,12 +7,17 @@ use splitmesh_node::settings::OfficeSettings;
 
 const MIB: usize = 1 << 20;
 
-fn with_outbox(network: &Network, outbox_mb: u64, outbox_messages: u64) -> Office {
+fn outbox(outbox_mb: u64, outbox_messages: u64) -> OfficeSettings {
     let outbox_messages_per_recipient = Some(outbox_messages);
-    network.office_with(
-        0,
-        OfficeSettings { outbox_mb, outbox_messages, outbox_messages_per_recipient, ..Default::default() },
-    )
+    OfficeSettings { outbox_mb, outbox_messages, outbox_messages_per_recipient, ..Default::default() }
+}
+
+fn with_outbox(network: &Network, outbox_mb: u64, outbox_messages: u64) -> Office {
+    network.office_with(0, outbox(outbox_mb, outbox_messages))
+}
+
+fn giving_way(network: &Network, settings: OfficeSettings) -> Office {
+    network.office_with(0, OfficeSettings { spares_give_way: true, ..settings })
 }
 
 fn deliver(office: &Office, client: &Client, len: usize) -> String {
@@ -46,9 +51,24 @@ fn a_bulletins_body_counts_once() {
 }
 
 #[test]
+fn a_recipient_that_does_not_collect_keeps_its_spares_and_fills_only_its_own_part() {
+    let network = Network::start(SAFE_FLEET);
+    let settings = OfficeSettings { outbox_messages_per_recipient: Some(3), ..Default::default() };
+    let (office, recipient) = (network.office_with(0, settings), network.office(1));
+    let sent: Vec<_> = (0..3).map(|_| deliver(&office, &office, 10)).collect();
+    office.post("/v1/messages?to=office-1", &[], b"").error(507, "outbox_full");
+    office.send("office-2", b"for another");
+    assert!(sent.iter().all(|id| is_kept(&office, id)));
+
+    assert_eq!(recipient.delete(&format!("/v1/inbox/{}", sent[0])).status, 204);
+    office.await_state(&sent[0], "collected");
+    deliver(&office, &office, 10);
+}
+
+#[test]
 fn spares_give_way_the_filling_tokens_own_and_oldest_first_and_a_later_loss_is_reported() {
     let network = Network::start(SAFE_FLEET);
-    let (office, mut recipient) = (with_outbox(&network, 4, 100), network.office(1));
+    let (office, mut recipient) = (giving_way(&network, outbox(4, 100)), network.office(1));
     let others = deliver(&office, &office.scoped("hr", &[Right::Send], &[]), 1000);
     let own: Vec<_> = (0..12).map(|_| deliver(&office, &office, MIB / 4)).collect();
     assert!(is_kept(&office, &others) && !is_kept(&office, &own[0]) && is_kept(&office, &own[11]));
@@ -67,7 +87,7 @@ fn spares_give_way_the_filling_tokens_own_and_oldest_first_and_a_later_loss_is_r
 #[test]
 fn mail_that_nobody_collects_does_not_use_up_the_count_of_messages_and_its_loss_is_still_reported() {
     let network = Network::start(SAFE_FLEET);
-    let (office, mut recipient) = (with_outbox(&network, 100, 3), network.office(1));
+    let (office, mut recipient) = (giving_way(&network, outbox(100, 3)), network.office(1));
     let sent: Vec<_> = (0..8).map(|_| deliver(&office, &office, 10)).collect();
     assert_eq!(crate::harness::ids(&recipient.list("/v1/inbox")), sent);
     assert_eq!(sent.iter().filter(|id| is_kept(&office, id)).count(), 3);
@@ -113,7 +133,7 @@ fn one_token_cannot_fill_a_recipients_part_of_the_outbox() {
 #[test]
 fn a_channel_of_spares_gives_way_to_a_new_one_and_a_channel_of_undelivered_mail_does_not() {
     let network = Network::start(SAFE_FLEET);
-    let (office, _recipient) = (network.office(0), network.office(1));
+    let (office, _recipient) = (giving_way(&network, Default::default()), network.office(1));
     let send = |to: &str, channel| office.post(&format!("/v1/messages?to={to}&channel=c{channel}"), &[], b"");
     let fill = |to: &str| {
         let parts =
@@ -127,7 +147,8 @@ fn a_channel_of_spares_gives_way_to_a_new_one_and_a_channel_of_undelivered_mail_
     let spares = fill("office-1");
     spares.iter().for_each(|id| drop(office.await_state(id, "delivered")));
     send("office-1", 100).json(202);
-    assert_eq!(office.message(&spares[0])["state"], "delivered");
+    let forgotten = office.message(&spares[0]);
+    assert!(forgotten["state"] == "delivered" && forgotten["reason"] == "unconfirmed", "{forgotten}");
     assert_eq!(status(&office)["store"]["outbox_messages"], 2 * spares.len(), "the smallest channel has gone");
     eventually("it warns", || status(&office)["warnings"].to_string().contains("spares_forgotten"));
 }

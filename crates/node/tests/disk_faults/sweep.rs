@@ -227,8 +227,9 @@ fn calls_of_a_sound_life(offices: &mut [Office; 2], victim: usize) -> Vec<Call> 
 
 /// Runs the cases that `choose` picks, and checks that every kind of call on each of the store's files did fail.
 fn sweep(choose: impl Fn(usize, usize) -> bool) {
-    let (network, mut cases, mut expected) = (Network::start(SAFE_FLEET), Vec::new(), BTreeSet::new());
+    let (mut cases, mut expected) = (Vec::new(), BTreeSet::new());
     for victim in [SENDER, RECIPIENT] {
+        let network = Network::start(SAFE_FLEET);
         let calls = calls_of_a_sound_life(&mut stopped_pair(&network), victim);
         for (nth, call) in calls.iter().cloned().enumerate() {
             let chosen = faults().into_iter().enumerate().filter(|(fault, _)| choose(nth, *fault));
@@ -240,9 +241,10 @@ fn sweep(choose: impl Fn(usize, usize) -> bool) {
     println!("{} cases", cases.len());
     let (cases, failed) = (Mutex::new(cases), Mutex::new(BTreeSet::new()));
     let work = || {
-        let network = Network::start(SAFE_FLEET);
-        let mut offices = stopped_pair(&network);
         while let Some(case) = { cases.lock().pop() } {
+            // Relays that had seen an earlier life would take this one's stores for rolled back.
+            let network = Network::start(SAFE_FLEET);
+            let mut offices = stopped_pair(&network);
             let calls = catch_unwind(AssertUnwindSafe(|| Life::begin(&mut offices, case.clone()).live()));
             let calls = calls.unwrap_or_else(|_| panic!("{case:?} broke a promise"));
             failed.lock().extend(case.place_in(&calls).map(|place| (calls[place].kind, calls[place].file.clone())));

@@ -65,16 +65,19 @@ impl Conversation {
                     greeting.vouches_for,
                 );
                 frame.greeting.iter().for_each(|greeting| self.sender.on_store_named(greeting.store));
-                let unknown = greeting.last_received.filter(|last| cx.lineage.start(last.incarnation).is_none());
-                self.disowned = unknown.map(|last| last.incarnation);
-                if self.disowned != self.sender.losses().own {
-                    cx.events.queue.extend(unknown.map(Event::StoreIsBehind));
-                }
+                self.disowned = None;
             }
             Heard::Fresh if greeting.store.is_some() && self.session.adopted() == Some(frame.serial) => {
                 self.sender.on_store_named(greeting.store);
             }
             Heard::Fresh => {}
+        }
+        // Within a session too, since a twin may have served meanwhile.
+        if let Some(last) = greeting.last_received.filter(|last| cx.lineage.start(last.incarnation).is_none())
+            && self.disowned.replace(last.incarnation) != Some(last.incarnation)
+            && self.disowned != self.sender.losses().own
+        {
+            cx.emit(Event::StoreIsBehind(last));
         }
         if greeting.disowns.is_some() && greeting.disowns == self.receiver.last_received().map(|last| last.incarnation)
         {
@@ -111,6 +114,7 @@ impl Conversation {
         self.update_their_links(cx);
         if let Some(offer) = frame.offer {
             self.receiver.set_round_trip(Routes::new(cx, &self.their_links.report).least_delay() * 2);
+            self.receiver.keep_cursors_of(self.sender.losses().theirs);
             self.receiver.on_offer(cx, offer, frame.serial, key);
         }
         frame.token.into_iter().for_each(|token| self.sender.on_first_token(token));

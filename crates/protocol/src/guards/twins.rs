@@ -6,12 +6,12 @@
 mod inquiry;
 
 use crate::links::{Links, RateLimit};
-use crate::wire::{Assignment, Frame};
+use crate::wire::{Assignment, Frame, StartRank};
 use crate::{Incarnation, LinkId, Time, Warning};
 use inquiry::Inquiry;
 use splitmesh_flow::Slot;
 use splitmesh_roster::{Identity, Presence, SignedPresence};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 enum Role {
@@ -33,6 +33,9 @@ pub(super) struct Twins {
     /// Its own even among members, and so the source of its nonces.
     seed: u64,
     assignment: Option<Assignment>,
+    pub start: Option<StartRank>,
+    /// The relays that have seen another start serve, which was no earlier.
+    pub saw_missed_start: BTreeSet<Slot>,
     role: Role,
     /// It has stood down, and not served since.
     has_yielded: bool,
@@ -52,6 +55,8 @@ impl Twins {
             incarnation: secret_number(identity, seed, Time::MAX),
             seed,
             assignment: None,
+            start: None,
+            saw_missed_start: BTreeSet::new(),
             role: Role::Asking(Inquiry::default()),
             has_yielded: false,
             relays: BTreeMap::new(),
@@ -102,7 +107,7 @@ impl Twins {
     fn greet(&mut self, now: Time, links: &mut Links, link: LinkId, asks: bool) {
         let nonce = (asks && !self.is_idle_member()).then(|| self.nonce(now, links));
         let (incarnation, serves, assignment) = (self.incarnation, self.serves(), self.assignment);
-        links.send_upkeep(link, &Frame::Hello { incarnation, serves, nonce, assignment });
+        links.send_upkeep(link, &Frame::Hello { incarnation, serves, nonce, assignment, start: self.start });
     }
 
     fn greet_all(&mut self, now: Time, links: &mut Links) {

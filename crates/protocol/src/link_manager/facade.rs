@@ -6,7 +6,7 @@ use super::rates::Direction;
 use crate::guards::{Excess, Junk};
 use crate::links::{LinkCounters, LinkEvent};
 use crate::pacer::Pacer;
-use crate::wire::{Assignment, Frame, FrameError, OutgoingFrame, cost_on_link};
+use crate::wire::{Assignment, Frame, FrameError, OutgoingFrame, StartRank, cost_on_link};
 use crate::{Incarnation, LinkId, Notice, Time, UnsealedAction, Warning};
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Roster, Update};
@@ -159,6 +159,11 @@ impl LinkManager {
 
     pub fn knows_this_key(&self, now: Time, from: OfficeId) -> bool {
         self.guards.knows_this_key(now, &self.links, from)
+    }
+
+    /// Call before the first link is made.
+    pub fn set_start(&mut self, start: StartRank) {
+        self.guards.set_start(start);
     }
 
     pub fn set_assignment(&mut self, now: Time, incarnation: Incarnation, assignment: Assignment) {

@@ -46,7 +46,24 @@ impl LinkManager {
 
     /// Whether enough relays are in reach to hold a roster update past the jammers. That can be long before mail can go.
     pub fn can_reach_roster(&self) -> bool {
-        self.serves() && self.ends().len() > self.jammers()
+        self.serves() && self.outnumber_jammers()
+    }
+
+    pub fn outnumber_jammers(&self) -> bool {
+        self.ends().len() > self.jammers()
+    }
+
+    /// It has yet to learn whether a twin runs, and has not found the relays out of reach.
+    pub fn may_meet_twin(&self) -> bool {
+        let links = || self.table.iter().map(|(_, link)| link);
+        let is_trying = links().all(|link| link.lost_at.is_none())
+            || links().any(|link| link.link().is_some() && link.lost_at.is_none());
+        is_trying && !self.serves() && !self.is_standing_down() && self.roster().relays().next().is_some()
+    }
+
+    /// More relays than there are jammers have seen a start of this office that its store lacks.
+    pub fn has_missed_a_start(&self) -> bool {
+        self.serves() && self.guards.witnesses_of_missed_start() > self.jammers()
     }
 
     /// Whether a message should be keyed on the present links, and not wait for a cheaper plan.

@@ -21,19 +21,27 @@ pub(super) struct Claims {
     /// would void all the sealed mail that waits for this office.
     stays: Option<u32>,
     started_at: Time,
+    /// The epoch that this incarnation began in.
+    first_epoch: u32,
 }
 
 impl Claims {
-    pub fn new(now: Time, epoch_state: EpochState, seed: u64) -> Self {
-        Self { epoch_state, has_claimed: false, next_id: seed, stays: None, started_at: now }
+    pub fn new(now: Time, epoch_state: EpochState, first_epoch: u32, seed: u64) -> Self {
+        Self { epoch_state, has_claimed: false, next_id: seed, stays: None, started_at: now, first_epoch }
     }
 
-    /// Until when new mail waits for the claim, if it does. Mail that was accepted without one could not be shown to
-    /// be the later after a restart. An office that reaches no relay must still accept, so the wait is bounded.
-    pub fn awaited_until(&self, now: Time, links: &LinkManager, tuning: &OfficeTuning) -> Option<Time> {
-        let patience = if links.can_reach_roster() { tuning.claim_wait_online } else { tuning.claim_wait_offline };
+    /// Until when new mail waits, if it does. Mail that was accepted without a claim could not be shown to be the later
+    /// after a restart, and a copy that stands down sends none. An office that reaches no relay must still accept, so the wait is bounded.
+    pub fn awaited_until(
+        &self,
+        now: Time,
+        may_meet_twin: bool,
+        links: &LinkManager,
+        tuning: &OfficeTuning,
+    ) -> Option<Time> {
+        let patience = if links.outnumber_jammers() { tuning.claim_wait_online } else { tuning.claim_wait_offline };
         let is_unclaimed = matches!(self.epoch_state, EpochState::New | EpochState::Old | EpochState::Claiming(_));
-        Some(self.started_at + patience).filter(|until| is_unclaimed && now < *until)
+        Some(self.started_at + patience).filter(|until| (is_unclaimed || may_meet_twin) && now < *until)
     }
 
     /// A peer has had mail from an incarnation that this store does not know.
@@ -84,6 +92,14 @@ impl Claims {
         lineage: &mut Lineage,
         events: &mut Events,
     ) {
+        // A snapshot leaves no trace on the disk that it rolls back. Only the relays have seen the starts that it undid.
+        if links.has_missed_a_start()
+            && signer.is_some()
+            && lineage.living.era.epoch == self.first_epoch
+            && matches!(self.epoch_state, EpochState::First | EpochState::Holding(_))
+        {
+            self.set(EpochState::Old, events);
+        }
         let in_roster = links.roster().epoch(lineage.office);
         let highest = in_roster.map_or(0, |epoch| epoch.number).max(lineage.living.era.epoch);
         let is_current = match self.epoch_state {

@@ -136,9 +136,15 @@ impl Office {
         self.links.is_standing_down()
     }
 
-    /// Its store is new or restored, and new mail should wait a moment for the relays to hold its epoch.
+    /// New mail should wait a moment, for the relays to show any twin, or to hold the epoch of a new or restored store.
     pub fn awaits_epoch(&self) -> bool {
-        self.claims.awaited_until(self.now, &self.links, &self.tuning.office).is_some()
+        self.relays_awaited_until().is_some()
+    }
+
+    pub(super) fn relays_awaited_until(&self) -> Option<Time> {
+        // The other members hold what one accepts.
+        let may_meet_twin = self.member.is_none() && self.links.may_meet_twin();
+        self.claims.awaited_until(self.now, may_meet_twin, &self.links, &self.tuning.office)
     }
 
     /// By its own roster, or on the word of more relays than there are jammers.

@@ -30,8 +30,7 @@ impl Office {
             self.clock_steps.advance(now, &self.links, &mut self.events, &self.tuning.office);
             self.deadlines.advance(now, &self.links, &mut self.events, &self.tuning.office)
         };
-        let deadline =
-            deadline.min(self.claims.awaited_until(now, &self.links, &self.tuning.office).unwrap_or(Time::MAX));
+        let deadline = deadline.min(self.relays_awaited_until().unwrap_or(Time::MAX));
         self.handle_events(self.id());
         // It needs no timer of its own, since pings wake the office every few seconds.
         if self.conversations.trim_if_due(now, &self.tuning.office) {

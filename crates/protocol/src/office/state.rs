@@ -20,7 +20,7 @@ use crate::link_manager::{LinkConfig, LinkManager};
 use crate::mailbox::Mailroom;
 use crate::order::Lineage;
 use crate::store::{Command, EpochState, Start, Stored, inbox_disk_for};
-use crate::wire::forward_header;
+use crate::wire::{StartRank, forward_header};
 use crate::{Incarnation, MessageId, OfficeConfig, OfficeName, OwnedShards, StartError, Task, Time, Warning};
 use splitmesh_flow::Planner;
 use splitmesh_planted::{Bug, is_planted};
@@ -90,7 +90,7 @@ impl Office {
             now,
             links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
             lineage: Lineage::new(id, stored, living, former_keys),
-            claims: Claims::new(now, stored.header.epoch_state, rng.u64(..)),
+            claims: Claims::new(now, stored.header.epoch_state, living.era.epoch, rng.u64(..)),
             card: Default::default(),
             health: HealthReports::new(identity, id, seed),
             mailroom: Mailroom::new(identity, &config),
@@ -111,6 +111,7 @@ impl Office {
             counters: OfficeCounters::default(),
             tuning,
         };
+        office.links.set_start(StartRank { epoch: living.era.epoch, number: living.number });
         office.inbound.review(now, &office.links, &office.tuning.office);
         if stored.header.epoch_state == EpochState::New {
             office.links.warn(Warning::StoreReplaced);

@@ -6,11 +6,11 @@
 
 use crate::links::Links;
 use crate::shard_map::{MAX_MEMBERS, shard_of};
-use crate::wire::{Assignment, Frame, MuteTarget};
+use crate::wire::{Assignment, Frame, MuteTarget, StartRank};
 use crate::{LinkId, Time};
 use rustc_hash::FxHashMap;
 use splitmesh_flow::Slot;
-use splitmesh_roster::OfficeId;
+use splitmesh_roster::{OfficeId, PublicKey};
 use std::collections::BTreeMap;
 
 /// In rising order of its claim to the office's frames.
@@ -86,6 +86,14 @@ pub(super) enum NoRoute {
 #[derive(Default)]
 pub(super) struct Offices {
     linked: FxHashMap<OfficeId, LinkedOffice>,
+    /// It outlasts the office's links, so that a store which has been rolled back hears of it.
+    last_served: FxHashMap<OfficeId, Served>,
+}
+
+struct Served {
+    key: PublicKey,
+    incarnation: u64,
+    start: StartRank,
 }
 
 impl Offices {
@@ -130,14 +138,22 @@ impl Offices {
         if office.links.is_empty() {
             self.linked.remove(&id);
         } else if had_route && office.route.is_none() {
-            office.links.iter().for_each(|waiting| links.send_upkeep(waiting.id, &Frame::Vacancy { after_ms: 0 }));
+            office.links.iter().for_each(|waiting| {
+                links.send_upkeep(waiting.id, &Frame::Vacancy { after_ms: 0, has_missed_a_start: None })
+            });
         }
     }
 
     pub fn on_hello(&mut self, now: Time, links: &mut Links, id: OfficeId, link: LinkId, hello: &Frame) {
-        let &Frame::Hello { incarnation, serves, nonce, assignment } = hello else { return };
+        let &Frame::Hello { incarnation, serves, nonce, assignment, start } = hello else { return };
         let Some(office) = self.linked.get_mut(&id) else { return };
         let has_senders = assignment.is_none_or(|assignment| assignment.shards != 0);
+        let own =
+            links.roster().office(id).zip(start).map(|(entry, start)| Served { key: entry.key, incarnation, start });
+        let has_missed_a_start = own.as_ref().zip(self.last_served.get(&id)).is_some_and(|(own, last)| {
+            last.key == own.key && last.incarnation != own.incarnation && last.start >= own.start
+        });
+        self.last_served.extend(own.filter(|_| serves && has_senders).map(|own| (id, own)));
         let (incarnation, claim) =
             (Some(incarnation), if serves && has_senders { Claim::Serves } else { Claim::StandsBy });
         office.replace(link, Some(OfficeLink { id: link, incarnation, claim, assignment }));
@@ -161,7 +177,11 @@ impl Offices {
             }
         }
         if !serves {
-            links.send_upkeep(link, &Frame::Vacancy { after_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) });
+            let after_ms = wait.as_millis().try_into().unwrap_or(u16::MAX);
+            links.send_upkeep(
+                link,
+                &Frame::Vacancy { after_ms, has_missed_a_start: has_missed_a_start.then_some(true) },
+            );
         }
     }
 

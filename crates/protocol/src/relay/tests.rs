@@ -99,10 +99,10 @@ fn a_hello_that_comes_before_its_office_is_enrolled_is_answered_afterwards() {
     relay.on_frame(
         SECOND,
         link,
-        &Frame::Hello { incarnation: 1, serves: false, nonce: Some(1), assignment: None }.encode(),
+        &Frame::Hello { incarnation: 1, serves: false, nonce: Some(1), assignment: None, start: None }.encode(),
     );
     assert!(offer(&mut relay, SECOND, link, &enrolment));
-    let vacancy = LinkAction::Send { link, frame: Frame::Vacancy { after_ms: 0 }.encode() };
+    let vacancy = LinkAction::Send { link, frame: Frame::Vacancy { after_ms: 0, has_missed_a_start: None }.encode() };
     assert!(std::iter::from_fn(|| relay.poll_link()).any(|action| action == vacancy));
 }
 

@@ -9,7 +9,18 @@ use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 use std::collections::{BTreeMap, BTreeSet};
 
-pub fn accept<T: Tables>(tables: &mut T, context: &Context, drafts: &[Draft]) -> Result<Vec<Change>, T::Error> {
+#[derive(Clone, Copy, PartialEq)]
+pub enum Spares {
+    Stay,
+    GiveWay,
+}
+
+pub fn accept<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    drafts: &[Draft],
+    spares: Spares,
+) -> Result<Vec<Change>, T::Error> {
     // For each draft: the stored message that it repeats, or else the first draft of this batch with its key.
     let (mut originals, mut in_batch) = (Vec::with_capacity(drafts.len()), BTreeMap::new());
     for (index, draft) in drafts.iter().enumerate() {
@@ -39,7 +50,7 @@ pub fn accept<T: Tables>(tables: &mut T, context: &Context, drafts: &[Draft]) ->
         .collect();
     let mut giving_way = Vec::new();
     if !new.is_empty()
-        && let Some(refusal) = refusal(tables, context, &new, &mut giving_way)?
+        && let Some(refusal) = refusal(tables, context, &new, spares, &mut giving_way)?
     {
         return Ok(vec![Change::Refused(refusal)]);
     }
@@ -69,6 +80,7 @@ fn refusal<T: Tables>(
     tables: &mut T,
     context: &Context,
     new: &[(&Draft, usize)],
+    spares: Spares,
     giving_way: &mut Vec<QueueId>,
 ) -> Result<Option<Refusal>, T::Error> {
     let is_urgent = new.iter().all(|(draft, _)| draft.content.envelope.priority == Priority::Urgent);
@@ -102,13 +114,15 @@ fn refusal<T: Tables>(
                 || exceeds(used.bytes + bytes, part(limits.bytes_per_recipient))
         };
         // Most offices write to one recipient, so a token that filled that one's part would shut out all the others.
-        let own = backlog.undelivered.get(&account).filter(|_| account != Account::OFFICE);
-        if overflows(backlog.undelivered.values().copied().sum(), |limit| limit)
-            || own.is_some_and(|own| overflows(*own, |limit| limit - limit / 8))
+        let counted = || backlog.undelivered.iter().chain(backlog.spares.iter().filter(|_| spares == Spares::Stay));
+        let own: Amount = counted().filter(|(of, _)| **of == account).map(|(_, amount)| *amount).sum();
+        if overflows(counted().map(|(_, amount)| *amount).sum(), |limit| limit)
+            || account != Account::OFFICE && own.messages > 0 && overflows(own, |limit| limit - limit / 8)
         {
             return Ok(Some(Refusal::RecipientFull(to)));
         }
-        let Some(idle) = channels_to_forget(backlog, &streams) else { return Ok(Some(Refusal::TooManyChannels(to))) };
+        let idle = channels_to_forget(backlog, &streams).filter(|idle| idle.is_empty() || spares == Spares::GiveWay);
+        let Some(idle) = idle else { return Ok(Some(Refusal::TooManyChannels(to))) };
         for stream in idle {
             giving_way.extend(backlog.queues_of(stream).map(|(incarnation, _)| QueueId {
                 peer: to,

@@ -1,5 +1,6 @@
 //! Carries out one command.
 
+use super::accept::Spares;
 use super::{Change, Command, Context, EpochState, Era, Start, Tables, accept, inbox, leases, outbox, parcels};
 
 /// A start that accepted no mail is remembered for this many more, to vouch for its clean stop.
@@ -8,7 +9,8 @@ const IDLE_STARTS_KEPT: u64 = 256;
 /// The same tables, context and command always give the same tables and changes.
 pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) -> Result<Vec<Change>, T::Error> {
     match command {
-        Command::Accept(drafts) => return accept::accept(tables, context, drafts),
+        Command::Accept(drafts) => return accept::accept(tables, context, drafts, Spares::Stay),
+        Command::AcceptOverSpares(drafts) => return accept::accept(tables, context, drafts, Spares::GiveWay),
         Command::Cancel(id) => return outbox::cancel(tables, context, *id),
         Command::Expire { revoked } => return outbox::expire(tables, context, revoked),
         Command::Withdraw { queue, positions, reason } => {
@@ -42,6 +44,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Deliver { id, content, in_doubt, rank, era } => {
             inbox::deliver(tables, context, *id, content, *in_doubt, *rank, *era)?;
         }
+        Command::MarkSound(id) => inbox::mark_sound(tables, *id)?,
         Command::Heal { id, content } => inbox::heal(tables, *id, content)?,
         Command::Skip(queue, position) => inbox::change_cursor(tables, *queue, |cursor| cursor.skip_to(*position))?,
         Command::SetWatermark(peer, watermark) => tables.put_watermark(*peer, watermark)?,

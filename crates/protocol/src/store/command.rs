@@ -16,8 +16,9 @@ pub const MAX_CHANNELS: usize = 100;
 /// It is serialized without its content, and by position, so new variants go at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// From a client: all of the drafts, or none.
-    Accept(Vec<Draft>),
+    /// As `Accept`, for an office whose spares give way: they take none of a recipient's part, and a channel that has
+    /// nothing else is forgotten to make room for another.
+    AcceptOverSpares(Vec<Draft>),
     /// From a client. It changes only a pending message.
     Cancel(MessageId),
     /// From a client.
@@ -121,6 +122,10 @@ pub enum Command {
         network_time: Time,
         after: u64,
     },
+    /// From a client: all of the drafts, or none.
+    Accept(Vec<Draft>),
+    /// From whoever has read, whole, an inbox message that was marked damaged.
+    MarkSound(MessageId),
 }
 
 /// What became of a parcel for this office.
@@ -153,9 +158,19 @@ pub enum Secret<'a> {
 }
 
 impl Command {
+    /// The new messages that it asks the outbox to take.
+    pub fn drafts(&self) -> Option<&[Draft]> {
+        match self {
+            Self::Accept(drafts) | Self::AcceptOverSpares(drafts) => Some(drafts),
+            _ => None,
+        }
+    }
+
     pub fn visit_content(&mut self, mut visit: impl FnMut(Secret)) {
         match self {
-            Self::Accept(drafts) => drafts.iter_mut().for_each(|draft| visit(Secret::Content(&mut draft.content))),
+            Self::Accept(drafts) | Self::AcceptOverSpares(drafts) => {
+                drafts.iter_mut().for_each(|draft| visit(Secret::Content(&mut draft.content)))
+            }
             Self::Key { keyings, .. } => keyings.iter_mut().for_each(|(_, keying)| visit(Secret::Key(&mut keying.key))),
             Self::Deliver { content, .. } | Self::Heal { content, .. } => visit(Secret::Content(content)),
             Self::Deposit(_, parcels) => {
@@ -170,7 +185,7 @@ impl Command {
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
             Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
-            Self::SetWatermark(..) | Self::TellCarrier { .. } | Self::StepClock { .. } => {}
+            Self::SetWatermark(..) | Self::TellCarrier { .. } | Self::StepClock { .. } | Self::MarkSound(_) => {}
         }
     }
 
@@ -203,6 +218,7 @@ impl Command {
             Self::TakeParcel { parcel, .. } | Self::PassParcel { parcel, .. } => Some(parcel.id.from),
             Self::TellCarrier { from, .. } => Some(*from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
+            Self::AcceptOverSpares(_) | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::Lease(_) | Self::Release { .. } | Self::StepClock { .. } => None,
             Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {

@@ -85,6 +85,12 @@ pub fn mark_damaged<T: Tables>(tables: &mut T, id: MessageId) -> Result<Vec<Chan
     Ok(vec![Change::Damaged(message)])
 }
 
+pub fn mark_sound<T: Tables>(tables: &mut T, id: MessageId) -> Result<(), T::Error> {
+    let Some(mut row) = tables.incoming(id)?.filter(|row| row.borrow().damaged) else { return Ok(()) };
+    row.borrow_mut().damaged = false;
+    tables.update_incoming(row, None)
+}
+
 pub fn heal<T: Tables>(tables: &mut T, id: MessageId, content: &Content) -> Result<(), T::Error> {
     let fits = |message: &Incoming| message.damaged && message.body_len as usize == content.body.len();
     let Some(mut row) = tables.incoming(id)?.filter(|row| fits(row.borrow())) else { return Ok(()) };

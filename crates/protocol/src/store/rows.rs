@@ -66,6 +66,11 @@ pub struct Era {
 }
 
 impl Era {
+    /// Whether an incarnation that held this era ran after a delivery in `other`. So one that a twin overtook goes on.
+    pub(crate) fn outlived(self, other: Self) -> bool {
+        self.key == other.key && self.epoch > other.epoch
+    }
+
     pub fn key_hash(key: PublicKey) -> u64 {
         short_hash(&key.0)
     }
@@ -259,6 +264,8 @@ pub struct Keying {
 pub struct Backlog {
     /// What is not yet delivered, by the length of each body.
     pub(super) undelivered: BTreeMap<Account, Amount>,
+    /// The same for what is delivered, and still kept.
+    pub(super) spares: BTreeMap<Account, Amount>,
     pub numbering: Numbering,
     /// The queues that have unsettled messages.
     pub(super) queues: BTreeMap<(Stream, Incarnation), QueueTally>,
@@ -284,13 +291,13 @@ pub struct Numbering {
 
 impl Backlog {
     pub(super) fn add(&mut self, message: &Outgoing) {
-        self.book_undelivered(message, u64::saturating_add);
+        self.book_amount(message, u64::saturating_add);
         self.book_queue(message, u64::saturating_add);
         self.book_parcel(message, u64::saturating_add);
     }
 
     pub(super) fn remove(&mut self, message: &Outgoing) {
-        self.book_undelivered(message, u64::saturating_sub);
+        self.book_amount(message, u64::saturating_sub);
         self.book_queue(message, u64::saturating_sub);
         self.book_parcel(message, u64::saturating_sub);
     }
@@ -314,11 +321,12 @@ impl Backlog {
         }
     }
 
-    fn book_undelivered(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {
-        if !message.is_spare() {
-            let Amount { messages, bytes } = self.undelivered.remove(&message.charge.account).unwrap_or_default();
+    fn book_amount(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {
+        if !(message.is_spare() && message.charge.is_released) {
+            let book = if message.is_spare() { &mut self.spares } else { &mut self.undelivered };
+            let Amount { messages, bytes } = book.remove(&message.charge.account).unwrap_or_default();
             let amount = Amount { messages: change(messages, 1), bytes: change(bytes, message.body_len.into()) };
-            self.undelivered.extend((amount.messages > 0).then_some((message.charge.account, amount)));
+            book.extend((amount.messages > 0).then_some((message.charge.account, amount)));
         }
     }
 

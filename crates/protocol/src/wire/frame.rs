@@ -105,12 +105,17 @@ pub enum Frame<'a> {
         /// Left out by an office that is one process.
         #[n(3)]
         assignment: Option<Assignment>,
+        #[n(4)]
+        start: Option<StartRank>,
     },
     /// The answer to a `Hello` that does not serve: no twin serves here, unless it answers in this time.
     #[n(11)]
     Vacancy {
         #[n(0)]
         after_ms: u16,
+        /// The last start that served here was another, and no earlier.
+        #[n(1)]
+        has_missed_a_start: Option<bool>,
     },
     /// Between copies of one office. A relay passes it to that office's other links.
     #[n(12)]
@@ -139,6 +144,15 @@ pub struct Assignment {
     /// A bit for each remainder of a sender's id by 64.
     #[n(2)]
     pub shards: u64,
+}
+
+/// Rises with each start of an office under one key, unless its disk goes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct StartRank {
+    #[n(0)]
+    pub epoch: u32,
+    #[n(1)]
+    pub number: u64,
 }
 
 /// A relay that holds too many forgets the greatest.

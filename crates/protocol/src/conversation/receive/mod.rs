@@ -92,6 +92,10 @@ impl Receiver {
         self.cursors.restore_watermark(watermark);
     }
 
+    pub fn keep_cursors_of(&mut self, disowned: Option<Incarnation>) {
+        self.cursors.disowned = disowned;
+    }
+
     pub fn last_received(&self) -> Option<Latest> {
         self.cursors.last_received()
     }

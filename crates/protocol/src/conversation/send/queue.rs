@@ -564,7 +564,8 @@ impl Queue {
     fn prove_order(&mut self, cx: &mut Context, ack: &QueueAck, effect: &mut Effect) {
         let owed = self.unresolved.within(ack.next..u64::MAX).collect::<Ranges>().intersection(&self.rows.offered);
         let Some(latest) = ack.latest.filter(|_| !owed.is_empty()) else { return };
-        if ack.is_overtaken.is_none() && cx.lineage.is_later(self.id.incarnation, latest) {
+        let has_outlived = cx.lineage.start(self.id.incarnation).is_some_and(|start| start.era.outlived(latest.era));
+        if (ack.is_overtaken.is_none() || has_outlived) && cx.lineage.is_later(self.id.incarnation, latest) {
             let is_new = self.after.replace(latest.incarnation) != Some(latest.incarnation);
             (effect.is_news, effect.needs_ask) = (effect.is_news || is_new, effect.needs_ask || is_new);
         } else {

@@ -87,10 +87,16 @@ impl Cursors {
         // Later incarnations can prove that they follow only one whose mail they know to have arrived.
         let Some(Latest { era, .. }) = self.last_received().filter(|last| last.incarnation == newest) else { return };
         let seq = self.watermark().seq_in(newest).unwrap_or(0).max(below_seq);
-        let is_settled =
-            |key: &QueueKey, queue: &Queue| key.1 != newest || queue.passed_below_seq().is_some_and(|end| end <= seq);
+        let is_kept = |key: &QueueKey| key.1 != newest && Some(key.1) == self.disowned;
+        let is_settled = |key: &QueueKey, queue: &Queue| {
+            !is_kept(key) && (key.1 != newest || queue.passed_below_seq().is_some_and(|end| end <= seq))
+        };
+        let count = self.queues.keys().filter(|key| !is_kept(key)).count();
+        if count <= cx.tuning.cursors_kept {
+            return;
+        }
         // Half at once, so that the watermark is written rarely.
-        let oldest = self.oldest(self.queues.len() - cx.tuning.cursors_kept / 2, is_settled);
+        let oldest = self.oldest(count - cx.tuning.cursors_kept / 2, is_settled);
         if !oldest.is_empty() {
             let floor = Floor { incarnation: newest, seq, era, rank: self.top_rank };
             self.forget(cx, &oldest, Watermark { floor: Some(floor), above: BTreeMap::new() });

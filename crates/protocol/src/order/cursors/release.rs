@@ -94,7 +94,7 @@ impl Cursors {
             if owed.is_some() || offered.ended.is_none() {
                 // The living incarnation is later than any other. One that has ended needs its sender's proof.
                 let is_later =
-                    offered.ended.is_none() || !self.is_overtaken(key) && (is_past_rival || offered.after == rival);
+                    offered.ended.is_none() || offered.after == rival || !self.is_overtaken(key) && is_past_rival;
                 let in_doubt = Some(position) < offered.doubt_below;
                 return is_later.then_some(Due { place: (key.0, key.1, position), in_doubt });
             }
@@ -139,9 +139,13 @@ impl Cursors {
         // A refusal then names the right rival, which the sender can prove that it follows.
         let channel = self.known_channel(key.0).unwrap_or_else(|| Stream::by_name(envelope));
         self.queues.entry(key).or_default().cursor.channel = Some(channel);
-        let is_later =
-            self.rival_in(channel).is_none_or(|rival| follows(header, rival.incarnation, rival.era, sender_key));
-        if is_later && !self.is_overtaken(key) { Release::Due } else { Release::Refused }
+        let rival = self.rival_in(channel);
+        let is_later = rival.is_none_or(|rival| follows(header, rival.incarnation, rival.era, sender_key));
+        if is_later && (!self.is_overtaken(key) || rival.is_some_and(|rival| header.began.outlived(rival.era))) {
+            Release::Due
+        } else {
+            Release::Refused
+        }
     }
 
     /// Skips what lies before `position` in the header's queue. `None` if there is no room for its cursor.

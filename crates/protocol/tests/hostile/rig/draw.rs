@@ -3,7 +3,9 @@
 use arbitrary::{Arbitrary, Unstructured};
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_protocol::store::Era;
-use splitmesh_protocol::wire::{Ack, Bits, Demand, Frame, Greeting, Latest, LinkReport, Manifest, Offer, QueueAck};
+use splitmesh_protocol::wire::{
+    Ack, Bits, Demand, Frame, Greeting, Latest, LinkReport, Manifest, Offer, QueueAck, StartRank,
+};
 use splitmesh_protocol::wire::{
     Assignment, MuteTarget, QueueOffer, Refusal, Settled, Spend, StockAck, StockHeader, TransferAck, TransferId,
 };
@@ -266,8 +268,9 @@ impl<'a> Draw<'a> {
                     map_version: draw.number() as u32,
                     shards: draw.number(),
                 }),
+                start: self.maybe(|draw| StartRank { epoch: draw.number() as u32, number: draw.number() }),
             },
-            13 => Frame::Vacancy { after_ms: self.any() },
+            13 => Frame::Vacancy { after_ms: self.any(), has_missed_a_start: self.maybe(Self::any) },
             14 => Frame::Twin { nonce: self.maybe(Self::number), proof: None },
             15 => Frame::Mute { target: MuteTarget::Lane(self.office(), Some(self.slot())), seconds: self.any() },
             16 => Frame::MoreUpdates,

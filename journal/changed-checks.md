@@ -283,3 +283,44 @@ no longer holds once it has arrived. It now admits a copy from after that arriva
 The promises spoke only of a message that is shown again, and now cover its first showing too.
 
 `doctor.rs` asked for a diagnosis within milliseconds of a start, and once got `roster_stuck`, which was true at that moment. It now waits for the same exact diagnosis.
+
+## After 0.4.0
+
+A second reader (a model, which wrote none of them) read these.
+
+### Those of 0.4 that had no reader
+
+| check | verdict | now |
+| --- | --- | --- |
+| `doctor.rs` waits for three diagnoses | **Looser** in two, as an independent tester (a model) saw. Those offices are stopped, so only their relays can be early, and a wrong diagnosis that passes would go unseen. | The test waits for the relays to listen, and asks once. |
+| The revocation guard lets an error or a 202 through (8f2c1ff) | Sound, by two readings. Neither answer holds mail, and the token is checked once more before it leaves. | |
+| A backlog that does not fit the hub's space drains by the bound of list scheduling | Sound. It is zero for a backlog that fits. | |
+| What is keyed within a round trip of a fault's end may be sent twice | Sound. It counts only those messages, and only for that recipient. | |
+| The shrunken `quota_for_receipts` and `parcel_life` were raised | The first is sound. The second **hid a real bug**: parcels that expire between two shifts never arrive. | `held_mail_expires_first` shows it. |
+| `attempts` may count a claim that nobody saw | **Weaker, since the product is.** It needs a lost answer, or a member's fault and another claim. | `unanswered_claim_counts` shows it. |
+| One rolled-back sender excuses all `arriving-*` files of an office | **Wide**, as was said. A file does not show whose it is. | `share_log_outlives_mailbox_delivery` has no such excuse, and found a bug that it could hide. |
+| With `--tight`, any `lost_by_recipient` after a rollback | **Wide**: such a run cannot see a sender that has its copy and fails to resend. Runs without `--tight` can. | |
+| With `--tight`, offices on shifts get longer to drain | Sound. Each extension needs 4 MiB more to have settled, so mail that stops still fails. | |
+| With `--jammers`, any `junk_flood` | **Wide.** That warning is meant for a flood that no set of jammers accounts for. | `restart_warns_of_flood` shows a false one with no jammer at all. |
+| The placement simulator takes no disk while a loss is unnoticed | **Weaker, since the product is.** | Its excuse for shrinking is gone. `k2_unread_damage_is_counted` shows the rest. |
+| The group's simulator judges each incarnation alone where most disks were damaged | Sound. No majority then remembers the earlier one. | |
+| Long waits with members were put down to small machines | Not shown, since the binary changed too. No bound was raised. | |
+
+The other excuses of the outside check were read again, and are what [its page](../docs/outside-check.md) says. Each admits a bug that the README lists with a test of its own.
+
+### Those that changed with the fixes
+
+| change | verdict |
+| --- | --- |
+| `.ci/run` goes on after a failed step, and packages beside the rest | As strict: any failure still fails the run. |
+| The placement simulator applies batches, sees members as late as the node does, and shrinks after an unnoticed loss | Stricter. |
+| The group's simulator tears a whole block at a power cut, and its operator no longer breaks ties | Stricter. |
+| `guards/tests.rs` waits 10 s before it asks who is accused | As strict where somebody must be, and stricter where nobody may be. |
+| A cursor keeps all its losses | Stricter. The old test demanded the bug. |
+| The roster's tests change a card's `links` in place of its site, and bring a key back by name | As strict. A new test holds that a card's site counts for nothing. |
+| `differing.rs` flips a bit in both indexes of keys | As strict. One flip no longer makes members differ, which `damage.rs` shows. |
+| `ageing.rs` counts a record for a bulletin's cancel, and a draft's 30 days from when its token was missed | As strict. Both counts are exact. |
+| `upgrade.rs` does not compare a stream of format 4 with its name | As strict for the older formats. Format 4 numbers streams under a key. |
+| `a_cut_database_or_log_is_refused` cuts ahead of the log's padding | **Looser**: a cut within the padding was no longer tried. It now must be refused or lose nothing. |
+| `k3_old_founder_serves_alone` fails at the founder's first `accepted`, and no longer waits for the loss | Stricter. |
+| At most five of the node's test networks at once | As strict. |

@@ -323,4 +323,5 @@ The other excuses of the outside check were read again, and are what [its page](
 | `upgrade.rs` does not compare a stream of format 4 with its name | As strict for the older formats. Format 4 numbers streams under a key. |
 | `a_cut_database_or_log_is_refused` cuts ahead of the log's padding | **Looser**: a cut within the padding was no longer tried. It now must be refused or lose nothing. |
 | `k3_old_founder_serves_alone` fails at the founder's first `accepted`, and no longer waits for the loss | Stricter. |
+| The outside check let a late release end a later lease | Needless since that bug's fix. A release now excuses only the claim whose `attempts` it gave. |
 | At most five of the node's test networks at once | As strict. |

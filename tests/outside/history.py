@@ -104,6 +104,7 @@ class Claim(Call):
 @dataclass
 class Release(Call):
     ids: list[str]
+    attempts: int
 
 
 @dataclass

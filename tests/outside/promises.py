@@ -405,9 +405,9 @@ def may_follow(facts: Facts, first: Claim, second: Claim, sender: str) -> bool:
 
 
 def was_released(claim: Claim, release: Release, time: float) -> bool:
-    """A release that is slow to arrive also ends a later lease on the same mail."""
+    """A release that is slow to arrive ends no later lease, since that has more attempts."""
     is_timely = release.office == claim.office and claim.start < release.end and release.start < time
-    return is_timely and any(entry.id in release.ids for entry in claim.entries)
+    return is_timely and any(entry.id in release.ids and entry.attempts == release.attempts for entry in claim.entries)
 
 
 def claims(facts: Facts) -> Breaches:

@@ -216,8 +216,8 @@ def claim(at: float, names: str, marked: bool = False, attempts: int = 1) -> Doc
     return lambda h: h.claims.append(Claim(at, at + 0.1, "b", 200, entries, lease_s=1))
 
 
-def release(at: float, name: str) -> Doctor:
-    return lambda h: h.releases.append(Release(at, at + 0.1, "b", 204, [f"id-{name}"]))
+def release(at: float, name: str, attempts: int = 1) -> Doctor:
+    return lambda h: h.releases.append(Release(at, at + 0.1, "b", 204, [f"id-{name}"], attempts))
 
 
 def sweep(at: float, *parts: str) -> Doctor:
@@ -493,6 +493,7 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("attempts", claim(7, "x", attempts=2), lose_a_claim(NO_ANSWER), lose_a_claim(NOT_SENT)),
     ("parts", sweep(7, "xy", ""), fault("rollback", "b", 0, 6.5), fault("rollback", "a", 0, 6.5)),
     ("claims", both(claim(7, "x"), claim(7.5, "x")), release(7.2, "x"), release(7.2, "y")),
+    ("claims", both(claim(7, "x", attempts=2), claim(7.5, "x")), release(7.2, "x", 2), release(7.2, "x", 1)),
     ("liveness", X_LET_GO, fault("rollback", "a", 3, 15), fault("rollback", "a", 0, 0.5)),
     ("liveness", X_LET_GO, A_BACK, fault("tight", "a", 0, 99)),
     ("liveness", X_LET_GO, A_BACK, fault("rollback", "a", 0, 15)),

@@ -4,6 +4,7 @@ import hashlib
 import json
 from random import Random
 from threading import Event
+from typing import Any
 
 from clients import JOBS, Outcome, Reader, call, entry_of
 from history import Call, Claim, Collect, Read, Release
@@ -30,7 +31,8 @@ class Worker:
             rows = json.loads(answer)["messages"] if outcome[3] == 200 else []
             self.history.claims.append(Claim(*outcome, [entry_of(self.office, row) for row in rows], lease_s, part))
             if rows and self.random.random() < 0.05:
-                self.release([row["id"] for row in rows])
+                for sender in dict.fromkeys(row["from"] for row in rows):
+                    self.release([row for row in rows if row["from"] == sender])
                 continue
             for row in rows:
                 dies = not hurry.is_set() and self.random.random() < 0.03
@@ -40,9 +42,10 @@ class Worker:
                 outcome, _ = self.call(self.random.choice(["GET", "DELETE"]), f"/v1/inbox/{others[0]}")
                 self.history.out_of_scope.append(Call(*outcome))
 
-    def release(self, ids: list[str]) -> None:
-        outcome, _ = self.call("POST", "/v1/inbox/release", json.dumps({"ids": ids}).encode())
-        self.history.releases.append(Release(*outcome, ids))
+    def release(self, rows: list[dict[str, Any]]) -> None:
+        ids, attempts = [row["id"] for row in rows], rows[0]["attempts"]
+        outcome, _ = self.call("POST", f"/v1/inbox/release?attempts={attempts}", json.dumps({"ids": ids}).encode())
+        self.history.releases.append(Release(*outcome, ids, attempts))
 
     def handle(self, message: str, stop: Event) -> bool:
         for _ in range(50):

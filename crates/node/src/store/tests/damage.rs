@@ -86,6 +86,10 @@ fn a_cut_database_or_log_is_refused() {
             let may_be_a_failed_read = file == database::FILE && matches!(error, Error::Unreadable(_));
             assert!(matches!(error, Error::Damaged(_)) || may_be_a_failed_read, "{file} cut to {keep}: {error}");
         }
+        for cut in (1..=padding).step_by(256) {
+            let opened = reopen(&files, &sent, file, |bytes| bytes.truncate(len - cut));
+            assert!(opened.is_err() || opened.is_ok_and(|failing| failing.is_empty()), "{file} less {cut}");
+        }
     }
 }
 

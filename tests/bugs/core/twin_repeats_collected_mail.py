@@ -26,7 +26,8 @@ def test():
     until(lambda: a.state(ids[0]) == "delivered", 60, "not delivered")
     r.signal(signal.SIGSTOP)  # So that the line fails between this message and its receipt.
     ids += [a.send(r, b"pay 200")]
-    time.sleep(0.1)
+    until(lambda: a.message(ids[1]).get("exposure"), 60, "not keyed", 0.01)
+    time.sleep(0.5)
     line.shut()
     r.signal(signal.SIGCONT)
     until(lambda: len(r.inbox()) == 2, 10, "the recipient lacks them")

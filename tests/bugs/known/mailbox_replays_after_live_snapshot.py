@@ -1,0 +1,39 @@
+# Expected to fail: shown again with no `redelivered`
+"""A running recipient and its mailbox get snapshots. In that same run it collects held mail, and both then go back.
+
+--control: nothing goes back.
+"""
+
+import signal
+
+from rig.disks import roll_back, snapshot
+from rig.network import Network
+from rig.verdict import CONTROL, need, run, within
+
+
+def test():
+    net = Network()
+    a, b, mailbox = net.offices
+    b.use_mailbox(mailbox, a)
+    a.await_state(a.send(b, b"pay once"), "held")
+    a.stop()
+    mailbox.stop()
+    b.start()
+    b.ready()
+    b.signal(signal.SIGSTOP)
+    copies = {office: snapshot(office) for office in (mailbox, b)}
+    b.signal(signal.SIGCONT)
+    mailbox.start()
+    need(b.take(1, 90), "it did not arrive")
+    for office, copy in copies.items():
+        office.kill()
+        if not CONTROL:
+            roll_back(office, copy)
+    for office in copies:
+        office.start()
+    b.ready()
+    if any(not entry["redelivered"] for entry in within(b.inbox, 60)):
+        return "a collected message was shown again with no `redelivered`"
+
+
+run(test)

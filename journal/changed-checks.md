@@ -325,3 +325,8 @@ The other excuses of the outside check were read again, and are what [its page](
 | `k3_old_founder_serves_alone` fails at the founder's first `accepted`, and no longer waits for the loss | Stricter. |
 | The outside check let a late release end a later lease | Needless since that bug's fix. A release now excuses only the claim whose `attempts` it gave. |
 | At most five of the node's test networks at once | As strict. |
+| `history.rs` expects one row of `expiries` to stay | As strict. It checks that row's hour. |
+| Three tests of the outbox, and `--tight`, set `spares_give_way` | As strict for that setting. A new test holds the default. |
+| The sweep of disk faults gives each case its own relays | As strict. Relays now remember starts, and would take a later case for a rollback. |
+| `reused_office_id` and two of the roster's tests go on after a reissue is refused | As strict. The refusal is the fix, and the same outcome is demanded after it. |
+| Thirty scripts were replaced by smaller tests | Each was run once more on the fixed program. All passed, but for one whose command is now refused, and one that `both_disks_go_back` replaces. |

@@ -2,11 +2,12 @@
 
 use super::{Error, Result};
 use parking_lot::Mutex;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, SeekFrom, fadvise, seek};
 use splitmesh_placement::BLOCK;
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::time::{Duration, Instant};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -50,12 +51,18 @@ pub fn insist<T>(file: &File, read: impl Fn() -> Result<T>) -> Result<T> {
     }
 }
 
-/// Either end of the file will do, since one of them may be the bad sector.
+#[repr(align(4096))]
+struct AlignedBlock([u8; BLOCK as usize]);
+
+/// Either end of the file will do, since one of them may be the bad sector. The read must reach the disk: the kernel's
+/// copy, or a hole, would hide one that has gone.
 fn can_read_elsewhere(file: &File) -> bool {
-    let last = file.metadata().map_or(0, |file| file.len().saturating_sub(1) / BLOCK * BLOCK);
-    [0, last].into_iter().any(|offset| {
-        // The kernel's copy would hide a disk that has gone.
-        let _ = fadvise(file, offset, BLOCK.try_into().ok(), Advice::DontNeed);
-        file.read_exact_at(&mut [0], offset).is_ok()
-    })
+    // For a file system that has no direct reads. The kernel can keep a part that is smaller than its unit.
+    let _ = fadvise(file, 0, None, Advice::DontNeed);
+    let direct =
+        File::options().read(true).custom_flags(libc::O_DIRECT).open(format!("/proc/self/fd/{}", file.as_raw_fd()));
+    let (file, mut block) = (direct.as_ref().unwrap_or(file), AlignedBlock([0; _]));
+    let last = file.metadata().map_or(0, |file| file.len().saturating_sub(1));
+    let mut data = [0, last].into_iter().filter_map(|offset| seek(file, SeekFrom::Data(offset)).ok());
+    data.any(|offset| file.read_at(&mut block.0, offset / BLOCK * BLOCK).is_ok_and(|bytes| bytes > 0))
 }

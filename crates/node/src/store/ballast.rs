@@ -16,7 +16,8 @@ impl Store {
                 .map_err(std::io::Error::from)?;
         } else if disk.starves_database() && self.has_ballast != Some(false) {
             self.has_ballast = Some(false);
-            std::fs::remove_file(path())?;
+            // It may never have had room for one.
+            let _ = std::fs::remove_file(path());
             // Before the other program takes that too. Later commits then overwrite the log, and need no more.
             self.checkpoint();
         }

@@ -19,7 +19,7 @@ const TIME_UNSTORED: Duration = Duration::from_secs(1);
 
 /// A row of `expiries` says that messages of a span settled in the hour up to `hour`, and what of them goes next.
 #[derive(Clone, Copy)]
-enum Expiring {
+pub(super) enum Expiring {
     Keys,
     Messages,
     /// Nothing: the one such row marks the latest hour of which messages are gone.

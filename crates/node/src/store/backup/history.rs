@@ -8,6 +8,7 @@ use super::stream::{Column, Entry, EntryWriter};
 use crate::store::Result;
 use crate::store::database::{self, Database, for_each, misfiled};
 use crate::store::history::{RowKey, SPAN, Table, Watcher};
+use crate::store::prune::Expiring;
 use rusqlite::params_from_iter;
 use std::io::Write;
 
@@ -88,8 +89,10 @@ fn add_lost_blocks(db: &Database, between: [i64; 2], stream: &mut EntryWriter<im
         stream.add(&Entry::Row { table: place(Table::Blocks), columns });
     };
     // Each block has an expiry. Without those, any span may have had one.
-    let sql = "SELECT DISTINCT span FROM expiries WHERE span > ? AND span < ? AND what <= 1";
-    if !is_whole(for_each(db, sql, between, |row| Ok(row.get(0).map(&mut add)?)))? {
+    let sql = "SELECT DISTINCT span FROM expiries WHERE span > ? AND span < ? AND what <= ?";
+    if !is_whole(for_each(db, sql, (between[0], between[1], Expiring::Messages as u8), |row| {
+        Ok(row.get(0).map(&mut add)?)
+    }))? {
         let spans = (db.totals()?.header.accepted / SPAN + 1) as i64;
         (between[0].max(-1) + 1..between[1].min(spans)).for_each(add);
     }

@@ -5,6 +5,7 @@ use crate::store::Result;
 use crate::store::database::{Database, for_each};
 use crate::store::error::unless_damaged;
 use crate::store::keys::hour_of;
+use crate::store::prune::Expiring;
 use std::collections::BTreeSet;
 
 pub fn reindex(db: &Database) -> Result<()> {
@@ -17,7 +18,7 @@ pub fn reindex(db: &Database) -> Result<()> {
         // One that is damaged would otherwise stay for ever.
         let settled_at = rows.iter().map(|row| row.changed).chain(rows.is_empty().then_some(now));
         for hour in settled_at.map(hour_of).collect::<BTreeSet<_>>() {
-            db.change("INSERT OR IGNORE INTO expiries VALUES (0, ?, ?)", (hour, span))?;
+            db.change("INSERT OR IGNORE INTO expiries VALUES (?, ?, ?)", (Expiring::Keys as u8, hour, span))?;
         }
         Ok(())
     })

@@ -53,7 +53,7 @@ pub struct Args {
     /// Messages keep their order within one channel and priority [default: default]
     #[arg(long, value_name = "NAME")]
     channel: Option<String>,
-    /// urgent, normal or bulk [default: normal, and bulk for a bulletin]
+    /// urgent, normal or bulk [default: normal]
     #[arg(long, value_name = "P", value_parser = parse_name::<Priority>)]
     priority: Option<Priority>,
     /// The file name that the recipient sees [default: FILE's]
@@ -110,6 +110,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     match input {
         Input::Message(body) if args.to.is_none() => bulletin::send(&client, &Draft { body: &body, ..draft }, &args),
         Input::Large(_) if args.to.is_none() => bail!("a bulletin is at most 8 MiB"),
+        Input::Large(_) if !args.content_type.as_deref().is_none_or(Piece::can_carry) => {
+            bail!("a file of over 8 MiB has no room for so long a --content-type: give a shorter one, or none")
+        }
         Input::Message(body) => {
             let progress = output::spinner(format!("handing {} to the office", HumanBytes(body.len() as u64)));
             let as_large_file = draft.key.map(pieces::first_key);

@@ -126,3 +126,13 @@ fn cancel_fails_for_a_bulletin_that_has_arrived() {
     let id = run(&mut sender.command(&["send", "--to-all", "--wait"]), b"words").ok().stdout();
     sender.run(&["cancel", &id]).fails_with("has been delivered to 1 office");
 }
+
+#[test]
+fn a_large_files_type_arrives_or_is_refused() {
+    let network = Network::up(2, 12);
+    let ((sender, recipient), large) = (network.pair(), seeded_bytes(1, 2 * PIECE + 1));
+    let (fitting, long) = (format!("a/{}", "b".repeat(73)), format!("a/{}", "b".repeat(74)));
+    run(&mut sender.command(&["send", "--to", &recipient.name, "--content-type", &long]), &large).fails_with("shorter");
+    let id = sender.send(recipient, &large, &["--content-type", &fitting]);
+    assert_eq!(sender.get(&format!("/v1/messages/{id}"))["content_type"], *fitting);
+}

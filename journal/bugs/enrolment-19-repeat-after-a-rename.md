@@ -11,4 +11,4 @@ Batches do the same.
 
 **Test.** `tests/bugs/enrolment/repeat_after_rename.py`.
 
-**Cost.** A repeat with the same key and bytes and a mistyped name gets the first id.
+**Cost.** At first a mistyped name got the first id too, which [was a bug of its own](tools-7-repeat-to-an-unknown-name.md).

@@ -64,11 +64,14 @@ impl OutFolder {
     /// Returns the paths of the first messages, all durable, and the error that stopped the rest.
     pub fn save(&self, items: &[Item], drafts: &mut Drafts, source: &Source) -> (Vec<PathBuf>, Result<()>) {
         let mut paths = Vec::new();
-        let outcome = self.write_all(items, drafts, source).and_then(|written| {
-            let inode = |draft: &Result<TempPath>| Some(draft.as_ref().ok()?.metadata().ok()?.ino());
-            let saving =
-                items.iter().zip(&written).filter_map(|(item, it)| Some((item.entry.id.clone(), vec![inode(it)?])));
-            drafts.remember(&Saving::from_iter(saving)).with_context(|| self.cannot_save(&items[0].entry))?;
+        let outcome = self.write_all(items, drafts, source).and_then(|mut written| {
+            // The drafts may have taken the room that their list needs. Those that give way are for the next round.
+            while let Err(error) = drafts.remember(&saving(items, &written)) {
+                if written.len() == 1 {
+                    return Err(error).with_context(|| self.cannot_save(&items[0].entry));
+                }
+                written.truncate(written.len() / 2);
+            }
             source.turn.confirm()?;
             items.iter().map(|item| &item.entry).zip(written).try_for_each(|(message, draft)| {
                 let path = draft.and_then(|draft| Ok(self.name(draft, message, drafts)?));
@@ -132,6 +135,11 @@ impl OutFolder {
             attempt += 1;
         }
     }
+}
+
+fn saving(items: &[Item], written: &[Result<TempPath>]) -> Saving {
+    let inode = |draft: &Result<TempPath>| Some(draft.as_ref().ok()?.metadata().ok()?.ino());
+    items.iter().zip(written).filter_map(|(item, draft)| Some((item.entry.id.clone(), vec![inode(draft)?]))).collect()
 }
 
 fn write_draft(

@@ -41,8 +41,8 @@ test("a bulletin goes to all offices only when that is picked, passes over a ful
   assert.deepEqual(
     (await list(network.office(9), "inbox")).map(({ filename, priority }) => [filename, priority]),
     [
-      [null, "bulk"],
-      ["hours.pdf", "bulk"],
+      [null, "normal"],
+      ["hours.pdf", "normal"],
     ],
   );
 

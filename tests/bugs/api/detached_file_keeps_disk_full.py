@@ -31,7 +31,7 @@ def test():
     (item,) = items(b, "drafts")
     print("files of the draft:", item["files"])
     if CONTROL:
-        b.json("DELETE", f"/v1/mail/{item['id']}")
+        b.json("DELETE", f"/v1/mail/{item['id']}", {"draft": item["version"]})
     urgent = a.send(b, b"evacuate", "&priority=urgent")
     state = a.json("GET", f"/v1/messages/{urgent}?wait_s=100", timeout=120)
     print(b.call("POST", f"/v1/messages?to={a.name}", os.urandom(2 * MIB)))

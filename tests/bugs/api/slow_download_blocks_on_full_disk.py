@@ -1,4 +1,3 @@
-# Expected to fail: another client's read of 2 MiB gave
 """On a disk that another program has filled, one slow client's download stops all other reads of over 1 MiB. Control:
 the disk has room.
 """
@@ -23,7 +22,8 @@ def test():
     a, b = net.offices
     b.configure("memory_mb = 64")
     own_disk(b, 200)
-    large, other = deliver(a, b, os.urandom(8 * MIB)), deliver(a, b, os.urandom(2 * MIB))
+    sent, got, hurry = os.urandom(8 * MIB), bytearray(), threading.Event()
+    large, other = deliver(a, b, sent), deliver(a, b, os.urandom(2 * MIB))
     if not CONTROL:
         fill(b, leave_mib=1)
     link = http.client.HTTPConnection(b.address)
@@ -34,10 +34,11 @@ def test():
 
     def read():  # 400 kbit/s
         with contextlib.suppress(OSError, http.client.HTTPException):
-            while answer.read(5000):
-                time.sleep(0.1)
+            while data := answer.read(5000):
+                got.extend(data)
+                hurry.wait(0.1)
 
-    threading.Thread(target=read, daemon=True).start()
+    (reader := threading.Thread(target=read, daemon=True)).start()
     time.sleep(2)
     began, (status, body) = time.time(), b.call("GET", f"/v1/inbox/{other}", timeout=90)
     if time.time() - began > 10:
@@ -45,6 +46,10 @@ def test():
             f"another client's read of 2 MiB gave {status} {body[:100] if status != 200 else ''} after "
             f"{time.time() - began:.0f} s"
         )
+    hurry.set()
+    reader.join(120)
+    if got != sent:
+        return f"the slow client got {len(got)} bytes that are not its message"
 
 
 run(test)

@@ -50,7 +50,7 @@ def test():
 
     def post():
         return sender.json(
-            "POST", "/v1/bulletins?channel=news", b"Pay day is Friday", headers={"Idempotency-Key": "b1"}
+            "POST", "/v1/bulletins?channel=news&priority=bulk", b"Pay day is Friday", headers={"Idempotency-Key": "b1"}
         )
 
     def news(office):

@@ -17,9 +17,13 @@ def test():
         sender.send(away, b"x", f"&priority=bulk&channel=c{number}")
 
     def post():
-        return sender.call("POST", "/v1/bulletins?channel=news", b"Wrong orders", {"Idempotency-Key": "b1"})
+        return sender.call(
+            "POST", "/v1/bulletins?channel=news&priority=bulk", b"Wrong orders", {"Idempotency-Key": "b1"}
+        )
 
-    first = sender.json("POST", "/v1/bulletins?channel=news", b"Wrong orders", headers={"Idempotency-Key": "b1"})
+    first = sender.json(
+        "POST", "/v1/bulletins?channel=news&priority=bulk", b"Wrong orders", headers={"Idempotency-Key": "b1"}
+    )
     print("first:", first)
     need(first["left_out"] == [away.name], "nobody was left out")
     if not CONTROL:

@@ -1,4 +1,3 @@
-# Expected to fail: was delivered twice
 """A program's token is replaced by one of the same name, and the program repeats its last send under the same
 idempotency key.
 

@@ -1,13 +1,13 @@
-# Expected to fail: sees when it is revoked
 """A stranger asks `/healthz` for the proof of a scoped token that version 0.3 made, by its name, before and after its
-revocation.
+revocation. With --members the office has grown by then.
 
 --control: this version made the token.
 """
 
 import http.client
+import sys
 
-from rig.network import Network
+from rig.group import Group
 from rig.program import PROGRAM, must, release
 from rig.verdict import CONTROL, need, run
 
@@ -20,10 +20,13 @@ def proof(link):
 
 def test():
     maker = PROGRAM if CONTROL else release("0.3")
-    net = Network(offices=1, program=maker)
+    net = Group(members=1, offices=1, program=maker)
     (office,) = net.offices
     must("token", "create", "--dir", office.dir, "clerk", "--can", "send", program=maker)
     office.restart()
+    if "--members" in sys.argv:
+        net.add()
+        net.healthy(spare=0)
     link = http.client.HTTPConnection(office.address, timeout=30)
     before = need(proof(link), "no proof")
     need(proof(link) == before, "the proof changes by itself")

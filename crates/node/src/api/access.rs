@@ -44,7 +44,7 @@ impl Access {
         self.scoped.as_ref().map(|token| &*token.name)
     }
 
-    /// What the token's drafts, files, keys and leases are filed under. A later token of its name has another.
+    /// What the token's drafts, files and leases are filed under. A later token of its name has another.
     pub fn owner(&self) -> Option<&str> {
         self.scoped.as_ref().map(|token| &*token.owner)
     }
@@ -94,15 +94,11 @@ impl Access {
         let refusal = || forbidden("this covers every channel, and this token opens only some");
         self.channels().is_none().then_some(()).ok_or_else(refusal)
     }
-
-    pub fn own_key(&self, key: &[u8]) -> Vec<u8> {
-        key_of(self.owner(), key)
-    }
 }
 
-/// An idempotency key that no other token can give. No header holds a zero byte, so no client's key starts with one.
-pub fn key_of(owner: Option<&str>, key: &[u8]) -> Vec<u8> {
-    owner.map_or_else(|| key.to_vec(), |owner| [b"\0", owner.as_bytes(), b"\0", key].concat())
+/// An idempotency key that only this holder, a token's name or owner, can give. No header holds a zero byte, so no client's key starts with one.
+pub fn key_of(holder: Option<&str>, key: &[u8]) -> Vec<u8> {
+    holder.map_or_else(|| key.to_vec(), |holder| [b"\0", holder.as_bytes(), b"\0", key].concat())
 }
 
 impl<S: Sync> FromRequestParts<S> for Access {

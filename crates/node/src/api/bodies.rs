@@ -1,7 +1,7 @@
 //! `/v1/inbox/bodies`: each message's entry as a line of JSON, and then its bytes.
 
 use super::access::Access;
-use super::download::{self, Loaded};
+use super::download::{self, Loaded, Part};
 use super::error::{Error, Result};
 use super::inbox::{self, AS_ATTACHMENT, Inbox, ListQuery};
 use super::listing::{Page, Source, Walk};
@@ -10,7 +10,6 @@ use super::{Api, App, peers};
 use crate::store::{self, InboxRow};
 use axum::body::Body;
 use axum::response::IntoResponse;
-use bytes::Bytes;
 use splitmesh_protocol::store::Content;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -60,7 +59,7 @@ async fn respond(mut batches: Batches) -> Result<impl IntoResponse> {
     let body = download::respond(|mut download| async move {
         while let Batch::Read(loaded) = next {
             let began = Instant::now();
-            download.send(loaded, &batches.api.downloads).await?;
+            download.send(loaded, &batches.api).await?;
             let sending = began.elapsed();
             next = batches.next().await?;
             if batches.api.office.group().is_some() {
@@ -172,7 +171,7 @@ impl Batches {
                 if let Some(Content { envelope, body }) = content {
                     let mut line = serde_json::to_vec(&inbox::entry(&api, &row, envelope)).expect("it is plain data");
                     line.push(b'\n');
-                    parts.extend([Bytes::from(line), body]);
+                    parts.extend([line.into(), Part { bytes: body, body_of: Some(row.message.id) }]);
                 }
             }
             if !parts.is_empty() {

@@ -4,19 +4,17 @@ use super::access::Access;
 use super::bundles::Bundle;
 use super::error::{Error, Result};
 use super::messages;
-use super::params::Query;
+use super::params::{Named, NoQuery, Query};
 use super::send::{self, Options};
-use super::types::{BulletinReceipt, BulletinRecipient, BulletinReport, Code, Priority};
+use super::types::{BulletinReceipt, BulletinRecipient, BulletinReport, Code};
 use super::{Api, App};
 use crate::runtime::Failure;
 use crate::store::{Filter, SentRow, retry_key};
 use axum::Json;
 use axum::body::Body;
-use axum::extract::Path;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use serde::Deserialize;
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Admission, Content, Draft, Progress, Reason, Refusal};
 use splitmesh_roster::OfficeId;
@@ -73,7 +71,8 @@ pub async fn send(
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    let key = send::idempotency_key(&access, &headers)?;
+    let is_in_use = |key: &[u8]| Ok(Bundle::load(&api, &key_record(key))?.is_some());
+    let key = send::idempotency_key(&headers)?.map(|key| send::filed_key(&access, key, is_in_use)).transpose()?;
     let blanks = blank_drafts(&api, &access, options.with_type_from(&headers)?)?;
     send::check_not_overloaded(&api)?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
@@ -86,7 +85,6 @@ pub fn blank_drafts(api: &Api, access: &Access, mut options: Options) -> Result<
         return Err(Error::bad_request("a bulletin has no `to`: it goes to all offices, or to those of one `site`"));
     }
     let site = options.site.take();
-    options.priority.get_or_insert(Priority::Bulk);
     let blank = send::blank_draft_for(api.office.id, access, options)?;
     let is_at_site = |own: &str| site.as_ref().is_none_or(|site| spelling(site) == spelling(own));
     let drafts: Vec<_> = (api.office.roster().offices())
@@ -110,7 +108,7 @@ async fn accept(
     body: Vec<u8>,
     memory: OwnedSemaphorePermit,
 ) -> Result<BulletinReceipt> {
-    let record_name = key.map(|key| format!("key/{}", blake3::hash(key).to_hex()));
+    let record_name = key.map(key_record);
     if let Some(earlier) = record_name.as_ref().map(|name| Bundle::load(api, name)).transpose()?.flatten() {
         narrow_repeat(api, &mut blanks, key.unwrap_or_default(), &earlier)?;
     }
@@ -158,6 +156,10 @@ async fn record(api: &Api, name: &str, admissions: &[Admission]) -> Result<Bundl
 
 fn key_for(key: &[u8], to: OfficeId) -> Vec<u8> {
     [key, b"\0bulletin", &to.0.to_be_bytes()].concat()
+}
+
+fn key_record(key: &[u8]) -> String {
+    format!("key/{}", blake3::hash(key).to_hex())
 }
 
 fn cancel_record(id: &str) -> String {
@@ -231,14 +233,10 @@ fn id_of(api: &Api, admissions: &[Admission]) -> Result<String> {
     Ok(BulletinId { incarnation, first, last: first + in_a_row as u64 - 1 }.to_string())
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NoQuery {}
-
 pub async fn report(
     api: App,
     access: Access,
-    Path(id): Path<String>,
+    Named(id): Named<String>,
     _: Query<NoQuery>,
 ) -> Result<Json<BulletinReport>> {
     let rows = rows(&api, &access, &id)?;
@@ -260,11 +258,16 @@ pub async fn report(
 }
 
 /// Stops it for all who do not have it yet.
-pub async fn cancel(api: App, access: Access, id: Path<String>, query: Query<NoQuery>) -> Result<Json<BulletinReport>> {
-    let messages = rows(&api, &access, &id)?.iter().map(|row| row.id).collect();
-    let name = BulletinId::parse(&id).map(|id| id.to_string()).unwrap_or_default();
+pub async fn cancel(
+    api: App,
+    access: Access,
+    id: Named<String>,
+    query: Query<NoQuery>,
+) -> Result<Json<BulletinReport>> {
+    let messages = rows(&api, &access, &id.0)?.iter().map(|row| row.id).collect();
+    let name = BulletinId::parse(&id.0).map(|id| id.to_string()).unwrap_or_default();
     api.office.note(vec![Bundle { id: name.clone(), messages }.put(&cancel_record(&name))]).await?;
-    messages::cancel_all(&api, &rows(&api, &access, &id)?).await?;
+    messages::cancel_all(&api, &rows(&api, &access, &id.0)?).await?;
     report(api, access, id, query).await
 }
 

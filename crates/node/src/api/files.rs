@@ -105,7 +105,7 @@ pub async fn read(api: App, access: Access, Id(id): Id, Query(query): Query<Read
     if let Some(expected) = sha256 {
         let mut digest = FileDigest::default();
         for id in &ids {
-            inbox::load_present(&api, *id).await?.parts.iter().for_each(|part| digest.update(part));
+            inbox::load_present(&api, *id).await?.parts.iter().for_each(|part| digest.update(&part.bytes));
             tokio::task::yield_now().await;
         }
         if digest.finish() != expected {
@@ -119,9 +119,9 @@ pub async fn read(api: App, access: Access, Id(id): Id, Query(query): Query<Read
     // Read before the answer begins, so that damage gets a status of its own.
     let first = inbox::load_present(&api, ids[0]).await?;
     let body = download::respond(|mut download| async move {
-        download.send(first, &api.downloads).await?;
+        download.send(first, &api).await?;
         for &id in &ids[1..] {
-            download.send(inbox::load_present(&api, id).await?, &api.downloads).await?;
+            download.send(inbox::load_present(&api, id).await?, &api).await?;
         }
         download.flush().await
     });

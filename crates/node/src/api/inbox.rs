@@ -223,7 +223,10 @@ pub async fn load(api: &Api, id: MessageId) -> Result<Option<Loaded>> {
             let memory = api.downloads.reserve(row.message.body_len as usize).await?;
             match api.office.bodies(&[row]).await.remove(0) {
                 Err(store::Error::Damaged(_)) => has_waited = true,
-                content => return Ok(content?.map(|content| Loaded { parts: [content.body].into(), memory })),
+                content => {
+                    let body = content?.map(|content| download::Part { bytes: content.body, body_of: Some(id) });
+                    return Ok(body.map(|body| Loaded { parts: [body].into(), memory }));
+                }
             }
         }
         if timeout_at(end, arrivals.changed()).await.is_err() {
@@ -248,12 +251,12 @@ pub fn damaged(id: MessageId) -> Error {
 pub async fn bytes(api: App, access: Access, Id(id): Id) -> Result<impl IntoResponse> {
     opened(&api, &access, id)?.ok_or_else(|| absent(id))?;
     let mut loaded = load_present(&api, id).await?;
-    let length = loaded.parts[0].len();
+    let length = loaded.parts[0].bytes.len();
     let body = if length <= CHUNK {
-        Body::from(std::mem::take(&mut loaded.parts[0]))
+        Body::from(std::mem::take(&mut loaded.parts[0].bytes))
     } else {
         download::respond(|mut download| async move {
-            download.send(loaded, &api.downloads).await?;
+            download.send(loaded, &api).await?;
             download.flush().await
         })
     };

@@ -58,6 +58,13 @@ impl Piece {
         Self::LEN.min(self.size - u64::from(self.index) * Self::LEN)
     }
 
+    /// Whether all pieces of any file have room for this type.
+    pub fn can_carry(content_type: &str) -> bool {
+        let (index, size) = ((Self::LARGEST_FILE / Self::LEN) as u32 - 1, Self::LARGEST_FILE);
+        let longest = Self { file: 0, index, size, sha256: Some([0; 32]), content_type: Some(content_type.into()) };
+        longest.to_string().parse() == Ok(longest)
+    }
+
     pub fn file_key(&self) -> FileKey {
         (self.file, self.size, self.sha256)
     }

@@ -2,6 +2,7 @@
 
 use super::access::Access;
 use super::error::{Error, Result};
+use super::params::{NoQuery, Query};
 use super::tokens::manage;
 use super::types::{Code, Right};
 use super::{
@@ -12,9 +13,9 @@ use crate::metrics::CONTENT_TYPE;
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::header;
-use axum::middleware::{from_fn_with_state, map_request_with_state};
+use axum::middleware::{from_extractor, from_fn_with_state, map_request_with_state};
 use axum::response::IntoResponse;
-use axum::routing::{delete, get, post};
+use axum::routing::{MethodRouter, delete, get, post};
 use std::sync::Arc;
 
 const OPENAPI: &str = include_str!("openapi.json");
@@ -23,31 +24,31 @@ pub fn router(api: Arc<Api>) -> Router {
     let at_the_keeper = from_fn_with_state(api.clone(), peers::at_the_keeper);
     let sending = Router::new()
         .route("/v1/messages", post(send::one).get(messages::list))
-        .route("/v1/messages/{id}", get(messages::show).delete(messages::cancel))
+        .route("/v1/messages/{id}", bare(delete(messages::cancel)).get(messages::show))
         .route("/v1/batch", post(send::batch))
-        .route("/v1/files", post(files::bundle))
+        .route("/v1/files", bare(post(files::bundle)))
         .route("/v1/bulletins", post(bulletins::send))
         .route("/v1/bulletins/{id}", get(bulletins::report).delete(bulletins::cancel));
     let reading = Router::new()
         .route("/v1/inbox", get(inbox::list))
-        .route("/v1/inbox/bodies", get(bodies::listed).post(bodies::named))
+        .route("/v1/inbox/bodies", bare(post(bodies::named)).get(bodies::listed))
         .route("/v1/inbox/claim", post(claim::claim))
         .route("/v1/inbox/release", post(claim::release))
-        .route("/v1/parts", get(parts::homes))
-        .route("/v1/inbox/{id}", get(inbox::bytes).delete(inbox::collect))
+        .route("/v1/parts", bare(get(parts::homes)))
+        .route("/v1/inbox/{id}", bare(get(inbox::bytes).delete(inbox::collect)))
         .route("/v1/inbox/turns", post(turn::take))
-        .route("/v1/inbox/turns/{id}", get(turn::confirm))
+        .route("/v1/inbox/turns/{id}", bare(get(turn::confirm)))
         .route("/v1/files/{id}", get(files::read))
-        .route("/v1/collect", post(inbox::collect_many));
+        .route("/v1/collect", bare(post(inbox::collect_many)));
     let administering = Router::new()
-        .route("/v1/roster", post(roster::submit).get(roster::export))
-        .route("/v1/members", post(founding::found))
-        .route("/v1/tokens", post(manage::create).get(manage::list))
-        .route("/v1/tokens/{name}", delete(manage::revoke))
+        .route("/v1/roster", bare(post(roster::submit).get(roster::export)))
+        .route("/v1/members", bare(post(founding::found)))
+        .route("/v1/tokens", bare(post(manage::create).get(manage::list)))
+        .route("/v1/tokens/{name}", bare(delete(manage::revoke)))
         .route("/v1/audit", get(audit::export))
-        .route("/v1/audit/coverage", get(audit::coverage))
-        .route("/v1/backup", get(backup::stream));
-    let directory = Router::new().route("/v1/offices", get(roster::offices));
+        .route("/v1/audit/coverage", bare(get(audit::coverage)))
+        .route("/v1/backup", bare(get(backup::stream)));
+    let directory = Router::new().route("/v1/offices", bare(get(roster::offices)));
 
     let wrong_method =
         async || Error::new(Code::MethodNotAllowed, "this path takes other methods: see the Allow header");
@@ -57,12 +58,12 @@ pub fn router(api: Arc<Api>) -> Router {
         .merge(needing(&[Right::Read], reading))
         .merge(needing(&[Right::Admin], administering))
         .merge(needing(&[Right::Send, Right::Read, Right::Admin], directory))
-        .merge(needing(&[Right::Metrics], Router::new().route("/metrics", get(metrics))))
-        .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/status", get(status::json))))
+        .merge(needing(&[Right::Metrics], Router::new().route("/metrics", bare(get(metrics)))))
+        .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/status", bare(get(status::json)))))
         .merge(needing(&[Right::Send, Right::Read], mail::routes(api.clone()).route_layer(at_the_keeper)))
-        .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/fleet", get(fleet::json))))
-        .route("/v1/token", get(status::of_token))
-        .route("/v1/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
+        .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/fleet", bare(get(fleet::json)))))
+        .route("/v1/token", bare(get(status::of_token)))
+        .route("/v1/openapi.json", bare(get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI))))
         .method_not_allowed_fallback(wrong_method)
         .fallback(async || Error::new(Code::NotFound, "no such path: /v1/openapi.json lists them all"))
         .layer(from_fn_with_state(api.clone(), guard::guard))
@@ -74,6 +75,11 @@ async fn metrics(api: State<Arc<Api>>) -> Result<impl IntoResponse> {
     let mut metrics = status::metrics(&api).await?;
     fleet::add_metrics(&api, &mut metrics).await?;
     Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], metrics.finish()))
+}
+
+/// For handlers that take no parameters, and so would pass over a misspelt one.
+fn bare(handlers: MethodRouter<Arc<Api>>) -> MethodRouter<Arc<Api>> {
+    handlers.route_layer(from_extractor::<Query<NoQuery>>())
 }
 
 /// Any one of the rights will do.

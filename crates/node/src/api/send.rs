@@ -1,6 +1,6 @@
 //! Accepting messages, one or many.
 
-use super::access::Access;
+use super::access::{Access, key_of};
 use super::error::{Error, Result};
 use super::multipart::{Multipart, disposition};
 use super::params::{self, Query, Seconds};
@@ -61,13 +61,14 @@ pub async fn one(
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    let key = idempotency_key(&access, &headers)?;
-    let to = or_earlier_recipient(&api, recipient(&api, &options), key.as_deref()).await?;
+    let key = idempotency_key(&headers)?.map(|key| message_key(&api, &access, key)).transpose()?;
+    let name = options.to.clone().unwrap_or_default();
+    let to = or_earlier_recipient(&api, recipient(&api, &options), &name, key.as_deref()).await?;
     let blank = blank_draft_for(to, &access, options.with_type_from(&headers)?)?;
     check_not_overloaded(&api)?;
     check_rival(&api, &access, &headers, key.as_deref()).await?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
-    let mut receipts = accept(&api, vec![fill(blank, key.as_deref(), body)], memory).await?;
+    let mut receipts = accept(&api, vec![addressed_as(&name, fill(blank, key.as_deref(), body))], memory).await?;
     Ok((StatusCode::ACCEPTED, Json(receipts.pop())))
 }
 
@@ -79,7 +80,7 @@ pub async fn batch(
     body: Body,
 ) -> Result<impl IntoResponse> {
     let boundary = boundary(&headers)?;
-    let batch_key = idempotency_key(&access, &headers)?;
+    let batch_key = idempotency_key(&headers)?;
     check_not_overloaded(&api)?;
     let (mut upload, chunks) = Upload::begin(&api.uploads, body, MAX_BATCH_BYTES).await?;
     let mut parts = Multipart::new(Box::pin(chunks), &boundary);
@@ -105,14 +106,15 @@ pub async fn batch(
         let index = drafts.len();
         let in_part = |error: Error| error.in_part(index);
         let options = part_options(&part, defaults.clone()).map_err(in_part)?;
-        let key = part_key(&access, &part, batch_key.as_deref(), index).map_err(in_part)?;
+        let key = part_key(&part, batch_key, index).map_err(in_part)?;
+        let key = key.map(|key| message_key(&api, &access, &key)).transpose()?;
         let named = recipients.get(&options.to).copied().map_or_else(|| recipient(&api, &options), Ok);
         named.iter().for_each(|to| _ = recipients.insert(options.to.clone(), *to));
-        let to = or_earlier_recipient(&api, named, key.as_deref()).await.map_err(in_part)?;
-        drafts.push(fill(blank_draft_for(to, &access, options).map_err(in_part)?, key.as_deref(), body));
-    }
-    for draft in drafts.iter_mut().filter(|_| batch_key.is_some()) {
-        draft.retry = draft.retry.map(|key| among(key, count));
+        let name = options.to.clone().unwrap_or_default();
+        let to = or_earlier_recipient(&api, named, &name, key.as_deref()).await.map_err(in_part)?;
+        let mut draft = fill(blank_draft_for(to, &access, options).map_err(in_part)?, key.as_deref(), body);
+        draft.retry = draft.retry.map(|key| if batch_key.is_some() { among(key, count) } else { key });
+        drafts.push(addressed_as(&name, draft));
     }
     Ok((StatusCode::ACCEPTED, Json(Messages { messages: accept(&api, drafts, memory).await? })))
 }
@@ -133,11 +135,30 @@ async fn accepted_under(api: &Api, key: &[u8]) -> Result<Option<MessageId>> {
     Ok(api.office.reader().accepted_under(retry_key(key, &[]))?)
 }
 
-/// A repeat goes where its first try went, though that office has been renamed since.
-async fn or_earlier_recipient(api: &Api, named: Result<OfficeId>, key: Option<&[u8]>) -> Result<OfficeId> {
+/// Has the draft's key remember the name that its recipient was given.
+fn addressed_as(name: &str, draft: Draft) -> Draft {
+    Draft { retry: draft.retry.map(|retry| with_name(retry, name)), ..draft }
+}
+
+/// Puts a hash of the name into the end of the fingerprint, which a repeat need not match.
+fn with_name(mut retry: RetryKey, name: &str) -> RetryKey {
+    let mut hash = blake3::Hasher::new().update(&retry.key).update(name.as_bytes()).finalize_xof();
+    hash.fill(&mut retry.fingerprint[RetryKey::CONTENT_LEN..]);
+    retry
+}
+
+/// A repeat goes where its first try went under the same name, though that office has been renamed since.
+async fn or_earlier_recipient(api: &Api, named: Result<OfficeId>, name: &str, key: Option<&[u8]>) -> Result<OfficeId> {
     match (named, key) {
         (Err(unknown), Some(key)) if matches!(unknown.error, Code::UnknownRecipient | Code::AmbiguousRecipient) => {
-            accepted_under(api, key).await?.map(|id| id.to).ok_or(unknown)
+            peers::catch_up(api).await?;
+            let first_use = api.office.reader().first_use(retry_key(key, &[]))?;
+            let Some((id, first)) = first_use else { return Err(unknown) };
+            let taken = || {
+                let to = api.office.office_name(id.to);
+                Error::new(Code::IdempotencyConflict, format!("{unknown}. The idempotency key has sent {id} to {to}"))
+            };
+            (with_name(first, name) == first).then_some(id.to).ok_or_else(taken)
         }
         (named, _) => named,
     }
@@ -146,7 +167,7 @@ async fn or_earlier_recipient(api: &Api, named: Result<OfficeId>, key: Option<&[
 /// For a client that sends one thing under either of two keys, as `splitmesh send` does by a file's size.
 async fn check_rival(api: &Api, access: &Access, headers: &HeaderMap, key: Option<&[u8]>) -> Result<()> {
     let Some((rival, key)) = headers.get(RIVAL_KEY).zip(key) else { return Ok(()) };
-    let is_taken = accepted_under(api, &access.own_key(rival.as_bytes())).await?.is_some();
+    let is_taken = accepted_under(api, &message_key(api, access, rival.as_bytes())?).await?.is_some();
     if is_taken && accepted_under(api, key).await?.is_none() {
         return Err(Error::new(Code::IdempotencyConflict, "the idempotency key was used for other bytes"));
     }
@@ -169,12 +190,12 @@ fn part_options(part: &HeaderMap, defaults: Options) -> Result<Options> {
     })
 }
 
-fn part_key(access: &Access, headers: &HeaderMap, batch_key: Option<&[u8]>, index: usize) -> Result<Option<Vec<u8>>> {
-    match (idempotency_key(access, headers)?, batch_key) {
+fn part_key(headers: &HeaderMap, batch_key: Option<&[u8]>, index: usize) -> Result<Option<Vec<u8>>> {
+    match (idempotency_key(headers)?, batch_key) {
         (Some(_), Some(_)) => Err(Error::bad_request("put `Idempotency-Key` on the batch or its parts, not both")),
         // A header cannot hold a zero byte, so this is no client's own key.
         (None, Some(key)) => Ok(Some([key, &[0], &index.to_be_bytes()].concat())),
-        (own, None) => Ok(own),
+        (own, None) => Ok(own.map(<[u8]>::to_vec)),
     }
 }
 
@@ -212,7 +233,7 @@ pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Resul
     })
 }
 
-/// `key` comes from [`Access::own_key`].
+/// `key` comes from [`filed_key`].
 pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
     let Envelope { channel, content_type, .. } = &draft.content.envelope;
     // The same bytes on another channel, or as a piece of another file, are another message.
@@ -266,13 +287,24 @@ fn seconds(text: &str) -> Result<Seconds> {
     seconds.ok_or_else(|| Error::bad_request("`Deadline-S` must be a number of seconds"))
 }
 
-pub fn idempotency_key(access: &Access, headers: &HeaderMap) -> Result<Option<Vec<u8>>> {
+pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<&[u8]>> {
     match headers.get(IDEMPOTENCY_KEY).map(|key| key.as_bytes()) {
         Some(key) if key.is_empty() || key.len() > MAX_KEY_LEN => {
             Err(Error::bad_request(format!("`Idempotency-Key` must have 1 to {MAX_KEY_LEN} bytes")))
         }
-        key => Ok(key.map(|key| access.own_key(key))),
+        key => Ok(key),
     }
+}
+
+/// A key belongs to its token's name, so that a repeat outlasts a change of token. Version 0.4 filed keys under the
+/// token's owner, and those count while they are in use.
+pub fn filed_key(access: &Access, key: &[u8], is_in_use: impl FnOnce(&[u8]) -> Result<bool>) -> Result<Vec<u8>> {
+    let (by_name, by_owner) = (key_of(access.name(), key), key_of(access.owner(), key));
+    Ok(if by_owner != by_name && is_in_use(&by_owner)? { by_owner } else { by_name })
+}
+
+fn message_key(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
+    filed_key(access, key, |key| Ok(api.office.reader().accepted_under(retry_key(key, &[]))?.is_some()))
 }
 
 fn boundary(headers: &HeaderMap) -> Result<String> {

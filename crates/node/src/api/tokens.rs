@@ -20,6 +20,8 @@ use std::fs::File;
 use std::sync::{Arc, Weak};
 
 const DOCUMENT_PREFIX: &str = "token/";
+/// Keeps the record of a revoked token that has no id. See [`Tokens::proof_key`].
+const REVOKED_PREFIX: &str = "revoked-token/";
 const LONGEST_NAME: usize = 64;
 
 /// A token's SHA-256.
@@ -189,12 +191,22 @@ impl Tokens {
     }
 
     /// What proves the office to the holder of a token, who gives its [`Token::owner`]. Nobody can guess that, and
-    /// any other text gets a key of its own, so a stranger's answers never change.
+    /// any other text gets a key of its own, so a stranger's answers never change. A token of version 0.3 is asked
+    /// for by its bare name, so that keeps its key after the revocation.
     pub fn proof_key(&self, owner: Option<&str>) -> Result<Digest> {
         let Some(owner) = owner else { return Ok(self.own) };
         let decoy = Digest(blake3::keyed_hash(&self.own.0, owner.as_bytes()).into());
         let token = self.named_unless_damaged(name_of(owner))?.filter(|token| token.owner == owner);
+        let token = token.or(self.revoked_without_id(owner)?);
         Ok(token.and_then(|token| token.digest).unwrap_or(decoy))
+    }
+
+    fn revoked_without_id(&self, name: &str) -> Result<Option<Token>> {
+        let stored = match &self.home {
+            Home::Files(files) => files.revoked(name)?,
+            Home::Replica(reader) => reader.lock().document(&format!("{REVOKED_PREFIX}{name}"))?,
+        };
+        Ok(stored.and_then(|stored| self.parse(name, stored).ok()))
     }
 
     /// Whether the token of this [`Token::owner`] has been revoked. One that cannot be read has not.

@@ -5,11 +5,11 @@
 use super::access::Access;
 use super::error::{Error, Result};
 use super::leases::{self, new_lease};
+use super::params::Named;
 use super::params::{Query, Seconds};
 use super::types::Code;
 use super::{Api, App};
 use axum::body::Body;
-use axum::extract::Path;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::stream;
@@ -107,7 +107,7 @@ fn is_held(api: &Api, number: u64) -> Result<bool> {
 }
 
 /// For a reader that is about to do what it cannot undo.
-pub async fn confirm(api: App, Path(number): Path<String>) -> Result<StatusCode> {
+pub async fn confirm(api: App, Named(number): Named<String>) -> Result<StatusCode> {
     is_held(&api, number.parse().unwrap_or(0))?.then_some(StatusCode::NO_CONTENT).ok_or_else(lost)
 }
 

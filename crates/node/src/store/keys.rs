@@ -65,9 +65,14 @@ pub fn first_use(db: &Database, key: [u8; 16], now: Time) -> Result<Option<(Mess
 impl Reader {
     /// The message that was accepted under an idempotency key, while that is kept.
     pub fn accepted_under(&self, retry: RetryKey) -> Result<Option<MessageId>> {
+        Ok(self.first_use(retry)?.map(|(id, _)| id))
+    }
+
+    /// Also gives the key with the fingerprint of that message.
+    pub fn first_use(&self, RetryKey { key, .. }: RetryKey) -> Result<Option<(MessageId, RetryKey)>> {
         let now = self.totals()?.running_time;
         let _snapshot = self.db.unchecked_transaction()?;
-        Ok(first_use(&self.db, retry.key, now)?.map(|(id, _)| id))
+        Ok(first_use(&self.db, key, now)?.map(|(id, fingerprint)| (id, RetryKey { key, fingerprint })))
     }
 }
 

@@ -26,7 +26,7 @@ fn each_office_gets_it_under_its_own_key_and_one_report_says_who_has_it() {
     assert_eq!((&receipt["recipients"], &receipt["left_out"]), (&json!(2), &json!([])));
     let take = |office: &Office| {
         let entry = office.await_inbox(1).remove(0);
-        assert_eq!((&entry["subject"], &entry["priority"]), (&json!("Curfew"), &json!("bulk")));
+        assert_eq!((&entry["subject"], &entry["priority"]), (&json!("Curfew"), &json!("normal")));
         let path = format!("/v1/inbox/{}", text(&entry["id"]));
         assert!(office.get(&path).bytes(200) == body);
         office.delete(&path).bytes(204);

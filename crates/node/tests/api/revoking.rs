@@ -1,4 +1,4 @@
-//! A revoked token does nothing more, and a later one of its name inherits nothing.
+//! A revoked token does nothing more, and a later one of its name inherits only its idempotency keys.
 
 use crate::harness::{Client, Network, Office, SAFE_FLEET, multipart, noise, text};
 use serde_json::json;
@@ -85,7 +85,7 @@ fn a_stream_of_bodies_breaks_off_when_its_token_is_revoked() {
 }
 
 #[test]
-fn a_new_token_of_an_old_name_inherits_no_draft_and_no_idempotency_key() {
+fn a_new_token_of_an_old_name_inherits_its_idempotency_keys_and_no_draft() {
     let office = Network::start(0).office(0);
     let send = |client: &Client, body: &[u8]| {
         text(&client.post("/v1/messages?to=office-1", &[("Idempotency-Key", "1")], body).json(202)["id"])
@@ -97,7 +97,8 @@ fn a_new_token_of_an_old_name_inherits_no_draft_and_no_idempotency_key() {
     office.tokens().revoke("desk").unwrap();
     let second = office.scoped("desk", &[Send], &[]);
     assert_eq!(status_of(&second, "GET", b""), 404);
-    assert_ne!(send(&second, b"a"), id);
+    assert_eq!(send(&second, b"a"), id);
+    assert_ne!(send(&office.scoped("other", &[Send], &[]), b"a"), id);
 }
 
 #[test]
@@ -114,7 +115,9 @@ fn a_token_of_the_last_release_keeps_what_it_owns() {
     let expected = proof::expected(&old.token, "1", stream.get_ref().local_addr().unwrap(), office.address);
     assert_eq!(proof_on(&mut stream, "&token=desk"), expected);
     office.tokens().revoke("desk").unwrap();
-    assert_ne!(send(&office.scoped("desk", &[Send], &[]))["id"], receipt["id"]);
+    old.get("/v1/token").error(401, "unauthorized");
+    assert_eq!(send(&office.scoped("desk", &[Send], &[]))["id"], receipt["id"]);
+    assert_eq!(proof_on(&mut stream, "&token=desk"), expected, "a stranger sees the revocation");
 }
 
 #[test]

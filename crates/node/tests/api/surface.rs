@@ -20,6 +20,8 @@ fn every_described_operation_exists_and_needs_the_token_unless_it_says_not() {
                 open.push((path.clone(), stranger.call(&method, &path, &[], b"").status));
             } else {
                 stranger.call(&method, &path, &[], b"").error(401, "unauthorized");
+                let refusal = office.unchecked_call(&method, &format!("{path}?misspelt=1"), &[], b"");
+                assert!(refusal.error(400, "bad_request").contains("misspelt"), "{method} {path}");
             }
         }
     }
@@ -43,6 +45,7 @@ fn a_bad_request_gets_a_json_error_and_accepts_nothing() {
     }
     office.post("/v1/messages?to=office-1", &[("Idempotency-Key", "")], b"x").error(400, "bad_request");
     office.post("/v1/messages?to=nobody", &[], b"x").error(404, "unknown_recipient");
+    office.get("/v1/bulletins/%ff").error(404, "unknown_message");
     office.get("/v1/messages/0-1-0000000000000000-0").error(404, "unknown_message");
     office.get("/v1/inbox/..%2Ftoken").error(404, "unknown_message");
     office.delete("/v1/inbox/0-1-0000000000000000-0").error(404, "unknown_message");

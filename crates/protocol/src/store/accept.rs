@@ -2,7 +2,7 @@
 
 use super::{
     Account, Admission, Amount, Backlog, Carriage, Change, Charge, Context, Deadline, Draft, MAX_CHANNELS, Numbering,
-    OutboxUsage, Outgoing, Payer, Progress, Refusal, Tables, outbox,
+    OutboxUsage, Outgoing, Payer, Progress, Refusal, RetryKey, Tables, outbox,
 };
 use crate::{Incarnation, MessageId, QueueId, Stream};
 use splitmesh_roster::OfficeId;
@@ -30,9 +30,10 @@ pub fn accept<T: Tables>(
         };
         let first = *in_batch.entry(retry.key).or_insert(index);
         let stored = tables.first_use(retry.key)?;
+        let has_content = |first: [u8; 16]| first.starts_with(&retry.fingerprint[..RetryKey::CONTENT_LEN]);
         let is_same = match stored {
-            Some((id, fingerprint)) => (id.to, fingerprint) == (draft.to, retry.fingerprint),
-            None => (drafts[first].to, drafts[first].retry) == (draft.to, draft.retry),
+            Some((id, fingerprint)) => id.to == draft.to && has_content(fingerprint),
+            None => drafts[first].to == draft.to && drafts[first].retry.is_some_and(|it| has_content(it.fingerprint)),
         };
         if !is_same {
             return Ok(vec![Change::Refused(Refusal::KeyConflict(index))]);

@@ -327,6 +327,11 @@ pub struct RetryKey {
     pub fingerprint: [u8; 16],
 }
 
+impl RetryKey {
+    /// Of the fingerprint. The rest tells how the recipient was named, in which a repeat may differ.
+    pub const CONTENT_LEN: usize = 12;
+}
+
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "most admissions are new")]
 pub enum Admission {

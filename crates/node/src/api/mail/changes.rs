@@ -2,13 +2,14 @@
 
 use super::folders::{Found, find};
 use super::index::Entry;
-use super::letter::{Dispatch, Document, Stored, Version, now_ms};
+use super::letter::{Document, Stored, Version, now_ms};
 use super::marks::{Dismissed, Read, Removed};
-use super::state::{Mail, MailApp, Named, to_the_end, unknown};
+use super::state::{Mail, MailApp, to_the_end, unknown};
 use super::view::{Kind, Marked};
-use super::{sent, sweep};
+use super::{sending, sent, sweep};
 use crate::api::access::Access;
 use crate::api::error::{Error, Result};
+use crate::api::params::Named;
 use crate::api::types::Code;
 use crate::runtime::Handle;
 use crate::store::DocumentEdit;
@@ -40,10 +41,10 @@ struct Seen {
 
 impl Seen {
     /// A draft must be the one that was seen. A letter must not be under way, since removal would not stop it.
-    fn may_go(&self, mail: &Mail, entry: &Entry) -> Result<bool> {
+    async fn may_go(&self, mail: &Arc<Mail>, entry: &Entry) -> Result<bool> {
         let office = &mail.api.office;
         let stored = if entry.kind == Kind::Draft { Stored::load(office, &entry.id)? } else { None };
-        let dispatch = if entry.kind == Kind::Sent { Dispatch::load(office, &entry.id)? } else { None };
+        let dispatch = if entry.kind == Kind::Sent { sending::dispatched(mail, &entry.id).await? } else { None };
         let is_pending =
             |id: &MessageId| matches!(office.reader().sent(*id), Ok(Some(row)) if row.progress == Progress::Pending);
         let is_accepting = mail.accepting.lock().contains(&entry.id);
@@ -123,7 +124,7 @@ pub async fn mark(State(mail): MailApp, access: Access, body: Body) -> Result<Js
         for each @ (entry, _) in &found {
             let seen = marks.seen.get(&entry.id).unwrap_or(&unnamed);
             let may_remove = may_remove(&mail, &access, entry);
-            if marks.removed == Some(true) && !seen.may_go(&mail, entry)? {
+            if marks.removed == Some(true) && !seen.may_go(&mail, entry).await? {
                 marked.changed.push(entry.id.clone());
             } else {
                 edits.extend(marks.edits(each, seen.level(entry), may_remove));
@@ -150,7 +151,7 @@ pub async fn erase(State(mail): MailApp, access: Access, Named(id): Named<String
         for (entry, messages) in found.into_iter().filter(|(entry, _)| may_remove(&mail, &access, entry)) {
             let is_received = entry.kind == Kind::Received;
             let has_grown = is_received && seen.level(&entry) < entry.level;
-            if has_grown || seen.removed && !entry.removed || !seen.may_go(&mail, &entry)? {
+            if has_grown || seen.removed && !entry.removed || !seen.may_go(&mail, &entry).await? {
                 return Err(Error::new(Code::DraftConflict, "this item has changed since, so it was not erased"));
             }
             sweep::erase(&mail, vec![entry.id], if is_received { messages } else { Vec::new() }).await?;
@@ -164,16 +165,21 @@ pub async fn erase(State(mail): MailApp, access: Access, Named(id): Named<String
 }
 
 pub async fn cancel(State(mail): MailApp, access: Access, Named(id): Named<String>) -> Result<StatusCode> {
-    let found = find(&mail, &access, &[id], false).await?.pop();
-    let (entry, _) = found.filter(|(entry, _)| entry.kind != Kind::Received).ok_or_else(unknown)?;
+    to_the_end(mail.clone(), stop(mail, access, id)).await
+}
+
+async fn stop(mail: Arc<Mail>, access: Access, id: String) -> Result<StatusCode> {
+    let (mut found, writing) = hold(&mail, &access, &[id], false).await?;
+    let (entry, _) = found.pop().filter(|(entry, _)| entry.kind != Kind::Received).ok_or_else(unknown)?;
     if mail.accepting.lock().contains(&entry.id) {
         return Err(Error::new(Code::Busy, "this letter is being accepted: ask again"));
     }
     let office = &mail.api.office;
-    let messages: Vec<MessageId> = match Dispatch::load(office, &entry.id)? {
+    let messages: Vec<MessageId> = match sending::dispatched(&mail, &entry.id).await? {
         Some(dispatch) => dispatch.messages.into_iter().flatten().collect(),
         None => sent::message_of(&entry.id).into_iter().collect(),
     };
+    drop(writing);
     for answer in try_join_all(messages.iter().map(|id| office.cancel(*id))).await? {
         answer.map_err(|refusal| Error::refused(refusal, office))?;
     }

@@ -2,10 +2,11 @@
 
 use super::letter::{CHUNK, Dispatch, Document, File, Letter, Stored, Version, check_id, now_ms};
 use super::marks::Removed;
-use super::state::{MailApp, Named, conflict, to_the_end, unknown};
+use super::state::{MailApp, conflict, to_the_end, unknown};
 use crate::api::Piece;
 use crate::api::access::Access;
 use crate::api::error::{Error, Result};
+use crate::api::params::Named;
 use crate::api::types::{Code, Right};
 use axum::body::Body;
 use axum::extract::State;

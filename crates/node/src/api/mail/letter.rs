@@ -63,7 +63,7 @@ pub struct Letter {
     pub text: String,
     pub channel: Option<String>,
     pub urgent: bool,
-    /// It goes as bulk mail unless it is urgent, and passes over an office for which the outbox has no room.
+    /// It passes over an office for which the outbox has no room.
     pub bulletin: bool,
     pub files: Vec<File>,
     /// The failed letter that this one sends again.

@@ -2,9 +2,10 @@
 
 use super::letter::{CHUNK, Dispatch, Document, File, Stored, Version, check_id, now_ms};
 use super::marks::{Removed, SentAgain};
-use super::state::{Mail, MailApp, Named, conflict, to_the_end};
+use super::state::{Mail, MailApp, conflict, to_the_end};
 use crate::api::access::{Access, key_of};
 use crate::api::error::{Error, Result};
+use crate::api::params::Named;
 use crate::api::send::{Options, blank_draft_for, check_can_send};
 use crate::api::types::Code;
 use crate::api::{FileDigest, Piece, bulletins, params};
@@ -119,7 +120,7 @@ impl<'a> Plan<'a> {
             content_type: slice.content_type.clone(),
             subject: Some(letter.subject.trim().to_owned()).filter(|subject| !subject.is_empty()),
             channel: letter.channel.clone(),
-            priority: letter.urgent.then_some(Priority::Urgent).or(letter.bulletin.then_some(Priority::Bulk)),
+            priority: letter.urgent.then_some(Priority::Urgent),
             ..Options::default()
         };
         let mut draft = blank_draft_for(mail.api.office.id, access, options)?;
@@ -237,7 +238,25 @@ pub async fn record_lost_batch(mail: &Arc<Mail>, id: &str) -> Result<()> {
         dispatch.digests = plan.digests(mail).await?;
     }
     dispatch.messages.extend(ids);
-    mail.write_letter(id, vec![dispatch.put(id)]).await
+    record(mail, id, &dispatch).await?;
+    mail.letter_changed(id).await
+}
+
+/// The letter may have taken the last room on the disk itself.
+async fn record(mail: &Mail, id: &str, dispatch: &Dispatch) -> Result<()> {
+    match mail.write(vec![dispatch.put(id)]).await {
+        Err(error) if error.error == Code::DiskFull => mail.api.office.note(vec![dispatch.put(id)]).await,
+        recorded => recorded,
+    }
+}
+
+/// With all that has been accepted of the letter. Call with [`Mail::writing`] held.
+pub async fn dispatched(mail: &Arc<Mail>, id: &str) -> Result<Option<Dispatch>> {
+    match record_lost_batch(mail, id).await {
+        // A letter whose copy is damaged must still be able to go.
+        Err(error) if error.error != Code::Corrupt => Err(error),
+        _ => Dispatch::load(&mail.api.office, id),
+    }
 }
 
 /// The part of the letter that each of a recipient's messages belongs to, in the order of sending.
@@ -312,11 +331,7 @@ async fn dispatch(
             return Err(error);
         }
         // If this is lost, the idempotency keys give the same messages to the next try, or to the sweep.
-        let recorded = match mail.write(vec![dispatch.put(id)]).await {
-            // The letter may have taken the last room itself.
-            Err(error) if error.error == Code::DiskFull => mail.api.office.note(vec![dispatch.put(id)]).await,
-            recorded => recorded,
-        };
+        let recorded = record(mail, id, &dispatch).await;
         recorded.map_err(|error| Error::new(Code::Busy, format!("the letter's progress was not recorded: {error}")))?;
     }
     Ok(())

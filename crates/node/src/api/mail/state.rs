@@ -10,8 +10,6 @@ use crate::api::types::{Code, Right};
 use crate::runtime::Handle;
 use crate::store::DocumentEdit;
 use axum::body::Body;
-use axum::extract::{FromRequestParts, Path};
-use axum::http::request::Parts;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
@@ -135,15 +133,4 @@ pub fn unknown() -> Error {
 
 pub fn conflict() -> Error {
     Error::new(Code::DraftConflict, "this draft has been changed or sent since: save yours under a new id")
-}
-
-/// The variable parts of the path.
-pub struct Named<T>(pub T);
-
-impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Named<T> {
-    type Rejection = Error;
-
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
-        Path::from_request_parts(parts, state).await.map(|path| Self(path.0)).map_err(|_| unknown())
-    }
 }

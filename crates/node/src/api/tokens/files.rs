@@ -8,7 +8,10 @@ use splitmesh_durable::Access;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+
+/// The extension of the file that a token with no id leaves.
+const REVOKED: &str = "revoked";
 
 pub struct TokenFiles {
     dir: PathBuf,
@@ -47,7 +50,10 @@ impl TokenFiles {
         let path = self.path(name)?;
         // One that cannot be opened has no writes, and must still be revocable.
         let record = File::open(&path).ok();
-        match std::fs::remove_file(path) {
+        let has_no_id = matches!(self.record(name), Ok(Some((Record { id: None, .. }, _))));
+        // A disk that is too full for the new name must not stop the revocation.
+        let is_kept = has_no_id && std::fs::rename(&path, path.with_extension(REVOKED)).is_ok();
+        match if is_kept { Ok(()) } else { std::fs::remove_file(path) } {
             Err(error) if error.kind() == ErrorKind::NotFound => Err(anyhow!("there is no token named {name}")),
             removed => removed
                 .and_then(|()| File::open(&self.dir)?.sync_all())
@@ -98,11 +104,11 @@ impl TokenFiles {
     }
 
     pub(super) fn stored(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        let Ok(path) = self.path(name) else { return Ok(None) };
-        match std::fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            bytes => bytes.map(Some).with_context(|| format!("cannot read {}", path.display())),
-        }
+        self.path(name).map_or(Ok(None), |path| read(&path))
+    }
+
+    pub(super) fn revoked(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        self.path(name).map_or(Ok(None), |path| read(&path.with_extension(REVOKED)))
     }
 
     pub(super) fn names(&self) -> Result<BTreeSet<String>> {
@@ -117,5 +123,12 @@ impl TokenFiles {
 
     fn path(&self, name: &str) -> Result<PathBuf> {
         check_name(name).map(|()| self.dir.join(format!("token-{name}.toml")))
+    }
+}
+
+fn read(path: &Path) -> Result<Option<Vec<u8>>> {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => bytes.map(Some).with_context(|| format!("cannot read {}", path.display())),
     }
 }

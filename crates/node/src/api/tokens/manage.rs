@@ -1,15 +1,15 @@
 //! `/v1/tokens`: making, listing and revoking the tokens of an office of several members.
 
-use super::{DOCUMENT_PREFIX, Record, Scope, TokenFiles, check_name, document_of};
+use super::{DOCUMENT_PREFIX, REVOKED_PREFIX, Record, Scope, TokenFiles, check_name, document_of};
 use crate::api::access::Access;
 use crate::api::error::{Error, Result};
+use crate::api::params::Named;
 use crate::api::types::{Code, NamedToken, NewToken};
 use crate::api::{Api, App};
 use crate::runtime::Precondition;
 use crate::store::DocumentEdit;
 use axum::Json;
 use axum::body::Body;
-use axum::extract::Path;
 use axum::http::StatusCode;
 use std::fs::File;
 use tokio::task::spawn_blocking;
@@ -59,14 +59,16 @@ pub async fn create(api: App, access: Access, body: Body) -> Result<Json<NewToke
     }
 }
 
-pub async fn revoke(api: App, access: Access, Path(name): Path<String>) -> Result<StatusCode> {
+pub async fn revoke(api: App, access: Access, Named(name): Named<String>) -> Result<StatusCode> {
     admit(&api, &access)?;
     check_name(&name).map_err(|error| Error::bad_request(error.to_string()))?;
     // One that cannot be read must still be revocable.
     if matches!(api.tokens.stored(&name), Ok(None)) {
         return Err(Error::new(Code::NotFound, format!("there is no token named {name}")));
     }
-    api.office.note(vec![edit(&name, None)]).await.map(|()| StatusCode::NO_CONTENT)
+    let without_id = api.tokens.named(&name).ok().flatten().filter(|token| token.owner == name);
+    let kept = without_id.map(|token| (format!("{REVOKED_PREFIX}{name}"), Some(token.stored)));
+    api.office.note([edit(&name, None)].into_iter().chain(kept).collect()).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 impl NamedToken {

@@ -1,0 +1,19 @@
+# While an office is down, another process can take its port
+
+**Found by.** Known by design, and documented.
+
+**How it showed.** A program that sends plain HTTP and asks for no proof gives that process its token and its mail. A browser runs that
+process's page.
+
+**Cause.** Anyone on the machine may listen on a free port of 1024 or above.
+
+**Fix.** None, and it stays open. When the harm is done no process of the office is running, and the client is not ours: it writes its token
+to whoever accepts the connection. So only the client or the operating system can prevent it. The commands ask for a proof, and TLS protects
+any client that checks the certificate.
+
+**Test.** `tests/bugs/known/port_taken_while_down.py`, expected to fail.
+
+**Tried and set aside.** These were thought through and not built. TLS by default needs a certificate that each browser and program trusts,
+and breaks every program that follows the documents. A port under 1024 does that too, and needs a privilege that `splitmesh office` lacks
+when a user starts it. A socket that systemd holds would close the gap for packaged offices alone, except while the socket's unit is
+stopped. That part can be fixed: it needs a unit for each office's address, and a listener that can be handed over.

@@ -13,7 +13,7 @@ file with a wrong outcome beside a damaged one would be a second fault, and the 
 only away, both still wait for it.
 
 What is left: if both pass their checks, or both fail, nothing in the office says which is right. Going on with either could confirm a wrong
-outcome, so they stay stopped, and `two_replicas_that_differ_stop_and_keep_their_data_until_the_third_decides` holds them to that.
+outcome, so they stay stopped: `two_replicas_that_differ_and_both_pass_their_checks_go_on_when_the_third_is_behind_the_log` is expected to fail.
 
 **Test.** `a_damaged_replica_gives_way_to_an_intact_one_when_the_third_is_behind_the_log`, and on real processes
 `of_two_members_that_differ_the_damaged_one_gives_way_when_the_third_has_lost_its_disk`. The simulator's operator no longer breaks ties.

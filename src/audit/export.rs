@@ -21,7 +21,7 @@ pub fn export(dir: &Path, period: Period, out: impl Write) -> Result<u64> {
     period.validate()?;
     let (client, folder) = (Client::open(dir)?, Folder::at(dir));
     let (identity, roster) = (folder.identity()?, folder.roster()?);
-    let own = roster.offices().find(|(_, office)| office.key == identity.public());
+    let own = roster.office_ever_with(identity.public());
     let (office, _) = own.context("the roster no longer lists this office's key")?;
     let read_coverage = || client.get::<AuditCoverage>("audit/coverage", &[]);
     let coverage = read_coverage()?;

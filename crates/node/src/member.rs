@@ -22,6 +22,7 @@ mod stand_ins;
 mod store_thread;
 mod syncing;
 mod transfers;
+mod without_room;
 mod writing;
 
 pub use running::{Member, found};

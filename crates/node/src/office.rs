@@ -244,14 +244,11 @@ fn change_data(
     }
 }
 
-/// A revoked office still starts, so that its status can say so and its inbox can be read.
+/// An office that is revoked or has a successor still starts, so that its status can say so and its mail can be read.
 fn office_id(key: PublicKey, roster: &Roster) -> Result<OfficeId> {
-    match roster.offices().find(|(_, office)| office.key == key) {
+    match roster.office_ever_with(key) {
         Some((id, _)) => Ok(id),
         None if roster.member(&key).is_some() => bail!("this folder is a relay's: start it with `splitmesh relay`"),
-        None if roster.was_revoked(&key) => {
-            bail!("this office's key has been revoked, and another has taken its place")
-        }
         None => bail!("this office's key is not in its roster: have it enrolled first"),
     }
 }

@@ -23,6 +23,8 @@ pub struct Put {
     pub holder: Session,
     /// New mail is the first to be refused as a disk fills.
     pub is_new_mail: bool,
+    /// The most that any of its writes [asks for](crate::Write::leaves_room).
+    pub leaves_room: u64,
     /// When it was ready to go, on its writer's clock.
     pub since: Duration,
     /// Each blob's job and length.
@@ -220,7 +222,9 @@ mod tests {
             holder.before_sync();
             holder.after_sync();
             let (since, blobs) = (Duration::ZERO, vec![(0, BLOCK)]);
-            holder.allocate(&Put { writer: session, holder: session, is_new_mail: true, since, blobs }).unwrap()[0]
+            holder
+                .allocate(&Put { writer: session, holder: session, is_new_mail: true, leaves_room: 0, since, blobs })
+                .unwrap()[0]
         })
     }
 
@@ -238,7 +242,9 @@ mod tests {
             holder.before_sync();
             holder.after_sync();
             let (since, blobs) = (Duration::ZERO, vec![(0, BLOCK)]);
-            holder.allocate(&Put { writer: session, holder: session, is_new_mail: true, since, blobs }).unwrap()[0]
+            holder
+                .allocate(&Put { writer: session, holder: session, is_new_mail: true, leaves_room: 0, since, blobs })
+                .unwrap()[0]
         });
         assert_eq!(offsets, [BLOCK, 0]);
     }

@@ -117,6 +117,11 @@ impl Members {
         self.members.get(&id).is_some_and(|member| member.is_full)
     }
 
+    /// Whether too few are left for a body's copies, but for those that are full.
+    pub fn are_short_of_room(&self) -> bool {
+        self.members.values().filter(|member| !member.is_full && !member.is_leaving).count() < self.copies_wanted()
+    }
+
     pub fn is_leaving(&self, id: MemberId) -> bool {
         self.members.get(&id).is_some_and(|member| member.is_leaving)
     }

@@ -24,6 +24,14 @@ pub struct Job {
     /// What goes into the log beside the manifest.
     pub entry: Bytes,
     pub writes: Vec<Write>,
+    /// The entry and the writes that take the turn of commands which find no room.
+    pub without_room: Option<(Bytes, Vec<Write>)>,
+}
+
+impl Job {
+    pub fn new(ticket: u64, kind: Kind, entry: Bytes, writes: Vec<Write>) -> Self {
+        Self { ticket, kind, entry, writes, without_room: None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +50,8 @@ pub struct Write {
     pub label: Vec<u8>,
     /// The member that will read it, and had best hold it.
     pub reader: Option<MemberId>,
+    /// Below the bar for new mail, a holder takes it only if so much room is left.
+    pub leaves_room: u64,
     /// For a repair: the members that are listed already, and how many more are to be.
     pub listed: Vec<MemberId>,
     pub missing: usize,
@@ -273,6 +283,13 @@ impl Writer {
                 self.retry_at.get_or_insert(now + RETRY);
                 if open.lacks_room && open.job.kind != Kind::Commands {
                     self.fail(job, Failure::NoRoom);
+                } else if open.lacks_room
+                    && let Some((entry, writes)) = open.job.without_room.take()
+                {
+                    // If they waited, so would the later commands that make room.
+                    let (instead, turn) = (Job::new(open.job.ticket, open.job.kind, entry, writes), open.turn);
+                    self.placing.remove(&job);
+                    self.begin(now, instead, turn);
                 }
                 return;
             };
@@ -378,11 +395,13 @@ impl Writer {
             (self.lines.len().max(2) as u64 - 1, |slot: &Slot| self.placing.contains_key(&slot.job));
         for line in self.lines.values_mut() {
             while let Some(slots) = line.begin_put(now, self.next_put, writers, is_wanted) {
-                let bytes = slots.iter().map(|it| self.placing[&it.job].job.writes[it.write].bytes.clone()).collect();
+                let writes = || slots.iter().map(|it| &self.placing[&it.job].job.writes[it.write]);
+                let bytes = writes().map(|write| write.bytes.clone()).collect();
+                let leaves_room = writes().map(|write| write.leaves_room).max().unwrap_or(0);
                 let (is_new_mail, blobs) = (slots[0].is_new_mail, slots.iter().map(|it| (it.job, it.len)).collect());
                 // New mail waits because it gives way, which is no sign that the holder's link is full.
                 let since = if is_new_mail { now } else { slots[0].since };
-                let put = Put { writer, holder: line.holder(), is_new_mail, since, blobs };
+                let put = Put { writer, holder: line.holder(), is_new_mail, leaves_room, since, blobs };
                 self.actions.push_back(Action::Put { id: self.next_put, put, bytes });
                 self.next_put += 1;
             }

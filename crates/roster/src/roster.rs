@@ -163,6 +163,12 @@ impl Roster {
         }
     }
 
+    /// The office that has the key, revoked or not, or else one that had it before its successor's.
+    pub fn office_ever_with(&self, key: PublicKey) -> Option<(OfficeId, &OfficeEntry)> {
+        let former = || self.offices().find(|(_, office)| office.former_keys.contains(&key));
+        self.offices().find(|(_, office)| office.key == key).or_else(former)
+    }
+
     /// Whether the key was an office's, and no longer is.
     pub fn was_revoked(&self, key: &PublicKey) -> bool {
         let has_lost = |office: &OfficeEntry| office.revoked && office.key == *key || office.former_keys.contains(key);

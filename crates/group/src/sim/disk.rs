@@ -31,6 +31,8 @@ pub struct Drive {
     pub synced_store: Option<Store>,
     pub never_syncs_store: bool,
     pub is_full: bool,
+    /// Its replica passes its own check, whatever has gone wrong.
+    pub hides_damage: bool,
     /// What its replica says of the bodies in the view with this number, if it is to have any.
     pub holdings: Option<fn(u32) -> Holdings>,
     /// What the replica takes for each entry.
@@ -48,6 +50,7 @@ impl SimDisk {
             synced_store: None,
             never_syncs_store: false,
             is_full: false,
+            hides_damage: false,
             holdings: None,
             entry_time: Duration::ZERO,
             sync_millis,

@@ -142,7 +142,7 @@ impl Replica for Toy {
     }
 
     async fn is_intact(&self) -> bool {
-        !self.with_store(|store| store.is_corrupt())
+        !self.with_store(|store| store.is_corrupt()) || self.disk.0.lock().hides_damage
     }
 
     fn is_whole(&self) -> bool {

@@ -405,22 +405,29 @@ fn two_replicas_that_differ_stop_and_keep_their_data_until_the_third_decides() {
     });
 }
 
+async fn differ_with_the_third_behind_the_log(world: Arc<World>, hides_damage: bool) {
+    let wrong = fastrand::usize(..3);
+    let behind = other_than(&world, wrong);
+    world.swap_disk(behind, |image| *image = Default::default());
+    world.computer(wrong).disk.0.lock().hides_damage = hides_damage;
+    world.flip_bit(wrong);
+    let is_disputed = || world.node(wrong).unwrap().process.status.borrow().phase == Phase::Disputed;
+    world.until("it has stopped", 20, is_disputed).await;
+    world.start(behind);
+    world.until("the tie is broken", 30, || world.all_serve()).await;
+    assert!((0..3).all(|site| !world.computer(site).disk.0.lock().image.store.is_corrupt()));
+}
+
 #[test]
 fn a_damaged_replica_gives_way_to_an_intact_one_when_the_third_is_behind_the_log() {
-    with_group(3, 20, |world| async move {
-        let wrong = fastrand::usize(..3);
-        let behind = other_than(&world, wrong);
-        world.swap_disk(behind, |image| *image = Default::default());
-        world.flip_bit(wrong);
-        let is_disputed = || world.node(wrong).unwrap().process.status.borrow().phase == Phase::Disputed;
-        world.until("it has stopped", 20, is_disputed).await;
-        world.start(behind);
-        world.until("all are back", 30, || world.all_serve()).await;
-        for site in 0..3 {
-            let store = world.computer(site).disk.0.lock().image.store.clone();
-            assert!(!store.is_corrupt());
-        }
-    });
+    with_group(3, 20, |world| differ_with_the_third_behind_the_log(world, false));
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic(expected = "stuck before the tie is broken")]
+fn two_replicas_that_differ_and_both_pass_their_checks_go_on_when_the_third_is_behind_the_log() {
+    with_group(3, 1, |world| differ_with_the_third_behind_the_log(world, true));
 }
 
 /// The leader's replica goes wrong while one follower is too far behind for the log, and the other applies slowly.

@@ -113,26 +113,30 @@ impl Effects {
         let apply = |commit: &mut Commit, command: &Command, shard_map: &ShardMap| {
             stand_ins::replace(commit.apply_logged(context, command)?, replica.shared, commit, shard_map, ticket)
         };
+        let lacks_room =
+            matches!(proposal.action, Action::CommandsWithoutRoom { .. } | Action::Client { has_room: false, .. });
+        commit.stall(lacks_room.then_some(NO_ROOM));
+        let mut answer = Ok(Vec::new());
         match proposal.action {
             Action::Readiness(readiness) => self.applier.on_readiness(from, readiness),
             Action::Report(report) => commit.take_report(manifest, &report)?,
             Action::Adopt(items) => commit.adopt(&items)?,
-            Action::Commands { map_version, commands } => {
+            Action::Commands { map_version, commands } | Action::CommandsWithoutRoom { map_version, commands } => {
                 let issuer = Issuer::Member { member: from, map_version, is_own };
                 for command in &commands {
+                    let must_wait = matches!(command, Command::Deposit(..)) && commit.must_key_parcels_first();
+                    commit.stall((lacks_room || must_wait).then_some(NO_ROOM));
                     drop(self.applier.apply(issuer, command, |shard_map| apply(commit, command, shard_map))?);
                 }
             }
-            Action::Client { operation, provided, has_room } => {
-                commit.stall((!has_room).then_some(NO_ROOM));
-                let answer = operation.carry_out(&provided, commit, |commit, command| {
+            Action::Client { operation, provided, .. } => {
+                answer = operation.carry_out(&provided, commit, |commit, command| {
                     self.applier
                         .apply(Issuer::Client { is_own }, command, |shard_map| apply(commit, command, shard_map))
                 })?;
-                commit.stall(None);
-                return Ok(answer);
             }
         }
-        Ok(Ok(Vec::new()))
+        commit.stall(None);
+        Ok(answer)
     }
 }

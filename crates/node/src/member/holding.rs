@@ -1,6 +1,6 @@
 //! The threads that keep this member's copies: one writes and erases them, and one syncs what it has written.
 
-use crate::store::{BodyDisk, Error, Pins, Placements};
+use crate::store::{BodyDisk, Disk, Error, Pins, Placements};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use splitmesh_placement::{BLOCK, Holder, MemberId, Members, Named, Put, Refusal};
@@ -236,7 +236,9 @@ impl Thread {
     fn write(&mut self, put: &Put, blobs: &[Bytes]) -> Stored {
         let (bytes, in_use) =
             (blobs.iter().map(|blob| blob.len() as u64).sum(), self.signals.bytes_in_use.load(SeqCst));
-        if put.is_new_mail && !self.disk.measure(in_use).is_ok_and(|disk| disk.can_accept(bytes)) {
+        let leaves = if put.is_new_mail { u64::MAX } else { put.leaves_room };
+        let has_room = |disk: Disk| disk.can_accept(bytes) || leaves.saturating_add(bytes) <= disk.room_to_send();
+        if !self.disk.measure(in_use).is_ok_and(has_room) {
             return Err(Refusal::NoRoom);
         }
         let offsets = self.holder.allocate(put)?;
@@ -249,7 +251,13 @@ impl Thread {
         self.signals.note_write(Some(&error));
         self.holder.undo(put);
         self.disk.forget_failed_writes();
-        Err(if error.is_lack_of_room() { Refusal::NoRoom } else { Refusal::Unable })
+        if !error.is_lack_of_room() {
+            return Err(Refusal::Unable);
+        }
+        if let Some(Err(error)) = self.holder.space().map(|space| self.disk.give_back(space)) {
+            tracing::warn!(%error, "cannot give unused blocks back to the disk");
+        }
+        Err(Refusal::NoRoom)
     }
 
     fn probe(&mut self) {
@@ -288,7 +296,7 @@ mod tests {
         let next_offset = || {
             holding.around_sync(|| Ok(())).unwrap();
             let (since, blobs) = (Duration::ZERO, vec![(0, 1)]);
-            let put = Put { writer: session, holder: session, is_new_mail: false, since, blobs };
+            let put = Put { writer: session, holder: session, is_new_mail: false, leaves_room: 0, since, blobs };
             wait_for(holding.put(put, vec![vec![1].into()])).unwrap()[0]
         };
         holding.pin_for(2, PIN_LIFE);

@@ -189,7 +189,7 @@ impl Mender {
         let (began, mail_before, is_copying) =
             (Instant::now(), self.shared.mail_entries.load(Relaxed), !writes.is_empty());
         let ticket = self.shared.ticket(Some(Proposed::Mending(done)));
-        self.shared.writing.submit(Job { ticket, kind: Kind::Repair, entry, writes });
+        self.shared.writing.submit(Job::new(ticket, Kind::Repair, entry, writes));
         let is_applied = loop {
             match outcome.recv_timeout(LOOK_FOR_STOP) {
                 Err(RecvTimeoutError::Timeout) if !self.shared.is_stopping.load(Relaxed) => {}

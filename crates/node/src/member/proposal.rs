@@ -34,6 +34,11 @@ pub enum Action {
     Readiness(Readiness),
     Report(Report),
     Adopt(Vec<Item>),
+    /// As `Commands`, but the store is to refuse those that it can for lack of room. Their content has not been written.
+    CommandsWithoutRoom {
+        map_version: u32,
+        commands: Vec<Command>,
+    },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +69,7 @@ impl Proposal {
         }
         let mut proposal: Self = postcard::from_bytes(rest).map_err(|_| Unreadable)?;
         let (commands, edits): (&mut [_], &mut [_]) = match &mut proposal.action {
-            Action::Commands { commands, .. } => (commands, &mut []),
+            Action::Commands { commands, .. } | Action::CommandsWithoutRoom { commands, .. } => (commands, &mut []),
             Action::Client { operation: Operation::Apply(command), has_room: true, .. } => {
                 (std::slice::from_mut(command), &mut [])
             }

@@ -2,6 +2,7 @@
 
 use super::proposal::{Action, Proposal};
 use super::shared::{Proposed, Shared};
+use super::without_room::WithoutRoom;
 use crate::runtime::{Client, Failure, Loader, Operation, Request};
 use crate::store::{Sealer, Staging};
 use splitmesh_placement::{Job, Kind};
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 /// One entry takes no more of the office's commands once it has this much, so that the next can be on its way.
 const ENTRY_BYTES: usize = 1 << 20;
-/// A key that has no room would hold up for ever the very commands that make room, so those then go ahead of it. That a
+/// A delivery that has no room would hold up for ever the very commands that make room, so those then go ahead of it. That a
 /// message was collected is true whatever came before, and applying it again in its turn changes nothing.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 
@@ -88,16 +89,21 @@ impl Proposer {
         }
         let (map_version, mut commands, mut staging) =
             (chain.map_version, std::mem::take(&mut chain.commands), sealer.staging());
-        let mut contents = Vec::new();
+        let (mut contents, mut without_room) = (Vec::new(), WithoutRoom::default());
         chain.bytes = 0;
         for command in &mut commands {
             contents.extend(self.stage(&mut staging, command)?);
+            without_room.follow(command, &mut staging);
         }
+        let without_room = without_room.finish(|slots| {
+            let commands = commands.clone();
+            Proposal::new(self.limits, Action::CommandsWithoutRoom { map_version, commands }, slots).encode()
+        });
         let frees_disk = |command: &&Command| matches!(command, Command::Settle { verdict: Verdict::Collected, .. });
         let settlements: Vec<_> = commands.iter().filter(frees_disk).cloned().collect();
         let entry = Proposal::new(self.limits, Action::Commands { map_version, commands }, staging.slots).encode();
         let ticket = self.shared.ticket(Some(Proposed::Office { commands: chain.count, contents }));
-        self.shared.writing.submit(Job { ticket, kind: Kind::Commands, entry, writes: staging.writes });
+        self.shared.writing.submit(Job { ticket, kind: Kind::Commands, entry, writes: staging.writes, without_room });
         if !settlements.is_empty() {
             let proposer = self.clone();
             self.runtime.spawn(async move {
@@ -125,12 +131,12 @@ impl Proposer {
             Proposal::new(self.limits, Action::Client { operation, provided, has_room: true }, staging.slots);
         let (entry, without_room) = (proposal.encode(), (!staging.writes.is_empty()).then(|| proposal.into()));
         let ticket = self.shared.ticket(Some(Proposed::Client { reply, memory, contents, without_room }));
-        self.shared.writing.submit(Job { ticket, kind: Kind::Request, entry, writes: staging.writes });
+        self.shared.writing.submit(Job::new(ticket, Kind::Request, entry, staging.writes));
     }
 
     /// For what has no content, nobody waits on, and is proposed again if it is lost.
     pub fn propose_aside(&self, action: Action) {
         let (ticket, entry) = (self.shared.ticket(None), Proposal::new(self.limits, action, Vec::new()).encode());
-        self.shared.writing.submit(Job { ticket, kind: Kind::Request, entry, writes: Vec::new() });
+        self.shared.writing.submit(Job::new(ticket, Kind::Request, entry, Vec::new()));
     }
 }

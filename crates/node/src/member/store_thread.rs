@@ -9,7 +9,7 @@ use crate::runtime::{Announcement, Event, Mailbox, Signals, Stall, ViewState};
 use crate::store::{DiskKey, Error, Replication, Result, Store, Survey, Upkeep};
 use splitmesh_group::{Delivery, Digest, Progress};
 use splitmesh_protocol::Incarnation;
-use splitmesh_protocol::store::{Applier, Stored};
+use splitmesh_protocol::store::{Applier, Change, Stored};
 use std::io;
 use std::mem::take;
 use std::sync::Arc;
@@ -57,6 +57,8 @@ pub struct StoreThread {
     applier: Applier,
     /// The number of the last batch.
     batch: u64,
+    /// Until then, queued mail counts as having no room.
+    lacks_room_until: Option<Instant>,
     /// Says when the member is to stop, so that a failing disk does not keep it.
     process: Waker,
 }
@@ -64,9 +66,21 @@ pub struct StoreThread {
 impl StoreThread {
     pub fn new(store: Store, key: u64, shared: Arc<Shared>, process: Waker) -> Result<Self> {
         let (replication, upkeep) = (store.replication()?.unwrap_or_default(), Upkeep::new(&store));
-        let (applier, (is_in_view, audience, batch)) =
+        let (applier, (is_in_view, audience, batch, lacks_room_until)) =
             (Applier::new(replication.shard_map.clone()), Default::default());
-        Ok(Self { store, key, shared, upkeep, replication, is_in_view, audience, applier, batch, process })
+        Ok(Self {
+            store,
+            key,
+            shared,
+            upkeep,
+            replication,
+            is_in_view,
+            audience,
+            applier,
+            batch,
+            lacks_room_until,
+            process,
+        })
     }
 
     /// Fails on damage to a row. The member cannot go on without it, and the others can.
@@ -77,7 +91,11 @@ impl StoreThread {
         loop {
             let room = self.upkeep.new_inbox_room(&self.store);
             self.post(room.map(Event::InboxRoom));
-            match work.recv_timeout(self.upkeep.due_at(&self.store).saturating_duration_since(Instant::now())) {
+            if self.lacks_room_until.take_if(|until| *until <= Instant::now()).is_some() {
+                self.publish_stall(None);
+            }
+            let wake_at = self.lacks_room_until.into_iter().fold(self.upkeep.due_at(&self.store), Instant::min);
+            match work.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
                 Ok(Work::Apply { batch, progress, done }) => drop(done.send(self.apply(&batch, &progress)?)),
                 Ok(Work::Reopen(done)) => {
                     drop(syncing);
@@ -133,8 +151,13 @@ impl StoreThread {
                 }
                 None => tracing::info!("the disk works again"),
             }
-            self.audience.iter().for_each(|audience| drop(audience.signals.stall.send_replace(stall.clone())));
+            self.publish_stall(stall);
         }
+    }
+
+    fn publish_stall(&self, of_database: Option<Stall>) {
+        let stall = of_database.or_else(|| self.lacks_room_until.map(|_| Stall::of_queued_mail()));
+        self.audience.iter().for_each(|audience| drop(audience.signals.stall.send_replace(stall.clone())));
     }
 
     fn apply(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Vec<Digest>> {
@@ -200,6 +223,10 @@ impl StoreThread {
             }
         };
         self.applier = applier;
+        if applied.changes().iter().any(Change::is_lack_of_room) {
+            self.lacks_room_until = Some(Instant::now() + Stall::OF_QUEUED_MAIL_FOR);
+            self.publish_stall(None);
+        }
         let office = self.audience.as_ref().map(|audience| (audience.driver.clone(), audience.signals.clone()));
         let (shared, mut announcement) =
             (self.shared.clone(), Announcement { applied, progressed, memory: Vec::new() });

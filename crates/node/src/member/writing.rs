@@ -131,7 +131,7 @@ fn fail(shared: &Shared, ticket: u64, why: placement::Failure) -> Option<Job> {
         && let Some(Proposed::Client { without_room, .. }) = shared.proposed.lock().get_mut(&ticket)
         && let Some(proposal) = without_room.take()
     {
-        return Some(Job { ticket, kind: Kind::Request, entry: proposal.without_room().encode(), writes: Vec::new() });
+        return Some(Job::new(ticket, Kind::Request, proposal.without_room().encode(), Vec::new()));
     }
     shared.fail(ticket, Failure::NotServing { may_have_effect: false });
     None

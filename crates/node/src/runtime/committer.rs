@@ -20,8 +20,6 @@ use std::{io, mem};
 /// How long a command that nobody waits on may wait for company.
 const LINGER: Duration = Duration::from_millis(30);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
-/// A key or a parcel that had no room is tried again well within this, if it is still wanted.
-const REFUSAL_LIFE: Duration = Duration::from_secs(5);
 
 impl From<&Stall> for Failure {
     fn from(Stall { cause, is_lack_of_room }: &Stall) -> Self {
@@ -247,7 +245,7 @@ impl Committer {
         let (progressed, mut applied) = (finished?, applier.end_batch());
 
         if applied.changes().iter().any(Change::is_lack_of_room) {
-            self.lacks_room_until = Some(Instant::now() + REFUSAL_LIFE);
+            self.lacks_room_until = Some(Instant::now() + Stall::OF_QUEUED_MAIL_FOR);
         }
         self.damaged.clear();
         self.commands.drain(..commands);
@@ -284,8 +282,7 @@ impl Committer {
     }
 
     fn publish_stall(&self) {
-        let lack = |_| Stall { cause: "the disk has no room to send queued mail".into(), is_lack_of_room: true };
-        let stall = self.stall.clone().or_else(|| self.lacks_room_until.map(lack));
+        let stall = self.stall.clone().or_else(|| self.lacks_room_until.map(|_| Stall::of_queued_mail()));
         if *self.signals.stall.borrow() == stall {
             return;
         }

@@ -24,6 +24,15 @@ pub struct Stall {
     pub is_lack_of_room: bool,
 }
 
+impl Stall {
+    /// A key or a parcel that had no room is tried again well within this, if it is still wanted.
+    pub const OF_QUEUED_MAIL_FOR: Duration = Duration::from_secs(5);
+
+    pub fn of_queued_mail() -> Self {
+        Self { cause: "the disk has no room to send queued mail".into(), is_lack_of_room: true }
+    }
+}
+
 impl From<Error> for Stall {
     fn from(error: Error) -> Self {
         Self { cause: error.to_string(), is_lack_of_room: error.is_lack_of_room() }

@@ -138,7 +138,12 @@ impl BodyDisk {
 
     /// Makes holes of the unused blocks, if the database needs their room.
     pub fn give_back_if_needed(&mut self, space: &Space) -> io::Result<()> {
-        if !self.has_erased || !self.measure(self.len)?.starves_database() {
+        if self.has_erased && self.measure(self.len)?.starves_database() { self.give_back(space) } else { Ok(()) }
+    }
+
+    /// Makes holes of the unused blocks. Those that lie too far apart for a blob so become room at the file's end.
+    pub fn give_back(&mut self, space: &Space) -> io::Result<()> {
+        if !self.has_erased {
             return Ok(());
         }
         // A hole drops zeros that have yet to reach the disk.

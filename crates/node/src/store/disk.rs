@@ -46,7 +46,7 @@ impl Disk {
     }
 
     /// For the keys and parcels of mail that is queued already.
-    pub(super) fn room_to_send(self) -> u64 {
+    pub fn room_to_send(self) -> u64 {
         self.room_for_bodies() + self.reusable
     }
 

@@ -4,7 +4,7 @@
 use super::rows::{Record, Replication};
 use super::{Commit, DiskKey, Pins, Placements, Result, Role, Store, Survey, rebuild};
 use splitmesh_placement::{MemberId, Members};
-use splitmesh_protocol::store::{self, Change, Command, Context};
+use splitmesh_protocol::store::{self, Change, Command, Context, Tables};
 use splitmesh_protocol::{Incarnation, Time};
 use std::fs::File;
 use std::path::Path;
@@ -54,6 +54,12 @@ impl Store {
 }
 
 impl Commit<'_> {
+    /// A holder leaves room only for the key of the parcel that it takes. So when room is short, one parcel waits for
+    /// its key at a time.
+    pub fn must_key_parcels_first(&mut self) -> bool {
+        self.members.are_short_of_room() && self.usage().unkeyed_copies() > 0
+    }
+
     /// `now` is the log's running time.
     pub fn begin_entry(&mut self, now: Time) {
         self.now = now;

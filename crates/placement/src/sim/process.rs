@@ -90,7 +90,7 @@ impl Process {
         let (ticket, entry) = (self.next_ticket, postcard::to_stdvec(operation).unwrap().into());
         self.next_ticket += 1;
         self.open_tickets.insert(ticket);
-        self.writer.submit(now, Job { ticket, kind, entry, writes });
+        self.writer.submit(now, Job::new(ticket, kind, entry, writes));
         ticket
     }
 

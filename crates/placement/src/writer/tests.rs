@@ -15,7 +15,7 @@ fn writer() -> Writer {
 /// A message that member 2 is to send on.
 fn submit(writer: &mut Writer, now: Duration, bytes: usize) {
     let writes = vec![Write { bytes: vec![0; bytes].into(), reader: Some(2), ..Write::default() }];
-    writer.submit(now, Job { ticket: 0, kind: Kind::Request, entry: Bytes::new(), writes });
+    writer.submit(now, Job::new(0, Kind::Request, Bytes::new(), writes));
 }
 
 /// Member 1 stores at once. Gives the puts that go to the others, each with its holder.
@@ -74,6 +74,24 @@ fn new_mail_gives_way_to_the_offices_commands_on_a_line_that_queues() {
     }
     assert_eq!(under_way.len(), 8);
     let writes = vec![Write { bytes: vec![0; 1000].into(), reader: Some(2), ..Write::default() }];
-    writer.submit(now, Job { ticket: 0, kind: Kind::Commands, entry: Bytes::new(), writes });
+    writer.submit(now, Job::new(0, Kind::Commands, Bytes::new(), writes));
     assert!(matches!(puts(&mut writer, now)[..], [(2, _)]));
+}
+
+#[test]
+fn commands_that_find_no_room_give_their_turn_to_their_stand_in_and_hold_up_no_others() {
+    let (mut writer, now) = (writer(), Duration::ZERO);
+    let writes = vec![Write { bytes: vec![0; 1000].into(), ..Write::default() }];
+    let without_room = Some(("refusal".into(), Vec::new()));
+    writer.submit(now, Job { ticket: 0, kind: Kind::Commands, entry: "key".into(), writes, without_room });
+    writer.submit(now, Job::new(1, Kind::Commands, "receipt".into(), Vec::new()));
+    let mut proposed = Vec::new();
+    while let Some(action) = writer.poll(now) {
+        match action {
+            Action::Put { id, .. } => writer.on_stored(now, id, Err(Refusal::NoRoom)),
+            Action::Propose { manifest, entry, .. } => proposed.push((manifest.turn, entry)),
+            Action::Fail { .. } => panic!("the office's commands never fail"),
+        }
+    }
+    assert_eq!(proposed, [(Turn::InOrder(0), "refusal".into()), (Turn::InOrder(1), "receipt".into())]);
 }

@@ -72,7 +72,7 @@ impl Office {
         now: Time,
     ) -> Result<Self, StartError> {
         // A revoked office still starts, so that it can say so.
-        let own = roster.offices().find(|(_, office)| office.key == identity.public());
+        let own = roster.office_ever_with(identity.public());
         let (id, entry) = own.ok_or(StartError::NotEnrolled("an office"))?;
         let former_keys = entry.former_keys.iter().map(|key| short_hash(&key.0)).collect();
         let (tuning, mut rng) = (config.tuning.clone(), fastrand::Rng::with_seed(seed));

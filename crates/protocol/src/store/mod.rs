@@ -34,6 +34,7 @@ pub use leases::{InboxQueue, Lease, LeaseEdit, LeaseKey};
 pub use load::{Load, Loaded, Message, Outbox, load};
 pub use memory::{MemoryTables, Received, Sent};
 pub use outline::with_secrets;
+pub use parcels::room_to_key;
 
 pub(crate) use rows::inbox_disk_for;
 pub use rows::{

@@ -52,8 +52,12 @@ pub fn deposit<T: Tables>(
 
 /// Parcels may go below the bar for new messages, but never take the room that their own keys will need.
 fn can_deposit<T: Tables>(tables: &mut T, bytes: u64) -> Result<bool, T::Error> {
-    let keys = (bytes + tables.usage().unkeyed_copies()) * KEY_PERCENT / 100;
+    let keys = room_to_key(bytes + tables.usage().unkeyed_copies());
     Ok(tables.lacks_room(bytes)?.is_none() || bytes + keys <= tables.room_to_send()?)
+}
+
+pub fn room_to_key(bytes: u64) -> u64 {
+    bytes * KEY_PERCENT / 100
 }
 
 pub fn recall<T: Tables>(

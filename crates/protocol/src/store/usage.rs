@@ -77,7 +77,7 @@ impl OutboxUsage {
     }
 
     /// The bytes of this office's own parcels that have yet to be keyed.
-    pub(super) fn unkeyed_copies(&self) -> u64 {
+    pub fn unkeyed_copies(&self) -> u64 {
         self.unkeyed_copies
     }
 

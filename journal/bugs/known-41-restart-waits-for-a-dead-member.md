@@ -1,0 +1,21 @@
+# While one of three members is down, another that restarts stops the office
+
+**Found by.** The developers (models), who chose the start rule in 0.3.
+
+**How it showed.** Two of three members run, and accept no mail until the third returns or is removed.
+
+**Cause.** A member that starts serves nothing until it has heard from every other voter.
+
+**Fix.** **None is possible while a member's disk may be an old copy.** Let C be down, A run, and B have just started. In one run nothing has happened
+since B's disk was last written. In another, A was cut off for a moment, B and C confirmed a message, and then C stopped and B's disk was rolled
+back. A and B hold the same bytes in both, and see the same silence from C. If they serve in the first they serve in the second, where they
+forget accepted mail after only one disk has failed, which the office promises to outlive. A mark of a clean stop does not help, since a snapshot brings
+that back too. Only C, or the operator's word that C is gone, tells the runs apart. A fourth member avoids the wait, since it takes C's place.
+
+**What this leaves standing.** A can sometimes tell: if it has itself led, or followed B, without a break since C fell silent, and it remembers
+B's last process, then nothing was confirmed without it. That would cover a planned restart of B. It needs a lease that bounds when B and C could
+have elected another leader, so it would rest mail on clocks where nothing else does. We have not tried it.
+
+**Test.** `tests/bugs/known/restart_waits_for_dead_member.py` is expected to fail.
+
+**Cost.** None.

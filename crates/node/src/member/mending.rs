@@ -18,6 +18,8 @@ const IDLE_PAUSE: Duration = Duration::from_secs(1);
 const LOOK_FOR_STOP: Duration = Duration::from_millis(50);
 /// While there is mail, copying rests this many times as long as it takes, and so has a tenth of the link.
 const REST_FACTOR: u32 = 9;
+/// A step that took longer met a stall or an outage, and had no part of the link meanwhile.
+const LONGEST_STEP: Duration = Duration::from_secs(1);
 /// A member counts as full once its inbox has no room for this, and no longer once it has room for twice as much.
 const LEAST_INBOX_ROOM: u64 = 2 * MAX_BODY as u64;
 
@@ -197,7 +199,7 @@ impl Mender {
             }
         };
         if is_copying && self.shared.mail_entries.load(Relaxed) > mail_before {
-            self.copies_again_at = Instant::now() + began.elapsed() * REST_FACTOR;
+            self.copies_again_at = Instant::now() + began.elapsed().min(LONGEST_STEP) * REST_FACTOR;
         }
         is_applied
     }

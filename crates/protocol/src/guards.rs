@@ -57,8 +57,8 @@ impl Guards {
         self.twins.is_standing_down()
     }
 
-    pub fn set_start(&mut self, start: StartRank) {
-        self.twins.start = Some(start);
+    pub fn set_start(&mut self, start: StartRank, has_predecessor: bool) {
+        (self.twins.start, self.floods.has_predecessor) = (Some(start), has_predecessor);
     }
 
     pub fn witnesses_of_missed_start(&self) -> usize {

@@ -1,4 +1,3 @@
-# Expected to fail: shown again with no `redelivered`
 """A message is collected. Snapshots then roll both its sender and its recipient back to before it left.
 
 --control: only the recipient goes back.

@@ -1,4 +1,3 @@
-# Expected to fail at times: warned of junk_flood
 """An office is restarted to declare its downlink, while an honest one sends it large mail over a far link.
 
 --control: it is restarted before the mail is sent.

@@ -1,4 +1,3 @@
-# Expected to fail: were downloaded for it
 """A recipient with a full disk and `memory_mb = 16` takes a large message again and again, and never says that it is
 full.
 """

@@ -217,3 +217,15 @@ fn relays_tell_a_recipient_of_its_rollback_so_that_it_opens_no_parcel_twice() {
     sim.run_for(minutes(2));
     assert_eq!(rows_read(&sim), [row]);
 }
+
+#[test]
+fn more_tombstones_than_wait_in_memory_all_stop_their_mail() {
+    let mut sim = recipient_away(&workload());
+    let rows = send_many(&mut sim, 201, 100);
+    await_held(&mut sim, &rows);
+    rows.iter().skip(1).step_by(2).for_each(|row| sim.cancel(*row));
+    sim.run_for(seconds(30));
+    day(&mut sim);
+    assert_eq!(rows_read(&sim), rows.into_iter().step_by(2).collect::<Vec<_>>());
+    assert_no_breach(&mut sim);
+}

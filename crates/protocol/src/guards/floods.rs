@@ -123,11 +123,14 @@ pub(crate) struct Floods {
     lanes_muted: BTreeMap<OfficeId, LanesMuted>,
     relays: BTreeMap<Slot, LinkId>,
     shedding: Shedding,
+    first_linked_at: Option<Time>,
+    pub has_predecessor: bool,
 }
 
 impl Floods {
     pub fn on_up(&mut self, now: Time, links: &mut Links, link: LinkId, slot: Slot) {
         self.relays.insert(slot, link);
+        self.first_linked_at.get_or_insert(now);
         for (&office, Muted { until, .. }) in self.muted.iter().filter(|(_, muted)| now < muted.until) {
             links.send_upkeep(link, &mute_frame(MuteTarget::Office(office), *until - now));
         }
@@ -297,7 +300,11 @@ impl Floods {
             }
             muted.targets.insert((back.first, target));
             length = length.max(muted.until - now);
-            links.warn_sparingly(now, Warning::JunkFlood(OfficeName::of(links.roster(), from)));
+            // What was on its way to the last start, with its credit, key or version, accuses nobody.
+            let is_just_back = self.first_linked_at.is_some_and(|at| now < at + links.tuning().floods.window * 2);
+            if !(self.has_predecessor && is_just_back) {
+                links.warn_sparingly(now, Warning::JunkFlood(OfficeName::of(links.roster(), from)));
+            }
         }
         links.send_upkeep(link, &mute_frame(target, length));
     }

@@ -162,8 +162,8 @@ impl LinkManager {
     }
 
     /// Call before the first link is made.
-    pub fn set_start(&mut self, start: StartRank) {
-        self.guards.set_start(start);
+    pub fn set_start(&mut self, start: StartRank, has_predecessor: bool) {
+        self.guards.set_start(start, has_predecessor);
     }
 
     pub fn set_assignment(&mut self, now: Time, incarnation: Incarnation, assignment: Assignment) {

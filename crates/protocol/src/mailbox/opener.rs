@@ -25,7 +25,7 @@ pub(crate) struct SealedMail {
 
 #[derive(Default)]
 pub(crate) struct Opener {
-    /// Those that wait for their predecessors.
+    /// Those that wait for their predecessors. Their cursors have them too, so these only hasten the skip.
     tombstones: Vec<SealedHeader>,
     next_receipt: Option<NextReceipt>,
     /// When the receipts so far will have been paid for, at one in each `sealed_receipt_gap`.
@@ -80,7 +80,10 @@ impl Opener {
             Item::Inquiry if header.reopens.and(header.predecessor).is_some_and(can_reopen) => Outcome::Refused,
             Item::Inquiry if cursors.has_predecessor(header) && !cursors.has_damage_in(header.stream) => Outcome::Noted,
             Item::Inquiry => Outcome::Refused,
-            Item::Tombstone(_) => {
+            Item::Tombstone(end) => {
+                if !cursors.has_predecessor(header) {
+                    cursors.write_off_ahead(cx, header, end);
+                }
                 let name = |of: &SealedHeader| (of.stream, of.incarnation, of.item);
                 self.tombstones.retain(|kept| name(kept) != name(header));
                 self.tombstones.truncate(cx.tuning.tombstones - 1);
@@ -214,7 +217,7 @@ fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64,
         header.deadline.map(|deadline| deadline.at(mail.held_at_ms).saturating_add(cx.tuning.deadline_grace));
     let is_late = deadline.zip(cx.links.network_time(cx.now)).is_some_and(|(deadline, now)| now > deadline);
     match cursors.judge(cx, header, seq, &content.envelope, *sender_key) {
-        Release::Due if is_late => {
+        Release::Due if is_late || header.reopens.is_none() && cursors.is_written_off(place) => {
             return cursors.skip_for(cx, header, position + 1).map_or(Outcome::Refused, |()| Outcome::Noted);
         }
         Release::Due => {}

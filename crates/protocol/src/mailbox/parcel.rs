@@ -87,10 +87,11 @@ pub struct SealedDeadline {
 }
 
 impl SealedDeadline {
-    /// A sender that has just been resumed may be days behind network time. Its mailbox's date can only make this later.
+    /// A sender that has just been resumed may be days behind network time. That shows if its mailbox got it too late,
+    /// since a sender that knew the time would have withdrawn it by then.
     pub(crate) fn at(self, held_at_ms: Option<u64>) -> Time {
-        let by_mailbox = Time::from_millis(held_at_ms.unwrap_or(0)).saturating_add(Time::from_secs(self.left_s));
-        Time::from_secs(self.at_s).max(by_mailbox)
+        let (at, held_at) = (Time::from_secs(self.at_s), Time::from_millis(held_at_ms.unwrap_or(0)));
+        if held_at > at { held_at.saturating_add(Time::from_secs(self.left_s)) } else { at }
     }
 }
 

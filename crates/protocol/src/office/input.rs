@@ -47,7 +47,7 @@ impl Office {
             Change::Refused(_) | Change::Leased(..) => return,
             Change::Parcel { from, parcel, content } => return self.open_parcel(from, parcel, &content.body),
             Change::ForCarrier { from, carrier, word } if self.owned.holds(carrier) => {
-                return self.tell_carrier(from, carrier, word);
+                return self.wake(carrier, |it, cx| it.on_parcel_word(cx, from, word));
             }
             Change::ForCarrier { .. } => return,
             Change::Withdrawn(row) => row.id.to,

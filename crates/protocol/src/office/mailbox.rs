@@ -55,7 +55,7 @@ impl Office {
         {
             let (parcel, body) = (arrival.parcel, arrival.content.body.clone());
             match self.mailroom.dispose(self.id(), self.roster(), carrier, &body, &self.tuning.office) {
-                Disposal::Open { from } if self.owned.holds(from) => self.open_parcel(from, parcel, &body),
+                Disposal::Open { from } if self.member.is_none() => self.open_parcel(from, parcel, &body),
                 Disposal::Open { from } => self.wake(carrier, |it, cx| it.pass_parcel(cx, from, arrival)),
                 Disposal::Hold { to, quota_bytes } => self.wake(carrier, |it, cx| {
                     let is_note = parcel.stream == Stream::of_notes() && body.len() <= LONGEST_NOTE;
@@ -86,9 +86,10 @@ impl Office {
         }
     }
 
-    /// Another member hears it through the log, behind what the parcel caused, and only if that took effect.
+    /// A member hears it through the log, behind what the parcel caused, and only if that took effect. So it does if it
+    /// holds both conversations, since one may move without the other.
     pub(super) fn tell_carrier(&mut self, from: OfficeId, carrier: OfficeId, word: ParcelWord) {
-        if self.owned.holds(carrier) {
+        if self.member.is_none() {
             self.wake(carrier, |it, cx| it.on_parcel_word(cx, from, word));
         } else {
             self.call(from, |_, cx| cx.apply(Command::TellCarrier { from, carrier, word }));

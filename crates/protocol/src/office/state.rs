@@ -111,7 +111,7 @@ impl Office {
             counters: OfficeCounters::default(),
             tuning,
         };
-        office.links.set_start(StartRank { epoch: living.era.epoch, number: living.number });
+        office.links.set_start(StartRank { epoch: living.era.epoch, number: living.number }, has_predecessor);
         office.inbound.review(now, &office.links, &office.tuning.office);
         if stored.header.epoch_state == EpochState::New {
             office.links.warn(Warning::StoreReplaced);

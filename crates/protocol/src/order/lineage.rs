@@ -34,6 +34,11 @@ impl Lineage {
         epoch < self.living.era.epoch
     }
 
+    /// Whether this store has gone back since `incarnation` ended, so that a lost start may have sent its mail.
+    pub fn has_gone_back_since(&self, incarnation: Incarnation) -> bool {
+        self.ended.get(&incarnation).is_some_and(|start| !self.is_current || self.living.era.outlived(start.era))
+    }
+
     pub fn incarnation(&self) -> Incarnation {
         self.living.incarnation
     }

@@ -47,6 +47,9 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::MarkSound(id) => inbox::mark_sound(tables, *id)?,
         Command::Heal { id, content } => inbox::heal(tables, *id, content)?,
         Command::Skip(queue, position) => inbox::change_cursor(tables, *queue, |cursor| cursor.skip_to(*position))?,
+        Command::WriteOff(queue, positions) => {
+            inbox::change_cursor(tables, *queue, |cursor| cursor.write_off(positions.clone()))?;
+        }
         Command::SetWatermark(peer, watermark) => tables.put_watermark(*peer, watermark)?,
         Command::ForgetCursor(queue) => tables.put_cursor(*queue, None)?,
     }

@@ -126,6 +126,8 @@ pub enum Command {
     Accept(Vec<Draft>),
     /// From whoever has read, whole, an inbox message that was marked damaged.
     MarkSound(MessageId),
+    /// These lie ahead of the cursor, and have been withdrawn. They are skipped when it gets there.
+    WriteOff(QueueId, std::ops::Range<u64>),
 }
 
 /// What became of a parcel for this office.
@@ -185,7 +187,11 @@ impl Command {
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
             Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
-            Self::SetWatermark(..) | Self::TellCarrier { .. } | Self::StepClock { .. } | Self::MarkSound(_) => {}
+            Self::SetWatermark(..)
+            | Self::TellCarrier { .. }
+            | Self::StepClock { .. }
+            | Self::MarkSound(_)
+            | Self::WriteOff(..) => {}
         }
     }
 
@@ -212,7 +218,7 @@ impl Command {
         match self {
             Self::Key { keyings, .. } => keyings.first().map(|(id, _)| id.to),
             Self::Withdraw { queue, .. } | Self::Settle { queue, .. } => Some(queue.peer),
-            Self::Skip(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
+            Self::Skip(queue, _) | Self::WriteOff(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
             Self::SetContact(peer, _) | Self::SetWatermark(peer, _) | Self::Deposit(peer, _) => Some(*peer),
             Self::Recall(queue, _) => Some(queue.peer),
             Self::TakeParcel { parcel, .. } | Self::PassParcel { parcel, .. } => Some(parcel.id.from),

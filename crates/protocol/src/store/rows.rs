@@ -422,7 +422,7 @@ impl Incoming {
 pub struct Cursor {
     /// Every position below this is delivered, or is in `skipped`.
     pub next: u64,
-    /// Never to be delivered from this store, or lost from it.
+    /// Never to be delivered from this store, or lost from it. Those from `next` on have had a tombstone.
     pub skipped: Ranges,
     /// Those of them that were delivered, and then discarded as unreadable.
     pub lost: Ranges,
@@ -439,7 +439,7 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    const SKIPPED_RANGES_KEPT: usize = 2048;
+    pub(crate) const SKIPPED_RANGES_KEPT: usize = 2048;
 
     /// Moves on to `position`, past all that lies before it.
     pub(crate) fn skip_to(&mut self, position: u64) {
@@ -460,7 +460,7 @@ impl Cursor {
 
     /// The first of the positions that it has skipped since its last delivery.
     pub(crate) fn reopens_from(&self) -> Option<u64> {
-        let last = self.skipped.last().filter(|last| last.end == self.next)?;
+        let last = self.skipped.within(0..self.next).last().filter(|last| last.end == self.next)?;
         Some(last.start.max(self.lost.end())).filter(|from| *from < self.next)
     }
 

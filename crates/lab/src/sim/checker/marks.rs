@@ -50,13 +50,21 @@ impl Checker {
 
     /// Whether it was under way to a start of its recipient that crashed, or whose disk has gone back since.
     pub(super) fn may_be_in_doubt(&self, id: MessageId) -> bool {
-        if self.may_be_in_another_store(id) {
+        if self.may_be_in_another_store(id) || self.may_have_left_unrecorded(id) {
             return true;
         }
         let (recipient, contacts) = (self.recipient(id), self.contacts.get(&(id.from, id.to)));
         let Some((first, contacts)) = self.messages[&id].keyed_for_start.zip(contacts) else { return false };
         let may_forget = |start: &u32| recipient.crashed.contains(start) || Some(*start) <= recipient.went_back_after;
         recipient.stolen || contacts.ever.range(first..).any(may_forget)
+    }
+
+    /// Both offices have had another store, and its sender has restarted since it was accepted.
+    fn may_have_left_unrecorded(&self, id: MessageId) -> bool {
+        let (sender, recipient) = (self.sender(id), self.recipient(id));
+        sender.went_back_after.is_some()
+            && self.incarnations[&id.incarnation].number < sender.starts
+            && recipient.went_back_after.or(recipient.rekeyed_after).is_some()
     }
 
     /// The recipient forgets cursors of this sender, and may so forget whatever the sender no longer owes.

@@ -2,10 +2,11 @@
 
 use super::Receiver;
 use super::partial::Partial;
-use crate::Time;
 use crate::conversation::context::{Claim, Context, Event};
 use crate::job::Extent;
+use crate::store::inbox_disk_for;
 use crate::wire::{Control, TransferId};
+use crate::{Time, Warning};
 use splitmesh_sharing::Priority;
 
 /// What a sender's transfers hold of the recipient's memory and scratch disk, and what they wait for.
@@ -132,6 +133,12 @@ impl Receiver {
     /// The scratch disk has failed, and the memory is needed all the same.
     pub fn evict_all(&mut self, cx: &mut Context) {
         self.evict_if(cx, |_, _| true);
+        // Nothing could be delivered either, so the sender must not begin again.
+        if cx.room.inbox == 0 {
+            self.full = Some((Priority::Urgent, inbox_disk_for(0)));
+            cx.warn_about_peer(Warning::InboxFull);
+            self.ack_by(cx.now);
+        }
     }
 
     /// Drops what has been abandoned. Returns when to look again.

@@ -162,12 +162,28 @@ impl Outbox {
         }
     }
 
+    /// Neither disk then knows whether a lost start of this office sent its mail to a lost store of the recipient.
+    /// Call before the contact names `theirs`.
+    fn doubt_if_both_went_back(&mut self, cx: &Context, theirs: Option<StoreId>) {
+        let has_lost_a_store = match self.contact.store {
+            Some(known) => Some(known) != theirs,
+            None => {
+                self.contact.incarnation.is_none() && (theirs.is_none() || cx.links.roster().epoch(cx.peer).is_some())
+            }
+        };
+        if has_lost_a_store {
+            let undone = self.queues.iter_mut().filter(|queue| cx.lineage.has_gone_back_since(queue.id.incarnation));
+            undone.for_each(Queue::doubt_all);
+        }
+    }
+
     /// Notes durably who may now show the mail, and lists each stream's queues as far as one frame has room.
     pub fn offer(&mut self, cx: &mut Context, to: Incarnation) -> Vec<QueueOffer> {
         let (offered_by, living) = (cx.lineage.living.number, cx.incarnation());
         if self.their_store.is_none() || self.their_store != self.contact.store {
             self.queues.iter_mut().for_each(Queue::doubt_sealed);
         }
+        self.doubt_if_both_went_back(cx, self.their_store);
         let mut contact =
             Contact { incarnation: Some(to), offered_by, store: self.their_store, ..self.contact.clone() };
         contact.round.iter_mut().for_each(|round| round.has_moved = false);

@@ -249,6 +249,10 @@ impl Queue {
         self.doubt(self.may_be_shown_below());
     }
 
+    pub fn doubt_all(&mut self) {
+        self.doubt(self.end);
+    }
+
     /// By the direct route. Nothing is shown past a pending message that has never left.
     pub fn may_be_shown_below(&self) -> u64 {
         let unkeyed: Ranges = self.rows.unkeyed.within(self.sealed_below()..self.rows.keyed_below).collect();

@@ -172,8 +172,8 @@ impl Cursors {
         }
         for key in keys {
             self.news.remove(key);
-            // One that has never moved was never stored.
-            if self.queues.remove(key).is_some_and(|queue| queue.cursor.next > 0) {
+            // One that has never changed was never stored.
+            if self.queues.remove(key).is_some_and(|queue| queue.cursor.next > 0 || !queue.cursor.skipped.is_empty()) {
                 cx.apply(Command::ForgetCursor(queue_id(cx, *key)));
             }
         }

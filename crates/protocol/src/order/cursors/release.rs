@@ -1,10 +1,10 @@
 //! Whether a message may be delivered. On either route it must be next at its cursor, later than its channel's last
 //! delivery, and above the watermark. The routes differ only in how the sender proves the second.
 
-use super::Cursors;
+use super::{Cursors, queue_id};
 use crate::conversation::Context;
 use crate::order::{Place, QueueKey};
-use crate::store::Era;
+use crate::store::{Command, Cursor, Era};
 use crate::wire::{Latest, QueueOffer, SealedHeader};
 use crate::{Incarnation, Stream};
 use splitmesh_planted::{Bug, is_planted};
@@ -146,6 +146,25 @@ impl Cursors {
         } else {
             Release::Refused
         }
+    }
+
+    /// For a tombstone that has overtaken the mail before it. The mailbox keeps it no longer, so it is stored.
+    pub fn write_off_ahead(&mut self, cx: &mut Context, header: &SealedHeader, end: u64) -> Option<()> {
+        let key = (header.stream, header.incarnation);
+        self.ensure_cursor(cx, key)?;
+        let cursor = &mut self.queues.get_mut(&key)?.cursor;
+        let own = header.predecessor.filter(|(incarnation, _)| *incarnation == key.1);
+        let positions = own.map_or(0, |(_, position)| position.saturating_add(1)).max(cursor.next)..end;
+        // More would push out what it knows of the past.
+        let has_room = cursor.skipped.within(cursor.next..u64::MAX).count() < Cursor::SKIPPED_RANGES_KEPT / 2;
+        (has_room && !positions.is_empty()).then(|| {
+            cursor.write_off(positions.clone());
+            self.last_command = cx.apply(Command::WriteOff(queue_id(cx, key), positions));
+        })
+    }
+
+    pub fn is_written_off(&self, (stream, incarnation, position): Place) -> bool {
+        self.queues.get(&(stream, incarnation)).is_some_and(|queue| queue.cursor.skipped.contains(position))
     }
 
     /// Skips what lies before `position` in the header's queue. `None` if there is no room for its cursor.

@@ -85,6 +85,7 @@ impl Outbox {
         if !is_new_store && self.round().is_some_and(|round| round.route == route) {
             return;
         }
+        self.doubt_if_both_went_back(cx, Some(route.recipient));
         for queue in &mut self.queues {
             if is_new_store {
                 queue.doubt_sealed();

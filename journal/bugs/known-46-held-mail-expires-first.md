@@ -1,0 +1,15 @@
+# Held mail expires at its mailbox while both offices are away
+
+**Found by.** The project's own documents. A script repeats it on real processes.
+
+**How it showed.** Mail with a deadline of 90 days is held, and neither office comes for 32. The recipient finds nothing. The sender still has the
+mail, and hands it over again.
+
+**Test.** `tests/bugs/known/held_mail_expires_first.py` is expected to fail.
+
+**Why it is open.** Two fixes were tried on paper. Keeping each parcel until its own deadline fails, since a parcel is refused once an earlier one of
+its channel, with a shorter deadline, has been erased. Keeping all parcels for the longest deadline fills an absent office's quota with expired mail,
+which it must then download, and keeps sealed copies for a thief of its key. A real fix has the mailbox keep a tombstone in place of each expired
+parcel, which it cannot make, since it cannot seal in the sender's name. The sender could leave one with each parcel.
+
+**What to do.** Have the sender online once in every 20 days, or both offices together once.

@@ -1,0 +1,15 @@
+# The wait for a mailbox was added to held mail's deadline
+
+**Found by.** An independent tester (a model), on real processes.
+
+**How it showed.** Mail was sealed while its mailbox was down for 45 s, and arrived 20 s after its deadline.
+
+**Cause.** The [header's deadline](known-20-deadline-while-sender-is-off.md) counted from the mailbox's date whenever that gave a later moment, to
+allow for a sender that had just been resumed.
+
+**Fix.** The mailbox's date counts only if it lies past the deadline. A sender that knew the time would have withdrawn the message by then.
+
+**Test.** `tests/bugs/record2/late_parcel_outlives_deadline.py`.
+
+**Cost.** Mail that is sealed in the seconds after a suspend, before the office has heard the time, has its deadline shortened by that suspend if the
+suspend was the shorter of the two. It is then reported failed. A recipient cannot tell that from a wait for the mailbox, which is far commoner.

@@ -114,8 +114,7 @@ impl Conversation {
         self.update_their_links(cx);
         if let Some(offer) = frame.offer {
             self.receiver.set_round_trip(Routes::new(cx, &self.their_links.report).least_delay() * 2);
-            self.receiver.keep_cursors_of(self.sender.losses().theirs);
-            self.receiver.on_offer(cx, offer, frame.serial, key);
+            self.receiver.on_offer(cx, offer, frame.serial, key, self.sender.losses().theirs);
         }
         frame.token.into_iter().for_each(|token| self.sender.on_first_token(token));
         if let Some(ack) = frame.ack {

@@ -57,8 +57,15 @@ impl Conversation {
                 let (incarnation, sender_key) = (header.incarnation, short_hash(&their_key.0));
                 let may_wait = parcel.stream == Stream::of_parcels_from(cx.peer, header.stream.priority());
                 let (mailbox, held_at_ms) = (parcel.id.from, parcel.received_at_ms);
-                let mail = SealedMail { header, content, mailbox, sender_key, held_at_ms, may_wait };
-                self.receiver.keep_cursors_of(self.sender.losses().theirs);
+                let mail = SealedMail {
+                    header,
+                    content,
+                    mailbox,
+                    sender_key,
+                    held_at_ms,
+                    may_wait,
+                    disowned: self.sender.losses().theirs,
+                };
                 let is_released = match self.receiver.on_sealed(cx, mail) {
                     Outcome::Waits(..) => return ParcelWord::Waits(parcel.stream),
                     outcome => matches!(outcome, Outcome::Delivered(..)),

@@ -21,6 +21,8 @@ pub(crate) struct SealedMail {
     pub held_at_ms: Option<u64>,
     /// It can stay at the mailbox, and hold up no other sender's mail.
     pub may_wait: bool,
+    /// The last of its sender's incarnations that that one's store did not know.
+    pub disowned: Option<Incarnation>,
 }
 
 #[derive(Default)]
@@ -242,6 +244,6 @@ fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64,
     }
     cx.room.inbox -= disk;
     cursors.deliver(cx, Due { place, in_doubt }, id, content.clone(), Era { key: *sender_key, epoch: header.epoch });
-    cursors.on_released(cx, header, *sender_key);
+    cursors.on_released(cx, header, *sender_key, mail.disowned);
     Outcome::Delivered(place, seq)
 }

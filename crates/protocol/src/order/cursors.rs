@@ -38,8 +38,6 @@ pub(crate) struct Cursors {
     /// The table has been found full, and some of its news has been told since.
     is_full: bool,
     has_told_more: bool,
-    /// An incarnation that the sender's store does not know, and so cannot call settled. It may be a twin that returns.
-    pub disowned: Option<Incarnation>,
     top_rank: u64,
     last_received: Option<Box<Latest>>,
     /// The disk that uncollected mail takes: the urgent, and all.

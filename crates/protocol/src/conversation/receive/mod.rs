@@ -92,10 +92,6 @@ impl Receiver {
         self.cursors.restore_watermark(watermark);
     }
 
-    pub fn keep_cursors_of(&mut self, disowned: Option<Incarnation>) {
-        self.cursors.disowned = disowned;
-    }
-
     pub fn last_received(&self) -> Option<Latest> {
         self.cursors.last_received()
     }
@@ -154,7 +150,14 @@ impl Receiver {
         self.ask_at = Some(cx.now);
     }
 
-    pub fn on_offer(&mut self, cx: &mut Context, mut offer: Offer, serial: Serial, key: u64) {
+    pub fn on_offer(
+        &mut self,
+        cx: &mut Context,
+        mut offer: Offer,
+        serial: Serial,
+        key: u64,
+        disowned: Option<Incarnation>,
+    ) {
         let lacks_delivered = |queue| self.cursors.lacks_delivered(queue, serial.incarnation);
         match &self.offer {
             Some(standing) if standing.serial.count >= serial.count => return,
@@ -164,7 +167,7 @@ impl Receiver {
         if offer.please_link.is_some() {
             cx.emit(Event::Links(LinkHint::PeerNeeds(offer.slots_to_link())));
         }
-        self.cursors.on_offer(cx, &offer, serial.incarnation);
+        self.cursors.on_offer(cx, &offer, serial.incarnation, disowned);
         if self.cursors.reopen(&offer, serial.incarnation) {
             self.transfers.forget_finished();
         }

@@ -53,7 +53,7 @@ impl Cursors {
         own.or(floor)
     }
 
-    pub fn on_offer(&mut self, cx: &mut Context, offer: &Offer, living: Incarnation) {
+    pub fn on_offer(&mut self, cx: &mut Context, offer: &Offer, living: Incarnation, disowned: Option<Incarnation>) {
         let key = |queue: &QueueOffer| (queue.stream, queue.ended.unwrap_or(living));
         self.offered = offer.queues.iter().map(|queue| (key(queue), queue.is_cut)).collect();
         self.offered.sort_unstable();
@@ -63,12 +63,18 @@ impl Cursors {
                 queue.skipped_below_seq.get_or_insert(settled.next_seq);
             }
         }
-        self.forget_settled(cx, living, settled.below_seq);
+        self.forget_settled(cx, living, settled.below_seq, disowned);
     }
 
     /// Call once the header's message has been delivered. Unlike an offer, a header may be older than mail that came
     /// before it, so it must follow all of that.
-    pub fn on_released(&mut self, cx: &mut Context, header: &SealedHeader, sender_key: u64) {
+    pub fn on_released(
+        &mut self,
+        cx: &mut Context,
+        header: &SealedHeader,
+        sender_key: u64,
+        disowned: Option<Incarnation>,
+    ) {
         let Some(below_seq) = header.settled_below.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else {
             return;
         };
@@ -78,16 +84,17 @@ impl Cursors {
             rank => rank <= floor_rank || follows(header, *incarnation, queue.cursor.era, sender_key),
         };
         if self.each().all(is_earlier) && self.watermark().above.keys().all(|other| header.names(*other)) {
-            self.forget_settled(cx, header.incarnation, below_seq);
+            self.forget_settled(cx, header.incarnation, below_seq, disowned);
         }
     }
 
-    /// No earlier incarnation than `newest` has mail to deliver, and its own below `below_seq` has settled.
-    fn forget_settled(&mut self, cx: &mut Context, newest: Incarnation, below_seq: u64) {
+    /// No earlier incarnation than `newest` has mail to deliver, and its own below `below_seq` has settled. The sender's
+    /// store cannot say that of one that it has `disowned`, which may be a twin that returns.
+    fn forget_settled(&mut self, cx: &mut Context, newest: Incarnation, below_seq: u64, disowned: Option<Incarnation>) {
         // Later incarnations can prove that they follow only one whose mail they know to have arrived.
         let Some(Latest { era, .. }) = self.last_received().filter(|last| last.incarnation == newest) else { return };
         let seq = self.watermark().seq_in(newest).unwrap_or(0).max(below_seq);
-        let is_kept = |key: &QueueKey| key.1 != newest && Some(key.1) == self.disowned;
+        let is_kept = |key: &QueueKey| key.1 != newest && Some(key.1) == disowned;
         let is_settled = |key: &QueueKey, queue: &Queue| {
             !is_kept(key) && (key.1 != newest || queue.passed_below_seq().is_some_and(|end| end <= seq))
         };

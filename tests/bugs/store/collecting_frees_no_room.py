@@ -32,6 +32,13 @@ def test():
     need(len(b.drain()) == len(ids), "not collected")
     if not within(lambda: send()[0] == 202, 30, 1):
         return f"30 s after 200 MiB were collected, {free_mib(b)} MiB are free and a send gets {send()}"
+    free = free_mib(b)
+    b.restart()
+    if within(lambda: free_mib(b) < free - 6, 3):
+        return "a restart fills the room that was given back"
+    away.start()
+    if not CONTROL and [body for _, body in away.take(1, 60)] != [b"a note for an office that is off"]:
+        return "the note that lay behind that room does not arrive"
 
 
 run(test)

@@ -8,7 +8,7 @@
 
 **Fix.** None yet.
 
-**Test.** None: it needs a tool that resumes one process image twice.
+**Test.** The simulator's `a_machine_that_is_resumed_twice_uses_no_key_twice` is expected to fail. Two runs of one seed stand for the two copies.
 
 **Tried, and wrong guesses.** Argued, and not built. The kernel's notice of a new machine generation comes too late to rely on, and not from every
 host. Stock could be spent only once most relays have answered a ping that left after the message came, since only one copy can go on with a TLS link.

@@ -8,6 +8,7 @@ mod older_peer;
 mod rig;
 mod roster;
 mod scripts;
+mod stolen_identity;
 mod stolen_parcels;
 mod stolen_recipient;
 mod stolen_sender;

@@ -367,6 +367,8 @@ impl NewDatabase {
         db.close().map_err(|(_, error)| error)?;
         let path = self.dir.join(Self::FILE);
         File::open(&path)?.sync_all()?;
+        // Once it has its name, whether `bodies` lies beside it decides whether the store's own is replaced.
+        sync_folder(&self.dir)?;
         fs::rename(path, self.dir.join(FILE))?;
         sync_folder(&self.dir)?;
         Ok(sync_folder(&self.dir.join(".."))?)

@@ -330,3 +330,8 @@ The other excuses of the outside check were read again, and are what [its page](
 | The sweep of disk faults gives each case its own relays | As strict. Relays now remember starts, and would take a later case for a rollback. |
 | `reused_office_id` and two of the roster's tests go on after a reissue is refused | As strict. The refusal is the fix, and the same outcome is demanded after it. |
 | Thirty scripts were replaced by smaller tests | Each was run once more on the fixed program. All passed, but for one whose command is now refused, and one that `both_disks_go_back` replaces. |
+| A new token of an old name must get the same id under a key | The opposite of before, and that is the fix. Another name must still get another id. |
+| Bulletins are expected as `normal`, and two scripts name `bulk` | As strict, with the same workload. |
+| `succeeded_members_cannot_start` waits 60 s for the inbox, where it waited 25 | Stricter on the whole. It no longer passes on a refusal, and also demands a backup and a 403. |
+| `bad_history_page_stops_page` asks that `doctor` reports the page and that a restart cures it | **Weaker than its tester's**, which asked for no failed list. Lists still fail until that restart. |
+| The simulator's checker allows a mark once both offices have had another store and the sender has restarted | **Wider than the fix**, which marks only mail from before the sender's present epoch. It can hide a needless mark, and never a missing one. |

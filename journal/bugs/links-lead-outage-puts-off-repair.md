@@ -12,3 +12,6 @@ That run's logs fit this and do not prove it.
 **Test.** `tests/bugs/members/adoption_gives_up_good_copies.py` meets it at times.
 
 **Cost.** On a link so slow that a step takes over a second, copying has more than a tenth of it.
+
+**Tried.** Five scripts that stall a holder's disk and then pause the others, to make the pause fall within a step. None showed the bug on the code
+before the fix, so there is no test that fails without it, and that failure in CI may have had another cause.

@@ -11,7 +11,9 @@ mod checking;
 mod entries;
 mod gate;
 mod holding;
+mod limits;
 mod mending;
+mod outdated;
 mod proposal;
 mod proposer;
 mod readiness;
@@ -25,4 +27,5 @@ mod transfers;
 mod without_room;
 mod writing;
 
+pub use outdated::{mark_outdated, refuse_if_outdated};
 pub use running::{Member, found};

@@ -130,6 +130,7 @@ impl Process {
             anyhow::Error::new(error).context(format!("cannot use the store in {} ({advice})", data.display()))
         };
         let own_id = seat.member;
+        member::refuse_if_outdated(&data)?;
         let store = Store::open_replica(&data, owner, &key, own_id, limits(settings)).map_err(explain)?;
         ShareFiles::erase_all(&data).with_context(|| format!("cannot use {}", data.display()))?;
         let mut member = Member::start(folder, identity, seat, (store, limits(settings)), &transport)?;
@@ -141,7 +142,7 @@ impl Process {
             );
             let post = (living, own_id, u64::from_le_bytes(store::random()?));
             let office = Office::new_member(identity, roster.clone(), config(settings), post, &stored, clock.now())?;
-            let office = office.with_scratch(ScratchFile::new(data.clone()));
+            let office = office.with_scratch(ScratchFile::new(data.clone())).with_no_other_member(member.is_alone());
             drop(stored);
             let access = member.access()?;
             self.serve(
@@ -154,7 +155,10 @@ impl Process {
                 Ok,
             )
         };
-        let served = serve();
+        let mut served = serve();
+        if *self.signals.is_outdated_lone_member.borrow() {
+            served = member::mark_outdated(&data);
+        }
         member.stop()?.map_err(explain).and(served)
     }
 

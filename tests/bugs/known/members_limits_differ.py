@@ -1,5 +1,4 @@
-# Expected to fail: one send gets
-"""One of three members has a smaller outbox in its settings.
+"""One of three members has a smaller outbox in its settings. All must answer a send alike.
 
 --control: all have it.
 """

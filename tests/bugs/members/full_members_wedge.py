@@ -38,7 +38,15 @@ def test():
         m.launch()
     until(lambda: all(m.serves() for m in members), 60, "the office does not serve")
     via = [sender] * 3 if MAILBOX else members
-    ids = list(filter(None, (via[n % 3].try_send(readers[n % 5], os.urandom(2 * MIB)) for n in range(24))))
+    ids = list(
+        filter(
+            None,
+            (
+                via[n % 3].try_send(readers[n % 5], os.urandom((4 if MAILBOX else 2) * MIB))
+                for n in range(12 if MAILBOX else 24)
+            ),
+        )
+    )
     net.signal_relays(signal.SIGCONT)
     within(lambda: all(sender.state(it) == "held" for it in ids), 25, 1)
     say(len(ids), "accepted:", sender.fates(ids), "free MiB", [free_mib(m) for m in members])

@@ -1,6 +1,7 @@
 """A network whose first office has members, or is to get them."""
 
 import json
+import shutil
 import time
 from collections import Counter
 
@@ -55,6 +56,27 @@ class Group(Network):
             self.members.append(member)
             member.launch()
         return member
+
+    def put_founder_back(self, grows_by=2):
+        """A lone member gains others and a message. All are killed, and its whole folder goes back. Gives them all."""
+        (first,), old = self.members, self.home / "old"
+        self.offices[1].stop()
+        self.add(start=False)
+        must("member", "remove", "2", "--dir", first.dir)
+        until(lambda: "has_company = false" in (first.dir / "member.toml").read_text(), 20, "it is not alone")
+        first.stop()
+        shutil.copytree(first.dir, old)
+        first.start()
+        for _ in range(grows_by):
+            self.add()
+        self.healthy(spare=grows_by // 2)
+        first.ready()
+        first.insist("office-2", b"before")
+        for member in self.members:
+            member.kill()
+        shutil.rmtree(first.dir)
+        old.rename(first.dir)
+        return self.members
 
     def states(self):
         """Each of the first office's messages, by id."""

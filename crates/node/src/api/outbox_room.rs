@@ -28,7 +28,7 @@ const WATCH_EVERY: Duration = Duration::from_secs(10);
 const REFUSAL_LIFE: Duration = Duration::from_secs(60);
 
 pub struct OutboxRoom {
-    limits: Amount,
+    own_limits: Amount,
     spares_give_way: bool,
     /// When each search last found nothing. Held during a search.
     in_vain: tokio::sync::Mutex<BTreeMap<Search, Instant>>,
@@ -41,6 +41,8 @@ struct Refused {
     at: Instant,
     refusal: Refusal,
     cause: String,
+    /// In the outbox then.
+    messages: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,14 +62,19 @@ enum Lack {
 }
 
 impl OutboxRoom {
-    pub fn new(limits: Amount, spares_give_way: bool) -> Self {
+    pub fn new(own_limits: Amount, spares_give_way: bool) -> Self {
         Self {
-            limits,
+            own_limits,
             spares_give_way,
             in_vain: Default::default(),
             refusals: Mutex::default(),
             last_to_send: Mutex::default(),
         }
+    }
+
+    fn limits(&self, office: &Office) -> Amount {
+        let of_members = office.peers.as_ref().map(|peers| *peers.limits.lock());
+        of_members.map_or(self.own_limits, |limits| Amount { messages: limits.messages, bytes: limits.bytes })
     }
 
     pub fn accept(&self, drafts: Vec<Draft>) -> Command {
@@ -76,7 +83,7 @@ impl OutboxRoom {
 
     /// Whether any spare has given way, so that the drafts are worth another try.
     pub async fn make_room_for(&self, office: &Office, drafts: &[Draft], refusal: &Refusal) -> Result<bool> {
-        let (header, limits, payer) = (office.reader().totals()?.header, self.limits, drafts[0].payer);
+        let (header, limits, payer) = (office.reader().totals()?.header, self.limits(office), drafts[0].payer);
         let own_bodies = drafts.iter().filter(|draft| !draft.payer.repeats_body);
         let (messages, bytes) = (drafts.len() as u64, own_bodies.map(|draft| draft.content.body.len() as u64).sum());
         let most_rows = OutboxUsage::most_rows(limits.messages);
@@ -137,7 +144,8 @@ impl OutboxRoom {
             Err(Failure::Refused(Refusal::KeyConflict(_) | Refusal::NoRoom(_))) => {}
             Err(Failure::Refused(refusal)) => {
                 let cause = Error::refused(Failure::Refused(refusal.clone()), office).message;
-                let refused = Refused { at: Instant::now(), refusal: refusal.clone(), cause: cause.clone() };
+                let messages = office.reader().totals().map_or(0, |totals| totals.header.outbox_messages);
+                let refused = Refused { at: Instant::now(), refusal: refusal.clone(), cause: cause.clone(), messages };
                 let earlier = self.refusals.lock().insert(account, refused);
                 if earlier.is_none_or(|earlier| earlier.at.elapsed() >= REFUSAL_LIFE) {
                     office.warn(Warning::SendRefused(cause)).await;
@@ -166,20 +174,24 @@ impl OutboxRoom {
 
     /// Whether the outbox as a whole refuses mail, and has no spares left to give way.
     pub async fn is_full(&self, office: &Office) -> Result<bool> {
+        let (header, limits) = (office.reader().totals()?.header, self.limits(office));
+        // Half of the mail has gone since. At a member, the send that would show the room may go to another.
+        self.refusals
+            .lock()
+            .retain(|_, it| it.refusal != Refusal::OutboxFull || header.outbox_messages * 2 >= it.messages);
         if self.latest_refusal(|_, refusal| *refusal == Refusal::OutboxFull).is_some() {
             return Ok(true);
         }
-        let header = office.reader().totals()?.header;
-        let short_of_bytes = self.shortage(&header, (MAX_BODY as u64).min(self.limits.bytes / STEPS));
+        let short_of_bytes = self.shortage(&header, limits, (MAX_BODY as u64).min(limits.bytes / STEPS));
         // With no spare at all, every row counts as a message.
-        let short_of_messages = (header.outbox_messages >= self.limits.messages).then(|| self.search_all(Lack::Rows));
+        let short_of_messages = (header.outbox_messages >= limits.messages).then(|| self.search_all(Lack::Rows));
         let Some(search) = short_of_bytes.map(|(search, _)| search).or(short_of_messages) else { return Ok(false) };
         Ok(!self.spares_give_way || self.find(office, search, 1).await?.is_empty())
     }
 
     /// How to look for spares, and how much to ask of them, if the outbox has no room for a row or for `headroom` bytes.
-    fn shortage(&self, header: &Header, headroom: u64) -> Option<(Search, u64)> {
-        let Amount { messages, bytes } = self.limits;
+    fn shortage(&self, header: &Header, limits: Amount, headroom: u64) -> Option<(Search, u64)> {
+        let Amount { messages, bytes } = limits;
         let most_rows = OutboxUsage::most_rows(messages);
         if header.outbox_messages >= most_rows {
             return Some((self.search_all(Lack::Rows), most_rows / STEPS));
@@ -206,8 +218,9 @@ async fn relieve(office: &Office) -> Result<bool> {
     let may_free_disk = is_disk_short && (room.spares_give_way || is_mail_stopped_by_disk(office).await?);
     let for_the_disk = may_free_disk.then(|| (room.search_all(Lack::Bytes), header.outbox_bytes / STEPS));
     // Room for the largest parcel, unless the outbox is tiny.
-    let headroom = (2 * MAX_BODY as u64).min(room.limits.bytes / 4);
-    let for_the_limits = room.shortage(&header, headroom).filter(|_| room.spares_give_way);
+    let limits = room.limits(office);
+    let headroom = (2 * MAX_BODY as u64).min(limits.bytes / 4);
+    let for_the_limits = room.shortage(&header, limits, headroom).filter(|_| room.spares_give_way);
     let Some((search, wanted)) = for_the_limits.or(for_the_disk) else { return Ok(false) };
     room.release(office, search, wanted).await
 }
@@ -262,7 +275,8 @@ mod tests {
     fn a_refusal_is_forgotten_after_its_minute() {
         let room = OutboxRoom::new(Amount::default(), false);
         let shown = [Duration::ZERO, REFUSAL_LIFE].map(|age| {
-            let refused = Refused { at: Instant::now() - age, refusal: Refusal::OutboxFull, cause: String::new() };
+            let refused =
+                Refused { at: Instant::now() - age, refusal: Refusal::OutboxFull, cause: String::new(), messages: 0 };
             room.refusals.lock().insert(Account::OFFICE, refused);
             room.refusal().is_some()
         });

@@ -20,7 +20,6 @@ const STUCK_AFTER: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Proposer {
     pub shared: Arc<Shared>,
-    pub limits: Limits,
     pub runtime: tokio::runtime::Handle,
 }
 
@@ -66,6 +65,10 @@ impl Proposer {
         Ok(())
     }
 
+    fn limits(&self) -> Limits {
+        *self.shared.limits.lock()
+    }
+
     /// A body is best held by the member that holds the conversation in which it goes on.
     fn stage(&self, staging: &mut Staging, command: &mut Command) -> io::Result<Vec<Option<Content>>> {
         let peers = match &*command {
@@ -97,11 +100,11 @@ impl Proposer {
         }
         let without_room = without_room.finish(|slots| {
             let commands = commands.clone();
-            Proposal::new(self.limits, Action::CommandsWithoutRoom { map_version, commands }, slots).encode()
+            Proposal::new(self.limits(), Action::CommandsWithoutRoom { map_version, commands }, slots).encode()
         });
         let frees_disk = |command: &&Command| matches!(command, Command::Settle { verdict: Verdict::Collected, .. });
         let settlements: Vec<_> = commands.iter().filter(frees_disk).cloned().collect();
-        let entry = Proposal::new(self.limits, Action::Commands { map_version, commands }, staging.slots).encode();
+        let entry = Proposal::new(self.limits(), Action::Commands { map_version, commands }, staging.slots).encode();
         let ticket = self.shared.ticket(Some(Proposed::Office { commands: chain.count, contents }));
         self.shared.writing.submit(Job { ticket, kind: Kind::Commands, entry, writes: staging.writes, without_room });
         if !settlements.is_empty() {
@@ -128,7 +131,7 @@ impl Proposer {
             Err(error) => return drop(reply.map(|reply| reply.send(Err(Failure::Disk(error.to_string()))))),
         };
         let proposal =
-            Proposal::new(self.limits, Action::Client { operation, provided, has_room: true }, staging.slots);
+            Proposal::new(self.limits(), Action::Client { operation, provided, has_room: true }, staging.slots);
         let (entry, without_room) = (proposal.encode(), (!staging.writes.is_empty()).then(|| proposal.into()));
         let ticket = self.shared.ticket(Some(Proposed::Client { reply, memory, contents, without_room }));
         self.shared.writing.submit(Job::new(ticket, Kind::Request, entry, staging.writes));
@@ -136,7 +139,7 @@ impl Proposer {
 
     /// For what has no content, nobody waits on, and is proposed again if it is lost.
     pub fn propose_aside(&self, action: Action) {
-        let (ticket, entry) = (self.shared.ticket(None), Proposal::new(self.limits, action, Vec::new()).encode());
+        let (ticket, entry) = (self.shared.ticket(None), Proposal::new(self.limits(), action, Vec::new()).encode());
         self.shared.writing.submit(Job::new(ticket, Kind::Request, entry, Vec::new()));
     }
 }

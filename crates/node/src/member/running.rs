@@ -2,6 +2,7 @@
 
 use super::backpressure;
 use super::checking;
+use super::limits;
 use super::mending::{Mender, Nudge};
 use super::proposer::Proposer;
 use super::readiness;
@@ -98,7 +99,8 @@ impl Member {
         let ((to_api, questions), (nudges, nudged)) =
             (tokio::sync::mpsc::unbounded_channel(), mpsc::sync_channel(MOST_NUDGES));
         let (member, (to_store, work)) = (seat.member, mpsc::channel());
-        let (shared, key) = (Shared::new(member, &store, survey, to_api, nudges)?, Era::key_hash(identity.public()));
+        let (shared, key) =
+            (Shared::new(member, &store, survey, limits.outbox, to_api, nudges)?, Era::key_hash(identity.public()));
         let store_thread = StoreThread::new(store, key, shared.clone(), process.clone())?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
@@ -121,6 +123,7 @@ impl Member {
             outcome
         })?;
         runtime.spawn(keep_seat(Folder::at(folder.path()), seat, group.status()));
+        runtime.spawn(limits::run(transfers.clone()));
         runtime.spawn(checking::watch_live_rows(transfers.clone(), new_reader(&shared)?));
         runtime.spawn(checking::watch_history(transfers, new_reader(&shared)?));
         let (timed, mut status) = (shared.clone(), group.status());
@@ -131,9 +134,9 @@ impl Member {
         });
         let (view_state, is_overloaded) = (shared.view_state.subscribe(), shared.writing.is_overloaded.clone());
         Ok(Self {
-            peers: Some(Peers::new(member, group.clone(), view_state, is_overloaded, questions)),
+            peers: Some(Peers::new(member, group.clone(), view_state, is_overloaded, shared.limits.clone(), questions)),
             group,
-            proposer: Proposer { shared, limits: limits.outbox, runtime: runtime.handle().clone() },
+            proposer: Proposer { shared, runtime: runtime.handle().clone() },
             to_store,
             data: folder.data_path(),
             history_bytes: limits.history_bytes,
@@ -156,6 +159,10 @@ impl Member {
         Ok(stored.blocking_recv().ok())
     }
 
+    pub fn is_alone(&self) -> bool {
+        self.group.status().borrow().members.len() == 1
+    }
+
     /// What the office's handle needs.
     pub fn access(&mut self) -> store::Result<StoreAccess> {
         let backups = self.proposer.shared.backups.lock().clone();
@@ -176,6 +183,12 @@ impl Member {
         let sealer = shared.backups.lock().sealer();
         let loader =
             Loader::sharing((0..LOADERS).map(|_| new_reader(shared)).collect::<Result<_, _>>()?, driver.clone())?;
+        let (mut is_outdated, stopper) = (signals.is_outdated_lone_member.subscribe(), driver.clone());
+        self.runtime.spawn(async move {
+            if is_outdated.wait_for(|is_so| *is_so).await.is_ok() {
+                stopper.stop();
+            }
+        });
         let _ = self.to_store.send(Work::Attach(Audience { incarnation, driver: driver.clone(), signals }));
         self.runtime.spawn(readiness::run(proposer.clone(), driver.clone()));
         self.runtime.spawn(backpressure::run(shared.clone(), driver.clone()));

@@ -11,7 +11,7 @@ use crate::store::{Backups, Reader, Result, Store, Survey};
 use parking_lot::Mutex;
 use splitmesh_group::MemberId;
 use splitmesh_placement::{Census, Members, Session};
-use splitmesh_protocol::store::Content;
+use splitmesh_protocol::store::{Content, Limits};
 use std::collections::HashMap;
 use std::fs::File;
 use std::sync::Arc;
@@ -23,6 +23,9 @@ type Reply = oneshot::Sender<Answer>;
 
 pub struct Shared {
     pub member: MemberId,
+    pub own_limits: Limits,
+    /// The smallest of any member's.
+    pub limits: Arc<Mutex<Limits>>,
     pub checkpoints: Mutex<Checkpoints>,
     pub is_disk_failing: AtomicBool,
     pub is_granting_less: AtomicBool,
@@ -100,12 +103,15 @@ impl Shared {
         member: MemberId,
         store: &Store,
         survey: Survey,
+        own_limits: Limits,
         questions: mpsc::UnboundedSender<Question>,
         nudges: SyncSender<Nudge>,
     ) -> Result<Arc<Self>> {
         let Survey { named, census, has_unadopted } = survey;
         Ok(Arc::new(Self {
             member,
+            own_limits,
+            limits: Arc::new(own_limits.into()),
             checkpoints: Mutex::new(Checkpoints::of(store)?),
             is_disk_failing: AtomicBool::new(false),
             is_granting_less: AtomicBool::new(false),

@@ -10,6 +10,7 @@ use futures_util::future::{BoxFuture, join_all, ready};
 use serde::{Deserialize, Serialize};
 use splitmesh_group::{Group, MemberId, Transfer};
 use splitmesh_placement::{Address, Location, Put, Refusal};
+use splitmesh_protocol::store::Limits;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -34,6 +35,8 @@ enum Request {
     /// Is its own copy of this damaged? This and the next are answered with content for a yes.
     Lacks(Item),
     HasSoundHistory(u64),
+    /// Those of its own settings.
+    Limits,
 }
 
 fn head(value: &impl Serialize) -> Bytes {
@@ -84,6 +87,10 @@ impl Transfers {
         let answers =
             join_all(others.into_iter().map(|member| self.ask(member, &Request::HasSoundHistory(span)))).await;
         answers.into_iter().flatten().any(|answer| !answer.is_empty())
+    }
+
+    pub async fn limits_of(&self, member: MemberId) -> Option<Limits> {
+        postcard::from_bytes(&self.ask(member, &Request::Limits).await?).ok()
     }
 
     async fn pin_all(&self, life: Duration) {
@@ -145,6 +152,9 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
         }
         Ok(Request::Lacks(item)) => return yes_if(shared, move |reader| reader.lacks(&item)),
         Ok(Request::HasSoundHistory(span)) => return yes_if(shared, move |reader| reader.is_history_sound(span)),
+        Ok(Request::Limits) => {
+            return ready(Transfer { head: Bytes::new(), content: head(&shared.own_limits) }).boxed();
+        }
         Ok(Request::Suspect(address)) => drop(shared.nudges.try_send(Nudge::Suspect(address))),
         Ok(Request::Pin(life)) => shared.holding.pin_for(from, life),
         Ok(Request::Put(_)) | Err(_) => {}

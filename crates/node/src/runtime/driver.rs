@@ -150,6 +150,9 @@ impl Driver {
     fn publish(&self) {
         self.signals.is_revoked.store(self.office.is_revoked(), Relaxed);
         self.signals.is_standing_down.store(self.office.is_standing_down(), Relaxed);
+        if self.office.is_outdated_lone_member() {
+            self.signals.is_outdated_lone_member.send_replace(true);
+        }
         let awaits_epoch = self.office.awaits_epoch();
         self.signals.awaits_epoch.send_if_modified(|did| std::mem::replace(did, awaits_epoch) != awaits_epoch);
         let roster = self.office.roster();

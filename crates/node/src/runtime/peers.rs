@@ -6,6 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitmesh_group::{Group, MemberId};
 use splitmesh_protocol::ShardMap;
+use splitmesh_protocol::store::Limits;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
@@ -27,6 +28,8 @@ pub struct Peers {
     pub group: Group,
     pub view_state: watch::Receiver<ViewState>,
     pub is_overloaded: Arc<AtomicBool>,
+    /// On the outbox: the smallest of any member's.
+    pub limits: Arc<Mutex<Limits>>,
     /// When this member last asked the others for roster updates, while it served.
     pub roster_fetched_at: Mutex<Option<Instant>>,
     questions: Mutex<Option<mpsc::UnboundedReceiver<Question>>>,
@@ -38,6 +41,7 @@ impl Peers {
         group: Group,
         view_state: watch::Receiver<ViewState>,
         is_overloaded: Arc<AtomicBool>,
+        limits: Arc<Mutex<Limits>>,
         questions: mpsc::UnboundedReceiver<Question>,
     ) -> Self {
         Self {
@@ -45,6 +49,7 @@ impl Peers {
             group,
             view_state,
             is_overloaded,
+            limits,
             roster_fetched_at: Mutex::default(),
             questions: Mutex::new(Some(questions)),
         }

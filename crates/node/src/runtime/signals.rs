@@ -46,6 +46,7 @@ pub struct Signals {
     pub is_standing_down: AtomicBool,
     /// While this holds, new mail waits.
     pub awaits_epoch: watch::Sender<bool>,
+    pub is_outdated_lone_member: watch::Sender<bool>,
     /// Signalled by each commit that adds to the inbox.
     pub inbox: watch::Sender<()>,
     /// What each commit did that bears on claims, and a signal for those that wait.
@@ -69,6 +70,7 @@ impl Signals {
             is_revoked: AtomicBool::new(false),
             is_standing_down: AtomicBool::new(false),
             awaits_epoch: watch::Sender::new(false),
+            is_outdated_lone_member: watch::Sender::new(false),
             inbox: watch::Sender::new(()),
             inbox_events: broadcast::Sender::new(COMMITS_KEPT),
             queue_freed: watch::Sender::new(()),

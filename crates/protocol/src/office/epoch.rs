@@ -8,7 +8,7 @@ use crate::link_manager::LinkManager;
 use crate::order::Lineage;
 use crate::store::{Command, Epoch, EpochState};
 use crate::wire::Latest;
-use crate::{OfficeTuning, StoreId, Time};
+use crate::{Office, OfficeTuning, StoreId, Time};
 use splitmesh_roster::Identity;
 
 pub(super) struct Claims {
@@ -23,11 +23,36 @@ pub(super) struct Claims {
     started_at: Time,
     /// The epoch that this incarnation began in.
     first_epoch: u32,
+    is_lone_member: bool,
+    has_missed_a_start: bool,
+}
+
+impl Office {
+    /// For a member that knows of no other. Its new mail waits for the relays' word on its start, as a plain office's does.
+    pub fn with_no_other_member(mut self, is_alone: bool) -> Self {
+        self.claims.is_lone_member = is_alone;
+        self
+    }
+
+    /// Whether it is such a member, and the relays have shown that its folder is an old one.
+    pub fn is_outdated_lone_member(&self) -> bool {
+        self.claims.is_lone_member && self.claims.has_missed_a_start
+    }
 }
 
 impl Claims {
     pub fn new(now: Time, epoch_state: EpochState, first_epoch: u32, seed: u64) -> Self {
-        Self { epoch_state, has_claimed: false, next_id: seed, stays: None, started_at: now, first_epoch }
+        let (has_claimed, stays, is_lone_member, has_missed_a_start) = Default::default();
+        Self {
+            epoch_state,
+            has_claimed,
+            next_id: seed,
+            stays,
+            started_at: now,
+            first_epoch,
+            is_lone_member,
+            has_missed_a_start,
+        }
     }
 
     /// Until when new mail waits, if it does. Mail that was accepted without a claim could not be shown to be the later
@@ -41,6 +66,7 @@ impl Claims {
     ) -> Option<Time> {
         let patience = if links.outnumber_jammers() { tuning.claim_wait_online } else { tuning.claim_wait_offline };
         let is_unclaimed = matches!(self.epoch_state, EpochState::New | EpochState::Old | EpochState::Claiming(_));
+        let may_meet_twin = may_meet_twin || self.is_lone_member && links.may_meet_twin();
         Some(self.started_at + patience).filter(|until| (is_unclaimed || may_meet_twin) && now < *until)
     }
 
@@ -98,6 +124,7 @@ impl Claims {
             && lineage.living.era.epoch == self.first_epoch
             && matches!(self.epoch_state, EpochState::First | EpochState::Holding(_))
         {
+            self.has_missed_a_start = true;
             self.set(EpochState::Old, events);
         }
         let in_roster = links.roster().epoch(lineage.office);

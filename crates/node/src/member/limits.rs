@@ -1,0 +1,37 @@
+//! Has every member hold the outbox to the smallest limits in any one's settings, so that all answer a send alike.
+
+use super::transfers::Transfers;
+use futures_util::future::join_all;
+use splitmesh_protocol::store::Limits;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// In case one has not answered.
+const ASK_EVERY: Duration = Duration::from_secs(5);
+
+/// A member's settings change only at its start, and so with the view. One that is silent keeps those that it last gave.
+pub async fn run(transfers: Transfers) {
+    let (shared, mut heard) = (&transfers.shared, BTreeMap::new());
+    let mut statuses = transfers.group.status();
+    loop {
+        let view = statuses.borrow().view.clone();
+        let answers = join_all(view.members.iter().map(|&member| transfers.limits_of(member))).await;
+        heard.retain(|member, _| view.members.contains(member));
+        heard.extend(view.members.iter().zip(answers).filter_map(|(&member, limits)| Some((member, limits?))));
+        *shared.limits.lock() = heard.values().fold(shared.own_limits, smaller);
+        let has_changed = async { statuses.wait_for(|status| status.view != view).await.is_ok() };
+        if timeout(ASK_EVERY, has_changed).await == Ok(false) {
+            return;
+        }
+    }
+}
+
+fn smaller(one: Limits, other: &Limits) -> Limits {
+    Limits {
+        messages: one.messages.min(other.messages),
+        bytes: one.bytes.min(other.bytes),
+        messages_per_recipient: one.messages_per_recipient.min(other.messages_per_recipient),
+        bytes_per_recipient: one.bytes_per_recipient.min(other.bytes_per_recipient),
+    }
+}

@@ -7,7 +7,7 @@ old data and accepted mail. The others then could not serve, and each side lacke
 
 **Cause.** Nothing in that folder tells it from an office that really has one member. Once it ran, its new incarnation outranked the others'.
 
-**Fix.** In part, twice. A lone member that is called by a member it never added exits, and says how to keep both sides' mail. And relays now remember
+**Fix.** In part, twice. A lone member that is called by a member it never added exits. And relays now remember
 each office's last start: a lone member accepts nothing until they have answered, and stops if it has missed one. It marks its `data`, since
 a service manager would start it again and the relays would by then have seen its start. An office that really has one member goes on once the mark is deleted.
 

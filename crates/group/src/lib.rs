@@ -25,5 +25,5 @@ pub use config::{Config, Connector, Dial, MemberId, PeerCheck, Seat, Socket, Wra
 pub use error::{Error, NotServing, ProposeError, Result};
 pub use group::{Group, found, standing};
 pub use replica::{Delivery, Digest, Holdings, Progress, Replica, Transfer, View};
-pub use status::{Member, Phase, Role, Status};
+pub use status::{Member, OUTDATED, Phase, Role, Status};
 pub use storage::unapplied::Standing;

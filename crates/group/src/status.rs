@@ -71,3 +71,6 @@ pub enum Role {
     Voter,
     Learner,
 }
+
+/// Why a member is [refused](Phase::Refused) that has served alone, and is then called by one that it never added.
+pub const OUTDATED: &str = "this member has run alone on a folder that is older than another member";

@@ -24,6 +24,8 @@ def test():
         for member in others:
             member.launch()
         need(within(first.is_dead, 60), "the founder went on alone after the others were back")
+        first.launch()
+        need(within(first.is_dead, 60) and "old copy" in first.last_words(), "it ran alone again")
         return f"the founder served alone on an old folder, and listed {listed} of 2 accepted messages"
 
 

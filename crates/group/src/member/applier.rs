@@ -31,6 +31,7 @@ enum Step {
 }
 
 pub async fn run(process: Arc<Process>) {
+    let mut failed_snapshots = 0;
     let (mut sessions, mut snapshots) = (process.outbox.session.subscribe(), process.wanted_snapshot.subscribe());
     loop {
         let is_own = *process.is_own.borrow();
@@ -39,7 +40,7 @@ pub async fn run(process: Arc<Process>) {
         tokio::select! {
             biased;
             true = has_left, if is_own => deliver(&process, Plan::after(&process)).await,
-            Some((source, last)) = wanted => install(&process, source, last).await,
+            Some((source, last)) = wanted => install(&process, source, last, &mut failed_snapshots).await,
             plan = prepare(&process) => deliver(&process, plan).await,
         }
     }
@@ -154,10 +155,19 @@ impl Batch {
     }
 }
 
-async fn install(process: &Process, source: MemberId, last: LogId) {
+/// The leader's own replica may be what fails, so every second try goes to one of the others in turn.
+fn source_after(process: &Process, leader: MemberId, failures: usize) -> MemberId {
+    let others: Vec<_> =
+        process.peers.addresses().into_keys().filter(|it| ![process.me, leader].contains(it)).collect();
+    if failures.is_multiple_of(2) || others.is_empty() { leader } else { others[failures / 2 % others.len()] }
+}
+
+async fn install(process: &Process, source: MemberId, last: LogId, failures: &mut usize) {
     let applied = process.applied().applied;
     let is_damaged = process.damage.lock().is_being_replaced;
-    if applied < Some(last) || is_damaged || process.matching.dispute() == Some(Dispute::Outvoted) {
+    let is_wrong = is_damaged || process.matching.dispute() == Some(Dispute::Outvoted);
+    if applied < Some(last) || is_wrong {
+        let source = if is_wrong { source } else { source_after(process, source, *failures) };
         process.outbox.give_up("it needs a snapshot");
         if *process.is_own.borrow() {
             return;
@@ -166,8 +176,12 @@ async fn install(process: &Process, source: MemberId, last: LogId) {
         report::publish(process);
         // The log may have been purged up to the replica, which must therefore not go back.
         match snapshot::pull(process, source, applied.map_or(last, |applied| applied.max(last))).await {
-            Ok(()) => adopt_snapshot(process),
+            Ok(()) => {
+                *failures = 0;
+                adopt_snapshot(process);
+            }
             Err(error) => {
+                *failures += 1;
                 tracing::warn!(%error, source, "a snapshot was not installed");
                 sleep(process.tuning.longest_retry).await;
             }

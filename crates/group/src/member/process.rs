@@ -255,15 +255,6 @@ impl Process {
         self.end_as(Phase::Refused(why.into()));
     }
 
-    /// For one that has served alone.
-    pub fn end_as_outdated(&self, caller: MemberId) {
-        self.end_as(Phase::Refused(format!(
-            "this member has run alone on a folder that is older than member {caller}, so each may hold mail that \
-             the other lacks. Erase nothing. Stop the other members, and run this one until its outbox is empty and \
-             its inbox collected. Then move its `data` aside, and start them all"
-        )));
-    }
-
     pub fn end_as_superseded(&self) {
         self.end_as(Phase::Refused(format!("another process runs as member {}", self.me)));
     }

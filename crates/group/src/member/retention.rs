@@ -2,6 +2,7 @@
 
 use super::process::{Process, stored_checkpoint};
 use crate::entry::{Membership, next_index};
+use crate::host::BLOCK;
 use crate::raft::Raft;
 use splitmesh_planted::{Bug, is_planted};
 use std::sync::Arc;
@@ -9,6 +10,10 @@ use tokio::time::sleep;
 
 /// Of the free disk, the log may take one part in so many for a member that is catching up.
 const PARTS_OF_DISK: usize = 4;
+/// And one in so many for applied entries that each may fill a block. Several seconds of them come on top.
+const PARTS_FOR_BLOCKS: usize = 16;
+/// Each file of the archive has some zeros too.
+const FEWEST_TO_ARCHIVE: usize = 256;
 
 /// The index after the last entry that this member's replica would keep in a power cut.
 pub fn durable(process: &Process) -> u64 {
@@ -47,13 +52,14 @@ pub async fn purge(process: &Process, raft: &Raft, membership: &Membership) {
     }
 }
 
-/// Keeps the applied entries in memory to `log_bytes` and `log_entries`.
+/// Keeps the applied entries in memory to `log_bytes` and `log_entries`, and to fewer on a disk that is nearly full.
 pub async fn archive_for_ever(process: Arc<Process>) {
     let (tuning, log) = (&process.tuning, &process.log);
     loop {
         sleep(tuning.longest_retry).await;
         let end = durable(&process).min(next_index(*process.committed.borrow()));
-        let is_long = || log.weight_of(0..end) > tuning.log_bytes || log.count_below(end) > tuning.log_entries;
+        let fitting = (log.free_bytes() / PARTS_FOR_BLOCKS / BLOCK).max(FEWEST_TO_ARCHIVE).min(tuning.log_entries);
+        let is_long = || log.weight_of(0..end) > tuning.log_bytes || log.count_below(end) > fitting;
         // On a full disk, the next purge makes the room.
         while is_long() && log.archive(end, tuning.batch_bytes).await.is_ok() {}
     }

@@ -7,6 +7,7 @@ use crate::codec::decode;
 use crate::host::Connection;
 use crate::net::wire::{Hello, Reply, Request, Speaker, frame};
 use crate::replica::Transfer;
+use crate::status::{OUTDATED, Phase};
 use crate::task::spawn;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, ready};
@@ -92,7 +93,7 @@ fn answer_member<'a>(
     // A lone member that is called by one it never added has an old folder. Its log would outrank theirs, and keep them from serving what they have confirmed.
     let is_stranger = caller.member >= process.applied().next_member;
     if is_stranger && *process.is_own.borrow() && process.membership().addresses.len() == 1 {
-        process.end_as_outdated(caller.member);
+        process.end_as(Phase::Refused(OUTDATED.into()));
         return at_once(Reply::Unable);
     }
     match request {

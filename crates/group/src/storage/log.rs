@@ -153,6 +153,10 @@ impl Log {
         (next_index(self.purged())..self.unreadable_until()).contains(&next_index(id))
     }
 
+    pub fn free_bytes(&self) -> usize {
+        self.held.lock().archive.free_bytes() as usize
+    }
+
     /// The disk that the archive takes, and could take.
     pub fn room_to_archive(&self) -> usize {
         let archive = &self.held.lock().archive;

@@ -3,12 +3,13 @@
 use super::proposal::{Action, Proposal};
 use super::shared::Shared;
 use super::stand_ins;
-use crate::runtime::Answer;
+use crate::runtime::{Answer, Failure};
 use crate::store::{Commit, Error, Placements, Replication, Result, Staged, Store};
 use splitmesh_group::{Delivery, Digest, Progress, View};
 use splitmesh_placement::{Manifest, Outcome, Turn};
 use splitmesh_protocol::store::{Applier, Command, Issuer};
 use splitmesh_protocol::{Incarnation, MessageId, ShardMap};
+use std::collections::BTreeMap;
 
 const NO_ROOM: &str = "too few members have room for it";
 
@@ -38,14 +39,39 @@ pub struct Replica<'a> {
     pub shared: &'a Shared,
     /// The hash of the office's key.
     pub key: u64,
+    /// The database has been unreadable for so long that this counts as damage.
+    pub has_given_up_reading: bool,
 }
 
+/// The clients' requests of a batch that have met damage, by position in the log.
+type Damage = BTreeMap<u64, String>;
+
+/// Damage that a client's request meets is that request's outcome, and goes into the digest. A member that alone has it
+/// is so outvoted, and damage that all have inherited costs only the request.
 pub fn apply(
+    store: &mut Store,
+    replica: Replica,
+    before: (Replication, Applier),
+    batch: &[Delivery],
+    progress: &Progress,
+) -> Result<Effects> {
+    let mut damage = Damage::new();
+    loop {
+        let known = damage.len();
+        match try_to_apply(store, replica, before.clone(), batch, progress, &mut damage) {
+            Err(_) if damage.len() > known => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+fn try_to_apply(
     store: &mut Store,
     replica: Replica,
     (replication, applier): (Replication, Applier),
     batch: &[Delivery],
     progress: &Progress,
+    damage: &mut Damage,
 ) -> Result<Effects> {
     let (mut commit, mut effects) = (store.begin()?, Effects { replication, applier, ..Effects::default() });
     for delivery in batch {
@@ -56,7 +82,7 @@ pub fn apply(
             }
             Delivery::Entry { ticket, now, body, .. } => {
                 commit.begin_entry(*now);
-                effects.apply_entry(&mut commit, replica, *ticket, body)?;
+                effects.apply_entry(&mut commit, replica, *ticket, body, damage)?;
             }
         }
         commit.unlist_freed()?;
@@ -84,12 +110,31 @@ impl Effects {
         Ok(())
     }
 
-    fn apply_entry(&mut self, commit: &mut Commit, replica: Replica, ticket: Option<u64>, body: &[u8]) -> Result<()> {
+    fn apply_entry(
+        &mut self,
+        commit: &mut Commit,
+        replica: Replica,
+        ticket: Option<u64>,
+        body: &[u8],
+        damage: &mut Damage,
+    ) -> Result<()> {
         let (manifest, mut proposal) = Proposal::decode(body).map_err(|error| Error::Damaged(error.to_string()))?;
         let slots = proposal.as_mut().map(|proposal| std::mem::take(&mut proposal.slots)).unwrap_or_default();
         let is_admitted = commit.admit(&manifest, Staged::new(slots, manifest.blobs.clone()));
         if let Some(proposal) = proposal.filter(|_| is_admitted) {
-            let answer = self.apply(commit, replica, &manifest, ticket, proposal)?;
+            let (position, is_request) = (self.replication.position, matches!(proposal.action, Action::Client { .. }));
+            let answer = if let Some(what) = damage.get(&position) {
+                commit.note_damage();
+                Err(Failure::Damaged(what.clone()))
+            } else {
+                self.apply(commit, replica, &manifest, ticket, proposal).inspect_err(|error| match error {
+                    Error::Damaged(what) if is_request => _ = damage.insert(position, what.clone()),
+                    Error::Unreadable(what) if is_request && replica.has_given_up_reading => {
+                        damage.insert(position, what.clone());
+                    }
+                    _ => {}
+                })?
+            };
             self.answers.extend(ticket.map(|ticket| (ticket, answer)));
         }
         commit.end_entry(&manifest);

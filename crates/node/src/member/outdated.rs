@@ -1,4 +1,4 @@
-//! A member that knows of no other, on a folder that the relays show to be old. It may have gained members since, and
+//! A member that knows of no other, on a folder that the relays or another member show to be old. It may have gained members since, and
 //! what it did alone would then be lost, or cost them their mail.
 
 use anyhow::{Result, ensure};
@@ -18,7 +18,8 @@ pub fn refuse_if_outdated(data: &Path) -> Result<()> {
     ensure!(
         !mark.try_exists()?,
         "this member is alone in a folder that was put back from an old copy. If the office has gained members since \
-         then, move {data} aside, keep it, and start them all. If it has not, delete {} and start it again",
+         then, move {data} aside, keep it, and start them all: applications must then send again what the office \
+         does not list. If it has not, delete {} and start it again",
         mark.display()
     );
     Ok(())

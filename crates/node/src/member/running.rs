@@ -4,6 +4,7 @@ use super::backpressure;
 use super::checking;
 use super::limits;
 use super::mending::{Mender, Nudge};
+use super::outdated::mark_outdated;
 use super::proposer::Proposer;
 use super::readiness;
 use super::replica::StoreReplica;
@@ -16,7 +17,7 @@ use crate::runtime::{Loader, Mailbox, Peers, Request, Signals, StoreAccess};
 use crate::store::{self, DiskKey, Limits, Reader, Store, Survey};
 use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
-use splitmesh_group::{Config, Group, Phase, Seat, Status};
+use splitmesh_group::{Config, Group, OUTDATED, Phase, Seat, Status};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Era, Stored};
 use splitmesh_roster::Identity;
@@ -217,6 +218,7 @@ impl Member {
         shared.readers.lock().clear();
         drop(runtime);
         match phase {
+            Phase::Refused(reason) if reason == OUTDATED => mark_outdated(&data).map(|()| applied),
             Phase::Refused(reason) => bail!(reason),
             Phase::Removed => {
                 Store::destroy(&data)?;

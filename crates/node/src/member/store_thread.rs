@@ -19,6 +19,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// SQLite reports a read error that passes as it does a malformed page.
+const LONGEST_READ_ERROR: Duration = Duration::from_secs(20);
 /// A few seconds' worth, so the database's cache is as large as the load needs.
 const BATCHES_CACHED: u64 = 1024;
 
@@ -165,8 +167,16 @@ impl StoreThread {
             self.store.empty_cache();
         }
         let (before, members_before) = ((self.replication.clone(), self.applier.clone()), self.store.members().clone());
+        let began = Instant::now();
         let mut effects = self.persist(|it| {
-            entries::apply(&mut it.store, Replica { shared: &it.shared, key: it.key }, before.clone(), batch, progress)
+            let has_given_up_reading = began.elapsed() > LONGEST_READ_ERROR;
+            entries::apply(
+                &mut it.store,
+                Replica { shared: &it.shared, key: it.key, has_given_up_reading },
+                before.clone(),
+                batch,
+                progress,
+            )
         })?;
         (self.replication, self.batch) = (take(&mut effects.replication), progress.batch);
         self.applier = take(&mut effects.applier);

@@ -18,6 +18,11 @@ impl Commit<'_> {
         u64::from_le_bytes(shorten(blake3::derive_key("splitmesh 4 effects", &secret)))
     }
 
+    /// A request has met damage, and has had no other effect.
+    pub fn note_damage(&mut self) {
+        self.note_effect(&"damaged");
+    }
+
     pub(super) fn note_effect(&mut self, effect: &impl Serialize) {
         if self.store.is_replica() {
             self.effects.update(&encode(effect));

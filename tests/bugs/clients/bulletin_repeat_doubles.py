@@ -81,7 +81,8 @@ def test():
     full.start()
     need((probe() == probed) == CONTROL, "the sender's clock did not move as meant")
     collect(slow)
-    until(lambda: len(sender.get(f"/v1/messages?state=delivered&to={full.name}")["messages"]) == 100, 90, "no room")
+    need(len(full.take(100, 90)) == 100, "the backlog did not arrive")
+    until(lambda: len(sender.get(f"/v1/messages?state=collected&to={full.name}")["messages"]) == 100, 90, "no room")
     again = post()  # seconds after the last recipient collected it
     until(lambda: news(full), 30, "the left-out office did not get it")
     time.sleep(2)

@@ -33,8 +33,8 @@ def test():
     if status != 200:
         return None
     away.start()
-    until(lambda: len(away.inbox()) == 100, 90, "the backlog did not arrive")
-    until(lambda: len(sender.get("/v1/messages?state=delivered&to=" + away.name)["messages"]) == 100, 30, "no receipts")
+    need(len(away.take(100, 90)) == 100, "the backlog did not arrive")
+    until(lambda: len(sender.get("/v1/messages?state=collected&to=" + away.name)["messages"]) == 100, 90, "no receipts")
     print("repeat:", *post())  # the sending program's retry for `left_out`, as docs/api.md has it
     time.sleep(5)
     if got := away.get("/v1/inbox?channel=news")["messages"]:

@@ -6,9 +6,9 @@
 
 **Cause.** A snapshot came only from the leader, which refuses to pass on what it cannot read.
 
-**Fix.** After a failed snapshot, every second try goes to another member. **Still open:** no check reads the tables `history_index`, `expiries` and `runs`, so
-that leader keeps its bad page, and gives 500 for the old messages behind it, until it is started without its `data`.
+**Fix.** After a failed snapshot, every second try goes to another member. And a member's check of its history now begins with the tables `history_index`,
+`runs` and `expiries`, which nothing read, so it finds such a page and copies afresh.
 
-**Test.** `tests/bugs/members/bad_page_at_leader.py`. `bad_history_index_stays.py` is expected to fail.
+**Test.** `tests/bugs/members/bad_page_at_leader.py` and `bad_history_index_stays.py`.
 
 **Cost.** If the other member is away, a snapshot that failed by chance is tried again about two seconds later.

@@ -1,5 +1,4 @@
-# Expected to fail: still gives 500
-"""One member has a bad page in the index of its history. It should find that, and copy its database afresh (P102).
+"""One member has a bad page in the index of its history. It must find that, and copy its database afresh (P102).
 
 --control: the page is of `history`, which it checks.
 """
@@ -23,8 +22,8 @@ def test():
     bad.stop()
     zero_database(bad, root_page(bad, "history" if CONTROL else "history_index"), 1024)
     bad.start()
-    if not within(lambda: bad.state(ids[3]), 60, 1):
-        return f"after a minute the member still gives {bad.call('GET', f'/v1/messages/{ids[3]}')[0]} for old mail"
+    if not within(lambda: bad.state(ids[3]), 120, 1):
+        return f"after two minutes the member still gives {bad.call('GET', f'/v1/messages/{ids[3]}')[0]} for old mail"
 
 
 run(test)

@@ -82,6 +82,7 @@ async fn check_live_rows(reader: &SharedReader) -> store::Result<()> {
 
 /// `lost` has the blocks that no member had whole. A copy would not mend those.
 async fn check_history(reader: &SharedReader, transfers: &Transfers, lost: &mut BTreeSet<u64>) -> store::Result<()> {
+    take_step(reader, Reader::check_history_tables).await?;
     let mut from = 0;
     while let Some((next, damaged)) = take_step(reader, move |reader| reader.check_history_from(from)).await? {
         for span in damaged {

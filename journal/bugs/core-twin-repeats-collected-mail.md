@@ -12,8 +12,11 @@ cursors, and a living incarnation is always taken to be the latest.
 
 **Test.** `tests/bugs/core/twin_repeats_collected_mail.py`.
 
-**Cost.** One lost incarnation's cursors are kept for each sender.
+**Cost.** Up to two more incarnations' cursors are kept for each sender.
 
 **Tried on paper.** Ending the original's incarnation when it returns would fail, as `superseded`, all that it had accepted while it was cut off.
 
-**What is left.** A copy that was made of the running office knows that incarnation, and does not disown it.
+**A wrong guess.** That the disowned incarnation is enough. A copy that was made of the running office knows that incarnation, and disowns nothing
+(`tests/bugs/core/twin_of_running_office_repeats_mail.py`). So the cursors of the last incarnation before the sender's present one are kept too.
+
+**What is left.** Such a copy that restarts while it serves, and writes in over 64 queues, can still have the original's cursors forgotten.

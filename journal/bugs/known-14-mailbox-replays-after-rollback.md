@@ -18,5 +18,10 @@ its sender's next shift.
 **What is left.** A snapshot that was taken during the very run that it undoes looks like a crash, to the relays too. And relays forget when they
 restart. Both cases also need a mailbox that went back or lies.
 
+`tests/bugs/known/mailbox_replays_after_live_snapshot.py` and `live_snapshots_go_unnoticed.py` show the first, and are expected to fail.
+
+**A wrong guess.** That a start is always on disk before it serves. Explorer seed 2037 had one whose disk was stalled, so the next had the same number, and
+took itself for rolled back. A serving `Hello` now names its start only once that is stored.
+
 **Tried on paper.** A count of starts in the roster would be durable, but each office's start would then cost every node an update, every morning.
 Claiming an epoch at each start would also have voided tombstones.

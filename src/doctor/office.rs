@@ -108,7 +108,7 @@ fn advice_on(kind: &str) -> &'static str {
         "standing_down" | "twin_started" | "taking_over" => {
             "Run each office's folder on one machine only. If the other copy is not yours, have this key revoked."
         }
-        "store_replaced" | "outbox_lost" | "outbox_rolled_back" | "inbox_rolled_back" => {
+        "store_replaced" | "store_rolled_back" | "outbox_lost" | "outbox_rolled_back" | "inbox_rolled_back" => {
             "Expected after a restore or with a new disk. Send again what was accepted since the last backup."
         }
         "sender_replaced" => "Ask that office to send again what came after that message.",

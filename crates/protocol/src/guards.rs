@@ -61,6 +61,10 @@ impl Guards {
         (self.twins.start, self.floods.has_predecessor) = (Some(start), has_predecessor);
     }
 
+    pub fn on_start_stored(&mut self, now: Time, links: &mut Links) {
+        self.twins.on_start_stored(now, links);
+    }
+
     pub fn witnesses_of_missed_start(&self) -> usize {
         self.twins.saw_missed_start.len()
     }

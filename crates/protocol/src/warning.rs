@@ -54,6 +54,10 @@ pub enum Warning {
     #[error("this office's store is new, and takes the place of one that was lost, with any mail that only it held")]
     StoreReplaced,
     #[error(
+        "the relays have seen a start that this office's store lacks: it is an old copy, and has lost what came after"
+    )]
+    StoreRolledBack,
+    #[error(
         "this store has no record of {last}, the last message that {to} had from this office; any after it were lost"
     )]
     OutboxLost { to: OfficeName, last: MessageId },

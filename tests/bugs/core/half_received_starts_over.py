@@ -1,4 +1,3 @@
-# Expected to fail at times: sent again from its start
 """An office on a thin link has lately had mail, so it holds key that was sent ahead. Its line drops for 30 s while a
 large message is over half there. The message must go on from there (P45).
 

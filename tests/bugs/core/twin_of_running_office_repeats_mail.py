@@ -1,4 +1,3 @@
-# Expected to fail at times: collected mail is in the inbox again
 """A running office is copied, and then cut off. The copy takes over, sends on 70 channels, and is stopped when the
 office is back. Mail that the recipient collected must not come a second time.
 

@@ -16,7 +16,7 @@ from rig.verdict import CONTROL, run, until, within
 def test():
     net = Network(offices=2)
     a, b = net.offices
-    own_disk(a, 600 if CONTROL else 131)
+    own_disk(a, 400 if CONTROL else 131)
     a.stop()
     net.signal_relays(signal.SIGSTOP)
     a.start()

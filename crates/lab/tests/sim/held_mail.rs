@@ -215,7 +215,7 @@ fn relays_tell_a_recipient_of_its_rollback_so_that_it_opens_no_parcel_twice() {
     shift(&mut sim, RECIPIENT, minutes(1));
     act(&mut sim, both.map(|office| Action::Restore { office }));
     sim.run_for(minutes(2));
-    assert_eq!(rows_read(&sim), [row]);
+    assert_eq!((rows_read(&sim), count_of(&sim, "store_rolled_back") > 0), (vec![row], true));
 }
 
 #[test]

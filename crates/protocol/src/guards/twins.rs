@@ -34,6 +34,8 @@ pub(super) struct Twins {
     seed: u64,
     assignment: Option<Assignment>,
     pub start: Option<StartRank>,
+    /// Until then no relay may remember the start, or the next one would seem to have missed it.
+    is_start_stored: bool,
     /// The relays that have seen another start serve, which was no earlier.
     pub saw_missed_start: BTreeSet<Slot>,
     role: Role,
@@ -56,6 +58,7 @@ impl Twins {
             seed,
             assignment: None,
             start: None,
+            is_start_stored: false,
             saw_missed_start: BTreeSet::new(),
             role: Role::Asking(Inquiry::default()),
             has_yielded: false,
@@ -80,6 +83,14 @@ impl Twins {
     /// One that holds no conversation is nobody's rival. It may be of an incarnation that the other members have left behind.
     fn is_idle_member(&self) -> bool {
         self.serves() && self.assignment.is_some_and(|assignment| assignment.shards == 0)
+    }
+
+    pub fn on_start_stored(&mut self, now: Time, links: &mut Links) {
+        if !std::mem::replace(&mut self.is_start_stored, true) && self.serves() {
+            for link in self.relays.keys().copied().collect::<Vec<_>>() {
+                self.greet(now, links, link, false);
+            }
+        }
     }
 
     pub fn serves(&self) -> bool {
@@ -107,7 +118,8 @@ impl Twins {
     fn greet(&mut self, now: Time, links: &mut Links, link: LinkId, asks: bool) {
         let nonce = (asks && !self.is_idle_member()).then(|| self.nonce(now, links));
         let (incarnation, serves, assignment) = (self.incarnation, self.serves(), self.assignment);
-        links.send_upkeep(link, &Frame::Hello { incarnation, serves, nonce, assignment, start: self.start });
+        let start = self.start.filter(|_| !serves || self.is_start_stored);
+        links.send_upkeep(link, &Frame::Hello { incarnation, serves, nonce, assignment, start });
     }
 
     fn greet_all(&mut self, now: Time, links: &mut Links) {

@@ -166,6 +166,10 @@ impl LinkManager {
         self.guards.set_start(start, has_predecessor);
     }
 
+    pub fn on_start_stored(&mut self, now: Time) {
+        self.guards.on_start_stored(now, &mut self.links);
+    }
+
     pub fn set_assignment(&mut self, now: Time, incarnation: Incarnation, assignment: Assignment) {
         self.guards.set_assignment(now, &mut self.links, incarnation, assignment);
     }

@@ -70,6 +70,9 @@ impl Office {
     pub fn on_durable(&mut self, now: Time, commands: u64) {
         self.now = now;
         self.tasks.on_durable(commands);
+        if commands > 0 {
+            self.links.on_start_stored(now);
+        }
         if self.inbound.on_durable(commands) {
             self.agenda.on_inbox_room();
         }

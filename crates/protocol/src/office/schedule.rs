@@ -1,9 +1,9 @@
 //! One turn of an office: steps the conversations that are due, hands out memory, and fills the uplink.
 
 use super::Office;
-use crate::Time;
 use crate::conversation::Keys;
 use crate::store::ParcelWord;
+use crate::{Time, Warning};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::STRIPE_LEN;
 
@@ -16,7 +16,11 @@ impl Office {
         self.apply_link_changes();
         let signer = self.owned.keeper_since().map(|_| &self.identity);
         let (was_current, knew_epoch) = (self.lineage.is_current, self.lineage.highest_epoch.is_some());
+        let was_unaware = self.links.has_missed_a_start() && self.claims.store(&self.identity).is_some();
         self.claims.advance(now, signer, &mut self.links, &mut self.lineage, &mut self.events);
+        if was_unaware && self.claims.store(&self.identity).is_none() {
+            self.links.warn(Warning::StoreRolledBack);
+        }
         if !was_current {
             self.lineage.store = self.claims.store(&self.identity);
             if self.lineage.is_current || !knew_epoch && self.lineage.highest_epoch.is_some() {

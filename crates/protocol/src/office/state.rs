@@ -58,6 +58,7 @@ impl Office {
     ) -> Result<Self, StartError> {
         let office = Self::empty(identity, roster, config, living, seed, stored, now)?;
         let mut office = Self { member: Some(member), owned: OwnedShards::default(), ..office };
+        office.links.on_start_stored(now);
         office.announce_assignment();
         Ok(office)
     }

@@ -10,7 +10,7 @@ use crate::conversation::peer_links::Basis;
 use crate::conversation::routes::Routes;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Load, Loaded, Reason};
-use crate::wire::Manifest;
+use crate::wire::{Manifest, TransferId};
 use crate::{QueueId, Stream, Time, Warning};
 use splitmesh_sharing::{Error, Key, Priority, Shares};
 
@@ -115,6 +115,7 @@ impl Sender {
                 && self.may_go(cx, queue.id.stream, || queue.is_next_damaged())
                 && !(awaits_notes && queue.id.stream.is_of_parcels() && queue.id.stream != Stream::of_notes())
                 && !self.leaves_to_mailbox(cx, queue)
+                && !self.saves_disk_for_parcel(cx, queue)
                 && !self.awaits_late_receipt(cx, path, queue)
                 && !self.outbox.earlier(*at).any(Queue::has_unsent)
                 && (is_known || is_all_new() && (!path.is_stranger || cx.room.may_speculate))
@@ -248,6 +249,9 @@ impl Sender {
             Some(_) => (plan.checked, None, Vec::new()),
         };
         let manifest = Manifest { incarnation: queue.id.incarnation, sharing, seqs, train: plan.train, spends };
+        let begun = self.stock.as_mut().and_then(|stock| stock.take_dropped(&manifest));
+        let begun = begun.filter(|begun| self.recipient.resumable(TransferId::of(&begun.encode())).is_some());
+        let manifest = begun.unwrap_or(manifest);
         let turn = turn_for(cx, bytes, self.downlink.kbit_s());
         let mut transfer = Transfer::start(cx, queue.id, (manifest, checked), (messages, stock), turn);
         if let Some(ack) = self.recipient.resumable(transfer.id) {

@@ -9,6 +9,9 @@ use crate::{QueueId, Stream, Time};
 use bytes::Bytes;
 use splitmesh_sharing::{Error, Priority};
 
+/// Two keys and a parcel, against the size of their message.
+const DISK_FOR_BOTH_ROUTES: u64 = 8;
+
 impl Sender {
     pub fn may_deposit_early(&self, cx: &Context) -> bool {
         Depositor::may_begin_early(cx, &self.outbox)
@@ -85,6 +88,15 @@ impl Sender {
             && queue.id.stream.priority() != Priority::Urgent
             && self.outbox.can_open_held()
             && self.depositor.as_ref().is_none_or(|depositor| depositor.leaves_held_mail(cx.now))
+    }
+
+    /// A key stays until its message settles. On a short disk it could take the room that the message's parcel needs,
+    /// so it is made only for a recipient that has just answered.
+    pub(super) fn saves_disk_for_parcel(&self, cx: &Context, queue: &Queue) -> bool {
+        cx.room.inbox <= queue.longest_body() as u64 * DISK_FOR_BOTH_ROUTES
+            && cx.now >= self.recipient.acked_at() + cx.tuning.heartbeat
+            && queue.next_needs_key()
+            && cx.links.roster().mailbox(cx.peer).is_some()
     }
 
     pub fn abandon_deposit(&mut self) {

@@ -218,6 +218,11 @@ impl Queue {
         self.next() >= Some(self.left_below())
     }
 
+    /// Unlike the last, this holds also if it has been sealed.
+    pub fn next_needs_key(&self) -> bool {
+        self.next().is_some_and(|next| next >= self.rows.keyed_below || self.rows.unkeyed.contains(next))
+    }
+
     pub fn is_next_damaged(&self) -> bool {
         self.next().is_some_and(|next| self.damaged.contains(next))
     }

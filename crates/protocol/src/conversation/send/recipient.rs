@@ -55,6 +55,10 @@ impl Recipient {
         self.parcels.iter_mut().for_each(|parcels| parcels.back_at = None);
     }
 
+    pub fn acked_at(&self) -> Time {
+        self.acked_at
+    }
+
     pub fn back_at(&self) -> Option<Time> {
         self.parcels.as_ref()?.back_at
     }

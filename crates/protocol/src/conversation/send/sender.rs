@@ -214,6 +214,7 @@ impl Sender {
     pub(super) fn drop_transfers(&mut self, goes: impl Fn(&Transfer) -> bool) {
         for transfer in self.transfers.extract_if(.., |transfer| goes(transfer)) {
             self.keyings.on_transfer_dropped();
+            self.stock.iter_mut().for_each(|stock| stock.note_dropped(&transfer.manifest));
             self.outbox
                 .get_mut(transfer.queue)
                 .into_iter()

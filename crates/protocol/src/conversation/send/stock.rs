@@ -9,7 +9,7 @@ use crate::conversation::context::Context;
 use crate::conversation::peer_links::{Basis, PeerLinks};
 use crate::conversation::routes::Routes;
 use crate::job::{Stock, Work};
-use crate::wire::{Bits, Serial, Spend, StockAck, StockFrame, StockHeader};
+use crate::wire::{Bits, Control, Manifest, Serial, Spend, StockAck, StockFrame, StockHeader};
 use splitmesh_flow::{Checked, Lane, Slot, StockPermit};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Envelope, TagKey, Train, payload_len};
@@ -66,6 +66,8 @@ pub(super) struct OwnStock {
     sent: Sent,
     /// The further bytes that the recipient last said it would hold.
     their_room: usize,
+    /// Transfers that spent some, and were dropped. The recipient may hold part of one, under a name that covers its stock.
+    dropped: VecDeque<Manifest>,
 }
 
 impl OwnStock {
@@ -80,6 +82,19 @@ impl OwnStock {
 
     fn rows(&self) -> usize {
         self.permit.as_ref().map_or(0, |permit| permit.lanes().len())
+    }
+
+    pub fn note_dropped(&mut self, manifest: &Manifest) {
+        if manifest.spends.is_some() {
+            self.dropped.truncate(Control::MAX_TRANSFERS - 1);
+            self.dropped.push_front(manifest.clone());
+        }
+    }
+
+    /// The manifest under which the same shares left before, if that spent stock.
+    pub fn take_dropped(&mut self, plain: &Manifest) -> Option<Manifest> {
+        let at = self.dropped.iter().position(|it| Manifest { spends: None, ..it.clone() } == *plain)?;
+        self.dropped.remove(at)
     }
 
     pub fn discard(&mut self) {

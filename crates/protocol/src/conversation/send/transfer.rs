@@ -95,10 +95,11 @@ impl Transfer {
         turn: Time,
     ) -> Self {
         let (encoded_manifest, ledger) = (manifest.encode(), checked.ledger());
+        let stocked_rows = manifest.spends.as_ref().map_or(0, |spend| spend.rows.count() as u16);
         let waves = (0..manifest.train.stripes())
             .map(|stripe| {
                 let is_whole = manifest.stocked(0, stripe as u16) == manifest.train.columns(stripe).len();
-                Wave::new(ledger.n(), ledger.first_wave(), if is_whole { stock.len() as u16 } else { 0 })
+                Wave::new(ledger.n(), ledger.first_wave(), if is_whole { stocked_rows } else { 0 })
             })
             .collect();
         let (positions, was_keyed_before) =

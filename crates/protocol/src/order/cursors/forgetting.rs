@@ -89,12 +89,14 @@ impl Cursors {
     }
 
     /// No earlier incarnation than `newest` has mail to deliver, and its own below `below_seq` has settled. The sender's
-    /// store cannot say that of one that it has `disowned`, which may be a twin that returns.
+    /// store cannot say that of a twin that returns. That is one that it has `disowned`, or the last before its own.
     fn forget_settled(&mut self, cx: &mut Context, newest: Incarnation, below_seq: u64, disowned: Option<Incarnation>) {
         // Later incarnations can prove that they follow only one whose mail they know to have arrived.
         let Some(Latest { era, .. }) = self.last_received().filter(|last| last.incarnation == newest) else { return };
         let seq = self.watermark().seq_in(newest).unwrap_or(0).max(below_seq);
-        let is_kept = |key: &QueueKey| key.1 != newest && Some(key.1) == disowned;
+        let others = self.each().filter(|(key, queue)| key.1 != newest && queue.cursor.rank > 0);
+        let last_other = others.max_by_key(|(_, queue)| queue.cursor.rank).map(|(key, _)| key.1);
+        let is_kept = |key: &QueueKey| key.1 != newest && [disowned, last_other].contains(&Some(key.1));
         let is_settled = |key: &QueueKey, queue: &Queue| {
             !is_kept(key) && (key.1 != newest || queue.passed_below_seq().is_some_and(|end| end <= seq))
         };

@@ -1,0 +1,16 @@
+# A large file needs twice its size at its recipient
+
+**Found by.** An independent tester (a model), on real processes.
+
+**How it showed.** A file of 90 MiB stopped at about 70, with 140 MiB of room. Its sender's later mail waited behind it, as `recipient_full`.
+
+**Cause.** A sender may leave no more uncollected than is still free, and a file is collected only once it is whole.
+
+**Test.** `tests/bugs/api/file_that_fits_never_arrives.py` is expected to fail.
+
+**Why it is open.** That rule keeps one sender from shutting out the others. Letting only pieces pass it fails, since the sender's next plain message
+then finds the inbox full, which stops the pieces too, and a stolen office can call all its mail pieces. A larger share for every sender moves the
+limit, and leaves less for the others. A real fix has `recv` move pieces out of the inbox as they come, or the recipient set a whole file's room aside
+at its first piece. Neither was tried.
+
+**What to do.** Free that much, or cancel the file.

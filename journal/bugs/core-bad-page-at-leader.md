@@ -12,3 +12,5 @@
 **Test.** `tests/bugs/members/bad_page_at_leader.py` and `bad_history_index_stays.py`.
 
 **Cost.** If the other member is away, a snapshot that failed by chance is tried again about two seconds later.
+At a hub `history_index` has about a row a message, and its check is one step, during which the database's log cannot be emptied. That was not measured.
+No check reads the index `keys_by_prefix_again`.

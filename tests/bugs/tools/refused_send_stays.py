@@ -10,7 +10,8 @@ from rig.verdict import CONTROL, run, until
 
 
 def test():
-    a, b = Network(2, 48).offices
+    # With relays, each of these many starts would have its first send wait for links.
+    a, b = Network(2, 0).offices
     b.stop()
     a.stop()
     old = snapshot(a)
@@ -29,10 +30,8 @@ def test():
         a.start()
         if len(a.get("/v1/messages")["messages"]) > answers.count(202):
             repeated = a.try_send(b, body)
-            b.start()
-            got = [body for _, body in b.take(len(answers), 8)]
             fates = [(it["state"], it["reason"]) for it in a.get("/v1/messages")["messages"]]
-            return f"the sends got {answers}; after a restart (repeated: {repeated}), the recipient got {got}: {fates}"
+            return f"the sends got {answers}; after a restart (repeated: {repeated}), it has {fates}"
         a.stop()
 
 

@@ -286,7 +286,7 @@ The promises spoke only of a message that is shown again, and now cover its firs
 
 ## After 0.4.0
 
-A second reader (a model, which wrote none of them) read these.
+A second reader (a model) read these. It wrote none of them, but for the tightenings and where a row says so.
 
 ### Those of 0.4 that had no reader
 
@@ -301,7 +301,7 @@ A second reader (a model, which wrote none of them) read these.
 | One rolled-back sender excuses all `arriving-*` files of an office | **Wide**, as was said. A file does not show whose it is. | `share_log_outlives_mailbox_delivery` has no such excuse, and found a bug that it could hide. |
 | With `--tight`, any `lost_by_recipient` after a rollback | **Wide**: such a run cannot see a sender that has its copy and fails to resend. Runs without `--tight` can. | |
 | With `--tight`, offices on shifts get longer to drain | Sound. Each extension needs 4 MiB more to have settled, so mail that stops still fails. | |
-| With `--jammers`, any `junk_flood` | **Wide.** That warning is meant for a flood that no set of jammers accounts for. | `restart_warns_of_flood` shows a false one with no jammer at all. |
+| With `--jammers`, any `junk_flood` | **Wide.** That warning is meant for a flood that no set of jammers accounts for. | `restart_warns_of_flood` found a false one with no jammer at all, which is fixed. |
 | The placement simulator takes no disk while a loss is unnoticed | **Weaker, since the product is.** | Its excuse for shrinking is gone. `k2_unread_damage_is_counted` shows the rest. |
 | The group's simulator judges each incarnation alone where most disks were damaged | Sound. No majority then remembers the earlier one. | |
 | Long waits with members were put down to small machines | Not shown, since the binary changed too. No bound was raised. | |
@@ -335,3 +335,8 @@ The other excuses of the outside check were read again, and are what [its page](
 | `succeeded_members_cannot_start` waits 60 s for the inbox, where it waited 25 | Stricter on the whole. It no longer passes on a refusal, and also demands a backup and a 403. |
 | `bad_history_page_stops_page` asks that `doctor` reports the page and that a restart cures it | **Weaker than its tester's**, which asked for no failed list. Lists still fail until that restart. |
 | The simulator's checker allows a mark once both offices have had another store and the sender has restarted | **Wider than the fix**, which marks only mail from before the sender's present epoch. It can hide a needless mark, and never a missing one. |
+| Two scripts of bulletins collect the backlog that holds one office out | Needed, since delivered mail now keeps its channel. One had failed in its set-up, and the other **could no longer fail**. Both show their bugs on 0.4. Their changer's own reading. |
+| `refused_send_stays` runs without relays | Each of its fifty starts waited for links, past the ten minutes. It shows its bug on the program from before the fix. Its changer's own reading. |
+| The explorer lets cancelled sealed mail for a revoked office stay `overdue` | **Wider**, and sound: it must say why, and a test of its own holds that it ends at its deadline. |
+| `k3_old_founder_serves_alone` demands a refusal at two starts, and that the advice works | Stricter. `k3_old_founder_serves_offline` shows what is left. |
+| `full_members_wedge` waits 60 s for each arrival, where its tester's waited so long for all | Looser on time alone. Mail that stops still fails it. |

@@ -340,3 +340,4 @@ The other excuses of the outside check were read again, and are what [its page](
 | The explorer lets cancelled sealed mail for a revoked office stay `overdue` | **Wider**, and sound: it must say why, and a test of its own holds that it ends at its deadline. |
 | `k3_old_founder_serves_alone` demands a refusal at two starts, and that the advice works | Stricter. `k3_old_founder_serves_offline` shows what is left. |
 | `full_members_wedge` waits 60 s for each arrival, where its tester's waited so long for all | Looser on time alone. Mail that stops still fails it. |
+| `thiefs_office_unmarked` follows the advice of a refused reissue | It had failed in its set-up, since an unchecked reissue now drops nothing. It shows its bug on 0.4. Its changer's own reading. |

@@ -28,10 +28,10 @@ def test():
     until(lambda: inbox("Goma"), 30, "not delivered", step=0.2)
     net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
     net.cli("roster", "update", "--dir", "new-delegate", "change.roster")
-    net.cli(
-        "delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster", "--out", "reissued.roster", show=True
-    )
-    net.cli("roster", "update", "--dir", "HQ", "reissued.roster", show=True)
+    reissue = "delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster"
+    net.cli(*reissue, "--out", "reissued.roster", show=True)
+    if net.cli("roster", "update", "--dir", "HQ", "reissued.roster", must=False, show=True).returncode:
+        net.cli(*reissue, "--office", "HQ", show=True)
     until(lambda: not net.office_in("Goma", "Finance"), 20, "Goma did not hear", step=0.2)
     time.sleep(2)
     entry = inbox("Goma")[0]

@@ -3,6 +3,9 @@
 One page for each design decision: the problem, every option that was tried with its numbers, and what failed. Pages are not rewritten when the
 design moves on, so the last column says which later page replaces one. [The docs](../README.md#documentation) describe today's product.
 
+[`bugs/`](bugs) has one page for each bug: who found it, how it showed, its cause, its fix and its test. A page is named for the part that its tester took, and `known` and
+`weak` pages are for faults that the documents admitted.
+
 ## Sharing and planning
 
 | page | subject | superseded |
@@ -88,5 +91,6 @@ design moves on, so the last column says which later page replaces one. [The doc
 | [wide-failures](wide-failures.md), [real-stores](real-stores.md) | What the failing wide seeds were; the node's own store in the simulator | |
 | [outside-check](outside-check.md), [changed-checks](changed-checks.md), [fuzzing](fuzzing.md) | The check from outside; every check that was changed; fuzzing | |
 | [lab](lab.md), [shaper](shaper.md), [many-machines](many-machines.md), [beside-nats](beside-nats.md) | Measuring on one machine and on many, and beside a peer | |
+| [figures-0.5](figures-0.5.md) | What the fixes of 0.5 cost | |
 | [figures-0.4](figures-0.4.md) | Version 0.4 against 0.3 and `baseline` | the roll call, the hub and three members, by their own pages |
 | [baseline](baseline.md), [figures-0.2](figures-0.2.md), [figures-0.3](figures-0.3.md) | Earlier versions' figures | by [figures-0.4](figures-0.4.md) |

@@ -14,3 +14,5 @@ avoids it.
 
 **Tried, and wrong guesses.** A revocation could go without the mark, but it would then undo a succession that it had not seen, as in
 [this](admin-9-reissue-undoes-a-succession.md).
+
+**What is left.** In one run of ten the office of 0.4 stopped sending by itself, so the script is marked as failing at times.

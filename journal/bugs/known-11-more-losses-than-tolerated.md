@@ -17,3 +17,6 @@ now takes `--lose-mail`.
 `tests/bugs/known/two_disks_of_three.py` is expected to fail.
 
 **Cost.** Going down to one member takes one more read of all its mail.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Put each body at every
+member, and refuse sends while one is down. Only the loss of every disk has no fix.

@@ -12,3 +12,6 @@ leave meanwhile, since two living incarnations would break the order, and its nu
 
 **What to do.** Run members. To send a twin's mail, stop the other copy until its outbox is empty, which the
 [two](core-twin-repeats-collected-mail.md) [fixes](core-twin-ends-mailbox-mail.md) for twins make safe.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Withhold `accepted` until a
+second disk, a mailbox or the recipient has the mail.

@@ -18,3 +18,6 @@ mail if the recipient's store is not the one that it remembers.
 delivered and both disks then went back, and in the other both offices were simply off. Every disk, and all that relays hold of the message, is the
 same in both. An office that holds the message back in the first loses it in the second. And if both snapshots were taken during the very runs that
 they undo, the first history is the same as two crashes, so nothing can mark it either.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Mark all older mail after an
+unclean start. To stop the repeat too, keep a count of deliveries at a quorum of relays.

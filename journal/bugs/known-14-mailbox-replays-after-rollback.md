@@ -25,3 +25,6 @@ took itself for rolled back. A serving `Hello` now names its start only once tha
 
 **Tried on paper.** A count of starts in the roster would be durable, but each office's start would then cost every node an update, every morning.
 Claiming an epoch at each start would also have voided tombstones.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. After an unclean start, mark
+every parcel that was sealed before it, and have relays keep starts on disk.

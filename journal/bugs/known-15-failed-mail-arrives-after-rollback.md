@@ -13,3 +13,6 @@ cancelled. Failing all of it would make a backup of the outbox useless. Having e
 left `overdue` for as long as that office is away.
 
 **What to do.** After a restore, cancel such mail again before the office has its link.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Let a cancel read `overdue`
+until the recipient or a quorum of relays holds it.

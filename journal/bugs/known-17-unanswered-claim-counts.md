@@ -14,3 +14,6 @@ Having the worker confirm its claim only moves the doubt to that confirmation's 
 **Test.** `tests/bugs/known/unanswered_claim_counts.py` is expected to fail.
 
 **Cost.** None.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Give claims an idempotency
+key, so that a retry gets the same lease. There is no exact count if the worker dies too.

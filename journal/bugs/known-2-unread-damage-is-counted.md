@@ -19,3 +19,5 @@ going down to one member, [waits for a fresh read](known-11-more-losses-than-tol
 
 **Tried or weighed.** A scrub that never rests would pass the script, whose store is 6 MB, and would change nothing for a hub. A third copy
 at three members would pass it too, at half again the disk and traffic of all mail, and would fail the same script with two damaged blocks.
+
+An independent reader (a model) tried to refute this, and could not.

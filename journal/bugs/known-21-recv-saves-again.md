@@ -17,3 +17,6 @@ away.
 
 **Tried and set aside.** Taking a listed draft that is gone for a saved file would cover moved files too. But a script that empties the
 folder after a failed run would then lose mail, which is worse than a repeat.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Record the intent before each
+handover, and ask the user about a doubtful one. It cannot be done once with nobody asked.

@@ -10,3 +10,6 @@ that the product cannot assume. `key lock` takes each of those, and `init office
 
 **Not tried.** Making `init office` refuse until the operator has chosen. It would break every documented set-up, and protect no machine
 whose operator then chose the same. Nobody else has tried to refute this yet.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Refuse to run with an
+unlocked key, at the cost of unattended restarts.

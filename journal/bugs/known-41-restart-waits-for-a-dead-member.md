@@ -19,3 +19,6 @@ have elected another leader, so it would rest mail on clocks where nothing else 
 **Test.** `tests/bugs/known/restart_waits_for_dead_member.py` is expected to fail.
 
 **Cost.** None.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. At a clean stop, a member
+could give a running one its final log, its vote and a token for one use. A crash has no fix.

@@ -13,3 +13,6 @@ common case with no restart. The other half of this bug, a snapshot that left no
 in most cases.
 
 **What to do.** Send it again.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Refuse sends until the epoch
+is held.

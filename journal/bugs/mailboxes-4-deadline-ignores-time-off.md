@@ -12,3 +12,6 @@ it shows exactly what a right clock shows after a week's stop. Believing it woul
 expires nothing. So the deadline is late in this case, and never early.
 
 **What to do.** Cancel such mail before the office has its link.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Refuse a send with a deadline
+until the network's time is known. Within one boot, the boot's id and clock give the true age.

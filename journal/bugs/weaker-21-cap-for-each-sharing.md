@@ -12,3 +12,6 @@ approached: shares of different sharings cannot be joined. The same holds for ea
 
 **Tried, and wrong guesses.** A key that is derived from the message's id would make the sharings one, but would rest secrecy on a cipher, and the
 second ledger would then add to the first.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Store the key and the ledger
+in the commit that accepts, and refuse when there is no plan.

@@ -8,3 +8,6 @@
 
 **Fix.** None is possible. With a new key and address, the spy's enrolment is byte for byte what a new machine would send, and a spy can hand its
 shares to a fellow anyway. Within one operator the move gains nothing beyond a further slot of the 26, and the operator must sign for each.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Bind each slot of a ledger to
+its relay's key. One machine in two slots at once has no fix.

@@ -9,3 +9,6 @@
 **Fix.** None is possible. A relay can die after any check and before the share reaches it, so no sender can know that its plan is whole as it sends.
 Neither secrecy nor the bytes depend on it: a dead relay sees nothing, and each share is tagged. The message is repaired or waits, and fails only with
 a report.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Key only over lanes that have
+answered since the message was accepted. A death after that has no fix.

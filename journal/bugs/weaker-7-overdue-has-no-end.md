@@ -11,3 +11,6 @@ time, `failed` would be wrong in the first case and `delivered` in the second. `
 away the true answer if the office returns.
 
 **What to do.** Revoke an office that is gone for good. Its mail then fails with `maybe_delivered`.
+
+**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Keep a verdict that is
+written once at a quorum of relays, where the first of "stored" and "abort" wins. It would cost much.

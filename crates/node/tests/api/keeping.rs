@@ -14,6 +14,8 @@ fn flip_a_bit(office: &Office, place: usize) {
     fs::write(path, bytes).unwrap();
 }
 use serde_json::json;
+use splitmesh_roster::founding::Founded;
+use splitmesh_roster::{OfficeEntry, OfficeId};
 
 #[test]
 fn a_bit_flipped_in_the_50th_of_100_fails_it_by_name_and_the_rest_arrive() {
@@ -88,6 +90,10 @@ fn a_letter_whose_record_was_lost_in_a_crash_is_known_to_be_sent_before_its_keys
     };
     assert_eq!(state(&office), "waiting");
 
+    let (Founded { roster, delegate, .. }, recipient) = (&network.founded, OfficeId(1));
+    let renamed = OfficeEntry { name: "Goma".into(), ..roster.office(recipient).unwrap().clone() };
+    let updates = roster.sign_offices(delegate, [(recipient, renamed)].into()).unwrap();
+    office.post("/v1/roster", &[], &splitmesh_roster::file::encode_updates(&updates)).json(200);
     office.with_store(&network, |store| {
         let mut commit = store.begin().unwrap();
         let before_the_accept = json!({"at_ms": 1u64 << 42, "messages": [], "total": 1}).to_string().into();
@@ -95,4 +101,5 @@ fn a_letter_whose_record_was_lost_in_a_crash_is_known_to_be_sent_before_its_keys
         commit.finish().unwrap();
     });
     eventually("the letter is known to be accepted", || state(&office) == "waiting");
+    assert_eq!(office.get("/v1/offices").json(200)["offices"][1]["name"], "Goma");
 }

@@ -47,6 +47,8 @@ struct MessageFacts {
     damaged_in_inbox: bool,
     keyed_at: Option<Nanos>,
     sealed: bool,
+    /// It was sealed, and its recipient then went back to a disk that did not know itself to be old.
+    sealed_before_copy_back: bool,
     /// The earliest start of its recipient that its sender had last met when it keyed it. Zero for none.
     keyed_for_start: Option<u32>,
     left_for_unknown_store: bool,
@@ -89,8 +91,8 @@ struct OfficeFacts {
     /// The last start under a former key.
     rekeyed_after: Option<u32>,
     has_had_mailbox: bool,
-    /// It has gone back to a disk that did not know itself to be old.
-    copied_back: bool,
+    /// The last start that took an epoch, if one has since its disk last went back.
+    renewed_at: Option<u32>,
 }
 
 /// A reader held a message's bytes.

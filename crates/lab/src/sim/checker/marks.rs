@@ -59,11 +59,11 @@ impl Checker {
         recipient.stolen || contacts.ever.range(first..).any(may_forget)
     }
 
-    /// Both offices have had another store, and its sender has restarted since it was accepted.
+    /// Both offices have had another store, and it was accepted by a start before the one that took the sender's epoch.
     fn may_have_left_unrecorded(&self, id: MessageId) -> bool {
         let (sender, recipient) = (self.sender(id), self.recipient(id));
         sender.went_back_after.is_some()
-            && self.incarnations[&id.incarnation].number < sender.starts
+            && self.incarnations[&id.incarnation].number < sender.renewed_at.unwrap_or(sender.starts)
             && recipient.went_back_after.or(recipient.rekeyed_after).is_some()
     }
 

@@ -21,9 +21,9 @@ impl Checker {
         self.offices[office].has_had_mailbox = true;
     }
 
-    /// Its recipient's folder has been copied back by hand, which leaves no new epoch to void a sealed copy.
+    /// A folder that is copied back by hand may go unnoticed, and then takes no new epoch to void a sealed copy.
     pub(super) fn may_be_replayed(&self, id: MessageId) -> bool {
-        self.messages[&id].sealed && self.recipient(id).copied_back
+        self.messages[&id].sealed_before_copy_back
     }
 
     /// It left for a recipient with a mailbox before its sender had met that one's present store.

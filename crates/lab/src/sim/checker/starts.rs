@@ -38,8 +38,10 @@ pub fn report_of_start(office: OfficeId, disk: &Disk, stored: &Stored, incarnati
 impl Checker {
     pub fn rolled_back(&mut self, office: usize, to: &Disk) {
         self.offices[office].went_back_after = Some(self.offices[office].starts);
-        self.offices[office].copied_back |= !matches!(to.tables.header.epoch_state, EpochState::New | EpochState::Old);
+        self.offices[office].renewed_at = None;
+        let is_copy = !matches!(to.tables.header.epoch_state, EpochState::New | EpochState::Old);
         for (id, facts) in &mut self.messages {
+            facts.sealed_before_copy_back |= id.to.0 as usize == office && is_copy && facts.sealed;
             facts.recipient_went_back |= id.to.0 as usize == office && facts.delivered.is_some();
             if id.from.0 as usize == office {
                 let was = to.progress(*id);
@@ -58,6 +60,11 @@ impl Checker {
 
     pub fn took_era(&mut self, incarnation: Incarnation, era: Era) {
         self.incarnations.entry(incarnation).and_modify(|facts| facts.era = era);
+    }
+
+    pub fn holds_new_epoch(&mut self, office: OfficeId) {
+        let facts = &mut self.offices[office.0 as usize];
+        facts.renewed_at = Some(facts.starts);
     }
 
     fn started(&mut self, office: OfficeId, sent: &BTreeMap<MessageId, Progress>, incarnation: Incarnation) {

@@ -15,6 +15,7 @@ use splitmesh_node::api::{
 };
 use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::OfficeSettings;
+use splitmesh_roster::OfficeId;
 use std::io::{BufRead, BufReader, Read};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -66,6 +67,15 @@ pub struct Draft<'a> {
     pub deadline: Option<Duration>,
 }
 
+/// Ties a message to what has been sent before it.
+#[derive(Clone, Copy, Default)]
+pub struct Guard<'a> {
+    /// It is refused if anything has been accepted under this key.
+    pub rival: Option<&'a str>,
+    /// It goes to this office, whichever has the draft's name by now.
+    pub recipient_id: Option<OfficeId>,
+}
+
 /// Where a list of the inbox starts, and which channel it keeps to.
 #[derive(Clone, Copy, Default)]
 pub struct InboxPlace<'a> {
@@ -114,17 +124,16 @@ impl Client {
 
     /// Hands a message over, and returns the answer once it is durable.
     pub fn send(&self, draft: &Draft) -> Result<Receipt> {
-        self.send_unless(draft, None)
+        self.send_guarded(draft, Guard::default())
     }
 
-    /// The same, but refused if anything has been accepted under the key `rival`.
-    pub fn send_unless(&self, draft: &Draft, rival: Option<&str>) -> Result<Receipt> {
-        self.hand_over("messages", ("to", Some(draft.to)), draft, rival)
+    pub fn send_guarded(&self, draft: &Draft, guard: Guard) -> Result<Receipt> {
+        self.hand_over("messages", ("to", Some(draft.to)), draft, guard)
     }
 
     /// The same, to all offices or to those of a site, in place of `draft.to`.
     pub fn send_bulletin(&self, draft: &Draft, site: Option<&str>) -> Result<BulletinReceipt> {
-        self.hand_over("bulletins", ("site", site), draft, None)
+        self.hand_over("bulletins", ("site", site), draft, Guard::default())
     }
 
     fn hand_over<T: DeserializeOwned>(
@@ -132,7 +141,7 @@ impl Client {
         path: &str,
         recipient: (&str, Option<&str>),
         draft: &Draft,
-        rival: Option<&str>,
+        Guard { rival, recipient_id }: Guard,
     ) -> Result<T> {
         let deadline = draft.deadline.map(|deadline| deadline.as_secs().to_string());
         let priority = draft.priority.map(priority_name);
@@ -146,8 +155,11 @@ impl Client {
             ("deadline_s", deadline.as_deref()),
         ];
         let mut request = self.authorised(self.agent.post(self.url_of(path))).query_pairs(given(query));
-        for (name, key) in given([("Idempotency-Key", draft.key), ("Rival-Key", rival)]) {
-            request = request.header(name, as_header(key));
+        let id = recipient_id.map(|id| id.0.to_string());
+        let headers = [("Idempotency-Key", draft.key), ("Rival-Key", rival), ("Recipient-Id", id.as_deref())];
+        for (name, value) in given(headers) {
+            // As bytes, since text must be ASCII.
+            request = request.header(name, value.as_bytes());
         }
         self.parse(self.answer(request.send(draft.body))?)
     }
@@ -360,11 +372,6 @@ pub fn priority_name(priority: Priority) -> String {
 
 fn given<'a>(query: impl IntoIterator<Item = (&'a str, Option<&'a str>)>) -> Vec<(&'a str, &'a str)> {
     query.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
-}
-
-/// A header holds only ASCII.
-fn as_header(text: &str) -> String {
-    text.chars().map(|c| if c.is_ascii() { c.to_string() } else { c.escape_unicode().to_string() }).collect()
 }
 
 fn path_of(collection: &str, id: &str) -> Result<String> {

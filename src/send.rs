@@ -4,7 +4,7 @@ mod bulletin;
 mod input;
 mod pieces;
 
-use crate::client::{self, Client, Draft, OfficeDir};
+use crate::client::{self, Client, Draft, Guard, OfficeDir};
 use crate::output::{self, say};
 use crate::{describe, exit};
 use anyhow::{Result, bail, ensure};
@@ -116,7 +116,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Input::Message(body) => {
             let progress = output::spinner(format!("handing {} to the office", HumanBytes(body.len() as u64)));
             let as_large_file = draft.key.map(pieces::first_key);
-            let receipt = client.send_unless(&Draft { body: &body, ..draft }, as_large_file.as_deref())?;
+            let guard = Guard { rival: as_large_file.as_deref(), recipient_id: None };
+            let receipt = client.send_guarded(&Draft { body: &body, ..draft }, guard)?;
             drop(progress);
             report(&client, &receipt, &args, || output::spinner("accepted"))
         }

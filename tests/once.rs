@@ -4,7 +4,7 @@ mod common;
 
 use common::{Network, Office, Process, eventually, run, seeded_bytes};
 use std::fs;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read, Write};
 use std::path::Path;
 use std::process::Stdio;
 
@@ -135,4 +135,18 @@ fn a_large_files_type_arrives_or_is_refused() {
     run(&mut sender.command(&["send", "--to", &recipient.name, "--content-type", &long]), &large).fails_with("shorter");
     let id = sender.send(recipient, &large, &["--content-type", &fitting]);
     assert_eq!(sender.get(&format!("/v1/messages/{id}"))["content_type"], *fitting);
+}
+
+#[test]
+fn a_key_outside_ascii_is_the_same_key_over_http() {
+    let network = Network::up(2, 12);
+    let (sender, recipient) = network.pair();
+    let id = sender.send(recipient, b"words", &["--key", "relevé"]);
+    let path = format!("/v1/messages?to={}", recipient.name);
+    let address = sender.api.trim_start_matches("http://");
+    let mut link = std::net::TcpStream::connect(address).unwrap();
+    let headers = format!("Host: {address}\r\nAuthorization: Bearer {}\r\nIdempotency-Key: relevé", sender.token);
+    write!(link, "POST {path} HTTP/1.0\r\n{headers}\r\nContent-Length: 5\r\n\r\nwords").unwrap();
+    let answer = BufReader::new(link).split(b'}').next().unwrap().unwrap();
+    assert!(String::from_utf8_lossy(&answer).contains(&id), "{}", String::from_utf8_lossy(&answer));
 }

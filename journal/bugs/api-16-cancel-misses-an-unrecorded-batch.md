@@ -2,15 +2,15 @@
 
 **Found by.** An independent tester (a model), by reading.
 
-**How it showed.** Nobody ran it. Until the next sweep, a letter whose last batch was accepted but not recorded could be erased, or
+**How it showed.** Until the next sweep, a letter whose last batch was accepted but not recorded could be erased, or
 cancelled in part, while those messages went on.
 
 **Cause.** Both acted on the record alone. Cancel also ran outside the lock and the tenure that all other writes of the page hold.
 
 **Fix.** Both first complete the record from the batch's idempotency keys, as the sweep does, and Cancel reads it under the lock.
 
-**Test.** `crates/node/tests/api/keeping.rs`, `a_letter_whose_record_was_lost...`, covers the completing. It cannot tell who did it, since
-the sweep runs at each start.
+**Test.** `crates/node/tests/api/keeping.rs`, `a_letter_whose_record_was_lost_is_not_erased...`. The sweep runs at each start, so the test
+starts the office with a roster that lacks the recipient.
 
 **Cost.** One look-up of keys for a letter that is not all sent.
 

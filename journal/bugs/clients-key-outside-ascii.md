@@ -6,7 +6,7 @@
 
 **Cause.** The key went into a header as it was.
 
-**Fix.** Such letters are escaped.
+**Fix.** It goes as bytes, and not as text. A first fix escaped such letters, [which made it another key](lead-key-outside-ascii-differs.md).
 
 **Test.** `tests/once.rs`, `one_key_sends_one_thing...`.
 

@@ -1,10 +1,12 @@
 //! Hands a large file to the office piece by piece, and takes up where an earlier `send` of it stopped.
 
 use super::input::{LargeFile, Version};
-use crate::client::{self, Client, Draft};
+use crate::client::{self, Client, Draft, Guard};
 use crate::output;
 use anyhow::{Context, Result, bail};
 use splitmesh_node::api::{Code, FileDigest, Message, Piece, Receipt, State};
+use splitmesh_protocol::MessageId;
+use splitmesh_roster::OfficeId;
 use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -77,12 +79,12 @@ impl Transfer {
             {
                 return self.give_up(client, &receipts, "the file changed while it was being sent");
             }
-            let draft = &Draft { body: &body, ..*draft };
-            let mut receipt = self.send_piece(client, draft, &piece);
+            let (draft, to) = (&Draft { body: &body, ..*draft }, receipts.first().map(recipient_of).transpose()?);
+            let mut receipt = self.send_piece(client, draft, &piece, to);
             if piece.index == 0 && receipt.as_ref().is_err_and(is_conflict) {
                 // Version 0.3 described the same file without its digest.
                 piece = Piece { file: self.id, sha256: None, ..piece };
-                receipt = self.send_piece(client, draft, &piece);
+                receipt = self.send_piece(client, draft, &piece, to);
             }
             receipts.push(receipt.with_context(|| self.stopped_at(draft, &piece))?);
             progress.inc(piece.bytes());
@@ -118,14 +120,17 @@ impl Transfer {
         bail!("{cause}, so it will not arrive whole: {advice}")
     }
 
-    fn send_piece(&self, client: &Client, draft: &Draft, piece: &Piece) -> Result<Receipt> {
+    /// `to` is where the first piece went, since a name may pass to another office at any moment.
+    fn send_piece(&self, client: &Client, draft: &Draft, piece: &Piece, to: Option<OfficeId>) -> Result<Receipt> {
         let (content_type, mut key) = (piece.to_string(), key_of_piece(self.id, piece.index));
         // The same key may have sent the file while it was small enough for one message.
-        let rival = draft.key.filter(|_| piece.index == 0);
+        let mut guard = Guard { rival: draft.key.filter(|_| piece.index == 0), recipient_id: to };
         loop {
             let draft = Draft { content_type: Some(&content_type), key: Some(&key), ..*draft };
-            match patiently(piece.index > 0, || client.send_unless(&draft, rival))? {
-                failed if failed.state == State::Failed && self.note.is_some() => key = format!("after:{}", failed.id),
+            match patiently(piece.index > 0, || client.send_guarded(&draft, guard))? {
+                failed if failed.state == State::Failed && self.note.is_some() => {
+                    (key, guard.recipient_id) = (format!("after:{}", failed.id), Some(recipient_of(&failed)?));
+                }
                 receipt => return Ok(receipt),
             }
         }
@@ -144,6 +149,10 @@ impl Transfer {
             _ => Ok(()),
         }
     }
+}
+
+fn recipient_of(receipt: &Receipt) -> Result<OfficeId> {
+    Ok(receipt.id.parse::<MessageId>().ok().context("the office's answer has no message's id")?.to)
 }
 
 fn is_conflict(error: &anyhow::Error) -> bool {

@@ -15,8 +15,8 @@ use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Admission, Content, Draft, Progress, Reason, Refusal};
+use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::names::spelling;
 use splitmesh_sharing::MAX_BODY;
@@ -108,8 +108,7 @@ async fn accept(
     body: Vec<u8>,
     memory: OwnedSemaphorePermit,
 ) -> Result<BulletinReceipt> {
-    let record_name = key.map(key_record);
-    if let Some(earlier) = record_name.as_ref().map(|name| Bundle::load(api, name)).transpose()?.flatten() {
+    if let Some(earlier) = key.map(|key| Bundle::load(api, &key_record(key))).transpose()?.flatten() {
         narrow_repeat(api, &mut blanks, key.unwrap_or_default(), &earlier)?;
     }
     let (digest, body) = (blake3::hash(&body), Bytes::from(body));
@@ -120,9 +119,9 @@ async fn accept(
         Draft { content: Content { body: body.clone(), ..draft.content }, ..draft }
     };
     let (admissions, left_out) = accept_where_room(api, blanks.into_iter().map(fill).collect(), memory).await?;
-    let (id, recipients) = match record_name {
+    let (id, recipients) = match key {
         None => (id_of(api, &admissions)?, admissions.len()),
-        Some(name) => record(api, &name, &admissions).await.map(|it| (it.id, it.messages.len())).map_err(|error| {
+        Some(key) => record(api, key, &admissions).await.map(|it| (it.id, it.messages.len())).map_err(|error| {
             Error::new(Code::OutcomeUnknown, format!("the bulletin is accepted, but not recorded: {error}"))
         })?,
     };
@@ -137,12 +136,16 @@ async fn accept(
 }
 
 /// Adds the messages to those of the key's bulletin, also while other requests add theirs.
-async fn record(api: &Api, name: &str, admissions: &[Admission]) -> Result<Bundle> {
+async fn record(api: &Api, key: &[u8], admissions: &[Admission]) -> Result<Bundle> {
+    let name = &key_record(key);
     loop {
         let mut messages: BTreeSet<_> = admissions.iter().map(Admission::id).collect();
         let (earlier, unchanged) = Bundle::load_to_change(api, name)?;
         // Once its keys have expired, the same key makes another bulletin.
-        let earlier = earlier.filter(|earlier| earlier.messages.iter().any(|id| messages.contains(id)));
+        let earlier = match earlier {
+            Some(earlier) if first_in_force(api, key, earlier.messages.iter().copied())?.is_none() => None,
+            earlier => earlier,
+        };
         messages.extend(earlier.iter().flat_map(|earlier| &earlier.messages));
         let id = earlier.as_ref().map_or_else(|| id_of(api, admissions), |earlier| Ok(earlier.id.clone()))?;
         let bundle = Bundle { id, messages: messages.into_iter().collect() };
@@ -174,7 +177,6 @@ fn is_cancelled(api: &Api, id: &str) -> Result<bool> {
 /// expired. One that has been cancelled reaches nobody new.
 fn narrow_repeat(api: &Api, blanks: &mut Vec<Draft>, key: &[u8], earlier: &Bundle) -> Result<()> {
     let had_it: BTreeSet<_> = earlier.messages.iter().map(|id| id.to).collect();
-    let Some(blank) = blanks.iter().find(|blank| had_it.contains(&blank.to)).cloned() else { return Ok(()) };
     let mut rows = earlier.rows(api)?;
     // Version 0.4 recorded a cancel only in the messages that it stopped.
     let was_stopped = |row: &SentRow| {
@@ -185,15 +187,25 @@ fn narrow_repeat(api: &Api, blanks: &mut Vec<Draft>, key: &[u8], earlier: &Bundl
     };
     let is_closed = is_cancelled(api, &earlier.id)? || rows.iter().any(was_stopped);
     rows.sort_by_key(|row| row.progress.is_settled());
-    for SentRow { id, .. } in rows {
+    let Some(id) = first_in_force(api, key, rows.iter().map(|row| row.id))? else { return Ok(()) };
+    let Some(blank) = blanks.iter().find(|blank| had_it.contains(&blank.to)).cloned() else {
+        let words = format!("the idempotency key has sent the bulletin {} to other offices", earlier.id);
+        return Err(Error::new(Code::IdempotencyConflict, words));
+    };
+    blanks.retain(|blank| !is_closed && !had_it.contains(&blank.to));
+    // One true repeat shows that the bytes are the same, and ties the new messages to this bulletin.
+    blanks.push(Draft { to: id.to, ..blank });
+    Ok(())
+}
+
+/// The first of a bulletin's messages whose key has not expired.
+fn first_in_force(api: &Api, key: &[u8], messages: impl Iterator<Item = MessageId>) -> Result<Option<MessageId>> {
+    for id in messages {
         if api.office.reader().accepted_under(retry_key(&key_for(key, id.to), &[]))? == Some(id) {
-            blanks.retain(|blank| !is_closed && !had_it.contains(&blank.to));
-            // One true repeat shows that the bytes are the same, and ties the new messages to this bulletin.
-            blanks.push(Draft { to: id.to, ..blank });
-            break;
+            return Ok(Some(id));
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Leaves out a recipient whose share of the outbox is full, so that one office that is away cannot stop a bulletin.

@@ -32,6 +32,7 @@ const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_BATCH_PARTS: usize = 10_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 const RIVAL_KEY: &str = "rival-key";
+const RECIPIENT_ID: &str = "recipient-id";
 
 #[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -63,7 +64,10 @@ pub async fn one(
 ) -> Result<impl IntoResponse> {
     let key = idempotency_key(&headers)?.map(|key| message_key(&api, &access, key)).transpose()?;
     let name = options.to.clone().unwrap_or_default();
-    let to = or_earlier_recipient(&api, recipient(&api, &options), &name, key.as_deref()).await?;
+    let to = match text(&headers, RECIPIENT_ID)? {
+        Some(id) => recipient_by_id(&api, &id)?,
+        None => or_earlier_recipient(&api, recipient(&api, &options), &name, key.as_deref()).await?,
+    };
     let blank = blank_draft_for(to, &access, options.with_type_from(&headers)?)?;
     check_not_overloaded(&api)?;
     check_rival(&api, &access, &headers, key.as_deref()).await?;
@@ -202,6 +206,12 @@ fn part_key(headers: &HeaderMap, batch_key: Option<&[u8]>, index: usize) -> Resu
 fn recipient(api: &Api, options: &Options) -> Result<OfficeId> {
     let name = options.to.as_ref().ok_or_else(|| Error::bad_request("name the recipient, as in `?to=NAME`"))?;
     params::office(api, name)
+}
+
+fn recipient_by_id(api: &Api, text: &str) -> Result<OfficeId> {
+    let id = text.parse().map(OfficeId).map_err(|_| Error::bad_request("`Recipient-Id` must be an office's number"))?;
+    let unknown = || Error::new(Code::UnknownRecipient, format!("no office has the id {}", id.0));
+    api.office.roster().office(id).map(|_| id).ok_or_else(unknown)
 }
 
 /// All that can be checked before the body is read.

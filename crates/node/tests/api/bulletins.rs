@@ -117,3 +117,18 @@ fn repeats_at_the_same_moment_leave_no_office_out_of_the_report() {
     });
     assert_eq!(report(&office, &first)["counts"], json!({"waiting": 2 + 2 * sites.len()}));
 }
+
+#[test]
+fn one_key_makes_no_second_bulletin_for_another_site() {
+    let mut network = Network::start(0);
+    let office = network.office(0);
+    let send = |site: &str| office.post(&format!("/v1/bulletins?site={site}"), &[("Idempotency-Key", "curfew")], b"a");
+    enrol(&mut network, &office, ["Gao".into()].into_iter(), "Sahel");
+    enrol(&mut network, &office, ["Goma".into()].into_iter(), "Kivu");
+    let first = send("Sahel").json(202);
+    send("Kivu").error(409, "idempotency_conflict");
+    enrol(&mut network, &office, ["Mopti".into()].into_iter(), "Sahel");
+    assert_eq!(send("Sahel").json(202)["id"], first["id"]);
+    assert_eq!(report(&office, &first)["counts"], json!({"waiting": 2}));
+    assert_eq!(office.list("/v1/messages").len(), 2);
+}

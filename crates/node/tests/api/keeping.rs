@@ -14,7 +14,8 @@ fn flip_a_bit(office: &Office, place: usize) {
     fs::write(path, bytes).unwrap();
 }
 use serde_json::json;
-use splitmesh_roster::founding::Founded;
+use splitmesh_roster::file::encode_updates;
+use splitmesh_roster::founding::{Founded, OfficeSpec};
 use splitmesh_roster::{OfficeEntry, OfficeId};
 
 #[test]
@@ -76,30 +77,62 @@ fn a_restored_sender_finishes_its_backlog_once_and_reports_the_rollback() {
     });
 }
 
+const LETTER: &str = "/v1/mail/0123456789abcdef0123456789abcdef";
+
+fn send_letter(office: &Office, to: &str) {
+    let version = json!({"editor": "a", "count": 1});
+    let letter = json!({"to": [to], "subject": "", "text": "x", "urgent": false, "bulletin": false, "files": []});
+    office.page_call("PUT", LETTER, &json!({"letter": letter, "version": version}));
+    office.page_call("POST", &format!("{LETTER}/send"), &version);
+}
+
+fn lose_record_of_batch(store: &mut splitmesh_node::store::Store) {
+    let mut commit = store.begin().unwrap();
+    let before_the_accept = json!({"at_ms": 1u64 << 42, "messages": [], "total": 1}).to_string().into();
+    commit.edit_documents(&[(LETTER.replace("/v1/mail", "dispatch"), Some(before_the_accept))]).unwrap();
+    commit.finish().unwrap();
+}
+
 #[test]
 fn a_letter_whose_record_was_lost_in_a_crash_is_known_to_be_sent_before_its_keys_expire() {
     let network = Network::start(0);
-    let (mut office, id) = (network.office(0), "0123456789abcdef0123456789abcdef");
-    let version = json!({"editor": "a", "count": 1});
-    let letter =
-        json!({"to": ["office-1"], "subject": "", "text": "x", "urgent": false, "bulletin": false, "files": []});
-    office.page_call("PUT", &format!("/v1/mail/{id}"), &json!({"letter": letter, "version": version}));
-    office.page_call("POST", &format!("/v1/mail/{id}/send"), &version);
-    let state = |office: &crate::harness::Office| {
-        office.page_call("GET", &format!("/v1/mail/{id}"), &json!(null))["deliveries"][0]["state"].take()
-    };
+    let mut office = network.office(0);
+    send_letter(&office, "office-1");
+    let state = |office: &Office| office.page_call("GET", LETTER, &json!(null))["deliveries"][0]["state"].take();
     assert_eq!(state(&office), "waiting");
 
     let (Founded { roster, delegate, .. }, recipient) = (&network.founded, OfficeId(1));
     let renamed = OfficeEntry { name: "Goma".into(), ..roster.office(recipient).unwrap().clone() };
     let updates = roster.sign_offices(delegate, [(recipient, renamed)].into()).unwrap();
-    office.post("/v1/roster", &[], &splitmesh_roster::file::encode_updates(&updates)).json(200);
-    office.with_store(&network, |store| {
-        let mut commit = store.begin().unwrap();
-        let before_the_accept = json!({"at_ms": 1u64 << 42, "messages": [], "total": 1}).to_string().into();
-        commit.edit_documents(&[(format!("dispatch/{id}"), Some(before_the_accept))]).unwrap();
-        commit.finish().unwrap();
-    });
+    office.post("/v1/roster", &[], &encode_updates(&updates)).json(200);
+    office.with_store(&network, lose_record_of_batch);
     eventually("the letter is known to be accepted", || state(&office) == "waiting");
     assert_eq!(office.get("/v1/offices").json(200)["offices"][1]["name"], "Goma");
+}
+
+/// The office starts with a roster that lacks the recipient, so that its sweep cannot mend the record first.
+#[test]
+fn a_letter_whose_record_was_lost_is_not_erased_while_it_goes_and_a_cancel_stops_it() {
+    for tries_to_erase in [false, true] {
+        let mut network = Network::start(0);
+        let mut office = network.office(0);
+        let roster_path = Folder::at(office.dir.path()).roster_path();
+        let old_roster = fs::read(&roster_path).unwrap();
+        let spec = OfficeSpec { name: "Goma".into(), card: Default::default() };
+        let enrolment = encode_updates(&[network.founded.enrol_office(&spec).unwrap().1]);
+        office.post("/v1/roster", &[], &enrolment).json(200);
+        send_letter(&office, "Goma");
+        office.with_store(&network, |store| {
+            lose_record_of_batch(store);
+            fs::write(&roster_path, old_roster).unwrap();
+        });
+        assert_eq!(office.page_call("GET", LETTER, &json!(null))["deliveries"][0]["state"], "interrupted");
+        office.post("/v1/roster", &[], &enrolment).json(200);
+
+        if tries_to_erase {
+            office.unchecked_call("DELETE", LETTER, &[], b"{}").error(409, "draft_conflict");
+        }
+        office.page_call("POST", &format!("{LETTER}/cancel"), &json!(null));
+        assert_eq!(office.list("/v1/messages")[0]["reason"], "cancelled");
+    }
 }

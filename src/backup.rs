@@ -52,7 +52,7 @@ pub fn backup(args: BackupArgs) -> Result<ExitCode> {
     ensure!(
         lacks == Lacks::default(),
         "wrote {}, but it lacks what is damaged or unreadable on the office's disk: {} bodies, keys or drafts, and {} \
-         stretches of history. The office's log names them. The rest can be restored. Keep your earlier backups, and \
+         stretches of history or ledgers. The office's log names them. The rest can be restored. Keep your earlier backups, and \
          check that disk",
         args.out.display(),
         lacks.content,

@@ -9,6 +9,7 @@ folder, which ext4 does not.
 
 **Fix.** The folder is synced between them.
 
-**Test.** None fails without it, since the tests' power cuts keep a folder's changes in order.
+**Test.** `a_snapshots_file_of_bodies_is_gone_for_good_before_its_database_has_its_name` in the node's disk faults. The tests' power cuts keep a
+folder's changes in order, so it checks the order of the calls. It fails without the sync.
 
 **Cost.** One more sync for each new database.

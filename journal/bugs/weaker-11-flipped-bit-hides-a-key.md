@@ -13,6 +13,4 @@
 **Cost.** One more index entry for each keyed send. The first start after the upgrade builds the index, and needs disk for it.
 
 **What we got wrong, and what is left.** Checking the index each minute, as members do, leaves that minute open, since no second replica
-outvotes the answer. A flipped bit in the history's index can still hide a settled message from a search, as
-`tests/bugs/known/flipped_history_index.py` shows. A second index would find it, for about 20 bytes a message and a long upgrade at a hub. We
-have not tried that. Searching the blocks after each miss would let one stale id cost a hub minutes.
+outvotes the answer. The history's index had [the same fault](weaker-11-flipped-bit-hides-history.md).

@@ -1,4 +1,3 @@
-# Expected to fail: gives 404
 """One bit flips in the index of an office's packed history, which has no checksum. --control: none does."""
 
 import contextlib

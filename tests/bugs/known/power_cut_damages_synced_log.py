@@ -1,4 +1,3 @@
-# Expected to fail: give 404, and the office started with no warning
 """A power cut also zeroes a block of store.db-wal that had been synced, five messages before its end.
 
 --control: it damages nothing.

@@ -121,9 +121,13 @@ impl Backups {
                     })?)
                 })?,
                 None if ["runs", "forgotten_early"].contains(name) => {
-                    stream.send_table(&db, table, name).or_else(|error| salvage.pass_over(name, error))?
+                    stream.send_table(&db, table, name, |_| Ok(())).or_else(|error| salvage.pass_over(name, error))?
                 }
-                None => stream.send_table(&db, table, name)?,
+                // The others have been checked already.
+                None if ["sent", "ledgers"].contains(name) => {
+                    stream.send_table(&db, table, name, |row| salvage.check_row(&db, name, row))?
+                }
+                None => stream.send_table(&db, table, name, |_| Ok(()))?,
             }
         }
         drop(db);

@@ -48,7 +48,7 @@ pub const SCHEMA: Schema = Schema {
         "forgotten_early",
         "copies",
     ],
-    sql: &[LIVE_TABLES, HISTORY_TABLES, CATALOG_TABLE, SECOND_INDEX_OF_KEYS],
+    sql: &[LIVE_TABLES, HISTORY_TABLES, CATALOG_TABLE, SECOND_INDEX_OF_KEYS, SECOND_INDEX_OF_HISTORY],
 };
 
 const LIVE_TABLES: &str = "
@@ -72,6 +72,23 @@ pub const CATALOG_TABLE: &str = "CREATE TABLE IF NOT EXISTS copies (address INTE
 
 /// An index has no checksum, and a key that it misses seems free. One flipped bit cannot hide a key from two.
 pub const SECOND_INDEX_OF_KEYS: &str = "CREATE INDEX IF NOT EXISTS keys_by_prefix_again ON keys (prefix);";
+
+/// The same for the history. They are tables, since SQLite will not delete a row that one of its indexes misses.
+pub const SECOND_INDEX_OF_HISTORY: &str = "
+    CREATE TABLE IF NOT EXISTS history_index_again (recipient INTEGER, ord INTEGER, seq INTEGER,
+                                                    PRIMARY KEY (recipient, ord)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS runs_again (run INTEGER PRIMARY KEY, first INTEGER, last INTEGER);
+    CREATE TRIGGER IF NOT EXISTS index_again BEFORE INSERT ON history_index BEGIN
+        REPLACE INTO history_index_again VALUES (new.recipient, new.ord, new.seq);
+    END;
+    CREATE TRIGGER IF NOT EXISTS unindex_again AFTER DELETE ON history_index BEGIN
+        DELETE FROM history_index_again WHERE recipient = old.recipient AND ord = old.ord;
+    END;
+    CREATE TRIGGER IF NOT EXISTS run_again BEFORE INSERT ON runs BEGIN
+        INSERT INTO runs_again VALUES (new.run, new.first, new.last)
+        ON CONFLICT DO UPDATE SET first = min(first, new.first), last = max(last, new.last);
+    END;
+";
 
 /// As in format 2.
 pub const HISTORY_TABLES: &str = "

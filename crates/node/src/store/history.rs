@@ -2,6 +2,7 @@
 //!
 //! To find an id, `runs` gives the orders that its incarnation used, and `history_index` has each recipient's first message
 //! in each block and incarnation. Within one, a recipient's numbers rise with the order, so the two allow a binary search.
+//! Neither has checksums, so each is kept twice, and a miss is believed only of both.
 
 mod block;
 mod changes;
@@ -13,8 +14,9 @@ pub use changes::{RowKey, Table, Watcher, Watchers};
 pub use pack::index_rows;
 pub use reindex::reindex;
 
-use super::database::Database;
+use super::database::{Database, misfiled};
 use super::mend::suspect;
+use super::prune::forgotten_until;
 use super::rows::{SentRow, Stage};
 use super::{Error, Filter, Result};
 use rusqlite::{OptionalExtension, params};
@@ -24,15 +26,19 @@ use std::ops::RangeInclusive;
 /// More would pack little better, hold up commits for longer, and lose more to one flipped bit.
 pub const SPAN: u64 = 128;
 const WHAT: &str = "a block of settled messages";
+const INDEXES: [(&str, &str); 2] = [("runs", "history_index"), ("runs_again", "history_index_again")];
 
 pub fn orders(span: u64) -> RangeInclusive<u64> {
     span * SPAN..=(span + 1) * SPAN - 1
 }
 
-fn decode<T>(db: &Database, span: u64, decode: impl Fn(&Block) -> Option<Vec<T>>) -> Result<Vec<T>> {
+fn block(db: &Database, span: u64) -> Result<Option<Block>> {
     let (sql, params) = ("SELECT row FROM history WHERE span = ?", [span]);
-    let found = db.find(sql, params, WHAT, |block: &Block| block.span == span);
-    let Some(block) = found.inspect_err(|error| suspect(db, error))? else { return Ok(Vec::new()) };
+    db.find(sql, params, WHAT, |block: &Block| block.span == span).inspect_err(|error| suspect(db, error))
+}
+
+fn decode<T>(db: &Database, span: u64, decode: impl Fn(&Block) -> Option<Vec<T>>) -> Result<Vec<T>> {
+    let Some(block) = block(db, span)? else { return Ok(Vec::new()) };
     decode(&block).ok_or_else(|| Error::damaged(format!("{WHAT} is malformed")))
 }
 
@@ -49,17 +55,36 @@ pub fn by_order(db: &Database, order: u64) -> Result<Option<SentRow>> {
 }
 
 pub fn by_id(db: &Database, id: MessageId) -> Result<Option<SentRow>> {
-    let Some(span) = span_of(db, id).inspect_err(|error| suspect(db, error))? else { return Ok(None) };
-    Ok(rows(db, span)?.into_iter().find(|row| row.id == id))
+    let (mut miss, mut searched) = (Ok(None), None);
+    for tables in INDEXES {
+        let span = span_of(db, tables, id).inspect_err(|error| suspect(db, error))?;
+        let Some(span) = span.filter(|span| searched.replace(*span) != Some(*span)) else { continue };
+        match indexed_rows(db, span).map(|rows| rows.into_iter().find(|row| row.id == id)) {
+            Ok(None) => {}
+            Err(error @ Error::Damaged(_)) => miss = Err(error),
+            found => return found,
+        }
+    }
+    miss
+}
+
+/// Of a span that an index has led to. Only a damaged block leaves its index behind when it expires.
+fn indexed_rows(db: &Database, span: u64) -> Result<Vec<SentRow>> {
+    let rows = rows(db, span)?;
+    let has_older = || db.prepare_cached("SELECT 1 FROM history WHERE span < ?")?.exists([span]);
+    if rows.is_empty() && (forgotten_until(db)?.is_none() || has_older()?) {
+        return Err(misfiled(WHAT));
+    }
+    Ok(rows)
 }
 
 /// The one span that can have the message.
-fn span_of(db: &Database, id: MessageId) -> Result<Option<u64>> {
+fn span_of(db: &Database, (runs, index): (&str, &str), id: MessageId) -> Result<Option<u64>> {
     let pair = |row: &rusqlite::Row| Ok((row.get::<_, u64>(0)?, row.get::<_, u64>(1)?));
-    let mut run = db.prepare_cached("SELECT first, last FROM runs WHERE run = ?")?;
+    let mut run = db.prepare_cached(&format!("SELECT first, last FROM {runs} WHERE run = ?"))?;
     let Some((mut low, mut high)) = run.query_row([id.incarnation.0 as i64], pair).optional()? else { return Ok(None) };
-    let sql = "SELECT ord, seq FROM history_index WHERE recipient = ? AND ord BETWEEN ? AND ? ORDER BY ord LIMIT 1";
-    let (mut probe, recipient, mut span) = (db.prepare_cached(sql)?, db.cipher.recipient_column(id.to), None);
+    let sql = format!("SELECT ord, seq FROM {index} WHERE recipient = ? AND ord BETWEEN ? AND ? ORDER BY ord LIMIT 1");
+    let (mut probe, recipient, mut span) = (db.prepare_cached(&sql)?, db.cipher.recipient_column(id.to), None);
     while low <= high {
         let middle = low.midpoint(high);
         match probe.query_row(params![recipient, middle, high], pair).optional()? {
@@ -89,8 +114,9 @@ fn search(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usi
     while found.len() < limit
         && let Some(span) = spans.next().transpose()?
     {
-        if last.replace(span) != Some(span) {
-            let mut rows = match rows(db, span) {
+        if last.is_none_or(|last| if filter.newest_first { span < last } else { span > last }) {
+            last = Some(span);
+            let mut rows = match indexed_rows(db, span) {
                 Err(error @ Error::Damaged(_)) if !filter.needs_all => {
                     tracing::warn!(%error, cursors = ?orders(span), "a list leaves out some settled messages");
                     continue;
@@ -112,9 +138,14 @@ fn spans_to_list(filter: Filter) -> String {
     let blocks = if filter.stage.is_some_and(|stage| stage != Stage::Collected) { "uncollected" } else { "1" };
     match filter.to {
         None => format!("SELECT span FROM history WHERE {blocks} AND span BETWEEN ?2 AND ?3 ORDER BY span {direction}"),
-        Some(_) => format!(
-            "SELECT span FROM history_index CROSS JOIN history ON span = ord / {SPAN} WHERE {blocks} AND recipient = ?1
-             AND ord BETWEEN ?2 * {SPAN} AND ?3 * {SPAN} + ({SPAN} - 1) ORDER BY ord {direction}"
-        ),
+        Some(_) => {
+            let [first, second] = INDEXES.map(|(_, index)| {
+                format!(
+                    "SELECT span, ord FROM {index} CROSS JOIN history ON span = ord / {SPAN} WHERE {blocks}
+                     AND recipient = ?1 AND ord BETWEEN ?2 * {SPAN} AND ?3 * {SPAN} + ({SPAN} - 1)"
+                )
+            });
+            format!("{first} UNION ALL {second} ORDER BY ord {direction}")
+        }
     }
 }

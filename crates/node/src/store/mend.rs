@@ -15,8 +15,8 @@ use std::path::Path;
 pub const SUSPECT_MARK: &str = "suspect";
 
 /// Those that no start checks otherwise, and that are quick to check.
-const TABLES: [&str; 5] = ["totals", "keys", "runs", "expiries", "forgotten_early"];
-const LARGE_TABLES: [&str; 2] = ["history", "history_index"];
+const TABLES: [&str; 6] = ["totals", "keys", "runs", "runs_again", "expiries", "forgotten_early"];
+const LARGE_TABLES: [&str; 3] = ["history", "history_index", "history_index_again"];
 
 fn has_bad_page(db: &Database, table: &str) -> bool {
     match db.query_row(&format!("PRAGMA quick_check({table})"), [], |row| row.get::<_, String>(0)) {
@@ -85,7 +85,7 @@ fn replace(db: &Database, dir: &Path, key: &DiskKey, table: &str) -> Result<bool
     // The store's own stays.
     fs::remove_file(folder.join(bodies::FILE))?;
     let copy = Database::unlock(copy, key)?;
-    history::reindex(&copy)?;
+    history::reindex(&copy, true)?;
     // It is no older than the file that it replaces, and must not be taken for a copy that was put back.
     let (mut totals, replaced) = (copy.totals()?, database::file_id(dir)?);
     totals.file.take_if(|written_in| *written_in == replaced);

@@ -96,15 +96,20 @@ impl Store {
         role: impl FnOnce(&Database, RangeSet<u64>, u64) -> Result<Role>,
     ) -> Result<(Self, Stored)> {
         let mut totals = db.totals()?;
-        let commit_count = CommitCount::open(dir, totals.commits)?;
+        let mut commit_count = CommitCount::open(dir, totals.commits)?;
         let (mut used, mut placed) = (RangeSet::new(), 0);
         let in_use = |bytes| if bodies::is_placed(&bytes) { placed += 1 } else { used.insert(bodies::blocks(bytes)) };
         let (mut stored, sharers) = read_live_rows(&db, &totals, in_use)?;
         let role = role(&db, used, placed)?;
         let file = database::file_id(dir)?;
-        let is_copy = totals.file.replace(file).is_some_and(|written_in| written_in != file);
+        // Deleting the count is how an operator goes on without lost commits. It comes back once a commit has said so.
+        let may_be_behind =
+            totals.file.replace(file).is_some_and(|written_in| written_in != file || commit_count.is_missing);
+        if !may_be_behind {
+            commit_count.file()?;
+        }
         // A member's store may be behind the others', so one that goes on alone is old too.
-        if matches!(role, Role::Plain { .. }) && (is_copy || db.replication()?.is_some()) {
+        if matches!(role, Role::Plain { .. }) && (may_be_behind || db.replication()?.is_some()) {
             totals.header.epoch_state = EpochState::Old;
             stored.header.epoch_state = EpochState::Old;
         }

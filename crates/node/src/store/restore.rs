@@ -80,9 +80,7 @@ fn build(backup: impl Read, dir: &Path, owner: Owner, key: &DiskKey, recovery_ke
     db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
     packing.correct_rows(&db)?;
     packing.correct_catalog(&db)?;
-    if packing.lacks_history {
-        history::reindex(&db)?;
-    }
+    history::reindex(&db, packing.lacks_history)?;
     let needs_rebuilding = recovery_key.is_some() || db.has_blobs()?;
     new.finish(db.into_connection())?;
     if needs_rebuilding { rekey(dir, owner, key, recovery_key.unwrap_or(key)) } else { Ok(()) }

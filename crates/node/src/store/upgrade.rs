@@ -11,6 +11,7 @@ use super::bodies::{self, StoredContent};
 use super::cipher::{DiskKey, unchecksummed};
 use super::commit_count::CommitCount;
 use super::database::{self, Database, blob, for_each, scan};
+use super::mend::suspect;
 use super::rebuild::{NewStore, rebuild};
 use super::rows::{Filed, InboxRow, LedgerRow, OutboxRow, Record, StoredKeying, Totals};
 use super::{Error, Result, keys};
@@ -66,6 +67,15 @@ pub fn connect(dir: &Path, owner: Owner, key: &DiskKey, epoch_state: EpochState)
 pub fn from_format_4(db: &Database) -> Result<()> {
     if database::format(db)? == 4 {
         db.execute_batch(database::SECOND_INDEX_OF_KEYS)?;
+        db.execute_batch(database::SECOND_INDEX_OF_HISTORY)?;
+        for table in ["history_index", "runs"] {
+            let fill = format!("INSERT OR IGNORE INTO {table}_again SELECT * FROM {table}");
+            match db.change(&fill, []) {
+                // A bad page of the history keeps no office from starting, and mending it fills both.
+                Err(error @ Error::Unreadable(_)) => suspect(db, &error),
+                filled => filled.map(drop)?,
+            }
+        }
         db.pragma_update(None, "user_version", database::FORMAT)?;
     }
     Ok(())

@@ -1,8 +1,8 @@
-//! Each call of an upgrade fails in turn.
+//! A store is replaced by a new one, on a disk that fails.
 
-use crate::disk::{Disk, Verdict};
+use crate::disk::{Disk, Kind, Verdict};
 use crate::released;
-use splitmesh_node::store::{DiskKey, Filter, Limits, Result, Store};
+use splitmesh_node::store::{DiskKey, Filter, Limits, Result, Snapshot, Store};
 use splitmesh_protocol::store::{self, Load, Stored};
 use splitmesh_protocol::{Incarnation, Ranges};
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -69,4 +69,21 @@ fn an_upgrade_that_fails_or_is_cut_off_at_any_call_loses_nothing() {
             (0..).take_while(|&nth| fails_at(nth, Verdict::Fail, false) & fails_at(nth, Verdict::FailWithEffect, true));
         assert!(calls.count() > 100);
     }
+}
+
+/// Some file systems can keep a rename and lose an earlier removal, which would put that `bodies` in the place of the store's.
+#[test]
+fn a_snapshots_file_of_bodies_is_gone_for_good_before_its_database_has_its_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path().join("data");
+    released::install("format-2/sender", &dir, NETWORK);
+    let (store, mut stream) = (open(&dir).unwrap().0, Vec::new());
+    store.backups().write_snapshot(&mut stream).unwrap();
+    let snapshot = Snapshot::receive(&dir, store.backups().key(), &stream[..]).unwrap();
+    let (disk, (calls, made)) = (Disk::beneath(&dir.join("rebuilt")), std::sync::mpsc::channel());
+    disk.follow(move |call| calls.send(call.clone()).map_or(Verdict::Fail, |()| Verdict::Succeed));
+    snapshot.accept(&store.reader().unwrap()).unwrap();
+    let after_removal = made.try_iter().skip_while(|call| !call.is(Kind::Rename, "bodies"));
+    let mut before_rename = after_removal.take_while(|call| !call.is(Kind::Rename, "store.db.new"));
+    assert!(before_rename.any(|call| call.is(Kind::Sync, "")));
 }

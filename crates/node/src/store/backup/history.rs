@@ -24,10 +24,10 @@ pub fn send_ahead(
 ) -> Result<()> {
     for table in Table::ALL {
         let (mut first, mut last) = (RowKey::new(table, &[i64::MIN; 3]), RowKey::new(table, &[i64::MAX; 3]));
-        let Err(error) = send_rows(db, watcher, stream, Way::Up, &mut first) else { continue };
+        let Err(error) = send_rows(db, watcher, stream, Way::Up, &mut first, salvage) else { continue };
         salvage.pass_over(table.name(), error)?;
         // What lies beyond a bad page is reached from the other end.
-        is_whole(send_rows(db, watcher, stream, Way::Down, &mut last))?;
+        is_whole(send_rows(db, watcher, stream, Way::Down, &mut last, salvage))?;
         let between = [first.columns()[0], last.columns()[0]];
         match table {
             Table::Keys if !add_lost_keys(db, between, stream)? => salvage.forget_keys()?,
@@ -52,11 +52,12 @@ fn send_rows(
     stream: &mut EntryWriter<impl Write>,
     way: Way,
     reached: &mut RowKey,
+    salvage: &mut Salvage,
 ) -> Result<()> {
     let mut failures = 0;
     loop {
         begin_and_catch_up(db, watcher, stream)?;
-        let (before, has_more) = (*reached, add_page(db, way, reached, stream));
+        let (before, has_more) = (*reached, add_page(db, way, reached, stream, salvage));
         if !db.is_autocommit() {
             db.execute_batch("ROLLBACK")?;
         }
@@ -119,7 +120,13 @@ pub fn begin_and_catch_up(db: &Database, watcher: &Watcher, stream: &mut EntryWr
 }
 
 /// Says whether the table may have more.
-fn add_page(db: &Database, way: Way, reached: &mut RowKey, stream: &mut EntryWriter<impl Write>) -> Result<bool> {
+fn add_page(
+    db: &Database,
+    way: Way,
+    reached: &mut RowKey,
+    stream: &mut EntryWriter<impl Write>,
+    salvage: &mut Salvage,
+) -> Result<bool> {
     let (table, end) = (reached.table, stream.unsent_bytes() + PAGE_BYTES);
     let (key, (beyond, direction)) = (table.primary_key(), if way == Way::Up { (">", "ASC") } else { ("<", "DESC") });
     let order = Vec::from_iter(key.iter().map(|column| format!("{column} {direction}"))).join(", ");
@@ -131,6 +138,7 @@ fn add_page(db: &Database, way: Way, reached: &mut RowKey, stream: &mut EntryWri
         if next == *reached || (next > *reached) != (way == Way::Up) {
             return Err(misfiled("a row of the history"));
         }
+        salvage.check_row(db, table.name(), row)?;
         stream.add_row(place(table), row)?;
         *reached = next;
         if stream.unsent_bytes() >= end {

@@ -1,7 +1,9 @@
 //! Whether a copy may leave out history that cannot be read. A backup must, or one bad page would keep all mail on a
 //! failing disk. A snapshot must not, since its taker would then differ from the other members.
 
+use crate::store::database::{Database, blob};
 use crate::store::{Error, Result};
+use rusqlite::Row;
 
 pub struct Salvage {
     /// How many stretches have been left out. `None` if none may be.
@@ -28,6 +30,16 @@ impl Salvage {
         let Some(lost) = self.lost.as_mut().filter(|_| is_bad_page(&error)) else { return Err(error) };
         tracing::warn!(table, %error, "the copy that is being made lacks a part of the history");
         *lost += 1;
+        Ok(())
+    }
+
+    /// Counts a row that fails its checksum. It is copied all the same, and reads as damaged after a restore as it does now.
+    pub fn check_row(&mut self, db: &Database, table: &str, columns: &Row) -> Result<()> {
+        let (Some(lost), Ok(at)) = (self.lost.as_mut(), columns.as_ref().column_index("row")) else { return Ok(()) };
+        if db.cipher.unseal::<()>(blob(columns, at)?, table).is_err() {
+            tracing::warn!(table, row = columns.get::<_, i64>(0).ok(), "the copy that is being made has a damaged row");
+            *lost += 1;
+        }
         Ok(())
     }
 

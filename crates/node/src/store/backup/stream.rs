@@ -39,7 +39,7 @@ pub enum Entry<'a> {
 pub struct Lacks {
     /// Bodies, keys and documents.
     pub content: u64,
-    /// Stretches of the tables of settled mail and of idempotency keys.
+    /// Stretches of the tables of settled mail, of ledgers and of idempotency keys.
     pub history: u64,
 }
 
@@ -102,8 +102,15 @@ impl<W: Write> EntryWriter<W> {
         self.send()
     }
 
-    pub fn send_table(&mut self, db: &Connection, table: usize, name: &str) -> Result<()> {
+    pub fn send_table(
+        &mut self,
+        db: &Connection,
+        table: usize,
+        name: &str,
+        mut check: impl FnMut(&Row) -> Result<()>,
+    ) -> Result<()> {
         for_each(db, &format!("SELECT * FROM {name}"), [], |row| {
+            check(row)?;
             self.add_row(table, row)?;
             Ok(self.send()?)
         })

@@ -1,6 +1,6 @@
 //! Moving messages from the tables `sent` and `ledgers` into their span's block.
 
-use super::{Block, SPAN, Settled, Table, orders};
+use super::{Block, INDEXES, SPAN, Settled, Table, orders};
 use crate::store::database::{Database, blob, for_each};
 use crate::store::error::unless_damaged;
 use crate::store::rows::{Filed, LastLedger, LedgerRow, OutboxRow, SentRow, Stage, StoredKeying};
@@ -81,8 +81,11 @@ impl Commit<'_> {
             kept.retain(|message| message.row.changed > cutoff);
         }
         self.replace_block(span, &index_rows(&rows), &kept)?;
-        let sql = "DELETE FROM runs WHERE last < coalesce((SELECT min(span) FROM history) * ?, last + 1)";
-        self.execute(sql, [SPAN])?;
+        for (runs, _) in INDEXES {
+            let sql =
+                format!("DELETE FROM {runs} WHERE last < coalesce((SELECT min(span) FROM history) * ?, last + 1)");
+            self.execute(&sql, [SPAN])?;
+        }
         Ok((rows.len() - kept.len()) as u64)
     }
 

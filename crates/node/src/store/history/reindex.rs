@@ -1,6 +1,6 @@
-//! Makes again from the blocks all that finds them and lets them expire, after a bad page has taken some of that.
+//! Makes again from the blocks all that finds them and lets them expire, which has no checksums and may have lost a page.
 
-use super::{index_rows, rows};
+use super::{INDEXES, block, index_rows, rows};
 use crate::store::Result;
 use crate::store::database::{Database, for_each};
 use crate::store::error::unless_damaged;
@@ -8,8 +8,15 @@ use crate::store::keys::hour_of;
 use crate::store::prune::Expiring;
 use std::collections::BTreeSet;
 
-pub fn reindex(db: &Database) -> Result<()> {
-    let now = db.totals()?.running_time;
+pub fn reindex(db: &Database, may_lack_expiries: bool) -> Result<()> {
+    let (now, mut is_sound) = (db.totals()?.running_time, true);
+    for_each(db, "SELECT span FROM history", [], |columns| {
+        unless_damaged(block(db, columns.get(0)?)).map(|block| is_sound &= block.is_some())
+    })?;
+    // What is in a damaged block reads as damaged only while an index leads there.
+    for (runs, index) in INDEXES.into_iter().filter(|_| is_sound) {
+        db.execute_batch(&format!("DELETE FROM {runs}; DELETE FROM {index}"))?;
+    }
     for_each(db, "SELECT span FROM history", [], |columns| {
         let span = columns.get(0)?;
         let rows = unless_damaged(rows(db, span))?.unwrap_or_default();
@@ -17,7 +24,7 @@ pub fn reindex(db: &Database) -> Result<()> {
         db.note_runs(rows.iter())?;
         // One that is damaged would otherwise stay for ever.
         let settled_at = rows.iter().map(|row| row.changed).chain(rows.is_empty().then_some(now));
-        for hour in settled_at.map(hour_of).collect::<BTreeSet<_>>() {
+        for hour in settled_at.filter(|_| may_lack_expiries).map(hour_of).collect::<BTreeSet<_>>() {
             db.change("INSERT OR IGNORE INTO expiries VALUES (?, ?, ?)", (Expiring::Keys as u8, hour, span))?;
         }
         Ok(())

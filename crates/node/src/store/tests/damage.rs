@@ -183,12 +183,20 @@ fn spoil_roots(dir: &TempDir, store: Store, trees: &[&str]) {
 
 #[test]
 fn a_bad_page_of_history_is_mended_and_what_it_held_reads_as_damaged_until_it_expires() {
-    for trees in [&["runs"][..], &["history_index"], &["expiries"], &["history"], &["history", "expiries"]] {
+    for trees in [
+        &["runs"][..],
+        &["history_index"],
+        &["history_index_again"],
+        &["expiries"],
+        &["history"],
+        &["history", "expiries"],
+    ] {
         let (dir, mut store, sent) = filled(300);
         apply(&mut store, sent.iter().map(|&id| settle(id)));
         pass(&mut store, 13 * HOUR);
         spoil_roots(&dir, store, trees);
-        drop(open(dir.path(), 2).unwrap().0.reader().unwrap().sent(sent[0]));
+        let reader = open(dir.path(), 2).unwrap().0.reader().unwrap();
+        drop((reader.sent(sent[0]), reader.list_sent(Filter { to: Some(PEER), ..Filter::default() }, 1), reader));
         let (mut store, stored) = open(dir.path(), 3).unwrap();
         assert_ne!(stored.header.epoch_state, store::EpochState::Old);
         let (reader, is_lost) = (store.reader().unwrap(), trees.contains(&"history"));
@@ -238,6 +246,84 @@ fn a_damaged_block_of_history_is_left_out_of_lists_but_fails_an_audit() {
     let list = |needs_all| store.reader().unwrap().list_sent(Filter { needs_all, ..Filter::default() }, 999);
     assert_eq!(list(false).unwrap().len(), 300 - 128);
     assert!(matches!(list(true), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn a_backup_counts_each_damaged_ledger_key_and_settled_message() {
+    for table in ["ledgers", "keys", "history", "sent"] {
+        let (_dir, mut store, sent) = filled(300);
+        apply(&mut store, sent[..200].iter().map(|&id| settle(id)));
+        pass(&mut store, 13 * HOUR);
+        apply(&mut store, [settle(sent[200])]);
+        let first = format!("rowid = (SELECT min(rowid) FROM {table})");
+        assert_eq!(store.db.change(&format!("UPDATE {table} SET row = substr(row, 2) WHERE {first}"), []).unwrap(), 1);
+        let mut backup = Vec::new();
+        store.backups().write(&mut backup).unwrap();
+        assert_eq!(verify_backup(&backup[..]).unwrap(), Lacks { content: 0, history: 1 }, "{table}");
+    }
+}
+
+#[test]
+fn no_flipped_bit_in_an_index_of_the_history_hides_a_message_or_gets_into_a_restore() {
+    let (dir, mut store, sent) = filled(400);
+    apply(&mut store, sent.iter().map(|&id| settle(id)));
+    pass(&mut store, 13 * HOUR);
+    let root = |tree| store.db.query_row("SELECT rootpage FROM sqlite_schema WHERE name = ?", [tree], |row| row.get(0));
+    let roots: [usize; 2] = ["runs", "history_index"].map(|tree| root(tree).unwrap());
+    let (cipher, sound) = (store.db.cipher.clone(), stop(&dir, store, true).remove(database::FILE).unwrap());
+    let hides_none = |reader: &Reader| {
+        let listed = reader.list_sent(Filter { to: Some(PEER), ..Filter::default() }, 999);
+        assert!(listed.is_err() || listed.is_ok_and(|rows| rows.iter().map(|row| row.id).eq(sent.iter().copied())));
+        assert!(sent.iter().step_by(57).all(|&id| !matches!(reader.sent(id), Ok(None))));
+    };
+    let cells = |page: usize| {
+        let start = (page - 1) * 1024;
+        start + usize::from(u16::from_be_bytes([sound[start + 5], sound[start + 6]]))..start + 1024
+    };
+    for (at, bit) in roots.into_iter().flat_map(cells).flat_map(|at| [0, 6].map(|bit| (at, bit))) {
+        change_database(&dir, |bytes| {
+            bytes.copy_from_slice(&sound);
+            bytes[at] ^= 1 << bit;
+        });
+        hides_none(&Reader::open(dir.path(), cipher.clone(), 0).unwrap());
+    }
+    change_database(&dir, |bytes| bytes.copy_from_slice(&sound));
+    let (store, mut backup, copy) = (open(dir.path(), 2).unwrap().0, Vec::new(), tempfile::tempdir().unwrap());
+    store.db.change("UPDATE history_index SET ord = ord + 256 WHERE ord = 1", []).unwrap();
+    store.backups().write(&mut backup).unwrap();
+    restore(&backup, copy.path(), OWNER, &KEY, None).unwrap();
+    hides_none(&open(copy.path(), 3).unwrap().0.reader().unwrap());
+}
+
+#[test]
+fn a_block_of_history_under_the_wrong_number_reads_as_damaged() {
+    let (_dir, mut store, sent) = filled(300);
+    apply(&mut store, sent.iter().map(|&id| settle(id)));
+    pass(&mut store, 13 * HOUR);
+    store.db.change("UPDATE history SET span = 5 WHERE span = 1", []).unwrap();
+    assert!(matches!(store.reader().unwrap().sent(sent[200]), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn a_cut_log_is_refused_whichever_block_of_the_count_is_torn_too() {
+    for torn in [0..4096, 4096..4096 + 24] {
+        let (dir, mut store, sent) = filled(10);
+        store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+        sent[..2].iter().for_each(|&id| drop(apply(&mut store, [settle(id)])));
+        let mut files = stop(&dir, store, false);
+        files.get_mut(commit_count::FILE).unwrap()[torn].fill(0);
+        assert!(matches!(reopen(&files, &sent, database::LOG_FILE, Vec::clear), Err(Error::Damaged(_))));
+    }
+}
+
+#[test]
+fn a_store_that_goes_on_without_its_count_knows_itself_for_old() {
+    let (dir, store, _) = filled(10);
+    drop(store);
+    assert_ne!(open(dir.path(), 2).unwrap().1.header.epoch_state, store::EpochState::Old);
+    fs::remove_file(dir.path().join(commit_count::FILE)).unwrap();
+    drop(Store::open(dir.path(), OWNER, &KEY, Incarnation(3), LIMITS).unwrap());
+    assert_eq!(open(dir.path(), 4).unwrap().1.header.epoch_state, store::EpochState::Old);
 }
 
 #[test]

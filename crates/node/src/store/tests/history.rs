@@ -300,14 +300,17 @@ impl<F: FnMut()> std::io::Write for Watched<F> {
     }
 }
 
-fn history_tables(store: &Store) -> Vec<Vec<rusqlite::types::Value>> {
+fn history_tables(db: &rusqlite::Connection) -> Vec<Vec<rusqlite::types::Value>> {
     let rows_of = |table| {
-        let mut select = store.db.prepare(&format!("SELECT '{table}', * FROM {table} ORDER BY 2, 3, 4")).unwrap();
+        let mut select = db.prepare(&format!("SELECT '{table}', * FROM {table} ORDER BY 2, 3, 4")).unwrap();
         let width = select.column_count();
         let rows = select.query_map([], |row| (0..width).map(|at| row.get(at)).collect());
         rows.unwrap().map(|row| row.unwrap()).collect::<Vec<_>>()
     };
-    ["history", "history_index", "keys", "expiries", "runs"].into_iter().flat_map(rows_of).collect()
+    ["history", "history_index", "history_index_again", "keys", "expiries", "runs", "runs_again"]
+        .into_iter()
+        .flat_map(rows_of)
+        .collect()
 }
 
 #[test]
@@ -333,7 +336,10 @@ fn history_is_copied_while_it_changes_and_holds_back_neither_the_log_nor_erasing
     assert_eq!(changes, 4);
     restore(&backup[..], copy.path(), OWNER, &KEY, None).unwrap();
     let restored = open(copy.path(), 2).unwrap().0;
-    assert!(history_tables(&restored) == history_tables(&store));
+    // A restore makes the indexes again, and a snapshot keeps them as they come.
+    let as_it_comes = tempfile::tempdir().unwrap();
+    let (_, unpacked, _) = crate::store::backup::unpack(&backup[..], as_it_comes.path()).unwrap();
+    assert!(history_tables(&unpacked) == history_tables(&store.db));
     assert_eq!(everything(&restored), everything(&store));
 }
 

@@ -7,6 +7,12 @@ had mail from that sender. A minute later the mail still waits, and has not gone
 
 **Cause.** By reading: the sender asks ever more rarely, and the recipient keeps only in memory whom it has told of its budget.
 
-**Fix.** None was tried.
+**Fix.** A recipient that tells a peer of its budget stores a contact for it, so its next start greets that peer. And while mail waits for the budget of an office with a mailbox,
+its sender asks two relays every 20 s whether that office is still linked. Once more than the jammers say no, it asks the office, and so hands the mail to the mailbox.
 
-**Test.** `tests/bugs/record2/month_turn_unheard.py`, also with `--restart`, is expected to fail.
+**Test.** The simulator's `budget::a_restarted_recipient_calls_a_sender_that_it_has_only_told_of_its_budget` and `mail_that_waits_for_a_budget_goes_to_the_mailbox_soon_after_its_recipient_leaves`.
+They replace the tester's script, which took three minutes, and which passed with the fix.
+
+**Cost.** One write at the recipient, and about 15 bytes a second at the sender.
+
+**Rejected.** Asking the recipient more often spends the reserve that is kept for its urgent mail. So would asking it on one relay's word, which a jammer can give at will.

@@ -1,4 +1,3 @@
-# Expected to fail: still reads `overdue`
 """A message is on its way when its recipient falls silent for good. A year passes.
 
 --control: the recipient comes back.

@@ -132,3 +132,27 @@ fn no_stock_is_shipped() {
     assert!(rows_of_stock(None) > 0);
     assert_eq!([SENDER, RECIPIENT].map(Some).map(rows_of_stock), [0, 0]);
 }
+
+#[test]
+fn a_restarted_recipient_calls_a_sender_that_it_has_only_told_of_its_budget() {
+    let mut sim = network(2);
+    set_spent(&mut sim, RECIPIENT, true);
+    let row = sim.send(SENDER, RECIPIENT, 1_000_000);
+    sim.run_for(minutes(12));
+    restart(&mut sim, RECIPIENT);
+    sim.run_for(seconds(30));
+    set_spent(&mut sim, RECIPIENT, false);
+    assert!(sim.run_until(seconds(15), |sim| sim.wait_of(row).is_some()));
+}
+
+#[test]
+fn mail_that_waits_for_a_budget_goes_to_the_mailbox_soon_after_its_recipient_leaves() {
+    let mut sim = up(&crate::mailboxes::workload());
+    sim.run_for(seconds(10));
+    set_spent(&mut sim, RECIPIENT, true);
+    let row = sim.send(SENDER, RECIPIENT, 1_000_000);
+    sim.run_for(minutes(18));
+    assert_eq!(sim.activity(row), Some(Activity::Waiting(Reason::RecipientBudgetSpent)));
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    assert!(sim.run_until(seconds(30), |sim| sim.is_held(row)));
+}

@@ -229,3 +229,59 @@ fn more_tombstones_than_wait_in_memory_all_stop_their_mail() {
     assert_eq!(rows_read(&sim), rows.into_iter().step_by(2).collect::<Vec<_>>());
     assert_no_breach(&mut sim);
 }
+
+/// The sender has filled its part of the mailbox with urgent mail. Returns what is held.
+fn fill_mailbox(quota_bytes: u64) -> (Sim, Vec<usize>) {
+    let mut sim = recipient_away(&workload());
+    sim.configure(MAILBOX, |config| config.mailbox_quota_bytes = quota_bytes);
+    act(&mut sim, [Action::Stop(office(MAILBOX)), Action::Start(office(MAILBOX))]);
+    let urgent = Mail { priority: Priority::Urgent, ..Mail::default() };
+    let mut rows: Vec<usize> = (0..30).map(|_| sim.send_as(SENDER, RECIPIENT, 100, urgent)).collect();
+    sim.run_for(minutes(1));
+    rows.retain(|row| sim.is_held(*row));
+    assert!((2..30).contains(&rows.len()));
+    (sim, rows)
+}
+
+#[test]
+fn a_mailbox_that_is_full_of_mail_still_takes_a_cancel() {
+    let (mut sim, held) = fill_mailbox(200_000);
+    sim.cancel(held[0]);
+    sim.run_for(seconds(10));
+    shift(&mut sim, RECIPIENT, minutes(1));
+    assert_eq!(rows_read(&sim), held[1..]);
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_cancel_that_its_mailbox_refuses_is_handed_over_again() {
+    let mut sim = recipient_away(&workload());
+    let rows = send_many(&mut sim, 2, 100);
+    await_held(&mut sim, &rows);
+    for (quota_bytes, cancelled) in [(0, Some(rows[0])), (1_000_000, None)] {
+        sim.configure(MAILBOX, |config| config.mailbox_quota_bytes = quota_bytes);
+        act(&mut sim, [Action::Stop(office(MAILBOX)), Action::Start(office(MAILBOX))]);
+        cancelled.into_iter().for_each(|row| sim.cancel(row));
+        sim.run_for(minutes(2));
+    }
+    shift(&mut sim, RECIPIENT, minutes(1));
+    assert_eq!(rows_read(&sim), [rows[1]]);
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_sender_that_leaves_just_before_its_held_mail_is_fetched_finds_a_receipt() {
+    let mut sim = up(&workload());
+    sim.run_for(seconds(10));
+    introduce(&mut sim);
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    let row = sim.send(SENDER, RECIPIENT, 2_000_000);
+    await_held(&mut sim, &[row]);
+    sim.set_rates(Node::Office(RECIPIENT), 10.0, 4.0);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    sim.run_for(seconds(4));
+    assert!(sim.is_held(row));
+    shift(&mut sim, RECIPIENT, minutes(2));
+    shift(&mut sim, SENDER, seconds(30));
+    assert_eq!(sim.progress(row), Some(Progress::Collected));
+}

@@ -16,6 +16,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
 const LOOK_AT_DISK_EVERY: Time = Time::from_millis(10);
+/// For receipts to reach their mailbox: a few round trips on a satellite link.
+const LONGEST_STOP: Time = Time::from_secs(3);
 
 pub struct Driver {
     office: Office,
@@ -52,20 +54,27 @@ impl Driver {
         self.office.tag_checker()
     }
 
-    /// Runs until the links are stopped.
+    /// Runs until the links are stopped, and the receipts that it owes have left.
     pub fn run(mut self, links: &mut impl Carrier, events: &mpsc::Receiver<Event>) -> Result<()> {
         let mut trimmer = Trimmer::new(links.now());
-        while !links.is_stopped() {
+        let mut stop_by = None;
+        loop {
             trimmer.trim_if_due(links.now());
             let now = links.now();
             events.try_iter().for_each(|event| self.on_event(event, now));
+            if links.is_stopped() {
+                self.office.begin_stop();
+                if now >= *stop_by.get_or_insert(now + LONGEST_STOP) || !self.office.has_notes_to_leave() {
+                    break;
+                }
+            }
             self.notice_filled_disk(now);
             self.office.set_budget_spent(self.accountant.is_budget_spent());
             let due = self.office.advance(now);
             let has_news = self.hand_out_tasks(now);
             self.notices.drain(&mut self.office);
             self.publish();
-            links.exchange(&mut self.office, if has_news { now } else { due })?;
+            links.exchange(&mut self.office, if has_news { now } else { due.min(stop_by.unwrap_or(Time::MAX)) })?;
         }
         self.hand_out_tasks(links.now());
         Ok(())

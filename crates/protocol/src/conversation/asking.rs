@@ -7,6 +7,8 @@ use crate::links::{backoff, jitter};
 use crate::wire::Control;
 use crate::{OfficeTuning, Time};
 
+const PROBES_A_REVIEW: u32 = 128;
+
 #[derive(Clone, Copy, Default)]
 enum State {
     #[default]
@@ -62,6 +64,11 @@ impl Asking {
 
     pub fn is_unreachable(&self) -> bool {
         matches!(self.state, State::Unreachable { .. })
+    }
+
+    /// Whether the last probe was one of a few: about one a day, once they are rare.
+    pub fn is_reviewing_silence(&self) -> bool {
+        matches!(self.state, State::Unreachable { probes, .. } if probes % PROBES_A_REVIEW == 0)
     }
 
     /// How many lanes the next frame should take, and the answer to it.

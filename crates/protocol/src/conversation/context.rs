@@ -55,6 +55,8 @@ pub(crate) struct Headroom {
     pub may_seal: bool,
     /// The office is fetching from its mailbox.
     pub is_fetching: bool,
+    /// It is about to stop, so receipts wait for no more news.
+    pub is_stopping: bool,
 }
 
 /// What the office can spare for mail that is arriving.

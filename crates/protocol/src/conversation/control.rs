@@ -141,6 +141,10 @@ impl Conversation {
         if !cx.room.is_budget_spent && std::mem::take(&mut self.has_told_of_budget) {
             self.announcement = Announcement::Greeting;
         }
+        // The next start greets only the peers that its store knows.
+        if self.has_told_of_budget {
+            self.sender.remember_peer(cx);
+        }
         // It is stored after the claim that it led to, so no crash keeps the note alone.
         let losses = self.sender.losses();
         if self.disowned.is_some() && self.disowned != losses.own {
@@ -168,6 +172,7 @@ impl Conversation {
             && self.asking.give_up_if_spent(tuning, self.is_stranger(now, tuning) && !cx.room.may_probe, &mut self.rng)
         {
             self.sender.suspend(self.session.count());
+            self.sender.on_recipient_silent(cx);
             if self.sender.is_empty() {
                 // Only a greeting, and nobody is there.
                 self.asking.reset();
@@ -286,6 +291,9 @@ impl Conversation {
         }
         if asks {
             self.note_ask(cx, frame.serial.count, &lanes);
+        }
+        if asks && self.asking.is_reviewing_silence() {
+            self.sender.on_recipient_silent(cx);
         }
         if asks && is_probe {
             cx.emit(Event::Probed(cost));

@@ -110,6 +110,24 @@ impl Conversation {
         absence.is_proved(cx)
     }
 
+    /// A receipt has yet to be made, or a note to be taken by this peer, which may be there.
+    pub fn has_notes_to_leave(&self, durable: u64) -> bool {
+        self.keys.is_some()
+            && (self.receiver.owes_receipt(durable) || self.sender.has_notes() && !self.asking.is_unreachable())
+    }
+
+    /// Mail that waits for the peer's budget is asked after only rarely, so the relays are asked whether it has left.
+    /// That costs the peer nothing. Returns when to look again.
+    fn watch_for_absence(&mut self, cx: &mut Context) -> Time {
+        let absence = self.absence.get_or_insert_default();
+        let next_at = absence.watch(cx, &self.their_links.report, &mut self.rng);
+        if !absence.is_proved(cx) {
+            return next_at;
+        }
+        self.greet();
+        cx.now
+    }
+
     /// Deposits the mail and the receipt that are due, and returns when to look again.
     pub(super) fn send_parcels(&mut self, cx: &mut Context, needs: &mut Needs) -> Time {
         let in_touch_until = self.heard_at.map(|at| at + cx.tuning.path_memory).filter(|at| cx.now < *at);
@@ -118,12 +136,18 @@ impl Conversation {
         let awaits_roster = in_touch_until.filter(|_| {
             self.asking.is_unreachable() && StoreId::in_roster(cx.links.roster(), cx.peer).is_some_and(is_other)
         });
-        let is_away = self.is_away(cx) && cx.links.is_usable() && awaits_roster.is_none();
+        let is_watching = self.asking.tries() == 0
+            && self.announcement != Announcement::Greeting
+            && cx.links.is_usable()
+            && self.sender.waits_for_their_budget(cx)
+            && self.sender.may_deposit_early(cx);
+        let watch_at = if is_watching { self.watch_for_absence(cx) } else { Time::MAX };
+        let is_away = !is_watching && self.is_away(cx) && cx.links.is_usable() && awaits_roster.is_none();
         let Some(keys) = &self.keys else { return Time::MAX };
         let deposit_at;
         (deposit_at, needs.sealing) = self.sender.deposit(cx, keys, is_away);
-        let deposit_at = deposit_at.min(awaits_roster.unwrap_or(Time::MAX));
-        let (receipt, came_by) = match self.receiver.sealed_receipt(cx, in_touch_until.is_some()) {
+        let deposit_at = deposit_at.min(awaits_roster.unwrap_or(Time::MAX)).min(watch_at);
+        let (receipt, came_by) = match self.receiver.sealed_receipt(cx) {
             Ok(due) => due,
             Err(receipt_at) => return deposit_at.min(receipt_at),
         };
@@ -132,7 +156,7 @@ impl Conversation {
         let mailbox = mailbox_of(address.to).or_else(|| mailbox_of(address.from)).unwrap_or(came_by);
         let next = if mailbox == address.from { address.to } else { mailbox };
         let parcel = parcel_for(cx, next, Stream::of_notes(), keys.for_parcels().seal_receipt(address, &receipt));
-        cx.apply(Command::Deposit(cx.peer, vec![(parcel, None)]));
+        self.receiver.note_receipt_issued(cx.apply(Command::Deposit(cx.peer, vec![(parcel, None)])));
         // Another may be due.
         cx.now
     }

@@ -250,6 +250,7 @@ impl Conversation {
             Change::Withdrawn(row) => self.sender.on_withdrawn(row),
             Change::Collected(row) => self.on_collected(cx, row),
             Change::Deposited { queue, position, is_held } => self.sender.on_deposited(cx, *queue, *position, *is_held),
+            Change::Buried { queue, position, is_held } => self.sender.on_buried(cx, *queue, *position, *is_held),
             Change::NoRoomToKey(queue, position) => self.sender.on_no_room_to_key(cx, *queue, *position),
             Change::NoRoomToDeposit(_, original) => self.sender.on_no_room_to_deposit(cx, *original),
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),

@@ -2,16 +2,18 @@
 //!
 //! A wrong answer costs only a sealed copy that was not needed, and no answer only time.
 
+use crate::Time;
 use crate::conversation::{Context, Event};
 use crate::links::witnesses_asked;
 use crate::wire::{Body, LinkReport};
 use splitmesh_flow::{Lane, Slot};
 
-/// Lasts while an ask is unanswered.
+/// Lasts while an ask is unanswered, or while mail waits for the recipient's budget.
 #[derive(Default)]
 pub(crate) struct Absence {
     /// Each relay that has been asked, and whether it has said that the recipient is not linked.
     asked: Vec<(Slot, bool)>,
+    watch_again_at: Time,
 }
 
 impl Absence {
@@ -23,6 +25,15 @@ impl Absence {
     pub fn on_absent(&mut self, relay: Slot) -> bool {
         let asked = self.asked.iter_mut().find(|(slot, _)| *slot == relay);
         asked.is_some_and(|(_, is_absent)| !std::mem::replace(is_absent, true))
+    }
+
+    /// Seeks afresh from time to time, and returns when it next will.
+    pub fn watch(&mut self, cx: &mut Context, theirs: &LinkReport, rng: &mut fastrand::Rng) -> Time {
+        if cx.now >= self.watch_again_at {
+            *self = Self { asked: Vec::new(), watch_again_at: cx.now + cx.tuning.longest_probe_of_stranger() };
+        }
+        self.seek(cx, theirs, false, rng);
+        self.watch_again_at
     }
 
     /// Asks a few of the relays that both offices should have. Once there is a sign of absence, it asks enough for a proof.

@@ -40,7 +40,7 @@ pub(crate) fn parcel_for(cx: &Context, to: OfficeId, stream: Stream, body: Bytes
     Draft { to, content, deadline: cx.tuning.parcel_life, retry: None, payer: Default::default() }
 }
 
-/// The message that a parcel is a sealed copy of, unless it is a tombstone or an inquiry.
+/// The message that a parcel is a sealed copy of, or the last that it is a tombstone for.
 type Original = Option<(QueueId, u64)>;
 
 #[derive(Default)]
@@ -61,6 +61,7 @@ pub(crate) struct Depositor {
     /// The round in which the batch under way was begun.
     begun_in: Option<u32>,
     paces: [Pace; 3],
+    tombstones: Pace,
     paused_until: Time,
     /// Rounds that the recipient has caused since its last news.
     fruitless_rounds: u32,
@@ -137,7 +138,8 @@ impl Depositor {
         let (notes, queue) = (self.notes(cx, outbox), self.next_to_deposit(cx.now, outbox));
         match queue {
             None if notes.is_empty() => {
-                let pauses = self.paces.iter().map(|pace| pace.paused_until).filter(|until| cx.now < *until);
+                let paces = self.paces.iter().chain([&self.tombstones]);
+                let pauses = paces.map(|pace| pace.paused_until).filter(|until| cx.now < *until);
                 return (pauses.fold(self.inquire_at, Time::min), SealingTurn::Unwanted);
             }
             _ if !cx.room.may_seal => return (Time::MAX, SealingTurn::Wanted),
@@ -161,7 +163,10 @@ impl Depositor {
         let (queues, mut notes) = (outbox.queues(), Vec::new());
         for (at, queue) in queues.iter().enumerate().filter(|(_, queue)| is_mail(queue)) {
             let graves = queue.to_bury();
-            let graves = graves.iter().map(|grave| (grave.start, Item::Tombstone(grave.end)));
+            let graves = graves
+                .iter()
+                .filter(|_| cx.now >= self.tombstones.paused_until)
+                .map(|grave| (grave.start, Item::Tombstone(grave.end)));
             let is_last = !queues[at + 1..].iter().any(|later| later.id.stream == queue.id.stream && !later.is_empty());
             let is_inquiry_due = self.inquiries > 0
                 && !queue.is_asked
@@ -239,13 +244,13 @@ impl Depositor {
     ) {
         let Some(named) = cx.links.roster().named_mailbox(cx.peer).filter(|_| !mail.is_empty()) else { return };
         let (mut parcels, mut items) = (Vec::new(), Vec::new());
-        for (header, content, original) in mail {
+        for (header, content, mut original) in mail {
             let mut stream = Stream::of_parcels(header.stream.priority());
             if let Item::Tombstone(end) = header.item {
                 let id = QueueId { peer: cx.peer, stream: header.stream, incarnation: header.incarnation };
                 outbox.get_mut(id).into_iter().for_each(|queue| queue.note_buried(end));
                 // It then overtakes the message at the mailbox, and stops it.
-                stream = Stream::of_notes();
+                (stream, original) = (Stream::of_notes(), Some((id, end - 1)));
             } else {
                 outbox.note_asked(header.stream);
             }
@@ -263,7 +268,8 @@ impl Depositor {
             Stage::Sealing(own, parcels) if own == ticket => parcels,
             other => return self.stage = other,
         };
-        let originals = || parcels.iter().filter_map(|(_, original)| *original);
+        let originals =
+            || parcels.iter().filter(|(stream, _)| *stream != Stream::of_notes()).filter_map(|(_, original)| *original);
         let is_owed = |(id, position)| outbox.get(id).is_some_and(|queue| queue.is_offered(position));
         let sealed = sealed.inspect_err(|error| {
             cx.emit(Event::WarnSparingly(Warning::SealingFailed(cx.peer_name(), error.to_string())));
@@ -293,6 +299,15 @@ impl Depositor {
         } else {
             pace.on_refused(cx);
             outbox.recall_from(cx, id, position);
+        }
+    }
+
+    pub fn on_buried(&mut self, cx: &Context, outbox: &mut Outbox, id: QueueId, position: u64, is_held: bool) {
+        if is_held {
+            self.tombstones.on_held();
+        } else {
+            self.tombstones.on_refused(cx);
+            outbox.get_mut(id).into_iter().for_each(|queue| queue.bury_again(position));
         }
     }
 

@@ -32,6 +32,8 @@ pub(crate) struct Opener {
     next_receipt: Option<NextReceipt>,
     /// When the receipts so far will have been paid for, at one in each `sealed_receipt_gap`.
     paid_at: Time,
+    /// The command that stores the last.
+    pub last_command: u64,
     /// The disk that mail waits for at a mailbox, by mailbox and priority.
     pub held_up: BTreeMap<(OfficeId, Priority), u64>,
 }
@@ -44,8 +46,6 @@ struct NextReceipt {
     /// For each queue, the first position to tell of.
     asked: BTreeMap<QueueKey, u64>,
     refused: BTreeMap<Stream, u32>,
-    /// The sender has inquired, so it has not heard directly.
-    is_awaited: bool,
     knew: Option<Incarnation>,
 }
 
@@ -108,7 +108,6 @@ impl Opener {
         if outcome == Outcome::Refused && receipt.refused.len() < Control::MAX_QUEUES {
             receipt.refused.insert(header.stream, header.round);
         }
-        receipt.is_awaited |= header.item == Item::Inquiry;
         receipt.knew = header.knew;
         outcome
     }
@@ -137,30 +136,30 @@ impl Opener {
             last_news_at: cx.now,
             asked: BTreeMap::new(),
             refused: BTreeMap::new(),
-            is_awaited: false,
             knew: None,
         });
         receipt.last_news_at = cx.now;
         receipt
     }
 
-    /// A receipt that is due, and the mailbox that the mail came by. Otherwise when to look again.
-    pub fn receipt(
-        &mut self,
-        cx: &Context,
-        cursors: &Cursors,
-        goes_directly: bool,
-    ) -> Result<(Receipt, OfficeId), Time> {
+    /// Only its memory has that news.
+    pub fn owes_receipt(&self, durable: u64) -> bool {
+        self.next_receipt.is_some() || self.last_command > durable
+    }
+
+    /// A receipt that is due, and the mailbox that the mail came by. Otherwise when to look again. It goes also to a sender
+    /// that has just been heard, since nothing shows whether that one stayed to hear the ack.
+    pub fn receipt(&mut self, cx: &Context, cursors: &Cursors) -> Result<(Receipt, OfficeId), Time> {
         let ([least, most], gap) = (cx.tuning.sealed_receipt_delays, cx.tuning.sealing_pause);
         let NextReceipt { first_news_at, last_news_at, mailbox, .. } = *self.next_receipt.as_ref().ok_or(Time::MAX)?;
         let quiet_at = if cx.room.is_fetching { cx.now } else { last_news_at } + least;
         let affordable_at = self.paid_at.saturating_sub(gap * cx.tuning.sealed_receipt_burst);
         let due = quiet_at.min(first_news_at + most).max(affordable_at);
-        if cx.now < due {
+        if cx.now < due && !cx.room.is_stopping {
             return Err(due);
         }
         let store = cx.lineage.store.filter(|_| cx.lineage.is_current).ok_or(Time::MAX)?;
-        let mut next = self.next_receipt.take().filter(|next| next.is_awaited || !goes_directly).ok_or(Time::MAX)?;
+        let mut next = self.next_receipt.take().ok_or(Time::MAX)?;
         self.paid_at = self.paid_at.max(cx.now) + gap;
         let queues = next.tell(cx, cursors);
         let refused = std::mem::take(&mut next.refused).into_iter().collect();

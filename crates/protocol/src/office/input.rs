@@ -51,7 +51,9 @@ impl Office {
             }
             Change::ForCarrier { .. } => return,
             Change::Withdrawn(row) => row.id.to,
-            Change::Deposited { queue, .. } | Change::NoRoomToKey(queue, _) => queue.peer,
+            Change::Deposited { queue, .. } | Change::Buried { queue, .. } | Change::NoRoomToKey(queue, _) => {
+                queue.peer
+            }
             Change::NoRoomToDeposit(peer, _) => peer,
             Change::Collected(row) | Change::Damaged(row) => row.id.from,
         };

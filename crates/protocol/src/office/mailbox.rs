@@ -10,6 +10,17 @@ use splitmesh_roster::{OfficeId, Update};
 const LONGEST_NOTE: usize = 2 * MAX_FRAME;
 
 impl Office {
+    /// Its next turn makes the receipts that it owes. Their senders may be on only while this office is off.
+    pub fn begin_stop(&mut self) {
+        self.is_stopping = true;
+        self.agenda.wake_all(self.conversations.peers_where(|_, it| it.has_notes_to_leave(self.tasks.durable())));
+    }
+
+    /// Whether a stop now would keep a receipt or a tombstone from its mailbox until the next start.
+    pub fn has_notes_to_leave(&self) -> bool {
+        self.links.is_usable() && self.conversations.all().any(|it| it.has_notes_to_leave(self.tasks.durable()))
+    }
+
     fn own_mailbox(&self) -> Option<OfficeId> {
         self.mailroom.mailbox(self.id(), self.roster())
     }
@@ -72,9 +83,10 @@ impl Office {
         }
     }
 
-    /// A receipt may tell of mail that was skipped as late, which must have expired here first.
+    /// A receipt may tell of mail that was skipped as late, which must have expired here first. Mail that was opened in
+    /// a stop would need another receipt.
     fn may_open_parcels(&self) -> bool {
-        self.lineage.is_current && !self.deadlines.is_catching_up()
+        self.lineage.is_current && !self.deadlines.is_catching_up() && !self.is_stopping
     }
 
     /// A member that gives no word is shown the parcel again.

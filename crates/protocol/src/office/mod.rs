@@ -65,6 +65,7 @@ pub struct Office {
     outbound: outbound::Outbound,
     stock_memory: stock_memory::StockMemory,
     is_budget_spent: bool,
+    is_stopping: bool,
     planner: Planner,
     events: Events,
     tasks: tasks::Tasks,

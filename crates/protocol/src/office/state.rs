@@ -104,6 +104,7 @@ impl Office {
             resuming: Resuming::default(),
             stock_memory: StockMemory::new(stock),
             is_budget_spent: false,
+            is_stopping: false,
             planner: Planner::default(),
             events: Events::default(),
             tasks: Tasks::default(),
@@ -162,6 +163,7 @@ impl Office {
                 && self.links.rules_are_confirmed(self.now)
                 && (self.lineage.highest_epoch.is_some() || is_planted(Bug::RulesNeedNoWitness)),
             may_seal: self.mailroom.may_seal(peer),
+            is_stopping: self.is_stopping,
             is_fetching: self.mailroom.is_fetching(self.now),
             may_probe: self.outbound.probes().may_probe(self.now, peer, allowance),
             // On a disk that is short, the key of mail for an absent peer could take the room that its parcel needs.

@@ -83,7 +83,8 @@ pub enum Command {
     ForgetCursor(QueueId),
 
     /// Puts parcels for a peer into the outbox, each with the message of which it is a sealed copy, if it is one. It
-    /// takes none if one of those has been withdrawn, since the later ones name it as their predecessor.
+    /// takes none if one of those has been withdrawn, since the later ones name it as their predecessor. A tombstone has
+    /// the last message that it withdraws.
     Deposit(OfficeId, Vec<(Draft, Option<(QueueId, u64)>)>),
     /// The sealed copies of these messages count no longer.
     Recall(QueueId, Ranges),
@@ -247,6 +248,8 @@ pub enum Verdict {
     /// The recipient is revoked, so nobody is left to say. A revocation can be undone, so a message with a sealed copy
     /// stays overdue until its deadline would stop that copy.
     Unknowable,
+    /// The recipient does not answer. Only a message that has been overdue for very long gives up on its word.
+    Unanswered,
 }
 
 /// What a command did that the office or a client must hear of, once it is durable and in this order.
@@ -261,6 +264,12 @@ pub enum Change {
     Damaged(Incoming),
     /// The mailbox has taken the sealed copy of the message at this position, or never will.
     Deposited {
+        queue: QueueId,
+        position: u64,
+        is_held: bool,
+    },
+    /// The same for the tombstone of a run that ends at this position.
+    Buried {
         queue: QueueId,
         position: u64,
         is_held: bool,

@@ -12,6 +12,9 @@ use std::borrow::{Borrow, BorrowMut};
 const BATCH: usize = 1024;
 /// So long after its deadline, no recipient delivers a sealed copy.
 const COPY_OUTLIVES_DEADLINE: Time = Time::from_secs(60);
+/// So long after its deadline, a message waits no more for a silent recipient's word. No mailbox has a copy by then, and
+/// offices that are each away for a month have had time to exchange a receipt.
+const OVERDUE_LIFE: Time = Time::from_secs(90 * 24 * 3600);
 
 /// Keys that have no room are refused. If they waited, so would the later commands that make room.
 pub fn key<T: Tables>(
@@ -186,6 +189,10 @@ pub fn settle<T: Tables>(
         let before: Outgoing = *row.borrow();
         let is_late_by =
             |time| matches!(before.deadline, Deadline::Network(at) if Some(at.saturating_add(time)) <= network_time);
+        let has_waited_enough = match before.deadline {
+            Deadline::Running(at) => at.saturating_add(OVERDUE_LIFE) <= context.now,
+            Deadline::Network(_) => is_late_by(OVERDUE_LIFE),
+        };
         // A deadline in running time was in no parcel's header, so waiting for it would stop nothing.
         let may_yet_arrive = before.carriage.was_sealed()
             && matches!(before.deadline, Deadline::Network(_))
@@ -205,9 +212,10 @@ pub fn settle<T: Tables>(
             (Verdict::Skipped { .. }, _) if is_late_by(Time::ZERO) => failed(Reason::Deadline, may_have_arrived),
             (Verdict::Skipped { .. } | Verdict::Forgotten, _) => failed(Reason::Superseded, may_have_arrived),
             (Verdict::Unknowable, Progress::Overdue(_)) if !may_yet_arrive => failed(Reason::RecipientRevoked, true),
-            (Verdict::Unknowable, unchanged) => unchanged,
+            (Verdict::Unanswered, Progress::Overdue(reason)) if has_waited_enough => failed(reason, true),
+            (Verdict::Unknowable | Verdict::Unanswered, unchanged) => unchanged,
         };
-        if verdict == Verdict::Unknowable && progress.is_settled() {
+        if matches!(verdict, Verdict::Unknowable | Verdict::Unanswered) && progress.is_settled() {
             changes.push(Change::Withdrawn(Outgoing { progress, ..before }));
         }
         set_progress(tables, row, progress).map(|change| changes.extend(change))
@@ -232,6 +240,9 @@ fn set_progress<T: Tables>(
     match carriage {
         Carriage::CopyOf(queue, position) if progress.is_settled() => {
             end_deposit(tables, id, queue, position, progress == Progress::Collected)
+        }
+        Carriage::TombstoneOf(queue, position) if progress.is_settled() => {
+            Ok(Some(Change::Buried { queue, position, is_held: progress == Progress::Collected }))
         }
         _ => Ok(None),
     }

@@ -23,7 +23,7 @@ pub fn deposit<T: Tables>(
     peer: OfficeId,
     parcels: &[(Draft, Option<(QueueId, u64)>)],
 ) -> Result<Vec<Change>, T::Error> {
-    let places = || parcels.iter().filter_map(|(_, original)| *original);
+    let places = || parcels.iter().filter_map(|(draft, place)| place.filter(|_| !is_note(draft)));
     let mut originals = Vec::new();
     for (queue, position) in places() {
         originals.extend(tables.queued(queue, position..position + 1, 1)?);
@@ -39,15 +39,25 @@ pub fn deposit<T: Tables>(
     }
     let (mut originals, mut admissions) = (originals.into_iter(), Vec::new());
     for (draft, place) in parcels {
-        let carriage = place.map_or(Carriage::Direct, |(queue, position)| Carriage::CopyOf(queue, position));
+        let carriage = match *place {
+            None => Carriage::Direct,
+            Some((queue, position)) if is_note(draft) => Carriage::TombstoneOf(queue, position),
+            Some((queue, position)) => Carriage::CopyOf(queue, position),
+        };
         let admission = admit(tables, context, draft.clone(), carriage, None)?;
-        if let Some(mut row) = place.and_then(|_| originals.next()) {
+        if matches!(carriage, Carriage::CopyOf(..))
+            && let Some(mut row) = originals.next()
+        {
             row.borrow_mut().carriage = Carriage::Deposited(admission.id());
             tables.update_outgoing(row)?;
         }
         admissions.push(admission);
     }
     Ok(vec![Change::Accepted(admissions)])
+}
+
+fn is_note(parcel: &Draft) -> bool {
+    Stream::of(&parcel.content.envelope) == Stream::of_notes()
 }
 
 /// Parcels may go below the bar for new messages, but never take the room that their own keys will need.
@@ -131,7 +141,8 @@ fn may_use(backlog: &Backlog, sender: OfficeId, own: Stream) -> bool {
 }
 
 /// No sender may hold more of a quota than is still free, so that none can shut out the others, and its urgent mail is
-/// counted by itself. Half of the outbox is kept for the mailbox's own mail.
+/// counted by itself. Half of the outbox is kept for the mailbox's own mail. Notes may go an eighth past each of those
+/// limits, so that mail cannot shut out its own cancel.
 fn has_room<T: Tables>(
     tables: &mut T,
     context: &Context,
@@ -144,9 +155,10 @@ fn has_room<T: Tables>(
     let held = &tables.backlog(draft.to).parcels;
     let counts_only_urgent = draft.content.envelope.priority == Priority::Urgent;
     let own: u64 = held.range((sender, counts_only_urgent)..=(sender, true)).map(|(_, bytes)| bytes).sum();
-    Ok(own + disk + held.values().sum::<u64>() <= quota
-        && all_held.messages < limits.messages / 2
-        && all_held.bytes + disk <= limits.bytes / 2
+    let widened = |limit: u64| limit.saturating_add(if is_note(draft) { limit / 8 } else { 0 });
+    Ok(own + disk + held.values().sum::<u64>() <= widened(quota)
+        && all_held.messages < widened(limits.messages / 2)
+        && all_held.bytes + disk <= widened(limits.bytes / 2)
         && header.outbox_messages < super::OutboxUsage::most_rows(limits.messages)
         && header.outbox_bytes + disk <= limits.bytes
         && tables.lacks_room(disk)?.is_none())

@@ -120,6 +120,8 @@ pub enum Carriage {
     CopyOf(QueueId, u64),
     /// It is a parcel that this office holds as a mailbox, from that one.
     HeldFor(OfficeId),
+    /// It is the parcel with the tombstone for a run of positions that ends with this one.
+    TombstoneOf(QueueId, u64),
 }
 
 impl Carriage {

@@ -23,6 +23,27 @@ fn a_start_without_mail_is_remembered_for_256_more_and_one_with_mail_for_good() 
     assert_eq!(kept, Vec::from_iter([3].into_iter().chain(44..299)));
 }
 
+#[test]
+fn overdue_mail_gives_up_on_a_silent_recipient_only_90_days_after_its_deadline() {
+    let limits = Limits { messages: 8, bytes: 8, messages_per_recipient: 8, bytes_per_recipient: 8 };
+    let (days, mut tables) = (|count: u64| Time::from_secs(count * 24 * 3600), MemoryTables::default());
+    let mut on_day = |day, incarnation, command| {
+        let (office, incarnation) = (OfficeId(0), Incarnation(incarnation));
+        let context = Context { office, incarnation, now: days(day), wall_clock: Time::ZERO, limits };
+        apply(&mut tables, &context, &command).unwrap()
+    };
+    let content = Content { envelope: Envelope::default(), body: Default::default() };
+    let draft = Draft { to: OfficeId(1), content, deadline: days(7), retry: None, payer: Payer::default() };
+    on_day(0, 1, Command::SetClock { offset: days(20_000), until: None });
+    let [Change::Accepted(admissions)] = &on_day(0, 1, Command::Accept(vec![draft]))[..] else { panic!() };
+    let [Admission::New(message, _)] = admissions[..] else { panic!() };
+    on_day(1, 2, Command::Cancel(message.id));
+    let unanswered = Command::Settle { queue: message.queue(), positions: (0..1).into(), verdict: Verdict::Unanswered };
+    assert!(on_day(96, 2, unanswered.clone()).is_empty());
+    let [Change::Withdrawn(message)] = on_day(97, 2, unanswered)[..] else { panic!() };
+    assert_eq!(message.progress, Progress::Failed { reason: Reason::Cancelled, maybe_delivered: true });
+}
+
 fn deliver_next(cursor: &mut Cursor) {
     cursor.deliver(Stream::DEFAULT, cursor.next, cursor.next, 1, Era::default());
 }

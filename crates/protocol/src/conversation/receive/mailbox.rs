@@ -38,8 +38,16 @@ impl Receiver {
     }
 
     /// A receipt that is due, and the mailbox that the mail came by. Otherwise when to look again.
-    pub fn sealed_receipt(&mut self, cx: &Context, is_in_touch: bool) -> Result<(Receipt, OfficeId), Time> {
+    pub fn sealed_receipt(&mut self, cx: &Context) -> Result<(Receipt, OfficeId), Time> {
         self.opener.take_if(|opener| opener.is_idle(cx.now));
-        self.opener.as_mut().ok_or(Time::MAX)?.receipt(cx, &self.cursors, is_in_touch && self.offer.is_some())
+        self.opener.as_mut().ok_or(Time::MAX)?.receipt(cx, &self.cursors)
+    }
+
+    pub fn note_receipt_issued(&mut self, command: u64) {
+        self.opener.iter_mut().for_each(|opener| opener.last_command = command);
+    }
+
+    pub fn owes_receipt(&self, durable: u64) -> bool {
+        self.opener.as_ref().is_some_and(|opener| opener.owes_receipt(durable))
     }
 }

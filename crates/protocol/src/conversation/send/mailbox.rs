@@ -41,6 +41,10 @@ impl Sender {
         self.depositor.get_or_insert_default().on_deposited(cx, &mut self.outbox, queue, position, is_held);
     }
 
+    pub fn on_buried(&mut self, cx: &Context, queue: QueueId, position: u64, is_held: bool) {
+        self.depositor.get_or_insert_default().on_buried(cx, &mut self.outbox, queue, position, is_held);
+    }
+
     pub fn on_no_room_to_deposit(&mut self, cx: &mut Context, original: Option<(QueueId, u64)>) {
         self.depositor.get_or_insert_default().on_no_room(cx, &mut self.outbox, original);
     }
@@ -72,11 +76,22 @@ impl Sender {
         }
     }
 
+    pub fn has_notes(&self) -> bool {
+        self.outbox.queues().iter().any(|queue| queue.id.stream == Stream::of_notes() && queue.has_work())
+    }
+
+    /// Only the recipient's budget keeps some mail here.
+    pub fn waits_for_their_budget(&self, cx: &Context) -> bool {
+        let waits = |queue: &Queue| {
+            !self.recipient.has_budget_for(queue.id.stream.priority()) && !queue.to_deposit().is_empty()
+        };
+        !cx.room.is_budget_spent && self.outbox.queues().iter().any(waits)
+    }
+
     /// Until then no parcel of mail leaves, or it could arrive before the tombstone that is held for it. The wait is
     /// bounded, since any sender can leave notes without end.
     pub(super) fn notes_first_until(&self, cx: &Context) -> Time {
-        let notes = Stream::of_notes();
-        if !self.outbox.queues().iter().any(|queue| queue.id.stream == notes && queue.has_work()) {
+        if !self.has_notes() {
             return Time::ZERO;
         }
         self.recipient.back_at().map_or(Time::MAX, |at| at + cx.tuning.notes_first)

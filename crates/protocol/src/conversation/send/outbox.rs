@@ -152,6 +152,13 @@ impl Outbox {
         self.store_contact(cx, Contact { losses: Some(losses.into()), ..self.contact.clone() });
     }
 
+    /// Makes sure that a contact is stored.
+    pub fn remember_peer(&mut self, cx: &mut Context) {
+        if self.contact == Contact::default() {
+            self.note_losses(cx, Losses::default());
+        }
+    }
+
     /// Stores it with the queues' doubts, if either is news.
     fn store_contact(&mut self, cx: &mut Context, contact: Contact) {
         let doubtful = self.queues.iter().filter(|queue| queue.doubt_below > 0);

@@ -414,7 +414,7 @@ impl Queue {
     /// Nobody is left to say what became of the messages that are overdue. The store fails those that can no longer
     /// arrive, and is asked again about the rest. Returns when.
     pub fn on_recipient_revoked(&mut self, cx: &mut Context) -> Time {
-        let positions = self.rows.unsettled.difference(&self.rows.offered).difference(&self.rows.delivered);
+        let positions = self.overdue();
         if positions.is_empty() {
             return Time::MAX;
         }
@@ -423,6 +423,18 @@ impl Queue {
             cx.apply(Command::Settle { queue: self.id, positions, verdict: Verdict::Unknowable });
         }
         self.ask_store_at
+    }
+
+    /// The store fails those that have been overdue for too long.
+    pub fn on_recipient_silent(&self, cx: &mut Context) {
+        let positions = self.overdue();
+        if !positions.is_empty() {
+            cx.apply(Command::Settle { queue: self.id, positions, verdict: Verdict::Unanswered });
+        }
+    }
+
+    fn overdue(&self) -> Ranges {
+        self.rows.unsettled.difference(&self.rows.offered).difference(&self.rows.delivered)
     }
 
     fn settle(&mut self, cx: &mut Context, positions: Ranges, verdict: Verdict) -> u64 {

@@ -84,6 +84,10 @@ impl Sender {
         self.outbox.note_losses(cx, losses);
     }
 
+    pub fn remember_peer(&mut self, cx: &mut Context) {
+        self.outbox.remember_peer(cx);
+    }
+
     /// No offer may go before the recipient has been heard from.
     pub fn awaits_word(&self) -> bool {
         self.outbox.awaits_word
@@ -204,6 +208,13 @@ impl Sender {
     pub fn on_recipient_revoked(&mut self, cx: &mut Context) -> Time {
         self.outbox.recall_if_route_is_void(cx);
         self.outbox.queues_mut().iter_mut().map(|queue| queue.on_recipient_revoked(cx)).fold(Time::MAX, Time::min)
+    }
+
+    /// A receipt may be on its way while this office fetches from its mailbox.
+    pub fn on_recipient_silent(&self, cx: &mut Context) {
+        if cx.room.may_send && !cx.room.is_fetching {
+            self.outbox.queues().iter().for_each(|queue| queue.on_recipient_silent(cx));
+        }
     }
 
     pub(super) fn note_progress(&mut self, now: Time) {

@@ -108,6 +108,11 @@ impl Queue {
         self.rows.sealed.get_or_insert_default().buried.insert_all(&buried);
     }
 
+    /// A tombstone for the last position of a run withdraws all of it.
+    pub fn bury_again(&mut self, position: u64) {
+        self.rows.sealed.iter_mut().for_each(|copies| copies.buried.remove(position..position + 1));
+    }
+
     /// Tombstones and inquiries may have been lost, so they go again.
     pub fn ask_again(&mut self) {
         self.rows.sealed.iter_mut().for_each(|copies| copies.buried = Ranges::default());

@@ -341,3 +341,25 @@ The other excuses of the outside check were read again, and are what [its page](
 | `k3_old_founder_serves_alone` demands a refusal at two starts, and that the advice works | Stricter. `k3_old_founder_serves_offline` shows what is left. |
 | `full_members_wedge` waits 60 s for each arrival, where its tester's waited so long for all | Looser on time alone. Mail that stops still fails it. |
 | `thiefs_office_unmarked` follows the advice of a refused reissue | It had failed in its set-up, since an unchecked reissue now drops nothing. It shows its bug on 0.4. Its changer's own reading. |
+
+### Those that had no reader, or stayed wide
+
+Another reader (a model) wrote none of these changes. What the last column has is its own.
+
+| change or excuse | verdict | now |
+| --- | --- | --- |
+| The simulator allows a mark once both offices have had another store | **Wide**: any later restart of the sender excused it. | The mail must be from before the start that took the sender's epoch. |
+| The simulator allows a replay to a folder that was ever copied back | **Wide.** | The mail must have been sealed before that. |
+| Both checkers allow a missing mark whenever both disks went back | **Wider than the manual**, which asks for a rollback that went unnoticed. It **hid two bugs**: [this page](bugs/lead-superseded-mail-was-collected.md) has both. | |
+| The outside check allows a replay after any copy by hand | **Wide**, since relays now tell an office of its rollback. | Over a third of the relays must have been struck meanwhile. |
+| With `--tight`, any `lost_by_recipient` after a rollback | **Wide.** | Only office 4, which is rolled back anyway, drops its spares. The others have the default and no excuse. |
+| With `--jammers`, any `junk_flood` | **Wide.** | Gone. |
+| `arriving-*` files after a sender's rollback | **Wide.** The manual keeps them for a day, so some excuse must stay. | That sender must have had mail under way to that office. A file still does not show whose it is. |
+| The explorer lets cancelled sealed mail for a revoked office stay `overdue` | Sound. It needs a revoked recipient, a sealed copy, a cancel and the reason. Past its deadline a test of its own takes over. | |
+| The sweep of disk faults gives each case its own relays | As strict. But its planted bug still shared them, and that control passed on any other panic. | Each life has its own relays, and the control must not panic at all. |
+| `bad_history_page_stops_page` | **Weaker than its tester's.** | `bad_history_page_fails_lists` asks what the tester did. |
+| `old_nodes_miss_revocation` is marked "at times" | Sound for an open bug: other words or a failed set-up still fail it. It showed in 6 runs of 6, and in 9 of 10 before. | |
+| `bulletin_repeat_doubles`, `thiefs_office_unmarked`, `twin_repeats_collected_mail` | As strict. Each was run again on 0.4, and shows its bug. | |
+| `cancelled_bulletin_goes_on` | As strict, and shows its bug on 0.4. But it passed if the cancel was refused. | The cancel must give 200. |
+| `refused_send_stays` runs without relays | As strict. But it passed if no send was ever refused. | One must be. |
+| The edits to `docs/promises.md` | No promise is weaker than in 0.4. Five rows are stricter. Three new lines under "What remains" name bugs that 0.4 had too, and each is in the README. Mail for a revoked recipient failed without its word before, and the page now says so. | |

@@ -22,6 +22,9 @@ from history import (
     Send,
 )
 
+RELINK_S = 10
+MOST_FORGETFUL = 24  # With a third of the 72 relays struck, an office must still hear of its rollback.
+
 
 @dataclass
 class Message:
@@ -149,15 +152,25 @@ class Facts:
         ends = (message.sender, message.part.to)
         return all(self.forgot(office, message.first_tried, listing.end, now) for office in ends)
 
+    def may_miss_a_copy(self, office: str, since: float, done_by: float, now: float) -> bool:
+        """Its folder was copied back by hand to before `done_by`, and its relays may have forgotten the lost starts."""
+        if not any(copy.end <= now for copy in self.during("copy_back", office, since, done_by)):
+            return False
+        # A relay that has restarted, or is paused or late, hears of a start only with the office's next link.
+        earliest = since - RELINK_S
+        faults = (f for f in self.history.faults if f.kind in ("down", "pause") and f.node.startswith("relay-"))
+        struck = {fault.node for fault in faults if earliest <= fault.end and fault.start <= now}
+        return len(struck) > MOST_FORGETFUL or bool(self.during("release", office, earliest, now))
+
     def recipient_revived(self, message: Message, had_it_by: float, now: float) -> bool:
         """Since `had_it_by`, the recipient has gone over to an abandoned copy that may hold the message."""
         revivals = (f for f in self.history.faults if f.kind == "revival" and f.node == message.part.to)
         return any(message.first_tried <= f.start <= had_it_by <= f.end <= now for f in revivals)
 
     def mailbox_may_repeat(self, message: Message, settled_by: float, now: float) -> bool:
-        """Its recipient has a mailbox, and its folder was copied back by hand to before `settled_by`."""
-        copies = self.during("copy_back", message.part.to, message.first_tried, settled_by)
-        return any(copy.end <= now for copy in copies) and bool(self.during("mailbox", message.part.to, 0, now))
+        """Its recipient has a mailbox, and may not have noticed going back to before `settled_by`."""
+        to, sent = message.part.to, message.first_tried
+        return self.may_miss_a_copy(to, sent, settled_by, now) and bool(self.during("mailbox", to, 0, now))
 
     def starts(self, office: str, earliest: float, latest: float) -> list[float]:
         """An outage gives the first and the last moment at which it may have restarted the office."""

@@ -178,6 +178,7 @@ class Fault:
     `residue` is content that was still on a disk after all mail had gone.
     A `copy_back` is a rollback by hand, and an office names a mailbox from the `end` of its first `mailbox`.
     An office is `down` from `start` to `end`, and has `tight` limits on its outbox between them.
+    One that `drops_spares` runs with `spares_give_way` between them.
     One that `holds_mail` is a mailbox. One that is `emptied` said, after the last fault, that its outbox held nothing.
     One that `can_send` last said so at `end`, with no safe plan since `start`. A slot is `jamming` from `start` on.
     An `outage` may have restarted its office at any time from `start` to `end`. Offices on `shifts` take turns.

@@ -112,7 +112,7 @@ def most_queues(facts: Facts, sender: str, recipient: str) -> int:
 
 def lacked_room(facts: Facts, sender: str, since: float) -> bool:
     """Its copies of delivered mail may then have given way."""
-    return any(facts.during(kind, sender, since, inf) for kind in ("tight", "full"))
+    return any(facts.during(kind, sender, since, inf) for kind in ("drops_spares", "full"))
 
 
 def can_be_sent_again(facts: Facts, message: Message) -> bool:
@@ -477,7 +477,7 @@ def scopes(facts: Facts) -> Breaches:
 
 def was_struck(facts: Facts, recv: File) -> bool:
     """It failed, during a fault of its office. It may then have saved a file and not collected it."""
-    faults = (fault for fault in facts.faults_of[recv.office] if fault.kind not in ("tight", "release"))
+    faults = (f for f in facts.faults_of[recv.office] if f.kind not in ("tight", "drops_spares", "release"))
     return bool(recv.status) and any(f.start <= recv.end and recv.start <= f.end + NOTICE_S for f in faults)
 
 
@@ -521,11 +521,16 @@ def erased(facts: Facts) -> Breaches:
 
 
 def may_await_lost_mail(facts: Facts, office: str) -> bool:
-    """A sender has been rolled back, and written since only through a mailbox. What it had begun is kept for a day."""
+    """A sender was rolled back with mail under way, and has written since only through a mailbox.
+
+    What it had begun is kept for a day.
+    """
     last_rollbacks = {fault.node: fault.end for fault in sorted(facts.rollbacks, key=lambda fault: fault.end)}
     for sender, at in last_rollbacks.items():
         since = [message.final for message in facts.by_pair[sender, office] if message.first_tried > at]
-        if sender != office and since and not any(final and final.exposure for final in since):
+        before = (message for message in facts.by_pair[sender, office] if message.first_tried <= at)
+        is_cut_short = any(not message.was_read or facts.recipient_forgot(message, now=at) for message in before)
+        if sender != office and is_cut_short and since and not any(final and final.exposure for final in since):
             return bool(facts.during("mailbox", office, 0, inf))
     return False
 
@@ -543,7 +548,6 @@ def warnings(facts: Facts) -> Breaches:
         causes = {**dict.fromkeys(OWN_ROLLBACK + PEERS_ROLLBACK, "rollback"), **dict.fromkeys(TWINS, "twin")}
         jammers = [f.node for f in facts.history.faults if f.kind == "jamming" and f.start < alert.end]
         is_warranted = alert.kind == "relay_shunned" and any(f" {slot} " in alert.message for slot in jammers)
-        is_warranted |= alert.kind == "junk_flood" and bool(jammers)
         if alert.kind in NEVER_WARRANTED and not is_warranted or (
             alert.kind in causes and not facts.during(causes[alert.kind], blamed, 0, alert.end)
         ):

@@ -51,7 +51,7 @@ RATION_S = 4 * WHOLE_SHIFT_S + 10  # A pair of shifts for the mail, and a pair f
 YEAR_S = 365 * 86400
 # The largest batch still fits the outbox, and the largest message a mailbox. No recipient is left out of a bulletin.
 TIGHT = {"memory_mb": 16, "history_mb": 1, "mailbox_mb_per_office": 12, "outbox_mb": 96, "outbox_messages": 400}
-TIGHT |= {"outbox_mb_per_recipient": 96, "outbox_messages_per_recipient": 400, "spares_give_way": True}
+TIGHT |= {"outbox_mb_per_recipient": 96, "outbox_messages_per_recipient": 400}
 Task = Callable[[Event], None]
 
 
@@ -246,6 +246,10 @@ class Scenario:
                 change_setting(office.members[0].folder, name, value)
             self.history.faults.append(Fault("tight", office.name, monotonic(), monotonic() + YEAR_S))
             changed.add(office.members[0])
+        # That excuses lost mail, so only an office that is rolled back anyway has it.
+        for node in plain[-1:] if options.tight else []:
+            change_setting(node.folder, "spares_give_way", True)
+            self.history.faults.append(Fault("drops_spares", node.name, monotonic(), monotonic() + YEAR_S))
         for node in changed:
             node.stop(signal.SIGTERM)
             node.start()

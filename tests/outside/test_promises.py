@@ -277,6 +277,14 @@ def seal_w(history: History) -> None:
     history.faults.append(Fault("mailbox", "b", 0, 0))
 
 
+def restart_relays(count: int) -> Doctor:
+    return lambda h: h.faults.extend(Fault("down", f"relay-{number}", 7, 8) for number in range(count))
+
+
+def copy_back(office: str, start: float, end: float, forgetful_relays: int = 25) -> Doctor:
+    return both(fault("copy_back", office, start, end), restart_relays(forgetful_relays))
+
+
 def report_x_lost(history: History) -> None:
     history.reports[1].reason = "lost_by_recipient"
 
@@ -339,13 +347,15 @@ LOST_THEN_LATER = [(10, "u"), (12, "v")]
 STARVE_JUST_BEFORE_Y = fault("starved", "relays", 1.9, 7)
 UNMARKED_REPEAT = both(show_x_again, both(fault("rollback", "b", 0, 10), fault("restart", "b", 10, 10)))
 FAILED_YET_READ = both(lambda h: h.listings[0].entries.append(entry("w")), fault("rollback", "b", 0, 10))
-COPY_B_BACK = fault("copy_back", "b", 4, 10)
+COPY_B_BACK, B_HAS_MAILBOX = copy_back("b", 4, 10), fault("mailbox", "b", 0, 0)
 A_EMPTIED, A_BACK, MANY_QUEUES = fault("emptied", "a", 20, 20), fault("rollback", "a", 3, 15), use_channels(63)
 X_LET_GO = both(both(leave_x_delivered, MANY_QUEUES), A_EMPTIED)
 X_BROUGHT_BACK = both(leave_x_delivered, A_BACK)
+A_FORGOT = fault("rollback", "a", 4, 10)
 ARRIVING = fault("residue", "b 9 bytes in arriving-7", 30, 30)
+X_HALF_CAME = both(ARRIVING, lambda h: h.reads.pop(0))
 G_LOST = both(send_files("f"), lose_file("g"))
-A_TIGHT, B_WIPED = fault("tight", "a", 0, 99), fault("rollback", "b", 0, 9)
+A_DROPS, B_WIPED = fault("drops_spares", "a", 0, 99), fault("rollback", "b", 0, 9)
 SHUNNED = warn("relay_shunned", "the relay at slot 1/1 floods")
 COUNTED_TWICE, B_STRUCK = claim(7, "x", attempts=2), fault("isolate", "b#1", 4, 9)
 REVIVE_X = both(repeat_an_old_run_late, fault("rollback", "a", 4, 14))
@@ -358,6 +368,7 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("waits", delay_x),
     ("deadlines", pass_deadline_of_w),
     ("warnings", both(warn("muted"), fault("jamming", "slot 1/1", 0, 0))),
+    ("warnings", both(warn("junk_flood"), fault("jamming", "slot 1/1", 0, 0))),
     ("attempts", claim(7, "x", attempts=2)),
     ("parts", sweep(7, "xy", "z")),
     ("parts", sweep(7, "xy", "")),
@@ -466,11 +477,12 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("streams", pulse(0), pulse(0, 1, 2), pulse(1, 2)),
     ("failover", time_a_death, pulse(0, 1, 2, last_wait=3), pulse(0, 1, 2, last_wait=3.2)),
     ("redelivered", both(UNMARKED_REPEAT, COPY_B_BACK), fault("mailbox", "b", 0, 0), fault("mailbox", "a", 0, 0)),
-    ("redelivered", both(UNMARKED_REPEAT, fault("mailbox", "b", 0, 0)), COPY_B_BACK, fault("copy_back", "b", 7, 10)),
+    ("redelivered", both(UNMARKED_REPEAT, B_HAS_MAILBOX), COPY_B_BACK, copy_back("b", 7, 10)),
+    ("redelivered", both(UNMARKED_REPEAT, B_HAS_MAILBOX), COPY_B_BACK, copy_back("b", 4, 10, forgetful_relays=24)),
     (
         "failed_excludes_delivered",
         both(show_w_late, fault("mailbox", "b", 0, 0)),
-        fault("copy_back", "b", 3, 25),
+        copy_back("b", 3, 25),
         fault("rollback", "b", 3, 25),
     ),
     ("mailboxes", hold_x, fault("mailbox", "b", 0, 0), fault("mailbox", "a", 0, 0)),
@@ -481,14 +493,15 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("large_files", send_files("f", "g", "g"), fault("rollback", "b", 5, 6.5), fault("restart", "b", 6.5, 6.5)),
     ("large_files", both(send_files("f", "g", "g"), fault("kill", "b#1", 6, 7)), fail_recv(1), fail_recv(2)),
     ("large_files", both(send_files("f", "g", "g"), fail_recv(1)), fault("kill", "b#1", 6, 7), fault("cut", "a", 6, 7)),
-    ("erased", both(ARRIVING, fault("rollback", "a", 0, 2.5)), seal_w, fault("mailbox", "b", 0, 0)),
-    ("erased", both(ARRIVING, seal_w), fault("rollback", "a", 0, 2.5), fault("rollback", "a", 0, 1.5)),
-    ("nothing_lost", both(report_x_lost, B_WIPED), A_TIGHT, fault("tight", "b", 0, 99)),
+    ("erased", both(X_HALF_CAME, fault("rollback", "a", 0, 2.5)), seal_w, fault("mailbox", "b", 0, 0)),
+    ("erased", both(seal_w, fault("rollback", "a", 0, 2.5)), X_HALF_CAME, ARRIVING),
+    ("erased", both(X_HALF_CAME, seal_w), fault("rollback", "a", 0, 2.5), fault("rollback", "a", 0, 1.5)),
+    ("nothing_lost", both(report_x_lost, B_WIPED), A_DROPS, fault("tight", "a", 0, 99)),
     ("nothing_lost", both(report_x_lost, B_WIPED), A_BACK, fault("rollback", "a", 0, 0.5)),
-    ("nothing_lost", both(report_x_lost, A_TIGHT), B_WIPED, fault("rollback", "b", 0, 0.5)),
-    ("large_files", both(G_LOST, A_TIGHT), B_WIPED, fault("rollback", "b", 0, 1)),
-    ("large_files", both(G_LOST, B_WIPED), A_TIGHT, fault("tight", "b", 0, 99)),
-    ("large_files", both(send_files("f"), both(A_TIGHT, B_WIPED)), lose_file("g"), lose_file("f")),
+    ("nothing_lost", both(report_x_lost, A_DROPS), B_WIPED, fault("rollback", "b", 0, 0.5)),
+    ("large_files", both(G_LOST, A_DROPS), B_WIPED, fault("rollback", "b", 0, 1)),
+    ("large_files", both(G_LOST, B_WIPED), A_DROPS, fault("tight", "a", 0, 99)),
+    ("large_files", both(send_files("f"), both(A_DROPS, B_WIPED)), lose_file("g"), lose_file("f")),
     ("attempts", both(claim(6, "x"), claim(8, "x")), fault("restart", "b", 7, 7), fault("restart", "b#1", 7, 7)),
     ("attempts", claim(7, "x", attempts=2), lose_a_claim(NO_ANSWER), lose_a_claim(NOT_SENT)),
     ("parts", sweep(7, "xy", ""), fault("rollback", "b", 0, 6.5), fault("rollback", "a", 0, 6.5)),
@@ -506,7 +519,6 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("waits", delay_an_answer, fault("freeze", "a#1", 40, 60), fault("freeze", "b#1", 40, 60)),
     ("deadlines", pass_deadline_of_w, fault("restart", "a", 6, 6), fault("restart", "b", 6, 6)),
     ("never_weaker", fault("can_send", "a", 30, 32.8), fault("pause", "a", 29, 31), fault("pause", "b", 29, 31)),
-    ("warnings", warn("junk_flood"), fault("jamming", "slot 1/1", 0, 0), fault("jamming", "slot 1/1", 11, 11)),
     ("warnings", SHUNNED, fault("jamming", "slot 1/1", 0, 0), fault("jamming", "slot 1/2", 0, 0)),
     (
         "nothing_lost",
@@ -541,8 +553,8 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("cap", change_the_ledger_of_x, fault("rollback", "a", 4, 10), fault("rollback", "a", 6, 10)),
     ("history_keeps", change_why_w_failed, fault("rollback", "a", 4, 10), fault("rollback", "a", 6, 10)),
     ("failed_excludes_delivered", show_w_after_doubt, fault("revival", "b", 4, 25), fault("revival", "b", 2, 25)),
-    ("redelivered", UNMARKED_REPEAT, fault("rollback", "a", 4, 10), fault("rollback", "a", 6.5, 10)),
-    ("failed_excludes_delivered", FAILED_YET_READ, fault("rollback", "a", 4, 10), fault("rollback", "a", 6.5, 10)),
+    ("redelivered", both(UNMARKED_REPEAT, COPY_B_BACK), A_FORGOT, fault("rollback", "a", 6.5, 10)),
+    ("failed_excludes_delivered", both(FAILED_YET_READ, COPY_B_BACK), A_FORGOT, fault("rollback", "a", 6.5, 10)),
     ("order", overtake_x, move("x", channel="payroll"), move("z", channel="payroll")),
     ("order", overtake_x, move("y", priority="urgent"), both(*(move(name, priority="urgent") for name in "xy"))),
     ("order", show_lost_u_after_v, fault("rollback", "a", 10.5, 14), fault("rollback", "a", 0, 14)),

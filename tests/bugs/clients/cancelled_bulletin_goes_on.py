@@ -30,8 +30,7 @@ def test():
         until(lambda: sender.get(f"/v1/bulletins/{first['id']}")["counts"] == {"delivered": 1}, 30, "no delivery")
     status, answer = sender.call("DELETE", f"/v1/bulletins/{first['id']}")
     print("cancel:", status, answer)
-    if status != 200:
-        return None
+    need(status == 200, "the cancel was refused")
     away.start()
     need(len(away.take(100, 90)) == 100, "the backlog did not arrive")
     until(lambda: len(sender.get("/v1/messages?state=collected&to=" + away.name)["messages"]) == 100, 90, "no receipts")

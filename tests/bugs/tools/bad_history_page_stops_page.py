@@ -2,29 +2,16 @@
 advises must bring back the staff page and the lists. --control: it stays sound.
 """
 
-import time
-
-from rig.disks import root_page, zero_database
-from rig.network import Network
-from rig.verdict import CONTROL, need, run
-
-PATHS = ["/v1/mail?folder=inbox", "/v1/mail?folder=drafts", "/v1/messages", "/v1/messages?state=failed"]
+from rig.history import list_statuses, office_with_history
+from rig.verdict import CONTROL, run
 
 
 def test():
-    a, b = Network(2, 48).offices
-    b.greet(a)
-    ids = a.batch(b, [({}, b"x")] * 300)
-    need(len(b.take(300, 60)) == 300, "not delivered")
-    a.await_state(ids[-1], "collected")
-    time.sleep(1)
-    a.stop()
-    at = root_page(a, "history")
-    CONTROL or zero_database(a, at, 512)
+    a = office_with_history(is_damaged=not CONTROL)
 
     def start():
         a.start()
-        return {a.call("GET", path)[0] for path in PATHS}, "disk_error" in a.cli("doctor", "--json").out
+        return list_statuses(a), "disk_error" in a.cli("doctor", "--json").out
 
     answers, is_reported = start()
     if answers != {200} and not is_reported:

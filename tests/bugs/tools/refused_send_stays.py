@@ -6,7 +6,7 @@
 from rig.disks import faulty, roll_back, snapshot
 from rig.network import Network
 from rig.office import digest
-from rig.verdict import CONTROL, run, until
+from rig.verdict import CONTROL, need, run, until
 
 
 def test():
@@ -16,6 +16,7 @@ def test():
     a.stop()
     old = snapshot(a)
     env = faulty(a.data, only=f"write {a.data}/store.db-wal\n", kind="enospc" if CONTROL else "enospc+")
+    refusals = 0
     for at in range(1, 150, 3):
         roll_back(a, old)
         a.launch(**env, FAULT_AT=str(at))
@@ -27,12 +28,14 @@ def test():
         a.stop()
         if 507 not in answers:
             continue
+        refusals += 1
         a.start()
         if len(a.get("/v1/messages")["messages"]) > answers.count(202):
             repeated = a.try_send(b, body)
             fates = [(it["state"], it["reason"]) for it in a.get("/v1/messages")["messages"]]
             return f"the sends got {answers}; after a restart (repeated: {repeated}), it has {fates}"
         a.stop()
+    need(refusals or CONTROL, "no send got 507")
 
 
 run(test)

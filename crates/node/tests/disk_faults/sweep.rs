@@ -269,20 +269,23 @@ fn each_call_fails_in_every_way() {
 
 #[test]
 fn the_sweep_catches_a_committer_that_accepts_before_it_syncs() {
-    let network = Network::start(SAFE_FLEET);
-    let calls = calls_of_a_sound_life(&mut stopped_pair(&network), SENDER);
+    let calls = calls_of_a_sound_life(&mut stopped_pair(&Network::start(SAFE_FLEET)), SENDER);
     let first_body = calls.iter().position(|call| call.is(Kind::Sync, "bodies")).unwrap();
-    let breaks_a_promise = |nth, bug| {
+    let live = |nth, bug| {
+        let network = Network::start(SAFE_FLEET);
         let mut offices = stopped_pair(&network);
         offices[SENDER].bug = bug;
         let case =
             Case::aimed_at(SENDER, &calls, nth, Fault { verdict: Verdict::Fail, lasts: false, crash: Crash::PowerCut });
-        let panic = catch_unwind(AssertUnwindSafe(|| Life::begin(&mut offices, case).live())).err();
+        Life::begin(&mut offices, case).live()
+    };
+    let loses_mail = |&nth: &usize| {
+        let panic = catch_unwind(AssertUnwindSafe(|| live(nth, Some(Bug::AcceptBeforeSync)))).err();
         panic.is_some_and(|panic| {
             panic.downcast_ref::<String>().is_some_and(|words| words.contains("no record of sending"))
         })
     };
     // The office's own first commits move a call's number by a few.
-    let caught_at = (first_body..calls.len()).find(|&nth| breaks_a_promise(nth, Some(Bug::AcceptBeforeSync)));
-    assert!(!breaks_a_promise(caught_at.expect("the planted bug went unseen"), None));
+    let caught_at = (first_body..calls.len()).find(loses_mail);
+    live(caught_at.expect("the planted bug went unseen"), None);
 }

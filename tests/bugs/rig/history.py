@@ -1,0 +1,28 @@
+"""An office whose packed history has a bad sector."""
+
+import time
+
+from .disks import root_page, zero_database
+from .network import Network
+from .verdict import need
+
+PATHS = ["/v1/mail?folder=inbox", "/v1/mail?folder=drafts", "/v1/messages", "/v1/messages?state=failed"]
+
+
+def office_with_history(is_damaged):
+    """It is stopped."""
+    a, b = Network(2, 48).offices
+    b.greet(a)
+    ids = a.batch(b, [({}, b"x")] * 300)
+    need(len(b.take(300, 60)) == 300, "not delivered")
+    a.await_state(ids[-1], "collected")
+    time.sleep(1)
+    a.stop()
+    at = root_page(a, "history")
+    if is_damaged:
+        zero_database(a, at, 512)
+    return a
+
+
+def list_statuses(office):
+    return {office.call("GET", path)[0] for path in PATHS}

@@ -7,9 +7,14 @@ The restored sender reported it `failed`, `superseded`, as one that was never de
 
 **Cause.** A failure says `maybe_delivered` only if the row is in doubt and has left. A restored row does not know that a lost start keyed it.
 
-**Test.** `tests/bugs/known/superseded_mail_was_collected.py`.
+**Fix.** A queue that is in doubt because both disks may have gone back is in doubt whole, and its skips have a verdict of their own, which asks nothing of the row.
+Marking every skip of an earlier start's mail would have been shorter, but would also mark mail that surely never left after two plain restarts.
+
+**Test.** `tests/bugs/known/superseded_mail_was_collected.py`, and the four seeds, in the simulator's `the_seeds_that_found_bugs_keep_every_promise`.
+
+**Cost.** Such mail fails with `maybe_delivered` even if it never left.
 
 **A wrong guess.** The first script let the offices meet before the backup, and passed: the message was then keyed at once.
 
 **A second hole.** In seeds 228 and 990 such mail was shown again unmarked. A sender that remembers no store of its recipient asks the roster whether that one has
-had another, and the recipient's claim may not have reached it yet.
+had another, and the recipient's claim may not have reached it yet. It now compares the store that the recipient names with the one that it began with, under its first key.

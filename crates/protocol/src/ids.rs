@@ -24,6 +24,12 @@ impl StoreId {
         Self(NonZeroU64::MIN | short_hash(&[&key.0[..], &store.to_le_bytes()].concat()))
     }
 
+    /// The one that the office began with, under its first key.
+    pub fn first(roster: &Roster, office: OfficeId) -> Option<Self> {
+        let entry = roster.office(office)?;
+        Some(Self::new(entry.former_keys.first().copied().unwrap_or(entry.key), Epoch::store(None)))
+    }
+
     pub fn in_roster(roster: &Roster, office: OfficeId) -> Option<Self> {
         Some(Self::new(roster.office(office)?.key, Epoch::store(roster.epoch(office))))
     }

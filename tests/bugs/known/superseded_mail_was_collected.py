@@ -1,4 +1,3 @@
-# Expected to fail: with no `maybe_delivered`
 """A sender's backup has a waiting message, which is then collected. The recipient loses its disk, and gets later mail.
 The sender is restored. Both offices know that they went back, so a failure must say that it may have arrived.
 

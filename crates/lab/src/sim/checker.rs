@@ -57,6 +57,8 @@ struct MessageFacts {
     sender_went_back: bool,
     /// After it was first delivered.
     recipient_went_back: bool,
+    /// One of its offices has gone back to a disk that did not know itself to be old.
+    copied_back: bool,
     /// A rollback has taken it from its sender's disk, though another may have brought it back.
     forgotten: bool,
     /// Reported failed, and every disk of its sender since then has said so.

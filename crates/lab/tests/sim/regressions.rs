@@ -19,9 +19,11 @@ fn the_seeds_that_found_bugs_keep_every_promise() {
     let trapped_by_an_old_roster = [5733, 6110, 12812];
     let settled_overdue_mail_out_of_turn = [3039839];
     let served_before_its_start_was_stored = [2037];
+    let unmarked_after_both_went_back = [156, 228, 990, 1356];
     explore_clean(
         [
             &evicted_for_ever[..],
+            &unmarked_after_both_went_back,
             &served_before_its_start_was_stored,
             &settled_overdue_mail_out_of_turn,
             &evicted_for_a_dead_sharing,

@@ -34,9 +34,13 @@ impl Lineage {
         epoch < self.living.era.epoch
     }
 
-    /// Whether this store has gone back since `incarnation` ended, so that a lost start may have sent its mail.
-    pub fn has_gone_back_since(&self, incarnation: Incarnation) -> bool {
-        self.ended.get(&incarnation).is_some_and(|start| !self.is_current || self.living.era.outlived(start.era))
+    /// Whether this store may have gone back since `incarnation` ran, so that its mail may have left with no trace here.
+    /// A snapshot of a running office cannot be told from a crash.
+    pub fn may_have_gone_back_since(&self, incarnation: Incarnation) -> bool {
+        self.ended.get(&incarnation).is_some_and(|start| {
+            let has_crashed = || self.ended.values().any(|it| it.number >= start.number && !it.stopped_cleanly);
+            !self.is_current || self.living.era != start.era || has_crashed()
+        })
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -68,13 +72,13 @@ impl Lineage {
     /// Whether `incarnation` surely began after the one that a recipient last had mail from.
     pub fn is_later(&self, incarnation: Incarnation, latest: Latest) -> bool {
         let Some(start) = self.start(incarnation) else { return false };
-        let rank = |key| self.keys.iter().position(|known| *known == key);
+        // A key that was brought back ranks by its return.
+        let rank = |key| self.keys.iter().rposition(|known| *known == key);
         match self.start(latest.incarnation) {
             Some(other) => start.number > other.number,
             None if start.era.key == latest.era.key => {
                 incarnation == self.incarnation() || start.era.epoch > latest.era.epoch
             }
-            // A key that has been replaced never comes back.
             None => rank(start.era.key) > rank(latest.era.key),
         }
     }

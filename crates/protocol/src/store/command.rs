@@ -250,6 +250,8 @@ pub enum Verdict {
     Unknowable,
     /// The recipient does not answer. Only a message that has been overdue for very long gives up on its word.
     Unanswered,
+    /// The recipient will never deliver it. Both disks may have gone back, so it may have arrived though it has no key here.
+    SkippedUnrecorded,
 }
 
 /// What a command did that the office or a client must hear of, once it is durable and in this order.

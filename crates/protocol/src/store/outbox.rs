@@ -198,19 +198,23 @@ pub fn settle<T: Tables>(
             && matches!(before.deadline, Deadline::Network(_))
             && !is_late_by(COPY_OUTLIVES_DEADLINE);
         let failed = |reason, maybe_delivered| Progress::Failed { reason, maybe_delivered };
-        let may_have_arrived =
-            verdict == Verdict::Forgotten || verdict == Verdict::Skipped { in_doubt: true } && row.borrow().has_left();
+        let may_have_arrived = matches!(verdict, Verdict::Forgotten | Verdict::SkippedUnrecorded)
+            || verdict == Verdict::Skipped { in_doubt: true } && row.borrow().has_left();
         let progress = match (verdict, row.borrow().progress) {
             (Verdict::Delivered, _) => Progress::Delivered,
             (Verdict::Collected, _) => Progress::Collected,
-            (Verdict::Skipped { .. }, Progress::Delivered) => Progress::DeliveredButLost,
+            (Verdict::Skipped { .. } | Verdict::SkippedUnrecorded, Progress::Delivered) => Progress::DeliveredButLost,
             (Verdict::Forgotten, Progress::Delivered) => Progress::DeliveredAndForgotten,
-            (Verdict::Skipped { .. } | Verdict::Forgotten, Progress::Overdue(reason)) => {
+            (Verdict::Skipped { .. } | Verdict::SkippedUnrecorded | Verdict::Forgotten, Progress::Overdue(reason)) => {
                 failed(reason, may_have_arrived)
             }
             // A recipient skips held mail that is past its deadline, and its word can come before the expiry here.
-            (Verdict::Skipped { .. }, _) if is_late_by(Time::ZERO) => failed(Reason::Deadline, may_have_arrived),
-            (Verdict::Skipped { .. } | Verdict::Forgotten, _) => failed(Reason::Superseded, may_have_arrived),
+            (Verdict::Skipped { .. } | Verdict::SkippedUnrecorded, _) if is_late_by(Time::ZERO) => {
+                failed(Reason::Deadline, may_have_arrived)
+            }
+            (Verdict::Skipped { .. } | Verdict::SkippedUnrecorded | Verdict::Forgotten, _) => {
+                failed(Reason::Superseded, may_have_arrived)
+            }
             (Verdict::Unknowable, Progress::Overdue(_)) if !may_yet_arrive => failed(Reason::RecipientRevoked, true),
             (Verdict::Unanswered, Progress::Overdue(reason)) if has_waited_enough => failed(reason, true),
             (Verdict::Unknowable | Verdict::Unanswered, unchanged) => unchanged,

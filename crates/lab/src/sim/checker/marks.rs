@@ -59,11 +59,13 @@ impl Checker {
         recipient.stolen || contacts.ever.range(first..).any(may_forget)
     }
 
-    /// Both offices have had another store, and it was accepted by a start before the one that took the sender's epoch.
+    /// Its recipient has had another store. Its sender has crashed since accepting it, which is what a snapshot looks like,
+    /// or has changed its key. Or it has had another store too, and accepted it in a start before the one that took the epoch.
     fn may_have_left_unrecorded(&self, id: MessageId) -> bool {
         let (sender, recipient) = (self.sender(id), self.recipient(id));
-        sender.went_back_after.is_some()
-            && self.incarnations[&id.incarnation].number < sender.renewed_at.unwrap_or(sender.starts)
+        let start = self.incarnations[&id.incarnation].number;
+        let went_back = sender.went_back_after.is_some() && start < sender.renewed_at.unwrap_or(sender.starts);
+        (went_back || sender.rekeyed_after >= Some(start) || sender.crashed.iter().any(|crashed| *crashed >= start))
             && recipient.went_back_after.or(recipient.rekeyed_after).is_some()
     }
 
@@ -80,9 +82,9 @@ impl Checker {
         facts.resurrected && facts.below_watermark || self.has_no_proof_against_floor(id)
     }
 
-    /// No disk that is left may know that it was delivered.
+    /// No disk that is left may know that it was delivered, and one may not know that it has gone back.
     pub(super) fn both_went_back(&self, id: MessageId) -> bool {
         let facts = &self.messages[&id];
-        facts.sender_went_back && facts.recipient_went_back
+        facts.sender_went_back && facts.recipient_went_back && facts.copied_back
     }
 }

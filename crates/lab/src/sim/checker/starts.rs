@@ -41,6 +41,7 @@ impl Checker {
         self.offices[office].renewed_at = None;
         let is_copy = !matches!(to.tables.header.epoch_state, EpochState::New | EpochState::Old);
         for (id, facts) in &mut self.messages {
+            facts.copied_back |= is_copy && [id.from, id.to].contains(&OfficeId(office as u32));
             facts.sealed_before_copy_back |= id.to.0 as usize == office && is_copy && facts.sealed;
             facts.recipient_went_back |= id.to.0 as usize == office && facts.delivered.is_some();
             if id.from.0 as usize == office {

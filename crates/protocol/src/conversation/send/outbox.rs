@@ -175,11 +175,13 @@ impl Outbox {
         let has_lost_a_store = match self.contact.store {
             Some(known) => Some(known) != theirs,
             None => {
-                self.contact.incarnation.is_none() && (theirs.is_none() || cx.links.roster().epoch(cx.peer).is_some())
+                let is_same_start = self.adopted.is_some() && self.contact.incarnation == self.adopted;
+                !is_same_start && (theirs.is_none() || theirs != StoreId::first(cx.links.roster(), cx.peer))
             }
         };
         if has_lost_a_store {
-            let undone = self.queues.iter_mut().filter(|queue| cx.lineage.has_gone_back_since(queue.id.incarnation));
+            let undone =
+                self.queues.iter_mut().filter(|queue| cx.lineage.may_have_gone_back_since(queue.id.incarnation));
             undone.for_each(Queue::doubt_all);
         }
     }

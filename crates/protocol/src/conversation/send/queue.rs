@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 /// Ranges of positions in one load.
 const LOAD_RANGES: usize = 256;
 const ASK_STORE_AGAIN: Time = Time::from_secs(60);
+const ALL_IN_DOUBT: u64 = u64::MAX;
 
 pub(crate) struct Queue {
     pub id: QueueId,
@@ -254,8 +255,9 @@ impl Queue {
         self.doubt(self.may_be_shown_below());
     }
 
+    /// For a queue that has ended, and whose rows may not show what has left.
     pub fn doubt_all(&mut self) {
-        self.doubt(self.end);
+        self.doubt(ALL_IN_DOUBT);
     }
 
     /// By the direct route. Nothing is shown past a pending message that has never left.
@@ -545,9 +547,14 @@ impl Queue {
 
         let forgotten_below = *known_from;
         let doubt_below = self.doubt_below.max(forgotten_below);
+        let in_doubt = if self.doubt_below == ALL_IN_DOUBT {
+            Verdict::SkippedUnrecorded
+        } else {
+            Verdict::Skipped { in_doubt: true }
+        };
         for (positions, verdict) in [
             (0..forgotten_below, Verdict::Forgotten),
-            (forgotten_below..doubt_below, Verdict::Skipped { in_doubt: true }),
+            (forgotten_below..doubt_below, in_doubt),
             (doubt_below..u64::MAX, Verdict::Skipped { in_doubt: false }),
         ] {
             effect.withdrawal = effect.withdrawal.max(self.settle(cx, skipped.within(positions).collect(), verdict));

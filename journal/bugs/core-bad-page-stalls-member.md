@@ -6,8 +6,7 @@
 
 **Cause.** SQLite reports a bad page as it does a read error that passes, so the member tried again without end. Its own check runs only while it serves.
 
-**Fix.** After 20 s such an error in a client's request [counts as damage](core-repeat-kills-all-members.md), so the member is outvoted and copies afresh.
-**Still open:** a bad page that only the office's own commands reach holds the member up as before, until it is started without its `data`. It has no test yet.
+**Fix.** After 20 s the member [gives up, and copies afresh](lead-bad-page-of-own-commands.md). Our first fix made the error the request's outcome, which [a replay could undo](record3-2-replay-takes-a-refused-send.md).
 
 **Test.** `tests/bugs/members/bad_page_stalls_member.py`.
 

@@ -1,4 +1,4 @@
-# A disk from a lost incarnation wins when the clock was set back
+# A disk from a lost incarnation won when the clock was set back
 
 **Found by.** The developers (models), by reasoning, in 0.4. The simulator showed it once it had a clock that can be set back.
 
@@ -7,15 +7,12 @@ from before. That disk's incarnation ranks higher, so it leads, and the others e
 
 **Cause.** Two incarnations that never heard of each other are ranked by the wall clock at which each was drawn.
 
-**Fix.** In part. An entry of an incarnation proves that a majority once voted in it. If no other member knows of that incarnation, and a
-majority runs and has caught up, they have lost it and gone on. The starting member then refuses to run, as it does when the clock is right.
+**Fix.** The starting member refuses to run, and erases nothing, in two cases. A majority runs, and nobody knows its incarnation. Or most voters have entries of an incarnation that its own history passes over:
+each replica now remembers its last 16. The histories have then forked, and the majority's stands.
 
-**No fix is possible when most voters start together with the old disk.** They see one disk of incarnation A, and two of B with a lower rank.
-That is also just what they see when B came first and those two were rolled back, and there the one disk must win, or confirmed mail is lost.
-The disks are the same in both stories, and only a clock tells them apart. Refusing both would stop the office in the second, which needs
-no wrong clock. The losers erase nothing: they exit, and say that they hold mail which the group has lost.
+**Test.** `a_disk_from_a_lost_incarnation_displaces_no_running_majority_whatever_the_clock_said`, and
+`a_disk_from_a_lost_incarnation_loses_when_all_start_together_whatever_the_clock_said`.
 
-**Test.** `a_disk_from_a_lost_incarnation_displaces_no_running_majority_whatever_the_clock_said`.
-`a_disk_from_a_lost_incarnation_loses_when_all_start_together_whatever_the_clock_said` is expected to fail.
+**Cost.** If two of three members are given disks from a lost incarnation, those now win, where a right clock let the third. That is more faults than the office tolerates, and the third erases nothing.
 
-**Cost.** None.
+**What we got wrong.** We first claimed that no fix was possible when all start together, since the disks would look the same if two had only been rolled back. They do not: then the one disk's history has the others' incarnation in it.

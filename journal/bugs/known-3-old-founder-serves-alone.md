@@ -15,9 +15,11 @@ a service manager would start it again and the relays would by then have seen it
 would outlive a restart of all relays. It was not built: the relays' word was there already, and needs no change to what an office signs.
 
 **What is left.** Those two cases, which that record could fix. A folder from before `member add` is a plain office's, and is treated as any that was
-rolled back. And **no fix is possible for a folder that reaches nobody**: it is byte for byte that of a lone office whose link is down, which must accept mail.
+rolled back. 
+
+**What we got wrong.** We claimed that a folder which reaches nobody has no fix, since a lone office whose link is down must accept mail. The brief lets it refuse. A lone member now answers 503 until the relays have spoken.
 
 **Test.** `tests/bugs/members/k3_old_founder_serves_alone.py`, and `a_founder_that_serves_alone_on_an_old_folder_stops_when_the_others_call_and_leaves_them_their_mail`.
-`k3_old_founder_serves_offline.py` is expected to fail.
+`k3_old_founder_serves_offline.py` has the relays out of reach.
 
-**Cost.** After a snapshot rolls back an office that has shrunk to one member, somebody must delete a file. Its first sends after a start wait for the relays, as a plain office's do.
+**Cost.** After a snapshot rolls back an office that has shrunk to one member, somebody must delete a file. After a start it accepts no mail until it has reached the relays.

@@ -1,16 +1,21 @@
-# A clean stop of all members marks mail that was still waiting
+# A clean stop of all members marked mail that was still waiting
 
 **Found by.** An independent tester (a model).
 
 **How it showed.** All members got SIGTERM. Mail that was first sent after that arrived as `redelivered`, and a cancelled message failed with `maybe_delivered`.
 
-**Cause.** Members never log `Stop`, so the next incarnation cannot vouch that it holds all that the last one did.
+**Cause.** Members never logged `Stop`, so the next incarnation could not vouch that it held all that the last one did.
 
-**Fix.** **Open.** The marks err on the safe side, and the obvious fix would not. If the member that takes the majority away logged `Stop`, the same incarnation
-could still go on: a member that had left earlier may be back already. Disks that were copied at that entry would then vouch for an incarnation
-that went on to show mail, and it would be shown again with no mark. A safe fix needs an entry that closes the incarnation for good, and a start rule
-that draws a new one after it, also for members that are still running. That was not tried.
+**Fix.** The stop that takes the majority away ends the incarnation in the log's own state: all leave the view, and whoever enters next begins another. Those who are stopping then log a second
+entry, and only that makes the store vouch. A leader that finds nobody to take over stays for up to a second, so that members who stop together can log this.
 
-**Test.** `tests/bugs/record/clean_stop_of_members_marks.py` is expected to fail.
+**Test.** `tests/bugs/record/clean_stop_of_members_marks.py`, `a_planned_stop_of_all_is_on_their_disks_whether_they_stop_together_or_in_turn` and
+`a_planned_stop_ends_no_incarnation_while_a_majority_runs_outside_the_view`. In every seed, the simulator checks that no store vouches for an incarnation that confirmed more.
 
-**Cost.** None.
+**Cost.** With two members, a planned restart of one also restarts the other in its own process, and ends all leases. A stop can take a second longer.
+
+**Ways that fail.**
+- Logging `Stop` and nothing else: the incarnation could go on, and a disk copied at that entry would vouch falsely.
+- One entry: its own leader may lose it and go on, and a later incarnation, on old disks, commit it.
+- Counting only those who serve: a voter that is catching up would leave the office waiting for the one that stopped.
+- Ending it at every planned stop: members that restart for a new incarnation would restart each other for ever.

@@ -16,5 +16,4 @@ database, so that later commits overwrite the log and need no new disk.
 **Cost.** 2 MiB of disk for each plain office, and one more look at the disk for each commit. A file with holes is read before it is zeroed.
 
 **What we got wrong, and what is left.** The first draft asked the kernel where the holes are. That call walks to the end of the data each
-time, so zeroing would have been quadratic. A file system that cannot make holes gives back only the ballast. A member has no ballast, but in one
-run three members whose disks had no byte free still collected, and took mail again.
+time, so zeroing would have been quadratic. A file system that cannot make holes gives back only the ballast. Members [needed ballast too](lead-full-members-refuse-collect.md).

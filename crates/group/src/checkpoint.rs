@@ -35,6 +35,26 @@ pub struct Checkpoint {
     /// With its address, so that a replacement that was cut off can be repeated.
     #[n(9)]
     pub last_removed: Option<Box<(MemberId, String)>>,
+    #[n(10)]
+    pub end: Option<End>,
+    /// Incarnations that this era has had before the present one.
+    #[cbor(n(11), default)]
+    ends: u16,
+    /// The last few, oldest first.
+    #[cbor(n(12), default)]
+    pub earlier_eras: Vec<Era>,
+}
+
+const ERAS_KEPT: usize = 16;
+
+/// How far a planned stop of most voters has come. Whoever enters the view next begins another incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum End {
+    #[n(0)]
+    Stopped,
+    #[n(1)]
+    Sealed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -73,6 +93,10 @@ impl Checkpoint {
         self.applied.map(|id| id.leader.term.era).unwrap_or_default()
     }
 
+    pub fn incarnation(&self) -> u64 {
+        self.era().incarnation.wrapping_add(self.ends.into())
+    }
+
     /// Those who serve, each with its process.
     pub fn sessions(&self) -> impl Iterator<Item = (Session, u64)> {
         self.places.iter().filter_map(|(&member, place)| {
@@ -88,7 +112,8 @@ impl Checkpoint {
         let serving = self.sessions().map(|(session, _)| (session.member, session.view)).collect();
         View {
             number: self.view,
-            incarnation: self.era().incarnation,
+            incarnation: self.incarnation(),
+            has_stopped: self.end == Some(End::Sealed),
             serving,
             is_own,
             members: self.membership.addresses.keys().copied().collect(),
@@ -120,6 +145,9 @@ impl Checkpoint {
         let old_view = (!is_proposal).then(|| self.view(false));
         self.applied = Some(entry.id);
         if self.era() != old_era {
+            self.earlier_eras.push(old_era);
+            self.earlier_eras.drain(..self.earlier_eras.len().saturating_sub(ERAS_KEPT));
+            (self.end, self.ends) = (None, 0);
             self.places.clear();
             self.roll.follow(&self.membership);
         }
@@ -155,6 +183,7 @@ impl Checkpoint {
             Command::Enter { member, process, era, seen } => {
                 let is_current = era == self.era() && self.places.get(&member).is_none_or(|place| place.since <= seen);
                 if is_current && is_member(member) {
+                    self.ends = self.ends.wrapping_add(self.end.take().is_some().into());
                     self.place(member, Some(process));
                     self.roll.join(member);
                 }
@@ -164,8 +193,21 @@ impl Checkpoint {
                 self.roll.retire(member, is_dead, is_written_off)
             }
             Command::Tolerate(losses) => self.roll.ask(losses),
-            Command::Leave(_) | Command::Retire { .. } => {}
+            Command::Stop(session, running) if self.next_sequence(session).is_some() => {
+                self.place(session.member, None);
+                if !self.membership.is_quorum(|voter| running.contains(&voter) || self.session_of(voter).is_some()) {
+                    self.end_incarnation();
+                }
+            }
+            Command::Seal(incarnation) if incarnation == self.incarnation() => self.end = self.end.map(|_| End::Sealed),
+            Command::Leave(_) | Command::Retire { .. } | Command::Stop(..) | Command::Seal(_) => {}
         }
+    }
+
+    /// Every place changes, so that no `Enter` from before begins the next.
+    fn end_incarnation(&mut self) {
+        self.membership.addresses.clone().into_keys().for_each(|member| self.place(member, None));
+        self.end = Some(End::Stopped);
     }
 
     fn place(&mut self, member: MemberId, process: Option<u64>) {

@@ -1,6 +1,7 @@
 //! The handle on a running member.
 
 use crate::config::{Config, MemberId};
+use crate::entry::next_index;
 use crate::error::{Error, NotServing, ProposeError, Result};
 use crate::member::{self, Parts, Process};
 use crate::net::peers::Lane;
@@ -52,8 +53,8 @@ struct Running {
     process: Arc<Process>,
     log_runtime: Handle,
     content_runtime: Handle,
-    /// Sending asks the thread for a planned stop.
-    thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+    /// Sending asks the thread for a planned stop, and says whether the member is to start again at once.
+    thread: Mutex<Option<(oneshot::Sender<bool>, JoinHandle<()>)>>,
 }
 
 impl Group {
@@ -91,9 +92,9 @@ impl Group {
             let own = process.as_ref().ok().cloned();
             _ = launched.send(process);
             if let Some(process) = own
-                && stopping.await.is_ok()
+                && let Ok(is_restarting) = stopping.await
             {
-                member::leave(&process).await;
+                member::leave(&process, is_restarting).await;
             }
         };
         let thread = thread::Builder::new().name("group".into()).spawn(move || {
@@ -135,6 +136,14 @@ impl Group {
     /// For a replica that finds itself damaged. Returns once another's has replaced it, or one try has failed.
     pub async fn copy_afresh(&self) {
         self.0.process.copy_afresh().await;
+    }
+
+    /// Whether the other voters are a sound majority by themselves, and have applied more than this member.
+    pub fn is_left_behind(&self) -> bool {
+        let process = &self.0.process;
+        let (applied, membership, health) =
+            (next_index(process.applied().applied), process.membership(), process.health.lock());
+        membership.is_quorum(|voter| health.pulse(voter).is_some_and(|pulse| pulse.is_ready && pulse.applied > applied))
     }
 
     /// Whether that member answers this one's pulses.
@@ -182,14 +191,20 @@ impl Group {
 
     /// Blocks until the member has left the view, handed over any leadership, and stopped.
     pub fn stop(self) {
-        self.0.end(true);
+        self.0.end(Some(false));
+    }
+
+    /// The same, for a member that starts again at once.
+    pub fn stop_to_restart(self) {
+        self.0.end(Some(true));
     }
 }
 
 impl Running {
-    fn end(&self, is_planned: bool) {
+    /// `None` unless it is planned.
+    fn end(&self, is_restarting: Option<bool>) {
         let Some((stop, thread)) = self.thread.lock().take() else { return };
-        _ = Some(stop).filter(|_| is_planned).map(|stop| stop.send(()));
+        _ = is_restarting.map(move |is_restarting| stop.send(is_restarting));
         // The group's own threads cannot wait for themselves.
         let own = [self.log_runtime.id(), self.content_runtime.id()];
         if Handle::try_current().ok().is_none_or(|current| !own.contains(&current.id())) {
@@ -201,6 +216,6 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.end(false);
+        self.end(None);
     }
 }

@@ -32,8 +32,11 @@ pub enum Delivery {
 pub struct View {
     /// Rises, except in a view that only tells this process that it has stopped serving.
     pub number: u32,
-    /// Random. It changes when confirmed entries may have been lost.
+    /// Random. It changes when confirmed entries may have been lost, and after a planned stop of most voters.
     pub incarnation: u64,
+    /// The replica holds all that will ever have been delivered in this incarnation.
+    #[serde(default)]
+    pub has_stopped: bool,
     /// Each member, with the number of the view in which it entered.
     pub serving: Vec<(MemberId, u32)>,
     /// Whether this very process is among `serving`, and not an earlier one of this member.

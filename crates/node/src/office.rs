@@ -159,7 +159,8 @@ impl Process {
         if *self.signals.is_outdated_lone_member.borrow() {
             served = member::mark_outdated(&data);
         }
-        member.stop()?.map_err(explain).and(served)
+        let is_restarting = self.signals.restart.lock().is_some();
+        member.stop(is_restarting)?.map_err(explain).and(served)
     }
 
     /// `start_store` starts the thread that takes requests, and `judge` has what that ends with.

@@ -81,6 +81,12 @@ impl ShardMap {
         self.owners[given] = (self.owners[takers].0, self.number);
     }
 
+    /// The peer's shard stays with its owner in a new term, as if it had moved away and back.
+    pub fn renew(&mut self, peer: OfficeId) {
+        self.number += 1;
+        self.owners[shard_of(peer)].1 = self.number;
+    }
+
     fn load_of(&self, holder: Holder) -> usize {
         self.owners.iter().filter(|(owner, _)| *owner == holder).count()
     }

@@ -1,5 +1,4 @@
-"""Waiting mail must move again by itself once slow disks have recovered (P32): late_clock_stops_mail.py with three
-members.
+"""Waiting mail must move again by itself once slow disks have recovered (P32).
 
 Only the first member can reach the relays. All three restart with mail in the outbox, and accept more. Just as the
 line returns, their disks take 3.5 s over one sync while readers are at work. With --control the disks do not stall.

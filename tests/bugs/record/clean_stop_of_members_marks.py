@@ -1,4 +1,3 @@
-# Expected to fail: as if it may have been shown before
 """All members of an office are stopped with SIGTERM, as for an upgrade. Mail that is accepted only after that waits,
 and must arrive unmarked; one that is cancelled must fail plainly (P38). The control is a plain office.
 """

@@ -23,6 +23,7 @@ pub fn own_pulse(process: &Process) -> Pulse {
         now: process.now(),
         is_strained: health.is_overloaded || health.ticks_behind() > process.tuning.silence,
         is_intact,
+        is_stopping: process.is_stopping(),
     }
 }
 

@@ -4,7 +4,7 @@ use super::process::Process;
 
 use super::start_rule::{Verdict, judge, memberships, unheard_voters};
 use crate::config::MemberId;
-use crate::entry::{Ballot, Era, Membership, Term, Vote};
+use crate::entry::{Ballot, Era, Membership, Term, Vote, next_index};
 use crate::host::Traffic;
 use crate::net::link::Link;
 use crate::net::peers::Lane;
@@ -191,6 +191,11 @@ fn own_answer(process: &Process) -> Answer {
     // In this order, no membership can slip between the two.
     let logged_memberships = process.log.memberships.borrow().clone();
     let (applied, standing) = (process.applied(), process.standing.lock());
+    let unapplied = process.log.read(next_index(applied.applied)..next_index(process.log.last()), usize::MAX);
+    let later_eras = applied.applied.into_iter().chain(unapplied.iter().map(|entry| entry.id));
+    let mut eras: Vec<_> =
+        applied.earlier_eras.iter().copied().chain(later_eras.map(|id| id.leader.term.era)).collect();
+    eras.dedup();
     let (ballot, (era, witnesses)) = (process.log.vote().ballot, &standing.witnesses);
     Answer {
         member: process.me,
@@ -199,6 +204,7 @@ fn own_answer(process: &Process) -> Answer {
         last: process.log.last().max(applied.applied),
         applied_membership: applied.membership.clone(),
         logged_memberships,
+        eras,
         is_fresh: !standing.has_caught_up,
         declared_dead: standing.declared_dead.clone(),
         witnesses: if *era == ballot.term.era { witnesses.clone() } else { Vec::new() },

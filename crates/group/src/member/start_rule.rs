@@ -15,7 +15,7 @@ pub struct Verdict {
     pub is_in_doubt: bool,
     /// Processes known to have started before that era.
     pub witnesses: Vec<u64>,
-    /// A majority runs on without the era of this disk's last entry. That ranks higher only since a clock was set back.
+    /// A majority has gone on without the era of this disk's last entry, though that ranks higher. A clock can make it so.
     pub is_abandoned: bool,
 }
 
@@ -75,9 +75,21 @@ pub fn judge(me: MemberId, answers: &[Answer], declared_dead: &BTreeSet<MemberId
     }
     let own_era = answer_of(me).and_then(|own| own.last).map(|last| last.leader.term.era);
     let is_running = |member| member != me && answer_of(member).is_some_and(|answer| !answer.is_fresh);
-    let is_abandoned = sets.iter().all(|set| is_majority(set, is_running))
+    let is_unheard_of = sets.iter().all(|set| is_majority(set, is_running))
         && answers.iter().all(|answer| answer.member == me || Some(answer.ballot.term.era) < own_era);
+    let is_abandoned = is_unheard_of || answer_of(me).is_some_and(|own| has_forked_from_majority(own, answers, &sets));
     Ok(Verdict { ballot, floor, is_in_doubt, witnesses: witnesses.into_iter().collect(), is_abandoned })
+}
+
+/// Whether most voters have entries of a lower era that this history passes over. Each history then lacks what the other
+/// has confirmed, and only clocks say which came later. So the majority's stands, as it must if one disk is at fault.
+fn has_forked_from_majority(own: &Answer, answers: &[Answer], sets: &[&BTreeSet<MemberId>]) -> bool {
+    let last_era = |answer: &Answer| answer.last.map(|last| last.leader.term.era);
+    answers.iter().filter_map(last_era).any(|era| {
+        let has_it = |voter| answers.iter().any(|answer| answer.member == voter && last_era(answer) == Some(era));
+        own.eras.windows(2).any(|pair| pair[0] < era && era < pair[1])
+            && sets.iter().all(|set| is_majority(set, has_it))
+    })
 }
 
 #[cfg(test)]

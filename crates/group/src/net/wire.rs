@@ -2,7 +2,7 @@
 
 use crate::codec::encode;
 use crate::config::MemberId;
-use crate::entry::{Ballot, Command, Entry, LogId, Membership, Vote};
+use crate::entry::{Ballot, Command, Entry, Era, LogId, Membership, Vote};
 use crate::host::Frame;
 use crate::replica::Digest;
 use crate::roll::Condition;
@@ -227,6 +227,8 @@ pub struct Pulse {
     /// What its replica's own check found, while replicas differ.
     #[n(7)]
     pub is_intact: Option<bool>,
+    #[cbor(n(8), default)]
+    pub is_stopping: bool,
 }
 
 /// What a member tells one that is starting.
@@ -253,6 +255,9 @@ pub struct Answer {
     pub witnesses: Vec<u64>,
     #[n(8)]
     pub declared_dead: BTreeSet<MemberId>,
+    /// The last few that its history has been through, oldest first.
+    #[cbor(n(9), default)]
+    pub eras: Vec<Era>,
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use super::store::{Event, Store, Tag};
 use crate::config::MemberId;
 use crate::error::ProposeError;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A member, its incarnation, and the view in which it entered.
 pub type Stay = (MemberId, u64, u32);
@@ -27,6 +27,8 @@ pub struct Oracle {
     /// The longest history in which something was confirmed.
     confirmed: BTreeMap<u64, usize>,
     delivered: BTreeMap<Tag, u64>,
+    /// What each store held when it was told that it had all of its incarnation.
+    stopped: Vec<(u64, BTreeSet<Tag>)>,
 }
 
 impl Oracle {
@@ -59,6 +61,14 @@ impl Oracle {
         self.delivered.insert(tag, incarnation);
     }
 
+    pub fn note_stop(&mut self, store: &Store) {
+        self.stopped.push((store.incarnation, store.positions.keys().copied().collect()));
+    }
+
+    pub fn has_stopped(&self, incarnation: u64) -> bool {
+        self.stopped.iter().any(|(stopped, _)| *stopped == incarnation)
+    }
+
     pub fn note_outcome(&mut self, store: &Store, tag: Tag, outcome: Result<(), ProposeError>) {
         self.proposals[tag as usize].outcome = Some(outcome);
         if outcome.is_ok() {
@@ -85,6 +95,10 @@ impl Oracle {
     pub fn check_end(&self, store: &Store) -> usize {
         for (tag, proposal) in (0..).zip(&self.proposals) {
             let is_promised = self.scope(proposal.stay.1) == self.scope(store.incarnation);
+            let is_missed =
+                |(stopped, held): &(u64, BTreeSet<Tag>)| *stopped == proposal.stay.1 && !held.contains(&tag);
+            let is_after_stop = proposal.outcome == Some(Ok(())) && self.stopped.iter().any(is_missed);
+            assert!(!is_after_stop, "{tag} was confirmed in an incarnation that had stopped");
             match proposal.outcome {
                 Some(Ok(())) if is_promised => {
                     assert!(store.positions.contains_key(&tag), "{tag} was confirmed, and is lost");

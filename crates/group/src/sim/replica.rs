@@ -88,6 +88,9 @@ impl Toy {
                 }
                 assert_eq!(view.number, store.view + 1, "a view is skipped");
                 (store.view, store.incarnation, store.serving) = (view.number, view.incarnation, view.serving.clone());
+                if view.has_stopped {
+                    oracle.note_stop(store);
+                }
                 (Event::View(view.number, view.incarnation, view.serving), now)
             }
         };
@@ -95,7 +98,8 @@ impl Toy {
         let mut hasher = DefaultHasher::new();
         (store.digest, &event, now).hash(&mut hasher);
         (store.len, store.digest, store.now) = (store.len + 1, hasher.finish(), now);
-        let is_era_over = self.vote.get().unwrap().borrow().ballot.term.era.incarnation != store.incarnation;
+        let first_of_era = self.vote.get().unwrap().borrow().ballot.term.era.incarnation;
+        let is_era_over = u16::try_from(store.incarnation.wrapping_sub(first_of_era)).is_err();
         oracle.note_event(store, &event, is_era_over && told.stay.is_none());
     }
 }

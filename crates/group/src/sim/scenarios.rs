@@ -135,6 +135,40 @@ fn a_rolling_restart_is_quick_and_keeps_the_incarnation() {
 }
 
 #[test]
+fn a_planned_stop_of_all_is_on_their_disks_whether_they_stop_together_or_in_turn() {
+    for count in [1, 2, 3, 4, 6] {
+        with_group(count, 30, |world| async move {
+            let (before, longest_gap) = (view(&world, 0), *fastrand::choice(&[0, 5, 50, 3000]).unwrap());
+            let stop = async |site| {
+                pause(0..=longest_gap).await;
+                world.stop(site).await;
+            };
+            futures_util::future::join_all(world.members().into_iter().map(stop)).await;
+            world.members().into_iter().for_each(|site| world.start(site));
+            world.until("all are back", 15, || world.all_serve()).await;
+            assert!(world.oracle.lock().has_stopped(before.incarnation), "gaps of up to {longest_gap} ms");
+            world.oracle.lock().check_end(&world.computer(0).disk.0.lock().image.store);
+        });
+    }
+}
+
+#[test]
+fn a_planned_stop_ends_no_incarnation_while_a_majority_runs_outside_the_view() {
+    with_group(3, 10, |world| async move {
+        let (before, stopping) = (view(&world, 0), other_than(&world, world.leader().unwrap()));
+        let (leader, process) = (world.leader().unwrap(), world.node(world.leader().unwrap()).unwrap().process.clone());
+        let copying = world.node(3 - leader - stopping).unwrap().process.clone();
+        copying.damage.lock().is_being_replaced = true;
+        copying.outbox.give_up("the test says so");
+        world.until("it is out of the view", 5, || process.applied().sessions().count() == 2).await;
+        world.stop(stopping).await;
+        copying.damage.lock().is_being_replaced = false;
+        world.until("two serve", 5, || process.applied().sessions().count() == 2).await;
+        assert_eq!(view(&world, leader).incarnation, before.incarnation);
+    });
+}
+
+#[test]
 fn after_a_blackout_all_wait_for_the_last_and_return_as_a_new_incarnation() {
     with_group(3, 10, |world| async move {
         let before = view(&world, 0);
@@ -354,11 +388,9 @@ fn a_disk_from_a_lost_incarnation_displaces_no_running_majority_whatever_the_clo
     with_group(3, 5, |world| async move { return_from_a_lost_incarnation(&world, false).await });
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic(expected = "the old disk has won")]
 fn a_disk_from_a_lost_incarnation_loses_when_all_start_together_whatever_the_clock_said() {
-    with_group(3, 1, |world| async move { return_from_a_lost_incarnation(&world, true).await });
+    with_group(3, 10, |world| async move { return_from_a_lost_incarnation(&world, true).await });
 }
 
 #[test]

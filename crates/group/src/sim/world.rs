@@ -228,7 +228,7 @@ impl World {
         if let Some((node, owner)) = node.zip(owner) {
             let (left, leaving) = oneshot::channel();
             spawn_as(owner, async move {
-                member::leave(&node.process).await;
+                member::leave(&node.process, false).await;
                 _ = left.send(());
             });
             _ = leaving.await;

@@ -25,6 +25,7 @@ pub struct Base {
 }
 
 #[derive(Encode, Decode)]
+#[allow(clippy::large_enum_variant, reason = "it is boxed while it waits")]
 pub enum Change {
     #[n(0)]
     Base(#[n(0)] Base),

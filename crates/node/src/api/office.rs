@@ -38,6 +38,7 @@ impl Office {
     pub async fn accept(&self, mut drafts: Vec<Draft>, memory: impl Send + Sync + 'static) -> Answer<Vec<Admission>> {
         self.wait_for_relays().await;
         self.check_serves()?;
+        self.check_folder_is_current().await?;
         let (payer, memory) = (caller()?.map_or_else(Payer::default, |access| access.payer()), Arc::new(memory));
         let mut last_body = None;
         for draft in &mut drafts {
@@ -62,6 +63,16 @@ impl Office {
     pub fn check_serves(&self) -> Result<()> {
         if self.signals.is_standing_down.load(Relaxed) {
             return Err(Error::new(Code::StandingDown, "another copy of this office is running: stop one of the two"));
+        }
+        Ok(())
+    }
+
+    /// An old folder of an office that has since gained members would accept mail that those never get.
+    async fn check_folder_is_current(&self) -> Result<()> {
+        let is_alone = self.peers.as_ref().is_some_and(|peers| peers.group.status().borrow().members.len() == 1);
+        if is_alone && self.ask(|office, _, _| office.is_unchecked_lone_member()).await? {
+            let why = "this member is alone, and accepts no mail until relays have said that its folder is no old copy";
+            return Err(Error::new(Code::Busy, why));
         }
         Ok(())
     }

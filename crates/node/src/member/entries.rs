@@ -31,6 +31,7 @@ pub struct Effects {
     pub outcomes: Vec<(u64, Outcome)>,
     /// Those that brought new content.
     pub mail_entries: u64,
+    pub has_met_damage: bool,
 }
 
 /// Who applies a batch.
@@ -39,15 +40,16 @@ pub struct Replica<'a> {
     pub shared: &'a Shared,
     /// The hash of the office's key.
     pub key: u64,
-    /// The database has been unreadable for so long that this counts as damage.
+    /// The database has been unreadable for so long that this counts as damage. Only for a member that has no other: one
+    /// of those might read it, and come to another outcome.
     pub has_given_up_reading: bool,
 }
 
-/// The clients' requests of a batch that have met damage, by position in the log.
-type Damage = BTreeMap<u64, String>;
+/// What has met damage in a batch, by its entry's position in the log, and its own among that entry's commands.
+type Damage = BTreeMap<(u64, usize), String>;
 
-/// Damage that a client's request meets is that request's outcome, and goes into the digest. A member that alone has it
-/// is so outvoted, and damage that all have inherited costs only the request.
+/// Damage that a client's request or a conversation's command meets is its outcome, and goes into the digest. A member
+/// that alone has it is so outvoted, and what all have in common costs only that request or conversation.
 pub fn apply(
     store: &mut Store,
     replica: Replica,
@@ -92,7 +94,7 @@ fn try_to_apply(
     effects.replication.shard_map.clone_from(effects.applier.shard_map());
     commit.note_replication(effects.replication.clone())?;
     effects.progressed = commit.finish()?;
-    effects.placements = store.take_placements();
+    (effects.placements, effects.has_met_damage) = (store.take_placements(), !damage.is_empty());
     Ok(effects)
 }
 
@@ -102,6 +104,9 @@ impl Effects {
         if view.number > self.replication.view {
             let View { number, incarnation, serving, members, leaving, copies, .. } = view;
             commit.start_incarnation(Incarnation(*incarnation), replica.key)?;
+            if view.has_stopped {
+                commit.apply(&Command::Stop)?;
+            }
             let (number, incarnation, copies) = (*number, *incarnation, *copies);
             commit.on_view(splitmesh_placement::View { number, incarnation, serving, members, leaving, copies });
             self.replication.view = number;
@@ -122,12 +127,13 @@ impl Effects {
         let slots = proposal.as_mut().map(|proposal| std::mem::take(&mut proposal.slots)).unwrap_or_default();
         let is_admitted = commit.admit(&manifest, Staged::new(slots, manifest.blobs.clone()));
         if let Some(proposal) = proposal.filter(|_| is_admitted) {
-            let (position, is_request) = (self.replication.position, matches!(proposal.action, Action::Client { .. }));
-            let answer = if let Some(what) = damage.get(&position) {
+            let (position, is_request) =
+                ((self.replication.position, 0), matches!(proposal.action, Action::Client { .. }));
+            let answer = if let Some(what) = damage.get(&position).filter(|_| is_request) {
                 commit.note_damage();
                 Err(Failure::Damaged(what.clone()))
             } else {
-                self.apply(commit, replica, &manifest, ticket, proposal).inspect_err(|error| match error {
+                self.apply(commit, replica, &manifest, ticket, proposal, damage).inspect_err(|error| match error {
                     Error::Damaged(what) if is_request => _ = damage.insert(position, what.clone()),
                     Error::Unreadable(what) if is_request && replica.has_given_up_reading => {
                         damage.insert(position, what.clone());
@@ -152,6 +158,7 @@ impl Effects {
         manifest: &Manifest,
         ticket: Option<u64>,
         proposal: Proposal,
+        damage: &mut Damage,
     ) -> Result<Answer> {
         let (context, from, is_own) =
             ((proposal.wall_clock, proposal.limits), manifest.writer.member, ticket.is_some());
@@ -168,10 +175,21 @@ impl Effects {
             Action::Adopt(items) => commit.adopt(&items)?,
             Action::Commands { map_version, commands } | Action::CommandsWithoutRoom { map_version, commands } => {
                 let issuer = Issuer::Member { member: from, map_version, is_own };
-                for command in &commands {
+                for (place, command) in commands.iter().enumerate() {
+                    let position = (self.replication.position, place);
+                    if let Some((what, peer)) = damage.get(&position).zip(command.conversation()) {
+                        tracing::error!(error = what, "a conversation's change cannot be stored, so it starts over");
+                        commit.note_damage();
+                        self.applier.on_failure(peer);
+                        continue;
+                    }
                     let must_wait = matches!(command, Command::Deposit(..)) && commit.must_key_parcels_first();
                     commit.stall((lacks_room || must_wait).then_some(NO_ROOM));
-                    drop(self.applier.apply(issuer, command, |shard_map| apply(commit, command, shard_map))?);
+                    let applied = self.applier.apply(issuer, command, |shard_map| apply(commit, command, shard_map));
+                    if let (Err(Error::Damaged(what)), Some(_)) = (&applied, command.conversation()) {
+                        damage.insert(position, what.clone());
+                    }
+                    drop(applied?);
                 }
             }
             Action::Client { operation, provided, .. } => {

@@ -34,6 +34,7 @@ impl Replica for StoreReplica {
     }
 
     fn confirm(&self, batch: u64) {
+        _ = self.shared.own_damage_in.fetch_update(Relaxed, Relaxed, |damaged| (damaged <= batch).then_some(0));
         self.shared.placement_gate.open_up_to(batch);
         self.shared.gate.open_up_to(batch);
     }
@@ -65,12 +66,13 @@ impl Replica for StoreReplica {
 
     async fn is_intact(&self) -> bool {
         let backups = self.shared.backups.lock().clone();
-        let check = move || backups.reader(0).is_ok_and(|reader| reader.is_intact());
-        tokio::task::spawn_blocking(check).await.unwrap_or(false)
+        let check = move || backups.reader(0).is_ok_and(|it| it.is_intact() && it.check_live_rows().is_ok());
+        let has_met_damage = self.shared.own_damage_in.load(Relaxed) > 0 || self.shared.has_given_up.load(Relaxed);
+        !has_met_damage && tokio::task::spawn_blocking(check).await.unwrap_or(false)
     }
 
     fn is_whole(&self) -> bool {
-        !self.shared.is_disk_failing.load(Relaxed)
+        !self.shared.is_disk_failing.load(Relaxed) && !self.shared.has_given_up.load(Relaxed)
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {
@@ -81,7 +83,9 @@ impl Replica for StoreReplica {
     fn install(&self, snapshot: &mut dyn Read) -> io::Result<()> {
         let backups = self.shared.backups.lock().clone();
         let snapshot = Snapshot::receive(&self.dir, backups.key(), snapshot).map_err(io::Error::other)?;
-        self.shared.holding.while_paused(|| snapshot.accept(&backups.reader(0)?)).map_err(io::Error::other)?;
+        let old = backups.reader(0).map_err(io::Error::other)?;
+        snapshot.mend_history_from(&old).map_err(io::Error::other)?;
+        self.shared.holding.while_paused(move || snapshot.accept(&old)).map_err(io::Error::other)?;
         let (done, reopened) = oneshot::channel();
         let _ = self.store_thread.send(Work::Reopen(done));
         reopened.blocking_recv().map_err(io::Error::other)

@@ -203,13 +203,17 @@ impl Member {
     }
 
     /// Fails with the reason, if the member could not go on.
-    pub fn stop(self) -> Result<store::Result<()>> {
+    pub fn stop(self, is_restarting: bool) -> Result<store::Result<()>> {
         let Self { group, proposer: Proposer { shared, .. }, to_store, data, store_thread, mender, runtime, .. } = self;
         let phase = group.status().borrow().phase.clone();
         shared.is_stopping.store(true, Relaxed);
         let _ = shared.nudges.try_send(Nudge::Look);
         shared.writing.finish();
-        group.stop();
+        if is_restarting {
+            group.stop_to_restart()
+        } else {
+            group.stop()
+        }
         shared.writing.connect(None);
         let _ = to_store.send(Work::Stop);
         let applied = store_thread.join().map_err(|_| anyhow!("the store's thread panicked"))?;

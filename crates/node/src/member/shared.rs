@@ -28,6 +28,10 @@ pub struct Shared {
     pub limits: Arc<Mutex<Limits>>,
     pub checkpoints: Mutex<Checkpoints>,
     pub is_disk_failing: AtomicBool,
+    /// It has left out a batch that its database could not take, and applies nothing until a snapshot has replaced that.
+    pub has_given_up: AtomicBool,
+    /// The last batch that met damage, unless a majority has since matched it. Otherwise 0.
+    pub own_damage_in: AtomicU64,
     pub is_granting_less: AtomicBool,
     pub is_stopping: AtomicBool,
     pub backups: Mutex<Backups>,
@@ -114,6 +118,8 @@ impl Shared {
             limits: Arc::new(own_limits.into()),
             checkpoints: Mutex::new(Checkpoints::of(store)?),
             is_disk_failing: AtomicBool::new(false),
+            has_given_up: AtomicBool::new(false),
+            own_damage_in: AtomicU64::new(0),
             is_granting_less: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             backups: Mutex::new(store.backups()),

@@ -96,9 +96,11 @@ impl StoreThread {
             if self.lacks_room_until.take_if(|until| *until <= Instant::now()).is_some() {
                 self.publish_stall(None);
             }
-            let wake_at = self.lacks_room_until.into_iter().fold(self.upkeep.due_at(&self.store), Instant::min);
+            self.keep_room();
+            let look_at = self.upkeep.due_at(&self.store).min(Instant::now() + RETRY_AFTER);
+            let wake_at = self.lacks_room_until.into_iter().fold(look_at, Instant::min);
             match work.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
-                Ok(Work::Apply { batch, progress, done }) => drop(done.send(self.apply(&batch, &progress)?)),
+                Ok(Work::Apply { batch, progress, done }) => drop(done.send(self.apply_or_give_up(&batch, &progress)?)),
                 Ok(Work::Reopen(done)) => {
                     drop(syncing);
                     let survey;
@@ -122,6 +124,13 @@ impl StoreThread {
         Ok(())
     }
 
+    /// Call with no work too, since none comes while the log cannot be written.
+    fn keep_room(&mut self) {
+        if let Err(error) = self.store.keep_room_for_database() {
+            tracing::debug!(%error, "cannot keep room for the database");
+        }
+    }
+
     fn post(&self, events: impl IntoIterator<Item = Event>) {
         if let Some(audience) = &self.audience {
             audience.driver.post(events);
@@ -129,9 +138,17 @@ impl StoreThread {
     }
 
     /// Tries until the disk lets it. Meanwhile the member is not whole, and the others go on without it.
+    ///
+    /// A page that stays unreadable is an error only once they have, so that it can be copied from them.
     fn persist<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> Result<T>) -> Result<T> {
+        let began = Instant::now();
         loop {
             let stall = match attempt(self) {
+                Err(error @ Error::Unreadable(_))
+                    if began.elapsed() > LONGEST_READ_ERROR && self.shared.writing.is_left_behind() =>
+                {
+                    return Err(error);
+                }
                 Err(error) if !matches!(error, Error::Damaged(_)) && !self.process.is_stopped() => Stall::from(error),
                 outcome => {
                     self.set_stall(None);
@@ -139,6 +156,7 @@ impl StoreThread {
                 }
             };
             self.set_stall(Some(stall));
+            self.keep_room();
             // The database's log may be what has no room to grow.
             self.store.checkpoint();
             std::thread::sleep(RETRY_AFTER);
@@ -162,14 +180,30 @@ impl StoreThread {
         self.audience.iter().for_each(|audience| drop(audience.signals.stall.send_replace(stall.clone())));
     }
 
+    /// A member that has given up answers with digests that no other has. It is so outvoted, and takes a snapshot.
+    fn apply_or_give_up(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Vec<Digest>> {
+        if !self.shared.has_given_up.load(Relaxed) {
+            match self.apply(batch, progress) {
+                Err(error @ Error::Unreadable(_)) if !self.process.is_stopped() => {
+                    tracing::error!(%error, "this member's database stays unreadable, and the others have gone on");
+                }
+                outcome => return outcome,
+            }
+            self.shared.has_given_up.store(true, Relaxed);
+            self.is_in_view = false;
+            self.announce(Effects::default())?;
+        }
+        Ok(vec![self.shared.member.into(); batch.len()])
+    }
+
     fn apply(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Vec<Digest>> {
         if progress.batch.is_multiple_of(BATCHES_CACHED) {
             self.store.empty_cache();
         }
         let (before, members_before) = ((self.replication.clone(), self.applier.clone()), self.store.members().clone());
-        let began = Instant::now();
+        let (began, is_alone) = (Instant::now(), members_before.ids().count() == 1);
         let mut effects = self.persist(|it| {
-            let has_given_up_reading = began.elapsed() > LONGEST_READ_ERROR;
+            let has_given_up_reading = is_alone && began.elapsed() > LONGEST_READ_ERROR;
             entries::apply(
                 &mut it.store,
                 Replica { shared: &it.shared, key: it.key, has_given_up_reading },
@@ -180,6 +214,11 @@ impl StoreThread {
         })?;
         (self.replication, self.batch) = (take(&mut effects.replication), progress.batch);
         self.applier = take(&mut effects.applier);
+        if effects.has_met_damage {
+            // A replay might not meet the damage, and so undo what is confirmed from here on.
+            self.store.syncer()?.sync()?;
+            self.shared.own_damage_in.store(self.batch, Relaxed);
+        }
         self.shared.checkpoints.lock().applied = Some(self.replication.checkpoint.clone());
         self.is_in_view = effects.is_in_view.unwrap_or(self.is_in_view);
         let have_members_changed = effects.is_in_view.is_some() || !self.store.members().stand_as(&members_before);
@@ -293,6 +332,9 @@ impl StoreThread {
         (self.replication, self.upkeep, self.is_in_view) =
             (self.store.replication()?.unwrap_or_default(), Upkeep::new(&self.store), false);
         self.applier = Applier::new(self.replication.shard_map.clone());
+        self.shared.has_given_up.store(false, Relaxed);
+        self.shared.own_damage_in.store(0, Relaxed);
+        self.set_stall(None);
         self.announce(Effects::default())
     }
 }

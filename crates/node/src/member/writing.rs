@@ -52,6 +52,10 @@ impl Writing {
         status.borrow().members.iter().map(|member| (member.id, member.is_strained)).collect()
     }
 
+    pub fn is_left_behind(&self) -> bool {
+        self.state.lock().transfers.as_ref().is_some_and(|it| it.group.is_left_behind())
+    }
+
     pub fn command_delay(&self) -> Duration {
         self.state.lock().writer.command_delay(self.started.elapsed())
     }

@@ -10,7 +10,7 @@ impl Store {
     /// Holds some disk back while there is room, and gives that up with all unused space once there is none.
     pub fn keep_room_for_database(&mut self) -> Result<()> {
         let (disk, path) = (self.disk()?, || self.dir.join(FILE));
-        if let Some(bytes) = disk.ballast().filter(|_| self.has_ballast != Some(true)) {
+        if let Some(bytes) = disk.ballast(self.is_replica()).filter(|_| self.has_ballast != Some(true)) {
             self.has_ballast = Some(true);
             fallocate(database::open_private(&path())?, FallocateFlags::KEEP_SIZE, 0, bytes)
                 .map_err(std::io::Error::from)?;

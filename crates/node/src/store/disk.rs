@@ -60,9 +60,9 @@ impl Disk {
         self.free < self.reserve / 4
     }
 
-    /// How much to hold back against that, if there is room for it.
-    pub(super) fn ballast(self) -> Option<u64> {
-        (self.free > self.reserve).then_some(self.reserve / 32)
+    /// How much to hold back against that, if there is room for it. A member needs more, for some seconds of its log.
+    pub(super) fn ballast(self, is_member: bool) -> Option<u64> {
+        (self.free > self.reserve).then_some(self.reserve / if is_member { 8 } else { 32 })
     }
 
     /// How much the file of bodies may grow.

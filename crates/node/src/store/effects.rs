@@ -18,7 +18,7 @@ impl Commit<'_> {
         u64::from_le_bytes(shorten(blake3::derive_key("splitmesh 4 effects", &secret)))
     }
 
-    /// A request has met damage, and has had no other effect.
+    /// A request or a command has met damage, and has had no other effect.
     pub fn note_damage(&mut self) {
         self.note_effect(&"damaged");
     }

@@ -5,8 +5,9 @@
 
 use super::backup::unpack;
 use super::database::{self, Database, NewDatabase};
+use super::error::unless_damaged;
 use super::pieces::Piece;
-use super::{DiskKey, Reader, Result, bodies, rebuild};
+use super::{DiskKey, Reader, Result, bodies, history, rebuild};
 use rangemap::RangeSet;
 use splitmesh_placement::BLOCK;
 use std::fs::File;
@@ -31,6 +32,34 @@ impl Snapshot {
             packing.correct_rows(&db).map(|()| Self { dir: dir.to_owned(), new, db })
         };
         receive().inspect_err(|_| drop(rebuild::abandon(dir)))
+    }
+
+    /// Where a block of the history comes damaged, keeps that of the store which `old` reads: it may be the last sound one.
+    /// Only if neither store has more of its span to pack, so that the two were alike.
+    pub fn mend_history_from(&self, old: &Reader) -> Result<()> {
+        let is_all_packed = |db: &Database, span| -> Result<bool> {
+            let (first, last) = history::orders(span).into_inner();
+            let has_rows = db.prepare_cached("SELECT 1 FROM sent WHERE ord BETWEEN ? AND ?")?.exists([first, last])?;
+            Ok(!has_rows && db.totals()?.header.accepted >= last)
+        };
+        let own_block = |span| -> Result<Option<(bool, Vec<u8>)>> {
+            let (_snapshot, sql) =
+                (old.db.unchecked_transaction()?, "SELECT uncollected, row FROM history WHERE span = ?");
+            history::messages(&old.db, span)?;
+            let block = old.db.query_row(sql, [span], |row| row.try_into())?;
+            Ok(is_all_packed(&old.db, span)?.then_some(block))
+        };
+        let mut spans = self.db.prepare("SELECT span FROM history")?;
+        for span in spans.query_map([], |row| row.get(0))?.collect::<rusqlite::Result<Vec<u64>>>()? {
+            if unless_damaged(history::rows(&self.db, span))?.is_none()
+                && is_all_packed(&self.db, span)?
+                && let Ok(Some((uncollected, block))) = own_block(span)
+            {
+                self.db
+                    .change("UPDATE history SET uncollected = ?, row = ? WHERE span = ?", (uncollected, block, span))?;
+            }
+        }
+        Ok(())
     }
 
     /// It takes the place of the store that `old` reads, at the next opening. From the call until then, nothing else may

@@ -24,6 +24,7 @@ pub(super) struct Claims {
     /// The epoch that this incarnation began in.
     first_epoch: u32,
     is_lone_member: bool,
+    has_heard_relays: bool,
     has_missed_a_start: bool,
 }
 
@@ -34,6 +35,11 @@ impl Office {
         self
     }
 
+    /// Whether it is such a member, and the relays have yet to say whether its folder is an old one.
+    pub fn is_unchecked_lone_member(&self) -> bool {
+        self.claims.is_lone_member && (!self.claims.has_heard_relays || self.claims.has_missed_a_start)
+    }
+
     /// Whether it is such a member, and the relays have shown that its folder is an old one.
     pub fn is_outdated_lone_member(&self) -> bool {
         self.claims.is_lone_member && self.claims.has_missed_a_start
@@ -42,7 +48,7 @@ impl Office {
 
 impl Claims {
     pub fn new(now: Time, epoch_state: EpochState, first_epoch: u32, seed: u64) -> Self {
-        let (has_claimed, stays, is_lone_member, has_missed_a_start) = Default::default();
+        let (has_claimed, stays, is_lone_member, has_heard_relays, has_missed_a_start) = Default::default();
         Self {
             epoch_state,
             has_claimed,
@@ -51,6 +57,7 @@ impl Claims {
             started_at: now,
             first_epoch,
             is_lone_member,
+            has_heard_relays,
             has_missed_a_start,
         }
     }
@@ -66,7 +73,7 @@ impl Claims {
     ) -> Option<Time> {
         let patience = if links.outnumber_jammers() { tuning.claim_wait_online } else { tuning.claim_wait_offline };
         let is_unclaimed = matches!(self.epoch_state, EpochState::New | EpochState::Old | EpochState::Claiming(_));
-        let may_meet_twin = may_meet_twin || self.is_lone_member && links.may_meet_twin();
+        let may_meet_twin = may_meet_twin || self.is_lone_member && !self.has_heard_relays;
         Some(self.started_at + patience).filter(|until| (is_unclaimed || may_meet_twin) && now < *until)
     }
 
@@ -118,6 +125,7 @@ impl Claims {
         lineage: &mut Lineage,
         events: &mut Events,
     ) {
+        self.has_heard_relays |= signer.is_some() && links.can_reach_roster();
         // A snapshot leaves no trace on the disk that it rolls back. Only the relays have seen the starts that it undid.
         if links.has_missed_a_start()
             && signer.is_some()

@@ -50,6 +50,12 @@ impl Applier {
         self.shard_map.on_readiness(member, readiness);
     }
 
+    /// In place of a command of that conversation which cannot be carried out. Its owner then takes it up afresh from the
+    /// store, and all that it had issued behind the command is passed over.
+    pub fn on_failure(&mut self, peer: OfficeId) {
+        self.shard_map.renew(peer);
+    }
+
     /// Has `run` carry the command out, unless its conversation has moved. Gives the answer for this process's client.
     pub fn apply<E>(
         &mut self,

@@ -79,3 +79,25 @@ fn space_that_was_freed_during_a_backup_is_not_cut_off_before_it_is_zeroed() {
     bodies.erase().unwrap();
     assert_eq!(file.metadata().unwrap().len(), 2 * HALF);
 }
+
+#[test]
+fn a_snapshots_taker_keeps_its_own_block_of_the_history_where_a_damaged_one_comes() {
+    let ((_dir, mut source, ids), copy, mut bytes) = (filled(400), tempfile::tempdir().unwrap(), Vec::new());
+    apply(&mut source, ids.iter().copied().map(settle));
+    pass(&mut source, HOUR);
+    source.backups().write(&mut bytes).unwrap();
+    restore(&bytes, copy.path(), OWNER, &KEY, None).unwrap();
+    let taker = open(copy.path(), 2).unwrap().0;
+    for (store, span) in [(&source, 1), (&taker, 2)] {
+        let spoil = "UPDATE history SET row = CAST(row || x'00' AS BLOB) WHERE span = ?";
+        assert_eq!(store.db.execute(spoil, [span]).unwrap(), 1);
+    }
+    bytes.clear();
+    source.backups().write_snapshot(&mut bytes).unwrap();
+    let (snapshot, old) = (Snapshot::receive(copy.path(), &KEY, &bytes[..]).unwrap(), taker.reader().unwrap());
+    snapshot.mend_history_from(&old).unwrap();
+    snapshot.accept(&old).unwrap();
+    drop((old, taker));
+    let reader = open(copy.path(), 3).unwrap().0.reader().unwrap();
+    assert!(ids.iter().all(|&id| matches!(reader.sent(id), Ok(Some(_)))));
+}

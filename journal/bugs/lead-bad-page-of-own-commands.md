@@ -1,0 +1,16 @@
+# A bad page that only the office's own commands reach kept a member out
+
+**Found by.** An independent tester (a model), by reading.
+
+**How it showed.** One member's list of free pages led to a bad page. The next delivery reached it, and the member tried that batch for ever, also after a restart.
+
+**Cause.** SQLite reports a bad page as it does a read error that passes. Only a client's request ever gave up, and a member checks its own database only while it serves.
+
+**Fix.** After 20 s, and once the other voters have gone on without it, the member leaves the batch out and answers with digests that no other has. It is then outvoted and takes
+a snapshot, as after any other damage. Its database stays until that has come. If all have the error, none gives up.
+
+**Test.** `tests/bugs/members/bad_free_page_stalls_member.py`.
+
+**Cost.** Read errors that last over 20 s at one member cost it a copy of the database.
+
+**Tried.** A bad page of the inbox's index does not show it: a start finds that, and a running member had the page in its cache.

@@ -85,7 +85,7 @@ pub struct InboxPlace<'a> {
 
 pub struct Client {
     agent: Agent,
-    dir: PathBuf,
+    pub dir: PathBuf,
     pub url: String,
     pub token: String,
 }

@@ -1,5 +1,6 @@
 //! `splitmesh recv`. A message is collected only after it is safely written.
 
+mod doubt;
 mod drafts;
 mod files;
 mod items;
@@ -8,6 +9,7 @@ use crate::client::{self, Client, LONGEST_WAIT, OfficeDir, Turn};
 use crate::output::{self, plain, say};
 use crate::{describe, exit};
 use anyhow::{Context, Result, ensure};
+use doubt::PipeNote;
 use drafts::Drafts;
 use files::{OutFolder, Source};
 use indicatif::{HumanBytes, ProgressBar};
@@ -52,6 +54,9 @@ pub struct Args {
     /// Print a line of JSON for each message listed or saved
     #[arg(long)]
     json: bool,
+    /// Also take messages that a `recv` which was cut off may have handed over
+    #[arg(long)]
+    again: bool,
     /// Remove one message unread, or all pieces of a file that will never be whole
     #[arg(long, value_name = "ID", conflicts_with_all = ["out", "follow", "peek", "wait", "json"])]
     discard: Option<String>,
@@ -67,6 +72,7 @@ struct Reader {
     client: Client,
     mode: Mode,
     json: bool,
+    again: bool,
     is_quiet: bool,
     /// Whether it outlasts any outage of the office.
     is_patient: bool,
@@ -115,7 +121,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// Saves and collects all whole messages of one channel, and prints no paths.
 pub fn save_channel(office: OfficeDir, channel: &str, out: PathBuf) -> Result<()> {
-    let args = Args { office, out: Some(out), channel: Some(channel.into()), ..Args::default() };
+    let args = Args { office, out: Some(out), channel: Some(channel.into()), again: true, ..Args::default() };
     let mut reader = Reader { is_quiet: true, ..Reader::open(Client::open(&args.office.dir)?, &args)? };
     while reader.round(false)? > 0 {}
     reader.progress.finish_and_clear();
@@ -130,6 +136,7 @@ fn discard(client: &Client, id: &str) -> Result<ExitCode> {
         let is_end = items.is_empty();
         if let Some(item) = items.iter().chain(scan.partial().filter(|_| is_end)).find(is_it) {
             client.collect(&item.ids)?;
+            PipeNote::of(client, &item.entry.id).remove();
             say!("Discarded {}", summary(item));
             return Ok(ExitCode::SUCCESS);
         }
@@ -152,6 +159,7 @@ impl Reader {
             client,
             mode,
             json: args.json,
+            again: args.again,
             is_quiet: false,
             is_patient: args.follow || args.wait,
             was_reached: false,
@@ -250,15 +258,22 @@ impl Reader {
     }
 
     fn pipe(&self, item: &Item, turn: &Turn) -> Result<()> {
+        let note = PipeNote::of(&self.client, &item.entry.id);
+        let was_in_doubt = note.exists();
+        doubt::refuse_any((was_in_doubt && !self.again).then_some(item).into_iter())?;
         item.check(&self.client)?;
         let (mut out, mut has_begun) = (File::from(std::io::stdout().as_fd().try_clone_to_owned()?), false);
         let written = item.read(&self.client, |bytes| {
             if !has_begun {
                 turn.confirm()?;
+                note.write()?;
             }
             has_begun = true;
             out.write_all(bytes).context("cannot write the message, so it is kept")
         });
+        if written.is_err() && !was_in_doubt {
+            note.remove();
+        }
         written.map_err(|error| match has_begun && !error.is::<std::io::Error>() {
             // No longer the client's error, so that nobody tries again and writes the first pieces twice.
             true => anyhow::anyhow!("the file is cut short, and stays in the inbox: {error:#}"),
@@ -268,7 +283,7 @@ impl Reader {
             out.sync_all().context("cannot sync the message, so it is kept")?;
         }
         self.warn_if_revoked(item);
-        self.collect(std::slice::from_ref(item))
+        self.collect(std::slice::from_ref(item)).map(|()| note.remove())
     }
 
     /// They have been written or printed, so it is the collect alone that may be repeated.
@@ -308,11 +323,12 @@ impl Reader {
     }
 
     fn save(&self, folder: &OutFolder, mut items: Vec<Item>, turn: &Turn) -> Result<Vec<Item>> {
+        let source = self.source(turn);
+        let mut drafts = folder.take_drafts(&source)?;
+        doubt::refuse_any(items.iter().filter(|item| !self.again && folder.has_lost_track_of(&item.entry, &drafts)))?;
         if !items[0].is_plain_message() {
             output::show_as_bar(&self.progress, 0, items[0].entry.bytes.into());
         }
-        let source = self.source(turn);
-        let mut drafts = folder.take_drafts(&source)?;
         let (paths, outcome) = folder.save(&items, &mut drafts, &source);
         output::show_as_spinner(&self.progress);
         items.truncate(paths.len());

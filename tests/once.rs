@@ -23,7 +23,7 @@ fn save_without_collecting(office: &Office, out: &str) {
 }
 
 #[test]
-fn what_a_cut_off_recv_has_saved_is_reported_by_the_next_and_saved_again_only_if_it_is_gone() {
+fn what_a_cut_off_recv_has_saved_is_reported_by_the_next_and_what_is_gone_is_saved_again_only_if_asked() {
     let network = Network::small();
     let ((sender, recipient), out) = (network.pair(), network.path("out"));
     let ids =
@@ -35,7 +35,9 @@ fn what_a_cut_off_recv_has_saved_is_reported_by_the_next_and_saved_again_only_if
     let left_by_a_kill = Path::new(&out).join(&names(&out)[0]).join(".splitmesh-half");
     fs::write(left_by_a_kill, "wor").unwrap();
 
-    let paths = recipient.run(&["recv", "--out", &out]).ok().stdout();
+    let refusal = recipient.run(&["recv", "--out", &out]).code(1).stderr();
+    assert_eq!(ids.each_ref().map(|id| refusal.contains(id)), [false, true, false]);
+    let paths = recipient.run(&["recv", "--out", &out, "--again"]).ok().stdout();
     assert_eq!(paths.lines().map(|path| fs::read(path).unwrap()).collect::<Vec<_>>(), [b"words"; 3]);
     assert_eq!(names(&out), ["changed", &format!("changed.{}", ids[0]), "deleted", "kept"]);
     assert_eq!(recipient.inbox().len(), 0);

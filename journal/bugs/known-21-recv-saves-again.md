@@ -9,14 +9,17 @@
 **Fix.** Before it names its files, `recv` writes their ids and inodes into its hidden folder. The next reader of that folder and channel
 uses a listed file that is still there and has the message's bytes, and prints its path. A lost office is now waited for.
 
-**Test.** `tests/bugs/known/killed_recv_saves_twice.py`; `tests/once.rs`, `what_a_cut_off_recv_has_saved...`.
+A pipe, and a file that has been moved away, cannot be looked at. The write and the collect are in two systems, and nothing tells `recv`
+whether the bytes were used or thrown away. That was first said to have no fix, until an independent reader (a model) saw that it can ask. Before it writes to a
+pipe, `recv` now leaves a note in the office's folder. A message with such a note, or whose listed file has gone, stops the next `recv`,
+which names it. The user then gives `--discard ID` or `--again`.
 
-**Cost.** Two more syncs for each batch. What is left has no fix: a pipe, and a file that was moved away between the kill and the next run,
-get the message again. The write and the collect are in two systems, and nothing tells `recv` whether the missing bytes were used or thrown
-away.
+**Test.** `tests/bugs/known/killed_recv_saves_twice.py` and `killed_recv_pipes_twice.py`; `tests/once.rs`, `what_a_cut_off_recv_has_saved...`.
 
-**Tried and set aside.** Taking a listed draft that is gone for a saved file would cover moved files too. But a script that empties the
-folder after a failed run would then lose mail, which is worse than a repeat.
+**Cost.** Two more syncs for each batch, and one for each message to a pipe. An unattended reader stops after such a kill, unless it gives `--again`.
+The note is not seen at another member, nor a folder's list by a reader of another folder. A disk with no room for an empty file gets no note, since
+reading is how it is freed.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Record the intent before each
-handover, and ask the user about a doubtful one. It cannot be done once with nobody asked.
+**Tried and set aside.** Taking a listed draft that is gone for a saved file would need no question. But a script that empties the
+folder after a failed run would then lose mail, which is worse than a repeat. An option that collects all messages in doubt at once was written and
+taken out: a second kill can put a file in doubt that was never saved, and nobody checks thousands.

@@ -1,7 +1,7 @@
 //! A hidden folder beside the saved files. It holds each until it is whole, and remembers it until it is collected.
 
 use splitmesh_durable::Access;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
@@ -21,6 +21,8 @@ pub struct Drafts {
     lists: Vec<PathBuf>,
     /// What readers that were cut off have left.
     earlier: Saving,
+    /// The inodes among those that were still drafts.
+    never_named: BTreeSet<u64>,
 }
 
 impl Drafts {
@@ -35,15 +37,17 @@ impl Drafts {
         if user.is_root() && own.uid() != out.uid() {
             lchown(dir, Some(out.uid()), Some(out.gid()))?;
         }
+        let mut never_named = BTreeSet::new();
         for draft in entries(dir, DRAFT)? {
-            fs::remove_file(draft).or_else(unless_gone)?;
+            let remove = |found: fs::Metadata| fs::remove_file(&draft).map(|()| _ = never_named.insert(found.ino()));
+            draft.symlink_metadata().and_then(remove).or_else(unless_gone)?;
         }
         let (lists, mut earlier) = (entries(dir, LIST)?, Saving::new());
         // What cannot be read is saved again.
         for list in lists.iter().filter_map(|list| serde_json::from_slice::<Saving>(&fs::read(list).ok()?).ok()) {
             list.into_iter().for_each(|(id, inodes)| earlier.entry(id).or_default().extend(inodes));
         }
-        Ok(Self { dir: dir.to_owned(), lists, earlier })
+        Ok(Self { dir: dir.to_owned(), lists, earlier, never_named })
     }
 
     pub fn create(&self) -> io::Result<NamedTempFile> {
@@ -58,12 +62,20 @@ impl Drafts {
         Ok(())
     }
 
-    /// The file among `names` that an earlier reader made of this message, if it still has the bytes of `draft`.
-    pub fn saved_earlier(&self, id: &str, draft: &Path, mut names: impl Iterator<Item = PathBuf>) -> Option<PathBuf> {
+    pub fn may_have_named(&self, id: &str) -> bool {
+        self.earlier.get(id).is_some_and(|inodes| inodes.iter().any(|inode| !self.never_named.contains(inode)))
+    }
+
+    /// The file among `names` that an earlier reader made of this message.
+    pub fn find(&self, id: &str, mut names: impl Iterator<Item = PathBuf>) -> Option<PathBuf> {
         let inodes = self.earlier.get(id)?;
+        names.find(|path| path.symlink_metadata().is_ok_and(|it| it.is_file() && inodes.contains(&it.ino())))
+    }
+
+    /// The same, if it still has the bytes of `draft`.
+    pub fn saved_earlier(&self, id: &str, draft: &Path, names: impl Iterator<Item = PathBuf>) -> Option<PathBuf> {
         let hash = |path: &Path| Some(blake3::Hasher::new().update_reader(File::open(path).ok()?).ok()?.finalize());
-        let saved =
-            names.find(|path| path.symlink_metadata().is_ok_and(|it| it.is_file() && inodes.contains(&it.ino())))?;
+        let saved = self.find(id, names)?;
         (hash(&saved)? == hash(draft)?).then_some(saved)
     }
 

@@ -117,14 +117,26 @@ impl OutFolder {
         format!("cannot save {} in {}, so it stays in the inbox", message.id, self.0.display())
     }
 
+    /// Whether an earlier reader may have saved it in a file that has been moved or deleted since.
+    pub fn has_lost_track_of(&self, message: &InboxEntry, drafts: &Drafts) -> bool {
+        drafts.may_have_named(&message.id) && drafts.find(&message.id, self.usual_paths(message)).is_none()
+    }
+
+    fn path_for(&self, message: &InboxEntry, attempt: u32) -> PathBuf {
+        self.0.join(file_name(message.filename.as_deref(), &message.id, attempt))
+    }
+
+    fn usual_paths(&self, message: &InboxEntry) -> impl Iterator<Item = PathBuf> {
+        (0..USUAL_NAMES).map(|attempt| self.path_for(message, attempt))
+    }
+
     fn name(&self, mut file: TempPath, message: &InboxEntry, drafts: &Drafts) -> std::io::Result<PathBuf> {
-        let path_for = |attempt| self.0.join(file_name(message.filename.as_deref(), &message.id, attempt));
-        if let Some(saved) = drafts.saved_earlier(&message.id, &file, (0..USUAL_NAMES).map(path_for)) {
+        if let Some(saved) = drafts.saved_earlier(&message.id, &file, self.usual_paths(message)) {
             return Ok(saved);
         }
         let mut attempt = 0;
         loop {
-            let path = path_for(attempt);
+            let path = self.path_for(message, attempt);
             match file.persist_noclobber(&path) {
                 Ok(()) => return Ok(path),
                 Err(taken) if taken.error.kind() == ErrorKind::AlreadyExists => file = taken.path,

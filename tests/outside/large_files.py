@@ -42,7 +42,7 @@ def save_files(office: Office, history: History, folder: Path, stop: Event) -> N
     """Goes by the folder, since `recv` prints no file that it saved and then could not collect."""
     while not stop.wait(0.5):
         start, node = monotonic(), office.any_member
-        status = node.attempt("recv", "--dir", node.folder, "--channel", FILES, "--out", folder).returncode
+        status = node.attempt("recv", "--dir", node.folder, "--channel", FILES, "--out", folder, "--again").returncode
         for path in sorted(folder.glob("file-*"), key=lambda path: path.stat().st_mtime_ns):
             name, digest = path.name.partition(".")[0], hashlib.sha256(path.read_bytes()).hexdigest()
             history.files_saved.append(File(start, monotonic(), office.name, status, name, office.name, digest))

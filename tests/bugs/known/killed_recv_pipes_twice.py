@@ -1,4 +1,3 @@
-# Expected to fail: the pipe got one message twice
 """`recv` is killed after it has written a message to a pipe and before the office has recorded the collect. It is then
 run again.
 
@@ -31,8 +30,13 @@ def test():
     recv.wait(60)
     b.kill()
     b.start()
-    if b.cli("recv").stdout == BODY:
+    second = b.cli("recv")
+    if second.stdout == BODY:
         return "the pipe got one message twice"
+    if not CONTROL and (second.returncode != 1 or b.cli("recv", "--again").stdout != BODY):
+        return "the message in doubt cannot be had with --again"
+    if list(b.dir.glob("piping-*")):
+        return "a note outlasts its message"
 
 
 run(test)

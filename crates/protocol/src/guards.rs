@@ -42,6 +42,10 @@ impl Guards {
         Self { clock, twins: Twins::new(identity, seed), floods, blame }
     }
 
+    pub(crate) fn identity(&self) -> &Identity {
+        self.twins.identity()
+    }
+
     /// Since the Unix epoch, once enough relays have told the time that jammers cannot move it.
     pub fn network_time(&self, now: Time) -> Option<Duration> {
         self.clock.read(now)

@@ -11,10 +11,11 @@ pub(crate) use share_log::{Frames, LogEdit, LogWork, Logged};
 pub use share_log::{LogName, ShareLog};
 
 use crate::store::Content;
-use crate::wire::{Address, PairSecret, SealedHeader};
+use crate::wire::{Author, AuthorsKey, Manifest, PairSecret, SealedHeader};
 use bytes::Bytes;
+use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::{Entropy, Error, Key, Shares, Threads, Train};
+use splitmesh_sharing::{Entropy, Error, Key, Shares, Threads, Train, Unpacked, hash_to_sign};
 use std::io;
 use std::sync::Arc;
 
@@ -32,12 +33,12 @@ pub struct Done {
 }
 
 pub(crate) enum Work {
-    /// A message with no key has one drawn, and the first shares then begin with the rows of stock.
-    Split(Train, Vec<(Content, Option<Key>)>, Stock),
+    /// A message with no key has one drawn and is signed, and the first shares then begin with the rows of stock.
+    Split(Box<(Manifest, Author)>, Vec<(Content, Option<Key>)>, Stock),
     /// One stripe, while others are still to come.
     Decode(Train, usize, Stripe),
     /// All stripes, in order.
-    Join(Train, Vec<Stripe>),
+    Join(Box<(Manifest, AuthorsKey)>, Vec<Stripe>),
     /// So many random bytes, for stock.
     Draw(usize),
     Seal(Box<Sealing>),
@@ -54,7 +55,7 @@ pub(crate) enum Work {
 
 pub(crate) struct Sealing {
     pub secret: PairSecret,
-    pub address: Address,
+    pub author: Author,
     /// The recipient's.
     pub public: Vec<u8>,
     pub mail: Vec<(SealedHeader, Content)>,
@@ -84,7 +85,8 @@ impl Job {
     /// Roughly how many bytes it works through.
     pub fn bytes(&self) -> usize {
         match &self.work {
-            Work::Split(train, ..) | Work::Join(train, _) => train.shape().needed() * train.width(),
+            Work::Split(of, ..) => needed_bytes(&of.0.train),
+            Work::Join(of, _) => needed_bytes(&of.0.train),
             Work::Decode(train, stripe, _) => train.shape().needed() * train.columns(*stripe).len(),
             Work::Draw(bytes) | Work::Spill { bytes, .. } | Work::ReadBack(_, bytes) => *bytes,
             Work::Log(work) => work.bytes(),
@@ -99,7 +101,7 @@ impl Job {
     pub fn run_with(self, threads: Threads, entropy: &mut dyn Entropy) -> Done {
         let Self { peer, ticket, work } = self;
         let output = match work {
-            Work::Split(train, messages, stock) => Output::Split(split(&train, threads, messages, stock, entropy)),
+            Work::Split(of, messages, stock) => Output::Split(split(&of, threads, messages, stock, entropy)),
             Work::Decode(train, at, stripe) => {
                 decode(&train, threads, at, stripe).map_or_else(Output::Unreadable, Output::Decoded)
             }
@@ -108,14 +110,15 @@ impl Job {
                 Output::Drawn(entropy.fill(&mut bytes).map(|()| bytes))
             }
             Work::Seal(sealing) => {
-                let Sealing { secret, address, public, mail } = *sealing;
-                let seal = |(header, content)| secret.seal_mail(address, &public, &header, &content, entropy);
+                let Sealing { secret, author, public, mail } = *sealing;
+                let seal = |(header, content)| secret.seal_mail(&author, &public, &header, &content, entropy);
                 Output::Sealed(mail.into_iter().map(seal).collect())
             }
-            Work::Join(train, stripes) => {
-                let decoded = stripes.into_iter().enumerate().map(|(at, stripe)| decode(&train, threads, at, stripe));
+            Work::Join(of, stripes) => {
+                let decoded =
+                    stripes.into_iter().enumerate().map(|(at, stripe)| decode(&of.0.train, threads, at, stripe));
                 let joined =
-                    |decoded: Result<_, Error>| Output::Joined(decoded.and_then(|it| unpack(&train, threads, it)));
+                    |decoded: Result<_, Error>| Output::Joined(decoded.and_then(|it| unpack(&of, threads, it)));
                 decoded.collect::<io::Result<_>>().map_or_else(Output::Unreadable, joined)
             }
             Work::Spill { scratch, extents, bytes } => {
@@ -129,8 +132,12 @@ impl Job {
     }
 }
 
+fn needed_bytes(train: &Train) -> usize {
+    train.shape().needed() * train.width()
+}
+
 fn split(
-    train: &Train,
+    (Manifest { incarnation, seqs, train, .. }, author): &(Manifest, Author),
     threads: Threads,
     messages: Vec<(Content, Option<Key>)>,
     stock: Stock,
@@ -138,8 +145,12 @@ fn split(
 ) -> Result<(Vec<Key>, Shares), Error> {
     let (contents, keys): (Vec<Content>, Vec<Option<Key>>) = messages.into_iter().unzip();
     let fresh: Vec<usize> = (0..keys.len()).filter(|nth| keys[*nth].is_none()).collect();
-    let key_for = |(key, shape): (Option<Key>, _)| key.map_or_else(|| Key::draw(shape, entropy), Ok);
-    let mut keys: Vec<Key> = keys.into_iter().zip(train.shapes()).map(key_for).collect::<Result<_, _>>()?;
+    let mut draw = |nth: usize| {
+        let hash = hash_to_sign(threads, &contents[nth].envelope, &contents[nth].body)?;
+        Ok(Key::draw(&train.shapes()[nth], entropy)?.with_signature(author.sign(*incarnation, seqs[nth], hash)))
+    };
+    let key_for = |(nth, key): (usize, Option<Key>)| key.map_or_else(|| draw(nth), Ok);
+    let mut keys: Vec<Key> = keys.into_iter().enumerate().map(key_for).collect::<Result<_, Error>>()?;
     let messages: Vec<_> =
         keys.iter().zip(&contents).map(|(key, content)| (key, &content.envelope, &content.body[..])).collect();
     let mut shares = train.split(threads, &messages)?;
@@ -157,11 +168,18 @@ fn decode(train: &Train, threads: Threads, at: usize, stripe: Stripe) -> io::Res
     }
 }
 
-fn unpack(train: &Train, threads: Threads, decoded: Vec<Vec<u8>>) -> Result<Vec<Content>, Error> {
-    let unpacked = train.unpack(threads, decoded).into_iter();
+fn unpack(
+    (manifest, author): &(Manifest, AuthorsKey),
+    threads: Threads,
+    decoded: Vec<Vec<u8>>,
+) -> Result<Vec<Content>, Error> {
+    let unpacked: Vec<_> = manifest.train.unpack(threads, decoded).into_iter().collect::<Result<_, _>>()?;
+    if !author.wrote(manifest, &unpacked) && !is_planted(Bug::SkipTagsAndDigest) {
+        return Err(Error::NotSigned);
+    }
     // A body's buffer still holds its padding, which a stolen sender can make as large as it likes.
-    let content = |(envelope, body): (_, Vec<u8>)| Content { envelope, body: body.into_boxed_slice().into() };
-    unpacked.map(|message| message.map(content)).collect()
+    let content = |Unpacked { envelope, body, .. }| Content { envelope, body: body.into_boxed_slice().into() };
+    Ok(unpacked.into_iter().map(content).collect())
 }
 
 impl std::fmt::Debug for Job {

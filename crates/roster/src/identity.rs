@@ -44,6 +44,14 @@ impl Statement for Export {
     const PURPOSE: &'static str = "splitmesh audit export";
 }
 
+/// What an office says of mail that it has written.
+#[derive(Serialize)]
+struct Mail<'a, T>(&'a T);
+
+impl<T: Serialize> Statement for Mail<'_, T> {
+    const PURPOSE: &'static str = "splitmesh mail";
+}
+
 pub(crate) fn short_hash(hash: [u8; 32]) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|at| hash[at]))
 }
@@ -64,6 +72,10 @@ impl PublicKey {
 
     pub fn signed_export(&self, network: NetworkId, hash: [u8; 32], signature: [u8; 64]) -> bool {
         self.signed(network, &Export(hash), ed25519_dalek::Signature::from_bytes(&signature).into())
+    }
+
+    pub fn signed_mail(&self, network: NetworkId, words: &impl Serialize, signature: &[u8; 64]) -> bool {
+        self.signed(network, &Mail(words), ed25519_dalek::Signature::from_bytes(signature).into())
     }
 
     pub(crate) fn signed(&self, network: NetworkId, statement: &impl Statement, signature: Signature) -> bool {
@@ -132,6 +144,10 @@ impl Identity {
     /// Signs the hash of an export of this office's ledgers.
     pub fn sign_export(&self, network: NetworkId, hash: [u8; 32]) -> [u8; 64] {
         ed25519_dalek::Signature::from(self.sign(network, &Export(hash))).to_bytes()
+    }
+
+    pub fn sign_mail(&self, network: NetworkId, words: &impl Serialize) -> [u8; 64] {
+        ed25519_dalek::Signature::from(self.sign(network, &Mail(words))).to_bytes()
     }
 
     pub(crate) fn sign(&self, network: NetworkId, statement: &impl Statement) -> Signature {

@@ -31,6 +31,8 @@ pub enum Error {
     TooFewShares { have: usize, needed: usize },
     #[error("the rebuilt payload fails its digest: the shares are altered, or come from more than one sharing")]
     DigestMismatch,
+    #[error("its sender has not signed it")]
+    NotSigned,
     #[error("these sharings cannot travel as one train")]
     BadTrain,
     #[error("the recipient's key for sealed mail is malformed")]

@@ -1,11 +1,12 @@
 //! The random key pieces, on which all secrecy rests.
 
-use crate::{Error, Shape, Threads};
+use crate::{Error, SIGNATURE_LEN, Shape, Threads};
 use splitmesh_planted::{Bug, is_planted};
 use std::fmt;
 use std::sync::Arc;
 
 const FINGERPRINT_LEN: usize = 16;
+const SIGNED_LEN: usize = SIGNATURE_LEN + size_of::<u64>();
 
 /// A source of key bytes. Production uses [`OsEntropy`]; the simulator uses a seeded one.
 pub trait Entropy {
@@ -30,15 +31,24 @@ impl Entropy for Threads<'_> {
     }
 }
 
+/// The signature in a payload. It is kept with the key, since the shares must stay the same when its signer has gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Signed {
+    pub signature: [u8; SIGNATURE_LEN],
+    /// Tells one signer from another.
+    pub signer: u64,
+}
+
 /// The `z` key pieces of one sharing, end to end. A key must never serve two payloads, so once it is
 /// [bound](crate::Shares::bind) its bytes end with a fingerprint of its payload, which every later split checks.
+/// Between the two lies the payload's signature, if it has one.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Key(Arc<Vec<u8>>);
 
 impl Key {
     pub fn draw(shape: &Shape, entropy: &mut dyn Entropy) -> Result<Key, Error> {
         shape.validate()?;
-        let mut bytes = vec![0; shape.key_len() + FINGERPRINT_LEN];
+        let mut bytes = vec![0; shape.key_len() + SIGNED_LEN + FINGERPRINT_LEN];
         bytes.truncate(shape.key_len());
         entropy.fill(&mut bytes)?;
         if is_planted(Bug::KeyUsedTwice) {
@@ -52,11 +62,21 @@ impl Key {
         Key(Arc::new(bytes))
     }
 
+    /// For a key that has just been drawn. Every split under it then puts the signature into the payload.
+    pub fn with_signature(mut self, Signed { signature, signer }: Signed) -> Key {
+        Arc::make_mut(&mut self.0).extend(signature.into_iter().chain(signer.to_le_bytes()));
+        self
+    }
+
+    pub fn signed(&self, shape: &Shape) -> Option<Signed> {
+        let (signature, rest) = self.0.get(shape.key_len()..)?.split_first_chunk()?;
+        Some(Signed { signature: *signature, signer: u64::from_le_bytes(*rest.first_chunk()?) })
+    }
+
     /// The pieces, if the key may serve the payload with this digest. One that an older version stored is not bound.
     pub(crate) fn pieces_for(&self, shape: &Shape, digest: &blake3::Hash) -> Result<&[u8], Error> {
-        match self.0.split_at_checked(shape.key_len()) {
-            Some((pieces, [])) => Ok(pieces),
-            Some((pieces, bound)) if bound == fingerprint(pieces, digest) => Ok(pieces),
+        match self.0.split_at_checked(shape.key_len() + self.signed(shape).map_or(0, |_| SIGNED_LEN)) {
+            Some((key, bound)) if bound.is_empty() || bound == fingerprint(key, digest) => Ok(&key[..shape.key_len()]),
             Some((_, bound)) if bound.len() == FINGERPRINT_LEN => Err(Error::KeyOfAnotherPayload),
             _ => Err(Error::WrongKeyLen { len: self.0.len(), expected: shape.key_len() }),
         }

@@ -10,5 +10,6 @@ pub(crate) const MAX_PAYLOAD: usize = HEADER_LEN + MAX_ENVELOPE + MAX_PARCEL;
 pub(crate) const MAX_ENVELOPE: usize = 4096;
 /// The largest message with its envelope, and all that seals it.
 pub(crate) const MAX_PARCEL: usize = MAX_BODY + 2 * MAX_ENVELOPE;
+pub const SIGNATURE_LEN: usize = 64;
 pub(crate) const DIGEST_LEN: usize = blake3::OUT_LEN;
 pub(crate) const HEADER_LEN: usize = DIGEST_LEN + size_of::<u32>() + size_of::<u16>();

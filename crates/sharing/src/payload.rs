@@ -4,15 +4,40 @@
 //! digest: 32 | body length: u32 LE | envelope length: u16 LE | envelope | body | zeros
 //! ```
 //!
-//! The digest is BLAKE3 of the two lengths, the envelope and the body.
+//! The digest is BLAKE3 of the two lengths, the envelope and the body. The envelope's first field may be a signature.
 
-use crate::limits::{DIGEST_LEN, HEADER_LEN, MAX_BODY, MAX_PARCEL, MIN_PAYLOAD};
-use crate::{Envelope, Error, Shape, Threads};
+use crate::limits::{DIGEST_LEN, HEADER_LEN, MAX_BODY, MAX_PARCEL, MIN_PAYLOAD, SIGNATURE_LEN};
+use crate::{Envelope, Error, Key, Shape, Threads};
 use splitmesh_planted::{Bug, is_planted};
+
+/// The kind and the length of the signature's field.
+const SIGNATURE: [u8; 2] = [13, SIGNATURE_LEN as u8];
 
 /// How many bytes must be shared to carry this envelope and a body of `body_len` bytes.
 pub fn payload_len(envelope: &Envelope, body_len: usize) -> usize {
     (HEADER_LEN + envelope.encoded_len()).saturating_add(body_len).max(MIN_PAYLOAD)
+}
+
+/// The same under a key that has a signature.
+pub fn signed_payload_len(envelope: &Envelope, body_len: usize) -> usize {
+    payload_len(envelope, body_len.saturating_add(SIGNATURE.len() + SIGNATURE_LEN))
+}
+
+/// Stands for all of a message's content in its signature.
+pub fn hash_to_sign(threads: Threads, envelope: &Envelope, body: &[u8]) -> Result<[u8; 32], Error> {
+    Ok(hash_of(threads, &envelope.encode()?, body))
+}
+
+/// The fields are taken as they came, so those that a reader skips are signed too.
+fn hash_of(threads: Threads, fields: &[u8], body: &[u8]) -> [u8; 32] {
+    threads.hash(&[&(fields.len() as u16).to_le_bytes(), fields].concat(), body).into()
+}
+
+pub struct Unpacked {
+    pub envelope: Envelope,
+    pub body: Vec<u8>,
+    /// Its [`hash_to_sign`], and the signature that it came with. Nobody has checked that yet.
+    pub signed: Option<([u8; 32], [u8; SIGNATURE_LEN])>,
 }
 
 fn check_len(envelope: &Envelope, body_len: usize) -> Result<(), Error> {
@@ -37,13 +62,14 @@ impl Packed<'_> {
 
 pub(crate) fn pack<'a>(
     threads: Threads,
-    shape: &Shape,
+    (shape, key): (&Shape, &Key),
     envelope: &Envelope,
     body: &'a [u8],
 ) -> Result<Packed<'a>, Error> {
     check_len(envelope, body.len())?;
-    let fields = envelope.encode()?;
-    let (len, capacity) = (payload_len(envelope, body.len()), shape.capacity());
+    let signature = key.signed(shape).map_or(Vec::new(), |signed| [&SIGNATURE[..], &signed.signature].concat());
+    let (len, capacity) = (payload_len(envelope, signature.len() + body.len()), shape.capacity());
+    let fields = [signature, envelope.encode()?].concat();
     if len > capacity {
         return Err(Error::PayloadDoesNotFit { len, capacity });
     }
@@ -55,7 +81,7 @@ pub(crate) fn pack<'a>(
 }
 
 /// Checks a rebuilt payload, and turns its buffer into the body.
-pub(crate) fn unpack(threads: Threads, mut payload: Vec<u8>) -> Result<(Envelope, Vec<u8>), Error> {
+pub(crate) fn unpack(threads: Threads, mut payload: Vec<u8>) -> Result<Unpacked, Error> {
     // Lengths that point outside the payload can only be the noise of a wrong decoding.
     let (body_start, body_end) = body_bounds(&payload).ok_or(Error::DigestMismatch)?;
     let intact = threads.hash(&[], &payload[DIGEST_LEN..body_end]) == payload[..DIGEST_LEN];
@@ -64,9 +90,12 @@ pub(crate) fn unpack(threads: Threads, mut payload: Vec<u8>) -> Result<(Envelope
     }
     let envelope = Envelope::decode(&payload[HEADER_LEN..body_start]).ok_or(Error::MalformedEnvelope)?;
     check_len(&envelope, body_end - body_start)?;
+    let signed = payload[HEADER_LEN..body_start].strip_prefix(&SIGNATURE).and_then(<[u8]>::split_first_chunk);
+    let signed =
+        signed.map(|(signature, fields)| (hash_of(threads, fields, &payload[body_start..body_end]), *signature));
     payload.truncate(body_end);
     payload.drain(..body_start);
-    Ok((envelope, payload))
+    Ok(Unpacked { envelope, body: payload, signed })
 }
 
 fn body_bounds(payload: &[u8]) -> Option<(usize, usize)> {

@@ -49,7 +49,7 @@ impl Threads<'_> {
     /// [`split`], on these threads.
     pub fn split(self, shape: &Shape, key: &Key, envelope: &Envelope, body: &[u8]) -> Result<Shares, Error> {
         let codec = shape.checked_codec()?;
-        let (payload, share_len) = (payload::pack(self, shape, envelope, body)?, shape.piece_len());
+        let (payload, share_len) = (payload::pack(self, (shape, key), envelope, body)?, shape.piece_len());
         let key = key.pieces_for(shape, &payload.digest)?;
         let pieces: Vec<_> = key.chunks(share_len).chain(payload.pieces(share_len)).take(shape.needed()).collect();
         Ok(Shares { bytes: codec.encode(self, shape, &pieces), share_len, digests: vec![payload.digest] })
@@ -58,7 +58,7 @@ impl Threads<'_> {
     /// [`join`], on these threads.
     pub fn join(self, shape: &Shape, shares: &[(u16, &[u8])]) -> Result<(Envelope, Vec<u8>), Error> {
         let codec = shape.checked_codec()?;
-        payload::unpack(self, codec.decode(self, shape, &choose(shape, shares)?))
+        payload::unpack(self, codec.decode(self, shape, &choose(shape, shares)?)).map(|it| (it.envelope, it.body))
     }
 }
 

@@ -78,7 +78,7 @@ impl Train {
         let mut digests = Vec::with_capacity(messages.len());
         for (shape, (key, envelope, body)) in self.shapes.iter().zip(messages) {
             let key = if is_planted(Bug::TrainHasOneKey) { messages[0].0 } else { key };
-            let (payload, len) = (payload::pack(Threads::Current, shape, envelope, body)?, shape.piece_len());
+            let (payload, len) = (payload::pack(Threads::Current, (shape, key), envelope, body)?, shape.piece_len());
             let key = key.pieces_for(shape, &payload.digest)?;
             digests.push(payload.digest);
             for (row, piece) in matrix.chunks_mut(self.width).zip(key.chunks(len).chain(payload.pieces(len))) {
@@ -147,7 +147,7 @@ impl Train {
     }
 
     /// Rebuilds each message from all that [`Self::decode`] gave, in order, and checks its digest.
-    pub fn unpack(&self, threads: Threads, mut stripes: Vec<Vec<u8>>) -> Vec<Result<(Envelope, Vec<u8>), Error>> {
+    pub fn unpack(&self, threads: Threads, mut stripes: Vec<Vec<u8>>) -> Vec<Result<payload::Unpacked, Error>> {
         let pieces = usize::from(self.shape().k);
         let mut column = 0;
         let payload_of = |shape: &Shape| {

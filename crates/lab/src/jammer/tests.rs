@@ -37,8 +37,14 @@ fn train(seqs: &[u64], index: u16) -> Vec<u8> {
     let train = Train::new(seqs.iter().map(shape).collect()).unwrap();
     let data: Vec<u8> =
         seqs.iter().flat_map(|seq| vec![index as u8 + *seq as u8; shape(seq).share_len as usize]).collect();
-    let manifest =
-        Manifest { incarnation: Incarnation(5), sharing: Incarnation(5), seqs: seqs.to_vec(), train, spends: None };
+    let manifest = Manifest {
+        incarnation: Incarnation(5),
+        sharing: Incarnation(5),
+        seqs: seqs.to_vec(),
+        train,
+        spends: None,
+        waiver: None,
+    };
     ShareFrame::seal(&manifest.encode(), index, 0, &data, &key())
 }
 

@@ -52,7 +52,7 @@ impl Thief {
         let incarnation = start.map_or(Incarnation(0), |start| start.incarnation);
         let (train, seqs) = (Train::new(vec![shape]).ok()?, vec![self.next_seq]);
         self.next_seq += 1;
-        Some(Manifest { incarnation, sharing: incarnation, seqs, train, spends: None }.encode())
+        Some(Manifest { incarnation, sharing: incarnation, seqs, train, spends: None, waiver: None }.encode())
     }
 
     /// Sends about `bytes` of messages that decode, and asks for no credit.

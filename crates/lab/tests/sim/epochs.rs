@@ -299,3 +299,18 @@ fn a_new_store_can_follow_mail_that_the_last_sent_while_its_roster_was_behind() 
     day(&mut sim);
     assert_eq!(sim.progress(row), Some(Progress::Collected));
 }
+
+/// Its payloads have the signatures of a key that has ended, and never change.
+#[test]
+fn mail_that_was_keyed_before_its_sender_got_a_new_key_arrives() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    keep_one_share_short(&mut sim);
+    send_many(&mut sim, 3, 2_000);
+    sim.run_for(seconds(2));
+    assert!(sim.unsettled(SENDER).all(|message| message.keyed));
+    sim.succeed(SENDER, true).unwrap();
+    sim.set_filter(None);
+    sim.send(SENDER, RECIPIENT, 2_000);
+    assert_all_delivered(&mut sim, minutes(1));
+}

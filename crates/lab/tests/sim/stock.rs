@@ -183,7 +183,7 @@ fn key_bytes_in_common(before_the_image: fn(&mut Sim)) -> usize {
         let mut sim = thin_network(72);
         before_the_image(&mut sim);
         sim.reseed(SENDER, copy);
-        let row = sim.send(SENDER, RECIPIENT, 10_000);
+        let row = sim.send(SENDER, RECIPIENT, 10_000 + copy as usize);
         let key = |sim: &Sim| Some(sim.key_of(sim.id(row)?)?.to_vec());
         assert!(sim.run_until(minutes(1), |sim| key(sim).is_some()));
         key(&sim).unwrap()

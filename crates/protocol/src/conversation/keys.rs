@@ -1,6 +1,7 @@
-//! The keys that tag what passes between this office and one other.
+//! The keys that tag and sign what passes between this office and one other.
 
-use crate::wire::{PairSecret, tag_key};
+use super::context::Context;
+use crate::wire::{Address, Author, AuthorsKey, PairSecret, tag_key};
 use splitmesh_roster::{Identity, Member, NetworkId, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::TagKey;
 use std::cell::OnceCell;
@@ -38,10 +39,22 @@ impl Keys {
     }
 
     pub fn for_parcels(&self) -> PairSecret {
-        PairSecret { secret: self.secret, network: self.network }
+        PairSecret { secret: self.secret, network: self.network, theirs: self.theirs }
     }
 
     pub(super) fn trim(&mut self) {
         (self.sending, self.receiving) = Default::default();
+    }
+}
+
+impl Context<'_> {
+    pub fn author(&self) -> Author {
+        let address = Address { from: self.lineage.office, to: self.peer };
+        Author { identity: self.links.identity().clone(), network: self.links.roster().network(), address }
+    }
+
+    pub fn peers_key(&self) -> Option<AuthorsKey> {
+        let (roster, address) = (self.links.roster(), Address { from: self.peer, to: self.lineage.office });
+        Some(AuthorsKey { key: roster.office(self.peer)?.key, network: roster.network(), address })
     }
 }

@@ -69,6 +69,10 @@ impl Twins {
         }
     }
 
+    pub(super) fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
     /// Members share an incarnation, so they are not each other's twins.
     pub fn set_assignment(&mut self, now: Time, links: &mut Links, incarnation: Incarnation, assignment: Assignment) {
         self.incarnation = secret_number(&self.identity, incarnation.0, Time::MAX);

@@ -8,6 +8,10 @@ use splitmesh_flow::{End, OperatorId, Slot};
 use splitmesh_roster::OfficeId;
 
 impl LinkManager {
+    pub(crate) fn identity(&self) -> &splitmesh_roster::Identity {
+        self.guards.identity()
+    }
+
     pub fn office(&self) -> OfficeId {
         self.office
     }

@@ -1,7 +1,7 @@
 //! Seals mail for a recipient that is away, and hands it to the outbox as parcels for that one's mailbox.
 
 use super::pace::Pace;
-use super::{Address, Item, SealedDeadline, SealedHeader};
+use super::{Item, SealedDeadline, SealedHeader};
 use crate::conversation::{Context, Event, Keys, Outbox, Queue};
 use crate::job::{Sealing, Work};
 use crate::links::backoff;
@@ -257,8 +257,8 @@ impl Depositor {
             parcels.push((stream, original));
             items.push((header, content));
         }
-        let address = Address { from: cx.lineage.office, to: cx.peer };
-        let sealing = Sealing { secret: keys.for_parcels(), address, public: named.key.clone(), mail: items };
+        let sealing =
+            Sealing { secret: keys.for_parcels(), author: cx.author(), public: named.key.clone(), mail: items };
         self.stage = Stage::Sealing(cx.start_job(Work::Seal(Box::new(sealing))), parcels);
     }
 

@@ -1,19 +1,21 @@
 //! Parcels: what passes between two offices by way of a mailbox, which can read only the address.
 //!
 //! ```text
-//! mail:    from: u32 LE | to: u32 LE | 0 | capsule | encrypted(header | envelope | body) | tag
+//! mail:    from: u32 LE | to: u32 LE | 0 | capsule | encrypted(header | envelope | body | signature) | tag
 //! receipt: from: u32 LE | to: u32 LE | 1 | encrypted(receipt) | tag
 //! ```
 
 use crate::store::{Content, Era};
-use crate::wire::{Control, QueueAck, cbor};
+use crate::wire::{Author, AuthorsKey, Control, QueueAck, cbor};
 use crate::{Incarnation, StoreId, Stream, Time};
 use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Decoder, Encode};
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_roster::{NetworkId, OfficeId};
-use splitmesh_sharing::{CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, TAG_LEN, TagKey, encapsulate};
+use splitmesh_roster::{NetworkId, OfficeId, PublicKey};
+use splitmesh_sharing::{
+    CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, SIGNATURE_LEN, TAG_LEN, TagKey, encapsulate,
+};
 
 const MAIL: u8 = 0;
 const RECEIPT: u8 = 1;
@@ -136,11 +138,13 @@ pub enum Opened {
     Receipt(Receipt),
 }
 
-/// What two offices have agreed from their keys in the roster. It shows who made a parcel.
+/// What two offices have agreed from their keys in the roster. It shows that one of the two made a parcel.
 #[derive(Clone)]
 pub struct PairSecret {
     pub secret: [u8; 32],
     pub network: NetworkId,
+    /// The other office's key, which signs the mail that this one opens.
+    pub theirs: PublicKey,
 }
 
 impl Address {
@@ -178,18 +182,19 @@ impl PairSecret {
     /// `public` is the key in the recipient's profile.
     pub fn seal_mail(
         &self,
-        address: Address,
+        author: &Author,
         public: &[u8],
         header: &SealedHeader,
         content: &Content,
         entropy: &mut dyn Entropy,
     ) -> Result<Bytes, Error> {
         let (capsule, encapsulated) = encapsulate(public, entropy)?;
-        let mut parcel = [&address.begin(MAIL)[..], &capsule].concat();
+        let mut parcel = [&author.address.begin(MAIL)[..], &capsule].concat();
         let (key, start) = (self.key(&parcel, &encapsulated), parcel.len());
         cbor::append(&(header, <&ByteSlice>::from(&content.envelope.encode()?[..])), &mut parcel);
-        parcel.reserve_exact(content.body.len() + TAG_LEN);
+        parcel.reserve_exact(content.body.len() + SIGNATURE_LEN + TAG_LEN);
         parcel.extend_from_slice(&content.body);
+        parcel.extend(author.sign_parcel(blake3::hash(&parcel).into()));
         key.seal(&[], &mut parcel, start);
         if is_planted(Bug::ParcelInTheClear) {
             parcel.extend_from_slice(&content.body);
@@ -210,7 +215,11 @@ impl PairSecret {
         match *parcel.get(ADDRESS_LEN)? {
             MAIL => {
                 let (head, sealed) = parcel.split_at_checked(ADDRESS_LEN + 1 + CAPSULE_LEN)?;
-                read_mail(self.key(head, &own.decapsulate(head.last_chunk()?)).open(&[], sealed)?.into())
+                let plain = Bytes::from(self.key(head, &own.decapsulate(head.last_chunk()?)).open(&[], sealed)?);
+                let (signed, signature) = plain.split_last_chunk()?;
+                let author = AuthorsKey { key: self.theirs, network: self.network, address: Address::of(head)? };
+                let hash = blake3::Hasher::new().update(head).update(signed).finalize();
+                author.signed_parcel(hash.into(), signature).then(|| read_mail(plain.slice_ref(signed)))?
             }
             RECEIPT => {
                 let (head, sealed) = parcel.split_at(ADDRESS_LEN + 1);

@@ -1,11 +1,12 @@
 //! Says which messages a transfer carries, and how they are shared.
 
 use super::cbor::append;
-use super::{Bits, Malformed};
+use super::{Bits, Malformed, Signature};
 use crate::Incarnation;
 use crate::ids::short_hash;
+use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
-use splitmesh_sharing::{Shape, Train};
+use splitmesh_sharing::{SIGNATURE_LEN, Shape, Train};
 
 /// A hash of a manifest. The same messages under the same keys make the same transfer, also after a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -27,6 +28,8 @@ pub struct Manifest {
     pub seqs: Vec<u64>,
     pub train: Train,
     pub spends: Option<Spend>,
+    /// The sender's signed word that these messages have no signature of its present key.
+    pub waiver: Option<Box<Signature>>,
 }
 
 /// The stock that a transfer's first shares begin with. It is from the incarnation that keyed them.
@@ -65,6 +68,8 @@ struct Fields {
     sharing: Option<Incarnation>,
     #[n(9)]
     spends: Option<Spend>,
+    #[n(10)]
+    waiver: Option<ByteArray<SIGNATURE_LEN>>,
 }
 
 impl Manifest {
@@ -104,6 +109,7 @@ impl Manifest {
                 more,
                 sharing,
                 spends: self.spends.clone(),
+                waiver: self.waiver.as_deref().copied().map(ByteArray::from),
             },
             &mut bytes,
         );
@@ -111,7 +117,7 @@ impl Manifest {
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing, spends } =
+        let Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing, spends, waiver } =
             minicbor::decode(bytes).map_err(|_| Malformed)?;
         let (mut seqs, mut shapes, mut next) = (Vec::new(), Vec::new(), first_seq);
         for step in std::iter::once(first_share_len.into()).chain(more.unwrap_or_default()) {
@@ -129,10 +135,11 @@ impl Manifest {
                 && spend.rows.count() <= z.into()
                 && spend.start < u64::MAX / 2
         };
+        let waiver = waiver.map(|waiver| Box::new(waiver.into()));
         spends
             .as_ref()
             .is_none_or(fits)
-            .then(|| Self { incarnation, sharing: sharing.unwrap_or(incarnation), seqs, train, spends })
+            .then(|| Self { incarnation, sharing: sharing.unwrap_or(incarnation), seqs, train, spends, waiver })
             .ok_or(Malformed)
     }
 }
@@ -145,7 +152,14 @@ mod tests {
     fn each_further_message_of_a_train_costs_two_bytes() {
         let manifest = |seqs: Vec<u64>| {
             let train = Train::new(vec![Shape::new(240, 46, 168, 5000).unwrap(); seqs.len()]).unwrap();
-            Manifest { incarnation: Incarnation(u64::MAX), sharing: Incarnation(u64::MAX), seqs, train, spends: None }
+            Manifest {
+                incarnation: Incarnation(u64::MAX),
+                sharing: Incarnation(u64::MAX),
+                seqs,
+                train,
+                spends: None,
+                waiver: None,
+            }
         };
         assert_eq!(manifest((5..25).collect()).encode().len() - manifest((5..15).collect()).encode().len(), 20);
         for sent in [manifest(vec![3]), Manifest { sharing: Incarnation(1), ..manifest(vec![3, 4, 900, 1 << 40]) }] {
@@ -157,9 +171,10 @@ mod tests {
     fn impossible_sizes_and_numbers_are_refused() {
         let Shape { codec, n, z, k, share_len } = Shape::new(60, 40, 1, 8 << 20).unwrap();
         let decodes = |first_seq, first_share_len, n, k| {
-            let (incarnation, (more, sharing, spends), mut bytes) = (Incarnation(1), Default::default(), Vec::new());
+            let (incarnation, (more, sharing, spends, waiver), mut bytes) =
+                (Incarnation(1), Default::default(), Vec::new());
             append(
-                &Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing, spends },
+                &Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing, spends, waiver },
                 &mut bytes,
             );
             Manifest::decode(&bytes).is_ok()

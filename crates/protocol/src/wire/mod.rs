@@ -1,5 +1,6 @@
 //! What travels on links: frames, and inside some of them the bodies that only offices read.
 
+mod authorship;
 mod bits;
 mod body;
 pub(crate) mod cbor;
@@ -12,6 +13,7 @@ mod report;
 mod tag_checker;
 
 pub use crate::mailbox::{Address, Item, Opened, PairSecret, Receipt, SealedHeader};
+pub use authorship::{Author, AuthorsKey, Signature};
 pub use bits::Bits;
 pub(crate) use body::Progress;
 pub use body::{Body, SealedControl, SealedHealth, ShareFrame, StockFrame, StockHeader, Token, tag_key};

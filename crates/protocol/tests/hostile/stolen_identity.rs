@@ -1,19 +1,26 @@
-//! Whoever holds the victim's own key, and has a jammer to speak through.
+//! Whoever holds the victim's own key, and has a jammer to speak through. It can make the tags of any sender.
 
-use crate::rig::thief::queue_offer;
+use crate::rig::driver::content;
+use crate::rig::thief::{Thief, holding, manifest, queue_offer};
 use crate::rig::world::{STOLEN, VICTIM, World};
 use crate::{NETWORK, TICK};
-use splitmesh_protocol::wire::{Offer, tag_key};
+use splitmesh_protocol::store::Progress;
+use splitmesh_protocol::wire::{Ack, Author, Manifest, Offer, tag_key};
 use splitmesh_protocol::{Incarnation, OfficeConfig, Time};
 use splitmesh_sharing::Shape;
 
-/// An open bug. Either office's secret gives the tag keys of both directions.
-#[test]
-#[should_panic(expected = "took forged mail in another office's name")]
-fn an_offices_own_key_forges_no_mail_to_it() {
+const START: Incarnation = Incarnation(0);
+
+fn with_tags_from_victims_key() -> World {
     let (mut world, roster) = (World::new(&NETWORK, OfficeConfig::default()), &NETWORK.roster);
     let secret = NETWORK.offices[VICTIM.0 as usize].agree(roster.office(STOLEN).unwrap().key).unwrap();
     world.thief.key = tag_key(&secret, roster.network(), STOLEN, VICTIM);
+    world
+}
+
+/// Offers a first message in the name of another office. What `bodies` has the rig sign is that office's own word.
+fn is_delivered(bodies: impl FnOnce(&mut Thief) -> Vec<Vec<u8>>) -> bool {
+    let mut world = with_tags_from_victims_key();
     for _ in 0..3 {
         let body = world.thief.control(|control| {
             let offer = Offer { queues: vec![queue_offer(None, 0..1, 1)], epoch: Some(0), ..Offer::default() };
@@ -22,8 +29,54 @@ fn an_offices_own_key_forges_no_mail_to_it() {
         world.inject(&body);
         world.run_for(TICK);
     }
-    let bodies = world.thief.message(Incarnation(0), 0, Shape::new(3, 1, 2, 4096).unwrap(), 100);
-    bodies.iter().for_each(|body| world.inject(body));
+    bodies(&mut world.thief).iter().for_each(|body| world.inject(body));
     world.run_for(Time::from_secs(1));
-    assert!(world.victim.inbox.is_empty(), "it took forged mail in another office's name");
+    !world.victim.inbox.is_empty()
+}
+
+fn of_message(seq: u64) -> Manifest {
+    manifest(START, seq, Shape::new(3, 1, 2, 4096).unwrap())
+}
+
+fn with_victims_key(author: &Author) -> Author {
+    Author { identity: NETWORK.offices[VICTIM.0 as usize].clone(), ..author.clone() }
+}
+
+#[test]
+fn an_offices_own_key_forges_no_mail_to_it() {
+    let (first, words, other_words) = (&of_message(0), &content(0, 100), &content(0, 99));
+    assert!(is_delivered(|thief| thief.share(first, Some(thief.sign(START, 0, words)), words)));
+    assert!(!is_delivered(|thief| thief.share(first, None, words)));
+    assert!(!is_delivered(|thief| thief.share(first, Some(thief.sign(START, 0, other_words)), words)));
+    assert!(!is_delivered(|thief| thief.share(first, Some(thief.sign(START, 1, words)), words)));
+    assert!(!is_delivered(|thief| {
+        thief.author = with_victims_key(&thief.author);
+        thief.share(first, Some(thief.sign(START, 0, words)), words)
+    }));
+}
+
+#[test]
+fn unsigned_mail_needs_its_senders_waiver_for_that_very_message() {
+    let passes = |signer: fn(&Author) -> Author, seq| {
+        is_delivered(|thief| {
+            let waiver = Some(signer(&thief.author).waive(&of_message(seq)));
+            thief.share(&Manifest { waiver, ..of_message(0) }, None, &content(0, 100))
+        })
+    };
+    assert_eq!([passes(Author::clone, 0), passes(Author::clone, 1), passes(with_victims_key, 0)], [true, false, false]);
+}
+
+/// An open bug. Control frames have only tags.
+#[test]
+#[should_panic(expected = "took a forged receipt")]
+fn an_offices_own_key_forges_no_receipt_to_it() {
+    let mut world = with_tags_from_victims_key();
+    world.introduce_thief();
+    let id = world.send(VICTIM, STOLEN, 100);
+    world.run_for(Time::from_secs(2));
+    let ack = Ack { answers: world.thief.offer_heard, queues: vec![holding(1)], ..Ack::default() };
+    let body = world.thief.control(|control| control.ack = Some(ack));
+    world.inject(&body);
+    world.run_for(TICK);
+    assert_eq!(world.victim.sent(id).message.progress, Progress::Pending, "it took a forged receipt");
 }

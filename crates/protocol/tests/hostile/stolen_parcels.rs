@@ -9,7 +9,7 @@ use crate::{NETWORK, assert_friend_is_served, field_office};
 use arbitrary::Unstructured;
 use bytes::Bytes;
 use splitmesh_protocol::store::{Content, Era};
-use splitmesh_protocol::wire::{Address, Greeting, Item, Offer, PairSecret, QueueOffer, Receipt, SealedHeader};
+use splitmesh_protocol::wire::{Address, Author, Greeting, Item, Offer, PairSecret, QueueOffer, Receipt, SealedHeader};
 use splitmesh_protocol::{Incarnation, OfficeConfig, StoreId, Stream, Time};
 use splitmesh_roster::founding::Founded;
 use splitmesh_sharing::{Envelope, KemKey, Priority, Shape};
@@ -18,6 +18,7 @@ const FROM_THIEF: Address = Address { from: STOLEN, to: VICTIM };
 
 struct Carrier {
     secret: PairSecret,
+    author: Author,
     public: Vec<u8>,
     store: StoreId,
     entropy: Seeded,
@@ -36,7 +37,9 @@ impl Carrier {
             secret: PairSecret {
                 secret: thief.agree(roster.office(VICTIM).unwrap().key).unwrap(),
                 network: roster.network(),
+                theirs: victim.public(),
             },
+            author: world.thief.author.clone(),
             public: KemKey::derive(&victim.seed()).public(),
             store: StoreId::in_roster(roster, VICTIM).unwrap(),
             entropy: Seeded(fastrand::Rng::with_seed(1)),
@@ -68,7 +71,8 @@ impl Carrier {
     }
 
     fn seal(&mut self, address: Address, header: &SealedHeader, content: &Content) -> Bytes {
-        self.secret.seal_mail(address, &self.public, header, content, &mut self.entropy).unwrap()
+        let author = Author { address, ..self.author.clone() };
+        self.secret.seal_mail(&author, &self.public, header, content, &mut self.entropy).unwrap()
     }
 
     fn carry(&mut self, world: &mut World, body: Bytes) {
@@ -96,6 +100,20 @@ fn a_parcel_is_released_only_under_its_makers_name_unaltered_and_once() {
     assert!(world.victim.inbox.is_empty());
     (0..2).for_each(|_| carrier.carry(&mut world, sound.clone()));
     assert_eq!(Vec::from_iter(world.victim.inbox.iter().map(|(id, got)| (id.from, got))), [(STOLEN, &content)]);
+}
+
+#[test]
+fn an_offices_own_key_and_a_mailbox_forge_no_parcel_to_it() {
+    let (victim, friend) = (&NETWORK.offices[VICTIM.0 as usize], &NETWORK.offices[FRIEND.0 as usize]);
+    for (signer, delivered) in [(victim, 0), (friend, 1)] {
+        let mut world = field_office();
+        let mut carrier = Carrier::new(&mut world, &NETWORK);
+        (carrier.secret.secret, carrier.author.identity) = (victim.agree(friend.public()).unwrap(), signer.clone());
+        let header = carrier.header(Item::Message { seq: 0, in_doubt: false });
+        let parcel = carrier.seal(Address { from: FRIEND, to: VICTIM }, &header, &content(1, 100));
+        carrier.carry(&mut world, parcel);
+        assert_eq!(world.victim.inbox.len(), delivered);
+    }
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! A stolen office that the victim answers or writes to.
 
+use crate::rig::thief::holding;
 use crate::rig::world::{STOLEN, VICTIM, World};
 use crate::{NETWORK, TICK, assert_friend_is_served, field_office, keep_up};
 use splitmesh_flow::Slot;
 use splitmesh_protocol::store::Command;
 use splitmesh_protocol::wire::{Ack, Control, LinkReport, QueueAck};
-use splitmesh_protocol::{OfficeConfig, Ranges, Stream, Time};
-use splitmesh_sharing::Envelope;
+use splitmesh_protocol::{OfficeConfig, Ranges, Time};
 
 /// Claims the first `slots` of each operator.
 fn report_links(world: &mut World, slots: u16, downlink_kbit_s: Option<u32>) {
@@ -108,23 +108,7 @@ fn asking_again_for_a_message_whose_key_is_not_yet_stored_does_not_key_it_twice(
         assert!(world.victim.unsynced.iter().any(|command| matches!(command, Command::Key { .. })));
         for &is_damaged in acks {
             let both = |is_so: bool| Ranges::from(0..if is_so { 2 } else { 0 });
-            let queue = QueueAck {
-                forgotten: None,
-                reopens_from: None,
-                has_gone_back: None,
-                stream: Stream::of(&Envelope::default()),
-                ended: None,
-                next: 2,
-                uncollected: both(true),
-                collected: both(false),
-                skipped: both(false),
-                known_from: None,
-                lost: None,
-                audit_cut_at: None,
-                damaged: both(is_damaged),
-                latest: None,
-                is_overtaken: None,
-            };
+            let queue = QueueAck { damaged: both(is_damaged), ..holding(2) };
             let ack = Ack { queues: vec![queue], first_window: Some(u32::MAX), ..Ack::default() };
             let body = world.thief.control(|control| control.ack = Some(ack));
             world.inject(&body);

@@ -30,6 +30,7 @@ fn round_trip(n: u16, z: u16, k: u16, lens: &[usize]) -> Train {
         train.decode(Threads::Current, stripe, &parts).unwrap()
     };
     let unpacked = train.unpack(Threads::Current, (0..train.stripes()).map(decode).collect());
+    let unpacked: Vec<_> = unpacked.into_iter().map(|it| it.map(|it| (it.envelope, it.body))).collect();
     assert!(unpacked == bodies.into_iter().map(|body| Ok((envelope.clone(), body))).collect::<Vec<_>>());
     train
 }

@@ -2,7 +2,7 @@
 
 use crate::Time;
 use crate::job::{Buffer, Extent, Gathered, Stock, Stripe, Work};
-use crate::wire::{Manifest, ShareFrame, TransferAck, TransferId};
+use crate::wire::{AuthorsKey, Manifest, ShareFrame, TransferAck, TransferId};
 use bytes::Bytes;
 use splitmesh_sharing::Shape;
 
@@ -204,7 +204,7 @@ impl Partial {
     }
 
     /// Starts the job of [`Self::next_job_bytes`]. `start` gives its ticket.
-    pub fn start_job(&mut self, start: impl FnOnce(Work) -> u64) {
+    pub fn start_job(&mut self, author: AuthorsKey, start: impl FnOnce(Work) -> u64) {
         let (Some(bytes), train) = (self.next_job_bytes(), self.manifest.train.clone()) else { return };
         let work = match (self.decodable(), std::mem::replace(&mut self.stage, Stage::Working)) {
             (Some((at, false)), Stage::Arriving(mut stripes)) => {
@@ -213,7 +213,8 @@ impl Partial {
                 stripe.for_job().map(|stripe| Work::Decode(train, at, stripe))
             }
             (_, Stage::Arriving(stripes)) => {
-                Some(Work::Join(train, stripes.into_iter().filter_map(StripeState::for_job).collect()))
+                let of = Box::new((self.manifest.clone(), author));
+                Some(Work::Join(of, stripes.into_iter().filter_map(StripeState::for_job).collect()))
             }
             (_, Stage::Spilled(bodies, _)) => Some(Work::ReadBack(bodies, bytes)),
             (_, Stage::Working | Stage::Whole(_)) => None,

@@ -94,11 +94,12 @@ impl Transfers {
 
     /// Starts the jobs that the office has memory for, smallest first.
     pub fn start_jobs(&mut self, cx: &mut Context) {
+        let Some(author) = cx.peers_key() else { return };
         loop {
             let ready = self.partials.values_mut().filter_map(|partial| Some((partial.next_job_bytes()?, partial)));
             match ready.min_by_key(|(bytes, _)| *bytes) {
                 Some((bytes, partial)) if cx.room.receiving.for_jobs.take(bytes) => {
-                    partial.start_job(|work| cx.start_job(work))
+                    partial.start_job(author, |work| cx.start_job(work))
                 }
                 _ => return,
             }

@@ -248,7 +248,12 @@ impl Sender {
             ),
             Some(_) => (plan.checked, None, Vec::new()),
         };
-        let manifest = Manifest { incarnation: queue.id.incarnation, sharing, seqs, train: plan.train, spends };
+        let mut manifest =
+            Manifest { incarnation: queue.id.incarnation, sharing, seqs, train: plan.train, spends, waiver: None };
+        // One incarnation keyed them all, so they have one signer.
+        if messages[0].keying.as_ref().is_some_and(|keying| !cx.author().has_signed(&keying.key, &keying.shape)) {
+            manifest.waiver = Some(cx.author().waive(&manifest));
+        }
         let begun = self.stock.as_mut().and_then(|stock| stock.take_dropped(&manifest));
         let begun = begun.filter(|begun| self.recipient.resumable(TransferId::of(&begun.encode())).is_some());
         let manifest = begun.unwrap_or(manifest);

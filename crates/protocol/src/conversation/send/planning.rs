@@ -9,7 +9,7 @@ use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Message, Reason};
 use crate::wire::Manifest;
 use splitmesh_flow::{Checked, End, Request, wire_bytes};
-use splitmesh_sharing::{Shape, Train, payload_len};
+use splitmesh_sharing::{Shape, Train, signed_payload_len};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -41,7 +41,7 @@ pub(super) struct Planning {
 }
 
 fn payload(message: &Message) -> usize {
-    payload_len(&message.content.envelope, message.content.body.len())
+    signed_payload_len(&message.content.envelope, message.content.body.len())
 }
 
 /// The most payload in one train, at a path's rate.

@@ -387,7 +387,8 @@ impl Transfer {
 fn split(cx: &mut Context, manifest: &Manifest, messages: Vec<Message>, stock: Stock) -> Cache {
     let messages =
         messages.into_iter().map(|message| (message.content, message.keying.map(|keying| keying.key))).collect();
-    Cache::Splitting { ticket: cx.start_job(Work::Split(manifest.train.clone(), messages, stock)) }
+    let of = Box::new((manifest.clone(), cx.author()));
+    Cache::Splitting { ticket: cx.start_job(Work::Split(of, messages, stock)) }
 }
 
 /// The shares that the recipient has of a stripe. `None` if they are enough.

@@ -216,6 +216,7 @@ impl<'a> Draw<'a> {
             seqs,
             train,
             spends: self.maybe(Self::spend),
+            waiver: None,
         }
     }
 

@@ -3,13 +3,16 @@
 use super::driver::{Seeded, content};
 use super::world::{STOLEN, VICTIM};
 use splitmesh_protocol::store::Content;
-use splitmesh_protocol::wire::{Body, Control, Manifest, QueueOffer, Serial, ShareFrame, TransferId, tag_key};
+use splitmesh_protocol::wire::{
+    Address, Author, Body, Control, Manifest, QueueAck, QueueOffer, Serial, ShareFrame, TransferId, tag_key,
+};
 use splitmesh_protocol::{Incarnation, Ranges, Stream};
 use splitmesh_roster::founding::Founded;
-use splitmesh_sharing::{Key, STRIPE_LEN, Shape, TagKey, Train, split};
+use splitmesh_sharing::{Key, STRIPE_LEN, Shape, Signed, TagKey, Threads, Train, hash_to_sign, split};
 
 pub struct Thief {
     pub key: TagKey,
+    pub author: Author,
     hearing: TagKey,
     pub serial: Serial,
     /// The victim's newest frame.
@@ -28,6 +31,7 @@ pub fn manifest(incarnation: Incarnation, seq: u64, shape: Shape) -> Manifest {
         seqs: vec![seq],
         train: Train::new(vec![shape]).unwrap(),
         spends: None,
+        waiver: None,
     }
 }
 
@@ -50,13 +54,36 @@ pub fn queue_offer(ended: Option<u64>, owed: impl Into<Ranges>, end: u64) -> Que
     }
 }
 
+/// All of the default stream below `next` is in the inbox.
+pub fn holding(next: u64) -> QueueAck {
+    QueueAck {
+        forgotten: None,
+        reopens_from: None,
+        has_gone_back: None,
+        stream: Stream::DEFAULT,
+        ended: None,
+        next,
+        uncollected: (0..next).into(),
+        collected: Ranges::default(),
+        skipped: Ranges::default(),
+        known_from: None,
+        lost: None,
+        audit_cut_at: None,
+        damaged: Ranges::default(),
+        latest: None,
+        is_overtaken: None,
+    }
+}
+
 impl Thief {
     pub fn new(network: &Founded) -> Self {
         let secret = network.offices[STOLEN.0 as usize].agree(network.roster.office(VICTIM).unwrap().key).unwrap();
         let [key, hearing] =
             [(STOLEN, VICTIM), (VICTIM, STOLEN)].map(|(from, to)| tag_key(&secret, network.roster.network(), from, to));
+        let (identity, address) = (network.offices[STOLEN.0 as usize].clone(), Address { from: STOLEN, to: VICTIM });
         Self {
             key,
+            author: Author { identity, network: network.roster.network(), address },
             hearing,
             serial: Serial { incarnation: Incarnation(0), count: 0 },
             heard: None,
@@ -101,9 +128,18 @@ impl Thief {
     }
 
     pub fn carry(&self, incarnation: Incarnation, seq: u64, shape: Shape, content: &Content) -> Vec<Vec<u8>> {
-        let key = Key::draw(&shape, &mut Seeded(fastrand::Rng::with_seed(seq)));
-        let shares = split(&shape, &key.unwrap(), &content.envelope, &content.body).unwrap();
-        let manifest = &manifest(incarnation, seq, shape).encode();
+        self.share(&manifest(incarnation, seq, shape), Some(self.sign(incarnation, seq, content)), content)
+    }
+
+    pub fn sign(&self, incarnation: Incarnation, seq: u64, content: &Content) -> Signed {
+        self.author.sign(incarnation, seq, hash_to_sign(Threads::Current, &content.envelope, &content.body).unwrap())
+    }
+
+    pub fn share(&self, manifest: &Manifest, signed: Option<Signed>, content: &Content) -> Vec<Vec<u8>> {
+        let shape = *manifest.train.shape();
+        let key = Key::draw(&shape, &mut Seeded(fastrand::Rng::with_seed(manifest.seqs[0]))).unwrap();
+        let key = signed.into_iter().fold(key, Key::with_signature);
+        let (shares, manifest) = (split(&shape, &key, &content.envelope, &content.body).unwrap(), &manifest.encode());
         let stripes = |index| {
             let seal = move |(stripe, data)| ShareFrame::seal(manifest, index, stripe, data, &self.key);
             (0..).zip(shares.get(index).chunks(STRIPE_LEN)).map(seal)

@@ -18,5 +18,7 @@ now takes `--lose-mail`.
 
 **Cost.** Going down to one member takes one more read of all its mail.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Put each body at every
-member, and refuse sends while one is down. Only the loss of every disk has no fix.
+**A copy at every member would break another promise.** An independent reader (a model) proposed that, with sends refused while one is down. The office promises to go on when any one of three is lost.
+Mail that it accepts then can lie only on the two that run, and so can the log's entry for it. If those two disks go, nothing has it. So three members either go on without one or outlive the loss of two,
+and not both. Refusing would stop a hub at every restart and upgrade of any member, to guard against a fault that five members already outlive, with no stop. A third copy made afterwards would narrow
+the time at risk for half as much disk again, and leave the loss.

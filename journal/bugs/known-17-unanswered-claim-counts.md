@@ -4,16 +4,18 @@
 
 **How it showed.** A member granted a claim and died before it answered. The mail waited out the lease, and the next worker was told of two attempts.
 
-**Cause.** A grant must be durable before its answer leaves, or two workers could hold one message.
+**Cause.** A grant must be durable before its answer leaves, or two workers could hold one message. And the worker had no way to ask for that answer again.
 
-**Fix.** **None is possible.** Take two runs: in one the member dies just before the answer's last packet leaves, and in the other just after,
+**Fix.** A claim takes an `Idempotency-Key`, as a send does. Its repeat, at any member, gets what that key's leases hold, with the same `attempts`. The key's hash is the first 44 bits of each
+lease's version, so no format changes. The repeat gives each a new version: otherwise the first request, ending late, would take the lease back from under it.
+
+**No fix is possible for a worker that does not repeat its claim.** Take two runs: in one the member dies just before the answer's last packet leaves, and in the other just after,
 and the worker then dies of that message. The other members have the same log in both, and hear nothing more in either. In the second they must
 keep the lease and count the attempt, or a message that kills its workers would be handed out for ever as new. So they do in the first.
-Having the worker confirm its claim only moves the doubt to that confirmation's answer. The error is on the safe side: the count is never too low.
+A claim with no key that comes later may be another worker's, so it cannot be given the lease. The count is never too low.
 
-**Test.** `tests/bugs/known/unanswered_claim_counts.py` is expected to fail.
+**Test.** `tests/bugs/members/repeated_claim_counts_once.py`. `tests/bugs/known/unanswered_claim_counts.py` has no key, and is expected to fail.
 
-**Cost.** None.
+**Cost.** A claim with a key looks through the running leases.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Give claims an idempotency
-key, so that a retry gets the same lease. There is no exact count if the worker dies too.
+**What we got wrong.** We first claimed that there was no fix at all. An independent reader (a model) saw the key.

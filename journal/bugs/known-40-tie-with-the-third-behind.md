@@ -12,8 +12,11 @@ testifying and copies an intact one. That is what the guide told the operator to
 file with a wrong outcome beside a damaged one would be a second fault, and the operator could not have told either. While the third is
 only away, both still wait for it.
 
-What is left: if both pass their checks, or both fail, nothing in the office says which is right. Going on with either could confirm a wrong
-outcome, so they stay stopped: `two_replicas_that_differ_and_both_pass_their_checks_go_on_when_the_third_is_behind_the_log` is expected to fail.
+That check was at first only SQLite's, which passes a row whose checksum fails. It now reads every live row too, and a member fails it if it has met damage that no majority has matched.
+
+What is left has no fix. If both pass, swap the two in thought: the run in which the other one is wrong gives every member the same bytes to judge by. The third has no earlier state from which to work the outcome out,
+since a replica keeps only its latest. Any rule therefore picks the wrong one in one of the two runs, copies it to all, and confirms its outcome, such as a second message under a used key. If both fail, the same holds.
+The office promises to stop and erase nothing rather than that. So they stay stopped: `two_replicas_that_differ_and_both_pass_their_checks_go_on_when_the_third_is_behind_the_log` is expected to fail.
 
 **Test.** `a_damaged_replica_gives_way_to_an_intact_one_when_the_third_is_behind_the_log`, and on real processes
 `of_two_members_that_differ_the_damaged_one_gives_way_when_the_third_has_lost_its_disk`. The simulator's operator no longer breaks ties.

@@ -20,5 +20,7 @@ have elected another leader, so it would rest mail on clocks where nothing else 
 
 **Cost.** None.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. At a clean stop, a member
-could give a running one its final log, its vote and a token for one use. A crash has no fix.
+**A token at a clean stop does not help.** An independent reader (a model) proposed that B give A its final log, its vote and a token for one use. But B can run again without A's hearing of it.
+Say that A is cut off just after, and the operator, who sees a dead member, replaces it as the guide says. B starts, and B and C confirm mail. Then C stops, B's disk goes back to its clean stop, and the cut heals.
+A holds the unused token, and B shows it: both have the very bytes of a planned restart. They would serve as a majority, without mail that the office confirmed, after one disk has failed.
+Today they wait for C, which tells them. So the token buys a shorter stop, which the operator can end with one command, at the price of the promise that accepted mail outlives the loss of any one disk.

@@ -8,22 +8,23 @@ mod queues;
 
 pub use index::Index;
 
-use super::access::Access;
+use super::access::{Access, key_of};
 use super::error::{Error, Result};
 use super::guard::RECHECK_EVERY;
 use super::inbox::{self, Selection};
 use super::long_poll::LongPoll;
 use super::params::{self, Query, Seconds};
 use super::parts::Part;
+use super::send::idempotency_key;
 use super::types::{InboxEntry, Messages};
 use super::{Api, App, leases};
 use crate::store::InboxRow;
 use axum::Json;
 use axum::body::Body;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use futures_util::future::select;
 use grant::{Change, Grant};
-use queues::{Candidate, Ready};
+use queues::{Candidate, Queues, Ready};
 use serde::Deserialize;
 use splitmesh_protocol::store::{InboxQueue, Incoming, Lease};
 use splitmesh_protocol::{OfficeName, Warning};
@@ -57,6 +58,16 @@ struct Claim<'a> {
     selection: Selection,
     limit: usize,
     holder: Option<&'a str>,
+    /// Of its idempotency key. The versions of its leases begin with it, so that a repeat finds them at any member.
+    tag: Option<u64>,
+}
+
+/// The bits of such a version that stay random.
+const UNTAGGED_BITS: u32 = 20;
+
+fn tag_of(holder: Option<&str>, key: &[u8]) -> u64 {
+    let hash = blake3::hash(&key_of(holder, key));
+    u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])) >> UNTAGGED_BITS
 }
 
 /// The first messages of one queue, and the lease that holds them.
@@ -66,14 +77,20 @@ struct Take {
     has_lapsed: bool,
 }
 
-pub async fn claim(api: App, access: Access, Query(query): Query<ClaimQuery>) -> Result<Json<Messages<InboxEntry>>> {
+pub async fn claim(
+    api: App,
+    access: Access,
+    headers: HeaderMap,
+    Query(query): Query<ClaimQuery>,
+) -> Result<Json<Messages<InboxEntry>>> {
     let selection = Selection::new(&api, &access, query.channel, query.from, query.part)?;
     let limit = query.limit.map_or(DEFAULT_LIMIT, NonZeroUsize::get).min(LARGEST_LIMIT);
     let lease = query.lease_s.map_or(DEFAULT_LEASE, |seconds| seconds.0);
     if lease.is_zero() || lease > LONGEST_LEASE {
         return Err(Error::bad_request("`lease_s` must be over 0, and at most a day"));
     }
-    let (claim, mut poll) = (Claim { selection, limit, holder: access.owner() }, LongPoll::new(query.wait_s));
+    let tag = idempotency_key(&headers)?.map(|key| tag_of(access.owner(), key));
+    let (claim, mut poll) = (Claim { selection, limit, holder: access.owner(), tag }, LongPoll::new(query.wait_s));
     let (mut arrivals, mut freed) = (api.office.signals.inbox.subscribe(), api.office.signals.queue_freed.subscribe());
     loop {
         let (takes, look_again_in) = claim.choose(&api, poll.is_last_look())?;
@@ -96,6 +113,11 @@ impl Claim<'_> {
     fn choose(&self, api: &Api, is_last_look: bool) -> Result<(Vec<Take>, Duration)> {
         let (mut index, now) = (api.claims.lock(), leases::now(api));
         index.refresh(api)?;
+        if let takes = self.take_again(api, &index.queues)?
+            && !takes.is_empty()
+        {
+            return Ok((takes, Duration::ZERO));
+        }
         let is_anothers = index.left_to_others(api, &self.selection);
         let mut takes = self.take_from(api, index.queues.ready(&self.selection, |it| !is_anothers(it.from)))?;
         let mut look_again_in = index.queues.next_expiry().map_or(Duration::MAX, |until| until.saturating_sub(now));
@@ -110,8 +132,29 @@ impl Claim<'_> {
         Ok((takes, look_again_in))
     }
 
+    fn new_lease(&self, api: &Api) -> Result<Lease> {
+        let lease = leases::new_lease(api, self.holder)?;
+        let tagged = |tag| tag << UNTAGGED_BITS | lease.version >> (u64::BITS - UNTAGGED_BITS);
+        Ok(Lease { version: self.tag.map_or(lease.version, tagged), ..lease })
+    }
+
+    /// What a claim under the same key holds, whose answer may have been lost. Each lease gets a new version, so that the
+    /// first request cannot take it back as it ends.
+    fn take_again(&self, api: &Api, queues: &Queues) -> Result<Vec<Take>> {
+        let Some(tag) = self.tag else { return Ok(Vec::new()) };
+        let (mut takes, blank) = (Vec::new(), self.new_lease(api)?);
+        for (queue, earlier) in queues.held().filter(|(_, lease)| lease.version >> UNTAGGED_BITS == tag) {
+            let mut rows = index::first_of(api, queue, self.limit)?;
+            rows.retain(|row| row.message.order <= earlier.last && self.selection.has(queue.from, &queue.channel));
+            let lease = Lease { version: blank.version, member: blank.member, ..earlier.clone() };
+            let change = Change::new(queue, Some(earlier), lease);
+            takes.extend((!rows.is_empty()).then_some(Take { change, rows, has_lapsed: false }));
+        }
+        Ok(takes)
+    }
+
     fn take_from<'a>(&self, api: &Api, candidates: impl Iterator<Item = Candidate<'a>>) -> Result<Vec<Take>> {
-        let (mut takes, mut room, blank) = (Vec::new(), self.limit, leases::new_lease(api, self.holder)?);
+        let (mut takes, mut room, blank) = (Vec::new(), self.limit, self.new_lease(api)?);
         for Candidate { queue, head, lease: earlier } in candidates {
             let lapsed_through = earlier.map_or(0, |lease| queues::lapsed_through(lease, api.office.incarnation));
             // It may be what killed a worker, and must not take other mail down with it again.

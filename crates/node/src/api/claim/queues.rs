@@ -74,6 +74,14 @@ impl Queues {
         self.holders.keys()
     }
 
+    /// Those that a running lease holds, and that this member is not about to change.
+    pub fn held(&self) -> impl Iterator<Item = (&InboxQueue, &Lease)> {
+        self.held_until.iter().filter_map(|(_, head)| {
+            let (queue, state) = self.all.get_key_value(&self.heads[head])?;
+            Some((queue, state.lease.as_ref().filter(|_| state.reservations == 0)?))
+        })
+    }
+
     pub fn headed_by(&self, order: u64) -> Option<&InboxQueue> {
         self.heads.get(&order)
     }

@@ -6,13 +6,18 @@
 
 **Cause.** Nothing in a process tells it that its memory has run before.
 
-**Fix.** None yet.
+**Fix.** An office sends no key ahead unless its settings say `key_ahead = true`. It still takes stock from those that do.
 
-**Test.** The simulator's `a_machine_that_is_resumed_twice_uses_no_key_twice` is expected to fail. Two runs of one seed stand for the two copies.
+**Test.** The simulator's `a_machine_that_is_resumed_twice_uses_no_key_twice`. Two runs of one seed stand for the two copies. It also shows the
+repeat with the setting on.
+
+**Cost.** Regular mail over a path of up to 16 Mbit/s sends its key shares with the message, about a quarter of a large one's bytes. The wait was not
+measured. The lab switches the setting on, so that its seeds and figures stay as they were, and stock stays tested.
 
 **Tried, and wrong guesses.** Argued, and not built. The kernel's notice of a new machine generation comes too late to rely on, and not from every
 host. Stock could be spent only once most relays have answered a ping that left after the message came, since only one copy can go on with a TLS link.
-That costs a round trip for each such message, on the thin links that stock is for. Dropping key ahead would end it too.
+That costs a round trip for each such message, on the thin links that stock is for.
 
-**What is left.** The rest of W24 has no fix: a key is only as good as the source that it is drawn from, an office's provider carries all its shares,
-and a relay must know where to forward.
+**What is left.** A key is only as good as the source that it is drawn from: if the host does not tell the kernel, both copies may draw the same bytes
+until it next reseeds. By reading, both copies also write on the TLS links that were open, with the same nonces, until those break. Neither was run.
+The rest of W24 has no fix: an office's provider carries all its shares, and a relay must know where to forward.

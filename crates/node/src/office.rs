@@ -279,6 +279,7 @@ fn config(settings: &OfficeSettings) -> OfficeConfig {
         memory_bytes: (settings.memory_mb as usize) << 20,
         mailbox: settings.mailbox.clone(),
         mailbox_quota_bytes: settings.mailbox_mb_per_office.saturating_mul(1 << 20),
+        key_ahead: settings.key_ahead,
         ..OfficeConfig::default()
     }
 }

@@ -79,6 +79,8 @@ pub struct OfficeSettings {
     pub memory_mb: u32,
     /// Extra threads that split and join messages. From 2 up, as many again carry the links.
     pub threads: u16,
+    /// Whether key is sent ahead of mail, which is safe only on a machine that is never resumed twice from one image.
+    pub key_ahead: bool,
     pub outbox_mb: u64,
     pub outbox_messages: u64,
     /// These two default to a quarter of the whole.
@@ -108,6 +110,7 @@ impl Default for OfficeSettings {
             mailbox_mb_per_office: 1024,
             memory_mb: 40,
             threads: 0,
+            key_ahead: false,
             outbox_mb: 40_960,
             outbox_messages: 1_000_000,
             outbox_mb_per_recipient: None,

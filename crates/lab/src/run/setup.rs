@@ -51,6 +51,7 @@ impl Run<'_> {
                     memory_mb: setup.memory_mb,
                     threads: setup.threads,
                     mailbox: self.workload.mailbox_of(office),
+                    key_ahead: true,
                     ..OfficeSettings::default()
                 };
                 let folder = self.folder(process);

@@ -132,6 +132,7 @@ impl Sim {
             downlink_kbit_s: setup.downlink_kbit_s,
             memory_bytes: (setup.memory_mb as usize) << 20,
             mailbox: self.workload.mailbox_of(index),
+            key_ahead: true,
             tuning: self.options.tuning.clone(),
             ..OfficeConfig::default()
         };

@@ -4,6 +4,7 @@ use crate::support::*;
 use splitmesh_lab::sim::{Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Jam, Node, Target};
 use splitmesh_planted::{Bug, plant};
+use splitmesh_protocol::OfficeConfig;
 use splitmesh_protocol::wire::{Body, Frame};
 
 /// Only a thin path is given stock.
@@ -13,13 +14,17 @@ fn thin_network(relays: usize) -> Sim {
     up(&workload)
 }
 
-fn stock_up(sim: &mut Sim) {
-    let before = count_of(sim, "row of stock sent");
+fn earn_stock(sim: &mut Sim) {
     for _ in 0..7 {
         sim.send(SENDER, RECIPIENT, 1_000_000);
         assert!(sim.settle(minutes(1)));
     }
     sim.run_for(seconds(10));
+}
+
+fn stock_up(sim: &mut Sim) {
+    let before = count_of(sim, "row of stock sent");
+    earn_stock(sim);
     assert!(count_of(sim, "row of stock sent") > before);
 }
 
@@ -178,10 +183,12 @@ fn a_train_on_stock_stays_under_its_cap_when_every_relay_is_replaced_and_it_is_r
 }
 
 /// Two runs of one seed stand for two copies of a memory image, whose kernels then draw afresh.
-fn key_bytes_in_common(before_the_image: fn(&mut Sim)) -> usize {
+fn key_bytes_in_common(key_ahead: bool) -> usize {
     let [one, other] = [1, 2].map(|copy| {
         let mut sim = thin_network(72);
-        before_the_image(&mut sim);
+        sim.configure(SENDER, |config| config.key_ahead = key_ahead);
+        restart(&mut sim, SENDER);
+        earn_stock(&mut sim);
         sim.reseed(SENDER, copy);
         let row = sim.send(SENDER, RECIPIENT, 10_000 + copy as usize);
         let key = |sim: &Sim| Some(sim.key_of(sim.id(row)?)?.to_vec());
@@ -191,10 +198,8 @@ fn key_bytes_in_common(before_the_image: fn(&mut Sim)) -> usize {
     16 * one.chunks_exact(16).zip(other.chunks_exact(16)).filter(|(one, other)| one == other).count()
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "two messages have one stock of key")]
 fn a_machine_that_is_resumed_twice_uses_no_key_twice() {
-    assert_eq!(key_bytes_in_common(|_| {}), 0);
-    assert_eq!(key_bytes_in_common(stock_up), 0, "two messages have one stock of key");
+    assert_eq!(key_bytes_in_common(OfficeConfig::default().key_ahead), 0);
+    assert!(key_bytes_in_common(true) > 0, "the test cannot see stock that serves twice");
 }

@@ -102,7 +102,7 @@ impl Office {
             inbound: Inbound::new(memory_bytes - sending - stock.iter().sum::<usize>(), has_predecessor),
             outbound: Outbound::new(now, sending),
             resuming: Resuming::default(),
-            stock_memory: StockMemory::new(stock),
+            stock_memory: StockMemory::new([if config.key_ahead { stock[0] } else { 0 }, stock[1]]),
             is_budget_spent: false,
             is_stopping: false,
             planner: Planner::default(),

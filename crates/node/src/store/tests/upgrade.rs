@@ -312,6 +312,21 @@ fn new_mail_hides_the_name_of_a_channel_that_had_mail_at_the_upgrade() {
     assert_ne!(sent.stream, guessed, "the channel's number confirms a guess of its name");
 }
 
+/// An open bug. Only members whose stores already differed could give such a key another body.
+#[test]
+#[should_panic(expected = "serves another body")]
+fn a_key_that_version_0_3_stored_serves_only_its_own_message() {
+    let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
+    let (mut store, _) = fixture.open(&dir).unwrap();
+    let kept = everything(&store);
+    let keyed = fixture.unsettled.iter().find(|&&n| kept[n].ledger.is_some()).unwrap();
+    let store::Message { content, keying, .. } = load(&mut store, kept[*keyed].row.id).unwrap();
+    let keying = keying.unwrap();
+    let split = |body: &[u8]| splitmesh_sharing::split(&keying.shape, &keying.key, &content.envelope, body);
+    split(&content.body).unwrap();
+    assert!(split(&content.body.to_ascii_uppercase()).is_err(), "the key serves another body");
+}
+
 /// An upgrade in place writes only to the log, so a crash leaves some first part of that.
 #[test]
 fn a_crash_at_any_point_of_an_upgrade_in_place_loses_nothing() {

@@ -140,7 +140,7 @@ impl Guards {
 
     /// `has_linked` says that the office has most of the links that it will get. Returns when to be called again.
     pub fn advance(&mut self, now: Time, links: &mut Links, rng: &mut fastrand::Rng, has_linked: bool) -> Time {
-        self.floods.pardon_successors(links);
-        self.twins.advance(now, links, rng, has_linked).min(self.blame.advance(now, links.roster()))
+        let floods_due = self.floods.advance(now, links);
+        self.twins.advance(now, links, rng, has_linked).min(self.blame.advance(now, links.roster())).min(floods_due)
     }
 }

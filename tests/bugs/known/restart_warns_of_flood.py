@@ -32,7 +32,7 @@ def test():
     need(recipient.take(1, 120), "no mail came")
     if not CONTROL:
         restart()
-    if found := within(warnings, 20, 0.1):
+    if found := within(warnings, 30, 0.1):
         return f"the recipient warned of junk_flood: {found[0]['message']}"
 
 

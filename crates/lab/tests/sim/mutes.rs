@@ -124,3 +124,20 @@ fn a_stolen_office_that_ignores_its_credit_is_muted_though_its_messages_are_vali
     let row = sim.send(SENDER, RECIPIENT, 100_000);
     assert_read_within(&mut sim, row, seconds(2));
 }
+
+/// On a thin link, its first window comes ahead of the news of its key.
+#[test]
+fn a_sender_with_a_new_key_is_not_accused_of_a_flood() {
+    for (down_mbit_s, delay_ms) in [(0.2, 300.0), (0.4, 10.0), (1.0, 300.0)] {
+        let mut workload = uniform_workload(12, 72, 2);
+        (workload.offices[RECIPIENT].down_mbit_s, workload.offices[RECIPIENT].delay_ms) = (down_mbit_s, delay_ms);
+        let mut sim = up(&workload);
+        introduce(&mut sim);
+        sim.run_for(minutes(2));
+        sim.succeed(SENDER, true).unwrap();
+        let row = sim.send(SENDER, RECIPIENT, 1_000_000);
+        assert_read_within(&mut sim, row, minutes(5));
+        sim.run_for(minutes(1));
+        assert_eq!(count_of(&sim, "junk_flood"), 0, "at {down_mbit_s} Mbit/s");
+    }
+}

@@ -121,6 +121,8 @@ pub(crate) struct Floods {
     muted: BTreeMap<OfficeId, Muted>,
     /// Sources whose lanes are muted for long: the key that each had, and the last relays that were told.
     lanes_muted: BTreeMap<OfficeId, LanesMuted>,
+    /// When to name each of them, if it then has the same key: this office's roster may be behind.
+    suspects: BTreeMap<OfficeId, Time>,
     relays: BTreeMap<Slot, LinkId>,
     shedding: Shedding,
     first_linked_at: Option<Time>,
@@ -151,8 +153,18 @@ impl Floods {
         }
     }
 
+    /// Returns when to be called again.
+    pub fn advance(&mut self, now: Time, links: &mut Links) -> Time {
+        self.pardon_successors(links);
+        self.suspects.retain(|office, _| self.lanes_muted.contains_key(office));
+        for (office, _) in self.suspects.extract_if(.., |_, due| now >= *due) {
+            links.warn_sparingly(now, Warning::JunkFlood(OfficeName::of(links.roster(), office)));
+        }
+        self.suspects.values().copied().min().unwrap_or(Time::MAX)
+    }
+
     /// A stolen office's successor has its number, and has done nothing.
-    pub fn pardon_successors(&mut self, links: &mut Links) {
+    fn pardon_successors(&mut self, links: &mut Links) {
         self.muted.retain(|&office, muted| {
             let is_same = muted.key == key_of(links, office);
             if !is_same {
@@ -303,7 +315,7 @@ impl Floods {
             // What was on its way to the last start, with its credit, key or version, accuses nobody.
             let is_just_back = self.first_linked_at.is_some_and(|at| now < at + links.tuning().floods.window * 2);
             if !(self.has_predecessor && is_just_back) {
-                links.warn_sparingly(now, Warning::JunkFlood(OfficeName::of(links.roster(), from)));
+                self.suspects.entry(from).or_insert(now + links.tuning().key_change_time());
             }
         }
         links.send_upkeep(link, &mute_frame(target, length));

@@ -77,3 +77,35 @@ impl Probation {
         pings
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::Time;
+    use crate::link_manager::tests::mesh::{Mesh, RELAYS};
+    use splitmesh_roster::OfficeId;
+
+    fn time_to_replace_dead_links(lateness_of_fourth: Time) -> Time {
+        let mut mesh = Mesh::new();
+        mesh.start_and_settle(OfficeId(0));
+        let fellows: Vec<_> = (0..RELAYS).filter(|relay| mesh.slot(*relay).operator.0 == 0).collect();
+        mesh.lateness[fellows[0]] = lateness_of_fourth;
+        fellows[1..].iter().for_each(|relay| mesh.swallow_links_of(*relay));
+        let slots: Vec<_> = (0..RELAYS).map(|relay| mesh.slot(relay)).collect();
+        for _ in 0..2 {
+            mesh.processes[0].links.probe(mesh.now, slots.clone());
+            mesh.processes[0].links.sweep(mesh.now);
+            mesh.run_for(Time::from_millis(500));
+        }
+        assert!(mesh.processes[0].links.ends().len() <= RELAYS - 3);
+        mesh.time_until(|mesh| mesh.processes[0].links.ends().len() >= RELAYS - 1)
+    }
+
+    /// An open bug. The dead links share the jammer's probation, and are not dialled while it speaks.
+    #[test]
+    #[should_panic(expected = "the jammer put them off")]
+    fn a_late_jammer_puts_off_no_new_link_to_its_operators_other_relays() {
+        assert!(time_to_replace_dead_links(Time::ZERO) < Time::from_secs(5));
+        let took = time_to_replace_dead_links(Time::from_millis(750));
+        assert!(took < Time::from_secs(5), "the jammer put them off for {took:?}");
+    }
+}

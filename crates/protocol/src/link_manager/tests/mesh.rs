@@ -60,6 +60,7 @@ pub struct Mesh {
     /// Every frame that a process has sent, by the relay's number.
     pub overheard: Vec<(usize, Vec<u8>)>,
     far_ends: BTreeMap<End, End>,
+    swallowed: Vec<End>,
     in_transit: Vec<(Time, Node, End, Packet)>,
 }
 
@@ -78,8 +79,15 @@ impl Mesh {
             lateness: [Time::ZERO; RELAYS],
             overheard,
             far_ends,
+            swallowed: Vec::new(),
             in_transit,
         }
+    }
+
+    /// Its present links carry nothing more, and do not close. New ones work.
+    pub fn swallow_links_of(&mut self, relay: usize) {
+        let ends = self.far_ends.iter().filter(|(near, _)| near.0 == Node::Relay(relay));
+        self.swallowed.extend(ends.flat_map(|(near, far)| [*near, *far]));
     }
 
     /// Returns the process's number.
@@ -230,6 +238,9 @@ impl Mesh {
     }
 
     fn transmit(&mut self, near: End, packet: Packet) {
+        if self.swallowed.contains(&near) {
+            return;
+        }
         let far = self.far_ends[&near];
         if let (Node::Process(_), Node::Relay(relay), Packet::Frame(frame)) = (near.0, far.0, &packet) {
             self.overheard.push((relay, frame.clone()));

@@ -162,6 +162,13 @@ class Facts:
         struck = {fault.node for fault in faults if earliest <= fault.end and fault.start <= now}
         return len(struck) > MOST_FORGETFUL or bool(self.during("release", office, earliest, now))
 
+    def both_forgot_unawares(self, message: Message, listing: Call, now: float) -> bool:
+        """Both have gone back, and one may not know it. If both know, the sender marks its older mail."""
+        ends = (message.sender, message.part.to)
+        may_miss = any(self.may_miss_a_copy(office, message.first_tried, listing.end, now) for office in ends)
+        may_miss |= bool(self.during("release", message.sender, message.first_tried, now))
+        return may_miss and self.both_forgot(message, listing, now)
+
     def recipient_revived(self, message: Message, had_it_by: float, now: float) -> bool:
         """Since `had_it_by`, the recipient has gone over to an abandoned copy that may hold the message."""
         revivals = (f for f in self.history.faults if f.kind == "revival" and f.node == message.part.to)

@@ -298,7 +298,7 @@ def failed_excludes_delivered(facts: Facts) -> Breaches:
                     continue
                 if not report.maybe_delivered or listing.start > report.end:
                     admitted = report.maybe_delivered and facts.recipient_revived(message, report.end, listing.end)
-                    admitted |= listing.end < report.start and facts.both_forgot(message, listing, report.end)
+                    admitted |= listing.end < report.start and facts.both_forgot_unawares(message, listing, report.end)
                     admitted |= facts.mailbox_may_repeat(message, report.end, listing.end)
                     times = f"failed at {report.end:.2f}, and listed at {listing.end:.2f}"
                     yield f"{ADMITTED * admitted}{message} was {times}"
@@ -355,7 +355,7 @@ def redelivered(facts: Facts) -> Breaches:
     for message in facts.messages:
         for listing, entry in message.shown:
             if not entry.redelivered and facts.sure_starts(listing.office, message.shown[0][0].end, listing.start):
-                admitted = facts.both_forgot(message, message.shown[0][0], listing.end)
+                admitted = facts.both_forgot_unawares(message, message.shown[0][0], listing.end)
                 admitted |= facts.mailbox_may_repeat(message, message.shown[0][0].end, listing.end)
                 yield f"{ADMITTED * admitted}{message} was listed by an earlier run, and unmarked at {listing.end:.2f}"
             if entry.redelivered and not message.claim_began_by(listing.end):
@@ -363,7 +363,7 @@ def redelivered(facts: Facts) -> Breaches:
         for claim, entry in message.claims:
             others = [other for other, _ in message.claims if other is not claim]
             if not entry.redelivered and (earlier := next((x for x in others if x.end < claim.start), None)):
-                admitted = facts.both_forgot(message, earlier, claim.end)
+                admitted = facts.both_forgot_unawares(message, earlier, claim.end)
                 admitted |= facts.mailbox_may_repeat(message, earlier.end, claim.end)
                 yield f"{ADMITTED * admitted}{message} was claimed again at {claim.end:.2f}, and unmarked"
             if entry.redelivered and not any(other.start < claim.end for other in others):

@@ -479,6 +479,7 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("redelivered", both(UNMARKED_REPEAT, COPY_B_BACK), fault("mailbox", "b", 0, 0), fault("mailbox", "a", 0, 0)),
     ("redelivered", both(UNMARKED_REPEAT, B_HAS_MAILBOX), COPY_B_BACK, copy_back("b", 7, 10)),
     ("redelivered", both(UNMARKED_REPEAT, B_HAS_MAILBOX), COPY_B_BACK, copy_back("b", 4, 10, forgetful_relays=24)),
+    ("redelivered", both(UNMARKED_REPEAT, A_FORGOT), COPY_B_BACK, restart_relays(72)),
     (
         "failed_excludes_delivered",
         both(show_w_late, fault("mailbox", "b", 0, 0)),

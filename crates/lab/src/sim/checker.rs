@@ -51,6 +51,8 @@ struct MessageFacts {
     sealed_before_copy_back: bool,
     /// The earliest start of its recipient that its sender had last met when it keyed it. Zero for none.
     keyed_for_start: Option<u32>,
+    /// The start that it had last met when it accepted it.
+    accepted_for_start: u32,
     left_for_unknown_store: bool,
     /// The shares of its latest first wave.
     wave_bytes: u64,
@@ -184,7 +186,9 @@ impl Checker {
         let (id, serial) = (message.id, self.messages.len());
         self.trace(format_args!("row {row} is {id}, position {} of {:x?}", message.position, message.stream));
         let deadline = submitted.saturating_add(nanos(self.requests[row].deadline));
-        if self.messages.insert(id, MessageFacts { row, serial, deadline, ..MessageFacts::default() }).is_some() {
+        let facts =
+            MessageFacts { row, serial, deadline, accepted_for_start: self.last_start_met(id), ..Default::default() };
+        if self.messages.insert(id, facts).is_some() {
             self.breach(Promise::ExactlyOnce, format_args!("two messages have the id {id}"));
         }
         self.pending.insert((self.channel(id), serial));

@@ -14,6 +14,8 @@ pub struct Contacts {
     /// Whether that start had said which store it has. One that awaits its epoch has not.
     knows_store: bool,
     ever: BTreeSet<u32>,
+    /// Each start that it has met since it accepted this serial had said so.
+    unsure_below: usize,
 }
 
 impl Checker {
@@ -23,6 +25,11 @@ impl Checker {
         let contacts = self.contacts.entry((sender, recipient)).or_default();
         (contacts.last, contacts.knows_store) = (start, knows_store);
         contacts.ever.insert(start);
+        if !knows_store {
+            contacts.unsure_below = usize::MAX;
+        } else {
+            contacts.unsure_below = contacts.unsure_below.min(self.messages.len());
+        }
     }
 
     pub(super) fn forget_contacts(&mut self, sender: OfficeId) {
@@ -59,14 +66,21 @@ impl Checker {
         recipient.stolen || contacts.ever.range(first..).any(may_forget)
     }
 
-    /// Its recipient has had another store. Its sender has crashed since accepting it, which is what a snapshot looks like,
-    /// or has changed its key. Or it has had another store too, and accepted it in a start before the one that took the epoch.
+    /// Its recipient has had another store. Its sender accepted it before it met the present one, and has since crashed,
+    /// which is what a snapshot looks like, or changed its key. Or the sender has had another store too, and accepted it in a
+    /// start before the one that took the epoch.
     fn may_have_left_unrecorded(&self, id: MessageId) -> bool {
         let (sender, recipient) = (self.sender(id), self.recipient(id));
         let start = self.incarnations[&id.incarnation].number;
         let went_back = sender.went_back_after.is_some() && start < sender.renewed_at.unwrap_or(sender.starts);
-        (went_back || sender.rekeyed_after >= Some(start) || sender.crashed.iter().any(|crashed| *crashed >= start))
-            && recipient.went_back_after.or(recipient.rekeyed_after).is_some()
+        let may_have_gone_back =
+            sender.rekeyed_after >= Some(start) || sender.crashed.iter().any(|crashed| *crashed >= start);
+        let Some(last_of_another_store) = recipient.went_back_after.max(recipient.rekeyed_after) else { return false };
+        let (facts, contacts) = (&self.messages[&id], self.contacts.get(&(id.from, id.to)));
+        let knew_present_store = facts.accepted_for_start > last_of_another_store
+            && Some(facts.accepted_for_start) >= recipient.renewed_at
+            && contacts.is_some_and(|contacts| facts.serial >= contacts.unsure_below);
+        went_back || may_have_gone_back && !knew_present_store
     }
 
     /// The recipient forgets cursors of this sender, and may so forget whatever the sender no longer owes.

@@ -336,6 +336,13 @@ fn history_is_copied_while_it_changes_and_holds_back_neither_the_log_nor_erasing
     assert_eq!(changes, 4);
     restore(&backup[..], copy.path(), OWNER, &KEY, None).unwrap();
     let restored = open(copy.path(), 2).unwrap().0;
+    let but_indexes = |db| {
+        let is_index = |table: &str| table.starts_with("history_index") || table.starts_with("runs");
+        let mut rows = history_tables(db);
+        rows.retain(|row| !matches!(&row[0], rusqlite::types::Value::Text(table) if is_index(table)));
+        rows
+    };
+    assert!(but_indexes(&restored.db) == but_indexes(&store.db));
     // A restore makes the indexes again, and a snapshot keeps them as they come.
     let as_it_comes = tempfile::tempdir().unwrap();
     let (_, unpacked, _) = crate::store::backup::unpack(&backup[..], as_it_comes.path()).unwrap();

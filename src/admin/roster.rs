@@ -120,7 +120,8 @@ pub fn publish(office: &Path, roster: &Roster, signers: &[Signer]) -> Result<boo
 pub fn can_publish(roster: &Roster, office: &OfficeStatus) -> bool {
     let links =
         office.operators.iter().filter_map(|it| Some((roster.charter().operator_named(&it.name)?, it.links_up)));
-    office.links_up > usize::from(roster.rules().policy.jammers) && Quorum::of(roster).is_met_by(links)
+    let relays = links.flat_map(|(operator, count)| std::iter::repeat_n((operator, usize::MAX), count));
+    office.links_up > usize::from(roster.rules().policy.jammers) && Quorum::of(roster).is_met_by(relays)
 }
 
 pub fn publication(is_published: bool) -> &'static str {

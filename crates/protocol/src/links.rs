@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use sync::{Answer, Fetch};
-use witnesses::{Testimony, Witnesses};
+use witnesses::{Shown, Testimony, Witnesses};
 
 pub(crate) enum LinkEvent {
     Up(LinkId, Member),
@@ -151,9 +151,18 @@ impl Links {
         &self.witnesses
     }
 
-    /// For a relay that has lost touch with a witness. False if it is too soon after the last doubt.
-    pub fn doubt_witnesses(&mut self, now: Time) -> bool {
-        self.witnesses.doubt(now)
+    /// For a relay, in each round. It asks all its witnesses again if it has lost one, or any have lost votes.
+    pub fn review_witnesses(&mut self, now: Time, has_lost_one: bool) {
+        self.witnesses.review(now, has_lost_one);
+    }
+
+    /// For a relay: how many of its operator's relays it is in touch with, itself included.
+    pub fn set_side(&mut self, relays: usize) {
+        self.witnesses.set_side(&self.roster, relays);
+    }
+
+    pub fn is_up(&self, link: LinkId) -> bool {
+        self.table.get(&link).is_some_and(|state| state.member.is_some())
     }
 
     /// How long its handshake took, which for an accepted link is about one round trip, and when it last spoke.
@@ -409,18 +418,19 @@ impl Links {
         let clock_ms = self.wall_clock.map(|(then, clock)| (clock + now.saturating_sub(then)).as_millis() as u64);
         let (roster_digest, edition) = (self.roster.digest(), Some(self.roster.edition()));
         let is_unconfirmed = (!self.witnesses.confirm_rules(now)).then_some(true);
-        self.send_upkeep(link, &Frame::Pong { roster_digest, clock_ms, edition, is_unconfirmed });
+        let votes_left = self.witnesses.own_votes_left();
+        self.send_upkeep(link, &Frame::Pong { roster_digest, clock_ms, edition, is_unconfirmed, votes_left });
     }
 
-    fn on_pong(&mut self, now: Time, link: LinkId, member: Member, digest: u64, testimony: Option<Testimony>) {
+    fn on_pong(&mut self, now: Time, link: LinkId, member: Member, shown: Shown, testimony: Option<Testimony>) {
         // Its pong may have waited out a cut, so it tells only how things stood when the ping left.
         let pinged_at = self.table.get_mut(&link).and_then(|state| state.pinged_at.take());
         if let Member::Relay(slot) = member {
-            self.witnesses.note(now, &self.roster, slot, digest, testimony.zip(pinged_at));
+            self.witnesses.note(now, &self.roster, slot, shown, testimony.zip(pinged_at));
         }
-        if digest != self.roster.digest() {
+        if shown.digest != self.roster.digest() {
             let claims_newer_rules = testimony.is_some_and(|testimony| !self.roster.covers(testimony.edition));
-            self.sync(now, link, member, Some(digest), claims_newer_rules);
+            self.sync(now, link, member, Some(shown.digest), claims_newer_rules);
         }
     }
 
@@ -460,11 +470,11 @@ impl Links {
             }
             (Some(member), Frame::NextPage) => self.send_next_page(now, link, member),
             (Some(member), frame) => {
-                if let Frame::Pong { roster_digest, edition, is_unconfirmed, .. } = frame {
+                if let Frame::Pong { roster_digest, edition, is_unconfirmed, votes_left, .. } = frame {
                     let edition = edition.or(self.roster.has_same_lists(roster_digest).then(|| self.roster.edition()));
                     let is_confirmed = is_unconfirmed != Some(true);
                     let testimony = edition.map(|edition| Testimony { edition, is_confirmed });
-                    self.on_pong(now, link, member, roster_digest, testimony);
+                    self.on_pong(now, link, member, Shown { digest: roster_digest, votes_left }, testimony);
                 }
                 self.weigh_refusal(now, member, &frame);
                 return Some((member, frame));

@@ -66,7 +66,7 @@ pub struct Relay {
     next_upkeep: Time,
     /// Since when its witnesses have been too few, or about to be.
     in_doubt_since: Option<Time>,
-    /// One has closed its link or left a ping unanswered, and the others have yet to be asked again.
+    /// One has closed its link since the last round.
     has_lost_a_witness: bool,
     rng: fastrand::Rng,
     stats: RelayStats,
@@ -171,6 +171,9 @@ impl Relay {
             (Member::Relay(slot), Frame::Pong { .. }) => {
                 let neighbour = self.neighbours.entry(slot).or_default();
                 (neighbour.pinged, neighbour.failures, neighbour.answered_at) = (None, 0, now);
+                if slot.operator == self.slot.operator {
+                    self.count_side(now);
+                }
             }
             (_, Frame::Refused(_)) => {}
             _ => self.links.counters.malformed += 1,
@@ -218,7 +221,12 @@ impl Relay {
     fn handle_link_events(&mut self, now: Time) {
         while let Some(event) = self.links.events.pop_front() {
             match event {
-                LinkEvent::Up(link, member) => self.on_up(now, link, member),
+                LinkEvent::Up(link, member) => {
+                    self.on_up(now, link, member);
+                    if matches!(member, Member::Relay(slot) if slot.operator == self.slot.operator) {
+                        self.count_side(now);
+                    }
+                }
                 LinkEvent::Down(link, member) => self.on_down(now, link, member),
                 LinkEvent::RosterChanged(update, from) => self.spread(update, from),
             }
@@ -231,7 +239,11 @@ impl Relay {
                 self.links.warn_sparingly(now, Warning::WrongRelay(slot));
                 Some(link)
             }
-            (Some(slot), _) => return self.ping(now, slot),
+            (Some(slot), _) => {
+                // A ping from before the handshake never left.
+                self.neighbours.entry(slot).or_default().pinged.take_if(|(pinged, _)| *pinged == link);
+                return self.ping(now, slot);
+            }
             (None, Member::Office(office)) => {
                 self.offices.on_up(&mut self.links, office, link);
                 return self
@@ -295,26 +307,51 @@ impl Relay {
         let pinged = self.neighbours.values().filter_map(|neighbour| neighbour.pinged);
         let silent: Vec<LinkId> = pinged.filter(|(_, at)| now >= *at + timeout).map(|(link, _)| link).collect();
         silent.into_iter().for_each(|link| self.links.close(link));
-        let has_missed_a_round = |(slot, neighbour): (&Slot, &Neighbour)| {
-            let waited = neighbour.pinged.map_or(Time::ZERO, |(_, at)| now - at);
-            slot.operator != self.slot.operator && (upkeep_pause / 2..upkeep_pause * 3 / 2).contains(&waited)
+        let is_missed = |own_operator: bool| {
+            self.neighbours.iter().any(|(slot, neighbour)| {
+                let waited = neighbour.pinged.map_or(Time::ZERO, |(_, at)| now - at);
+                (slot.operator == self.slot.operator) == own_operator
+                    && (upkeep_pause / 2..upkeep_pause * 3 / 2).contains(&waited)
+            })
         };
-        self.has_lost_a_witness |= self.neighbours.iter().any(has_missed_a_round);
-        self.has_lost_a_witness = self.has_lost_a_witness && !self.links.doubt_witnesses(now);
-
-        // Its witnesses are asked in every round. A dead link within the operator is less pressing.
-        if self.rng.u8(..4) == 0
-            && let Some((slot, _)) = self.linked(true).pop()
-        {
-            self.ping(now, slot);
-        }
-        // Most two-relay lanes stay within an operator, and should not wait for a handshake.
-        let own = self.slot;
-        let slots = self.roster().rules().operators.get(&own.operator).map_or(0, |operator| operator.slots);
-        for index in own.index + 1..slots {
-            self.link_to(now, Slot { index, ..own }, self.links.link_tuning().retry.longest);
-        }
+        let (misses_own, misses_witness) = (is_missed(true), is_missed(false));
+        let has_lost_a_witness = std::mem::take(&mut self.has_lost_a_witness) || misses_witness;
+        self.keep_in_touch(now, misses_own || misses_witness);
+        self.links.review_witnesses(now, has_lost_a_witness);
         self.ask_witnesses(now);
+    }
+
+    fn count_side(&mut self, now: Time) {
+        let patience = self.links.tuning().upkeep_pause;
+        let is_in_touch = |(slot, neighbour): &(&Slot, &Neighbour)| {
+            slot.operator == self.slot.operator
+                && [neighbour.dialled, neighbour.accepted].into_iter().flatten().any(|link| self.links.is_up(link))
+                && neighbour.pinged.is_none_or(|(_, at)| now < at + patience)
+        };
+        self.links.set_side(1 + self.neighbours.iter().filter(is_in_touch).count());
+    }
+
+    /// Keeps links to all of its own operator's relays, which tell it what share of their votes is on its side of a cut.
+    /// Most two-relay lanes use those links too, and should not wait for a handshake.
+    fn keep_in_touch(&mut self, now: Time, may_be_cut: bool) {
+        self.count_side(now);
+        let mut linked = self.linked(true);
+        linked.retain(|(slot, _)| self.neighbours[slot].pinged.is_none());
+        linked.truncate(if may_be_cut { usize::MAX } else { 1 });
+        linked.into_iter().for_each(|(slot, _)| self.ping(now, slot));
+
+        // The lower slot of a pair dials, unless this one has waited a round for that and lacks votes.
+        let own = self.slot;
+        let (first, longest_pause) = if self.links.witnesses().own_votes_left().is_some() && !self.neighbours.is_empty()
+        {
+            (0, self.links.tuning().upkeep_pause)
+        } else {
+            (own.index + 1, self.links.link_tuning().retry.longest)
+        };
+        let slots = self.roster().rules().operators.get(&own.operator).map_or(0, |operator| operator.slots);
+        for index in first..slots {
+            self.link_to(now, Slot { index, ..own }, longest_pause);
+        }
     }
 
     /// Keeps links to enough relays of other operators, and pings the two that testified longest ago, or all in doubt.

@@ -1,7 +1,7 @@
 //! Sets of relays so spread over the operators that no split of the network leaves one on each side.
 //!
-//! A cut runs between operators, so each operator has a few votes, which any of its relays can cast. Two quorums hold
-//! more votes than there are, even if every jammer votes in both.
+//! Each operator has a few votes, which any of its relays can cast. A cut through an operator divides them by how many
+//! of its relays are on each side. Two quorums hold more votes than there are, even if every jammer is on both sides.
 
 use crate::Roster;
 use splitmesh_flow::{OperatorId, Slot};
@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 
 #[derive(Clone, Debug)]
 pub struct Quorum {
-    votes: BTreeMap<OperatorId, usize>,
+    sizes: BTreeMap<OperatorId, usize>,
+    most_votes: usize,
     needed: usize,
 }
 
@@ -26,23 +27,39 @@ impl Quorum {
         let needed = |most: usize| (total(most) + jammers) / 2 + 1;
         let most =
             (1..second_largest).find(|&most| total(most) >= needed(most) + most + jammers).unwrap_or(second_largest);
-        let votes = sizes.into_iter().map(|(operator, size)| (operator, size.min(most))).collect();
-        Self { votes, needed: needed(most).min(total(most)) }
+        Self { sizes, most_votes: most, needed: needed(most).min(total(most)) }
+    }
+
+    fn size_of(&self, operator: OperatorId) -> usize {
+        self.sizes.get(&operator).copied().unwrap_or(0)
     }
 
     pub fn votes_of(&self, operator: OperatorId) -> usize {
-        self.votes.get(&operator).copied().unwrap_or(0)
+        self.size_of(operator).min(self.most_votes)
     }
 
-    /// Whether so many relays of each operator make one.
+    /// The operator's votes on a side that has so many of its relays. They change hands around the middle, one for each
+    /// relay, so a jammer adds or takes away at most one.
+    pub fn votes_on_side(&self, operator: OperatorId, relays: usize) -> usize {
+        let votes = self.votes_of(operator);
+        relays.saturating_sub((self.size_of(operator) - votes).div_ceil(2)).min(votes)
+    }
+
+    /// Whether these relays make one, each with the votes that it says its side has. `n` votes need the word of `n`.
     pub fn is_met_by(&self, relays: impl IntoIterator<Item = (OperatorId, usize)>) -> bool {
-        relays.into_iter().map(|(operator, count)| count.min(self.votes_of(operator))).sum::<usize>() >= self.needed
+        let mut claims = Vec::from_iter(relays);
+        claims.sort_unstable_by(|a, b| b.cmp(a));
+        let cast = |claims: &[(OperatorId, usize)]| {
+            claims.iter().zip(1..=self.votes_of(claims[0].0)).filter(|((_, votes), nth)| votes >= nth).count()
+        };
+        claims.chunk_by(|a, b| a.0 == b.0).map(cast).sum::<usize>() >= self.needed
     }
 
     /// The operators that have more votes than these relays cast, each with how many more.
     pub fn uncast(&self, relays: impl IntoIterator<Item = Slot>) -> BTreeMap<OperatorId, usize> {
         let cast = tally(relays);
-        let left = self.votes.iter().map(|(id, votes)| (*id, votes.saturating_sub(cast.get(id).copied().unwrap_or(0))));
+        let left =
+            self.sizes.keys().map(|id| (*id, self.votes_of(*id).saturating_sub(cast.get(id).copied().unwrap_or(0))));
         left.filter(|(_, left)| *left > 0).collect()
     }
 }

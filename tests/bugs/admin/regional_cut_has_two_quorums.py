@@ -1,7 +1,6 @@
-# Expected to fail: the seized office read new mail
-"""A region is cut off, and each operator has half of its relays there. Both sides then hold a quorum. HQ publishes a
-merger and a revocation, and 70 s later an office in the region still sends under the old rules, to the seized key.
-Control: both are published before the cut. With --full: the default policy, and 12 operators of 10 relays.
+"""A region is cut off, and each operator has a third of its relays there, which is enough for a safe plan. HQ publishes
+a merger and a revocation. 70 s later no office in the region may send under the old rules, to the seized key.
+Control: both are published before the cut. With --full: the default policy, and 12 operators of 15 relays.
 """
 
 import itertools
@@ -17,9 +16,9 @@ from rig.verdict import CONTROL, need, run, say, within
 def test():
     net, there, full = Deployment(), island(), "--full" in sys.argv
     operators = ["north", "south", "east", *(f"op{number}" for number in range(9 if full else 1))]
-    hosts = itertools.cycle(("10.9.0.2", "10.9.0.1"))
-    net.found(operators, 10 if full else 6, None if full else (2, 1), host=lambda _: next(hosts))
-    net.prefix = dict.fromkeys(("Goma", "Bunia", *net.all_relays()[::2]), there)
+    hosts = itertools.cycle(("10.9.0.2", "10.9.0.1", "10.9.0.1"))
+    net.found(operators, 15 if full else 9, None if full else (2, 1), host=lambda _: next(hosts))
+    net.prefix = dict.fromkeys(("Goma", "Bunia", *net.all_relays()[::3]), there)
     for folder in ("HQ", "Goma", "Bunia"):
         net.enrol(folder)
     net.run("HQ", "Goma", "Bunia")

@@ -39,6 +39,8 @@ pub struct Site {
     /// A relay's.
     pub slot: Option<Slot>,
     pub blocked_operators: Vec<usize>,
+    /// A relay that only other relays reach.
+    pub is_hidden: bool,
     /// False for a relay that has left, or is yet to join.
     pub present: bool,
     pub cut_outward: bool,
@@ -90,5 +92,6 @@ impl Network {
     pub fn is_blocked(&self, office: HostIndex, relay: HostIndex) -> bool {
         let blocked = &self.sites[office].blocked_operators;
         self.sites[relay].slot.is_some_and(|slot| blocked.contains(&slot.operator.0.into()))
+            || self.sites[relay].is_hidden && self.sites[office].slot.is_none()
     }
 }

@@ -180,6 +180,7 @@ impl Sim {
             access_delay,
             slot,
             blocked_operators,
+            is_hidden: false,
             present: true,
             cut_outward,
             cut_inward,

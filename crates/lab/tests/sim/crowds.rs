@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use splitmesh_lab::sim::{Mail, Options, Sim, uniform_workload};
-use splitmesh_lab::workload::{Action, Node, Priority, Target};
+use splitmesh_lab::workload::{Action, Node, Priority};
 use splitmesh_protocol::wire::{Body, Frame};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -136,12 +136,11 @@ fn messages_keyed_on_a_grant_during_an_outage_are_all_taken_after_it() {
     sim.configure(SENDER, |config| (config.memory_bytes, config.uplink_kbit_s) = (2 << 30, None));
     sim.configure(RECIPIENT, |config| (config.memory_bytes, config.downlink_kbit_s) = (40 << 20, None));
     sim.bring_up();
-    let struck = || (48..240).map(|relay| Target::Node(Node::Relay(relay)));
-    act(&mut sim, struck().map(Action::Kill));
+    (48..240).for_each(|relay| sim.hide_from_offices(relay, true));
     sim.run_for(minutes(1));
     send_many(&mut sim, 2, 8 << 20);
     assert!(sim.run_until(minutes(2), |sim| sim.unsettled(SENDER).any(|message| message.keyed)));
-    act(&mut sim, struck().map(Action::Start));
+    (48..240).for_each(|relay| sim.hide_from_offices(relay, false));
     assert_all_delivered(&mut sim, minutes(15));
 }
 

@@ -33,8 +33,10 @@ fn width_of(sim: &Sim, row: usize) -> Option<u16> {
 fn as_relays_leave_plans_narrow_then_messages_wait_and_new_relays_free_them() {
     let mut sim = network(2);
     let mut widths = Vec::new();
-    for leaving in [0..0, 0..24, 24..36] {
+    // With half of them gone no quorum would be left, so the later ones leave only the offices' sight.
+    for (leaving, hidden) in [(0..0, 0..0), (0..24, 0..0), (0..0, 24..36)] {
         act(&mut sim, leaving.map(|relay| Action::Leave { relay }));
+        hidden.for_each(|relay| sim.hide_from_offices(relay, true));
         sim.run_for(seconds(30));
         let row = sim.send(SENDER, RECIPIENT, 50_000);
         assert_all_delivered(&mut sim, minutes(1));
@@ -44,7 +46,7 @@ fn as_relays_leave_plans_narrow_then_messages_wait_and_new_relays_free_them() {
 
     let caught = sim.send(SENDER, RECIPIENT, 50_000);
     sim.run_for(ms(20));
-    act(&mut sim, (36..48).map(|relay| Action::Leave { relay }));
+    (36..48).for_each(|relay| sim.hide_from_offices(relay, true));
     sim.run_for(seconds(30));
     let waiting = sim.send(SENDER, RECIPIENT, 1_000);
     sim.run_for(minutes(15));
@@ -52,6 +54,7 @@ fn as_relays_leave_plans_narrow_then_messages_wait_and_new_relays_free_them() {
     assert_eq!(width_of(&sim, waiting), None);
     assert!(!sim.status(SENDER).unwrap().can_send);
 
+    act(&mut sim, (24..48).map(|relay| Action::Leave { relay }));
     (0..48).for_each(|relay| _ = sim.replace(relay).unwrap());
     assert!(sim.settle(minutes(3)));
     assert_eq!(sim.progress(waiting), Some(Progress::Collected));
@@ -64,12 +67,11 @@ fn a_large_message_waits_for_links_that_come_back_and_takes_a_wasteful_plan_if_n
     for come_back in [true, false] {
         let mut sim = network(2);
         introduce(&mut sim);
-        let relays = || (0..33).map(|relay| Target::Node(Node::Relay(relay)));
-        act(&mut sim, relays().map(Action::Kill));
+        act(&mut sim, (0..33).map(|relay| Action::Kill(Target::Node(Node::Relay(relay)))));
         sim.run_for(seconds(5));
         let row = sim.send(SENDER, RECIPIENT, 1_000_000);
         sim.run_for(seconds(1));
-        act(&mut sim, relays().filter(|_| come_back).map(Action::Start));
+        (0..33).for_each(|relay| sim.hide_from_offices(relay, !come_back));
         assert_all_delivered(&mut sim, minutes(2));
         assert_eq!(width_of(&sim, row).unwrap() > 39, come_back);
     }

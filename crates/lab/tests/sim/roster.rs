@@ -1,7 +1,7 @@
 //! Changes to the roster reach everyone, and nobody sends under rules that the relays know to be old.
 
 use crate::support::*;
-use splitmesh_lab::sim::Sim;
+use splitmesh_lab::sim::{Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Target};
 use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::wire::{Body, Frame};
@@ -216,6 +216,44 @@ fn six_silent_relays_and_an_operators_outage_leave_the_rules_confirmed_throughou
     let jammers = [1, 13, 25, 37, 49, 61].map(|relay| Target::Node(Node::Relay(relay)));
     act(&mut sim, jammers.into_iter().chain([Target::Operator(0)]).map(Action::Cut));
     assert!(!sim.run_until(minutes(3), |sim| !sim.status(SENDER).unwrap().rules_confirmed));
+    let update = sim.revoke(PUBLISHER).unwrap();
+    assert!(sim.hand_over(Node::Office(SENDER), &update));
+    assert!(sim.run_until(seconds(5), |sim| sim.status(SENDER).unwrap().roster_published));
+}
+
+/// Of each operator's ten relays, so many are in a region that is cut off.
+fn cut_through_the_operators(far: usize) -> (Sim, impl Iterator<Item = Target>) {
+    let mut sim = up(&uniform_workload(12, 120, 3));
+    introduce(&mut sim);
+    let region = (0..12 * far).map(|relay| Target::Node(Node::Relay(relay)));
+    act(&mut sim, region.clone().map(Action::Cut));
+    (sim, region)
+}
+
+#[test]
+fn the_smaller_side_of_a_cut_through_every_operator_keys_nothing_and_publishes_nothing() {
+    for far in [5, 6] {
+        let (mut sim, region) = cut_through_the_operators(far);
+        sim.run_for(seconds(35));
+        let update = sim.revoke(PUBLISHER).unwrap();
+        assert!(sim.hand_over(Node::Office(RECIPIENT), &update));
+        send_many(&mut sim, 20, 4_000);
+        sim.run_for(minutes(2));
+        let status = sim.status(SENDER).unwrap();
+        assert_eq!((status.rules_confirmed, status.counters.messages_keyed), (false, 1));
+        assert!(!sim.status(RECIPIENT).unwrap().roster_published);
+
+        act(&mut sim, region.map(Action::Heal));
+        assert_all_delivered(&mut sim, minutes(2));
+        assert!(sim.run_until(minutes(1), |sim| sim.status(RECIPIENT).unwrap().roster_published));
+    }
+}
+
+#[test]
+fn the_larger_side_of_a_cut_through_every_operator_goes_on() {
+    let (mut sim, _) = cut_through_the_operators(4);
+    sim.run_for(minutes(1));
+    assert!(!sim.run_until(minutes(2), |sim| !sim.status(SENDER).unwrap().rules_confirmed));
     let update = sim.revoke(PUBLISHER).unwrap();
     assert!(sim.hand_over(Node::Office(SENDER), &update));
     assert!(sim.run_until(seconds(5), |sim| sim.status(SENDER).unwrap().roster_published));

@@ -23,7 +23,11 @@ fn links(mesh: &Mesh) -> &LinkManager {
 fn run_with_early_pongs(mesh: &mut Mesh, time: Time, roster_digest: u64, check: impl Fn(&LinkManager)) {
     for _ in 0..time.as_millis() / TICK.as_millis() {
         JAMMERS.for_each(|relay| {
-            mesh.invent(relay, 0, &Frame::Pong { roster_digest, clock_ms: None, edition: None, is_unconfirmed: None })
+            mesh.invent(
+                relay,
+                0,
+                &Frame::Pong { roster_digest, clock_ms: None, edition: None, is_unconfirmed: None, votes_left: None },
+            )
         });
         mesh.run_for(TICK);
         check(links(mesh));

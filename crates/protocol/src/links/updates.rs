@@ -97,8 +97,7 @@ impl Links {
             Some(Member::Relay(holder)) if self.roster.is_late(update) => {
                 let holders = self.late_updates.note(holder, update);
                 holders.len() > self.jammers()
-                    && (self.roster.only_voids(update)
-                        || self.witnesses.quorum().is_met_by(splitmesh_roster::quorum::tally(holders)))
+                    && (self.roster.only_voids(update) || self.witnesses.are_a_quorum(holders))
             }
             _ => false,
         };

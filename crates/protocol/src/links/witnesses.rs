@@ -5,7 +5,7 @@
 //! nobody up: it must hand over the signed update.
 //!
 //! A relay also needs the word of a [`Quorum`], and a change is published once a quorum shows it. So where the network
-//! splits between operators, the side that lacks a published change confirms nothing.
+//! splits, the side that lacks a published change confirms nothing.
 
 use crate::Time;
 use crate::tuning::RelayTuning;
@@ -27,9 +27,22 @@ pub(super) struct Testimony {
     pub is_confirmed: bool,
 }
 
+/// What every pong tells.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Shown {
+    pub digest: u64,
+    pub votes_left: Option<u16>,
+}
+
+impl Shown {
+    fn votes(self) -> usize {
+        self.votes_left.map_or(usize::MAX, usize::from)
+    }
+}
+
 #[derive(Default)]
 struct Witness {
-    digest: u64,
+    shown: Shown,
     /// With when it was asked for.
     testimony: Option<(Testimony, Time)>,
 }
@@ -37,6 +50,8 @@ struct Witness {
 pub(crate) struct Witnesses {
     /// A relay's own operator. Its relays go off and are cut off together, so they are no witnesses for each other.
     own_operator: Option<OperatorId>,
+    /// How many of those it is in touch with, itself included.
+    side: usize,
     testimony_life: Time,
     cut_off: Time,
     upkeep_pause: Time,
@@ -48,6 +63,8 @@ pub(crate) struct Witnesses {
     vouched_until: Time,
     /// The last sign that the network may have split, after which the witnesses are asked again.
     doubted_at: Time,
+    /// A relay has lost a witness or a vote, and has yet to ask again.
+    has_lost_support: bool,
     /// An office's doubt is borne out: an honest relay has since said that it is unconfirmed.
     is_doubt_shared: bool,
     have_shown_lists: bool,
@@ -58,6 +75,7 @@ impl Witnesses {
     pub(super) fn new(own: Option<Member>, roster: &Roster, tuning: &RelayTuning) -> Self {
         Self {
             own_operator: if let Some(Member::Relay(slot)) = own { Some(slot.operator) } else { None },
+            side: 1,
             testimony_life: tuning.gossip.testimony_life,
             cut_off: tuning.cut_off(),
             upkeep_pause: tuning.upkeep_pause,
@@ -67,6 +85,7 @@ impl Witnesses {
             online_since: Time::ZERO,
             vouched_until: Time::ZERO,
             doubted_at: Time::ZERO,
+            has_lost_support: false,
             is_doubt_shared: false,
             have_shown_lists: false,
             is_published: false,
@@ -89,12 +108,49 @@ impl Witnesses {
     }
 
     /// Makes all testimony from before `now` need renewing. A jammer can cause that only once a round.
-    pub(super) fn doubt(&mut self, now: Time) -> bool {
+    fn doubt(&mut self, now: Time) -> bool {
         let is_due = !self.is_in_doubt() && now >= self.doubted_at + self.upkeep_pause;
         if is_due {
             (self.doubted_at, self.is_doubt_shared) = (now, false);
         }
         is_due
+    }
+
+    pub(super) fn review(&mut self, now: Time, has_lost_one: bool) {
+        self.has_lost_support = (self.has_lost_support || has_lost_one) && !self.doubt(now);
+    }
+
+    pub(super) fn set_side(&mut self, roster: &Roster, relays: usize) {
+        let before = self.own_votes();
+        self.side = relays;
+        if self.own_votes() != before {
+            self.has_lost_support |= self.own_votes() < before;
+            self.count(roster);
+        }
+    }
+
+    fn own_votes(&self) -> usize {
+        self.own_operator.map_or(0, |own| self.quorum.votes_on_side(own, self.side))
+    }
+
+    /// The votes that a relay's side has of its own operator's, unless it has them all.
+    pub fn own_votes_left(&self) -> Option<u16> {
+        let votes = self.own_votes();
+        (votes < self.quorum.votes_of(self.own_operator?)).then_some(votes as u16)
+    }
+
+    /// With the votes that it last said its side has.
+    fn voter(&self, slot: Slot) -> (OperatorId, usize) {
+        let of_witness = || self.by_slot.get(&slot).map_or(usize::MAX, |witness| witness.shown.votes());
+        (slot.operator, if self.is_witness(slot) { of_witness() } else { self.own_votes() })
+    }
+
+    pub fn has_all_votes(&self, slot: Slot) -> bool {
+        self.voter(slot).1 >= self.quorum.votes_of(slot.operator)
+    }
+
+    pub(super) fn are_a_quorum(&self, relays: impl IntoIterator<Item = Slot>) -> bool {
+        self.quorum.is_met_by(relays.into_iter().map(|slot| self.voter(slot)))
     }
 
     pub fn quorum(&self) -> &Quorum {
@@ -126,11 +182,11 @@ impl Witnesses {
     }
 
     pub fn showing_lists(&self, roster: &Roster) -> impl Iterator<Item = Slot> {
-        self.by_slot.iter().filter(|(_, witness)| roster.has_same_lists(witness.digest)).map(|(slot, _)| *slot)
+        self.by_slot.iter().filter(|(_, witness)| roster.has_same_lists(witness.shown.digest)).map(|(slot, _)| *slot)
     }
 
     pub fn digest_of(&self, slot: Slot) -> Option<u64> {
-        Some(self.by_slot.get(&slot)?.digest)
+        Some(self.by_slot.get(&slot)?.shown.digest)
     }
 
     fn is_witness(&self, slot: Slot) -> bool {
@@ -153,12 +209,13 @@ impl Witnesses {
         now: Time,
         roster: &Roster,
         slot: Slot,
-        digest: u64,
+        shown: Shown,
         said: Option<(Testimony, Time)>,
     ) {
         if self.is_witness(slot) {
             let witness = self.by_slot.entry(slot).or_default();
-            (witness.digest, witness.testimony) = (digest, said.or(witness.testimony));
+            self.has_lost_support |= witness.testimony.is_some() && shown.votes() < witness.shown.votes();
+            (witness.shown, witness.testimony) = (shown, said.or(witness.testimony));
             let is_office = self.own_operator.is_none();
             if is_office && said.is_some_and(|(testimony, _)| !testimony.is_confirmed) {
                 self.doubt(now);
@@ -190,8 +247,7 @@ impl Witnesses {
     fn count(&mut self, roster: &Roster) {
         let jammers = usize::from(roster.rules().policy.jammers);
         self.have_shown_lists = self.have_shown_lists || self.showing_lists(roster).count() > jammers;
-        self.is_published =
-            self.is_published || self.have_shown_lists && self.quorum.is_met_by(tally(self.showing_lists(roster)));
+        self.is_published = self.is_published || self.have_shown_lists && self.are_a_quorum(self.showing_lists(roster));
 
         let testimonies = || self.by_slot.iter().filter_map(|(slot, witness)| Some((*slot, witness.testimony?)));
         // Those that vouch, the last to be asked first.
@@ -206,8 +262,8 @@ impl Witnesses {
             // those are spread so that one which stayed up is among them, if many did. Any safe plan leaves that many.
             let all_asked = witnesses_asked(roster).min(roster.rules().policy.lanes_needed() - jammers);
             let lacks_quorum = |count: &usize| {
-                let others = tally(vouching[..*count].iter().map(|(_, slot, _)| *slot));
-                !self.quorum.is_met_by(others.into_iter().chain([(own, usize::MAX)]))
+                let others = vouching[..*count].iter().map(|(_, slot, _)| self.voter(*slot));
+                !self.quorum.is_met_by(others.chain(std::iter::repeat_n((own, usize::MAX), self.own_votes())))
             };
             let last_of_quorum = Vec::from_iter(1..=vouching.len()).partition_point(lacks_quorum);
             let asked_at = |place: usize| vouching.get(place).map(|(asked_at, ..)| *asked_at);

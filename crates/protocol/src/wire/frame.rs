@@ -60,6 +60,9 @@ pub enum Frame<'a> {
         /// The relay has started or been cut off, and may lack a charter or a revocation itself.
         #[n(3)]
         is_unconfirmed: Option<bool>,
+        /// The relay is out of touch with so many of its operator's that its side has only these of their votes.
+        #[n(4)]
+        votes_left: Option<u16>,
     },
     /// Asks for the roster updates past `versions`, and with `mutual` for the other side's versions too.
     #[n(5)]

@@ -24,7 +24,14 @@ fn false_digests_do_not_keep_a_revocation_from_an_office() {
         keep_up(&mut world, 10, &mut |world| {
             if ticks.next().unwrap() % ticks_apart == 0 {
                 world.jam(
-                    &Frame::Pong { roster_digest: 0, clock_ms: None, edition: None, is_unconfirmed: None }.encode(),
+                    &Frame::Pong {
+                        roster_digest: 0,
+                        clock_ms: None,
+                        edition: None,
+                        is_unconfirmed: None,
+                        votes_left: None,
+                    }
+                    .encode(),
                 );
             }
         });

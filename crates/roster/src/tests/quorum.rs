@@ -1,5 +1,6 @@
 use super::*;
 use crate::quorum::Quorum;
+use std::iter::repeat_n;
 
 /// Up to seven operators, some of them tiny, under the default policy.
 fn fleet(rng: &mut fastrand::Rng) -> (Roster, Vec<usize>) {
@@ -10,8 +11,12 @@ fn fleet(rng: &mut fastrand::Rng) -> (Roster, Vec<usize>) {
     (Founded::new(&blueprint, Keys::Seeded(1)).unwrap().roster, sizes)
 }
 
-fn is_met(quorum: &Quorum, relays: &[usize]) -> bool {
-    quorum.is_met_by((0..).map(OperatorId).zip(relays.iter().copied()))
+/// Jammers are in touch with the side, and claim every vote.
+fn is_met(quorum: &Quorum, honest: &[usize], jammers: &[usize]) -> bool {
+    quorum.is_met_by((0..).map(OperatorId).zip(honest.iter().zip(jammers)).flat_map(|(id, (honest, jammers))| {
+        let votes = quorum.votes_on_side(id, honest + jammers);
+        repeat_n((id, votes), *honest).chain(repeat_n((id, usize::MAX), *jammers))
+    }))
 }
 
 #[test]
@@ -28,15 +33,23 @@ fn no_split_has_a_quorum_on_both_sides_and_no_outage_that_leaves_a_plan_has_none
                 let at = rng.usize(..sizes.len());
                 jammers[at] = sizes[at].min(jammers[at] + 1);
             }
-            let (split, out) = (rng.u8(..), rng.usize(..sizes.len()));
-            let side = |bit| {
-                Vec::from_iter((0..sizes.len()).map(|at| if split >> at & 1 == bit { sizes[at] } else { jammers[at] }))
+            // An operator is on one side, or cut anywhere, or cut near its middle.
+            let cut = |(size, jammers): (&usize, &usize)| {
+                let honest = size - jammers;
+                let near = [0, honest, rng.usize(..=honest), honest.min(honest / 2 + rng.usize(..2))][rng.usize(..4)];
+                (near, honest - near)
             };
-            assert!(!has_plan(&sizes) || !is_met(&quorum, &side(0)) || !is_met(&quorum, &side(1)), "{sizes:?}");
+            let (near, far): (Vec<_>, Vec<_>) = sizes.iter().zip(&jammers).map(cut).unzip();
+            let have_both = is_met(&quorum, &near, &jammers) && is_met(&quorum, &far, &jammers);
+            assert!(!has_plan(&sizes) || !have_both, "{near:?} and {far:?}, with jammers {jammers:?}");
 
+            let out = rng.usize(..sizes.len());
             let up = Vec::from_iter((0..sizes.len()).map(|at| if at == out { 0 } else { sizes[at] }));
             let honest = Vec::from_iter(up.iter().zip(&jammers).map(|(up, jammers)| up.saturating_sub(*jammers)));
-            assert!(!has_plan(&up) || is_met(&quorum, &honest), "{sizes:?} without operator {out}");
+            assert!(
+                !has_plan(&up) || is_met(&quorum, &honest, &vec![0; sizes.len()]),
+                "{sizes:?} without operator {out}"
+            );
             outages += usize::from(has_plan(&up));
         }
     }

@@ -146,6 +146,7 @@ impl World {
                     clock_ms: None,
                     edition: Some(self.roster.edition()),
                     is_unconfirmed: None,
+                    votes_left: None,
                 },
             ),
             Frame::Hello { serves: false, nonce: Some(_), .. } => {

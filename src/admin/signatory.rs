@@ -37,7 +37,7 @@ pub struct EarlierList {
     /// Take the list from this roster, made before the old key was stolen. Keys that were enrolled or voided since are void
     #[arg(long, value_name = "FILE")]
     as_in: Option<PathBuf>,
-    /// An office or relay of that roster whose key was voided since, by the thief. Give it once for each
+    /// An office or relay of that roster whose key or role was voided since, by the thief. Give it once for each
     #[arg(long, value_name = "NAME", requires = "as_in")]
     bring_back: Vec<String>,
 }
@@ -180,7 +180,7 @@ impl Signatory {
         }
         if !left_void.is_empty() {
             report.lines.push(format!(
-                "These keys were voided after that roster was made, and stay void: {}. For each that the thief voided, \
+                "Keys or roles of these were voided after that roster was made, and stay void: {}. For each that the thief voided, \
                  run this again with `--bring-back NAME`.",
                 left_void.join(", ")
             ));

@@ -75,6 +75,7 @@ impl Item for OfficeEntry {
 
     fn is_stranger_to(&self, other: &Self) -> bool {
         self.first_key().zip(other.first_key()).is_some_and(|(own, others)| own != others)
+            || self.overlooks_a_voiding_in(other)
     }
 
     fn validate(&self) -> Result<(), Error> {

@@ -127,7 +127,8 @@ pub struct OfficeEntry {
     pub revoked: bool,
     /// From enrolment, or the office's own later one.
     pub card: Card,
-    /// The last few keys that it had, oldest first, so that their holders can be told why they are refused.
+    /// The last few keys that were voided, oldest first, so that their holders can be told why they are refused.
+    /// One that is brought back stays here, which a signer who never knew that it was void cannot do.
     pub former_keys: Vec<PublicKey>,
 }
 
@@ -139,6 +140,19 @@ impl OfficeEntry {
     /// The key that it was enrolled with, unless that may have been forgotten.
     pub(crate) fn first_key(&self) -> Option<PublicKey> {
         (self.former_keys.len() < FORMER_KEYS_KEPT).then(|| *self.former_keys.first().unwrap_or(&self.key))
+    }
+
+    /// Whether it has had a key other than its present one.
+    pub fn is_successor(&self) -> bool {
+        self.former_keys.iter().any(|former| *former != self.key)
+    }
+
+    /// Whether its key is in force only because it knows of fewer times that it was voided than `other` does.
+    pub(crate) fn overlooks_a_voiding_in(&self, other: &Self) -> bool {
+        let voidings = |entry: &Self| {
+            entry.former_keys.iter().chain(entry.revoked.then_some(&entry.key)).filter(|key| **key == self.key).count()
+        };
+        !self.revoked && self.former_keys.len() < FORMER_KEYS_KEPT && voidings(self) < voidings(other)
     }
 
     /// The same office under a new key.

@@ -1,12 +1,11 @@
 //! Which office holds mail for which. The office names its mailbox, and the delegate allows it.
 
 use crate::error::require;
+use crate::roles::MAILBOX_SHIFT;
 use crate::{Error, Identity, NamedMailbox, OfficeId, Roster, Update};
 
 /// In a mailbox's roles.
 const SERVES_ALL: u64 = 2;
-/// From this bit on, an office's roles hold one more than the id of the mailbox that is allowed to serve it.
-const MAILBOX_SHIFT: u32 = 32;
 
 impl Roster {
     /// The office's own word, which the delegate may not have allowed.

@@ -1,4 +1,4 @@
-//! Signing a whole list again, as a new key must do first. No key that was voided comes back unless it is named.
+//! Signing a whole list again, as a new key must do first. No key or role that was voided comes back unless it is named.
 
 use crate::delta::{Item, SignedDelta};
 use crate::error::require;
@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Reissue<'a> {
     /// A roster from before the old key was stolen, whose entries are signed in place of the latest.
     pub as_in: Option<&'a Roster>,
-    /// The names of those entries that come back although their keys were voided since.
+    /// The names of those entries that come back although their keys or roles were voided since.
     pub bring_back: &'a [String],
     /// A running office's roster, which may hold more of what the old key signed.
     pub office: Option<&'a Roster>,
@@ -24,7 +24,7 @@ pub struct Reissue<'a> {
 #[derive(Debug)]
 pub struct Reissued {
     pub updates: Vec<Update>,
-    /// The names of the entries of `as_in` whose keys stay void.
+    /// The names of the entries of `as_in` whose keys or roles stay void.
     pub left_void: Vec<String>,
 }
 
@@ -73,39 +73,63 @@ impl Roster {
             Some(Signer::Operator(id)) => self.reissue_relays((identity, Signer::Operator(id)), id, terms),
             _ => {
                 let signer = self.as_signer(identity, Signer::Delegate)?;
-                let Reissued { updates, left_void } = self.reissue_offices(signer, terms)?;
-                Ok(Reissued { updates: [self.reissue_roles(signer, terms)?, updates].concat(), left_void })
+                let named = terms.as_in.iter().flat_map(|good| terms.bring_back.iter().map(|it| good.find_office(it)));
+                let named = named.collect::<Result<_, _>>().map_err(|why| Error::Invalid(why.to_string()))?;
+                let mut left_void = BTreeSet::new();
+                let offices = self.reissue_offices(signer, terms, &named, &mut left_void)?;
+                let roles = self.reissue_roles(signer, terms, &named, &mut left_void)?;
+                let left_void = left_void.into_iter().filter_map(|id| Some(terms.as_in?.office(id)?.name.clone()));
+                Ok(Reissued { updates: [roles, offices].concat(), left_void: left_void.collect() })
             }
         }
     }
 
-    fn reissue_offices(&self, signer: (&Identity, Signer), terms: Reissue) -> Result<Reissued, Error> {
+    fn reissue_offices(
+        &self,
+        signer: (&Identity, Signer),
+        terms: Reissue,
+        named: &BTreeSet<OfficeId>,
+        left_void: &mut BTreeSet<OfficeId>,
+    ) -> Result<Vec<Update>, Error> {
         let copies = Copies::new(&self.offices, terms, |roster| Some(&*roster.offices));
-        let (mut offices, mut left_void) = (copies.latest(), Vec::new());
-        if let Some(good) = terms.as_in {
-            let named = terms.bring_back.iter().map(|name| good.find_office(name));
-            let named: BTreeSet<_> = named.collect::<Result<_, _>>().map_err(|why| Error::Invalid(why.to_string()))?;
+        let mut offices = copies.latest();
+        if terms.as_in.is_some() {
             let latest = std::mem::take(&mut offices);
             offices.extend(latest.iter().map(|(id, office)| (*id, disowned(*id, office))));
             for (id, office) in copies.trusted() {
-                let was_voided =
-                    !office.revoked && latest.get(&id).is_some_and(|now| now.revoked || now.key != office.key);
-                let stays_void = was_voided && !named.contains(&OfficeId(id));
-                left_void.extend(stays_void.then(|| office.name.clone()));
-                offices.insert(id, OfficeEntry { revoked: office.revoked || stays_void, ..office.clone() });
+                let now = latest.get(&id).unwrap_or(office);
+                let stays_void =
+                    !office.revoked && (now.revoked || now.key != office.key) && !named.contains(&OfficeId(id));
+                left_void.extend(stays_void.then_some(OfficeId(id)));
+                let revoked = office.revoked || stays_void;
+                let is_new_life = now.key != office.key || now.revoked && !revoked;
+                let former_keys = if is_new_life { now.succeeded_by(office.key) } else { now.clone() }.former_keys;
+                offices.insert(id, OfficeEntry { revoked, former_keys, ..office.clone() });
             }
         }
         self.check_offices(&offices.iter().map(|(id, office)| (OfficeId(*id), office.clone())).collect())?;
-        Ok(Reissued { updates: copies.sign(self, signer, offices, Kind::Offices)?, left_void })
+        copies.sign(self, signer, offices, Kind::Offices)
     }
 
     /// It always signs something, since only a whole list from the new key ends what a thief gave with the old.
-    fn reissue_roles(&self, signer: (&Identity, Signer), terms: Reissue) -> Result<Vec<Update>, Error> {
+    fn reissue_roles(
+        &self,
+        signer: (&Identity, Signer),
+        terms: Reissue,
+        named: &BTreeSet<OfficeId>,
+        left_void: &mut BTreeSet<OfficeId>,
+    ) -> Result<Vec<Update>, Error> {
         let copies = Copies::new(&self.roles, terms, |roster| Some(&*roster.roles));
         let mut roles = copies.latest();
         if terms.as_in.is_some() {
-            roles.values_mut().for_each(|roles| *roles = Roles::default());
-            roles.extend(copies.trusted().map(|(id, roles)| (id, *roles)));
+            let latest = std::mem::take(&mut roles);
+            roles.extend(latest.keys().map(|id| (*id, Roles::default())));
+            for (id, &trusted) in copies.trusted() {
+                let now = latest.get(&id).filter(|_| !named.contains(&OfficeId(id))).unwrap_or(&trusted);
+                let kept = trusted.shared_with(*now);
+                left_void.extend((kept != trusted).then_some(OfficeId(id)));
+                roles.insert(id, kept);
+            }
         }
         roles.entry(0).or_default();
         copies.sign(self, signer, roles, Kind::Roles)

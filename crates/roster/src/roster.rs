@@ -89,7 +89,7 @@ impl Roster {
 
     /// The Unix time since which no other store has sent an office's mail, or `None` until a later store has said so.
     pub fn store_since(&self, office: OfficeId) -> Option<u64> {
-        let is_first_store = self.epoch(office).is_none() && self.office(office)?.former_keys.is_empty();
+        let is_first_store = self.epoch(office).is_none() && !self.office(office)?.is_successor();
         if is_first_store { Some(0) } else { self.profiles.get(office)?.view.store_since }
     }
 

@@ -1,4 +1,3 @@
-# Expected to fail: is in force again
 """The delegate's folder is put back from a backup that is older than a revocation, and changes that office twice
 without catching up. Control: it catches up first, as the guide says.
 """

@@ -28,7 +28,10 @@ fn two_lists_with_one_version_are_refused_and_a_reissue_heals_the_fork() {
     net.revoke(OfficeId(0)).unwrap();
     let vacancy = twin.roster.sign_vacancy(&twin.operators[1], slot(1, 2)).unwrap();
     twin.roster.apply(&vacancy).unwrap();
-    for fork in [vacancy, twin.revoke(OfficeId(3)).unwrap()] {
+    let moved = OfficeEntry { card: card_at("Kivu"), ..twin.roster.office(OfficeId(3)).unwrap().clone() };
+    let change = twin.roster.sign_offices(&twin.delegate, [(OfficeId(3), moved)].into()).unwrap().remove(0);
+    twin.roster.apply(&change).unwrap();
+    for fork in [vacancy, change] {
         let error = refusal(&net.roster, &fork);
         assert!(error.to_string().contains("two different lists as version"), "{error}");
     }
@@ -39,6 +42,14 @@ fn two_lists_with_one_version_are_refused_and_a_reissue_heals_the_fork() {
     }
     catch_up(&mut twin.roster, &net.roster);
     assert_same(&twin.roster, &net.roster);
+}
+
+#[test]
+fn a_reissue_by_the_same_key_undoes_no_revocation_on_the_other_side_of_a_fork() {
+    let (mut net, mut twin) = (network(), network());
+    net.revoke(OfficeId(0)).unwrap();
+    twin.revoke(OfficeId(3)).unwrap();
+    assert!(matches!(refusal(&twin.roster, &reissue(&net.roster, &net.delegate)[1]), Error::Fork { .. }));
 }
 
 #[test]

@@ -175,3 +175,51 @@ fn an_earlier_roster_brings_a_voided_key_back_only_by_name() {
     assert_eq!(voided.map(|key| net.roster.member(&key).is_some()), [false, true, false, true]);
     assert!(net.roster.reissue(&identity(DELEGATE), Reissue { bring_back: &["Kabul".into()], ..terms }).is_err());
 }
+
+#[test]
+fn a_signer_that_never_knew_of_a_voiding_undoes_none_and_one_that_names_it_does() {
+    for is_succeeded in [false, true] {
+        let mut net = network();
+        let (good, delegate) = (net.roster.clone(), net.delegate.clone());
+        for _ in 0..2 {
+            let mut restored = net.roster.clone();
+            if is_succeeded {
+                _ = net.succeed(GOMA).unwrap()
+            } else {
+                _ = net.revoke(GOMA).unwrap()
+            }
+            let mut rename = |name: &str| {
+                let entry = OfficeEntry { name: name.into(), ..restored.office(GOMA).unwrap().clone() };
+                let updates = restored.sign_offices(&delegate, [(GOMA, entry)].into()).unwrap();
+                restored.apply_all(&updates).unwrap();
+                updates[0].clone()
+            };
+            rename("Goma East");
+            assert!(matches!(refusal(&net.roster, &rename("Goma West")), Error::Fork { .. }));
+
+            // A node that misses the reissue itself still takes what follows it.
+            let mut behind = net.roster.clone();
+            for bring_back in [&["office-2".to_owned()][..], &[]] {
+                let terms = Reissue { as_in: Some(&good), bring_back, ..Reissue::default() };
+                net.roster.apply_all(&net.roster.reissue(&delegate, terms).unwrap().updates).unwrap();
+            }
+            catch_up(&mut behind, &net.roster);
+            assert_eq!(behind.member(&net.offices[2].public()), Some(Member::Office(GOMA)));
+        }
+    }
+}
+
+#[test]
+fn an_earlier_roster_brings_a_role_back_only_by_name() {
+    let mut net = network();
+    let delegate = net.delegate.clone();
+    net.roster.apply_all(&net.roster.sign_observer(&delegate, GOMA, true).unwrap()).unwrap();
+    let good = net.roster.clone();
+    net.roster.apply_all(&net.roster.sign_observer(&delegate, GOMA, false).unwrap()).unwrap();
+    for (bring_back, observers) in [(&[][..], 0), (&["office-2".to_owned()], 1)] {
+        let reissued = net.roster.reissue(&delegate, Reissue { as_in: Some(&good), bring_back, ..Reissue::default() });
+        let reissued = reissued.unwrap();
+        net.roster.apply_all(&reissued.updates).unwrap();
+        assert_eq!((net.roster.observers().count(), reissued.left_void.len()), (observers, 1 - observers));
+    }
+}

@@ -9,6 +9,7 @@ mod init;
 mod key;
 mod network;
 mod operator;
+mod publishing;
 mod review;
 mod root;
 mod roster;
@@ -16,7 +17,8 @@ mod signatory;
 mod sites;
 
 pub use key::{UNLOCKED_ADVICE, UNLOCKED_RISK};
-pub use roster::{can_publish, twin_warnings};
+pub use publishing::can_publish;
+pub use roster::twin_warnings;
 
 use crate::output::{self, say};
 use anyhow::{Context, Result};

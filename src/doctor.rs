@@ -133,7 +133,8 @@ fn settled_status(client: &Client) -> Result<Status> {
     let started = Instant::now();
     loop {
         let status: Status = client.get("status", &[])?;
-        if has_tried_its_links(&status) || started.elapsed() > SETTLING {
+        let awaits_answers = status.office.rules_confirmed && !status.office.roster_published;
+        if has_tried_its_links(&status) && !awaits_answers || started.elapsed() > SETTLING {
             return Ok(status);
         }
         std::thread::sleep(Duration::from_millis(100));

@@ -121,7 +121,7 @@ pub fn run(command: Command) -> Result<Report> {
             let roster = files::read(&roster)?;
             let slot = Slot { operator: operator_named(roster.charter(), &operator)?, index: slot };
             let report = create_relay(&Folder::at(&dir), details.order(&roster, slot)?)?;
-            roster::update(&Folder::at(dir), &roster)?;
+            roster::update(&Folder::at(dir), &roster, false)?;
             Ok(report)
         }
         Command::Errand => {
@@ -145,7 +145,7 @@ impl Errand {
                 if folder.roster().is_ok_and(|held| held.member(&key).is_some()) {
                     return Ok(key::report(key));
                 }
-                roster::update(&folder, &offered)
+                roster::update(&folder, &offered, false)
             }
         }
     }

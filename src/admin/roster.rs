@@ -1,22 +1,14 @@
 //! `splitmesh roster`: looking at a roster, and moving it about.
 
+use super::publishing::{Publisher, publication};
 use super::{Report, files};
-use crate::client::Client;
-use crate::output::{count, spinner};
-use crate::status::has_tried_its_links;
+use crate::output::count;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use splitmesh_node::api::Status;
 use splitmesh_node::folder::Folder;
-use splitmesh_protocol::OfficeStatus;
 use splitmesh_roster::names::spelt_out;
-use splitmesh_roster::quorum::Quorum;
 use splitmesh_roster::{Member, OfficeId, PublicKey, Roster, Signer, file};
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
-
-/// The longest that a command waits for relays to show a change.
-const PUBLISHING: Duration = Duration::from_secs(60);
+use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -45,6 +37,9 @@ pub enum Command {
         /// Refuse the roster unless its network has this id. A folder keeps to the network of its first roster
         #[arg(long, value_name = "ID")]
         network: Option<String>,
+        /// Remove operators through an office that has no quorum. Give it only once their relays are known to be stopped
+        #[arg(long)]
+        removed_are_stopped: bool,
     },
 }
 
@@ -57,17 +52,17 @@ pub fn run(command: Command) -> Result<Report> {
             file::save(&file, &roster)?;
             Ok(Report::new(format!("Wrote {}.", file.display()), json!({ "network": roster.network().to_string() })))
         }
-        Command::Update { dir, source, network } => {
+        Command::Update { dir, source, network, removed_are_stopped } => {
             let offered = files::read(&source)?;
             let id = offered.network().to_string();
             let is_expected = network.is_none_or(|expected| expected.eq_ignore_ascii_case(&id));
             ensure!(is_expected, "{} is the roster of another network, {id}", source.display());
-            update(&Folder::at(dir), &offered)
+            update(&Folder::at(dir), &offered, removed_are_stopped)
         }
     }
 }
 
-pub fn update(folder: &Folder, offered: &Roster) -> Result<Report> {
+pub fn update(folder: &Folder, offered: &Roster, removed_are_stopped: bool) -> Result<Report> {
     let key = folder.identity()?.public();
     let lock = folder.lock();
     let is_first = !folder.roster_path().exists();
@@ -79,7 +74,8 @@ pub fn update(folder: &Folder, offered: &Roster) -> Result<Report> {
     let is_old = new == 0 && roster.digest() != offered.digest();
     let (is_running, mut published) = (lock.is_err() && folder.token_path().exists(), false);
     if is_running {
-        published = publish(folder.path(), &roster, &[Signer::Root, Signer::Delegate])?;
+        let office = Publisher { removed_are_stopped, ..Publisher::open(folder.path())? };
+        published = office.publish(&roster, &[Signer::Root, Signer::Delegate])?;
     } else {
         let _lock = lock.context("the folder is in use, and only an office takes updates while it runs")?;
         folder.roster_file()?.save(&roster)?;
@@ -93,44 +89,6 @@ pub fn update(folder: &Folder, offered: &Roster) -> Result<Report> {
     };
     let json = json!({ "network": network, "new": new, "older": is_old, "published": published, "role": role });
     Ok(Report { lines: vec![outcome, format!("This folder's key is {role}.")], json })
-}
-
-/// Hands a running office whatever it lacks. Returns whether the office's roster is then published.
-/// It fails if the office would refuse what one of `signers` has signed.
-pub fn publish(office: &Path, roster: &Roster, signers: &[Signer]) -> Result<bool> {
-    let (mut held, client) = (Folder::at(office).roster()?, Client::open(office)?);
-    let mut lacking = files::take_in(&mut held, roster, signers)?;
-    // An office asks its relays afresh only when it is handed something, and it may have got the change by a link.
-    if lacking.is_empty() {
-        lacking.extend(roster.charters_alone().updates_since(&Default::default()).pop());
-    }
-    client.post("roster", &file::encode_updates(&lacking))?;
-    let (started, _progress) = (Instant::now(), spinner("waiting for the relays to show it"));
-    loop {
-        let status: Status = client.get("status", &[])?;
-        let is_hopeless = has_tried_its_links(&status) && !can_publish(&held, &status.office);
-        if status.office.roster_published || is_hopeless || started.elapsed() > PUBLISHING {
-            return Ok(status.office.roster_published);
-        }
-        std::thread::sleep(Duration::from_millis(50));
-    }
-}
-
-/// Whether the office has links to enough relays to tell that a change is published.
-pub fn can_publish(roster: &Roster, office: &OfficeStatus) -> bool {
-    let links =
-        office.operators.iter().filter_map(|it| Some((roster.charter().operator_named(&it.name)?, it.links_up)));
-    let relays = links.flat_map(|(operator, count)| std::iter::repeat_n((operator, usize::MAX), count));
-    office.links_up > usize::from(roster.rules().policy.jammers) && Quorum::of(roster).is_met_by(relays)
-}
-
-pub fn publication(is_published: bool) -> &'static str {
-    match is_published {
-        true => "Published through the office.",
-        false => {
-            "Not published yet: too few relays show it. The office keeps trying, and its `doctor` says if they lack it."
-        }
-    }
 }
 
 fn role(roster: &Roster, key: PublicKey) -> String {

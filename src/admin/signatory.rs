@@ -1,15 +1,19 @@
 //! Where the delegate or an operator signs: a folder with its key and its copy of the roster.
 
-use super::{Report, files, roster};
-use crate::client::Client;
+use super::publishing::{Publisher, publication};
+use super::{Report, files};
 use crate::output::{count, some_of};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
 use splitmesh_roster::{Applied, Error, Identity, Reissue, Roster, Signer, Update, file};
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::PathBuf;
+
+/// The file that names the roster of the key's last reissue, if that had `--as-in`.
+const BASIS: &str = "reissued-as-in";
 
 #[derive(clap::Args)]
 pub struct SignatoryArgs {
@@ -68,8 +72,7 @@ impl Signatory {
 
         let mut roster = files::held_by(&folder)?;
         if let Some(office) = &args.office {
-            Client::open(office)?.get::<serde_json::Value>("status", &[])?;
-            let office = Folder::at(office).roster()?;
+            let office = Publisher::open(office)?.roster()?;
             ensure!(roster.network() == office.network(), "that office belongs to another network");
             files::take_in(&mut roster, &office, &[Signer::Root])?;
         }
@@ -85,7 +88,7 @@ impl Signatory {
     /// Whether this key has signed anything that the office lacks.
     fn unpublished(&self) -> Result<bool> {
         let Some(office) = &self.args.office else { return Ok(false) };
-        let lacking = files::take_in(&mut Folder::at(office).roster()?, &self.roster, &[self.signer]).context(
+        let lacking = files::take_in(&mut Publisher::open(office)?.roster()?, &self.roster, &[self.signer]).context(
             "that office refuses what this folder has signed. If the folder was put back from a backup, and no later \
              roster has left it, delete its file `roster` and `roster update` it from the office",
         )?;
@@ -95,11 +98,8 @@ impl Signatory {
     /// For a command that takes a name away. If it was cut off after signing, its repeat finds that name no more.
     pub fn publish_earlier_changes(&self) -> Result<()> {
         if let (Some(office), true) = (&self.args.office, self.unpublished()?) {
-            let is_published = roster::publish(office, &self.roster, &[self.signer])?;
-            eprintln!(
-                "splitmesh: this key had signed changes that the office lacked. {}",
-                roster::publication(is_published)
-            );
+            let is_published = Publisher::open(office)?.publish(&self.roster, &[self.signer])?;
+            eprintln!("splitmesh: this key had signed changes that the office lacked. {}", publication(is_published));
         }
         Ok(())
     }
@@ -135,8 +135,8 @@ impl Signatory {
             report.lines.push("Not published yet: it spreads once a node with this roster runs.".into());
             return Ok(report);
         };
-        let is_shown = roster::publish(office, &self.roster, &[self.signer]).with_context(kept)?;
-        let mut held = Folder::at(office).roster()?;
+        let is_shown = Publisher::open(office)?.publish(&self.roster, &[self.signer]).with_context(kept)?;
+        let mut held = Publisher::open(office)?.roster()?;
         let own = self.roster.updates_since(&Default::default());
         let is_held = own.iter().filter(|update| update.signer() == self.signer).all(|update| {
             // What the key before it signed may have been overtaken.
@@ -149,7 +149,7 @@ impl Signatory {
         );
         report.json["published"] = json!(is_published);
         report.lines.push(match held.member(&Folder::at(office).identity()?.public()) {
-            Some(_) => roster::publication(is_published).into(),
+            Some(_) => publication(is_published).into(),
             None => "That office's key is void, so no relay tells it whether this is published. To make sure, run the \
                      command again with another office."
                 .into(),
@@ -159,18 +159,27 @@ impl Signatory {
 
     pub fn reissue(mut self, earlier: &EarlierList) -> Result<Report> {
         let as_in = earlier.as_in.as_deref().map(files::read).transpose()?;
-        let (mut office, mut is_checked) = (None, false);
+        let (mut office, mut is_checked, mut before) = (None, false, self.roster.clone());
         if let Some(dir) = &self.args.office {
+            let publisher = Publisher::open(dir)?;
             // Once the relays have the charter, the old key's list can grow no more.
-            is_checked = roster::publish(dir, &self.roster.charters_alone(), &[Signer::Root])?;
-            office = Some(Folder::at(dir).roster()?);
+            is_checked = publisher.publish(&self.roster.charters_alone(), &[Signer::Root])?;
+            before = publisher.roster()?;
+            office = Some(if is_checked { before.clone() } else { publisher.roster_with_late_updates()? });
         }
-        let before = office.clone().unwrap_or_else(|| self.roster.clone());
-        let terms =
-            Reissue { as_in: as_in.as_ref(), bring_back: &earlier.bring_back, office: office.as_ref(), is_checked };
+        let (basis, basis_path) = (as_in.as_ref().map(|good| good.digest().to_string()), self.args.dir.join(BASIS));
+        let is_repeat = basis.is_some() && basis == fs::read_to_string(&basis_path).ok();
+        if !is_repeat && basis_path.exists() {
+            splitmesh_durable::replace(&basis_path, Access::Private, b"")?;
+        }
+        let (as_in, office) = (as_in.as_ref(), office.as_ref());
+        let terms = Reissue { as_in, bring_back: &earlier.bring_back, is_repeat, office, is_checked };
         let reissued = self.roster.reissue(&self.identity, terms);
         let left_void = reissued.as_ref().map(|reissued| reissued.left_void.clone()).unwrap_or_default();
         self.record(reissued.map(|reissued| reissued.updates))?;
+        basis
+            .iter()
+            .try_for_each(|basis| splitmesh_durable::replace(&basis_path, Access::Private, basis.as_bytes()))?;
 
         let changed = changed_names(&before, &self.roster, self.signer);
         let mut report =

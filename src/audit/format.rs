@@ -58,7 +58,8 @@ impl Period {
         let (since, until) = (Self { until: None, ..self }, Self { from: None, ..self });
         let Some(keyed_by) = entry.keyed_by else { return until.holds(entry.accepted_at) };
         // An office that has reached no relay dates mail by its own clock, which may be wrong either way.
-        until.holds(keyed_by.min(entry.accepted_at)) && since.holds(keyed_by.max(entry.accepted_at))
+        let is_dated_ahead = entry.accepted_at / DAY_S > keyed_by / DAY_S;
+        (is_dated_ahead || until.holds(entry.accepted_at)) && since.holds(keyed_by.max(entry.accepted_at))
     }
 
     /// Why an office with this coverage may lack ledgers of the period, if it may.
@@ -72,6 +73,20 @@ impl Period {
                 Day(whole_from.div_ceil(DAY_S))
             )),
             Some(_) => None,
+        }
+    }
+
+    /// With no first day asked for, that from which the office has every ledger.
+    pub fn as_covered(self, coverage: Option<AuditCoverage>) -> String {
+        match (self.from, coverage.map(|coverage| coverage.whole_from)) {
+            (Some(_), _) | (_, None | Some(Some(0))) => self.to_string(),
+            (None, Some(Some(whole_from))) => {
+                format!(
+                    "{} (earlier ones are INCOMPLETE)",
+                    Self { from: Some(Day(whole_from.div_ceil(DAY_S))), ..self }
+                )
+            }
+            (None, Some(None)) => format!("{self} (may be INCOMPLETE)"),
         }
     }
 

@@ -119,9 +119,9 @@ fn period_fault(export: &Checked, wanted: Period) -> Option<String> {
     if let Some(gap) = export.coverage.and_then(|coverage| claimed.gap(coverage)) {
         return Some(gap);
     }
-    let last_day = wanted.until?.min(Day::today());
-    let too_early = export.made_on.filter(|day| *day < last_day)?;
-    Some(format!("it was made on {too_early}, and lacks the days since; export it again"))
+    let last_day = wanted.until?;
+    let too_early = export.made_on.filter(|day| *day <= last_day && *day < Day::today())?;
+    Some(format!("it was made on {too_early}, and lacks the mail since; export it again"))
 }
 
 fn signature_fault(signature: Signature, options: &Options) -> Option<&'static str> {
@@ -144,7 +144,11 @@ fn show(report: &Report, roster: &Roster) -> Result<()> {
             Signature::Bad => "BAD SIGNATURE",
         };
         let office = plain(checked.office.as_deref().unwrap_or("an unnamed office"));
-        say!("{office}: {}, {}, {signature}", count(checked.ledgers, "ledger"), checked.period);
+        say!(
+            "{office}: {}, {}, {signature}",
+            count(checked.ledgers, "ledger"),
+            checked.period.as_covered(checked.coverage)
+        );
     }
     for breach in &report.breaches {
         say!("BREACH {}: {}", plain(&breach.id), breach.reason);

@@ -34,6 +34,7 @@ impl Roster {
             relays: Arc::default(),
             offices: Arc::new(List::new(0)),
             roles: Arc::new(List::new(0)),
+            last_retired_voiding: None,
             cards: Claims::new(),
             profiles: Claims::new(),
             contested: BTreeSet::new(),
@@ -273,6 +274,7 @@ impl Roster {
     fn settle(&mut self, suspects: impl IntoIterator<Item = PublicKey>) {
         let suspects = self.contested_keys().chain(suspects);
         self.contested = suspects.filter(|&key| self.slots_of(key).count() > 1).collect();
+        self.last_retired_voiding = self.offices.last_retired_voiding();
         let relays: Vec<_> = self.relays.iter().map(|list| fingerprint(list)).collect();
         let lists = (self.network, self.charters.len(), relays, fingerprint(&self.offices), fingerprint(&self.roles));
         let claims = self.cards.sum() ^ self.profiles.sum();

@@ -13,6 +13,16 @@ pub(crate) trait Item: Serialize + Clone + Eq {
     const MOST_IN_A_DELTA: usize;
     fn key(&self) -> Option<PublicKey>;
 
+    /// Whether a list loses nothing by dropping it.
+    fn is_blank(&self) -> bool {
+        self.key().is_none()
+    }
+
+    /// Whether it tells of any key that was voided.
+    fn has_void_key(&self) -> bool {
+        false
+    }
+
     /// Whether putting this in the place of `other` gives a key a right, a place or a name that it has not got there.
     fn grants_beyond(&self, other: &Self) -> bool;
 
@@ -63,6 +73,10 @@ impl Item for OfficeEntry {
 
     fn grants_beyond(&self, other: &Self) -> bool {
         self.key != other.key || self.name != other.name || other.revoked && !self.revoked
+    }
+
+    fn has_void_key(&self) -> bool {
+        self.revoked || !self.former_keys.is_empty()
     }
 
     fn former_keys(&self) -> &[PublicKey] {

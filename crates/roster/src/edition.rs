@@ -16,7 +16,8 @@ pub struct Edition {
     /// What that list adds up to, unless it is whole.
     #[n(2)]
     pub partial_sum: Option<u64>,
-    /// The epoch and version of the latest update in that list from a retired key.
+    /// The epoch and version of the latest update in that list from a retired key that tells of a voided key. Others do
+    /// not count, since a node that got the charter first may never take them.
     #[n(3)]
     pub retired: Option<(u32, u32)>,
 }
@@ -26,7 +27,7 @@ impl Roster {
         let (offices, sum) = self.offices.summary();
         let partial_sum = (!self.offices.is_whole()).then_some(sum);
         let offices = if self.offices.retired_epoch().is_some() { 0 } else { offices };
-        let retired = self.offices.last_retired().map(|mark| (mark.epoch, mark.version));
+        let retired = self.last_retired_voiding.map(|mark| (mark.epoch, mark.version));
         Edition { charter: self.charter().version, offices, partial_sum, retired }
     }
 

@@ -87,8 +87,16 @@ impl<T: Item> List<T> {
     }
 
     /// The latest of its deltas that a retired key signed.
-    pub fn last_retired(&self) -> Option<Mark> {
+    fn last_retired(&self) -> Option<Mark> {
         self.last_before(self.signers_epoch)
+    }
+
+    /// The latest of those that tells of a voided key.
+    pub fn last_retired_voiding(&self) -> Option<Mark> {
+        let mut retired = self.kept.range(..Mark { epoch: self.signers_epoch, version: 0 });
+        retired
+            .rfind(|(_, (kept, _))| kept.body.items.iter().any(|(_, item)| item.has_void_key()))
+            .map(|(mark, _)| *mark)
     }
 
     fn last_before(&self, epoch: u32) -> Option<Mark> {
@@ -205,12 +213,12 @@ impl<T: Item> List<T> {
             let unseen = self.writer(*place).filter(|held| delta.has_not_seen(held));
             unseen.and_then(|held| held.item(*place)).is_some_and(|held| item.grants_beyond(held))
         };
-        // Once whole, the new list would drop an entry that it does not know of, with its id or its revocation.
-        let drops_unseen_key = delta.ending.seen().is_some()
+        // Once whole, the new list would drop an entry that it does not know of, with its id, revocation or role.
+        let drops_unseen_entry = delta.ending.seen().is_some()
             && self.iter().any(|(place, item)| {
-                item.key().is_some() && self.writer(place).is_some_and(|held| delta.has_not_seen(held))
+                !item.is_blank() && self.writer(place).is_some_and(|held| delta.has_not_seen(held))
             });
-        if drops_unseen_key || delta.items.iter().any(undoes_unseen_change) {
+        if drops_unseen_entry || delta.items.iter().any(undoes_unseen_change) {
             return Err(Error::StaleReissue(signer));
         }
         Ok(Applied::New)
@@ -268,8 +276,12 @@ impl<T: Item> List<T> {
         leftovers
     }
 
-    /// The items, with those that a retired key wrote later in the other copies.
-    pub fn latest<'a>(&'a self, others: &[&'a Self]) -> BTreeMap<u32, T> {
+    pub fn signers_epoch(&self) -> u32 {
+        self.signers_epoch
+    }
+
+    /// What wrote each place, here or, if a retired key wrote it later, in the other copies.
+    pub fn latest_writers<'a>(&'a self, others: &[&'a Self]) -> BTreeMap<u32, &'a Delta<T>> {
         let mut writers: BTreeMap<u32, &Delta<T>> =
             self.places.iter().map(|(at, signed)| (*at, &signed.body)).collect();
         let retired = others.iter().flat_map(|other| &other.places).filter(|(_, s)| s.body.epoch < self.signers_epoch);
@@ -280,10 +292,10 @@ impl<T: Item> List<T> {
                 *held = theirs;
             }
         }
-        writers.into_iter().filter_map(|(place, writer)| Some((place, writer.item(place)?.clone()))).collect()
+        writers
     }
 
-    /// How far [`Self::latest`] has seen the retired key's list. `None` if no more of it can matter.
+    /// How far [`Self::latest_writers`] has seen the retired key's list. `None` if no more of it can matter.
     pub fn seen(&self, others: &[&Self]) -> Option<Mark> {
         let whole = |list: &Self| (list.whole.epoch < self.signers_epoch).then_some(list.whole);
         let own = whole(self).or_else(|| self.kept.values().filter_map(|(kept, _)| kept.body.ending.seen()).max())?;

@@ -15,6 +15,8 @@ pub struct Reissue<'a> {
     pub as_in: Option<&'a Roster>,
     /// The names of those entries that come back although their keys or roles were voided since.
     pub bring_back: &'a [String],
+    /// The key's last reissue was as in that roster too. All that it has signed since is its own work, and stands.
+    pub is_repeat: bool,
     /// A running office's roster, which may hold more of what the old key signed.
     pub office: Option<&'a Roster>,
     /// The relays hold what that office does. Otherwise each node refuses what would undo a change that it has.
@@ -33,6 +35,7 @@ struct Copies<'a, T> {
     own: &'a List<T>,
     others: Vec<&'a List<T>>,
     as_in: Option<&'a List<T>>,
+    is_repeat: bool,
     is_checked: bool,
 }
 
@@ -40,11 +43,19 @@ impl<'a, T: Item> Copies<'a, T> {
     fn new(own: &'a List<T>, terms: Reissue<'a>, list_in: impl Fn(&'a Roster) -> Option<&'a List<T>>) -> Self {
         let as_in = terms.as_in.and_then(&list_in);
         let others = as_in.into_iter().chain(terms.office.and_then(list_in)).collect();
-        Self { own, others, as_in, is_checked: terms.is_checked }
+        Self { own, others, as_in, is_repeat: terms.is_repeat, is_checked: terms.is_checked }
     }
 
     fn latest(&self) -> BTreeMap<u32, T> {
-        self.own.latest(&self.others)
+        let writers = self.own.latest_writers(&self.others).into_iter();
+        writers.filter_map(|(place, writer)| Some((place, writer.item(place)?.clone()))).collect()
+    }
+
+    /// On a repeat, the items that the key in force wrote last.
+    fn own_work(&self) -> impl Iterator<Item = (u32, T)> {
+        let latest = self.own.latest_writers(&self.others).into_iter().filter(|_| self.is_repeat);
+        let own = latest.filter(|(_, writer)| writer.epoch == self.own.signers_epoch());
+        own.filter_map(|(place, writer)| Some((place, writer.item(place)?.clone())))
     }
 
     fn trusted(&self) -> impl Iterator<Item = (u32, &'a T)> {
@@ -106,6 +117,8 @@ impl Roster {
                 let former_keys = if is_new_life { now.succeeded_by(office.key) } else { now.clone() }.former_keys;
                 offices.insert(id, OfficeEntry { revoked, former_keys, ..office.clone() });
             }
+            offices.extend(copies.own_work().filter(|(id, _)| !named.contains(&OfficeId(*id))));
+            left_void.retain(|id| offices[&id.0].revoked);
         }
         self.check_offices(&offices.iter().map(|(id, office)| (OfficeId(*id), office.clone())).collect())?;
         copies.sign(self, signer, offices, Kind::Offices)
@@ -130,6 +143,9 @@ impl Roster {
                 left_void.extend((kept != trusted).then_some(OfficeId(id)));
                 roles.insert(id, kept);
             }
+            let is_named =
+                |id: u32| named.contains(&OfficeId(id)) && copies.as_in.is_some_and(|it| it.get(id).is_some());
+            roles.extend(copies.own_work().filter(|(id, _)| !is_named(*id)));
         }
         roles.entry(0).or_default();
         copies.sign(self, signer, roles, Kind::Roles)
@@ -148,12 +164,13 @@ impl Roster {
                 );
             }
             let latest = std::mem::take(&mut relays);
+            relays.extend(copies.own_work());
             for (place, relay) in trusted() {
                 let was_voided = latest.get(&place).is_some_and(|now| now.key() != Some(relay.entry.key));
-                if was_voided && !terms.bring_back.contains(&relay.entry.name) {
-                    left_void.push(relay.entry.name.clone());
-                } else {
+                if terms.bring_back.contains(&relay.entry.name) || !was_voided && !relays.contains_key(&place) {
                     relays.insert(place, Some(relay.clone()));
+                } else if relays.get(&place).is_none_or(Option::is_none) {
+                    left_void.push(relay.entry.name.clone());
                 }
             }
         }

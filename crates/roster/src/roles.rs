@@ -27,6 +27,10 @@ impl Item for Roles {
         None
     }
 
+    fn is_blank(&self) -> bool {
+        self.0 == 0
+    }
+
     fn grants_beyond(&self, other: &Self) -> bool {
         self.0 != 0 && self != other
     }

@@ -1,6 +1,7 @@
 //! The roster, and the questions that it answers.
 
 use crate::claims::Claims;
+use crate::delta::Mark;
 use crate::index;
 use crate::list::List;
 use crate::names::{self, NameError, Twins};
@@ -31,6 +32,8 @@ pub struct Roster {
     pub(crate) offices: Arc<List<OfficeEntry>>,
     /// By office. The delegate signs it too.
     pub(crate) roles: Arc<List<Roles>>,
+    /// Kept because every pong tells it.
+    pub(crate) last_retired_voiding: Option<Mark>,
     pub(crate) cards: Claims<Card>,
     pub(crate) profiles: Claims<EncodedProfile>,
     pub(crate) contested: BTreeSet<PublicKey>,

@@ -1,38 +1,39 @@
-# Expected to fail: by way of removed operators
 """HQ's side of a cut has two operators of five, so its mail waits. The root removes the three that it cannot reach.
-That and a revocation are "Published" by the new charter's quorum, while the far side confirms by the old one, and the
-seized office reads new mail there. Control: no operator is removed.
+HQ must refuse that, or both sides would have a quorum. Once those relays are stopped, the flag lets its mail move again.
+Control: nothing is cut off, so HQ takes the removal at once.
 """
-
-import time
 
 from rig.deployment import Deployment
 from rig.island import island, sh
-from rig.verdict import CONTROL, run, say, within
+from rig.verdict import CONTROL, run, until, within
 
 
 def test():
     net, there, far = Deployment(), island(), ("east", "west", "centre")
     net.found(("north", "south", *far), host=lambda name: "10.9.0.2" if name in far else "10.9.0.1")
-    net.prefix = dict.fromkeys(("Goma", "Bunia", *(relay for name in far for relay in net.relays[name])), there)
-    for folder in ("HQ", "Goma", "Bunia"):
+    far_relays = [relay for name in far for relay in net.relays[name]]
+    net.prefix = dict.fromkeys(far_relays, there)
+    for folder in ("HQ", "Goma"):
         net.enrol(folder)
-    net.run("HQ", "Goma", "Bunia")
-    time.sleep(10)
-    sh("ip", "link", "set", "v0", "down")
-    time.sleep(40)
+    net.run("HQ", "Goma")
     if not CONTROL:
-        net.cli("roster", "export", "--dir", "HQ", "change.roster")
-        for name in far:
-            net.cli("network", "remove-operator", "change.roster", name)
-        net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
-        net.cli("roster", "update", "--dir", "HQ", "change.roster", show=True)
-    revoke = net.cli("delegate", "revoke", "--dir", "delegate", "#1", "--office", "HQ", show=True)
-    time.sleep(70)
-    say("rules_confirmed:", {it: net.status(it)["rules_confirmed"] for it in ("HQ", "Bunia")})
-    net.send("Bunia", "Goma", b"secret")
-    if within(lambda: net.recv("Goma"), 20, 0.5) and "Published through" in revoke.out:
-        return '70 s after "Published", the seized office read new mail, by way of removed operators'
+        sh("ip", "link", "set", "v0", "down")
+        until(lambda: not net.status("HQ")["rules_confirmed"], 120, "HQ is still confirmed", 0.5)
+    net.cli("roster", "export", "--dir", "HQ", "change.roster")
+    for name in far:
+        net.cli("network", "remove-operator", "change.roster", name)
+    net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
+    update = "roster", "update", "--dir", "HQ", "change.roster"
+    done = net.cli(*update, must=CONTROL, show=True)
+    if not CONTROL:
+        if "--removed-are-stopped" not in done.err:
+            return "an office with no quorum took the removal of operators that still run"
+        for relay in far_relays:
+            net.stop(relay)
+        net.cli(*update, "--removed-are-stopped", show=True)
+    net.send("HQ", "Goma", b"secret")
+    if not within(lambda: net.recv("Goma"), 120, 0.5):
+        return "mail does not move after the removal"
 
 
 run(test)

@@ -48,6 +48,11 @@ pub async fn export(api: App) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, "application/octet-stream")], file::export(&api.office.roster()))
 }
 
+pub async fn late(api: App) -> Result<impl IntoResponse> {
+    let updates = api.office.ask(|office, _, _| office.late_updates()).await?;
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], file::encode_updates(&updates)))
+}
+
 /// Updates before a refused one stay applied: each stands on its own signature.
 pub async fn submit(api: App, body: Body) -> Result<impl IntoResponse> {
     let (bytes, _memory) = api.uploads.read(body, MAX_UPDATES).await?;

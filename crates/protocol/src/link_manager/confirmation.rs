@@ -52,6 +52,11 @@ impl LinkManager {
         self.links.witnesses().is_published()
     }
 
+    /// What an honest relay holds from a retired key, whether or not this office has taken it.
+    pub fn late_updates(&self) -> Vec<Update> {
+        self.links.late_updates()
+    }
+
     /// Whether more live relays than there are jammers last showed this office's own roster, with every claim.
     pub fn roster_is_confirmed(&self) -> bool {
         self.ends().iter().filter(|end| self.has_shown_own_roster(end.slot)).nth(self.jammers()).is_some()
@@ -124,8 +129,9 @@ impl LinkManager {
         if self.roster_is_published() {
             return Time::MAX;
         }
-        // At a start, the first ping on each link does the asking.
-        let mut rounds = of_publication.unwrap_or(Rounds { since: now, next: now + self.tuning.relay.upkeep_pause });
+        // At a start, the first ping on each link does the asking, but a relay that had just started too lacked votes.
+        let pause = self.tuning.links.retry.shortest;
+        let mut rounds = of_publication.unwrap_or(Rounds { since: now, next: now + pause });
         if rounds.take_if_due(now, self.tuning.links.retry.doubling()) {
             let witnesses = self.links.witnesses();
             let showing: BTreeSet<Slot> =

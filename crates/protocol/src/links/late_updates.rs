@@ -5,7 +5,8 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use splitmesh_flow::Slot;
-use splitmesh_roster::Update;
+use splitmesh_roster::{Roster, Update};
+use std::collections::BTreeMap;
 
 /// Past this a relay's count starts again, and the updates that it had brought have mostly been taken.
 const MOST_FROM_A_RELAY: usize = 1024;
@@ -13,6 +14,8 @@ const MOST_FROM_A_RELAY: usize = 1024;
 #[derive(Default)]
 pub(super) struct LateUpdates {
     by_holder: FxHashMap<Slot, FxHashSet<[u8; 32]>>,
+    /// An honest relay holds each, and no quorum was seen to. They are not in force, but a reissue must know of them.
+    aside: BTreeMap<[u8; 32], Update>,
 }
 
 impl LateUpdates {
@@ -24,5 +27,17 @@ impl LateUpdates {
         }
         held.insert(hash);
         self.by_holder.iter().filter(|(_, held)| held.contains(&hash)).map(|(slot, _)| *slot).collect()
+    }
+
+    pub fn set_aside(&mut self, update: &Update) {
+        self.aside.entry(update.hash()).or_insert_with(|| update.clone());
+    }
+
+    pub fn aside(&self) -> impl Iterator<Item = &Update> {
+        self.aside.values()
+    }
+
+    pub fn forget_reissued(&mut self, roster: &Roster) {
+        self.aside.retain(|_, update| roster.is_late(update));
     }
 }

@@ -76,6 +76,10 @@ impl Links {
         matches!(applied, Ok(Applied::New))
     }
 
+    pub fn late_updates(&self) -> Vec<Update> {
+        self.late_updates.aside().cloned().collect()
+    }
+
     fn is_of_removed_relay(&self, link: LinkId) -> bool {
         matches!(self.table[&link].member, Some(Member::Relay(slot)) if self.roster.relay(slot).is_none())
     }
@@ -96,8 +100,11 @@ impl Links {
         let is_attested = match from.and_then(|link| self.table.get(&link)?.member) {
             Some(Member::Relay(holder)) if self.roster.is_late(update) => {
                 let holders = self.late_updates.note(holder, update);
-                holders.len() > self.jammers()
-                    && (self.roster.only_voids(update) || self.witnesses.are_a_quorum(holders))
+                let has_honest_holder = holders.len() > self.jammers();
+                if has_honest_holder {
+                    self.late_updates.set_aside(update);
+                }
+                has_honest_holder && (self.roster.only_voids(update) || self.witnesses.are_a_quorum(holders))
             }
             _ => false,
         };
@@ -105,6 +112,7 @@ impl Links {
         if matches!(applied, Applied::New) {
             self.notices.push_back(Notice::RosterUpdated(update.clone()));
             self.own = self.roster.member(&self.own_key);
+            self.late_updates.forget_reissued(&self.roster);
             self.witnesses.on_roster_changed(&self.roster, update.signer(), from.is_none());
             for key in self.roster.contested_keys().filter(|key| !contested.contains(key)) {
                 let slots: Vec<String> = self.roster.slots_of(key).map(|slot| slot.to_string()).collect();

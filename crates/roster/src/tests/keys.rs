@@ -102,7 +102,7 @@ fn every_mistyped_digit_of_a_printed_key_is_caught_and_bare_hex_still_reads() {
 }
 
 #[test]
-fn an_observer_that_a_thief_named_ends_with_a_reissue_that_never_knew_of_it() {
+fn an_observer_that_a_thief_named_ends_with_a_checked_reissue_that_never_knew_of_it() {
     let mut net = network();
     let mut victim = net.roster.clone();
     assert!(net.roster.sign_observer(&net.offices[3], OfficeId(3), true).is_err());
@@ -110,7 +110,11 @@ fn an_observer_that_a_thief_named_ends_with_a_reissue_that_never_knew_of_it() {
     assert!(victim.observers().eq([OfficeId(3)]));
 
     net.amend(|charter| charter.delegate = charter.appoint(identity(9).public())).unwrap();
-    net.roster.apply_all(&reissue(&net.roster, &identity(9))).unwrap();
+    catch_up(&mut victim, &net.roster);
+    let unchecked = reissue(&net.roster, &identity(9));
+    assert!(matches!(victim.clone().apply_all(&unchecked), Err(Error::StaleReissue(_))), "it may be the agency's own");
+    let checked = net.roster.reissue(&identity(9), Reissue { is_checked: true, ..Reissue::default() }).unwrap();
+    net.roster.apply_all(&checked.updates).unwrap();
     catch_up(&mut victim, &net.roster);
     assert_eq!(victim.observers().count(), 0);
     assert_same(&victim, &net.roster);

@@ -1,0 +1,112 @@
+//! Hands changes of the roster to a running office, and waits for its relays to show them.
+
+use super::files;
+use crate::client::Client;
+use crate::output::spinner;
+use crate::status::has_tried_its_links;
+use anyhow::{Result, ensure};
+use splitmesh_node::api::Status;
+use splitmesh_protocol::OfficeStatus;
+use splitmesh_roster::quorum::Quorum;
+use splitmesh_roster::{Roster, Signer, file};
+use std::io::Read;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+/// The longest that a command waits for relays to show a change.
+const PUBLISHING: Duration = Duration::from_secs(60);
+/// The longest that it waits for an office that has just started to have its rules confirmed.
+const CONFIRMING: Duration = Duration::from_secs(10);
+
+pub struct Publisher {
+    pub client: Client,
+    pub removed_are_stopped: bool,
+}
+
+impl Publisher {
+    pub fn open(office: &Path) -> Result<Self> {
+        Ok(Self { client: Client::open(office)?, removed_are_stopped: false })
+    }
+
+    /// The roster in force. The office's file may be some seconds behind it.
+    pub fn roster(&self) -> Result<Roster> {
+        Ok(file::decode_own(&self.download("roster")?)?)
+    }
+
+    /// That roster, with all that relays have offered from retired keys.
+    pub fn roster_with_late_updates(&self) -> Result<Roster> {
+        let (late, mut roster) = (file::decode_updates(&self.download("roster/late")?)?, self.roster()?);
+        // Those that it refuses were overtaken.
+        late.iter().for_each(|update| _ = roster.apply_late(update));
+        Ok(roster)
+    }
+
+    fn download(&self, path: &str) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.client.stream(path, &[])?.read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    /// Hands the office whatever it lacks. Returns whether the office's roster is then published.
+    /// It fails if the office would refuse what one of `signers` has signed.
+    pub fn publish(&self, roster: &Roster, signers: &[Signer]) -> Result<bool> {
+        let before = self.roster()?;
+        let mut held = before.clone();
+        let mut lacking = files::take_in(&mut held, roster, signers)?;
+        self.refuse_second_quorum(&before, &held)?;
+        // An office asks its relays afresh only when it is handed something, and it may have got the change by a link.
+        if lacking.is_empty() {
+            lacking.extend(roster.charters_alone().updates_since(&Default::default()).pop());
+        }
+        self.client.post("roster", &file::encode_updates(&lacking))?;
+        let _progress = spinner("waiting for the relays to show it");
+        let is_hopeless = |status: &Status| has_tried_its_links(status) && !can_publish(&held, &status.office);
+        Ok(self.status_once(PUBLISHING, |it| it.office.roster_published || is_hopeless(it))?.roster_published)
+    }
+
+    /// A side that has no quorum could make one by removing the other side, which would keep its own.
+    fn refuse_second_quorum(&self, before: &Roster, after: &Roster) -> Result<()> {
+        let is_removed = |id| after.charter().operator(id).is_some_and(|operator| operator.removed);
+        let removes_voters = before.relays().any(|(slot, _)| is_removed(slot.operator));
+        if !removes_voters || self.removed_are_stopped {
+            return Ok(());
+        }
+        let office = self.status_once(CONFIRMING, |it| it.office.rules_confirmed)?;
+        // One that was away for so long that it finds no relay must be able to catch up from a file.
+        ensure!(
+            office.rules_confirmed || office.links_up <= usize::from(before.rules().policy.jammers),
+            "this roster removes an operator, and no quorum of relays confirms that office. If they are only cut off, \
+             offices on their side would go on under the old rules, and write to revoked keys. Use an office that is \
+             confirmed, or have the removed relays stopped and run `splitmesh roster update --removed-are-stopped`"
+        );
+        Ok(())
+    }
+
+    fn status_once(&self, patience: Duration, is_final: impl Fn(&Status) -> bool) -> Result<OfficeStatus> {
+        let started = Instant::now();
+        loop {
+            let status: Status = self.client.get("status", &[])?;
+            if is_final(&status) || started.elapsed() > patience {
+                return Ok(status.office);
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+/// Whether the office has links to enough relays to tell that a change is published.
+pub fn can_publish(roster: &Roster, office: &OfficeStatus) -> bool {
+    let links =
+        office.operators.iter().filter_map(|it| Some((roster.charter().operator_named(&it.name)?, it.links_up)));
+    let relays = links.flat_map(|(operator, count)| std::iter::repeat_n((operator, usize::MAX), count));
+    office.links_up > usize::from(roster.rules().policy.jammers) && Quorum::of(roster).is_met_by(relays)
+}
+
+pub fn publication(is_published: bool) -> &'static str {
+    match is_published {
+        true => "Published through the office.",
+        false => {
+            "Not published yet: too few relays show it. The office keeps trying, and its `doctor` says if they lack it."
+        }
+    }
+}

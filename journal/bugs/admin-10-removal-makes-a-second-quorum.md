@@ -7,10 +7,18 @@ seized key.
 
 **Cause.** A charter is judged by the quorum that it makes itself.
 
-**Fix.** None yet.
+**Fix.** In part. A running office that has relays and no quorum refuses the removal of an operator. If it has a quorum, the far side has none, and
+never gets one from a charter that it has not seen. `--removed-are-stopped` is the way out when they are really gone.
 
-**Test.** `tests/bugs/admin/removal_makes_second_quorum.py`, expected to fail.
+**Test.** `tests/bugs/admin/removal_makes_second_quorum.py`. What is left: `rebuilt_side_has_second_quorum.py`, expected to fail.
 
-**Tried, and wrong guesses.** Argued, and not built. Asking for the earlier charter's quorum too would never again say "Published" once most operators
-are really gone, and nothing tells gone from cut off. Removal one at a time evades a check of two charters. The way to try is to refuse such a removal
-unless the root says that those relays are stopped.
+**Cost.** One flag, in a disaster.
+
+**Tried, and wrong guesses.** Asking for the earlier charter's quorum too would never again say "Published" once most operators are really gone.
+Removal one at a time evades a check of two charters, so the office refuses any. The first version also refused an office with no links, which is how
+one that was away for a year catches up from a file. Relays could keep the old quorum until it had shown the new charter, as a replicated log does,
+but a relay that restarts or is new cannot know that it was not shown.
+
+**What is left.** The check needs a running office. A charter that is put into a stopped node passes, and so do operators who replace or remove the
+relays that they cannot reach. To the near side, a far side that runs and one that has burnt down are the same, and the same signatures must revive it
+in the second case. So only someone who knows that the far relays are stopped can make that safe.

@@ -22,5 +22,4 @@ new charter need not meet. Votes go by operator. The first version dropped a dou
 the whole 60 s of a word's life.
 
 **What is left.** The smaller side needs 15 to 30 s to notice, in the simulator: see [K26](known-26-rules-take-seconds.md). Quorums need not meet
-across a charter that adds or removes many operators.
-Nor does it hold for [a regional cut](admin-1-regional-cut.md).
+across [a change of who votes](admin-10-removal-makes-a-second-quorum.md). [A regional cut](admin-1-regional-cut.md) needed a fix of its own.

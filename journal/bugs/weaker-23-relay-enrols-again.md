@@ -11,3 +11,7 @@ shares to a fellow anyway. Within one operator the move gains nothing beyond a f
 
 **The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Bind each slot of a ledger to
 its relay's key. One machine in two slots at once has no fix.
+
+**Our answer.** That binding does not make the stronger promise true. A spy that can enrol again needs no move: it keeps its first slot, and takes a
+second under a new key. Any rule that counts keys or slots counts it twice, and nothing in an enrolment shows a machine. The binding would also strand
+messages under plain churn, since a slot's next holder could carry nothing. So we did not build it.

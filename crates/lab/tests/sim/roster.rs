@@ -137,7 +137,7 @@ fn nothing_goes_to_a_key_that_was_revoked_while_its_sender_was_off() {
 
 #[test]
 fn the_checker_counts_what_an_office_exposes_under_rules_that_it_should_have_heard_of() {
-    for (is_revocation, expected) in [(false, "a coalition saw 38 shares"), (true, "that is long revoked")] {
+    for (is_revocation, expected) in [(false, "whose cap is 32"), (true, "that is long revoked")] {
         let mut sim = network(3);
         introduce(&mut sim);
         act(&mut sim, [Action::Stop(office(SENDER))]);

@@ -91,14 +91,16 @@ fn undo_from_many_tabs_at_once_finds_the_message_each_time() {
 }
 
 #[test]
-fn a_file_that_is_left_out_of_its_draft_is_erased_at_once() {
-    let office = Network::start(0).office(0);
-    let (chunk, with_file) = (format!("/v1/mail/{ID}/files/{ID}/0"), json!([{"id": ID, "bytes": 4}]));
-    save_as(&office, 1, with_file.clone());
-    office.unchecked_call("PUT", &chunk, &[], b"film").bytes(204);
-    save_as(&office, 2, json!([]));
-    save_as(&office, 3, with_file);
-    office.unchecked_call("GET", &chunk, &[], b"").error(404, "unknown_message");
+fn a_file_that_is_left_out_of_its_draft_is_erased_at_once_unless_another_tab_could_still_send_it() {
+    for (bytes, is_whole) in [(2 << 20, false), (1 << 20, true)] {
+        let office = Network::start(0).office(0);
+        let (chunk, with_file) = (format!("/v1/mail/{ID}/files/{ID}/0"), json!([{"id": ID, "bytes": bytes}]));
+        save_as(&office, 1, with_file.clone());
+        office.unchecked_call("PUT", &chunk, &[], &vec![7; 1 << 20]).bytes(204);
+        save_as(&office, 2, json!([]));
+        save_as(&office, 3, with_file);
+        office.unchecked_call("GET", &chunk, &[], b"").bytes(if is_whole { 200 } else { 404 });
+    }
 }
 
 #[test]

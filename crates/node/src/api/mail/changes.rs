@@ -154,9 +154,9 @@ pub async fn erase(State(mail): MailApp, access: Access, Named(id): Named<String
             if has_grown || seen.removed && !entry.removed || !seen.may_go(&mail, &entry).await? {
                 return Err(Error::new(Code::DraftConflict, "this item has changed since, so it was not erased"));
             }
-            sweep::erase(&mail, vec![entry.id], if is_received { messages } else { Vec::new() }).await?;
+            let files = sweep::erase(&mail, vec![entry.id], if is_received { messages } else { Vec::new() }).await?;
             if !is_received {
-                sweep::erase_unused_files(&mail).await?;
+                sweep::erase_unused_files(&mail, files).await?;
             }
         }
         Ok(StatusCode::NO_CONTENT)

@@ -7,6 +7,7 @@ use crate::api::Piece;
 use crate::api::access::Access;
 use crate::api::error::{Error, Result};
 use crate::api::params::Named;
+use crate::api::status;
 use crate::api::types::{Code, Right};
 use axum::body::Body;
 use axum::extract::State;
@@ -41,7 +42,7 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
     to_the_end(mail.clone(), async move {
         let (_writing, office) = (mail.writing.lock().await, &mail.api.office);
         let owner = access.owner().map(str::to_owned);
-        let (mut known_recipients, mut drops_a_file) = (BTreeMap::new(), false);
+        let (mut known_recipients, mut released) = (BTreeMap::new(), Vec::new());
         if let Some(old) = Stored::load(office, &id)? {
             let is_same_editor = old.version.editor == version.editor;
             if old.owner != owner || !is_same_editor && Some(&old.version) != based_on.as_ref() {
@@ -50,7 +51,13 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
             if is_same_editor && old.version.count >= version.count {
                 return Ok(StatusCode::NO_CONTENT);
             }
-            drops_a_file = old.letter.files.iter().any(|old| letter.files.iter().all(|file| file.id != old.id));
+            // Another tab's version may still list a whole file, so that waits for the sweep if the disk has room.
+            for file in old.letter.files.iter().filter(|old| letter.files.iter().all(|file| file.id != old.id)) {
+                let is_whole = old.has_chunks(office, file, file.chunks()).unwrap_or(false);
+                if !is_whole || status::gather(&mail.api).await?.store.lacks_disk() {
+                    released.push(old.file_prefix(file));
+                }
+            }
             known_recipients = old.recipients;
         }
         known_recipients.extend(recipients);
@@ -60,8 +67,8 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
         let recipients = Stored::identify(&letter.to, &known_recipients, &office.roster());
         let stored = Stored { owner, letter, version, saved_at_ms: now_ms(), recipients };
         mail.write_letter(&id, vec![stored.put(&id), Removed::delete(&id)]).await?;
-        if drops_a_file {
-            super::sweep::erase_unused_files(&mail).await?;
+        if !released.is_empty() {
+            super::sweep::erase_unused_files(&mail, released).await?;
         }
         Ok(StatusCode::NO_CONTENT)
     })

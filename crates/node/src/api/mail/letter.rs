@@ -171,6 +171,17 @@ impl Document for Dispatch {
 }
 
 impl Dispatch {
+    /// For showing and erasing. One that is damaged fits no letter, so what became of that is unknown.
+    pub fn load_or_unknown(office: &Handle, id: &str) -> Result<Option<Self>> {
+        match Self::load(office, id) {
+            Err(error) if error.error == Code::Corrupt => {
+                let at_ms = Stored::load(office, id)?.ok_or(error)?.saved_at_ms;
+                Ok(Some(Self { at_ms, messages: Vec::new(), total: 0, digests: BTreeMap::new() }))
+            }
+            loaded => loaded,
+        }
+    }
+
     pub fn is_complete(&self) -> bool {
         self.messages.len() >= self.total
     }

@@ -32,7 +32,7 @@ impl Document for SentAgain {
     const PREFIX: &str = "sent-again/";
 }
 
-/// When the token that wrote a letter was first found to be gone.
+/// When a letter was first found to be damaged, or the token that wrote it to be gone.
 #[derive(Serialize, Deserialize)]
 pub struct Ownerless(pub u64);
 

@@ -76,7 +76,7 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
     // Asked first, since a letter that is not being accepted has its last record already.
     let (office, is_accepting) = (&mail.api.office, mail.accepting.lock().contains(id));
     // A letter no longer changes once it has a dispatch, so that is read first.
-    let dispatch = Dispatch::load(office, id)?;
+    let dispatch = Dispatch::load_or_unknown(office, id)?;
     let Some(stored) = Stored::load_renamed(office, id)? else { return Ok(None) };
     let letter = &stored.letter;
     let sent_at_ms = dispatch.as_ref().map(|dispatch| dispatch.at_ms);

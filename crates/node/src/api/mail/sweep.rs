@@ -56,13 +56,11 @@ async fn sweep(mail: &Arc<Mail>) -> Result<u64> {
             tracing::warn!(%error, "cannot tell how much of an interrupted letter was accepted; will try again");
         }
     }
-    if !due.items.is_empty() {
-        erase(mail, due.items, due.messages).await?;
-    }
+    let released = if due.items.is_empty() { Vec::new() } else { erase(mail, due.items, due.messages).await? };
     if !due.documents.is_empty() {
         mail.write(due.documents).await?;
     }
-    erase_unused_files(mail).await?;
+    erase_unused_files(mail, released).await?;
     if !due.new_marks.is_empty() {
         mail.write(due.new_marks).await?;
     }
@@ -82,15 +80,19 @@ fn find_due(api: &Api, office: &Handle) -> Result<Due> {
         let (id, mark) = found?;
         if mark.due_ms() > now {
             due.next_ms = due.next_ms.min(mark.due_ms());
-        } else if has_grown(office, id, &mark)? {
+        } else if has_grown(office, id, &mark)? || has_rejoined_its_letter(office, id, &mark)? {
             due.documents.push(Removed::delete(id));
         } else {
             due.items.push(id.to_owned());
             due.messages.extend(mark.messages);
         }
     }
-    for found in each::<Dispatch>(office, &names) {
-        let (id, dispatch) = found?;
+    for id in Dispatch::ids(&names) {
+        let dispatch = match Dispatch::load_or_unknown(office, id) {
+            Err(error) if error.error == Code::Corrupt => None,
+            dispatch => dispatch?,
+        };
+        let Some(dispatch) = dispatch else { continue };
         if dispatch.at_ms + KEEP_SENT_MS <= now {
             due.items.push(id.to_owned());
             due.documents.push(Dispatch::delete(id));
@@ -98,13 +100,15 @@ fn find_due(api: &Api, office: &Handle) -> Result<Due> {
             due.unfinished.push(id.to_owned());
         }
     }
-    // Nobody can open a revoked token's drafts, or erase them. But its file may only be missing, as after a restore.
+    // Nobody can open or erase a damaged letter, or a revoked token's. But the damage may pass, and the token's file may
+    // only be missing, as after a restore.
     let mut ownerless = each::<Ownerless>(office, &names).collect::<Result<BTreeMap<_, _>>>()?;
-    for found in each::<Stored>(office, &names) {
-        let (id, Stored { owner, saved_at_ms, .. }) = found?;
-        if !owner.is_some_and(|owner| api.tokens.is_revoked(&owner)) {
-            continue;
-        }
+    for id in Stored::ids(&names) {
+        let saved_at_ms = match Stored::load_if_sound(office, id)? {
+            None => 0,
+            Some(Stored { owner: Some(owner), saved_at_ms, .. }) if api.tokens.is_revoked(&owner) => saved_at_ms,
+            Some(_) => continue,
+        };
         match ownerless.remove(id) {
             None => due.new_marks.push(Ownerless(now).put(id)),
             Some(Ownerless(since_ms)) if since_ms.max(saved_at_ms) + KEEP_SENT_MS <= now => {
@@ -140,8 +144,18 @@ fn has_grown(office: &Handle, id: &str, mark: &Removed) -> Result<bool> {
     }
 }
 
+/// A message whose labels were damaged is an item of its own only until it heals.
+fn has_rejoined_its_letter(office: &Handle, id: &str, mark: &Removed) -> Result<bool> {
+    let Some(&message) = mark.messages.first().filter(|first| first.to_string() == id) else { return Ok(false) };
+    let row = office.reader().in_inbox(message)?;
+    Ok(Received::read_all(office, row.into_iter().collect())?.iter().any(|message| message.item_id() != id))
+}
+
 /// Collects the messages and deletes the items' documents, neither of which needs free disk.
-pub async fn erase(mail: &Arc<Mail>, items: Vec<String>, messages: Vec<MessageId>) -> Result<()> {
+/// Returns the prefixes of the files that those letters had.
+pub async fn erase(mail: &Arc<Mail>, items: Vec<String>, messages: Vec<MessageId>) -> Result<Vec<String>> {
+    let ids = items.clone();
+    let released = mail.aside(move |_, office| Ok(files_of(office, ids.iter().map(String::as_str))?.0)).await?;
     let office = &mail.api.office;
     if !messages.is_empty() {
         office.collect(messages).await?.map_err(|refusal| Error::refused(refusal, office))?;
@@ -149,17 +163,29 @@ pub async fn erase(mail: &Arc<Mail>, items: Vec<String>, messages: Vec<MessageId
     let deletions =
         [Stored::delete, Read::delete, Dismissed::delete, Removed::delete, SentAgain::delete, Ownerless::delete];
     mail.write(items.iter().flat_map(|id| deletions.map(|delete| delete(id))).collect()).await?;
-    mail.tell_catalog(move |catalog, _| Ok(items.iter().try_for_each(|id| catalog.index.forget(id))?)).await
+    mail.tell_catalog(move |catalog, _| Ok(items.iter().try_for_each(|id| catalog.index.forget(id))?)).await?;
+    Ok(released.into_iter().collect())
 }
 
-pub async fn erase_unused_files(mail: &Arc<Mail>) -> Result<()> {
-    let find = |_: &Mail, office: &Handle| {
-        let (mut names, mut used) = (office.reader().document_names("")?, BTreeSet::new());
-        for found in each::<Stored>(office, &names) {
-            let (_, stored) = found?;
-            used.extend(stored.letter.files.iter().map(|file| stored.file_prefix(file)));
+/// The prefixes of these letters' files, and whether all could be read.
+fn files_of<'a>(office: &Handle, ids: impl Iterator<Item = &'a str>) -> Result<(BTreeSet<String>, bool)> {
+    let (mut prefixes, mut are_all_read) = (BTreeSet::new(), true);
+    for id in ids {
+        match Stored::load_if_sound(office, id)? {
+            Some(stored) => prefixes.extend(stored.letter.files.iter().map(|file| stored.file_prefix(file))),
+            None => are_all_read = false,
         }
-        names.retain(|name| name.starts_with(FILE_PREFIX) && !used.contains(name.trim_end_matches(char::is_numeric)));
+    }
+    Ok((prefixes, are_all_read))
+}
+
+/// While a letter cannot be read, any file may be its own, so only those that were just `released` go.
+pub async fn erase_unused_files(mail: &Arc<Mail>, released: Vec<String>) -> Result<()> {
+    let find = move |_: &Mail, office: &Handle| {
+        let (mut names, released) = (office.reader().document_names("")?, BTreeSet::from_iter(released));
+        let (used, are_all_read) = files_of(office, Stored::ids(&names))?;
+        let is_unused = |prefix: &str| !used.contains(prefix) && (are_all_read || released.contains(prefix));
+        names.retain(|name| name.starts_with(FILE_PREFIX) && is_unused(name.trim_end_matches(char::is_numeric)));
         Ok(names)
     };
     let unused = mail.aside(find).await?;

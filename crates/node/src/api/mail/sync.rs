@@ -249,7 +249,7 @@ impl Catalog {
 
     fn file_letter(&self, office: &Handle, id: &str, is_accepting: bool) -> Result<()> {
         self.index.forget(id)?;
-        let dispatch = Dispatch::load(office, id)?;
+        let dispatch = Dispatch::load_or_unknown(office, id)?;
         let item =
             Stored::load_renamed(office, id)?.map(|stored| self.file_copy(office, id, &stored, dispatch.as_ref()));
         let (item, Some(dispatch)) = (item.transpose()?, dispatch) else { return Ok(()) };

@@ -1,0 +1,37 @@
+"""One bit flips in the record that a letter was sent. The letter leaves Sent without a word, cannot be erased, and its
+text and file are still there after 31 days. --control: no bit flips.
+"""
+
+import os
+import time
+
+from rig.clocks import faketime
+from rig.disks import flip, written_by
+from rig.mail import draft, items, send_draft
+from rig.network import Network
+from rig.verdict import CONTROL, need, run, say, until
+
+
+def test():
+    a, b = Network(2, 48).offices
+    secret = os.urandom(3000)
+    id = draft(a, [b], "Names of informants", [secret])
+    file = a.get(f"/v1/mail/{id}")["files"][0]["id"]
+    drafted = (a.data / "bodies").read_bytes()
+    send_draft(a, id)
+    need(len(b.take(2, 30)) == 2, "not delivered")
+    time.sleep(5)
+    a.stop()
+    now = (a.data / "bodies").read_bytes()
+    new = [at for at in range(0, len(now), 4096) if any(now[at : at + 64]) and not any(drafted[at : at + 64])]
+    say("blocks that are left of the sending:", new)
+    for at in [] if CONTROL else need(new, "the record was not found"):
+        flip(a, at + 20)
+    a.start(**faketime(FAKETIME="+31d"))
+    time.sleep(10)
+    say([it["kind"] for it in items(a, "sent")], "erase:", a.call("DELETE", f"/v1/mail/{id}", b"{}"))
+    if a.call("GET", f"/v1/mail/{id}/files/{file}/0") == (200, secret):
+        return "after 31 days and an erase, the office still serves the letter's file, which no folder shows"
+
+
+run(test)

@@ -350,7 +350,7 @@ Another reader (a model) wrote none of these changes. What the last column has i
 | --- | --- | --- |
 | The simulator allows a mark once both offices have had another store | **Wide**: any later restart of the sender excused it. | The mail must be from before the start that took the sender's epoch. |
 | The simulator allows a replay to a folder that was ever copied back | **Wide.** | The mail must have been sealed before that. |
-| Both checkers allow a missing mark whenever both disks went back | **Wider than the manual**, which asks for a rollback that went unnoticed. It **hid two bugs**: [this page](bugs/lead-superseded-mail-was-collected.md) has both. | |
+| Both checkers allow a missing mark whenever both disks went back | **Wider than the manual**, which asks for a rollback that went unnoticed. It **hid two bugs**: [this page](bugs/lead-superseded-mail-was-collected.md) has both. | Both bugs are fixed. One of the two offices must have been copied back by hand, and in the outside check over a third of the relays struck. |
 | The outside check allows a replay after any copy by hand | **Wide**, since relays now tell an office of its rollback. | Over a third of the relays must have been struck meanwhile. |
 | With `--tight`, any `lost_by_recipient` after a rollback | **Wide.** | Only office 4, which is rolled back anyway, drops its spares. The others have the default and no excuse. |
 | With `--jammers`, any `junk_flood` | **Wide.** | Gone. |
@@ -363,3 +363,21 @@ Another reader (a model) wrote none of these changes. What the last column has i
 | `cancelled_bulletin_goes_on` | As strict, and shows its bug on 0.4. But it passed if the cancel was refused. | The cancel must give 200. |
 | `refused_send_stays` runs without relays | As strict. But it passed if no send was ever refused. | One must be. |
 | The edits to `docs/promises.md` | No promise is weaker than in 0.4. Five rows are stricter. Three new lines under "What remains" name bugs that 0.4 had too, and each is in the README. Mail for a revoked recipient failed without its word before, and the page now says so. | |
+
+### Those that changed with the later fixes
+
+The same reader read each as it landed.
+
+| change | verdict | now |
+| --- | --- | --- |
+| The simulator allows a mark after a sender's crash, if the recipient has ever had another store | **Wider than the fix**, which needs a store that the sender had not met. | The mail must have been accepted before the sender met the present store. |
+| `history.rs` compares a snapshot's tables, since a restore makes the indexes again | **Looser**: a restored history was no longer compared. | It is, but for the indexes. |
+| `late_clock_stops_mail` is deleted | Sound. It needs a lone member to accept mail offline, which is now refused. The same script with three members stays. | |
+| `month_turn_unheard` is replaced by two scenarios | As strict. It was marked "at times", so it could not fail. | |
+| `k3_old_founder_serves_offline` must pass, and exit once the relays are back | Stricter. | |
+| The group's simulator lets an era have several incarnations, and runs the scenario of an old disk on 10 seeds | Follows the fix. The scenario is stricter. | |
+| `recv` is given `--again` in `once.rs` and the outside check | As strict. `once.rs` first demands the refusal, and the outside check still allows a second copy only after a fault. | |
+| The hostile tests' thief signs its mail | As strict. Unsigned mail would be refused before it reached what they test. | |
+| `a_machine_that_is_resumed_twice_uses_no_key_twice` uses the default | Sound. It also shows that it can see the fault with `key_ahead`. | |
+| The promises let mail fail whose recipient is silent 90 days after its deadline | Not weaker. It fails with `maybe_delivered`, where it had no end. | |
+| `restart_warns_of_flood` watches for 30 s | As strict: the warning now comes 10 s later. Its changer's own reading. | |

@@ -19,6 +19,12 @@ and a changed rule would have let an upgraded member refuse what the others had 
 
 **Cost.** Availability. Sends to an office that leaves 10 GiB, 250,000 messages or 100 channels uncollected are refused, and four such offices fill the outbox.
 
-**What is left.** Spares still give way when mail that is already accepted has no disk for its key, and their loss is then reported
-(`tests/bugs/known/spare_gives_way_to_queued_mail.py`). Keeping them there was tried: `full_sender_wedges.py` then delivered 2 of 8, and the rest would have failed at
-their deadline. Setting each key's room aside at acceptance would end most of this, but an office without a link could then queue under a third as much.
+**The rest: keys of queued mail.** Spares still gave way when mail that was already accepted had no disk for its key. Only keeping them was tried first:
+`full_sender_wedges.py` then delivered 2 of 8, and the rest would have failed at their deadline. So each key's room is now set aside when its message is
+accepted, and new mail, drafts and held parcels cannot take it. No spare gives way unless the settings say so. If another program or the inbox takes that
+room, or few relays make keys larger, queued mail waits as `disk_full`. The tests are `known/spare_gives_way_to_queued_mail.py` and
+`store/spare_stays_on_filled_disk.py`, and both lose mail on the code before.
+
+That costs queueing space: an office without a link queues 62% as much on a full disk with 120 relays or more, and 29% with fewer. One figure for all
+networks was tried, and would have refused a bulletin of 2 MB to 3,000 offices with 15 GB free, when its keys take 3. The inbox is not held back for
+that room, or two full offices could never empty each other.

@@ -16,6 +16,8 @@ for a parcel with a key of its own.
 **Wrong guesses.** That a disk is short only once the inbox has no room at all: on a small disk that comes far later. And that a message which has been
 sealed needs no key: it was keyed for the direct route just after its parcel was stored.
 
-**What is left.** The script still fails in about 1 run of 6, where it failed in all, so it is marked as failing at times. In those runs no direct key is made. One or two
-messages are held, and the next parcel is stored and finds no room for its own key, with 36 MiB free. The cause was not traced. Its key may be larger than
-`KEY_PERCENT` allows for, or the freed space may be in pieces.
+**A second cause.** The script still failed in about 1 run of 4, with no direct key. A parcel had been stored in the middle of the space that the last one
+and its key had freed. Its own key fitted the sum of the two gaps and the free disk, but keys are stored in one piece. A member already turns unused
+blocks into holes when a write has no room, and a plain office now does too. After that the script passed 18 runs of 18.
+
+Room for keys is now [set aside](known-4-spares-give-way.md) at acceptance, so the script has another program take that room.

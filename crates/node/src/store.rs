@@ -143,6 +143,8 @@ pub struct Store {
     is_log_in_doubt: bool,
     /// `None` until it has looked.
     has_ballast: Option<bool>,
+    /// In the roster. With fewer, keys are larger.
+    relays: usize,
 }
 
 impl Store {
@@ -152,6 +154,15 @@ impl Store {
 
     pub fn set_clock(&mut self, clock: Clock) {
         self.clock = clock;
+    }
+
+    pub fn set_relays(&mut self, count: usize) {
+        self.relays = count;
+    }
+
+    /// The bytes of queued mail that has no key yet.
+    pub fn to_key(&self) -> u64 {
+        self.usage.to_key()
     }
 
     /// Running time.

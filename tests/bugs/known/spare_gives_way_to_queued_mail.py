@@ -1,6 +1,5 @@
-# Expected to fail: are gone for good
-"""A sender's disk has no room for the keys of its queued mail, so its copies of delivered mail give way. The recipient
-then loses its disk with that mail uncollected.
+"""A sender with no link queues all the mail that its disk takes. That must leave, keys and all, though nothing is
+collected, and come again when the recipient then loses its disk.
 --control: the disk has room.
 """
 
@@ -10,7 +9,7 @@ import signal
 from rig.disks import own_disk
 from rig.network import Network
 from rig.office import MIB
-from rig.verdict import CONTROL, run, until, within
+from rig.verdict import CONTROL, need, run, until, within
 
 
 def test():
@@ -20,7 +19,8 @@ def test():
     a.stop()
     net.signal_relays(signal.SIGSTOP)
     a.start()
-    ids = [a.send(b, os.urandom(8 * MIB)) for _ in range(8)]
+    ids = list(filter(None, (a.try_send(b, os.urandom(8 * MIB)) for _ in range(8))))
+    need(len(ids) >= 2, "too little was accepted")
     net.signal_relays(signal.SIGCONT)
     until(lambda: all(a.state(id) == "delivered" for id in ids), 200, "the mail did not arrive", 1)
     b.wipe()

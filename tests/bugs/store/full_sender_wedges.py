@@ -1,11 +1,11 @@
-"""A sender whose own mail has filled its disk stalls on a key, and then delivers nothing, not even the mail that it
-has keyed.
+"""A sender whose disk has no room for the keys of its queued mail stalls on one, and then delivers nothing, not even
+the mail that it has keyed. Nothing is collected, so its spares must give way.
 """
 
 import os
 import signal
 
-from rig.disks import free_mib, own_disk
+from rig.disks import fill, free_mib, own_disk
 from rig.network import Network
 from rig.office import MIB
 from rig.verdict import CONTROL, run, within
@@ -17,12 +17,15 @@ def test():
     net.ready()
     for office in others:
         office.restart("downlink_kbit_s = 40000")
-    own_disk(a, 400 if CONTROL else 131)
+    a.restart("spares_give_way = true")
+    own_disk(a, 400)
     a.stop()
     net.signal_relays(signal.SIGSTOP)  # The link is down while mail is accepted.
     try:
         a.start()
         ids = [a.send(office, os.urandom(8 * MIB)) for office in others * 2]
+        if not CONTROL:
+            fill(a, 67)
     finally:
         net.signal_relays(signal.SIGCONT)
     print(len(ids), "accepted; free MiB", free_mib(a))

@@ -1,5 +1,4 @@
-//! Knows why sends are being refused, and has spares give way: to accepted mail that cannot leave for lack of disk, and
-//! to anything else only if the settings say so.
+//! Knows why sends are being refused, and has spares give way if the settings say so.
 //!
 //! A spare is the copy of a message that its recipient has, and has yet to collect.
 
@@ -206,6 +205,9 @@ impl OutboxRoom {
 
 /// Keys, deliveries and a mailbox's parcels need room too, and no client asks for that.
 pub async fn watch(api: Arc<Api>) {
+    if !api.office.outbox_room.spares_give_way {
+        return;
+    }
     loop {
         sleep(WATCH_EVERY).await;
         while relieve(&api.office).await.unwrap_or(false) {}
@@ -215,20 +217,13 @@ pub async fn watch(api: Arc<Api>) {
 async fn relieve(office: &Office) -> Result<bool> {
     let (room, header) = (&office.outbox_room, office.reader().totals()?.header);
     let is_disk_short = header.outbox_bytes > 0 && office.reader().disk()?.inbox_room() < MAX_BODY as u64;
-    let may_free_disk = is_disk_short && (room.spares_give_way || is_mail_stopped_by_disk(office).await?);
-    let for_the_disk = may_free_disk.then(|| (room.search_all(Lack::Bytes), header.outbox_bytes / STEPS));
+    let for_the_disk = is_disk_short.then(|| (room.search_all(Lack::Bytes), header.outbox_bytes / STEPS));
     // Room for the largest parcel, unless the outbox is tiny.
     let limits = room.limits(office);
     let headroom = (2 * MAX_BODY as u64).min(limits.bytes / 4);
-    let for_the_limits = room.shortage(&header, limits, headroom).filter(|_| room.spares_give_way);
+    let for_the_limits = room.shortage(&header, limits, headroom);
     let Some((search, wanted)) = for_the_limits.or(for_the_disk) else { return Ok(false) };
     room.release(office, search, wanted).await
-}
-
-/// It is too late to refuse such mail, and it has no other copy.
-async fn is_mail_stopped_by_disk(office: &Office) -> Result<bool> {
-    let lacks_room = office.signals.stall.borrow().as_ref().is_some_and(|stall| stall.is_lack_of_room);
-    Ok(lacks_room && office.ask(|office, _, now| office.status(now).undelivered > 0).await?)
 }
 
 /// The oldest spares of the account that free `wanted`, or else the oldest of the others.

@@ -8,6 +8,7 @@ use crate::metrics::Metrics;
 use crate::net::Notices;
 use crate::traffic::TrafficStatus;
 use axum::Json;
+use splitmesh_protocol::store::room_to_key;
 use splitmesh_protocol::{OfficeStatus, OperatorStatus};
 use splitmesh_sharing::MAX_BODY;
 
@@ -82,8 +83,9 @@ async fn store_status(api: &Api) -> Result<StoreStatus> {
     let refusal = api.office.signals.disk_refusal();
     let (disk_refusal, failure) =
         (refusal.clone().filter(|it| it.is_lack_of_room), refusal.filter(|it| !it.is_lack_of_room));
-    // A disk that fills comes to rest with room for less than the next message.
-    let next_message = if disk_refusal.is_some() { MAX_BODY as u64 } else { 0 };
+    // A disk that fills comes to rest with room for less than the next message, and the keys of all that is queued.
+    let with_keys = MAX_BODY as u64 + room_to_key(MAX_BODY as u64 + totals.header.outbox_bytes);
+    let next_message = if disk_refusal.is_some() { with_keys } else { 0 };
     Ok(StoreStatus {
         outbox_messages: totals.header.outbox_messages,
         outbox_bytes: totals.header.outbox_bytes,

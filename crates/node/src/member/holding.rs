@@ -44,6 +44,7 @@ struct Signals {
     /// The last write or sync failed.
     cannot_write: AtomicBool,
     bytes_in_use: AtomicU64,
+    to_key: AtomicU64,
     pinned_until: Mutex<BTreeMap<MemberId, Instant>>,
 }
 
@@ -81,7 +82,12 @@ impl Holding {
 
     pub fn on_logged(&self, placements: Placements, members: Option<(Members, bool)>) {
         self.signals.bytes_in_use.store(placements.bytes_in_use, SeqCst);
+        self.signals.to_key.store(placements.to_key, SeqCst);
         self.send(Work::Logged(placements, members));
+    }
+
+    pub fn to_key(&self) -> u64 {
+        self.signals.to_key.load(SeqCst)
     }
 
     pub fn bytes_in_use(&self) -> u64 {
@@ -236,8 +242,11 @@ impl Thread {
     fn write(&mut self, put: &Put, blobs: &[Bytes]) -> Stored {
         let (bytes, in_use) =
             (blobs.iter().map(|blob| blob.len() as u64).sum(), self.signals.bytes_in_use.load(SeqCst));
-        let leaves = if put.is_new_mail { u64::MAX } else { put.leaves_room };
-        let has_room = |disk: Disk| disk.can_accept(bytes) || leaves.saturating_add(bytes) <= disk.room_to_send();
+        let with_keys = put.leaves_room.saturating_add(bytes);
+        let has_room = |disk: Disk| match put.is_new_mail {
+            true => disk.can_accept(with_keys),
+            false => disk.can_accept(bytes) || with_keys <= disk.room_to_send(),
+        };
         if !self.disk.measure(in_use).is_ok_and(has_room) {
             return Err(Refusal::NoRoom);
         }

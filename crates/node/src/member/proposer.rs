@@ -6,7 +6,7 @@ use super::without_room::WithoutRoom;
 use crate::runtime::{Client, Failure, Loader, Operation, Request};
 use crate::store::{Sealer, Staging};
 use splitmesh_placement::{Job, Kind};
-use splitmesh_protocol::store::{Command, Content, Handling, Limits, Verdict};
+use splitmesh_protocol::store::{Command, Content, Handling, Limits, Verdict, room_to_key, to_key};
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -119,8 +119,15 @@ impl Proposer {
         Ok(())
     }
 
+    /// Those of all queued mail, and of any that this adds.
+    fn room_for_keys(&self, operation: &Operation) -> u64 {
+        let drafts = if let Operation::Apply(command) = operation { command.drafts() } else { None };
+        let new: u64 = drafts.into_iter().flatten().map(|draft| to_key(draft.content.body.len())).sum();
+        room_to_key(self.shared.holding.to_key() + new)
+    }
+
     fn propose_for(&self, Client { mut operation, provided, memory, reply }: Client, sealer: &Sealer) {
-        let mut staging = sealer.staging();
+        let (mut staging, keys) = (sealer.staging(), self.room_for_keys(&operation));
         let contents = match &mut operation {
             Operation::Apply(command) => self.stage(&mut staging, command),
             Operation::EditDocuments(edits) => staging.add_documents(edits).map(|()| Vec::new()),
@@ -130,6 +137,7 @@ impl Proposer {
             Ok(contents) => contents,
             Err(error) => return drop(reply.map(|reply| reply.send(Err(Failure::Disk(error.to_string()))))),
         };
+        staging.writes.iter_mut().for_each(|write| write.leaves_room = keys);
         let proposal =
             Proposal::new(self.limits(), Action::Client { operation, provided, has_room: true }, staging.slots);
         let (entry, without_room) = (proposal.encode(), (!staging.writes.is_empty()).then(|| proposal.into()));

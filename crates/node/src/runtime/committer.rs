@@ -148,6 +148,9 @@ impl Committer {
 
     fn commit_next(&mut self) -> Result<()> {
         let mut clients = mem::take(&mut self.clients);
+        if !clients.is_empty() {
+            self.store.set_relays(self.signals.roster.borrow().relays().count());
+        }
         let stall = match self.commit(self.commands.len(), &mut clients, None) {
             Ok(()) => None,
             Err(_) => self.commit_one_by_one(clients)?,

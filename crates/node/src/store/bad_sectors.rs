@@ -1,11 +1,11 @@
 //! Tells a sector that can never be read from an error that passes, which must cost no mail.
 
-use super::{Error, Result};
+use super::{Error, Result, commit_count};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, SeekFrom, fadvise, seek};
 use splitmesh_placement::BLOCK;
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::time::{Duration, Instant};
@@ -54,13 +54,21 @@ pub fn insist<T>(file: &File, read: impl Fn() -> Result<T>) -> Result<T> {
 #[repr(align(4096))]
 struct AlignedBlock([u8; BLOCK as usize]);
 
-/// Either end of the file will do, since one of them may be the bad sector. The read must reach the disk: the kernel's
-/// copy, or a hole, would hide one that has gone.
+/// The bad sector may be all that the file has at either end, so the count of commits beside it will do too.
 fn can_read_elsewhere(file: &File) -> bool {
+    let count = || File::open(fs::read_link(path_of(file))?.with_file_name(commit_count::FILE));
+    can_read_an_end(file) || count().is_ok_and(|count| can_read_an_end(&count))
+}
+
+fn path_of(file: &File) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
+}
+
+/// The read must reach the disk: the kernel's copy, or a hole, would hide one that has gone.
+fn can_read_an_end(file: &File) -> bool {
     // For a file system that has no direct reads. The kernel can keep a part that is smaller than its unit.
     let _ = fadvise(file, 0, None, Advice::DontNeed);
-    let direct =
-        File::options().read(true).custom_flags(libc::O_DIRECT).open(format!("/proc/self/fd/{}", file.as_raw_fd()));
+    let direct = File::options().read(true).custom_flags(libc::O_DIRECT).open(path_of(file));
     let (file, mut block) = (direct.as_ref().unwrap_or(file), AlignedBlock([0; _]));
     let last = file.metadata().map_or(0, |file| file.len().saturating_sub(1));
     let mut data = [0, last].into_iter().filter_map(|offset| seek(file, SeekFrom::Data(offset)).ok());

@@ -339,6 +339,10 @@ impl Bodies {
         if let Err(error) = fits.and_then(|()| self.write_chunks(blocks.clone(), salt, bytes, envelope)) {
             self.abandon_writes();
             self.space.release(blocks);
+            if super::error::is_lack_of_room(&error) {
+                // The unused blocks may lie too far apart for it. If this fails too, the first error says enough.
+                let _ = self.disk.give_back(&self.space);
+            }
             return Err(error);
         }
         Ok(extent)

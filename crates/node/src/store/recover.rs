@@ -141,6 +141,7 @@ impl Store {
             doubt: None,
             is_log_in_doubt: false,
             has_ballast: None,
+            relays: 0,
         };
         Ok((store, stored))
     }

@@ -2,7 +2,7 @@
 
 use super::{
     Account, Admission, Amount, Backlog, Carriage, Change, Charge, Context, Deadline, Draft, MAX_CHANNELS, Numbering,
-    OutboxUsage, Outgoing, Payer, Progress, Refusal, RetryKey, Tables, outbox,
+    OutboxUsage, Outgoing, Payer, Progress, Refusal, RetryKey, Tables, outbox, to_key,
 };
 use crate::{Incarnation, MessageId, QueueId, Stream};
 use splitmesh_roster::OfficeId;
@@ -132,7 +132,8 @@ fn refusal<T: Tables>(
             }));
         }
     }
-    Ok(tables.lacks_room(all_bytes)?.map(Refusal::NoRoom))
+    let keys = tables.room_for_keys(new.iter().map(|(draft, _)| to_key(draft.content.body.len())).sum());
+    Ok(tables.lacks_room(all_bytes + keys)?.map(Refusal::NoRoom))
 }
 
 /// Those with nothing but spares that must go for `wanted` to fit, the smallest first. `None` if there are too few.

@@ -27,6 +27,10 @@ pub trait Tables {
     fn usage(&mut self) -> &mut OutboxUsage;
     /// Why new messages of so many bytes cannot be stored, if they cannot.
     fn lacks_room(&mut self, bytes: u64) -> Result<Option<String>, Self::Error>;
+    /// The disk to set aside for the keys of so many bytes.
+    fn room_for_keys(&self, bytes: u64) -> u64 {
+        super::room_to_key(bytes)
+    }
     /// The bytes that keys and parcels may still take, which is more than new messages may.
     fn room_to_send(&mut self) -> Result<u64, Self::Error>;
     /// The message that was accepted under an idempotency key, and its fingerprint.

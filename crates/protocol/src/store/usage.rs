@@ -1,6 +1,6 @@
 //! What the outbox's messages take of the disk, and whose they are. A start works it out from the rows.
 
-use super::{Carriage, Outgoing};
+use super::{Carriage, Outgoing, room_to_key};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -55,6 +55,7 @@ pub struct OutboxUsage {
     /// How many messages have each shared body. Each commit clones the usage, and few change this.
     sharers: Arc<BTreeMap<u64, u32>>,
     unkeyed_copies: u64,
+    to_key: u64,
 }
 
 impl OutboxUsage {
@@ -81,12 +82,18 @@ impl OutboxUsage {
         self.unkeyed_copies
     }
 
+    /// The bytes of accepted mail that has no key yet. Disk is set aside for those, so that it can leave while all spares stay.
+    pub fn to_key(&self) -> u64 {
+        self.to_key
+    }
+
     /// A spare that has given way counts for nothing.
     pub fn add(&mut self, message: &Outgoing) {
         if message.charge.is_released {
             return;
         }
         self.unkeyed_copies += unkeyed_copy_len(message);
+        self.to_key += to_key_of(message);
         let bytes = self.bytes_of(message, |sharers| *sharers += 1);
         let amount = self.accounts.entry(account_of(message)).or_default();
         *amount = Amount { messages: amount.messages + 1, bytes: amount.bytes + bytes };
@@ -98,6 +105,7 @@ impl OutboxUsage {
             return;
         }
         self.unkeyed_copies -= unkeyed_copy_len(message);
+        self.to_key -= to_key_of(message);
         let (account, bytes) = (account_of(message), self.bytes_of(message, |sharers| *sharers -= 1));
         let before = self.accounts.remove(&account).unwrap_or_default();
         if before.messages > 1 {
@@ -118,6 +126,22 @@ impl OutboxUsage {
         });
         u64::from(key_len) + if brings_body { message.body_len.into() } else { 0 }
     }
+}
+
+/// A parcel's key goes as soon as the parcel has arrived.
+fn to_key_of(message: &Outgoing) -> u64 {
+    let awaits_key = !message.keyed && !message.is_spare() && !message.stream.is_of_parcels();
+    if awaits_key { to_key(message.body_len as usize) } else { 0 }
+}
+
+/// What a message adds to [`OutboxUsage::to_key`]. However short it is, its key takes a block.
+pub fn to_key(body_len: usize) -> u64 {
+    body_len.max(8192) as u64
+}
+
+/// The disk that is set aside for the keys of so many bytes, in a network of so many relays.
+pub fn room_for_keys(bytes: u64, relays: usize) -> u64 {
+    if relays >= 120 { bytes / 5 * 3 } else { room_to_key(bytes) }
 }
 
 fn unkeyed_copy_len(message: &Outgoing) -> u64 {

@@ -67,6 +67,9 @@ struct Place {
     process: Option<u64>,
     #[n(2)]
     next_sequence: u64,
+    /// It left for a planned stop. One that only fell silent may return with its process, and then waits for nobody.
+    #[cbor(n(3), default)]
+    has_stopped: bool,
 }
 
 pub enum Effect {
@@ -195,7 +198,9 @@ impl Checkpoint {
             Command::Tolerate(losses) => self.roll.ask(losses),
             Command::Stop(session, running) if self.next_sequence(session).is_some() => {
                 self.place(session.member, None);
-                if !self.membership.is_quorum(|voter| running.contains(&voter) || self.session_of(voter).is_some()) {
+                self.places.entry(session.member).and_modify(|place| place.has_stopped = true);
+                let has_stopped = |voter| self.places.get(&voter).is_some_and(|place| place.has_stopped);
+                if !self.membership.is_quorum(|voter| running.contains(&voter) || !has_stopped(voter)) {
                     self.end_incarnation();
                 }
             }
@@ -211,7 +216,7 @@ impl Checkpoint {
     }
 
     fn place(&mut self, member: MemberId, process: Option<u64>) {
-        self.places.insert(member, Place { since: self.view + 1, process, next_sequence: 0 });
+        self.places.insert(member, Place { since: self.view + 1, process, next_sequence: 0, has_stopped: false });
     }
 
     /// Passes over repeats, items after a gap, and all from a session that has ended.

@@ -177,8 +177,8 @@ pub enum Command {
     /// An operator wants the group to bear so many losses.
     #[n(4)]
     Tolerate(#[n(0)] u8),
-    /// As `Leave`, for a planned stop. With the voters that run outside the view. If they and those who serve are no
-    /// majority, nobody serves in this incarnation any more.
+    /// As `Leave`, for a planned stop. With the voters that run outside the view. If so many others have stopped like this
+    /// that no majority is left, nobody serves in this incarnation any more.
     #[n(5)]
     Stop(#[n(0)] Session, #[n(1)] BTreeSet<MemberId>),
     /// That incarnation's end has been committed. A `Stop` alone does not show it: a later era may commit one that its own

@@ -157,14 +157,35 @@ fn a_planned_stop_ends_no_incarnation_while_a_majority_runs_outside_the_view() {
     with_group(3, 10, |world| async move {
         let (before, stopping) = (view(&world, 0), other_than(&world, world.leader().unwrap()));
         let (leader, process) = (world.leader().unwrap(), world.node(world.leader().unwrap()).unwrap().process.clone());
-        let copying = world.node(3 - leader - stopping).unwrap().process.clone();
+        let third = 3 - leader - stopping;
+        world.stop(third).await;
+        world.start(third);
+        while world.node(third).is_none() {
+            pause(1..=1).await;
+        }
+        let copying = world.node(third).unwrap().process.clone();
         copying.damage.lock().is_being_replaced = true;
-        copying.outbox.give_up("the test says so");
-        world.until("it is out of the view", 5, || process.applied().sessions().count() == 2).await;
+        pause(2000..=2000).await;
+        assert_eq!(process.applied().sessions().count(), 2);
         world.stop(stopping).await;
         copying.damage.lock().is_being_replaced = false;
         world.until("two serve", 5, || process.applied().sessions().count() == 2).await;
         assert_eq!(view(&world, leader).incarnation, before.incarnation);
+    });
+}
+
+#[test]
+fn two_go_on_without_one_that_stopped_while_the_other_was_cut_off() {
+    with_group(3, 10, |world| async move {
+        let leader = world.leader().unwrap();
+        let (process, cut_off) = (world.node(leader).unwrap().process.clone(), other_than(&world, leader));
+        let serving = || process.applied().sessions().count();
+        world.net.cuts.send_modify(|cuts| cuts.paths.extend((0..3).flat_map(|it| [(it, cut_off), (cut_off, it)])));
+        world.until("it is out of the view", 5, || serving() == 2).await;
+        world.stop(3 - leader - cut_off).await;
+        world.net.cuts.send_modify(|cuts| cuts.paths.clear());
+        pause(15_000..=15_000).await;
+        assert_eq!(world.node(leader).unwrap().propose().await, Ok(()));
     });
 }
 

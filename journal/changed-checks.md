@@ -373,7 +373,7 @@ The same reader read each as it landed.
 | The simulator allows a mark after a sender's crash, if the recipient has ever had another store | **Wider than the fix**, which needs a store that the sender had not met. | The mail must have been accepted before the sender met the present store. |
 | `history.rs` compares a snapshot's tables, since a restore makes the indexes again | **Looser**: a restored history was no longer compared. | It is, but for the indexes. |
 | `late_clock_stops_mail` is deleted | Sound. It needs a lone member to accept mail offline, which is now refused. The same script with three members stays. | |
-| `month_turn_unheard` is replaced by two scenarios | As strict. It was marked "at times", so it could not fail. | |
+| `month_turn_unheard` is replaced by two scenarios | As strict. It was marked "at times", so its bug could not fail it. | |
 | `k3_old_founder_serves_offline` must pass, and exit once the relays are back | Stricter. | |
 | The group's simulator lets an era have several incarnations, and runs the scenario of an old disk on 10 seeds | Follows the fix. The scenario is stricter. | |
 | `recv` is given `--again` in `once.rs` and the outside check | As strict. `once.rs` first demands the refusal, and the outside check still allows a second copy only after a fault. | |

@@ -110,16 +110,16 @@ def most_queues(facts: Facts, sender: str, recipient: str) -> int:
     return len(queues) + (1 + 3 * carries_parcels) * (1 + len(facts.starts(sender, 0, inf)))
 
 
-def lacked_room(facts: Facts, sender: str, since: float) -> bool:
+def drops_spares(facts: Facts, sender: str, since: float) -> bool:
     """Its copies of delivered mail may then have given way."""
-    return any(facts.during(kind, sender, since, inf) for kind in ("drops_spares", "full"))
+    return bool(facts.during("drops_spares", sender, since, inf))
 
 
 def can_be_sent_again(facts: Facts, message: Message) -> bool:
-    """Its sender had room for it, never gave it up, and has not gone back to before it sent later mail."""
+    """Its sender keeps its spares, never gave it up, and has not gone back to before it sent later mail."""
     is_given_up = message.part.deadline_s is not None or message.cancels
     went_back = facts.forgot(message.sender, message.first_tried, inf)
-    return not (is_given_up or went_back or lacked_room(facts, message.sender, message.first_tried))
+    return not (is_given_up or went_back or drops_spares(facts, message.sender, message.first_tried))
 
 
 def nothing_lost(facts: Facts) -> Breaches:
@@ -503,7 +503,7 @@ def large_files(facts: Facts) -> Breaches:
     for file in sent.values():
         losses = (report for report in facts.history.files_lost if report.id == file.id)
         is_lost = any(facts.forgot(file.to, file.start, inf, report.end) for report in losses)
-        is_lost &= lacked_room(facts, file.office, file.start)
+        is_lost &= drops_spares(facts, file.office, file.start)
         if file.status or (file.name not in last_saved and not is_lost):
             yield f"{file.name} was sent to {file.to} with exit code {file.status}, or never saved"
 

@@ -498,6 +498,7 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("erased", both(seal_w, fault("rollback", "a", 0, 2.5)), X_HALF_CAME, ARRIVING),
     ("erased", both(X_HALF_CAME, seal_w), fault("rollback", "a", 0, 2.5), fault("rollback", "a", 0, 1.5)),
     ("nothing_lost", both(report_x_lost, B_WIPED), A_DROPS, fault("tight", "a", 0, 99)),
+    ("nothing_lost", both(report_x_lost, B_WIPED), A_DROPS, fault("full", "a", 0, 99)),
     ("nothing_lost", both(report_x_lost, B_WIPED), A_BACK, fault("rollback", "a", 0, 0.5)),
     ("nothing_lost", both(report_x_lost, A_DROPS), B_WIPED, fault("rollback", "b", 0, 0.5)),
     ("large_files", both(G_LOST, A_DROPS), B_WIPED, fault("rollback", "b", 0, 1)),

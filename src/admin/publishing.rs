@@ -7,6 +7,7 @@ use crate::status::has_tried_its_links;
 use anyhow::{Result, ensure};
 use splitmesh_node::api::Status;
 use splitmesh_protocol::OfficeStatus;
+use splitmesh_protocol::wire::Refusal;
 use splitmesh_roster::quorum::Quorum;
 use splitmesh_roster::{Roster, Signer, file};
 use std::io::Read;
@@ -17,6 +18,9 @@ use std::time::{Duration, Instant};
 const PUBLISHING: Duration = Duration::from_secs(60);
 /// The longest that it waits for an office that has just started to have its rules confirmed.
 const CONFIRMING: Duration = Duration::from_secs(10);
+
+pub const VOID_OFFICE: &str = "No relay listens to that office, since its key is void. Use another, or if none is left, \
+                               stop a relay, `roster update` its folder, and start it again";
 
 pub struct Publisher {
     pub client: Client,
@@ -80,6 +84,12 @@ impl Publisher {
              confirmed, or have the removed relays stopped and run `splitmesh roster update --removed-are-stopped`"
         );
         Ok(())
+    }
+
+    /// Its own roster may not say so, since relays close its links first.
+    pub fn is_void(&self) -> Result<bool> {
+        let Status { office, .. } = self.client.get("status", &[])?;
+        Ok(office.revoked || office.links_up == 0 && office.refused == Some(Refusal::Revoked))
     }
 
     fn status_once(&self, patience: Duration, is_final: impl Fn(&Status) -> bool) -> Result<OfficeStatus> {

@@ -1,8 +1,8 @@
 //! `splitmesh roster`: looking at a roster, and moving it about.
 
-use super::publishing::{Publisher, publication};
+use super::publishing::{Publisher, VOID_OFFICE, publication};
 use super::{Report, files};
-use crate::output::count;
+use crate::output::{count, some_of};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use splitmesh_node::folder::Folder;
@@ -80,10 +80,20 @@ pub fn update(folder: &Folder, offered: &Roster, removed_are_stopped: bool) -> R
         let _lock = lock.context("the folder is in use, and only an office takes updates while it runs")?;
         folder.roster_file()?.save(&roster)?;
     }
+    let in_force: Vec<_> = roster.voided_only_in(offered).map(|office| office.name.clone()).collect();
+    ensure!(
+        in_force.is_empty(),
+        "that roster voids the key of {}, and this one does NOT take that, as a retired key signed it. The rest was \
+         taken. If it is meant, revoke again with the delegate's present key",
+        some_of(&in_force)
+    );
     let (network, name, role) = (roster.network().to_string(), &roster.charter().name, role(&roster, key));
     let outcome = match (is_first, is_running) {
         (true, _) => format!("Joined network {name}, id {network}."),
         _ if is_old => "That roster is older than this folder's, which never goes backward: nothing changed.".into(),
+        (false, true) if !published && Publisher::open(folder.path())?.is_void()? => {
+            format!("Took {}. {VOID_OFFICE}.", count(new, "new update"))
+        }
         (false, true) => format!("The running office took {}. {}", count(new, "new update"), publication(published)),
         (false, false) => format!("Took {}.", count(new, "new update")),
     };

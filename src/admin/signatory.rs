@@ -1,6 +1,6 @@
 //! Where the delegate or an operator signs: a folder with its key and its copy of the roster.
 
-use super::publishing::{Publisher, publication};
+use super::publishing::{Publisher, VOID_OFFICE, publication};
 use super::{Report, files};
 use crate::output::{count, some_of};
 use anyhow::{Context, Result, bail, ensure};
@@ -44,6 +44,9 @@ pub struct EarlierList {
     /// An office or relay of that roster whose key or role was voided since, by the thief. Give it once for each
     #[arg(long, value_name = "NAME", requires = "as_in")]
     bring_back: Vec<String>,
+    /// Where no office can be used: a node's folder or roster file, with the old key's latest changes
+    #[arg(long, value_name = "SOURCE", conflicts_with = "office")]
+    catch_up: Option<PathBuf>,
 }
 
 pub struct Signatory {
@@ -159,11 +162,16 @@ impl Signatory {
 
     pub fn reissue(mut self, earlier: &EarlierList) -> Result<Report> {
         let as_in = earlier.as_in.as_deref().map(files::read).transpose()?;
-        let (mut office, mut is_checked, mut before) = (None, false, self.roster.clone());
+        let mut office = earlier.catch_up.as_deref().map(files::read).transpose()?;
+        let (mut is_checked, mut before) = (false, office.clone().unwrap_or_else(|| self.roster.clone()));
         if let Some(dir) = &self.args.office {
             let publisher = Publisher::open(dir)?;
             // Once the relays have the charter, the old key's list can grow no more.
             is_checked = publisher.publish(&self.roster.charters_alone(), &[Signer::Root])?;
+            ensure!(
+                !publisher.is_void()?,
+                "nothing was signed. {VOID_OFFICE}. Without an office, reissue with `--catch-up` and that relay's folder"
+            );
             before = publisher.roster()?;
             office = Some(if is_checked { before.clone() } else { publisher.roster_with_late_updates()? });
         }

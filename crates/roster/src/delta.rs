@@ -1,5 +1,6 @@
 //! What a list holds, and the signed step that writes some of its places.
 
+use crate::entry::FORMER_KEYS_KEPT;
 use crate::error::require;
 use crate::identity::Statement;
 use crate::signed::Signed;
@@ -32,6 +33,11 @@ pub(crate) trait Item: Serialize + Clone + Eq {
 
     /// Whether it shows that the key which `other` has in force was voided.
     fn voids(&self, _other: &Self) -> bool {
+        false
+    }
+
+    /// Whether it has a key in force that `other` shows to be void, with no sign of having been brought back.
+    fn overlooks_a_voiding_in(&self, _other: &Self) -> bool {
         false
     }
 
@@ -85,6 +91,13 @@ impl Item for OfficeEntry {
 
     fn voids(&self, other: &Self) -> bool {
         !other.revoked && if self.key == other.key { self.revoked } else { self.former_keys.contains(&other.key) }
+    }
+
+    fn overlooks_a_voiding_in(&self, other: &Self) -> bool {
+        let voidings = |entry: &Self| {
+            entry.former_keys.iter().chain(entry.revoked.then_some(&entry.key)).filter(|key| **key == self.key).count()
+        };
+        !self.revoked && self.former_keys.len() < FORMER_KEYS_KEPT && voidings(self) < voidings(other)
     }
 
     fn is_stranger_to(&self, other: &Self) -> bool {

@@ -10,7 +10,7 @@ pub const MAX_OPERATORS: usize = 256;
 pub const MAX_OFFICES: u32 = 250_000;
 const MAX_NAME: usize = 100;
 const MAX_ADDRESS: usize = 255;
-const FORMER_KEYS_KEPT: usize = 8;
+pub(crate) const FORMER_KEYS_KEPT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Member {
@@ -145,14 +145,6 @@ impl OfficeEntry {
     /// Whether it has had a key other than its present one.
     pub fn is_successor(&self) -> bool {
         self.former_keys.iter().any(|former| *former != self.key)
-    }
-
-    /// Whether its key is in force only because it knows of fewer times that it was voided than `other` does.
-    pub(crate) fn overlooks_a_voiding_in(&self, other: &Self) -> bool {
-        let voidings = |entry: &Self| {
-            entry.former_keys.iter().chain(entry.revoked.then_some(&entry.key)).filter(|key| **key == self.key).count()
-        };
-        !self.revoked && self.former_keys.len() < FORMER_KEYS_KEPT && voidings(self) < voidings(other)
     }
 
     /// The same office under a new key.

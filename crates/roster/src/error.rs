@@ -49,7 +49,7 @@ pub enum Error {
     NeedsReissue(Signer),
     #[error(
         "the new key of {0} signed its list from an old roster, and would undo a later change such as a revocation: \
-         run its `reissue` again with `--office` added, or with `--as-in` and a roster that has that change"
+         run its `reissue` again with `--office` added, or with `--catch-up` and a roster that has that change"
     )]
     StaleReissue(Signer),
     #[error("this belongs to another network")]

@@ -213,12 +213,18 @@ impl<T: Item> List<T> {
             let unseen = self.writer(*place).filter(|held| delta.has_not_seen(held));
             unseen.and_then(|held| held.item(*place)).is_some_and(|held| item.grants_beyond(held))
         };
+        // It may rest on the list of a key before it, which this node has refused.
+        let inherits_stale_entry = |(place, item): &(u32, T)| {
+            let earlier = self.writer(*place).filter(|held| held.epoch < delta.epoch && delta.ending.seen().is_some());
+            earlier.and_then(|held| held.item(*place)).is_some_and(|held| item.overlooks_a_voiding_in(held))
+        };
         // Once whole, the new list would drop an entry that it does not know of, with its id, revocation or role.
         let drops_unseen_entry = delta.ending.seen().is_some()
             && self.iter().any(|(place, item)| {
                 !item.is_blank() && self.writer(place).is_some_and(|held| delta.has_not_seen(held))
             });
-        if drops_unseen_entry || delta.items.iter().any(undoes_unseen_change) {
+        if drops_unseen_entry || delta.items.iter().any(|item| undoes_unseen_change(item) || inherits_stale_entry(item))
+        {
             return Err(Error::StaleReissue(signer));
         }
         Ok(Applied::New)

@@ -1,7 +1,7 @@
 //! The roster, and the questions that it answers.
 
 use crate::claims::Claims;
-use crate::delta::Mark;
+use crate::delta::{Item, Mark};
 use crate::index;
 use crate::list::List;
 use crate::names::{self, NameError, Twins};
@@ -170,6 +170,13 @@ impl Roster {
     pub fn office_ever_with(&self, key: PublicKey) -> Option<(OfficeId, &OfficeEntry)> {
         let former = || self.offices().find(|(_, office)| office.former_keys.contains(&key));
         self.offices().find(|(_, office)| office.key == key).or_else(former)
+    }
+
+    /// The offices whose keys are in force here, though `other` knows that they were voided.
+    pub fn voided_only_in<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a OfficeEntry> {
+        let is_voided =
+            |(id, own): &(u32, &OfficeEntry)| other.offices.get(*id).is_some_and(|it| own.overlooks_a_voiding_in(it));
+        self.offices.iter().filter(is_voided).map(|(_, office)| office)
     }
 
     /// Whether the key was an office's, and no longer is.

@@ -1,5 +1,5 @@
-"""HQ's side of a cut has two operators of five, so its mail waits. The root removes the three that it cannot reach.
-HQ must refuse that, or both sides would have a quorum. Once those relays are stopped, the flag lets its mail move again.
+"""HQ's side of a cut has two operators of five, so its mail waits. The root removes the three that it cannot reach. HQ
+must refuse that, or both sides would have a quorum. Once those relays are stopped, the flag lets its mail move again.
 Control: nothing is cut off, so HQ takes the removal at once.
 """
 

@@ -6,10 +6,10 @@ import os
 import time
 
 from rig.clocks import faketime
-from rig.disks import flip, written_by
+from rig.disks import flip
 from rig.mail import draft, items, send_draft
 from rig.network import Network
-from rig.verdict import CONTROL, need, run, say, until
+from rig.verdict import CONTROL, need, run, say
 
 
 def test():

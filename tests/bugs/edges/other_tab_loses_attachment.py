@@ -24,7 +24,11 @@ def test():
     until(lambda: a.get(f"/v1/mail/{id}")["version"]["editor"] != "e", 10, "tab 1 did not save")
     tabs[1]("page.fill('#text', 'See the survey, please.')")
     until(lambda: len(items(a, "drafts")) == 2, 10, "no second version")
-    say("tab 2 shows:", tabs[1]("page.locator('#attached').innerText()"), tabs[1]("page.locator('#draft-state').innerText()"))
+    say(
+        "tab 2 shows:",
+        tabs[1]("page.locator('#attached').innerText()"),
+        tabs[1]("page.locator('#draft-state').innerText()"),
+    )
     tabs[1]("page.click('#send')")
     if not within(lambda: len(b.inbox()) == 2, 10):
         say(tabs[1]("page.locator('body').innerText()"))

@@ -28,7 +28,9 @@ def test():
 
     def passes(day):
         period = "--from", day, "--until", day
-        return not net.cli("audit", "check", day, "--roster", "agency.roster", *period, must=False, show=True).returncode
+        return not net.cli(
+            "audit", "check", day, "--roster", "agency.roster", *period, must=False, show=True
+        ).returncode
 
     if not CONTROL:
         export(first)

@@ -1,5 +1,6 @@
-"""An office whose clock is ahead accepts mail before it reaches a relay. It is delivered, and not collected, as on the staff
-page. Each day's export is made after that day has ended. None has the ledger, and all pass. Control: the clock is right.
+"""An office whose clock is ahead accepts mail before it reaches a relay. It is delivered, and not collected, as on the
+staff page. Each day's export is made after that day has ended. None has the ledger, and all pass. Control: the clock is
+right.
 """
 
 import os
@@ -33,7 +34,12 @@ def test():
     period = "--from", day, "--until", day
     net.cli("audit", "export", "--dir", "Goma", *period, "--out", "export", show=True)
     done = net.cli("audit", "check", "export", "--roster", "agency.roster", *period, must=False, show=True)
-    print([(it["accepted_at"] - midnight, it["keyed_by"] - midnight) for it in api("Goma", "GET", "/v1/audit")[1]["ledgers"]])
+    print(
+        [
+            (it["accepted_at"] - midnight, it["keyed_by"] - midnight)
+            for it in api("Goma", "GET", "/v1/audit")[1]["ledgers"]
+        ]
+    )
     if done.returncode == 0 and id not in Path("export").read_text():
         return "the export of the day on which mail was accepted, keyed and delivered lacks it, and passes"
 

@@ -1,6 +1,6 @@
-"""After a theft, the new delegate key reissues with --as-in, and goes on with its work: it enrols Juba, and gives Bunia its
-real successor. Then it follows the first command's advice, to run it again with `--bring-back Goma`. That voids what the
-new key, which nobody stole, has signed. Control: --bring-back is given the first time.
+"""After a theft, the new delegate key reissues with --as-in, and goes on with its work: it enrols Juba, and gives Bunia
+its real successor. Then it follows the first command's advice, to run it again with `--bring-back Goma`. That voids
+what the new key, which nobody stole, has signed. Control: --bring-back is given the first time.
 """
 
 from rig.deployment import Deployment

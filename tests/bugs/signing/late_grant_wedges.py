@@ -1,5 +1,5 @@
-"""During a split, the old delegate key enrols an office on one side, and the rotation is handed in on the other. The split
-heals. Control: the old key signs nothing. With --full: 12 operators, 5 of them cut off, and the default policy.
+"""During a split, the old delegate key enrols an office on one side, and the rotation is handed in on the other. The
+split heals. Control: the old key signs nothing. With --full: 12 operators, 5 of them cut off, and the default policy.
 """
 
 import sys
@@ -33,7 +33,11 @@ def test():
         id = net.send("HQ", "Bunia", b"x")
         is_delivered = within(lambda: net.message("HQ", id)["state"] == "delivered", seconds, 1)
         it = net.message("HQ", id)
-        say(it["state"], it["reason"], {o: [net.status(o)[k] for k in ("rules_confirmed", "links_up")] for o in ("HQ", "Bunia", "Goma")})
+        say(
+            it["state"],
+            it["reason"],
+            {o: [net.status(o)[k] for k in ("rules_confirmed", "links_up")] for o in ("HQ", "Bunia", "Goma")},
+        )
         return is_delivered
 
     def reissue(office):

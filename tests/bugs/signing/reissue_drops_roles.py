@@ -1,6 +1,6 @@
-"""The old delegate key allows a mailbox and names an observer after the rotation was drafted. The new key reissues without
---office. Nodes should refuse that, and instead drop both. A second reissue with --office does not bring
-them back. Control: the first reissue has --office.
+"""The old delegate key allows a mailbox and names an observer after the rotation was drafted. The new key reissues
+without --office. Nodes should refuse that, and instead drop both. A second reissue with --office does not bring them
+back. Control: the first reissue has --office.
 """
 
 from rig.deployment import Deployment
@@ -34,7 +34,7 @@ def test():
     say([(it["state"], it["reason"]) for it in (net.message("Bunia", id) for id in (first, second))])
     fleet = net.cli("fleet", "--dir", "HQ", must=False, show=True)
     if not is_held or fleet.returncode:
-        return f"the reissue dropped what it had not seen: mailbox works: {bool(is_held)}, observer: {not fleet.returncode}"
+        return f"it dropped what it had not seen: mailbox works: {bool(is_held)}, observer: {not fleet.returncode}"
 
 
 run(test)

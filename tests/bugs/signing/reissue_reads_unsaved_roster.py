@@ -1,7 +1,7 @@
 """HQ's link drops for three seconds, and each of its syncs takes 200 ms. Meanwhile a revocation is published through
-Juba, and `reissue --office HQ` begins. HQ hears of the revocation, and says that a quorum shows its lists before its file
-has it. The command signs that file as checked. Control: the link is back before the reissue.
-With --fast-disk: the syncs are not delayed.
+Juba, and `reissue --office HQ` begins. HQ hears of the revocation, and says that a quorum shows its lists before its
+file has it. The command signs that file as checked. Control: the link is back before the reissue. With --fast-disk: the
+syncs are not delayed.
 """
 
 import subprocess
@@ -11,7 +11,7 @@ import time
 
 from rig.deployment import Deployment
 from rig.island import island, sh
-from rig.verdict import CONTROL, need, run, say, within
+from rig.verdict import CONTROL, need, run, within
 
 
 def test():
@@ -42,7 +42,9 @@ def test():
         time.sleep(15)
     net.cli("delegate", "reissue", "--dir", "new-delegate", "--office", "HQ", show=True, timeout=200)
     if within(lambda: not net.office_in("Juba", "Goma")["revoked"], 10, 0.5):
-        return f"a published revocation was undone, and the seized office read {within(lambda: net.recv('Goma'), 90, 1)!r}"
+        return (
+            f"a published revocation was undone, and the seized office read {within(lambda: net.recv('Goma'), 90, 1)!r}"
+        )
 
 
 run(test)

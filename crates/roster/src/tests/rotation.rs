@@ -223,3 +223,12 @@ fn an_earlier_roster_brings_a_role_back_only_by_name() {
         assert_eq!((net.roster.observers().count(), reissued.left_void.len()), (observers, 1 - observers));
     }
 }
+
+#[test]
+fn a_third_key_that_starts_from_a_refused_reissue_undoes_no_revocation() {
+    let (mut net, mut draft) = rotated(|net| _ = net.revoke(GOMA).unwrap());
+    sign_again(&mut draft, DELEGATE, Reissue::default());
+    draft.apply(&net.amend(|charter| charter.delegate = charter.appoint(identity(3).public())).unwrap()).unwrap();
+    let reissued = draft.reissue(&identity(3), Reissue::default()).unwrap();
+    assert!(matches!(refusal(&net.roster, reissued.updates.last().unwrap()), Error::StaleReissue(_)));
+}

@@ -12,7 +12,9 @@ fn rights_for(operation: &str) -> &'static [Right] {
         "sendBulletin" | "showBulletin" | "cancelBulletin" | "bundleFile" => &[Send],
         "listInbox" | "readMany" | "readNamed" | "claim" | "read" | "collect" | "collectMany" => &[Read],
         "release" | "listParts" | "readFile" | "takeTurn" | "confirmTurn" => &[Read],
-        "exportRoster" | "updateRoster" | "audit" | "auditCoverage" | "backup" | "foundGroup" => &[Admin],
+        "exportRoster" | "exportLateUpdates" | "updateRoster" | "audit" | "auditCoverage" | "backup" | "foundGroup" => {
+            &[Admin]
+        }
         "listOffices" => &[Send, Read, Admin],
         "metrics" => &[Metrics],
         "listTokens" | "createToken" | "revokeToken" => &[],

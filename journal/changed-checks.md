@@ -381,3 +381,15 @@ The same reader read each as it landed.
 | `a_machine_that_is_resumed_twice_uses_no_key_twice` uses the default | Sound. It also shows that it can see the fault with `key_ahead`. | |
 | The promises let mail fail whose recipient is silent 90 days after its deadline | Not weaker. It fails with `maybe_delivered`, where it had no end. | |
 | `restart_warns_of_flood` watches for 30 s | As strict: the warning now comes 10 s later. Its changer's own reading. | |
+| Three scenarios hide relays from the offices, where they killed half of all or more | Another workload, **since the product now waits** without a quorum. They still test narrow plans. The README's limits give that cost. | |
+| `regional_cut_has_two_quorums` cuts off a third, where it cut half | Sound. The old script was run on the fix, and neither side publishes. | |
+| `removal_makes_second_quorum` asks for the refusal | Sound, since `rebuilt_side_has_second_quorum` keeps the old demand, and is marked. | |
+| The planted breach of a merger is known by "whose cap is 32" | As strict. The count of shares depended on the plan. | |
+| Three tests of the roster: a fork by a card, a checked reissue, cuts anywhere | The first is as strict, and the others stricter. | |
+| A whole file that one tab leaves out stays for the other | The opposite of before, and that is the fix. A part of one must still go at once. | |
+| Four scripts of full senders have another program fill the disk, and `full_sender_wedges` sets `spares_give_way` | As strict. Each was run on the program from before its fix, and shows its bug: `direct_key_blocks_parcel` in 3 runs of 10. | |
+| The outside check excused lost mail after a sender's disk was full | Needless since that fix. | Gone. |
+| `bad_sector.c` also fails reads of `commits` when the whole disk is away | Sound. A disk that is away fails every file. | |
+| `audit_of_all_dates_passes` accepts exit 0 with "INCOMPLETE" | **Weaker than its tester's**, though that one proposed a change of words too. A program that reads only the exit code is not told. | |
+| `thief_revokes_every_office` follows the new steps | Stricter: mail must move at the end. | |
+| `replay_takes_a_refused_send` has no `--three` | As strict for what CI ran. Three members no longer give a read up. | |

@@ -14,3 +14,5 @@ before is released only with the count that its claim gave.
 
 **Cost.** A worker that gives no `attempts` cannot release a message whose lease has lapsed before. That message waits for the end of its
 lease.
+
+**Since then.** The count was a poor name for a claim, and [an id](edges-2-late-release-after-a-restart.md) has taken its place.

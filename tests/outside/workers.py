@@ -43,8 +43,8 @@ class Worker:
                 self.history.out_of_scope.append(Call(*outcome))
 
     def release(self, rows: list[dict[str, Any]]) -> None:
-        ids, attempts = [row["id"] for row in rows], rows[0]["attempts"]
-        outcome, _ = self.call("POST", f"/v1/inbox/release?attempts={attempts}", json.dumps({"ids": ids}).encode())
+        ids, attempts, claim = [row["id"] for row in rows], rows[0]["attempts"], rows[0]["claim"]
+        outcome, _ = self.call("POST", f"/v1/inbox/release?claim={claim}", json.dumps({"ids": ids}).encode())
         self.history.releases.append(Release(*outcome, ids, attempts))
 
     def handle(self, message: str, stop: Event) -> bool:

@@ -108,9 +108,10 @@ async fn accept(
     body: Vec<u8>,
     memory: OwnedSemaphorePermit,
 ) -> Result<BulletinReceipt> {
-    if let Some(earlier) = key.map(|key| Bundle::load(api, &key_record(key))).transpose()?.flatten() {
-        narrow_repeat(api, &mut blanks, key.unwrap_or_default(), &earlier)?;
-    }
+    let is_repeat = match key.map(|key| Bundle::load(api, &key_record(key))).transpose()?.flatten() {
+        Some(earlier) => narrow_repeat(api, &mut blanks, key.unwrap_or_default(), &earlier)?,
+        None => false,
+    };
     let (digest, body) = (blake3::hash(&body), Bytes::from(body));
     let fill = |blank: Draft| {
         let key = key.map(|key| key_for(key, blank.to));
@@ -118,7 +119,15 @@ async fn accept(
         let draft = send::fill(blank, key.as_deref(), digest.as_bytes().to_vec());
         Draft { content: Content { body: body.clone(), ..draft.content }, ..draft }
     };
-    let (admissions, left_out) = accept_where_room(api, blanks.into_iter().map(fill).collect(), memory).await?;
+    let (mut drafts, memory) = (Vec::from_iter(blanks.into_iter().map(fill)), Arc::new(memory));
+    let (admissions, left_out) = match accept_where_room(api, drafts.clone(), memory.clone()).await {
+        // That error would say that nothing has been accepted.
+        Err(error) if is_repeat && matches!(error.error, Code::OutboxFull | Code::DiskFull) => {
+            let repeat = drafts.split_off(drafts.len() - 1);
+            (accept_where_room(api, repeat, memory).await?.0, drafts.iter().map(|draft| draft.to).collect())
+        }
+        outcome => outcome?,
+    };
     let (id, recipients) = match key {
         None => (id_of(api, &admissions)?, admissions.len()),
         Some(key) => record(api, key, &admissions).await.map(|it| (it.id, it.messages.len())).map_err(|error| {
@@ -174,8 +183,8 @@ fn is_cancelled(api: &Api, id: &str) -> Result<bool> {
 }
 
 /// While any of a bulletin's keys is in force, a repeat passes over all who were sent it, whose own keys may have
-/// expired. One that has been cancelled reaches nobody new.
-fn narrow_repeat(api: &Api, blanks: &mut Vec<Draft>, key: &[u8], earlier: &Bundle) -> Result<()> {
+/// expired. One that has been cancelled reaches nobody new. Returns whether the last of `blanks` is then a repeat.
+fn narrow_repeat(api: &Api, blanks: &mut Vec<Draft>, key: &[u8], earlier: &Bundle) -> Result<bool> {
     let had_it: BTreeSet<_> = earlier.messages.iter().map(|id| id.to).collect();
     let mut rows = earlier.rows(api)?;
     // Version 0.4 recorded a cancel only in the messages that it stopped.
@@ -187,7 +196,7 @@ fn narrow_repeat(api: &Api, blanks: &mut Vec<Draft>, key: &[u8], earlier: &Bundl
     };
     let is_closed = is_cancelled(api, &earlier.id)? || rows.iter().any(was_stopped);
     rows.sort_by_key(|row| row.progress.is_settled());
-    let Some(id) = first_in_force(api, key, rows.iter().map(|row| row.id))? else { return Ok(()) };
+    let Some(id) = first_in_force(api, key, rows.iter().map(|row| row.id))? else { return Ok(false) };
     let Some(blank) = blanks.iter().find(|blank| had_it.contains(&blank.to)).cloned() else {
         let words = format!("the idempotency key has sent the bulletin {} to other offices", earlier.id);
         return Err(Error::new(Code::IdempotencyConflict, words));
@@ -195,7 +204,7 @@ fn narrow_repeat(api: &Api, blanks: &mut Vec<Draft>, key: &[u8], earlier: &Bundl
     blanks.retain(|blank| !is_closed && !had_it.contains(&blank.to));
     // One true repeat shows that the bytes are the same, and ties the new messages to this bulletin.
     blanks.push(Draft { to: id.to, ..blank });
-    Ok(())
+    Ok(true)
 }
 
 /// The first of a bulletin's messages whose key has not expired.
@@ -212,10 +221,10 @@ fn first_in_force(api: &Api, key: &[u8], messages: impl Iterator<Item = MessageI
 pub async fn accept_where_room(
     api: &Api,
     mut drafts: Vec<Draft>,
-    memory: OwnedSemaphorePermit,
+    memory: impl Into<Arc<OwnedSemaphorePermit>>,
 ) -> Result<(Vec<Admission>, Vec<OfficeId>)> {
     send::check_can_send(api)?;
-    let (memory, mut left_out) = (Arc::new(memory), Vec::new());
+    let (memory, mut left_out) = (memory.into(), Vec::new());
     let admissions = loop {
         match api.office.accept(drafts.clone(), memory.clone()).await? {
             Err(Failure::Refused(Refusal::RecipientFull(to) | Refusal::TooManyChannels(to)))

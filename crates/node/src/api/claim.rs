@@ -194,11 +194,11 @@ async fn hand_out(api: &Arc<Api>, takes: Vec<Take>, lease: Duration) -> Result<V
             let attempt = queues::attempts_of(&take.change.after.attempts, order);
             let from = || OfficeName::of(&api.office.roster(), id.from);
             warning = warning.or(take.has_lapsed.then(|| Warning::LeaseLapsed { id, from: from(), attempt }));
-            attempts.insert(id.to_string(), attempt);
+            attempts.insert(id.to_string(), (attempt, claim_id(&take.change.after)));
         }
     }
     entries.retain_mut(|entry| {
-        entry.attempts = attempts.get(&entry.id).copied();
+        (entry.attempts, entry.claim) = attempts.remove(&entry.id).unzip();
         entry.redelivered |= entry.attempts > Some(1);
         entry.attempts.is_some()
     });
@@ -209,19 +209,23 @@ async fn hand_out(api: &Arc<Api>, takes: Vec<Take>, lease: Duration) -> Result<V
     Ok(entries)
 }
 
+/// All the leases of one claim have one version.
+fn claim_id(lease: &Lease) -> String {
+    format!("{:016x}", lease.version)
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReleaseQuery {
-    /// As the claim gave it for the first message. It tells that claim from a later one.
-    attempts: Option<u32>,
+    claim: Option<String>,
 }
 
 impl ReleaseQuery {
-    /// A worker whose lease has lapsed must not end the next worker's.
-    fn is_from_holder(&self, access: &Access, lease: &Lease, first: u64) -> bool {
-        let is_same_claim = |attempts| attempts == queues::attempts_of(&lease.attempts, first);
+    /// A worker whose lease has lapsed, or ended with a restart, must not end the next worker's.
+    fn is_from_holder(&self, api: &Api, access: &Access, lease: &Lease, first: &Incoming) -> bool {
+        let had_no_late_worker = first.order > lease.lapsed_through && first.stored_by == api.office.incarnation;
         access.owner().is_none_or(|owner| lease.holder.as_deref() == Some(owner))
-            && self.attempts.map_or(first > lease.lapsed_through, is_same_claim)
+            && self.claim.as_ref().map_or(had_no_late_worker, |id| *id == claim_id(lease))
     }
 }
 
@@ -231,17 +235,17 @@ pub async fn release(api: App, access: Access, Query(query): Query<ReleaseQuery>
     for id in params::ids(&api, body).await? {
         inbox::check_addressed_here(&api, id)?;
         if let Some(InboxRow { message, channel, .. }) = inbox::opened(&api, &access, id)? {
-            let first = first_named.entry(InboxQueue { from: id.from, channel }).or_insert(u64::MAX);
-            *first = message.order.min(*first);
+            let first = first_named.entry(InboxQueue { from: id.from, channel }).or_insert(message);
+            *first = std::cmp::min_by_key(message, *first, |message| message.order);
         }
     }
     let changes = {
         let (mut index, now, version) = (api.claims.lock(), leases::now(&api), leases::random()?);
         index.refresh(&api)?;
-        let end = |(queue, first): (&InboxQueue, &u64)| {
+        let end = |(queue, first): (&InboxQueue, &Incoming)| {
             let lease =
-                index.queues.lease(queue).filter(|it| *first <= it.last && leases::is_running(&api, it, now))?;
-            query.is_from_holder(&access, lease, *first).then_some(())?;
+                index.queues.lease(queue).filter(|it| first.order <= it.last && leases::is_running(&api, it, now))?;
+            query.is_from_holder(&api, &access, lease, first).then_some(())?;
             Some(Change::new(queue, Some(lease), Lease { version, until: None, holder: None, ..lease.clone() }))
         };
         first_named.iter().filter_map(end).collect()

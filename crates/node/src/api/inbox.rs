@@ -112,6 +112,7 @@ pub fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subje
         cursor: format!("{:016x}-{}", office.incarnation.0, message.order),
         redelivered: message.is_redelivered(office.incarnation),
         attempts: None,
+        claim: None,
     }
 }
 

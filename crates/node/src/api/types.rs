@@ -155,6 +155,9 @@ pub struct InboxEntry {
     /// Only in the answer to a claim: how often it has been claimed, this time included.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attempts: Option<u32>,
+    /// Only there too: the claim's id, for its release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claim: Option<String>,
 }
 
 /// The answer to `GET /v1/parts`.

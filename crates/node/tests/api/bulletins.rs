@@ -132,3 +132,14 @@ fn one_key_makes_no_second_bulletin_for_another_site() {
     assert_eq!(report(&office, &first)["counts"], json!({"waiting": 2}));
     assert_eq!(office.list("/v1/messages").len(), 2);
 }
+
+#[test]
+fn a_repeat_that_finds_the_outbox_full_gets_its_first_answer() {
+    let settings = OfficeSettings { outbox_messages: 3, outbox_messages_per_recipient: Some(1), ..Default::default() };
+    let office = Network::start(0).office_with(0, settings);
+    office.send("office-1", b"");
+    let send = || office.post("/v1/bulletins", &[("Idempotency-Key", "k")], b"a").json(202);
+    let first = send();
+    office.send("office-0", b"the last that fits");
+    assert_eq!((&first["left_out"], &first), (&json!(["office-1"]), &send()));
+}

@@ -190,13 +190,50 @@ fn a_worker_whose_lease_has_lapsed_does_not_release_the_next_workers() {
     let (sender, recipient) = (network.office(0), network.office(1));
     let named = json!({ "ids": send_all(&sender, vec![vec![]]) }).to_string();
     recipient.await_inbox(1);
-    assert_eq!(claim(&recipient, "lease_s=0.1")[0]["attempts"], 1);
-    assert_eq!(claim(&recipient, "lease_s=600&wait_s=60")[0]["attempts"], 2);
+    let claims = ["lease_s=0.1", "lease_s=600&wait_s=60"].map(|query| claim(&recipient, query).remove(0));
+    assert_eq!(claims.each_ref().map(|entry| &entry["attempts"]), [1, 2]);
+    let [late, next] = claims.map(|entry| format!("?claim={}", text(&entry["claim"])));
     let stranger = recipient.scoped("stranger", &[Right::Read], &[]);
-    for (client, query) in [(&*recipient, ""), (&*recipient, "?attempts=1"), (&stranger, "?attempts=2")] {
+    for (client, query) in [(&*recipient, ""), (&*recipient, &late), (&stranger, &next)] {
         client.post(&format!("/v1/inbox/release{query}"), &[], named.as_bytes()).bytes(204);
         assert!(claim(&recipient, "").is_empty(), "{query}");
     }
-    recipient.post("/v1/inbox/release?attempts=2", &[], named.as_bytes()).bytes(204);
+    recipient.post(&format!("/v1/inbox/release{next}"), &[], named.as_bytes()).bytes(204);
     assert_eq!(claim(&recipient, "")[0]["attempts"], 3);
+}
+
+fn release(office: &Office, entries: &[Value], with_id: bool) {
+    let query = if with_id { format!("?claim={}", text(&entries[0]["claim"])) } else { String::new() };
+    office
+        .post(&format!("/v1/inbox/release{query}"), &[], json!({"ids": ids(entries)}).to_string().as_bytes())
+        .bytes(204);
+}
+
+#[test]
+fn a_worker_from_before_a_restart_does_not_release_the_next_workers() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, mut recipient) = (network.office(0), network.office(1));
+    sender.send("office-1", b"");
+    recipient.await_inbox(1);
+    let before = claim(&recipient, "lease_s=600");
+    recipient.restart();
+    let after = claim(&recipient, "lease_s=600");
+    for with_id in [true, false] {
+        release(&recipient, &before, with_id);
+        assert!(claim(&recipient, "").is_empty());
+    }
+    release(&recipient, &after, true);
+    assert_eq!(claim(&recipient, "").len(), 1);
+}
+
+#[test]
+fn one_release_frees_queues_that_have_been_claimed_unequally_often() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, recipient) = (network.office(0), network.office(1));
+    for (count, channel) in [(1, "pay"), (2, "stock")] {
+        sender.post(&format!("/v1/messages?to=office-1&channel={channel}"), &[], b"").json(202);
+        recipient.await_inbox(count);
+        release(&recipient, &claim(&recipient, "lease_s=600"), true);
+    }
+    assert_eq!(claim(&recipient, "").len(), 2);
 }

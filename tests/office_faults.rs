@@ -75,7 +75,7 @@ fn mail_from_a_replaced_disk_arrives_though_its_sender_restarts_first_and_both_o
 }
 
 #[test]
-fn a_replaced_disk_accepts_mail_once_the_relays_know_of_it_or_prove_to_be_out_of_reach() {
+fn a_replaced_disk_accepts_mail_only_once_the_relays_know_of_it() {
     let network = Network::small();
     let (sender, recipient) = network.pair();
     sender.send(recipient, b"from the old disk", &["--wait"]);
@@ -88,7 +88,7 @@ fn a_replaced_disk_accepts_mail_once_the_relays_know_of_it_or_prove_to_be_out_of
     };
     let resume_relays = || network.relays.iter().for_each(|relay| signal(relay.pid, Signal::CONT));
     let mut offline = start_with_relays_paused();
-    sender.send(recipient, b"accepted with no relay", &[]);
+    assert!(sender.run(&["send", "--to", &recipient.name]).code(3).stderr().contains("new or restored"));
     offline.stop(Signal::KILL);
 
     let mut running = start_with_relays_paused();

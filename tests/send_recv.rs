@@ -109,7 +109,8 @@ fn followers_take_each_message_once_and_outlast_a_restart() {
 
 #[test]
 fn a_message_that_cannot_go_is_cancelled_times_out_or_fails_by_its_deadline() {
-    let network = Network::up(2, 0);
+    // Enough relays to tell the time, and too few for a plan.
+    let network = Network::up(2, 16);
     let (sender, recipient) = network.pair();
     let send = |options: &[&str]| sender.run(&[&["send", "--to", &recipient.name, "--wait"], options].concat());
 

@@ -14,10 +14,12 @@ mail if the recipient's store is not the one that it remembers.
 **Cost.** Such mail is marked even if it had never left, and so is what a new store accepted before its epoch and a restart.
  The simulator's checker allows that mark.
 
-**What is left, and why it has no fix.** The message is still shown again, and perhaps after later mail. Compare two histories: in one it was
-delivered and both disks then went back, and in the other both offices were simply off. Every disk, and all that relays hold of the message, is the
-same in both. An office that holds the message back in the first loses it in the second. And if both snapshots were taken during the very runs that
-they undo, the first history is the same as two crashes, so nothing can mark it either.
+**Snapshots of running offices.** Those looked like two crashes. The recipient now [hears of it from its relays](known-14-mailbox-replays-after-rollback.md#a-snapshot-of-the-very-last-run), and names a new store.
+The sender need not hear: it takes any crash of its own since it accepted a message for a possible rollback. `tests/bugs/known/live_snapshots_go_unnoticed.py` shows it.
+That also marks queued mail when its sender has only crashed, and its recipient has had another store since they last met. Marking after any two crashes, as an independent reader (a model) proposed,
+would have marked most mail of offices whose shifts end in power cuts.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Mark all older mail after an
-unclean start. To stop the repeat too, keep a count of deliveries at a quorum of relays.
+**What is left.** The message is still shown again, marked, and perhaps after later mail. Compare two histories: in one it was
+delivered and both disks then went back, and in the other both offices were simply off. Every disk, and all that relays hold of the message, is the
+same in both. An office that holds the message back in the first loses it in the second. The relays' count says that some delivery was undone, and not which, nor whether it had been collected.
+Holding back uncollected mail would lose it. The mark is missing only if the recipient's rollback goes unnoticed.

@@ -15,16 +15,28 @@ say that another start was no earlier, the store claims a new epoch. Their answe
 **Cost.** A few bytes in `Hello`, and about 70 for each office at each relay. Relays of 0.4 remember nothing. After a rollback, held mail waits for
 its sender's next shift.
 
-**What is left.** A snapshot that was taken during the very run that it undoes looks like a crash, to the relays too. And relays forget when they
-restart. Both cases also need a mailbox that went back or lies.
-
-`tests/bugs/known/mailbox_replays_after_live_snapshot.py` and `live_snapshots_go_unnoticed.py` show the first, and are expected to fail.
-
 **A wrong guess.** That a start is always on disk before it serves. Explorer seed 2037 had one whose disk was stalled, so the next had the same number, and
 took itself for rolled back. A serving `Hello` now names its start only once that is stored.
 
 **Tried on paper.** A count of starts in the roster would be durable, but each office's start would then cost every node an update, every morning.
 Claiming an epoch at each start would also have voided tombstones.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. After an unclean start, mark
-every parcel that was sealed before it, and have relays keep starts on disk.
+## A snapshot of the very last run
+
+**How it showed.** Such a snapshot has the number of the run that it undoes, so it looked like a crash, to the relays too.
+
+**Fix.** `Hello` also says how many messages the store has been delivered. After a delivery the office tells the 25 relays that linked first, at most every 30 s, and again as it stops.
+A start that has fewer has gone back. The count comes from the store, once it is durable, so no crash and no stolen peer can make a sound store seem behind.
+
+**Test.** `tests/bugs/known/mailbox_replays_after_live_snapshot.py`, and the simulator's `held_mail::relays_tell_a_recipient_of_a_rollback_within_its_last_run`.
+
+**Cost.** About 3 KB on the uplink for each 30 s in which mail arrives.
+
+**Tried.** The 25 frames first left in one burst. Explorer seed 1748 then passed its bound on a wait: a link of 400 kbit/s was measured at 94 for 16 s. That seed has the same misreading without them,
+at a kinder moment, so the burst may only have moved it. They now take a sixteenth of the uplink.
+
+**Rejected.** An independent reader (a model) proposed to mark every parcel that was sealed before an unclean start. An office whose shifts end in power cuts would then have all its mail marked, and
+failed mail would still be replayed.
+
+**What is left.** Relays forget when they restart. And the relays have not heard if every delivery that a snapshot undoes came in the last 30 s before a crash, just after another.
+Closing that would make each delivery wait for a quorum, and relays keep disks. Both cases also need a mailbox that went back or lies. `tests/bugs/known/relays_forget_a_rollback.py` is expected to fail.

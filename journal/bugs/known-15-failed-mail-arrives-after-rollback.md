@@ -14,5 +14,9 @@ left `overdue` for as long as that office is away.
 
 **What to do.** After a restore, cancel such mail again before the office has its link.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Let a cancel read `overdue`
-until the recipient or a quorum of relays holds it.
+**The fix that a reader saw, and why it is worse.** An independent reader (a model) would let a cancel read `overdue` until the recipient or a quorum of relays holds it.
+
+- Relays cannot hold it. A backup may be restored months later, and at 5% of relays leaving each hour hardly one of a quorum is left after three days. They keep no disks, and a cancel with no link reaches none.
+- Waiting for the recipient takes one line, since mail of an earlier start already does. But a deadline is undone by a rollback no less than a cancel, and an overdue message keeps its room in the outbox.
+  So mail for an office that is away could not be reported failed for 90 days, and a cancel could not free a full outbox or disk, which is the documented way out of 507.
+  That weakens "delivered or reported failed" for every office in plain use, to keep `failed` final for one whose disk has lost the record of it.

@@ -6,9 +6,11 @@
 
 **Test.** `tests/bugs/known/unseen_mail_marked_redelivered.py` is expected to fail.
 
-**Why it is open.** The mark says that a client may have had the message. After a lost disk, nothing can know. After a crash, no record can be exact:
-writing it and answering the client are two steps, and a crash can fall between them. A record that is written before each listing would narrow the
-doubt for mail that nobody asked for. But every first read would then wait for a sync, and an office with a full or failing disk could not show its
-mail, which is how it gets room. That was not tried.
+**Why it has no fix.** The mark says that a client may have had the message, which is true. The script's history is: deliver, kill, start. Compare: deliver, snapshot, list, roll back, start.
+The disk is bit for bit the same, whatever record a listing would write, since the snapshot lacks that record. The relays have heard the same too, unless a listing must first reach a quorum of them,
+and an office with no link must still show its mail. The second history needs the mark, or a message is acted on twice. So the first has it too.
+
+A record before each listing would therefore trade a needless mark for a missing one. It would also keep an office with a full or failing disk from showing its mail, which is how it gets room.
+After a lost disk there is no record at all.
 
 **What to do.** Compare the id with those that you have handled.

@@ -4,14 +4,19 @@
 
 **How it showed.** An office starts with no link, accepts mail, and is stopped until after the deadline. The mail then leaves.
 
-**Test.** `tests/bugs/mailboxes/deadline_ignores_time_off.py` is expected to fail.
-
-**Why it is open.** Only the machine's own clock saw that time pass. The tester's fix is to believe it if it proves right later. But a machine with no
+**Cause.** Only the machine's own clock saw that time pass. The tester's fix is to believe it if it proves right later. But a machine with no
 clock battery starts at the time of its last shutdown, and is set right once it has a link. After a week off, and a restart a minute after the send,
 it shows exactly what a right clock shows after a week's stop. Believing it would fail new mail at once, against the promise that a wrong clock
-expires nothing. So the deadline is late in this case, and never early.
+expires nothing.
 
-**What to do.** Cancel such mail before the office has its link.
+**Fix.** A send whose deadline is shorter than the default is refused, with 503 `busy`, until the office has heard the time in this start. An independent reader (a model) proposed it.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Refuse a send with a deadline
-until the network's time is known. Within one boot, the boot's id and clock give the true age.
+**Test.** `tests/bugs/mailboxes/deadline_ignores_time_off.py`.
+
+**Cost.** An office that has started with no link takes only mail with a deadline of 7 days or more. The refusal says so, and the client keeps its message.
+
+**Rejected.** The boot's id and clock give the true age within one boot. An office that is switched off has another boot, so that would pass the script and help nobody.
+
+**What is left.** A deadline of 7 days or more still leaves out time switched off, if the office had no link at any time in the start that accepted it. It is late, and never early.
+Every message has a deadline, so refusing those too would keep an office with no link from accepting any mail, which is what its outbox is for.
+`tests/bugs/known/long_deadline_ignores_time_off.py` is expected to fail. Cancel such mail before the office has its link.

@@ -11,5 +11,4 @@ allow for a sender that had just been resumed.
 
 **Test.** `tests/bugs/record2/late_parcel_outlives_deadline.py`.
 
-**Cost.** Mail that is sealed in the seconds after a suspend, before the office has heard the time, has its deadline shortened by that suspend if the
-suspend was the shorter of the two. It is then reported failed. A recipient cannot tell that from a wait for the mailbox, which is far commoner.
+**Cost.** It shortened the deadline of mail that was sealed just after a suspend, [until sealing waited for the time](record3-3-resumed-sender-expires-early.md).

@@ -69,6 +69,25 @@ impl Guards {
         self.twins.on_start_stored(now, links);
     }
 
+    pub fn on_received(&mut self, received: (u32, u64), gap: Time) {
+        self.twins.start.iter_mut().for_each(|start| start.received = received);
+        self.twins.news.on_delivery(gap);
+    }
+
+    /// No pause holds the last deliveries back any longer.
+    pub fn begin_stop(&mut self) {
+        self.twins.news.hurry();
+    }
+
+    pub fn has_untold_deliveries(&self) -> bool {
+        self.twins.news.is_untold()
+    }
+
+    /// When the last ping left whose pong agreed with network time.
+    pub fn time_checked_at(&self) -> Time {
+        self.clock.checked_at
+    }
+
     pub fn witnesses_of_missed_start(&self) -> usize {
         self.twins.saw_missed_start.len()
     }
@@ -123,6 +142,7 @@ impl Guards {
                 let (fresh_for, jammers) = (links.tuning().clock_life, links.jammers());
                 let is_prompt = pinged_at.is_some_and(|at| now < at + OfficeTuning::LONGEST_ROUND_TRIP);
                 clock_ms.iter().filter(|_| is_prompt).for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));
+                clock_ms.zip(pinged_at).into_iter().for_each(|(ms, pinged_at)| clock.check(now, pinged_at, ms));
                 twins.on_heard(now, links, || clock.read(now));
             }
             Frame::Deliver { body, .. } => floods.on_arrival(now, cost_on_link(body.len()) as u64),

@@ -1,4 +1,3 @@
-# Expected to fail: shown again with no `redelivered`
 """Snapshots are taken of a running sender and recipient. A message is then collected, and both go back.
 
 --control: only the recipient goes back.

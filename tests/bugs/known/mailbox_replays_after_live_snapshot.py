@@ -1,4 +1,3 @@
-# Expected to fail: shown again with no `redelivered`
 """A running recipient and its mailbox get snapshots. In that same run it collects held mail, and both then go back.
 
 --control: nothing goes back.

@@ -1,12 +1,12 @@
-# Expected to fail: first left its sender, and arrived
-"""Mail is accepted while the office's link is down, and the office is then switched off until long after "
-"the deadline."""
+"""An office whose link is down is given mail with a short deadline, and is switched off until long after that.
+It may refuse that mail, and must accept mail with the usual deadline. --control: it has its link.
+"""
 
 import signal
 import time
 
 from rig.network import Network
-from rig.verdict import CONTROL, run
+from rig.verdict import CONTROL, need, run
 
 
 def test():
@@ -15,28 +15,22 @@ def test():
     b.greet(a)
     a.stop()
     b.stop()
-    try:
-        if not CONTROL:
-            net.signal_relays(signal.SIGSTOP)  # No link when the office starts.
-        a.start()
-        if CONTROL:
-            a.ready()
-        time.sleep(1)
-        message, sent_at = a.send(b, b"only good for 15 s", "&deadline_s=15"), time.monotonic()
-        a.stop()
-    finally:
-        net.signal_relays(signal.SIGCONT)
-    b.start()
-    time.sleep(35)
+    if not CONTROL:
+        net.signal_relays(signal.SIGSTOP)
     a.start()
-    got = b.take(1, 15)
-    state = a.get(f"/v1/messages/{message}")
-    print(state.get("state"), state.get("reason"))
-    if got:
-        return (
-            f"mail with deadline_s=15 first left its sender, and arrived, {time.monotonic() - sent_at:.0f} s "
-            "after it was accepted"
-        )
+    if CONTROL:
+        a.ready()
+    id = a.try_send(b, b"only good for 15 s", "&deadline_s=15")
+    need(id or not CONTROL, "an office with its link refused a deadline")
+    a.send(b, b"no hurry")
+    a.stop()
+    net.signal_relays(signal.SIGCONT)
+    b.start()
+    time.sleep(35 if id else 0)
+    a.start()
+    got = [body for _, body in b.take(1, 60)]
+    if got != [b"no hurry"]:
+        return f"20 s past the deadline, the recipient got {got}"
 
 
 run(test)

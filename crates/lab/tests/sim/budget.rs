@@ -1,7 +1,7 @@
 //! An office whose budget of bytes for the month is spent.
 
 use crate::support::*;
-use splitmesh_lab::sim::{Mail, Sim, uniform_workload};
+use splitmesh_lab::sim::{Mail, Reader, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Jam, Node, Priority};
 use splitmesh_protocol::Activity;
 use splitmesh_protocol::store::{Progress, Reason};
@@ -155,4 +155,19 @@ fn mail_that_waits_for_a_budget_goes_to_the_mailbox_soon_after_its_recipient_lea
     assert_eq!(sim.activity(row), Some(Activity::Waiting(Reason::RecipientBudgetSpent)));
     act(&mut sim, [Action::Stop(office(RECIPIENT))]);
     assert!(sim.run_until(seconds(30), |sim| sim.is_held(row)));
+}
+
+#[test]
+fn a_damaged_message_is_sent_again_whatever_budget_is_spent() {
+    for (metered, _) in ENDS {
+        let mut sim = network(2);
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
+        let row = sim.send(SENDER, RECIPIENT, 4_000);
+        sim.run_for(seconds(10));
+        set_spent(&mut sim, metered, true);
+        sim.run_for(minutes(15));
+        sim.damage_in_inbox(sim.id(row).unwrap());
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
+        assert_all_delivered(&mut sim, seconds(30));
+    }
 }

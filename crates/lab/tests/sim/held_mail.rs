@@ -285,3 +285,36 @@ fn a_sender_that_leaves_just_before_its_held_mail_is_fetched_finds_a_receipt() {
     shift(&mut sim, SENDER, seconds(30));
     assert_eq!(sim.progress(row), Some(Progress::Collected));
 }
+
+#[test]
+fn mail_that_a_sender_takes_as_it_is_resumed_is_sealed_with_its_whole_deadline() {
+    let (mut sim, days) = (recipient_away(&workload()), |count: i64| count * 24 * 3_600_000);
+    let earlier = sim.send_within(SENDER, RECIPIENT, 100, minutes(30 * 24 * 60));
+    await_held(&mut sim, &[earlier]);
+    sim.run_for(minutes(3));
+    (0..72).for_each(|relay| sim.skew_clock(Node::Relay(relay), days(5)));
+    let row = sim.send_within(SENDER, RECIPIENT, 100, minutes(7 * 24 * 60));
+    await_held(&mut sim, &[row]);
+    act(&mut sim, [Action::Stop(office(SENDER))]);
+    (0..72).for_each(|relay| sim.skew_clock(Node::Relay(relay), days(8)));
+    shift(&mut sim, RECIPIENT, minutes(1));
+    assert_eq!(rows_read(&sim), [earlier, row]);
+}
+
+#[test]
+fn relays_tell_a_recipient_of_a_rollback_within_its_last_run() {
+    let mut sim = recipient_away(&workload());
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[row]);
+    sim.run_for(seconds(10));
+    act(&mut sim, [Action::Stop(office(MAILBOX))]);
+    shift(&mut sim, RECIPIENT, seconds(20));
+    let both = [MAILBOX, RECIPIENT];
+    act(&mut sim, both.map(|office| Action::Snapshot { office }));
+    act(&mut sim, [Action::Start(office(MAILBOX))]);
+    assert!(sim.run_until(minutes(1), |sim| sim.wait_of(row).is_some()));
+    sim.run_for(seconds(1));
+    act(&mut sim, both.map(|office| Action::Restore { office }));
+    sim.run_for(minutes(2));
+    assert_eq!(rows_read(&sim), [row]);
+}

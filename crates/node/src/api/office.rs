@@ -3,6 +3,7 @@
 use super::error::{Error, Result};
 use super::guard::{caller, permit};
 use super::outbox_room::OutboxRoom;
+use super::send::DEFAULT_DEADLINE;
 use super::tenure::Tenure;
 use super::types::Code;
 use crate::runtime::{Failure, Handle, Operation, Precondition};
@@ -12,6 +13,9 @@ use splitmesh_protocol::{MessageId, Warning};
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+
+/// A few round trips to the relays.
+const WAIT_FOR_STANDING: std::time::Duration = std::time::Duration::from_secs(3);
 
 type Answer<T> = Result<std::result::Result<T, Failure>>;
 
@@ -39,6 +43,7 @@ impl Office {
         self.wait_for_relays().await;
         self.check_serves()?;
         self.check_folder_is_current().await?;
+        self.check_standing(&drafts).await?;
         let (payer, memory) = (caller()?.map_or_else(Payer::default, |access| access.payer()), Arc::new(memory));
         let mut last_body = None;
         for draft in &mut drafts {
@@ -65,6 +70,24 @@ impl Office {
             return Err(Error::new(Code::StandingDown, "another copy of this office is running: stop one of the two"));
         }
         Ok(())
+    }
+
+    /// Refuses mail whose order or deadline could not be kept through a restart. An office with no link must accept
+    /// ordinary mail, so only a deadline that its sender has shortened needs the time.
+    async fn check_standing(&self, drafts: &[Draft]) -> Result<()> {
+        let needs_time = drafts.iter().any(|draft| draft.deadline < DEFAULT_DEADLINE);
+        let mut standing = self.signals.standing.subscribe();
+        let is_enough = standing.wait_for(|it| !(it.lacks_epoch || needs_time && it.lacks_time));
+        if tokio::time::timeout(WAIT_FOR_STANDING, is_enough).await.is_ok() {
+            return Ok(());
+        }
+        let why = if self.signals.standing.borrow().lacks_epoch {
+            "this office's store is new or restored, and accepts no mail until it has told its relays: try again once it has its link"
+        } else {
+            "this office has not heard the time from its relays since it started, so it could not keep a deadline under 7 days: \
+             leave the deadline out, or try again once it has its link"
+        };
+        Err(Error::new(Code::Busy, why))
     }
 
     /// An old folder of an office that has since gained members would accept mail that those never get.

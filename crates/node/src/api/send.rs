@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
 
-const DEFAULT_DEADLINE: Duration = Duration::from_secs(7 * 24 * 3600);
+pub const DEFAULT_DEADLINE: Duration = Duration::from_secs(7 * 24 * 3600);
 const LONGEST_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 const MAX_KEY_LEN: usize = 1024;
 const MAX_BATCH_BYTES: usize = 64 << 20;

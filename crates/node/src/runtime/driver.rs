@@ -4,7 +4,7 @@ use super::heap::Trimmer;
 use super::loader::Loader;
 use super::mailbox::Event;
 use super::request::Request;
-use super::signals::Signals;
+use super::signals::{Signals, Standing};
 use super::workers::Workers;
 use crate::net::{Carrier, Notices};
 use crate::traffic::Accountant;
@@ -18,6 +18,7 @@ use std::sync::{Arc, mpsc};
 const LOOK_AT_DISK_EVERY: Time = Time::from_millis(10);
 /// For receipts to reach their mailbox: a few round trips on a satellite link.
 const LONGEST_STOP: Time = Time::from_secs(3);
+const LOOK_IN_A_STOP_EVERY: Time = Time::from_millis(10);
 
 pub struct Driver {
     office: Office,
@@ -74,7 +75,8 @@ impl Driver {
             let has_news = self.hand_out_tasks(now);
             self.notices.drain(&mut self.office);
             self.publish();
-            links.exchange(&mut self.office, if has_news { now } else { due.min(stop_by.unwrap_or(Time::MAX)) })?;
+            let due = if stop_by.is_some() { due.min(now + LOOK_IN_A_STOP_EVERY) } else { due };
+            links.exchange(&mut self.office, if has_news { now } else { due })?;
         }
         self.hand_out_tasks(links.now());
         Ok(())
@@ -162,6 +164,8 @@ impl Driver {
         if self.office.is_outdated_lone_member() {
             self.signals.is_outdated_lone_member.send_replace(true);
         }
+        let standing = Standing { lacks_epoch: self.office.lacks_epoch(), lacks_time: !self.office.knows_time() };
+        self.signals.standing.send_if_modified(|was| std::mem::replace(was, standing) != standing);
         let awaits_epoch = self.office.awaits_epoch();
         self.signals.awaits_epoch.send_if_modified(|did| std::mem::replace(did, awaits_epoch) != awaits_epoch);
         let roster = self.office.roster();

@@ -39,6 +39,13 @@ impl From<Error> for Stall {
     }
 }
 
+/// What the office has yet to learn from its relays, and new mail may need.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Standing {
+    pub lacks_epoch: bool,
+    pub lacks_time: bool,
+}
+
 pub struct Signals {
     pub roster: watch::Sender<Roster>,
     /// While either holds, no mail is accepted.
@@ -46,6 +53,7 @@ pub struct Signals {
     pub is_standing_down: AtomicBool,
     /// While this holds, new mail waits.
     pub awaits_epoch: watch::Sender<bool>,
+    pub standing: watch::Sender<Standing>,
     pub is_outdated_lone_member: watch::Sender<bool>,
     /// Signalled by each commit that adds to the inbox.
     pub inbox: watch::Sender<()>,
@@ -70,6 +78,7 @@ impl Signals {
             is_revoked: AtomicBool::new(false),
             is_standing_down: AtomicBool::new(false),
             awaits_epoch: watch::Sender::new(false),
+            standing: watch::Sender::default(),
             is_outdated_lone_member: watch::Sender::new(false),
             inbox: watch::Sender::new(()),
             inbox_events: broadcast::Sender::new(COMMITS_KEPT),

@@ -19,7 +19,7 @@ fn the_same_key_gives_the_same_id_also_after_a_restart() {
 fn a_batch_is_accepted_in_order_or_not_at_all() {
     let office = Network::start(0).office(0);
     let form = "Content-Disposition: form-data; name=\"office-2\"; filename=\"b.txt\"\r\n";
-    let parts = [("To: office-1\r\nDeadline-S: 600\r\n", b"a".to_vec()), (form, b"bb".to_vec()), (form, vec![])];
+    let parts = [("To: office-1\r\nDeadline-S: 700000\r\n", b"a".to_vec()), (form, b"bb".to_vec()), (form, vec![])];
     let bad = multipart(parts.iter().cloned().chain([("To: nobody\r\n", vec![])]));
     assert!(office.batch("", &bad).error(404, "unknown_recipient").starts_with("part 4"));
     assert!(office.list("/v1/messages").is_empty());
@@ -51,7 +51,9 @@ fn a_full_outbox_refuses_until_there_is_room() {
 
 #[test]
 fn a_waiting_message_says_why_and_can_be_cancelled_or_expire() {
-    let office = Network::start(0).office(0);
+    // Enough relays to tell the time, and too few for a plan.
+    let network = Network::start(16);
+    let office = network.office(0);
     let id = office.send("office-1", b"never to leave");
     eventually("it says why", || office.message(&id)["reason"] == "no_safe_plan");
     let waiting = office.get(&format!("/v1/messages/{id}?wait_s=0.05")).json(200);
@@ -69,6 +71,13 @@ fn a_waiting_message_says_why_and_can_be_cancelled_or_expire() {
     let brief = text(&office.post("/v1/messages?to=office-1&deadline_s=0.2", &[], b"").json(202)["id"]);
     let expired = office.get(&format!("/v1/messages/{brief}?wait_s=90")).json(200);
     assert!(expired["state"] == "failed" && expired["reason"] == "deadline", "{expired}");
+}
+
+#[test]
+fn an_office_that_has_not_heard_the_time_refuses_a_short_deadline() {
+    let office = Network::start(0).office(0);
+    assert!(office.post("/v1/messages?to=office-1&deadline_s=600", &[], b"").error(503, "busy").contains("deadline"));
+    assert!(office.list("/v1/messages").is_empty());
 }
 
 #[test]

@@ -100,6 +100,7 @@ impl Drop for Network {
 fn run_relay(identity: &Identity, roster: Roster, tcp: Tcp, seed: u64) {
     let mut relay = Relay::new(identity, roster, seed, Time::ZERO).unwrap();
     let mut links = Links::new(identity, tcp, Clock::starting_at(Time::ZERO)).unwrap();
+    relay.set_wall_clock(links.now(), std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap());
     while !links.is_stopped() {
         let due = relay.advance(links.now());
         while relay.poll_notice().is_some() {}

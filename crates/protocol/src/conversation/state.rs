@@ -255,7 +255,7 @@ impl Conversation {
             Change::NoRoomToDeposit(_, original) => self.sender.on_no_room_to_deposit(cx, *original),
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } | Change::Deadlines(_) => {}
-            Change::Leased(..) | Change::ForCarrier { .. } => {}
+            Change::Leased(..) | Change::ForCarrier { .. } | Change::Received(..) => {}
         }
     }
 

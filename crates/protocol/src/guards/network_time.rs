@@ -5,6 +5,9 @@ use splitmesh_flow::Slot;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// A relay's clock agrees if it is this near.
+const AGREEMENT: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Copy)]
 struct Reading {
     /// How far the relay's clock is ahead of `Time`, in milliseconds.
@@ -17,6 +20,8 @@ pub(super) struct NetworkTime {
     readings: BTreeMap<Slot, Reading>,
     /// The median offset, and until when enough of its readings are fresh.
     median: Option<(i64, Time)>,
+    /// When the last ping left whose pong agreed with it. No suspend before then has put it behind.
+    pub checked_at: Time,
 }
 
 impl NetworkTime {
@@ -34,6 +39,12 @@ impl NetworkTime {
             let until = readings.select_nth_unstable_by_key(spare, |reading| reading.taken_at).1.taken_at + fresh_for;
             (readings.select_nth_unstable_by_key(count / 2, |reading| reading.offset).1.offset, until)
         });
+    }
+
+    pub fn check(&mut self, now: Time, pinged_at: Time, clock_ms: u64) {
+        if self.read(now).is_some_and(|time| time.abs_diff(Duration::from_millis(clock_ms)) <= AGREEMENT) {
+            self.checked_at = self.checked_at.max(pinged_at);
+        }
     }
 
     /// Since the Unix epoch.

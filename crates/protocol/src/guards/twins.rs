@@ -4,11 +4,13 @@
 //! and never stands in for it. If two copies come to serve, the one that has served longer goes on.
 
 mod inquiry;
+mod news;
 
 use crate::links::{Links, RateLimit};
 use crate::wire::{Assignment, Frame, StartRank};
 use crate::{Incarnation, LinkId, Time, Warning};
 use inquiry::Inquiry;
+use news::News;
 use splitmesh_flow::Slot;
 use splitmesh_roster::{Identity, Presence, SignedPresence};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -38,10 +40,12 @@ pub(super) struct Twins {
     is_start_stored: bool,
     /// The relays that have seen another start serve, which was no earlier.
     pub saw_missed_start: BTreeSet<Slot>,
+    pub news: News,
     role: Role,
     /// It has stood down, and not served since.
     has_yielded: bool,
-    relays: BTreeMap<LinkId, (Slot, RateLimit)>,
+    /// With when each link came up.
+    relays: BTreeMap<LinkId, (Slot, RateLimit, Time)>,
     /// With when each was drawn, oldest first.
     nonces: VecDeque<(u64, Time)>,
     heard_at: Time,
@@ -60,6 +64,7 @@ impl Twins {
             start: None,
             is_start_stored: false,
             saw_missed_start: BTreeSet::new(),
+            news: News::default(),
             role: Role::Asking(Inquiry::default()),
             has_yielded: false,
             relays: BTreeMap::new(),
@@ -97,6 +102,22 @@ impl Twins {
         }
     }
 
+    /// A snapshot of this very run differs from a crash only in what it lacks. The relays that linked first are told,
+    /// since the next start hears those before it serves. Returns when to be called again.
+    fn tell_of_deliveries(&mut self, now: Time, links: &mut Links) -> Time {
+        loop {
+            let first = || {
+                let mut all: Vec<_> = self.relays.iter().map(|(link, (.., up_at))| (*up_at, *link)).collect();
+                all.sort_unstable();
+                all.into_iter().take(4 * links.jammers() + 1).map(|(_, link)| link).collect()
+            };
+            match self.news.next(now, links.tuning().deliveries_pause, first) {
+                Ok(link) => self.greet(now, links, link, false),
+                Err(at) => return at,
+            }
+        }
+    }
+
     pub fn serves(&self) -> bool {
         matches!(self.role, Role::Serving { .. })
     }
@@ -106,7 +127,7 @@ impl Twins {
     }
 
     pub fn on_up(&mut self, now: Time, links: &mut Links, link: LinkId, slot: Slot) {
-        self.relays.insert(link, (slot, RateLimit::default()));
+        self.relays.insert(link, (slot, RateLimit::default(), now));
         let asks = match &mut self.role {
             Role::Asking(inquiry) => inquiry.ask(now, links, slot),
             Role::Serving { .. } => true,
@@ -176,7 +197,7 @@ impl Twins {
         proof: Option<&SignedPresence>,
     ) {
         if self.is_idle_member()
-            || !self.relays.get_mut(&link).is_some_and(|(_, limit)| limit.take(now, links.tuning().rare_frames))
+            || !self.relays.get_mut(&link).is_some_and(|(_, limit, _)| limit.take(now, links.tuning().rare_frames))
         {
             return;
         }
@@ -236,7 +257,7 @@ impl Twins {
     /// `has_linked` says that the office has most of the links that it will get. Returns when to be called again.
     pub fn advance(&mut self, now: Time, links: &mut Links, rng: &mut fastrand::Rng, has_linked: bool) -> Time {
         match &mut self.role {
-            Role::Serving { .. } => return Time::MAX,
+            Role::Serving { .. } => return self.tell_of_deliveries(now, links),
             Role::Asking(inquiry) => {
                 let (ends_at, repeat_at) = (inquiry.ends_at(links, has_linked), inquiry.repeat_at);
                 if now >= ends_at {
@@ -264,7 +285,7 @@ impl Twins {
     }
 
     fn ask_all(&mut self, now: Time, links: &mut Links) {
-        for (link, (slot, _)) in self.relays.clone() {
+        for (link, (slot, ..)) in self.relays.clone() {
             let Role::Asking(inquiry) = &mut self.role else { return };
             let asks = inquiry.ask(now, links, slot);
             self.greet(now, links, link, asks);

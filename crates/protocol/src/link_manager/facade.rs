@@ -6,6 +6,7 @@ use super::rates::Direction;
 use crate::guards::{Excess, Junk};
 use crate::links::{LinkCounters, LinkEvent};
 use crate::pacer::Pacer;
+use crate::pacer::time_to_send;
 use crate::wire::{Assignment, Frame, FrameError, OutgoingFrame, StartRank, cost_on_link};
 use crate::{Incarnation, LinkId, Notice, Time, UnsealedAction, Warning};
 use splitmesh_flow::{Lane, Slot};
@@ -168,6 +169,33 @@ impl LinkManager {
 
     pub fn on_start_stored(&mut self, now: Time) {
         self.guards.on_start_stored(now, &mut self.links);
+    }
+
+    /// The store has durably been delivered more: see [`StartRank::received`].
+    pub fn on_received(&mut self, received: (u32, u64)) {
+        const HELLO_LEN: usize = 40;
+        let parts = self.tuning.office.uplink_parts_for_challenges() as usize;
+        let gap = self.uplink().kbit_s().map(|kbit_s| time_to_send(cost_on_link(HELLO_LEN) * parts, kbit_s));
+        self.guards.on_received(received, gap.unwrap_or_default());
+    }
+
+    pub fn begin_stop(&mut self) {
+        self.guards.begin_stop();
+    }
+
+    pub fn has_untold_deliveries(&self) -> bool {
+        self.guards.has_untold_deliveries()
+    }
+
+    /// When the last ping left whose pong agreed with network time.
+    pub fn time_checked_at(&self) -> Time {
+        self.guards.time_checked_at()
+    }
+
+    pub fn check_time(&mut self, now: Time) {
+        for end in self.rng.choose_multiple(self.table.ends().to_vec(), self.tuning.office.few_lanes.into()) {
+            self.ping(now, end.slot);
+        }
     }
 
     pub fn set_assignment(&mut self, now: Time, incarnation: Incarnation, assignment: Assignment) {

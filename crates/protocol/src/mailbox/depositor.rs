@@ -63,6 +63,8 @@ pub(crate) struct Depositor {
     paces: [Pace; 3],
     tombstones: Pace,
     paused_until: Time,
+    /// The order of the newest message that the next batch's queue had when its turn came.
+    newest: Option<u64>,
     /// Rounds that the recipient has caused since its last news.
     fruitless_rounds: u32,
     inquire_at: Time,
@@ -138,16 +140,22 @@ impl Depositor {
         let (notes, queue) = (self.notes(cx, outbox), self.next_to_deposit(cx.now, outbox));
         match queue {
             None if notes.is_empty() => {
+                self.newest = None;
                 let paces = self.paces.iter().chain([&self.tombstones]);
                 let pauses = paces.map(|pace| pace.paused_until).filter(|until| cx.now < *until);
                 return (pauses.fold(self.inquire_at, Time::min), SealingTurn::Unwanted);
+            }
+            // No step of the clock can move a deadline that has been sealed, and the machine may just have been resumed.
+            Some(queue) if notes.is_empty() && *self.newest.get_or_insert(queue.order()) > cx.room.dated_up_to => {
+                cx.emit(Event::AwaitsTime);
+                return (cx.now + cx.tuning.stall, SealingTurn::Unwanted);
             }
             _ if !cx.room.may_seal => return (Time::MAX, SealingTurn::Wanted),
             Some(queue) if notes.is_empty() => {
                 let (ticket, (positions, _)) = (cx.ticket(), queue.to_deposit().excerpt(0, &mut { LOAD_RANGES }));
                 let bytes = self.paces[queue.id.stream.priority() as usize].batch_bytes(cx);
                 cx.emit(Event::Task(Task::Load(Load { ticket, queue: queue.id, positions, bytes })));
-                self.stage = Stage::Loading(ticket);
+                (self.stage, self.newest) = (Stage::Loading(ticket), None);
             }
             _ => {
                 let empty = Content { envelope: Envelope::default(), body: Bytes::new() };

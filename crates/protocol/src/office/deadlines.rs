@@ -25,6 +25,11 @@ pub(super) struct Deadlines {
 }
 
 impl Office {
+    /// Until it has heard network time, a new message's deadline would leave out any time switched off.
+    pub fn knows_time(&self) -> bool {
+        self.deadlines.offset.is_some_and(|(_, is_fresh)| is_fresh) || self.links.network_time(self.now).is_some()
+    }
+
     /// A member's store passes over a `SetClock` that comes late, and only the offset in its header shows that.
     pub fn on_stored_offset(&mut self, store_time: Time, offset: Option<(Time, bool)>) {
         self.deadlines.on_stored_offset(store_time, offset);

@@ -40,6 +40,11 @@ impl Office {
         self.claims.is_lone_member && (!self.claims.has_heard_relays || self.claims.has_missed_a_start)
     }
 
+    /// Its store is new or restored, and can get an epoch. Mail that it accepted before that might fail at a restart.
+    pub fn lacks_epoch(&self) -> bool {
+        self.claims.is_unclaimed() && self.lineage.highest_epoch != Some(u32::MAX)
+    }
+
     /// Whether it is such a member, and the relays have shown that its folder is an old one.
     pub fn is_outdated_lone_member(&self) -> bool {
         self.claims.is_lone_member && self.claims.has_missed_a_start
@@ -63,7 +68,7 @@ impl Claims {
     }
 
     /// Until when new mail waits, if it does. Mail that was accepted without a claim could not be shown to be the later
-    /// after a restart, and a copy that stands down sends none. An office that reaches no relay must still accept, so the wait is bounded.
+    /// after a restart, and a copy that stands down sends none. An office that reaches no relay must still answer, so the wait is bounded.
     pub fn awaited_until(
         &self,
         now: Time,
@@ -72,9 +77,12 @@ impl Claims {
         tuning: &OfficeTuning,
     ) -> Option<Time> {
         let patience = if links.outnumber_jammers() { tuning.claim_wait_online } else { tuning.claim_wait_offline };
-        let is_unclaimed = matches!(self.epoch_state, EpochState::New | EpochState::Old | EpochState::Claiming(_));
         let may_meet_twin = may_meet_twin || self.is_lone_member && !self.has_heard_relays;
-        Some(self.started_at + patience).filter(|until| (is_unclaimed || may_meet_twin) && now < *until)
+        Some(self.started_at + patience).filter(|until| (self.is_unclaimed() || may_meet_twin) && now < *until)
+    }
+
+    fn is_unclaimed(&self) -> bool {
+        matches!(self.epoch_state, EpochState::New | EpochState::Old | EpochState::Claiming(_))
     }
 
     /// A peer has had mail from an incarnation that this store does not know.

@@ -44,6 +44,7 @@ impl Office {
                 }
                 return;
             }
+            Change::Received(epoch, count) => return self.links.on_received((epoch, count)),
             Change::Refused(_) | Change::Leased(..) => return,
             Change::Parcel { from, parcel, content } => return self.open_parcel(from, parcel, &content.body),
             Change::ForCarrier { from, carrier, word } if self.owned.holds(carrier) => {
@@ -182,7 +183,9 @@ impl Office {
             let claiming = || "telling the relays that this office's store is new or restored".to_owned();
             let asking = || "too few relays have confirmed that this office has the newest rules".to_owned();
             let unconfirmed = || (!links.rules_are_confirmed(now)).then(asking);
-            self.why_no_plan().or_else(unconfirmed).or_else(|| self.awaits_epoch().then(claiming))
+            self.why_no_plan()
+                .or_else(unconfirmed)
+                .or_else(|| (self.awaits_epoch() || self.lacks_epoch()).then(claiming))
         };
         let mut counters = self.counters.clone();
         counters.sent_bytes.upkeep = links.counters().upkeep_bytes;

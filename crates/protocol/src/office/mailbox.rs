@@ -13,12 +13,15 @@ impl Office {
     /// Its next turn makes the receipts that it owes. Their senders may be on only while this office is off.
     pub fn begin_stop(&mut self) {
         self.is_stopping = true;
+        self.links.begin_stop();
         self.agenda.wake_all(self.conversations.peers_where(|_, it| it.has_notes_to_leave(self.tasks.durable())));
     }
 
-    /// Whether a stop now would keep a receipt or a tombstone from its mailbox until the next start.
+    /// Whether a stop now would keep a receipt or a tombstone from its mailbox until the next start, or word of its last
+    /// deliveries from the relays.
     pub fn has_notes_to_leave(&self) -> bool {
-        self.links.is_usable() && self.conversations.all().any(|it| it.has_notes_to_leave(self.tasks.durable()))
+        let has_notes = || self.conversations.all().any(|it| it.has_notes_to_leave(self.tasks.durable()));
+        self.links.is_usable() && (self.links.has_untold_deliveries() || has_notes())
     }
 
     fn own_mailbox(&self) -> Option<OfficeId> {

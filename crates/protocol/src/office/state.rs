@@ -118,7 +118,10 @@ impl Office {
             counters: OfficeCounters::default(),
             tuning,
         };
-        office.links.set_start(StartRank { epoch: living.era.epoch, number: living.number }, has_predecessor);
+        let (epoch, received) = (living.era.epoch, stored.header.received);
+        office
+            .links
+            .set_start(StartRank { epoch, number: living.number, received: (epoch, received) }, has_predecessor);
         office.inbound.review(now, &office.links, &office.tuning.office);
         if stored.header.epoch_state == EpochState::New {
             office.links.warn(Warning::StoreReplaced);
@@ -168,6 +171,7 @@ impl Office {
                 && self.links.rules_are_confirmed(self.now)
                 && (self.lineage.highest_epoch.is_some() || is_planted(Bug::RulesNeedNoWitness)),
             may_seal: self.mailroom.may_seal(peer),
+            dated_up_to: self.clock_steps.dated_up_to(self.tasks.durable()),
             is_stopping: self.is_stopping,
             is_fetching: self.mailroom.is_fetching(self.now),
             may_probe: self.outbound.probes().may_probe(self.now, peer, allowance),
@@ -259,6 +263,7 @@ impl Office {
             Event::Buffered(bytes) => self.inbound.on_buffered(peer, bytes),
             Event::Excess(back, bytes, excess) => self.links.note_excess(now, peer, back, bytes, excess),
             Event::Log(edit) => self.resuming.edit(edit),
+            Event::AwaitsTime => self.clock_steps.check(now, &mut self.links, &self.tuning.office),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,
             Event::Links(LinkHint::Suspect(slots)) => self.links.probe(now, slots),

@@ -151,11 +151,18 @@ impl Offices {
         let own =
             links.roster().office(id).zip(start).map(|(entry, start)| Served { key: entry.key, incarnation, start });
         let has_missed_a_start = own.as_ref().zip(self.last_served.get(&id)).is_some_and(|(own, last)| {
-            last.key == own.key && last.incarnation != own.incarnation && last.start >= own.start
+            last.key == own.key && last.incarnation != own.incarnation && !own.start.follows(last.start)
         });
         self.last_served.extend(own.filter(|_| serves && has_senders).map(|own| (id, own)));
         let (incarnation, claim) =
             (Some(incarnation), if serves && has_senders { Claim::Serves } else { Claim::StandsBy });
+        let is_known = |it: &OfficeLink| {
+            (it.id, it.incarnation, it.claim, it.assignment) == (link, incarnation, claim, assignment)
+        };
+        // It only tells of deliveries, and must not move the route.
+        if claim == Claim::Serves && nonce.is_none() && office.links.iter().any(is_known) {
+            return;
+        }
         office.replace(link, Some(OfficeLink { id: link, incarnation, claim, assignment }));
 
         let mut wait = Time::ZERO;

@@ -43,6 +43,8 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         Command::Deliver { id, content, in_doubt, rank, era } => {
             inbox::deliver(tables, context, *id, content, *in_doubt, *rank, *era)?;
+            let header = tables.header();
+            return Ok(vec![Change::Received(header.start.map_or(0, |start| start.era.epoch), header.received)]);
         }
         Command::MarkSound(id) => inbox::mark_sound(tables, *id)?,
         Command::Heal { id, content } => inbox::heal(tables, *id, content)?,

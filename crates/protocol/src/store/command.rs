@@ -262,6 +262,8 @@ pub enum Change {
     Refused(Refusal),
     /// It is now overdue, has failed, or has been forgotten.
     Withdrawn(Outgoing),
+    /// The store's epoch, and how many messages it has now been delivered.
+    Received(u32, u64),
     Collected(Incoming),
     Damaged(Incoming),
     /// The mailbox has taken the sealed copy of the message at this position, or never will.

@@ -26,6 +26,8 @@ pub struct RelayTuning {
     /// A twin's proof keeps a copy down for this long from when its nonce was drawn. A link that has spoken within this
     /// time is not taken for dead. A machine needs longer to come back from a power cut.
     pub proof_life: Time,
+    /// An office tells its relays of further deliveries no sooner, since that costs about 3 KB.
+    pub deliveries_pause: Time,
     pub table: TableTuning,
     pub spacing: SpacingTuning,
     pub gossip: GossipTuning,
@@ -42,6 +44,7 @@ impl Default for RelayTuning {
             warning_pause: Time::from_secs(10),
             clock_life: Time::from_secs(3600),
             proof_life: Time::from_secs(15),
+            deliveries_pause: Time::from_secs(30),
             table: TableTuning::default(),
             spacing: SpacingTuning::default(),
             gossip: GossipTuning::default(),

@@ -93,7 +93,7 @@ pub enum Frame<'a> {
         #[n(1)]
         seconds: u16,
     },
-    /// Office to relay, first on every link and again whenever `serves` changes.
+    /// Office to relay, first on every link and again whenever `serves` changes. Some also hear when `start` does.
     #[n(10)]
     Hello {
         /// Tells one start of the office from another.
@@ -116,7 +116,7 @@ pub enum Frame<'a> {
     Vacancy {
         #[n(0)]
         after_ms: u16,
-        /// The last start that served here was another, and no earlier.
+        /// The last start that served here was another, and this one does not follow it.
         #[n(1)]
         has_missed_a_start: Option<bool>,
     },
@@ -149,13 +149,23 @@ pub struct Assignment {
     pub shards: u64,
 }
 
-/// Rises with each start of an office under one key, unless its disk goes back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+/// How far an office has got under one key. No part of it falls, unless its disk goes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct StartRank {
     #[n(0)]
     pub epoch: u32,
     #[n(1)]
     pub number: u64,
+    /// An epoch that its store has held, and how many messages the store had then been delivered.
+    #[n(2)]
+    pub received: (u32, u64),
+}
+
+impl StartRank {
+    /// Whether this start can have come after another one, on the same disk.
+    pub(crate) fn follows(self, other: Self) -> bool {
+        (self.epoch, self.number) > (other.epoch, other.number) && self.received >= other.received
+    }
 }
 
 /// A relay that holds too many forgets the greatest.

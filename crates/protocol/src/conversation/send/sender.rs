@@ -434,12 +434,15 @@ impl Sender {
 
     /// Mail that waits for a budget is not asked after as other work is, since polls would spend the reserve.
     fn has_work_within_budgets(&self, cx: &Context) -> bool {
-        self.outbox.queues().iter().any(|queue| queue.has_work() && self.budgets_allow(cx, queue.id.stream.priority()))
+        let may_move =
+            |queue: &Queue| self.budgets_allow(cx, queue.id.stream.priority()) || !queue.damaged().is_empty();
+        self.outbox.queues().iter().any(|queue| queue.has_work() && may_move(queue))
     }
 
-    /// A copy that takes the place of a damaged one needs no room, and the reader may be waiting for it.
+    /// A copy that takes the place of a damaged one needs no room. The reader may be waiting for it, with urgent mail
+    /// behind, so no budget holds it either.
     pub(super) fn may_go(&self, cx: &Context, stream: Stream, heals: impl FnOnce() -> bool) -> bool {
-        (self.recipient.has_disk_for_stream(stream) || heals()) && self.budgets_allow(cx, stream.priority())
+        self.recipient.has_disk_for_stream(stream) && self.budgets_allow(cx, stream.priority()) || heals()
     }
 
     /// Leaves on disk all that may not go.

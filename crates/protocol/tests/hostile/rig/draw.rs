@@ -270,7 +270,11 @@ impl<'a> Draw<'a> {
                     map_version: draw.number() as u32,
                     shards: draw.number(),
                 }),
-                start: self.maybe(|draw| StartRank { epoch: draw.number() as u32, number: draw.number() }),
+                start: self.maybe(|draw| StartRank {
+                    epoch: draw.number() as u32,
+                    number: draw.number(),
+                    received: (draw.number() as u32, draw.number()),
+                }),
             },
             13 => Frame::Vacancy { after_ms: self.any(), has_missed_a_start: self.maybe(Self::any) },
             14 => Frame::Twin { nonce: self.maybe(Self::number), proof: None },

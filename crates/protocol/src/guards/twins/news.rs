@@ -1,0 +1,44 @@
+//! When to tell which relay that the store has been delivered more.
+
+use crate::{LinkId, Time};
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub(in crate::guards) struct News {
+    /// There has been a delivery since the last round began.
+    is_new: bool,
+    round_at: Time,
+    /// The rest of that round.
+    untold: VecDeque<LinkId>,
+    next_at: Time,
+    gap: Time,
+}
+
+impl News {
+    /// Frames leave `gap` apart. A burst would hold up receipts on a thin link, and the pings that measure it.
+    pub fn on_delivery(&mut self, gap: Time) {
+        (self.is_new, self.gap) = (true, gap);
+    }
+
+    pub fn hurry(&mut self) {
+        (self.round_at, self.next_at, self.gap) = Default::default();
+    }
+
+    pub fn is_untold(&self) -> bool {
+        self.is_new || !self.untold.is_empty()
+    }
+
+    /// A link to tell now, or else when to ask again. Rounds begin `pause` apart, and go to `relays`.
+    pub fn next(&mut self, now: Time, pause: Time, relays: impl FnOnce() -> VecDeque<LinkId>) -> Result<LinkId, Time> {
+        if self.is_new && self.untold.is_empty() && now >= self.round_at {
+            (self.is_new, self.untold, self.round_at, self.next_at) = (false, relays(), now + pause, now);
+        }
+        if self.untold.is_empty() {
+            return Err(if self.is_new { self.round_at } else { Time::MAX });
+        }
+        let link = self.untold.pop_front_if(|_| now >= self.next_at).ok_or(self.next_at)?;
+        self.next_at += self.gap;
+        self.untold.shrink_to_fit();
+        Ok(link)
+    }
+}

@@ -1,0 +1,14 @@
+# A channel that had mail at the upgrade from 0.3 keeps a number that confirms its name
+
+**Found by.** The project's own documents.
+
+**How it shows.** Version 0.3 numbered a channel by a plain hash of its name. A channel keeps that number until none of its mail is unsettled. Whoever has stolen either office's key, and sees
+their control frames, can test a guess of the name against it.
+
+**Test.** `new_mail_hides_the_name_of_a_channel_that_had_mail_at_the_upgrade` is expected to fail.
+
+**Why it is open.** Nothing was tried in code. The old mail must keep its number: its shares are fixed, and the recipient's cursors go by it. So the frames confirm the name for as long as any of that mail
+is unsettled, whatever new mail does. A new number for new mail helps only afterwards, in a channel that is never idle. It needs order between two streams, on both routes, and also when a recipient
+that lost its disk is sent the old stream's mail again. All order rests on there being one stream, so that would put send order at risk.
+
+**What to do.** Let the channel's mail be collected, and send nothing in it for that moment.

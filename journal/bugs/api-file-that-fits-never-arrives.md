@@ -10,7 +10,11 @@
 
 **Why it is open.** That rule keeps one sender from shutting out the others. Letting only pieces pass it fails, since the sender's next plain message
 then finds the inbox full, which stops the pieces too, and a stolen office can call all its mail pieces. A larger share for every sender moves the
-limit, and leaves less for the others. A real fix has `recv` move pieces out of the inbox as they come, or the recipient set a whole file's room aside
-at its first piece. Neither was tried.
+limit, and leaves less for the others.
+
+**Promise against promise.** Setting a whole file's room aside at its first piece gives one sender more than is then free, which is what the rule forbids, and a
+thief's claim to be sending a file cannot be checked before its last piece. `one_sender_cannot_fill_the_disk_of_an_office_that_does_not_collect` holds the office to that rule.
+So the inbox cannot take such a file whole. `recv --out` could collect pieces as they come, but `collected` would then be said of a file that may never be
+whole, and the page, pipes and programs would be left as they are. That was not built. Nothing is lost meanwhile, and the reason that the sender reads is true.
 
 **What to do.** Free that much, or cancel the file.

@@ -19,4 +19,4 @@ cursors, and a living incarnation is always taken to be the latest.
 **A wrong guess.** That the disowned incarnation is enough. A copy that was made of the running office knows that incarnation, and disowns nothing
 (`tests/bugs/core/twin_of_running_office_repeats_mail.py`). So the cursors of the last incarnation before the sender's present one are kept too.
 
-**What is left.** Such a copy that restarts while it serves, and writes in over 64 queues, can still have the original's cursors forgotten.
+**What is left.** One was [too few](record3-6-twin-with-older-mail-repeats.md).

@@ -13,5 +13,7 @@ leave meanwhile, since two living incarnations would break the order, and its nu
 **What to do.** Run members. To send a twin's mail, stop the other copy until its outbox is empty, which the
 [two](core-twin-repeats-collected-mail.md) [fixes](core-twin-ends-mailbox-mail.md) for twins make safe.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Withhold `accepted` until a
-second disk, a mailbox or the recipient has the mail.
+**A reader's way, and why it was not taken.** An independent reader (a model) saw that `accepted` could wait for a second disk, a mailbox or the recipient.
+The brief defines `accepted` as stored in the outbox, and lets messages wait there when no safe plan exists. With that change an office could accept nothing
+while its link, or a recipient with no mailbox, was away. The mail would then wait in the sending program on the same one disk, and be lost with it all the same. Where a second
+disk exists, members already hold `accepted` back for it, and `held` and `delivered` are the words for the other two.

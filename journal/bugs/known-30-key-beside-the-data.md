@@ -9,7 +9,10 @@ given to whoever has the machine, so its holder can do the same. A secret that t
 that the product cannot assume. `key lock` takes each of those, and `init office` and `doctor` say what is at risk without one.
 
 **Not tried.** Making `init office` refuse until the operator has chosen. It would break every documented set-up, and protect no machine
-whose operator then chose the same. Nobody else has tried to refute this yet.
+whose operator then chose the same.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Refuse to run with an
-unlocked key, at the cost of unattended restarts.
+**A reader's way, and why it was not taken.** An independent reader (a model) saw that an office could refuse to run with an unlocked key. That does
+keep a seized folder shut, and it is the only thing that does. But the same step shuts the folder to the office itself after every power cut, until a
+person comes: accepted mail then waits, and fails at its deadline, where the brief has it carried on across crashes. It would also stop every office of 0.4 at
+its upgrade, which is promised to restart it and carry on its mail. A secret in a file that the office reads unaided is seized with the machine. So one
+default cannot keep both, and the brief's threats are relays and operators, not a seized office. The choice stays with the operator, and the bug stays open.

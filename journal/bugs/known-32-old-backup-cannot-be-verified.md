@@ -6,8 +6,9 @@
 `tests/bugs/known/old_backup_unverified.py` shows it.
 
 **Why no fix is possible.** Nothing in those formats depends on a secret, so a forger can write, byte for byte, any file that the office
-could have written. No check can tell the two apart, and refusing all would lose the mail of honest ones. Nobody else has tried to refute
-this yet.
+could have written. No check can tell the two apart, and refusing all would lose the mail of honest ones.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Refuse such backups, or ask
-for a digest that was recorded in trusted keeping. The file alone cannot be verified.
+**A reader's way, and why it adds nothing.** An independent reader (a model) saw that `restore` could refuse such backups, or ask for a digest from trusted
+keeping. It does refuse them, until the operator vouches for the file. Those versions recorded no digest anywhere but in the file, so one that is asked for
+now would be made from the file in hand, and say only what `--yes` says. Refusing outright would lose the mail of every honest one, against the promise that
+backups of all releases restore.

@@ -4,7 +4,7 @@ use crate::support::*;
 use splitmesh_lab::sim::{Options, Reader, Sim, Thief, uniform_workload};
 use splitmesh_lab::workload::{Action, Claims, Jam, Node, Target};
 use splitmesh_protocol::Activity;
-use splitmesh_protocol::store::Reason;
+use splitmesh_protocol::store::{Progress, Reason};
 use splitmesh_sharing::Shape;
 use std::time::Duration;
 
@@ -113,6 +113,24 @@ fn a_sender_that_fills_its_share_of_a_disk_is_told_so_and_leaves_room_for_others
     }
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     assert_all_delivered(&mut sim, minutes(2));
+}
+
+#[test]
+fn a_sender_that_refuses_mail_asks_whether_its_spares_have_been_collected() {
+    let mut sim = network(2);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+    let spare = sim.send(SENDER, RECIPIENT, 1_000);
+    sim.run_for(minutes(10));
+    filter_control(&mut sim, RECIPIENT, SENDER, |_| false);
+    sim.discard(sim.id(spare).unwrap());
+    sim.run_for(seconds(5));
+    sim.set_filter(None);
+    sim.run_for(seconds(30));
+    assert_eq!(sim.progress(spare), Some(Progress::Delivered), "the receipt was not lost");
+    sim.set_faults(SENDER, |office| office.outbox_room = Some(0));
+    sim.send(SENDER, RECIPIENT, 1_000);
+    sim.run_for(seconds(5));
+    assert_eq!(sim.progress(spare), Some(Progress::Collected));
 }
 
 /// Every honest relay is 40 ms from both offices.

@@ -58,7 +58,7 @@ impl Error {
     }
 
     pub fn refused(failure: Failure, office: &Handle) -> Self {
-        let advice = "wait for recipients to collect some, cancel some, or raise the limit in the settings";
+        let advice = "wait for recipients to collect some, cancel some, or raise the limit in the settings (a file needs room for all its pieces)";
         match failure {
             Failure::Refused(Refusal::KeyConflict(index)) => Self::new(
                 Code::IdempotencyConflict,

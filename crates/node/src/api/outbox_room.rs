@@ -5,6 +5,7 @@
 use super::Api;
 use super::error::{Error, Result};
 use super::office::Office;
+use super::piece::Piece;
 use crate::runtime::Failure;
 use crate::store::{self, Reader};
 use parking_lot::Mutex;
@@ -77,7 +78,11 @@ impl OutboxRoom {
     }
 
     pub fn accept(&self, drafts: Vec<Draft>) -> Command {
-        if self.spares_give_way { Command::AcceptOverSpares(drafts) } else { Command::Accept(drafts) }
+        match rest_of_files(&drafts) {
+            _ if self.spares_give_way => Command::AcceptOverSpares(drafts),
+            Some(rest) => Command::AcceptPieces(drafts, rest),
+            None => Command::Accept(drafts),
+        }
     }
 
     /// Whether any spare has given way, so that the drafts are worth another try.
@@ -201,6 +206,19 @@ impl OutboxRoom {
     fn search_all(&self, lack: Lack) -> Search {
         Search { account: *self.last_to_send.lock(), takes_from_others: true, lack }
     }
+}
+
+/// What the files of which these are pieces have beyond them. `None` if none is a piece.
+fn rest_of_files(drafts: &[Draft]) -> Option<Amount> {
+    let mut rests = BTreeMap::new();
+    for Draft { content, .. } in drafts {
+        if let Some(piece) = Piece::of(content.envelope.content_type.as_deref(), content.body.len() as u32) {
+            let rest = piece.size.saturating_sub(u64::from(piece.index + 1) * Piece::LEN);
+            rests.entry(piece.file_key()).and_modify(|least: &mut u64| *least = rest.min(*least)).or_insert(rest);
+        }
+    }
+    let amounts = rests.values().map(|&bytes| Amount { messages: bytes.div_ceil(Piece::LEN), bytes });
+    (!rests.is_empty()).then(|| amounts.sum())
 }
 
 /// Keys, deliveries and a mailbox's parcels need room too, and no client asks for that.

@@ -3,10 +3,10 @@
 use super::proposal::{Action, Proposal};
 use super::shared::{Proposed, Shared};
 use super::without_room::WithoutRoom;
-use crate::runtime::{Client, Failure, Loader, Operation, Request};
+use crate::runtime::{Client, Failure, Loader, Operation, Request, Signals};
 use crate::store::{Sealer, Staging};
 use splitmesh_placement::{Job, Kind};
-use splitmesh_protocol::store::{Command, Content, Handling, Limits, Verdict, room_to_key, to_key};
+use splitmesh_protocol::store::{Command, Content, Handling, Limits, Verdict, room_for_keys, to_key};
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -35,7 +35,13 @@ struct Chain {
 
 impl Proposer {
     /// Fails only if the system's random source does.
-    pub fn run(&self, requests: &mpsc::Receiver<Vec<Request>>, sealer: &Sealer, loader: &Loader) -> io::Result<()> {
+    pub fn run(
+        &self,
+        requests: &mpsc::Receiver<Vec<Request>>,
+        sealer: &Sealer,
+        loader: &Loader,
+        signals: &Signals,
+    ) -> io::Result<()> {
         let mut chain = Chain::default();
         while let Ok(first) = requests.recv() {
             for request in first.into_iter().chain(requests.try_iter().flatten()) {
@@ -52,7 +58,7 @@ impl Proposer {
                         chain.map_version = number;
                     }
                     Request::Load(load) => loader.submit(load),
-                    Request::Client(client) => self.propose_for(client, sealer),
+                    Request::Client(client) => self.propose_for(client, sealer, signals),
                     Request::Damaged(id) => {
                         let operation = Operation::Apply(Command::MarkDamaged(id).into());
                         self.propose_aside(Action::Client { operation, provided: Vec::new(), has_room: true });
@@ -72,7 +78,7 @@ impl Proposer {
     /// A body is best held by the member that holds the conversation in which it goes on.
     fn stage(&self, staging: &mut Staging, command: &mut Command) -> io::Result<Vec<Option<Content>>> {
         let peers = match &*command {
-            Command::Accept(drafts) | Command::AcceptOverSpares(drafts) => {
+            Command::Accept(drafts) | Command::AcceptOverSpares(drafts) | Command::AcceptPieces(drafts, _) => {
                 drafts.iter().map(|draft| draft.to).collect()
             }
             Command::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.to).collect(),
@@ -120,14 +126,19 @@ impl Proposer {
     }
 
     /// Those of all queued mail, and of any that this adds.
-    fn room_for_keys(&self, operation: &Operation) -> u64 {
+    fn room_for_keys(&self, operation: &Operation, signals: &Signals) -> u64 {
         let drafts = if let Operation::Apply(command) = operation { command.drafts() } else { None };
         let new: u64 = drafts.into_iter().flatten().map(|draft| to_key(draft.content.body.len())).sum();
-        room_to_key(self.shared.holding.to_key() + new)
+        room_for_keys(self.shared.holding.to_key() + new, signals.roster.borrow().relays().count())
     }
 
-    fn propose_for(&self, Client { mut operation, provided, memory, reply }: Client, sealer: &Sealer) {
-        let (mut staging, keys) = (sealer.staging(), self.room_for_keys(&operation));
+    fn propose_for(
+        &self,
+        Client { mut operation, provided, memory, reply }: Client,
+        sealer: &Sealer,
+        signals: &Signals,
+    ) {
+        let (mut staging, keys) = (sealer.staging(), self.room_for_keys(&operation, signals));
         let contents = match &mut operation {
             Operation::Apply(command) => self.stage(&mut staging, command),
             Operation::EditDocuments(edits) => staging.add_documents(edits).map(|()| Vec::new()),

@@ -190,11 +190,15 @@ impl Member {
                 stopper.stop();
             }
         });
-        let _ = self.to_store.send(Work::Attach(Audience { incarnation, driver: driver.clone(), signals }));
+        let _ = self.to_store.send(Work::Attach(Audience {
+            incarnation,
+            driver: driver.clone(),
+            signals: signals.clone(),
+        }));
         self.runtime.spawn(readiness::run(proposer.clone(), driver.clone()));
         self.runtime.spawn(backpressure::run(shared.clone(), driver.clone()));
         let propose = move || {
-            if let Err(error) = proposer.run(&requests, &sealer, &loader) {
+            if let Err(error) = proposer.run(&requests, &sealer, &loader, &signals) {
                 tracing::error!(%error, "cannot encrypt mail, so this member stops");
                 driver.stop();
             }

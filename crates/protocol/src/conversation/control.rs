@@ -17,6 +17,10 @@ use splitmesh_flow::Lane;
 const UNPROVEN_KEPT: usize = 4;
 
 impl Conversation {
+    pub fn on_mail_refused(&mut self, cx: &mut Context) {
+        self.sender.on_mail_refused(cx.now, cx.tuning);
+    }
+
     /// `back` is the lane that it came by, reversed.
     pub fn on_control(&mut self, cx: &mut Context, sealed: SealedControl, back: Lane) -> Intake {
         let Some(keys) = &self.keys else { return Intake::Useless };

@@ -15,6 +15,8 @@ pub(super) struct Agenda {
     for_inbox_room: BTreeSet<OfficeId>,
     for_links: BTreeSet<OfficeId>,
     for_idle_uplink: BTreeSet<OfficeId>,
+    /// Before this, a full outbox does not have all conversations ask again.
+    pub may_ask_all_at: Time,
 }
 
 impl Agenda {
@@ -73,7 +75,7 @@ impl Agenda {
     }
 
     pub fn remove(&mut self, peer: OfficeId) {
-        let Self { woken, timers, for_disk, for_inbox_room, for_links, for_idle_uplink } = self;
+        let Self { woken, timers, for_disk, for_inbox_room, for_links, for_idle_uplink, may_ask_all_at: _ } = self;
         timers.set(peer, None);
         for set in [woken, for_disk, for_inbox_room, for_links, for_idle_uplink] {
             set.remove(&peer);

@@ -45,7 +45,8 @@ impl Office {
                 return;
             }
             Change::Received(epoch, count) => return self.links.on_received((epoch, count)),
-            Change::Refused(_) | Change::Leased(..) => return,
+            Change::Refused(refusal) => return self.on_refusal(&refusal),
+            Change::Leased(..) => return,
             Change::Parcel { from, parcel, content } => return self.open_parcel(from, parcel, &content.body),
             Change::ForCarrier { from, carrier, word } if self.owned.holds(carrier) => {
                 return self.wake(carrier, |it, cx| it.on_parcel_word(cx, from, word));

@@ -18,6 +18,7 @@ mod outbound;
 mod pool;
 mod probes;
 mod receive_memory;
+mod refusals;
 mod resuming;
 mod schedule;
 mod send_memory;

@@ -12,6 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Spares {
     Stay,
+    /// They stay, and the drafts are pieces of a file of which each recipient has this much yet to get. Only a whole file is
+    /// collected, so a piece is taken only while all the rest fits too. Whichever file came last can then always finish.
+    StayUntilWhole(Amount),
     GiveWay,
 }
 
@@ -95,27 +98,32 @@ fn refusal<T: Tables>(
     let (header, limits) = (*tables.header(), context.limits);
     let all_bytes: u64 = new.chunk_by(|a, b| a.1 == b.1).map(|sharers| sharers[0].0.content.body.len() as u64).sum();
     let Payer { account, limit_bytes, .. } = new[0].0.payer;
+    let rest = if let Spares::StayUntilWhole(rest) = spares { Some(rest) } else { None };
+    // A file's own keys must not stop it halfway.
+    let [own_keys, all_keys] = [Some(account), None].map(|of| rest.map_or(0, |_| tables.usage().key_bytes(of)));
+    let (rest, recipients) = (rest.unwrap_or_default(), by_recipient.len() as u64);
+    let (all_messages, all_bytes) = (new.len() as u64 + rest.messages * recipients, all_bytes + rest.bytes);
     if account != Account::OFFICE {
         let used = tables.usage().of(account);
-        let by_bytes = exceeds(used.bytes + all_bytes, limit_bytes.unwrap_or(limits.bytes / 2));
-        if by_bytes || exceeds(used.messages + new.len() as u64, limits.messages.div_ceil(2)) {
+        let by_bytes = exceeds(used.bytes - own_keys + all_bytes, limit_bytes.unwrap_or(limits.bytes / 2));
+        if by_bytes || exceeds(used.messages + all_messages, limits.messages.div_ceil(2)) {
             return Ok(Some(Refusal::AccountFull { by_bytes }));
         }
     }
-    if exceeds(tables.usage().messages() + new.len() as u64, limits.messages)
-        || exceeds(header.outbox_messages + new.len() as u64, OutboxUsage::most_rows(limits.messages))
-        || exceeds(header.outbox_bytes + all_bytes, limits.bytes)
+    if exceeds(tables.usage().messages() + all_messages, limits.messages)
+        || exceeds(header.outbox_messages + all_messages, OutboxUsage::most_rows(limits.messages))
+        || exceeds(header.outbox_bytes - all_keys + all_bytes, limits.bytes)
     {
         return Ok(Some(Refusal::OutboxFull));
     }
     for (to, (messages, bytes, streams)) in by_recipient {
         let backlog = tables.backlog(to);
         let overflows = |used: Amount, part: fn(u64) -> u64| {
-            exceeds(used.messages + messages, part(limits.messages_per_recipient))
-                || exceeds(used.bytes + bytes, part(limits.bytes_per_recipient))
+            exceeds(used.messages + messages + rest.messages, part(limits.messages_per_recipient))
+                || exceeds(used.bytes + bytes + rest.bytes, part(limits.bytes_per_recipient))
         };
         // Most offices write to one recipient, so a token that filled that one's part would shut out all the others.
-        let counted = || backlog.undelivered.iter().chain(backlog.spares.iter().filter(|_| spares == Spares::Stay));
+        let counted = || backlog.undelivered.iter().chain(backlog.spares.iter().filter(|_| spares != Spares::GiveWay));
         let own: Amount = counted().filter(|(of, _)| **of == account).map(|(_, amount)| *amount).sum();
         if overflows(counted().map(|(_, amount)| *amount).sum(), |limit| limit)
             || account != Account::OFFICE && own.messages > 0 && overflows(own, |limit| limit - limit / 8)
@@ -132,7 +140,8 @@ fn refusal<T: Tables>(
             }));
         }
     }
-    let keys = tables.room_for_keys(new.iter().map(|(draft, _)| to_key(draft.content.body.len())).sum());
+    let to_key: u64 = new.iter().map(|(draft, _)| to_key(draft.content.body.len())).sum();
+    let keys = tables.room_for_keys(to_key + rest.bytes * recipients);
     Ok(tables.lacks_room(all_bytes + keys)?.map(Refusal::NoRoom))
 }
 

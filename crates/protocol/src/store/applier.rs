@@ -71,13 +71,13 @@ impl Applier {
             Issuer::PlainOffice => true,
         };
         let changes = run(&self.shard_map)?;
-        let admissions = match (issuer, changes.first()) {
-            (Issuer::Client { .. }, Some(Change::Refused(refusal))) => return Ok(Err(refusal.clone())),
-            (Issuer::Client { is_own: true }, Some(Change::Accepted(admissions))) => admissions.clone(),
-            _ => Vec::new(),
+        let answer = match (issuer, changes.first()) {
+            (Issuer::Client { .. }, Some(Change::Refused(refusal))) => Err(refusal.clone()),
+            (Issuer::Client { is_own: true }, Some(Change::Accepted(admissions))) => Ok(admissions.clone()),
+            _ => Ok(Vec::new()),
         };
         self.batch.note(command, is_own, changes);
-        Ok(Ok(admissions))
+        Ok(answer)
     }
 
     /// For a plain office.

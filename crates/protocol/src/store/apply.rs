@@ -11,6 +11,9 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
     match command {
         Command::Accept(drafts) => return accept::accept(tables, context, drafts, Spares::Stay),
         Command::AcceptOverSpares(drafts) => return accept::accept(tables, context, drafts, Spares::GiveWay),
+        Command::AcceptPieces(drafts, rest) => {
+            return accept::accept(tables, context, drafts, Spares::StayUntilWhole(*rest));
+        }
         Command::Cancel(id) => return outbox::cancel(tables, context, *id),
         Command::Expire { revoked } => return outbox::expire(tables, context, revoked),
         Command::Withdraw { queue, positions, reason } => {

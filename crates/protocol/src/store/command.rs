@@ -129,6 +129,8 @@ pub enum Command {
     MarkSound(MessageId),
     /// These lie ahead of the cursor, and have been withdrawn. They are skipped when it gets there.
     WriteOff(QueueId, std::ops::Range<u64>),
+    /// As `Accept`, for pieces of files. Each recipient has this much of those files yet to get.
+    AcceptPieces(Vec<Draft>, super::Amount),
 }
 
 /// What became of a parcel for this office.
@@ -164,14 +166,14 @@ impl Command {
     /// The new messages that it asks the outbox to take.
     pub fn drafts(&self) -> Option<&[Draft]> {
         match self {
-            Self::Accept(drafts) | Self::AcceptOverSpares(drafts) => Some(drafts),
+            Self::Accept(drafts) | Self::AcceptOverSpares(drafts) | Self::AcceptPieces(drafts, _) => Some(drafts),
             _ => None,
         }
     }
 
     pub fn visit_content(&mut self, mut visit: impl FnMut(Secret)) {
         match self {
-            Self::Accept(drafts) | Self::AcceptOverSpares(drafts) => {
+            Self::Accept(drafts) | Self::AcceptOverSpares(drafts) | Self::AcceptPieces(drafts, _) => {
                 drafts.iter_mut().for_each(|draft| visit(Secret::Content(&mut draft.content)))
             }
             Self::Key { keyings, .. } => keyings.iter_mut().for_each(|(_, keying)| visit(Secret::Key(&mut keying.key))),
@@ -225,7 +227,7 @@ impl Command {
             Self::TakeParcel { parcel, .. } | Self::PassParcel { parcel, .. } => Some(parcel.id.from),
             Self::TellCarrier { from, .. } => Some(*from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
-            Self::AcceptOverSpares(_) | Self::MarkSound(_) => None,
+            Self::AcceptOverSpares(_) | Self::AcceptPieces(..) | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::Lease(_) | Self::Release { .. } | Self::StepClock { .. } => None,
             Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {

@@ -37,7 +37,7 @@ pub struct Charge {
     pub is_released: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amount {
     pub messages: u64,
     pub bytes: u64,
@@ -52,6 +52,8 @@ impl std::iter::Sum for Amount {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct OutboxUsage {
     accounts: BTreeMap<Account, Amount>,
+    /// The part of those bytes that is keys.
+    keys: BTreeMap<Account, u64>,
     /// How many messages have each shared body. Each commit clones the usage, and few change this.
     sharers: Arc<BTreeMap<u64, u32>>,
     unkeyed_copies: u64,
@@ -71,6 +73,17 @@ impl OutboxUsage {
 
     pub fn bytes(&self) -> u64 {
         self.accounts.values().map(|amount| amount.bytes).sum()
+    }
+
+    /// Of one account, or of all.
+    pub fn key_bytes(&self, of: Option<Account>) -> u64 {
+        self.keys.iter().filter(|(account, _)| of.is_none_or(|of| of == **account)).map(|(_, bytes)| bytes).sum()
+    }
+
+    fn book_key(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {
+        let account = account_of(message);
+        let bytes = change(self.keys.remove(&account).unwrap_or(0), message.charge.key_len.into());
+        self.keys.extend((bytes > 0).then_some((account, bytes)));
     }
 
     pub fn messages(&self) -> u64 {
@@ -94,6 +107,7 @@ impl OutboxUsage {
         }
         self.unkeyed_copies += unkeyed_copy_len(message);
         self.to_key += to_key_of(message);
+        self.book_key(message, |held, key| held + key);
         let bytes = self.bytes_of(message, |sharers| *sharers += 1);
         let amount = self.accounts.entry(account_of(message)).or_default();
         *amount = Amount { messages: amount.messages + 1, bytes: amount.bytes + bytes };
@@ -106,6 +120,7 @@ impl OutboxUsage {
         }
         self.unkeyed_copies -= unkeyed_copy_len(message);
         self.to_key -= to_key_of(message);
+        self.book_key(message, |held, key| held - key);
         let (account, bytes) = (account_of(message), self.bytes_of(message, |sharers| *sharers -= 1));
         let before = self.accounts.remove(&account).unwrap_or_default();
         if before.messages > 1 {

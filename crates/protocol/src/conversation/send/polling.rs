@@ -1,5 +1,6 @@
 //! When a sender asks after its mail. Asks that get nowhere grow rare.
 
+use super::Sender;
 use crate::links::backoff;
 use crate::{OfficeTuning, Time};
 
@@ -35,5 +36,14 @@ impl Polling {
         let wanted = wanted_at.map_or(poll_at, |at| at.min(poll_at));
         let pause = self.since_progress.checked_sub(2).map(|polls| backoff(tuning.stall, polls, longest));
         wanted.max(pause.map_or(Time::ZERO, |pause| self.polled_at + pause))
+    }
+}
+
+impl Sender {
+    /// A receipt is sent once. If one has been lost, spares that could go are what new mail is being refused for.
+    pub fn on_mail_refused(&mut self, now: Time, tuning: &OfficeTuning) {
+        if now >= self.polling.polled_at + tuning.stalled_after {
+            self.polling.end_backoff();
+        }
     }
 }

@@ -10,7 +10,7 @@ use crate::order::QueueKey;
 use crate::store::{Command, Floor, Watermark};
 use crate::wire::{Latest, Offer, QueueOffer, SealedHeader};
 use crate::{Incarnation, Stream, Warning};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 impl Queue {
     /// A number above those of all the messages that its cursor has passed, if one is known.
@@ -89,14 +89,13 @@ impl Cursors {
     }
 
     /// No earlier incarnation than `newest` has mail to deliver, and its own below `below_seq` has settled. The sender's
-    /// store cannot say that of a twin that returns. That is one that it has `disowned`, or the last before its own.
+    /// store cannot say that of a twin that returns. That is one that it has `disowned`, or one of the last few to deliver.
     fn forget_settled(&mut self, cx: &mut Context, newest: Incarnation, below_seq: u64, disowned: Option<Incarnation>) {
         // Later incarnations can prove that they follow only one whose mail they know to have arrived.
         let Some(Latest { era, .. }) = self.last_received().filter(|last| last.incarnation == newest) else { return };
         let seq = self.watermark().seq_in(newest).unwrap_or(0).max(below_seq);
-        let others = self.each().filter(|(key, queue)| key.1 != newest && queue.cursor.rank > 0);
-        let last_other = others.max_by_key(|(_, queue)| queue.cursor.rank).map(|(key, _)| key.1);
-        let is_kept = |key: &QueueKey| key.1 != newest && [disowned, last_other].contains(&Some(key.1));
+        let last_others = self.last_to_deliver_besides(newest, cx.tuning.cursors_kept);
+        let is_kept = |key: &QueueKey| key.1 != newest && (disowned == Some(key.1) || last_others.contains(&key.1));
         let is_settled = |key: &QueueKey, queue: &Queue| {
             !is_kept(key) && (key.1 != newest || queue.passed_below_seq().is_some_and(|end| end <= seq))
         };
@@ -110,6 +109,22 @@ impl Cursors {
             let floor = Floor { incarnation: newest, seq, era, rank: self.top_rank };
             self.forget(cx, &oldest, Watermark { floor: Some(floor), above: BTreeMap::new() });
         }
+    }
+
+    /// The last other incarnation to deliver, and those before it that fit into `room` cursors. A twin may deliver the mail
+    /// of earlier starts after that of the one that is still living, and may restart.
+    fn last_to_deliver_besides(&self, newest: Incarnation, mut room: usize) -> BTreeSet<Incarnation> {
+        let mut others = BTreeMap::<Incarnation, (u64, usize)>::new();
+        for (key, queue) in self.each().filter(|(key, _)| key.1 != newest) {
+            let (rank, cursors) = others.entry(key.1).or_default();
+            (*rank, *cursors) = (queue.cursor.rank.max(*rank), *cursors + 1);
+        }
+        let by_rank: BTreeSet<_> = others.into_iter().map(|(it, (rank, cursors))| (rank, cursors, it)).collect();
+        let mut latest_first = by_rank.into_iter().rev().filter(|(rank, ..)| *rank > 0);
+        let last = latest_first.next();
+        let that_fit =
+            latest_first.filter(|(_, cursors, _)| room.checked_sub(*cursors).map(|left| room = left).is_some());
+        last.into_iter().chain(that_fit).map(|(.., it)| it).collect()
     }
 
     /// `None` if the table is full of cursors that cannot go, as those with uncollected mail, or news for their sender.

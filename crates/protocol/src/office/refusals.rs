@@ -1,0 +1,24 @@
+//! Has the office ask after its delivered mail when new mail is refused for the room that this takes.
+
+use super::Office;
+use crate::store::Refusal;
+
+impl Office {
+    pub(super) fn on_refusal(&mut self, refusal: &Refusal) {
+        let peers = match *refusal {
+            Refusal::KeyConflict(_) => return,
+            Refusal::RecipientFull(to) | Refusal::TooManyChannels(to) => {
+                Vec::from_iter(self.conversations.get(to).map(|_| to))
+            }
+            _ if self.now < self.agenda.may_ask_all_at => return,
+            Refusal::OutboxFull | Refusal::AccountFull { .. } | Refusal::NoRoom(_) => {
+                // Each ask costs some other office's budget, and a full outbox can last.
+                self.agenda.may_ask_all_at = self.now + self.tuning.office.longest_quiet / 10;
+                self.conversations.peers()
+            }
+        };
+        for peer in peers {
+            self.wake(peer, |it, cx| it.on_mail_refused(cx));
+        }
+    }
+}

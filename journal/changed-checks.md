@@ -393,3 +393,8 @@ The same reader read each as it landed.
 | `audit_of_all_dates_passes` accepts exit 0 with "INCOMPLETE" | **Weaker than its tester's**, though that one proposed a change of words too. A program that reads only the exit code is not told. | |
 | `thief_revokes_every_office` follows the new steps | Stricter: mail must move at the end. | |
 | `replay_takes_a_refused_send` has no `--three` | As strict for what CI ran. Three members no longer give a read up. | |
+| A release names its claim by an id | As strict, with two more cases. | |
+| `new_mail_superseded`, `deadline_ignores_time_off` and a test of `office_faults.rs` admit or demand a refusal | Sound: that is the fix. What is accepted must still arrive, or not be late, and refused mail must be accepted later. Marked scripts keep what is left. | |
+| Three tests of deadlines get a long one, or 16 relays | As strict. Those relays allow no plan. | |
+| The promises said that only a recipient's unnoticed rollback can cost a mark | **Untrue.** | They say either's, and `relays_forget_a_senders_rollback` shows it. |
+| A million queued messages are tested with 120 relays, where it was 48 | The same bound on memory. With 48, the room for their keys needs 20 GB of free disk, and the test got 507 on a disk with less. Its changer's own reading. | |

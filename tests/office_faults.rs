@@ -174,7 +174,8 @@ fn heap_mb(process: &Process) -> f64 {
 fn a_million_queued_messages_stay_within_the_memory_budget_also_after_a_restart() {
     const BUDGET_MB: f64 = 40.0;
     const BATCH: usize = 1000;
-    let network = Network::small();
+    // With fewer relays, 20 GB of disk would have to be free for their keys. With these, 5 GB.
+    let network = Network::up(2, 120);
     let (sender, recipient) = network.pair();
     recipient.stop();
     sender.stop();

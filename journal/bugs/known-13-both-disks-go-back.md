@@ -23,3 +23,6 @@ would have marked most mail of offices whose shifts end in power cuts.
 delivered and both disks then went back, and in the other both offices were simply off. Every disk, and all that relays hold of the message, is the
 same in both. An office that holds the message back in the first loses it in the second. The relays' count says that some delivery was undone, and not which, nor whether it had been collected.
 Holding back uncollected mail would lose it. The mark is missing only if the recipient's rollback goes unnoticed.
+
+**A sender's rollback can go unnoticed too.** The promises said for a while that only the recipient's could cost the mark. But a snapshot of a sender that had stopped cleanly looks like
+neither a crash nor a rollback once its relays have restarted. `tests/bugs/known/relays_forget_a_senders_rollback.py` shows that, and is expected to fail.

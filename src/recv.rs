@@ -9,7 +9,7 @@ use crate::client::{self, Client, LONGEST_WAIT, OfficeDir, Turn};
 use crate::output::{self, plain, say};
 use crate::{describe, exit};
 use anyhow::{Context, Result, ensure};
-use doubt::PipeNote;
+use doubt::PipeNotes;
 use drafts::Drafts;
 use files::{OutFolder, Source};
 use indicatif::{HumanBytes, ProgressBar};
@@ -136,7 +136,7 @@ fn discard(client: &Client, id: &str) -> Result<ExitCode> {
         let is_end = items.is_empty();
         if let Some(item) = items.iter().chain(scan.partial().filter(|_| is_end)).find(is_it) {
             client.collect(&item.ids)?;
-            PipeNote::of(client, &item.entry.id).remove();
+            PipeNotes::remove(client, item);
             say!("Discarded {}", summary(item));
             return Ok(ExitCode::SUCCESS);
         }
@@ -235,6 +235,7 @@ impl Reader {
         loop {
             let turn = self.client.take_turn()?;
             self.was_reached = true;
+            let notes = PipeNotes::read(&self.client);
             // Another reader may have taken what the last scan saw.
             self.scan = Scan::for_reading(self.channel.clone());
             let wanted = if matches!(self.mode, Mode::Pipe) { 1 } else { SAVED_AT_ONCE };
@@ -245,8 +246,8 @@ impl Reader {
                 return self.clear_drafts(&turn).map(|()| items);
             };
             let taken = match &self.mode {
-                Mode::Files(folder) => self.save(folder, items, &turn),
-                _ => self.pipe(&items[0], &turn).map(|()| items),
+                Mode::Files(folder) => self.save(folder, items, &turn, &notes),
+                _ => self.pipe(&items[0], &turn, &notes).map(|()| items),
             };
             if !taken.as_ref().is_err_and(|error| error.is::<WrongDigest>()) {
                 return taken;
@@ -257,22 +258,22 @@ impl Reader {
         }
     }
 
-    fn pipe(&self, item: &Item, turn: &Turn) -> Result<()> {
-        let note = PipeNote::of(&self.client, &item.entry.id);
-        let was_in_doubt = note.exists();
-        doubt::refuse_any((was_in_doubt && !self.again).then_some(item).into_iter())?;
+    fn pipe(&self, item: &Item, turn: &Turn, notes: &PipeNotes) -> Result<()> {
+        doubt::refuse_any((notes.has(item) && !self.again).then_some(item).into_iter())?;
         item.check(&self.client)?;
         let (mut out, mut has_begun) = (File::from(std::io::stdout().as_fd().try_clone_to_owned()?), false);
+        let mut _lock = None;
         let written = item.read(&self.client, |bytes| {
             if !has_begun {
+                // First, so that whoever has the next turn finds it.
+                _lock = notes.write(item)?;
                 turn.confirm()?;
-                note.write()?;
             }
             has_begun = true;
             out.write_all(bytes).context("cannot write the message, so it is kept")
         });
-        if written.is_err() && !was_in_doubt {
-            note.remove();
+        if written.is_err() && !notes.has(item) {
+            PipeNotes::remove(&self.client, item);
         }
         written.map_err(|error| match has_begun && !error.is::<std::io::Error>() {
             // No longer the client's error, so that nobody tries again and writes the first pieces twice.
@@ -283,7 +284,7 @@ impl Reader {
             out.sync_all().context("cannot sync the message, so it is kept")?;
         }
         self.warn_if_revoked(item);
-        self.collect(std::slice::from_ref(item)).map(|()| note.remove())
+        self.collect(std::slice::from_ref(item)).map(|()| PipeNotes::remove(&self.client, item))
     }
 
     /// They have been written or printed, so it is the collect alone that may be repeated.
@@ -322,10 +323,11 @@ impl Reader {
         }
     }
 
-    fn save(&self, folder: &OutFolder, mut items: Vec<Item>, turn: &Turn) -> Result<Vec<Item>> {
+    fn save(&self, folder: &OutFolder, mut items: Vec<Item>, turn: &Turn, notes: &PipeNotes) -> Result<Vec<Item>> {
         let source = self.source(turn);
         let mut drafts = folder.take_drafts(&source)?;
-        doubt::refuse_any(items.iter().filter(|item| !self.again && folder.has_lost_track_of(&item.entry, &drafts)))?;
+        let is_in_doubt = |item: &&Item| notes.has(item) || folder.has_lost_track_of(&item.entry, &drafts);
+        doubt::refuse_any(items.iter().filter(|_| !self.again).filter(is_in_doubt))?;
         if !items[0].is_plain_message() {
             output::show_as_bar(&self.progress, 0, items[0].entry.bytes.into());
         }
@@ -337,6 +339,7 @@ impl Reader {
             self.print(items.iter().zip(paths.iter().map(|path| Some(path.as_path()))))?;
             items.iter().for_each(|item| self.warn_if_revoked(item));
             self.collect(&items)?;
+            items.iter().filter(|item| notes.has(item)).for_each(|item| PipeNotes::remove(&self.client, item));
         }
         if outcome.is_ok() || !drafts.has_earlier() {
             drafts.forget();

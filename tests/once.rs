@@ -31,9 +31,11 @@ fn what_a_cut_off_recv_has_saved_is_reported_by_the_next_and_what_is_gone_is_sav
     save_without_collecting(recipient, &out);
     assert_eq!(recipient.inbox().len(), 3);
     fs::write(Path::new(&out).join("changed"), "other").unwrap();
-    fs::remove_file(Path::new(&out).join("deleted")).unwrap();
     let left_by_a_kill = Path::new(&out).join(&names(&out)[0]).join(".splitmesh-half");
-    fs::write(left_by_a_kill, "wor").unwrap();
+    // A later draft that has the inode of the deleted file.
+    fs::rename(Path::new(&out).join("deleted"), &left_by_a_kill).unwrap();
+    let later = std::time::SystemTime::now() + std::time::Duration::from_secs(1);
+    fs::File::open(left_by_a_kill).unwrap().set_modified(later).unwrap();
 
     let refusal = recipient.run(&["recv", "--out", &out]).code(1).stderr();
     assert_eq!(ids.each_ref().map(|id| refusal.contains(id)), [false, true, false]);
@@ -56,6 +58,24 @@ fn a_pipe_gets_its_message_once_though_the_office_is_down_for_the_collect() {
     let _recipient = recipient.start();
     assert!(recv.wait().success() && read == body && pipe.read(&mut [0]).unwrap() == 0);
     assert_eq!(recipient.inbox().len(), 0);
+}
+
+#[test]
+fn a_reader_waits_for_one_that_is_still_writing_though_a_restart_has_ended_its_turn() {
+    let network = Network::small();
+    let ((sender, recipient), body) = (network.pair(), seeded_bytes(1, 1 << 20));
+    sender.send(recipient, &body, &["--wait"]);
+    let mut first = Process::spawn(recipient.command(&["recv", "--wait"]).stdout(Stdio::piped()));
+    let (mut pipe, mut read) = (first.0.stdout.take().unwrap(), vec![0; body.len()]);
+    pipe.read_exact(&mut read[..1]).unwrap();
+    recipient.stop();
+    let _recipient = recipient.start();
+    let mut second = Process::spawn(recipient.command(&["recv"]).stdout(Stdio::null()));
+    // Only so that a reader which does not wait has the time to show it.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    pipe.read_exact(&mut read[1..]).unwrap();
+    assert!(first.wait().success() && read == body);
+    assert_eq!(second.wait().code(), Some(5));
 }
 
 fn send_piece(from: &Office, to: &Office, key: &str, content_type: &str, bytes: &[u8]) -> String {

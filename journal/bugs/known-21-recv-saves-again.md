@@ -17,8 +17,8 @@ which names it. The user then gives `--discard ID` or `--again`.
 **Test.** `tests/bugs/known/killed_recv_saves_twice.py` and `killed_recv_pipes_twice.py`; `tests/once.rs`, `what_a_cut_off_recv_has_saved...`.
 
 **Cost.** Two more syncs for each batch, and one for each message to a pipe. An unattended reader stops after such a kill, unless it gives `--again`.
-The note is not seen at another member, nor a folder's list by a reader of another folder. A disk with no room for an empty file gets no note, since
-reading is how it is freed.
+The note is not seen at another member, nor a folder's list by a reader of another folder. A reader that cannot write there, as on a full disk, leaves none.
+The first version took any leftover draft with a listed inode for a file that was never saved. Its test failed at times, when a draft reused the inode of a deleted file.
 
 **Tried and set aside.** Taking a listed draft that is gone for a saved file would need no question. But a script that empties the
 folder after a failed run would then lose mail, which is worse than a repeat. An option that collects all messages in doubt at once was written and

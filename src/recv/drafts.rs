@@ -21,8 +21,8 @@ pub struct Drafts {
     lists: Vec<PathBuf>,
     /// What readers that were cut off have left.
     earlier: Saving,
-    /// The inodes among those that were still drafts.
-    never_named: BTreeSet<u64>,
+    /// Those of its messages that were no longer mere drafts.
+    maybe_named: BTreeSet<String>,
 }
 
 impl Drafts {
@@ -37,17 +37,23 @@ impl Drafts {
         if user.is_root() && own.uid() != out.uid() {
             lchown(dir, Some(out.uid()), Some(out.gid()))?;
         }
-        let mut never_named = BTreeSet::new();
+        let mut drafts = BTreeMap::new();
         for draft in entries(dir, DRAFT)? {
-            let remove = |found: fs::Metadata| fs::remove_file(&draft).map(|()| _ = never_named.insert(found.ino()));
+            let remove =
+                |it: fs::Metadata| fs::remove_file(&draft).map(|()| _ = drafts.insert(it.ino(), written_at(&it)));
             draft.symlink_metadata().and_then(remove).or_else(unless_gone)?;
         }
-        let (lists, mut earlier) = (entries(dir, LIST)?, Saving::new());
+        let (lists, mut earlier, mut maybe_named) = (entries(dir, LIST)?, Saving::new(), BTreeSet::new());
         // What cannot be read is saved again.
-        for list in lists.iter().filter_map(|list| serde_json::from_slice::<Saving>(&fs::read(list).ok()?).ok()) {
-            list.into_iter().for_each(|(id, inodes)| earlier.entry(id).or_default().extend(inodes));
+        for (list, listed_at) in lists.iter().filter_map(|list| read_list(list)) {
+            // A later draft may have been given the inode of a saved file that has gone.
+            let was_still_draft = |inode: &u64| drafts.get(inode).is_some_and(|at| *at <= listed_at);
+            for (id, inodes) in list {
+                maybe_named.extend((!inodes.iter().all(was_still_draft)).then(|| id.clone()));
+                earlier.entry(id).or_default().extend(inodes);
+            }
         }
-        Ok(Self { dir: dir.to_owned(), lists, earlier, never_named })
+        Ok(Self { dir: dir.to_owned(), lists, earlier, maybe_named })
     }
 
     pub fn create(&self) -> io::Result<NamedTempFile> {
@@ -63,7 +69,7 @@ impl Drafts {
     }
 
     pub fn may_have_named(&self, id: &str) -> bool {
-        self.earlier.get(id).is_some_and(|inodes| inodes.iter().any(|inode| !self.never_named.contains(inode)))
+        self.maybe_named.contains(id)
     }
 
     /// The file among `names` that an earlier reader made of this message.
@@ -94,6 +100,14 @@ impl Drop for Drafts {
     fn drop(&mut self) {
         let _ = fs::remove_dir(&self.dir);
     }
+}
+
+fn written_at(file: &fs::Metadata) -> (i64, i64) {
+    (file.mtime(), file.mtime_nsec())
+}
+
+fn read_list(path: &Path) -> Option<(Saving, (i64, i64))> {
+    Some((serde_json::from_slice(&fs::read(path).ok()?).ok()?, written_at(&path.metadata().ok()?)))
 }
 
 fn entries(dir: &Path, prefix: &str) -> io::Result<Vec<PathBuf>> {

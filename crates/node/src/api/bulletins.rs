@@ -72,7 +72,7 @@ pub async fn send(
     body: Body,
 ) -> Result<impl IntoResponse> {
     let is_in_use = |key: &[u8]| Ok(Bundle::load(&api, &key_record(key))?.is_some());
-    let key = send::idempotency_key(&headers)?.map(|key| send::filed_key(&access, key, is_in_use)).transpose()?;
+    let key = send::idempotency_key(&headers)?.map(|key| send::filed_key(&api, &access, key, is_in_use)).transpose()?;
     let blanks = blank_drafts(&api, &access, options.with_type_from(&headers)?)?;
     send::check_not_overloaded(&api)?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;

@@ -308,13 +308,20 @@ pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<&[u8]>> {
 
 /// A key belongs to its token's name, so that a repeat outlasts a change of token. Version 0.4 filed keys under the
 /// token's owner, and those count while they are in use.
-pub fn filed_key(access: &Access, key: &[u8], is_in_use: impl FnOnce(&[u8]) -> Result<bool>) -> Result<Vec<u8>> {
-    let (by_name, by_owner) = (key_of(access.name(), key), key_of(access.owner(), key));
-    Ok(if by_owner != by_name && is_in_use(&by_owner)? { by_owner } else { by_name })
+pub fn filed_key(api: &Api, access: &Access, key: &[u8], is_in_use: impl Fn(&[u8]) -> Result<bool>) -> Result<Vec<u8>> {
+    let unreadable = |error| Error::new(Code::Busy, format!("cannot read this token's predecessor: {error:#}"));
+    let former = access.name().map(|name| api.tokens.first_revoked(name)).transpose().map_err(unreadable)?.flatten();
+    for owner in access.owner().into_iter().chain(former.as_ref().map(|token| &*token.owner)) {
+        let by_owner = key_of(Some(owner), key);
+        if is_in_use(&by_owner)? {
+            return Ok(by_owner);
+        }
+    }
+    Ok(key_of(access.name(), key))
 }
 
 fn message_key(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
-    filed_key(access, key, |key| Ok(api.office.reader().accepted_under(retry_key(key, &[]))?.is_some()))
+    filed_key(api, access, key, |key| Ok(api.office.reader().accepted_under(retry_key(key, &[]))?.is_some()))
 }
 
 fn boundary(headers: &HeaderMap) -> Result<String> {

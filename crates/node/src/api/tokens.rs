@@ -20,7 +20,7 @@ use std::fs::File;
 use std::sync::{Arc, Weak};
 
 const DOCUMENT_PREFIX: &str = "token/";
-/// Keeps the record of a revoked token that has no id. See [`Tokens::proof_key`].
+/// See [`Tokens::first_revoked`].
 const REVOKED_PREFIX: &str = "revoked-token/";
 const LONGEST_NAME: usize = 64;
 
@@ -197,11 +197,13 @@ impl Tokens {
         let Some(owner) = owner else { return Ok(self.own) };
         let decoy = Digest(blake3::keyed_hash(&self.own.0, owner.as_bytes()).into());
         let token = self.named_unless_damaged(name_of(owner))?.filter(|token| token.owner == owner);
-        let token = token.or(self.revoked_without_id(owner)?);
+        let token = token.or(self.first_revoked(owner)?.filter(|token| token.owner == owner));
         Ok(token.and_then(|token| token.digest).unwrap_or(decoy))
     }
 
-    fn revoked_without_id(&self, name: &str) -> Result<Option<Token>> {
+    /// The first token of a name that has been revoked since the upgrade to 0.5. Only that one can be older, and so
+    /// have no id, or idempotency keys that are filed under its id.
+    pub fn first_revoked(&self, name: &str) -> Result<Option<Token>> {
         let stored = match &self.home {
             Home::Files(files) => files.revoked(name)?,
             Home::Replica(reader) => reader.lock().document(&format!("{REVOKED_PREFIX}{name}"))?,

@@ -10,7 +10,7 @@ use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-/// The extension of the file that a token with no id leaves.
+/// The extension of the file that the first revoked token of a name leaves.
 const REVOKED: &str = "revoked";
 
 pub struct TokenFiles {
@@ -50,9 +50,9 @@ impl TokenFiles {
         let path = self.path(name)?;
         // One that cannot be opened has no writes, and must still be revocable.
         let record = File::open(&path).ok();
-        let has_no_id = matches!(self.record(name), Ok(Some((Record { id: None, .. }, _))));
+        let is_first = matches!(self.record(name), Ok(Some(_))) && !path.with_extension(REVOKED).exists();
         // A disk that is too full for the new name must not stop the revocation.
-        let is_kept = has_no_id && std::fs::rename(&path, path.with_extension(REVOKED)).is_ok();
+        let is_kept = is_first && std::fs::rename(&path, path.with_extension(REVOKED)).is_ok();
         match if is_kept { Ok(()) } else { std::fs::remove_file(path) } {
             Err(error) if error.kind() == ErrorKind::NotFound => Err(anyhow!("there is no token named {name}")),
             removed => removed

@@ -66,8 +66,8 @@ pub async fn revoke(api: App, access: Access, Named(name): Named<String>) -> Res
     if matches!(api.tokens.stored(&name), Ok(None)) {
         return Err(Error::new(Code::NotFound, format!("there is no token named {name}")));
     }
-    let without_id = api.tokens.named(&name).ok().flatten().filter(|token| token.owner == name);
-    let kept = without_id.map(|token| (format!("{REVOKED_PREFIX}{name}"), Some(token.stored)));
+    let first = api.tokens.named(&name).ok().flatten().filter(|_| matches!(api.tokens.first_revoked(&name), Ok(None)));
+    let kept = first.map(|token| (format!("{REVOKED_PREFIX}{name}"), Some(token.stored)));
     api.office.note([edit(&name, None)].into_iter().chain(kept).collect()).await.map(|()| StatusCode::NO_CONTENT)
 }
 

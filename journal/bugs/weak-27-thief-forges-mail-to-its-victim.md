@@ -19,7 +19,8 @@ sender's signature on those ids. A thief can replace only those messages, and on
 `mail_that_was_keyed_before_its_sender_got_a_new_key_arrives`, and in `crates/node/tests/upgrade.rs`.
 
 **Cost.** For each message, 66 bytes of payload, 72 of stored key, one signature and one more hash of the body at each end. It was not timed.
-A parcel that 0.4 sealed is dropped with a warning, and its sender seals it again after its next inquiry, which takes up to two more shifts. A
+A parcel that 0.4 sealed is dropped with a warning, and its sender seals it again after its next inquiry, which takes up to two more shifts. An independent
+tester (a model) ran that: the mail came in the recipient's third shift. Taking unsigned parcels for a while after the upgrade would avoid it, but needs a date in the store's header. A
 recipient with an altered program can prove who wrote to it.
 
 **Tried and set aside.** All on paper. A key that is agreed afresh for each conversation costs a round trip at first contact, and ends the share log.

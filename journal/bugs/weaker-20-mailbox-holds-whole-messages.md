@@ -10,5 +10,12 @@
 secret of the recipient can protect it. For that to be unconditional, the two offices would need as many secret bytes as they send, agreed ahead. An
 office has no mailbox unless it asks for one and the delegate allows it. The brief's promises are about relays and operators, and each leg keeps them.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Send a pad ahead by way of
-shares, or split the mail over several mailboxes.
+**Two ways that a second reader (a model) saw.** Neither was built, so it stays open.
+
+- A pad that is sent ahead by shares needs both offices online together, for as many bytes as they will later send. Mailboxes are for those that never are.
+  The pad would also lie on disk for days, where a restore makes it serve twice, which leaks to the mailbox with no cipher broken. Beside the cipher it
+  would do no harm, but it doubles the bytes on a thin link.
+- Splitting over several mailboxes does work against one of them. It needs two or more always-on offices for each recipient, and a new roster entry, parcel and
+  receipt. It does nothing against a thief of the recipient's key, to whom each mailbox hands its part.
+
+**Test.** The simulator's `no_one_machine_holds_a_message_that_its_recipients_key_opens` is expected to fail.

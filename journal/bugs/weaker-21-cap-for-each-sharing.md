@@ -13,5 +13,15 @@ approached: shares of different sharings cannot be joined. The same holds for ea
 **Tried, and wrong guesses.** A key that is derived from the message's id would make the sharings one, but would rest secrecy on a cipher, and the
 second ledger would then add to the first.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Store the key and the ledger
-in the commit that accepts, and refuse when there is no plan.
+**A way that a second reader (a model) saw.** Store the key and the ledger in the commit that accepts, and refuse when there is no plan. That does end the
+second sharing, and was not built, since its harm is greater:
+
+| with it | without it |
+| --- | --- |
+| An office with no link, or whose recipient's links are unknown, can accept nothing. | Mail is accepted at any time, and waits. |
+| A ledger is final, so mail that queues for hours is bound to relays of hours ago, and more of it [fails](weaker-26-stranded-mail.md). | It is keyed just before it leaves. |
+| A coalition sees at most `z` shares. | After a restore it may see `z` shares of each of two sharings, which are uniform together and tell it nothing. |
+
+Promise 3 is about a threshold's worth, and no set of those shares is one. It is open only as a count.
+
+**Test.** The simulator's `a_restored_sender_shares_no_message_a_second_time` is expected to fail. It also checks that each sharing keeps its cap.

@@ -10,5 +10,9 @@
 Neither secrecy nor the bytes depend on it: a dead relay sees nothing, and each share is tagged. The message is repaired or waits, and fails only with
 a report.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Key only over lanes that have
-answered since the message was accepted. A death after that has no fix.
+**A way that a second reader (a model) saw.** Key only over lanes that have answered since the message was accepted. It was not built. It costs each
+message a round trip, and a ping on up to 240 links, which is more bytes than a small message has. It moves the blind time and does not end it: a relay that dies
+between its answer and the share's arrival has the same effect, and the recipient's half of each lane is still known only from its last report. So no
+protocol passes a test that may kill relays at any moment.
+
+**Test.** The simulator's `nothing_is_keyed_just_after_too_many_relays_have_fallen_silent` is expected to fail.

@@ -10,5 +10,13 @@
 leaves waiting, which holds up the channel until the deadline, or failing with a report. The brief allows both. Sharing it afresh is safe, and is what
 the sender's program does when it sends it again.
 
-**The claim of no fix does not stand as written.** An independent reader (a model) saw this way, which nobody has tried. Wait until the deadline, or
-key only ledgers that outlast two lost operators.
+**Two ways that a second reader (a model) saw.** Neither was built.
+
+- Waiting until the deadline delivers the mail only if the operators come back. Order makes all later mail of that channel wait too, for 7 days by default,
+  where it now waits two minutes. Promise 1 is kept by the report, and promise 5 asks for a wait only while there is no safe plan.
+- Ledgers that outlast two operators move the case to three. A ledger that outlasts any loss after which a new plan works would have to decode from any 33 relays
+  outside the largest operator, so it has `k` = 1, and costs over 30 times the message.
+
+Sharing it afresh under its own id would deliver it with nothing leaked, but would make [a second sharing](weaker-21-cap-for-each-sharing.md) routine.
+
+**Test.** The simulator's `mail_under_way_outlasts_the_loss_of_two_operators` is expected to fail.

@@ -28,3 +28,5 @@ room, or few relays make keys larger, queued mail waits as `disk_full`. The test
 That costs queueing space: an office without a link queues 62% as much on a full disk with 120 relays or more, and 29% with fewer. One figure for all
 networks was tried, and would have refused a bulletin of 2 MB to 3,000 offices with 15 GB free, when its keys take 3. The inbox is not held back for
 that room, or two full offices could never empty each other.
+
+The status at first knew nothing of that room, and read `disk_full` only for a minute after a refusal (`store/room_for_keys_reads_full.py`).

@@ -8,7 +8,6 @@ use crate::metrics::Metrics;
 use crate::net::Notices;
 use crate::traffic::TrafficStatus;
 use axum::Json;
-use splitmesh_protocol::store::room_to_key;
 use splitmesh_protocol::{OfficeStatus, OperatorStatus};
 use splitmesh_sharing::MAX_BODY;
 
@@ -83,9 +82,9 @@ async fn store_status(api: &Api) -> Result<StoreStatus> {
     let refusal = api.office.signals.disk_refusal();
     let (disk_refusal, failure) =
         (refusal.clone().filter(|it| it.is_lack_of_room), refusal.filter(|it| !it.is_lack_of_room));
-    // A disk that fills comes to rest with room for less than the next message, and the keys of all that is queued.
-    let with_keys = MAX_BODY as u64 + room_to_key(MAX_BODY as u64 + totals.header.outbox_bytes);
-    let next_message = if disk_refusal.is_some() { with_keys } else { 0 };
+    // A disk that fills comes to rest with room for less than the next message.
+    let next_message = if disk_refusal.is_some() { MAX_BODY as u64 } else { 0 };
+    let with_keys = next_message + api.office.signals.room_for_keys(next_message);
     Ok(StoreStatus {
         outbox_messages: totals.header.outbox_messages,
         outbox_bytes: totals.header.outbox_bytes,
@@ -96,7 +95,7 @@ async fn store_status(api: &Api) -> Result<StoreStatus> {
         history_limit_bytes: history.limit_bytes,
         history_forgotten_early: history.forgotten_early,
         disk_free_bytes: disk.free,
-        disk_full: !disk.can_accept(next_message) || stall.as_ref().is_some_and(|stall| stall.is_lack_of_room),
+        disk_full: !disk.can_accept(with_keys) || stall.as_ref().is_some_and(|stall| stall.is_lack_of_room),
         no_room_for_inbox: disk.inbox_room() < MAX_BODY as u64,
         write_error: stall.or(failure).map(|stall| stall.cause),
         disk_refusal: disk_refusal.map(|refusal| refusal.cause),

@@ -44,7 +44,6 @@ struct Signals {
     /// The last write or sync failed.
     cannot_write: AtomicBool,
     bytes_in_use: AtomicU64,
-    to_key: AtomicU64,
     pinned_until: Mutex<BTreeMap<MemberId, Instant>>,
 }
 
@@ -82,12 +81,7 @@ impl Holding {
 
     pub fn on_logged(&self, placements: Placements, members: Option<(Members, bool)>) {
         self.signals.bytes_in_use.store(placements.bytes_in_use, SeqCst);
-        self.signals.to_key.store(placements.to_key, SeqCst);
         self.send(Work::Logged(placements, members));
-    }
-
-    pub fn to_key(&self) -> u64 {
-        self.signals.to_key.load(SeqCst)
     }
 
     pub fn bytes_in_use(&self) -> u64 {

@@ -6,7 +6,7 @@ use super::without_room::WithoutRoom;
 use crate::runtime::{Client, Failure, Loader, Operation, Request, Signals};
 use crate::store::{Sealer, Staging};
 use splitmesh_placement::{Job, Kind};
-use splitmesh_protocol::store::{Command, Content, Handling, Limits, Verdict, room_for_keys, to_key};
+use splitmesh_protocol::store::{Command, Content, Handling, Limits, Verdict, to_key};
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -125,20 +125,13 @@ impl Proposer {
         Ok(())
     }
 
-    /// Those of all queued mail, and of any that this adds.
-    fn room_for_keys(&self, operation: &Operation, signals: &Signals) -> u64 {
-        let drafts = if let Operation::Apply(command) = operation { command.drafts() } else { None };
-        let new: u64 = drafts.into_iter().flatten().map(|draft| to_key(draft.content.body.len())).sum();
-        room_for_keys(self.shared.holding.to_key() + new, signals.roster.borrow().relays().count())
-    }
-
     fn propose_for(
         &self,
         Client { mut operation, provided, memory, reply }: Client,
         sealer: &Sealer,
         signals: &Signals,
     ) {
-        let (mut staging, keys) = (sealer.staging(), self.room_for_keys(&operation, signals));
+        let (mut staging, keys) = (sealer.staging(), signals.room_for_keys(to_key_in(&operation)));
         let contents = match &mut operation {
             Operation::Apply(command) => self.stage(&mut staging, command),
             Operation::EditDocuments(edits) => staging.add_documents(edits).map(|()| Vec::new()),
@@ -161,4 +154,9 @@ impl Proposer {
         let (ticket, entry) = (self.shared.ticket(None), Proposal::new(self.limits(), action, Vec::new()).encode());
         self.shared.writing.submit(Job::new(ticket, Kind::Request, entry, Vec::new()));
     }
+}
+
+fn to_key_in(operation: &Operation) -> u64 {
+    let drafts = if let Operation::Apply(command) = operation { command.drafts() } else { None };
+    drafts.into_iter().flatten().map(|draft| to_key(draft.content.body.len())).sum()
 }

@@ -4,11 +4,11 @@ use super::request::{Answer, Failure};
 use crate::store::{Error, Gauge};
 use parking_lot::Mutex;
 use splitmesh_group::Seat;
-use splitmesh_protocol::store::{Admission, Change, Refusal};
+use splitmesh_protocol::store::{Admission, Change, Refusal, room_for_keys};
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::Roster;
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::sync::{broadcast, watch};
 
@@ -61,6 +61,8 @@ pub struct Signals {
     pub inbox_events: broadcast::Sender<Vec<Change>>,
     pub queue_freed: watch::Sender<()>,
     pub stall: watch::Sender<Option<Stall>>,
+    /// The bytes of queued mail that has no key yet.
+    pub to_key: AtomicU64,
     /// A plain office's. The driver takes it away to have the committer report the inbox's room afresh.
     pub gauge: Mutex<Option<Gauge>>,
     /// Set if the process is to start again once it has stopped, and with a seat, as the first member of a group.
@@ -84,11 +86,17 @@ impl Signals {
             inbox_events: broadcast::Sender::new(COMMITS_KEPT),
             queue_freed: watch::Sender::new(()),
             stall: watch::Sender::new(None),
+            to_key: AtomicU64::new(0),
             gauge: Mutex::default(),
             restart: Mutex::default(),
             disk_refusal: Mutex::default(),
             watched: Mutex::default(),
         }
+    }
+
+    /// The disk to set aside for the keys of all queued mail, and of so many `more` bytes.
+    pub fn room_for_keys(&self, more: u64) -> u64 {
+        room_for_keys(self.to_key.load(Relaxed) + more, self.roster.borrow().relays().count())
     }
 
     pub fn disk_refusal(&self) -> Option<Stall> {

@@ -30,7 +30,7 @@ impl Store {
     /// What the commits since the last call have changed.
     pub fn take_placements(&mut self) -> Placements {
         let Role::Replica { placements, .. } = &mut self.role else { return Placements::default() };
-        Placements { bytes_in_use: self.totals.space, to_key: self.usage.to_key(), ..std::mem::take(placements) }
+        Placements { bytes_in_use: self.totals.space, ..std::mem::take(placements) }
     }
 
     /// `None` before the log's first entry.

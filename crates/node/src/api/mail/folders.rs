@@ -66,7 +66,8 @@ pub async fn list(State(mail): MailApp, access: Access, Query(query): Query<List
         .await?;
     let _turn = mail.lists.acquire().await;
     let items = items(&mail, access, found).await?.into_iter().map(Item::shortened).collect();
-    let (disk_full, revoked) = (!mail.api.office.reader().disk()?.can_accept(0), mail.api.is_revoked());
+    let (disk_full, revoked) =
+        (!mail.api.office.reader().disk()?.can_accept(mail.api.office.signals.room_for_keys(0)), mail.api.is_revoked());
     Ok(Json(Listing { items, older, counts, indexing: !is_complete, disk_full, revoked }))
 }
 

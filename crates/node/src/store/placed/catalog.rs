@@ -91,8 +91,6 @@ pub struct Placements {
     pub freed: Vec<Range<u64>>,
     /// In this member's file, after them.
     pub bytes_in_use: u64,
-    /// Of mail in the whole office that has no key yet, after them.
-    pub to_key: u64,
 }
 
 impl Commit<'_> {

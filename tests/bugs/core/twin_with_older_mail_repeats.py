@@ -1,5 +1,5 @@
-"""An office has queued mail from its last start and from this one. It is copied as it runs, and then cut off. The copy takes
-over, delivers both, sends on 70 channels, and is stopped when the office is back. The copy never restarts.
+"""An office has queued mail from its last start and from this one. It is copied as it runs, and then cut off. The copy
+takes over, delivers both, sends on 70 channels, and is stopped when the office is back. The copy never restarts.
 
 --control: both messages are of this start.
 """
@@ -23,7 +23,10 @@ def test():
     net.start()
     r.greet(a)
     r.stop()
-    send_report = lambda: a.send(r, os.urandom(8 * MIB), "&priority=bulk")
+
+    def send_report():
+        return a.send(r, os.urandom(8 * MIB), "&priority=bulk")
+
     report = CONTROL or send_report()
     a.restart()
     a.ready()

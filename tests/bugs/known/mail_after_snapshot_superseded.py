@@ -1,5 +1,5 @@
 # Expected to fail: ('failed', 'superseded')
-"""A snapshot rolls a sender back. It accepts new mail while its link is down, and restarts before it has reached a relay.
+"""A snapshot rolls a sender back. It accepts new mail with its link down, and restarts before it reaches a relay.
 
 --control: it does not restart.
 """

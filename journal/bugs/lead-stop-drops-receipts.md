@@ -13,5 +13,5 @@
 **Cost.** A stop takes up to 3 s more if a receipt or a tombstone is on its way.
 
 **A wrong guess.** That storing the receipt would do. It would leave at the next start, which is when the inquiry is answered anyway. For the same reason nothing can be
-gained after a power cut: the office is gone before its word has left, and the inquiry finds that. A conversation that moves between members also drops its receipt.
-Their office is still on then, so it answers an inquiry, or the sender itself, at once.
+gained after a power cut: the office is gone before its word has left, and the inquiry finds that.
+Members needed more: [at a move](signed-4-members-drop-receipts-at-each-start.md), and [at a stop](signed-6-stop-of-members-drops-receipts.md).

@@ -20,5 +20,6 @@ mod parcel;
 pub(crate) use absence::Absence;
 pub(crate) use depositor::{Depositor, SealingTurn, parcel_for};
 pub(crate) use mailroom::{Disposal, Mailroom};
+pub use opener::OwedReceipt;
 pub(crate) use opener::{Opener, Outcome, SealedMail};
 pub use parcel::{Address, Item, Opened, PairSecret, Receipt, SealedDeadline, SealedHeader};

@@ -318,3 +318,25 @@ fn relays_tell_a_recipient_of_a_rollback_within_its_last_run() {
     sim.run_for(minutes(2));
     assert_eq!(rows_read(&sim), [row]);
 }
+
+#[test]
+fn a_receipt_follows_its_conversation_to_another_member() {
+    for member in 0..3 {
+        let mut sim = recipient_away(&workload());
+        let row = sim.send(SENDER, RECIPIENT, 100);
+        await_held(&mut sim, &[row]);
+        act(&mut sim, [SENDER, MAILBOX].map(|which| Action::Stop(office(which))));
+        act(&mut sim, [Action::Start(office(RECIPIENT))]);
+        sim.found_members(RECIPIENT, 3, Duration::from_millis(5));
+        sim.run_for(seconds(20));
+        act(&mut sim, [Action::Start(office(MAILBOX))]);
+        assert!(sim.run_until(minutes(1), |sim| sim.wait_of(row).is_some()));
+        sim.run_for(ms(200));
+        sim.declare_unready((RECIPIENT, member));
+        sim.run_for(seconds(30));
+        sim.cut_all_members(RECIPIENT);
+        act(&mut sim, [Action::Start(office(SENDER))]);
+        sim.run_for(seconds(30));
+        assert_eq!(sim.progress(row), Some(Progress::Collected), "member {member}");
+    }
+}

@@ -110,6 +110,13 @@ impl Conversation {
         absence.is_proved(cx)
     }
 
+    /// It has moved to another member.
+    pub fn hand_receipts_on(&self, cx: &mut Context) {
+        for owed in self.receiver.owed_receipts(cx.durable) {
+            cx.apply(Command::HandOnReceipt(cx.peer, owed));
+        }
+    }
+
     /// A receipt has yet to be made, or a note to be taken by this peer, which may be there.
     pub fn has_notes_to_leave(&self, durable: u64) -> bool {
         self.keys.is_some()

@@ -21,6 +21,8 @@ pub(crate) struct Mailroom {
     /// The roster in which its profile was last found true.
     checked_digest: Option<u64>,
     fetching_until: Time,
+    /// When a parcel was last opened, or mail collected, at any member.
+    news_at: Option<Time>,
     /// The conversation whose turn it is to seal, and those that wait.
     sealing: Option<OfficeId>,
     line: VecDeque<OfficeId>,
@@ -28,9 +30,18 @@ pub(crate) struct Mailroom {
 
 impl Mailroom {
     pub fn new(identity: &Identity, config: &OfficeConfig) -> Self {
-        let (checked_digest, fetching_until, sealing, line) = Default::default();
+        let (checked_digest, fetching_until, news_at, sealing, line) = Default::default();
         let (name, quota_bytes) = (config.mailbox.clone(), config.mailbox_quota_bytes);
-        Self { name, quota_bytes, key: KemKey::derive(&identity.seed()), checked_digest, fetching_until, sealing, line }
+        Self {
+            name,
+            quota_bytes,
+            key: KemKey::derive(&identity.seed()),
+            checked_digest,
+            fetching_until,
+            news_at,
+            sealing,
+            line,
+        }
     }
 
     pub fn key(&self) -> &KemKey {
@@ -101,6 +112,14 @@ impl Mailroom {
 
     pub fn note_fetching(&mut self, until: Time) {
         self.fetching_until = until;
+    }
+
+    pub fn note_news(&mut self, now: Time) {
+        self.news_at = Some(now);
+    }
+
+    pub fn may_owe_receipt(&self, now: Time, tuning: &OfficeTuning) -> bool {
+        self.news_at.is_some_and(|at| now < at + tuning.sealed_receipt_delays[1])
     }
 
     pub fn may_seal(&self, peer: OfficeId) -> bool {

@@ -6,6 +6,7 @@ use crate::order::{Cursors, Due, Place, QueueKey, Release};
 use crate::store::{Content, Era, Incoming, inbox_disk_for};
 use crate::wire::{Control, QueueAck};
 use crate::{Incarnation, MessageId, Stream, Time, Warning};
+use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 use std::collections::BTreeMap;
@@ -34,6 +35,8 @@ pub(crate) struct Opener {
     paid_at: Time,
     /// The command that stores the last.
     pub last_command: u64,
+    /// What that told of, until the command is durable. It takes no effect if the conversation has moved.
+    last: Option<OwedReceipt>,
     /// The disk that mail waits for at a mailbox, by mailbox and priority.
     pub held_up: BTreeMap<(OfficeId, Priority), u64>,
 }
@@ -46,6 +49,16 @@ struct NextReceipt {
     /// For each queue, the first position to tell of.
     asked: BTreeMap<QueueKey, u64>,
     refused: BTreeMap<Stream, u32>,
+    knew: Option<Incarnation>,
+}
+
+/// What a receipt is to tell of, for the member that a conversation moves to. The answers come from that one's cursors,
+/// since the last owner's may be ahead of the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OwedReceipt {
+    mailbox: OfficeId,
+    asked: Vec<(QueueKey, u64)>,
+    refused: Vec<(Stream, u32)>,
     knew: Option<Incarnation>,
 }
 
@@ -142,6 +155,19 @@ impl Opener {
         receipt
     }
 
+    /// For a conversation that has moved.
+    pub fn owed(&self, durable: u64) -> Vec<OwedReceipt> {
+        let last = self.last.clone().filter(|_| self.last_command > durable);
+        last.into_iter().chain(self.next_receipt.as_ref().map(NextReceipt::owed)).collect()
+    }
+
+    pub fn take_over(&mut self, cx: &Context, cursors: &Cursors, owed: OwedReceipt) {
+        let receipt = self.next_receipt(cx, owed.mailbox);
+        owed.asked.into_iter().for_each(|(key, from)| receipt.ask(cx, cursors, key, from));
+        receipt.refused.extend(owed.refused.into_iter().take(Control::MAX_QUEUES - receipt.refused.len()));
+        receipt.knew = receipt.knew.or(owed.knew);
+    }
+
     /// Only its memory has that news.
     pub fn owes_receipt(&self, durable: u64) -> bool {
         self.next_receipt.is_some() || self.last_command > durable
@@ -161,6 +187,7 @@ impl Opener {
         let store = cx.lineage.store.filter(|_| cx.lineage.is_current).ok_or(Time::MAX)?;
         let mut next = self.next_receipt.take().ok_or(Time::MAX)?;
         self.paid_at = self.paid_at.max(cx.now) + gap;
+        self.last = Some(next.owed());
         let queues = next.tell(cx, cursors);
         let refused = std::mem::take(&mut next.refused).into_iter().collect();
         let vouches = next.knew.map(|knew| (knew, cx.lineage.accounts_for(knew)));
@@ -170,6 +197,11 @@ impl Opener {
 }
 
 impl NextReceipt {
+    fn owed(&self) -> OwedReceipt {
+        let (asked, refused) = (self.asked.clone().into_iter().collect(), self.refused.clone().into_iter().collect());
+        OwedReceipt { mailbox: self.mailbox, asked, refused, knew: self.knew }
+    }
+
     fn answer(&mut self, cx: &Context, cursors: &Cursors, header: &SealedHeader) {
         header.asks.iter().for_each(|(incarnation, from)| self.ask(cx, cursors, (header.stream, *incarnation), *from));
     }

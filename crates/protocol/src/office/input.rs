@@ -56,8 +56,12 @@ impl Office {
             Change::Deposited { queue, .. } | Change::Buried { queue, .. } | Change::NoRoomToKey(queue, _) => {
                 queue.peer
             }
-            Change::NoRoomToDeposit(peer, _) => peer,
-            Change::Collected(row) | Change::Damaged(row) => row.id.from,
+            Change::NoRoomToDeposit(peer, _) | Change::ReceiptOwed(peer, _) => peer,
+            Change::Collected(row) => {
+                self.mailroom.note_news(now);
+                row.id.from
+            }
+            Change::Damaged(row) => row.id.from,
         };
         if self.owned.holds(peer) {
             self.agenda.wake(peer);

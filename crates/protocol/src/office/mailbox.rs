@@ -21,7 +21,15 @@ impl Office {
     /// deliveries from the relays.
     pub fn has_notes_to_leave(&self) -> bool {
         let has_notes = || self.conversations.all().any(|it| it.has_notes_to_leave(self.tasks.durable()));
-        self.links.is_usable() && (self.links.has_untold_deliveries() || has_notes())
+        self.links.is_usable()
+            && (self.links.has_untold_deliveries() || self.may_be_needed_for_receipt() || has_notes())
+    }
+
+    /// Another member may owe one, and needs a majority to store it, and perhaps this one to send it.
+    fn may_be_needed_for_receipt(&self) -> bool {
+        self.member.is_some()
+            && self.own_mailbox().is_some()
+            && self.mailroom.may_owe_receipt(self.now, &self.tuning.office)
     }
 
     fn own_mailbox(&self) -> Option<OfficeId> {
@@ -94,6 +102,7 @@ impl Office {
 
     /// A member that gives no word is shown the parcel again.
     pub(super) fn open_parcel(&mut self, from: OfficeId, parcel: Incoming, bytes: &[u8]) {
+        self.mailroom.note_news(self.now);
         if self.owned.holds(from) && self.may_open_parcels() {
             let key = self.mailroom.key().clone();
             let word = self.wake(from, |it, cx| it.open_parcel(cx, &key, parcel, bytes));

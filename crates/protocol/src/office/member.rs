@@ -62,6 +62,7 @@ impl Office {
     }
 
     fn drop_conversation(&mut self, peer: OfficeId) {
+        self.call(peer, |it, cx| it.hand_receipts_on(cx));
         self.conversations.remove(peer);
         self.stock_memory.book(peer, [0; 2]);
         self.inbound.book(self.now, peer, Default::default(), Default::default());

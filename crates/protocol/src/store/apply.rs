@@ -32,6 +32,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             return Ok(vec![Change::Parcel { from: *from, parcel: *parcel, content: content.clone() }]);
         }
         &Command::TellCarrier { from, carrier, word } => return Ok(vec![Change::ForCarrier { from, carrier, word }]),
+        Command::HandOnReceipt(peer, owed) => return Ok(vec![Change::ReceiptOwed(*peer, owed.clone())]),
         Command::Collect(ids) => return inbox::collect(tables, ids),
         Command::Lease(edits) => return leases::edit(tables, edits),
         Command::Release { ids, forgets } => return outbox::release(tables, ids, *forgets),

@@ -4,6 +4,7 @@ use super::{
     Contact, Content, Deadline, EpochState, Era, Incoming, Keying, Lease, LeaseEdit, LeaseKey, Outgoing, Payer, Reason,
     Watermark, outline,
 };
+use crate::mailbox::OwedReceipt;
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream, Time};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Exposure;
@@ -131,6 +132,8 @@ pub enum Command {
     WriteOff(QueueId, std::ops::Range<u64>),
     /// As `Accept`, for pieces of files. Each recipient has this much of those files yet to get.
     AcceptPieces(Vec<Draft>, super::Amount),
+    /// From a member whose conversation with this peer has moved, to the one that now holds it.
+    HandOnReceipt(OfficeId, OwedReceipt),
 }
 
 /// What became of a parcel for this office.
@@ -192,6 +195,7 @@ impl Command {
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
             Self::SetWatermark(..)
             | Self::TellCarrier { .. }
+            | Self::HandOnReceipt(..)
             | Self::StepClock { .. }
             | Self::MarkSound(_)
             | Self::WriteOff(..) => {}
@@ -229,7 +233,7 @@ impl Command {
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
             Self::AcceptOverSpares(_) | Self::AcceptPieces(..) | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
-            Self::Lease(_) | Self::Release { .. } | Self::StepClock { .. } => None,
+            Self::Lease(_) | Self::Release { .. } | Self::StepClock { .. } | Self::HandOnReceipt(..) => None,
             Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {
                 None
             }
@@ -295,6 +299,7 @@ pub enum Change {
         carrier: OfficeId,
         word: ParcelWord,
     },
+    ReceiptOwed(OfficeId, OwedReceipt),
     /// After `Expire`: the earliest deadline of each kind that is left.
     Deadlines(Vec<Deadline>),
     /// `None` if the lease has been deleted.

@@ -2,7 +2,7 @@
 
 use super::{Receiver, has_room_again};
 use crate::conversation::context::Context;
-use crate::mailbox::{Outcome, Receipt, SealedMail};
+use crate::mailbox::{Outcome, OwedReceipt, Receipt, SealedMail};
 use crate::store::Incoming;
 use crate::{Incarnation, Time};
 use splitmesh_roster::OfficeId;
@@ -45,6 +45,14 @@ impl Receiver {
 
     pub fn note_receipt_issued(&mut self, command: u64) {
         self.opener.iter_mut().for_each(|opener| opener.last_command = command);
+    }
+
+    pub fn owed_receipts(&self, durable: u64) -> Vec<OwedReceipt> {
+        self.opener.as_ref().map(|opener| opener.owed(durable)).unwrap_or_default()
+    }
+
+    pub fn take_over_receipt(&mut self, cx: &Context, owed: OwedReceipt) {
+        self.opener.get_or_insert_default().take_over(cx, &self.cursors, owed);
     }
 
     pub fn owes_receipt(&self, durable: u64) -> bool {

@@ -1,4 +1,4 @@
-"""An office of three members collects held mail, and all are stopped at once. Its sender must hear of that in its next shift.
+"""Three members collect held mail, and are all stopped at once. Its sender must hear of that in its next shift.
 
 --control: they stay on for 10 s more.
 """
@@ -7,7 +7,7 @@ import signal
 import time
 
 from rig.group import Group
-from rig.verdict import CONTROL, need, run, say, within
+from rig.verdict import CONTROL, need, run, within
 
 
 def test():

@@ -380,6 +380,7 @@ impl Conversation {
 
     /// Does all that is due.
     pub fn step(&mut self, cx: &mut Context) -> Needs {
+        self.sender.note_first_store(cx);
         let mut wake_at = self.receiver.step(cx);
         let mut needs =
             Needs { inbox_room: self.receiver.is_full(), has_parcel: self.receiver.has_parcel, ..Needs::default() };

@@ -354,7 +354,8 @@ pub struct Contact {
     pub offered_by: u64,
     /// In each queue, an earlier incarnation may have shown the positions below this.
     pub doubts: Vec<(Stream, Incarnation, u64)>,
-    /// The recipient's store that mail was last offered or sealed to, if that had an epoch.
+    /// The recipient's store that mail was last offered or sealed to, if that had an epoch. Before that, the one that
+    /// it had when mail was first accepted, unless that was its first.
     pub store: Option<StoreId>,
     /// `None` until mail is first deposited.
     pub round: Option<Box<Round>>,

@@ -169,6 +169,17 @@ impl Outbox {
         }
     }
 
+    /// Mail can reach no store from before its acceptance. So a first contact is noted at once, or a crash here would
+    /// put that mail in doubt for a disk that its recipient lost long ago.
+    pub fn note_first_store(&mut self, cx: &mut Context) {
+        let is_all_new = || !self.is_empty() && self.queues.iter().all(|it| it.id.incarnation == cx.incarnation());
+        if self.contact.store.is_none() && self.contact.incarnation.is_none() && is_all_new() {
+            let roster = cx.links.roster();
+            let store = StoreId::in_roster(roster, cx.peer).filter(|it| Some(*it) != StoreId::first(roster, cx.peer));
+            self.store_contact(cx, Contact { store, ..self.contact.clone() });
+        }
+    }
+
     /// Neither disk then knows whether a lost start of this office sent its mail to a lost store of the recipient.
     /// Call before the contact names `theirs`.
     fn doubt_if_both_went_back(&mut self, cx: &Context, theirs: Option<StoreId>) {

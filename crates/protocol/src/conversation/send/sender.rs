@@ -88,6 +88,10 @@ impl Sender {
         self.outbox.remember_peer(cx);
     }
 
+    pub fn note_first_store(&mut self, cx: &mut Context) {
+        self.outbox.note_first_store(cx);
+    }
+
     /// No offer may go before the recipient has been heard from.
     pub fn awaits_word(&self) -> bool {
         self.outbox.awaits_word

@@ -1,4 +1,4 @@
-# A founder's whole old folder serves alone
+# A founder's whole old folder served alone
 
 **Found by.** The group's simulator, before 0.4.0. An independent tester (a model) showed it on real processes, and that it went on after the others were back.
 
@@ -7,19 +7,21 @@ old data and accepted mail. The others then could not serve, and each side lacke
 
 **Cause.** Nothing in that folder tells it from an office that really has one member. Once it ran, its new incarnation outranked the others'.
 
-**Fix.** In part, twice. A lone member that is called by a member it never added exits. And relays now remember
-each office's last start: a lone member accepts nothing until they have answered, and stops if it has missed one. It marks its `data`, since
-a service manager would start it again and the relays would by then have seen its start. An office that really has one member goes on once the mark is deleted.
+**Fix.** A lone member accepts no mail until relays have answered, and stops if any of these shows its folder to be old:
 
-**Weighed.** A record in the roster that the office has members. It would also catch a copy that was made while the office's last start ran, and
-would outlive a restart of all relays. It was not built: the relays' word was there already, and needs no change to what an office signs.
+- A member that it never added calls it.
+- The relays remember a later start.
+- The roster has a later epoch, or the office's profile says that it has gained a member since. It holds the second lowest id among the members, since a folder that was alone cannot have known that one. This outlasts a restart of the relays, and covers a copy of the very last start.
 
-**What is left.** Those two cases, which that record could fix. A folder from before `member add` is a plain office's, and is treated as any that was
-rolled back. 
+It marks its `data`, since a service manager would start it again. An office that really has one member goes on once the mark is deleted: it then claims an epoch, which clears the profile.
 
-**What we got wrong.** We claimed that a folder which reaches nobody has no fix, since a lone office whose link is down must accept mail. The brief lets it refuse. A lone member now answers 503 until the relays have spoken.
+**What is left.** Until the office has published its growth, which takes about a second with a link, only the first two guards hold. A folder from before `member add` is a plain office's, and is treated as any that was rolled back.
 
-**Test.** `tests/bugs/members/k3_old_founder_serves_alone.py`, and `a_founder_that_serves_alone_on_an_old_folder_stops_when_the_others_call_and_leaves_them_their_mail`.
-`k3_old_founder_serves_offline.py` has the relays out of reach.
+**Test.** `tests/bugs/members/k3_old_founder_serves_alone.py`, `k3_old_founder_serves_offline.py`, `k3_relays_forget_old_founder.py`, and
+`a_founder_that_serves_alone_on_an_old_folder_stops_when_the_others_call_and_leaves_them_their_mail`.
 
-**Cost.** After a snapshot rolls back an office that has shrunk to one member, somebody must delete a file. After a start it accepts no mail until it has reached the relays.
+**Cost.** After a start, a lone member answers sends with 503 until it has reached the relays. After a snapshot rolls one back, somebody must delete a file. An office of members signs one update of the roster, and another when one of its two oldest members is removed. The roster so shows that it has members.
+
+**What we got wrong.** We claimed that a folder which reaches nobody has no fix, since a lone office whose link is down must accept mail. The brief lets it refuse. And our first record was signed by a member that had seen itself alone, which missed an `add` just after a start in 4 runs of 24.
+
+**Weighed.** A new epoch at each growth needs no new field, but peers would warn that the store was replaced. A plain "has members" would stop an office that shrank and restarted before it could say so.

@@ -146,6 +146,10 @@ impl Group {
         membership.is_quorum(|voter| health.pulse(voter).is_some_and(|pulse| pulse.is_ready && pulse.applied > applied))
     }
 
+    pub fn id(&self) -> u64 {
+        self.0.process.seat.group
+    }
+
     /// Whether that member answers this one's pulses.
     pub fn hears(&self, member: MemberId) -> bool {
         !self.0.process.is_silent(member)

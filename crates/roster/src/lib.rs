@@ -52,7 +52,7 @@ pub use ids::{OfficeId, PublicKey};
 pub use names::NameError;
 pub use own_file::{OwnFile, Recorder};
 pub use presence::{Presence, SignedPresence};
-pub use profile::{Epoch, NamedMailbox};
+pub use profile::{Epoch, LoneSpell, NamedMailbox};
 pub use reissue::{Reissue, Reissued};
 pub use roster::Roster;
 pub use sync::Versions;

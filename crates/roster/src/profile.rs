@@ -2,7 +2,7 @@
 
 use crate::claims::Content;
 use crate::error::require;
-use crate::{Error, OfficeEntry, OfficeId};
+use crate::{Error, OfficeEntry, OfficeId, Roster};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,27 @@ pub(crate) struct Profile {
     /// When its store began to serve under this key and epoch, in Unix seconds of network time.
     #[n(2)]
     pub store_since: Option<u64>,
+    /// The office has had more members since this, and since all before it.
+    #[n(3)]
+    pub outgrown: Option<LoneSpell>,
+}
+
+/// A time in which an office's group had one member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct LoneSpell {
+    #[n(0)]
+    pub group: u64,
+    /// The id that its next member would get.
+    #[n(1)]
+    pub next_member: u16,
+}
+
+impl Roster {
+    /// Whether the office has said that it gained a member after this.
+    pub fn has_outgrown(&self, office: OfficeId, spell: LoneSpell) -> bool {
+        let last = self.profiles.get(office).and_then(|held| held.view.outgrown);
+        last.is_some_and(|last| last.group == spell.group && last.next_member >= spell.next_member)
+    }
 }
 
 /// The mailbox that an office asks for. It serves only if the delegate allows that too.

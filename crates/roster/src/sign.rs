@@ -3,7 +3,7 @@
 use crate::claims::{Claim, Claims, Content, SignedClaim};
 use crate::error::require;
 use crate::names::{Twins, check_new_name};
-use crate::profile::Profile;
+use crate::profile::{LoneSpell, Profile};
 use crate::signed::Signed;
 use crate::update::Kind;
 use crate::{Card, Enrolment, Error, Identity, MAX_OFFICES, Member, OfficeEntry, OfficeId, Roster, Signer, Update};
@@ -21,6 +21,7 @@ impl Roster {
     pub fn sign_epoch(&self, identity: &Identity, epoch: Epoch) -> Result<Update, Error> {
         self.sign_profile(identity, |profile| {
             profile.store_since = profile.store_since.filter(|_| profile.epoch == Some(epoch));
+            profile.outgrown = profile.outgrown.filter(|_| profile.epoch == Some(epoch));
             profile.epoch = Some(epoch);
         })
     }
@@ -28,6 +29,11 @@ impl Roster {
     /// An office says when its present store took over, in Unix seconds.
     pub fn sign_store_since(&self, identity: &Identity, since: u64) -> Result<Update, Error> {
         self.sign_profile(identity, |profile| profile.store_since = Some(since))
+    }
+
+    /// An office says that it has gained a member, so that a folder from before does not serve alone.
+    pub fn sign_outgrown(&self, identity: &Identity, spell: LoneSpell) -> Result<Update, Error> {
+        self.sign_profile(identity, |profile| profile.outgrown = Some(spell))
     }
 
     /// An office names its mailbox, or none.

@@ -57,7 +57,7 @@ class Group(Network):
             member.launch()
         return member
 
-    def put_founder_back(self, grows_by=2):
+    def put_founder_back(self, grows_by=2, tells_relays=False):
         """A lone member gains others and a message. All are killed, and its whole folder goes back. Gives them all."""
         (first,), old = self.members, self.home / "old"
         self.offices[1].stop()
@@ -72,6 +72,10 @@ class Group(Network):
         self.healthy(spare=grows_by // 2)
         first.ready()
         first.insist("office-2", b"before")
+        if tells_relays:
+            until(lambda: (first.dir / "roster").read_bytes() != (old / "roster").read_bytes(), 60, "nothing is signed")
+            time.sleep(2)
+            until(lambda: first.get("/v1/status").get("roster_published"), 60, "its growth is not published")
         for member in self.members:
             member.kill()
         shutil.rmtree(first.dir)

@@ -17,7 +17,11 @@ const CALM_LOOKS: u32 = 6;
 
 pub async fn run(proposer: Proposer, driver: Mailbox) {
     let (member, mut strain) = (proposer.shared.member, Strain::default());
-    while let Some(is_ready) = driver.ask(|office, _, _| office.is_ready()).await {
+    loop {
+        if let Some((spell, is_over)) = proposer.shared.writing.lone_spell() {
+            driver.ask(move |office, _, now| office.on_lone_spell(now, spell, is_over)).await;
+        }
+        let Some(is_ready) = driver.ask(|office, _, _| office.is_ready()).await else { return };
         let is_ready = is_ready && proposer.shared.placement.lock().can_own_conversations(member);
         let view_state = proposer.shared.view_state.borrow().clone();
         let owners = view_state.shard_map.owners();

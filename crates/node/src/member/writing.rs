@@ -6,6 +6,7 @@ use crate::runtime::Failure;
 use parking_lot::Mutex;
 use splitmesh_group::{MemberId, ProposeError};
 use splitmesh_placement::{self as placement, Action, Job, Kind, Manifest, Outcome, Writer};
+use splitmesh_roster::LoneSpell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -50,6 +51,15 @@ impl Writing {
             return BTreeMap::new();
         };
         status.borrow().members.iter().map(|member| (member.id, member.is_strained)).collect()
+    }
+
+    /// The present one, or else the last that there can have been, and whether it is over. All but one of today's members
+    /// were added after that.
+    pub fn lone_spell(&self) -> Option<(LoneSpell, bool)> {
+        let group = self.state.lock().transfers.as_ref()?.group.clone();
+        let status = group.status().borrow().clone();
+        let second = status.view.members.get(1).copied();
+        Some((LoneSpell { group: group.id(), next_member: second.unwrap_or(status.next_member) }, second.is_some()))
     }
 
     pub fn is_left_behind(&self) -> bool {

@@ -9,7 +9,7 @@ use crate::order::Lineage;
 use crate::store::{Command, Epoch, EpochState};
 use crate::wire::Latest;
 use crate::{Office, OfficeTuning, StoreId, Time};
-use splitmesh_roster::Identity;
+use splitmesh_roster::{Identity, LoneSpell};
 
 pub(super) struct Claims {
     epoch_state: EpochState,
@@ -24,6 +24,8 @@ pub(super) struct Claims {
     /// The epoch that this incarnation began in.
     first_epoch: u32,
     is_lone_member: bool,
+    /// While it is a member with no other.
+    lone_spell: Option<LoneSpell>,
     has_heard_relays: bool,
     has_missed_a_start: bool,
 }
@@ -35,7 +37,23 @@ impl Office {
         self
     }
 
-    /// Whether it is such a member, and the relays have yet to say whether its folder is an old one.
+    /// For a member. The roster keeps which lone spells are over, which the relays' memory of starts cannot tell if a
+    /// folder is put back to the very last start, or they restart.
+    pub fn on_lone_spell(&mut self, now: Time, spell: LoneSpell, is_over: bool) {
+        self.claims.lone_spell = (!is_over).then_some(spell);
+        self.claims.is_lone_member &= !is_over;
+        let (roster, may_sign) = (self.links.roster(), self.lineage.is_current && self.owned.keeper_since().is_some());
+        if is_over
+            && may_sign
+            && !roster.has_outgrown(self.lineage.office, spell)
+            && let Ok(update) = roster.sign_outgrown(&self.identity, spell)
+        {
+            // If it is refused, the roster does not show it, and it is made again.
+            let _ = self.links.submit_update(now, &update);
+        }
+    }
+
+    /// Whether it is alone, and the relays have yet to say whether its folder is an old one.
     pub fn is_unchecked_lone_member(&self) -> bool {
         self.claims.is_lone_member && (!self.claims.has_heard_relays || self.claims.has_missed_a_start)
     }
@@ -62,6 +80,7 @@ impl Claims {
             started_at: now,
             first_epoch,
             is_lone_member,
+            lone_spell: None,
             has_heard_relays,
             has_missed_a_start,
         }
@@ -119,6 +138,13 @@ impl Claims {
         self.held_store().map(|store| StoreId::new(identity.public(), store))
     }
 
+    /// Whether the roster shows that a lone member's office has gone on without this folder.
+    fn is_behind(&self, links: &LinkManager, lineage: &Lineage) -> bool {
+        let (roster, office) = (links.roster(), lineage.office);
+        self.lone_spell.is_some_and(|spell| roster.has_outgrown(office, spell))
+            || roster.epoch(office).is_some_and(|epoch| epoch.number > lineage.living.era.epoch)
+    }
+
     fn set(&mut self, epoch_state: EpochState, events: &mut Events) {
         self.epoch_state = epoch_state;
         events.apply(Command::SetEpochState(epoch_state));
@@ -133,9 +159,13 @@ impl Claims {
         lineage: &mut Lineage,
         events: &mut Events,
     ) {
-        self.has_heard_relays |= signer.is_some() && links.can_reach_roster();
+        let is_ready_to_ask = signer.is_some() && (self.lone_spell.is_some() || !self.is_lone_member);
+        let hears_relays_first =
+            !self.has_heard_relays && is_ready_to_ask && links.can_reach_roster() && links.roster_is_confirmed();
+        self.has_heard_relays |= hears_relays_first;
+        let is_old_lone_folder = hears_relays_first && self.is_lone_member && self.is_behind(links, lineage);
         // A snapshot leaves no trace on the disk that it rolls back. Only the relays have seen the starts that it undid.
-        if links.has_missed_a_start()
+        if (links.has_missed_a_start() || is_old_lone_folder)
             && signer.is_some()
             && lineage.living.era.epoch == self.first_epoch
             && matches!(self.epoch_state, EpochState::First | EpochState::Holding(_))

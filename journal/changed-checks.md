@@ -398,3 +398,5 @@ The same reader read each as it landed.
 | Three tests of deadlines get a long one, or 16 relays | As strict. Those relays allow no plan. | |
 | The promises said that only a recipient's unnoticed rollback can cost a mark | **Untrue.** | They say either's, and `relays_forget_a_senders_rollback` shows it. |
 | A million queued messages are tested with 120 relays, where it was 48 | The same bound on memory. With 48, the room for their keys needs 20 GB of free disk, and the test got 507 on a disk with less. Its changer's own reading. | |
+| `once.rs` gives a later draft the inode of a deleted file | Stricter. That happened by chance, failed the test at times, and was the product's bug. | |
+| The hostile tests' offices have the default, which no longer sends key ahead | **Looser**: they no longer send stock beside a jammer. The simulator's offices still do, and forged stock is still injected. | Left. `World::new` should set `key_ahead`. |

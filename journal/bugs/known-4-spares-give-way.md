@@ -25,7 +25,7 @@ accepted, and new mail, drafts and held parcels cannot take it. No spare gives w
 room, or few relays make keys larger, queued mail waits as `disk_full`. The tests are `known/spare_gives_way_to_queued_mail.py` and
 `store/spare_stays_on_filled_disk.py`, and both lose mail on the code before.
 
-That costs queueing space: an office without a link queues 62% as much on a full disk with 120 relays or more, and 29% with fewer. One figure for all
+That costs queueing space: an office without a link queues 62% as much on a full disk with 120 relays or more, and 26% with fewer. One figure for all
 networks was tried, and would have refused a bulletin of 2 MB to 3,000 offices with 15 GB free, when its keys take 3. The inbox is not held back for
 that room, or two full offices could never empty each other.
 

@@ -44,6 +44,7 @@ struct Signals {
     /// The last write or sync failed.
     cannot_write: AtomicBool,
     bytes_in_use: AtomicU64,
+    room_for_keys: AtomicU64,
     pinned_until: Mutex<BTreeMap<MemberId, Instant>>,
 }
 
@@ -82,6 +83,11 @@ impl Holding {
     pub fn on_logged(&self, placements: Placements, members: Option<(Members, bool)>) {
         self.signals.bytes_in_use.store(placements.bytes_in_use, SeqCst);
         self.send(Work::Logged(placements, members));
+    }
+
+    /// What writers of new mail ask to be left, for the keys of queued mail.
+    pub fn room_for_keys(&self) -> &AtomicU64 {
+        &self.signals.room_for_keys
     }
 
     pub fn bytes_in_use(&self) -> u64 {

@@ -102,8 +102,10 @@ impl Mender {
     }
 
     fn report_room(&mut self, members: &Members) -> Result<()> {
-        let (room, was_full) = (self.reader.lock().disk()?.inbox_room(), members.is_full(self.shared.member));
-        let is_full = room < LEAST_INBOX_ROOM * if was_full { 2 } else { 1 } || self.shared.holding.cannot_write();
+        let (disk, was_full) = (self.reader.lock().disk()?, members.is_full(self.shared.member));
+        let least = LEAST_INBOX_ROOM * if was_full { 2 } else { 1 };
+        let takes_new_mail = disk.can_accept(least + self.shared.holding.room_for_keys().load(Relaxed));
+        let is_full = disk.inbox_room() < least || !takes_new_mail || self.shared.holding.cannot_write();
         if is_full != was_full {
             self.propose(Action::Report(Report::Full(is_full)), Vec::new(), Vec::new());
         }

@@ -254,7 +254,10 @@ impl StoreThread {
     /// Outside the view nothing may ever be matched. The office then hears only that it holds nothing, and at once.
     fn announce(&mut self, mut effects: Effects) -> Result<()> {
         self.dismiss_outdated_office();
-        self.audience.iter().for_each(|audience| audience.signals.to_key.store(self.store.to_key(), Relaxed));
+        if let Some(Audience { signals, .. }) = &self.audience {
+            signals.to_key.store(self.store.to_key(), Relaxed);
+            self.shared.holding.room_for_keys().store(signals.room_for_keys(0), Relaxed);
+        }
         if !self.is_in_view {
             self.shared.gate.turn_back();
             effects = Effects::default();

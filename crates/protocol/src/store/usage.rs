@@ -1,6 +1,6 @@
 //! What the outbox's messages take of the disk, and whose they are. A start works it out from the rows.
 
-use super::{Carriage, Outgoing, room_to_key};
+use super::{Carriage, Outgoing};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -156,7 +156,7 @@ pub fn to_key(body_len: usize) -> u64 {
 
 /// The disk that is set aside for the keys of so many bytes, in a network of so many relays.
 pub fn room_for_keys(bytes: u64, relays: usize) -> u64 {
-    if relays >= 120 { bytes / 5 * 3 } else { room_to_key(bytes) }
+    bytes / 5 * if relays >= 120 { 3 } else { 14 }
 }
 
 fn unkeyed_copy_len(message: &Outgoing) -> u64 {

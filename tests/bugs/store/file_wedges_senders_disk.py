@@ -1,0 +1,28 @@
+"""A file is sent from an office whose disk has room for it, but not for its keys too. It must arrive, or be refused
+before it has filled the disk.
+
+--control: the disk has room.
+"""
+
+import os
+
+from rig.disks import own_disk
+from rig.network import Network
+from rig.office import MIB
+from rig.verdict import CONTROL, run, within
+
+
+def test():
+    net = Network(2, 48)
+    (a, b), file = net.offices, net.home / "file"
+    own_disk(a, 500 if CONTROL else 150)
+    file.write_bytes(os.urandom(40 * MIB))
+    sent = a.cli("send", "--to", b.name, file)
+    if sent.returncode == 0 and within(lambda: len(b.inbox()) == 10, 120, 0.5):
+        return None
+    if taken := a.get("/v1/messages")["messages"]:
+        return f"{len(taken)} pieces were taken, and the file does not arrive: {sent.err}"
+    return CONTROL and f"it was refused: {sent.err}"
+
+
+run(test)

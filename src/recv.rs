@@ -232,6 +232,7 @@ impl Reader {
             self.print(items.iter().map(|item| (item, None)))?;
             return Ok(items);
         }
+        let mut is_second_look = false;
         loop {
             let turn = self.client.take_turn()?;
             self.was_reached = true;
@@ -249,6 +250,10 @@ impl Reader {
                 Mode::Files(folder) => self.save(folder, items, &turn, &notes),
                 _ => self.pipe(&items[0], &turn, &notes).map(|()| items),
             };
+            if taken.as_ref().is_err_and(has_gone) && !std::mem::replace(&mut is_second_look, true) {
+                std::thread::sleep(PAUSE);
+                continue;
+            }
             if !taken.as_ref().is_err_and(|error| error.is::<WrongDigest>()) {
                 return taken;
             }
@@ -357,6 +362,12 @@ impl Reader {
             Ok(())
         })
     }
+}
+
+/// A reader whose turn has ended with a restart may yet collect its messages, and remove the drafts' folder.
+fn has_gone(error: &anyhow::Error) -> bool {
+    client::code_of(error) == Some(Code::UnknownMessage)
+        || error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::NotFound)
 }
 
 /// How many of the items go together. A file in pieces goes by itself, so that the mail before it does not wait for it.

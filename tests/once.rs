@@ -46,6 +46,21 @@ fn what_a_cut_off_recv_has_saved_is_reported_by_the_next_and_what_is_gone_is_sav
 }
 
 #[test]
+fn a_draft_that_was_never_named_is_not_in_doubt_however_often_recv_stops() {
+    let network = Network::small();
+    let ((sender, recipient), out) = (network.pair(), network.path("out"));
+    let ids = ["moved", "unsaved"].map(|name| sender.send(recipient, b"words", &["--filename", name, "--wait"]));
+    save_without_collecting(recipient, &out);
+    let draft = Path::new(&out).join(&names(&out)[0]).join(".splitmesh-whole");
+    fs::rename(Path::new(&out).join("unsaved"), draft).unwrap();
+    fs::remove_file(Path::new(&out).join("moved")).unwrap();
+    for _ in 0..2 {
+        let refusal = recipient.run(&["recv", "--out", &out]).code(1).stderr();
+        assert_eq!(ids.each_ref().map(|id| refusal.contains(id)), [true, false]);
+    }
+}
+
+#[test]
 fn a_pipe_gets_its_message_once_though_the_office_is_down_for_the_collect() {
     let network = Network::small();
     let ((sender, recipient), body) = (network.pair(), seeded_bytes(1, 1 << 20));

@@ -15,19 +15,18 @@ Mail that was keyed before the upgrade, or before its sender got a new key, cann
 sender's signature on those ids. A thief can replace only those messages, and only while they are under way.
 
 **Test.** Among the protocol's hostile tests, `an_offices_own_key_forges_no_mail_to_it`, `unsigned_mail_needs_its_senders_waiver...` and
-`an_offices_own_key_and_a_mailbox_forge_no_parcel_to_it`. The waiver's use is in the simulator's
+`an_offices_own_key_signs_no_parcel_to_it`. The waiver's use is in the simulator's
 `mail_that_was_keyed_before_its_sender_got_a_new_key_arrives`, and in `crates/node/tests/upgrade.rs`.
 
 **Cost.** For each message, 66 bytes of payload, 72 of stored key, one signature and one more hash of the body at each end. It was not timed.
-A parcel that 0.4 sealed is dropped with a warning, and its sender seals it again after its next inquiry, which takes up to two more shifts. An independent
-tester (a model) ran that: the mail came in the recipient's third shift. Taking unsigned parcels for a while after the upgrade would avoid it, but needs a date in the store's header. A
+A
 recipient with an altered program can prove who wrote to it.
 
 **Tried and set aside.** All on paper. A key that is agreed afresh for each conversation costs a round trip at first contact, and ends the share log.
 A signature on each share costs 64 bytes and a check for each frame. A hash in the signed offer would rest secrecy on a cipher. Accepting the sender's
 former keys would need no waiver, but former keys are the stolen ones.
 
-**What is left.** Control frames and mailboxes' receipts still have only tags. So the same thief and a jammer can make the victim's own mail read
+**What is left.** The office's own mailbox can help the thief, since [unsigned parcels are taken from it](signed-5-upgrade-drops-held-mail.md). Control frames and mailboxes' receipts still have only tags. So the same thief and a jammer can make the victim's own mail read
 `collected`, or make it skip mail, which then fails at its sender. `an_offices_own_key_forges_no_receipt_to_it` is expected to fail. Signing each frame that has an
 offer or an ack would end that, for 64 bytes and a check each. For 0.3's pieces there is no fix, since the sender made no digest. Each piece is
 checked as a message, and refusing them would lose stored mail.

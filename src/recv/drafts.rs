@@ -1,7 +1,7 @@
 //! A hidden folder beside the saved files. It holds each until it is whole, and remembers it until it is collected.
 
 use splitmesh_durable::Access;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
 const LIST: &str = "saving-";
+/// A draft that its reader can no longer find.
+const UNSAVED: &str = "unsaved-";
 /// As `splitmesh_durable` names them.
 const DRAFT: &str = ".splitmesh-";
 
@@ -21,8 +23,6 @@ pub struct Drafts {
     lists: Vec<PathBuf>,
     /// What readers that were cut off have left.
     earlier: Saving,
-    /// Those of its messages that were no longer mere drafts.
-    maybe_named: BTreeSet<String>,
 }
 
 impl Drafts {
@@ -37,23 +37,30 @@ impl Drafts {
         if user.is_root() && own.uid() != out.uid() {
             lchown(dir, Some(out.uid()), Some(out.gid()))?;
         }
-        let mut drafts = BTreeMap::new();
         for draft in entries(dir, DRAFT)? {
-            let remove =
-                |it: fs::Metadata| fs::remove_file(&draft).map(|()| _ = drafts.insert(it.ino(), written_at(&it)));
-            draft.symlink_metadata().and_then(remove).or_else(unless_gone)?;
+            let aside = dir.join(format!("{UNSAVED}{:016x}", getrandom::u64()?));
+            fs::rename(&draft, aside).or_else(|_| fs::remove_file(draft)).or_else(unless_gone)?;
         }
-        let (lists, mut earlier, mut maybe_named) = (entries(dir, LIST)?, Saving::new(), BTreeSet::new());
+        let unsaved = entries(dir, UNSAVED)?;
+        let found = unsaved.iter().filter_map(|draft| draft.symlink_metadata().ok());
+        let drafts: BTreeMap<_, _> = found.map(|draft| (draft.ino(), written_at(&draft))).collect();
+        let (lists, mut earlier) = (entries(dir, LIST)?, Saving::new());
         // What cannot be read is saved again.
         for (list, listed_at) in lists.iter().filter_map(|list| read_list(list)) {
             // A later draft may have been given the inode of a saved file that has gone.
             let was_still_draft = |inode: &u64| drafts.get(inode).is_some_and(|at| *at <= listed_at);
-            for (id, inodes) in list {
-                maybe_named.extend((!inodes.iter().all(was_still_draft)).then(|| id.clone()));
+            for (id, inodes) in list.into_iter().filter(|(_, inodes)| !inodes.iter().all(was_still_draft)) {
                 earlier.entry(id).or_default().extend(inodes);
             }
         }
-        Ok(Self { dir: dir.to_owned(), lists, earlier, maybe_named })
+        let mut this = Self { dir: dir.to_owned(), lists, earlier };
+        // The drafts are the proof that their messages have no files, so the lists must say that first.
+        let outdated = this.lists.len();
+        if !drafts.is_empty() && (this.earlier.is_empty() || this.remember(&this.earlier.clone()).is_ok()) {
+            this.lists.drain(..outdated).for_each(|list| drop(fs::remove_file(list)));
+        }
+        unsaved.into_iter().try_for_each(|draft| fs::remove_file(draft).or_else(unless_gone))?;
+        Ok(this)
     }
 
     pub fn create(&self) -> io::Result<NamedTempFile> {
@@ -69,7 +76,7 @@ impl Drafts {
     }
 
     pub fn may_have_named(&self, id: &str) -> bool {
-        self.maybe_named.contains(id)
+        self.earlier.contains_key(id)
     }
 
     /// The file among `names` that an earlier reader made of this message.

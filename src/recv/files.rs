@@ -65,6 +65,7 @@ impl OutFolder {
     pub fn save(&self, items: &[Item], drafts: &mut Drafts, source: &Source) -> (Vec<PathBuf>, Result<()>) {
         let mut paths = Vec::new();
         let outcome = self.write_all(items, drafts, source).and_then(|mut written| {
+            written.truncate(written.iter().take_while(|draft| draft.is_ok()).count() + 1);
             // The drafts may have taken the room that their list needs. Those that give way are for the next round.
             while let Err(error) = drafts.remember(&saving(items, &written)) {
                 if written.len() == 1 {
@@ -72,6 +73,8 @@ impl OutFolder {
                 }
                 written.truncate(written.len() / 2);
             }
+            // A listed draft that stays shows the next reader that its message has no file.
+            written.iter_mut().flatten().for_each(|draft| draft.disable_cleanup(true));
             source.turn.confirm()?;
             items.iter().map(|item| &item.entry).zip(written).try_for_each(|(message, draft)| {
                 let path = draft.and_then(|draft| Ok(self.name(draft, message, drafts)?));
@@ -132,7 +135,7 @@ impl OutFolder {
 
     fn name(&self, mut file: TempPath, message: &InboxEntry, drafts: &Drafts) -> std::io::Result<PathBuf> {
         if let Some(saved) = drafts.saved_earlier(&message.id, &file, self.usual_paths(message)) {
-            return Ok(saved);
+            return file.close().map(|()| saved);
         }
         let mut attempt = 0;
         loop {

@@ -85,7 +85,7 @@ pub enum Warning {
     SealingFailed(OfficeName, String),
     #[error(
         "held mail from {0} was dropped unread, since its key or this office's has been revoked or replaced, \
-         version 0.4 sealed it, or the mailbox altered it: if it is not sent again by itself, ask {0} for it"
+         or the mailbox altered it: if it is not sent again by itself, ask {0} for it"
     )]
     HeldMailDropped(OfficeName),
     #[error("message {0} is damaged in the store, and will not be sent")]

@@ -1,7 +1,7 @@
 //! Parcels: what passes between two offices by way of a mailbox, which can read only the address.
 //!
 //! ```text
-//! mail:    from: u32 LE | to: u32 LE | 0 | capsule | encrypted(header | envelope | body | signature) | tag
+//! mail:    from: u32 LE | to: u32 LE | 2 | capsule | encrypted(header | envelope | body | signature) | tag
 //! receipt: from: u32 LE | to: u32 LE | 1 | encrypted(receipt) | tag
 //! ```
 
@@ -17,8 +17,10 @@ use splitmesh_sharing::{
     CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, SIGNATURE_LEN, TAG_LEN, TagKey, encapsulate,
 };
 
-const MAIL: u8 = 0;
+/// As version 0.4 sealed it. A mailbox may hold that over the upgrade.
+const UNSIGNED_MAIL: u8 = 0;
 const RECEIPT: u8 = 1;
+const MAIL: u8 = 2;
 const ADDRESS_LEN: usize = 2 * size_of::<u32>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -154,7 +156,11 @@ impl Address {
     }
 
     pub(crate) fn is_of_mail(parcel: &[u8]) -> bool {
-        parcel.get(ADDRESS_LEN) == Some(&MAIL)
+        matches!(parcel.get(ADDRESS_LEN), Some(&(MAIL | UNSIGNED_MAIL)))
+    }
+
+    pub(crate) fn is_of_unsigned_mail(parcel: &[u8]) -> bool {
+        parcel.get(ADDRESS_LEN) == Some(&UNSIGNED_MAIL)
     }
 
     fn begin(self, kind: u8) -> Vec<u8> {
@@ -213,9 +219,12 @@ impl PairSecret {
     /// `None` unless the other office of this pair made it, for this one, and within the limits.
     pub fn open(&self, own: &KemKey, parcel: &[u8]) -> Option<Opened> {
         match *parcel.get(ADDRESS_LEN)? {
-            MAIL => {
+            kind @ (MAIL | UNSIGNED_MAIL) => {
                 let (head, sealed) = parcel.split_at_checked(ADDRESS_LEN + 1 + CAPSULE_LEN)?;
                 let plain = Bytes::from(self.key(head, &own.decapsulate(head.last_chunk()?)).open(&[], sealed)?);
+                if kind == UNSIGNED_MAIL {
+                    return read_mail(plain);
+                }
                 let (signed, signature) = plain.split_last_chunk()?;
                 let author = AuthorsKey { key: self.theirs, network: self.network, address: Address::of(head)? };
                 let hash = blake3::Hasher::new().update(head).update(signed).finalize();

@@ -12,7 +12,7 @@ use splitmesh_protocol::store::{Content, Era};
 use splitmesh_protocol::wire::{Address, Author, Greeting, Item, Offer, PairSecret, QueueOffer, Receipt, SealedHeader};
 use splitmesh_protocol::{Incarnation, OfficeConfig, StoreId, Stream, Time};
 use splitmesh_roster::founding::Founded;
-use splitmesh_sharing::{Envelope, KemKey, Priority, Shape};
+use splitmesh_sharing::{Envelope, KemKey, Priority, Shape, TagKey, encapsulate};
 
 const FROM_THIEF: Address = Address { from: STOLEN, to: VICTIM };
 
@@ -103,7 +103,7 @@ fn a_parcel_is_released_only_under_its_makers_name_unaltered_and_once() {
 }
 
 #[test]
-fn an_offices_own_key_and_a_mailbox_forge_no_parcel_to_it() {
+fn an_offices_own_key_signs_no_parcel_to_it() {
     let (victim, friend) = (&NETWORK.offices[VICTIM.0 as usize], &NETWORK.offices[FRIEND.0 as usize]);
     for (signer, delivered) in [(victim, 0), (friend, 1)] {
         let mut world = field_office();
@@ -114,6 +114,37 @@ fn an_offices_own_key_and_a_mailbox_forge_no_parcel_to_it() {
         carrier.carry(&mut world, parcel);
         assert_eq!(world.victim.inbox.len(), delivered);
     }
+}
+
+/// A parcel in the friend's name, as version 0.4 sealed them, and made with the victim's key alone.
+fn takes_unsigned_parcel(carrier_is_its_mailbox: bool) -> bool {
+    let (mut network, victim) = (NETWORK.clone(), &NETWORK.offices[VICTIM.0 as usize]);
+    let mailbox = carrier_is_its_mailbox.then(|| network.roster.office(STOLEN).unwrap().name.clone());
+    network.allow_all_mailboxes().unwrap();
+    let mut world = World::new(&network, OfficeConfig { mailbox, ..OfficeConfig::default() });
+    world.introduce_thief();
+    let mut carrier = Carrier::new(&mut world, &network);
+    let (capsule, encapsulated) = encapsulate(&carrier.public, &mut carrier.entropy).unwrap();
+    let mut parcel = [&FRIEND.0.to_le_bytes()[..], &VICTIM.0.to_le_bytes(), &[0], &capsule].concat();
+    let secret = victim.agree(network.roster.office(FRIEND).unwrap().key).unwrap();
+    let key = TagKey::derive(&secret, &[b"parcel", &network.roster.network().0[..], &parcel, &encapsulated].concat());
+    let (start, header) = (parcel.len(), carrier.header(Item::Message { seq: 0, in_doubt: false }));
+    parcel.extend(minicbor::to_vec((header, <&minicbor::bytes::ByteSlice>::from(&[][..]))).unwrap());
+    key.seal(&[], &mut parcel, start);
+    carrier.carry(&mut world, parcel.into());
+    !world.victim.inbox.is_empty()
+}
+
+#[test]
+fn an_unsigned_parcel_is_not_taken_from_just_any_office() {
+    assert!(!takes_unsigned_parcel(false));
+}
+
+/// An open bug: the price of opening what a mailbox held over the upgrade.
+#[test]
+#[should_panic(expected = "took forged mail from its mailbox")]
+fn an_offices_own_key_and_its_mailbox_forge_no_mail_to_it() {
+    assert!(!takes_unsigned_parcel(true), "it took forged mail from its mailbox");
 }
 
 #[test]

@@ -15,5 +15,8 @@ any client that checks the certificate.
 
 **Tried and set aside.** These were thought through and not built. TLS by default needs a certificate that each browser and program trusts,
 and breaks every program that follows the documents. A port under 1024 does that too, and needs a privilege that `splitmesh office` lacks
-when a user starts it. A socket that systemd holds would close the gap for packaged offices alone, except while the socket's unit is
-stopped. That part can be fixed: it needs a unit for each office's address, and a listener that can be handed over.
+when a user starts it. A socket that systemd holds would close the gap for packaged offices alone. But any client's
+request would then start an office that had been stopped for a restore.
+
+**Left to try.** For packaged offices, a unit of its own could bind the port from boot with `SO_REUSEPORT`, and never listen. Only the same user could then bind it, and
+clients would still be refused while the office is down. Two offices of that user could also share one port unnoticed, which a start would have to rule out.

@@ -316,9 +316,10 @@ impl<T: Item> List<T> {
         network: NetworkId,
         items: BTreeMap<u32, T>,
     ) -> Result<Vec<SignedDelta<T>>, Error> {
-        // An entry that keeps its key is no better checked than it was.
-        let kept_keys =
-            items.iter().filter(|(place, item)| self.get(**place).is_some_and(|old| old.key() == item.key()));
+        // An entry that keeps its key is no better checked than it was. But no node may refuse a revocation, and 0.4
+        // cannot read one that says so.
+        let is_kept = |old: &T, item: &T| old.key() == item.key() && !item.voids(old);
+        let kept_keys = items.iter().filter(|(place, item)| self.get(**place).is_some_and(|old| is_kept(old, item)));
         let seen = kept_keys.filter_map(|(place, _)| self.writer(*place)?.ending.seen()).min();
         let seen = seen.or((self.whole.epoch < self.signers_epoch).then_some(self.whole));
         self.sign_having_seen(signer, network, items, seen)

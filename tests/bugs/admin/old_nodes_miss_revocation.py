@@ -1,4 +1,3 @@
-# Expected to fail at times: the seized office read new mail
 """Three operators of five, HQ and the delegate are upgraded from 0.4.0. The delegate's key is rotated and reissued from
 an up-to-date folder, without `--office`. Then Goma is revoked with `--office`: "Published". Nodes of 0.4.0 cannot read
 that update, and go on confirming the old rules, so the seized office reads new mail.

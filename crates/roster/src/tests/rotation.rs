@@ -232,3 +232,12 @@ fn a_third_key_that_starts_from_a_refused_reissue_undoes_no_revocation() {
     let reissued = draft.reissue(&identity(3), Reissue::default()).unwrap();
     assert!(matches!(refusal(&net.roster, reissued.updates.last().unwrap()), Error::StaleReissue(_)));
 }
+
+#[test]
+fn a_node_that_refuses_a_reissue_takes_a_revocation_that_follows_it() {
+    let (mut net, mut draft) = rotated(|net| _ = net.revoke(GOMA).unwrap());
+    sign_again(&mut draft, DELEGATE, Reissue::default());
+    let seized = OfficeEntry { revoked: true, ..draft.office(OfficeId(1)).unwrap().clone() };
+    net.roster.apply_all(&draft.sign_offices(&identity(DELEGATE), [(OfficeId(1), seized)].into()).unwrap()).unwrap();
+    assert_eq!([1, 2].map(|office| net.roster.member(&net.offices[office].public())), [None, None]);
+}

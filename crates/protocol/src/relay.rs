@@ -292,7 +292,11 @@ impl Relay {
     }
 
     fn spread(&mut self, update: Box<Update>, from: Option<LinkId>) {
+        let may_end_rules = update.may_end_rules();
         let (frame, fan_out) = (Frame::Update(update), self.links.tuning().fan_out);
+        if may_end_rules {
+            self.links.tell_offices(&frame, &mut self.rng);
+        }
         for own_operator in [true, false] {
             for (_, link) in self.linked(own_operator).into_iter().filter(|(_, link)| Some(*link) != from).take(fan_out)
             {

@@ -61,6 +61,14 @@ impl Update {
         items.iter().map(|(id, office)| (OfficeId(*id), office))
     }
 
+    /// Whether it is a charter, or does nothing but revoke and succeed offices.
+    pub fn may_end_rules(&self) -> bool {
+        match &self.kind {
+            Kind::Offices(delta) => delta.body.items.iter().all(|(_, office)| office.has_void_key()),
+            kind => matches!(kind, Kind::Charter(_)),
+        }
+    }
+
     pub fn hash(&self) -> [u8; 32] {
         blake3::hash(&crate::identity::encode(self)).into()
     }

@@ -258,3 +258,18 @@ fn the_larger_side_of_a_cut_through_every_operator_goes_on() {
     assert!(sim.hand_over(Node::Office(SENDER), &update));
     assert!(sim.run_until(seconds(5), |sim| sim.status(SENDER).unwrap().roster_published));
 }
+
+#[test]
+fn online_offices_hear_of_a_merger_and_a_revocation_without_waiting_for_a_ping() {
+    let mut sim = network(12);
+    sim.run_for(minutes(1));
+    for is_revocation in [false, true] {
+        let update = if is_revocation { sim.revoke(11) } else { sim.merge_owners(0, 1) };
+        assert!(sim.hand_over(Node::Office(PUBLISHER), &update.unwrap()));
+        assert!(sim.run_until(seconds(5), |sim| sim.status(PUBLISHER).unwrap().roster_published));
+        sim.run_for(ms(100));
+        let edition = sim.roster_of(Node::Office(PUBLISHER)).unwrap().edition();
+        let lagging = (0..11).filter(|office| !sim.roster_of(Node::Office(*office)).unwrap().covers(edition));
+        assert_eq!(lagging.count(), 0);
+    }
+}

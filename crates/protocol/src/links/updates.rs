@@ -76,6 +76,20 @@ impl Links {
         matches!(applied, Ok(Applied::New))
     }
 
+    /// For a relay. It tells a random part of its offices, so that each hears from about as many relays as it would ask.
+    pub fn tell_offices(&mut self, frame: &Frame, rng: &mut fastrand::Rng) {
+        let (asked, relays) = (super::witnesses_asked(&self.roster), self.roster.relays().count());
+        let offices = self.table.iter().filter_map(|(link, state)| match state.member? {
+            Member::Office(office) => Some((*link, self.roster.office(office)?.card.links)),
+            Member::Relay(_) => None,
+        });
+        for (link, links) in offices.collect::<BTreeSet<_>>() {
+            if rng.usize(..links.map_or(relays, usize::from).min(relays).max(1)) < asked {
+                self.send_upkeep(link, frame);
+            }
+        }
+    }
+
     pub fn late_updates(&self) -> Vec<Update> {
         self.late_updates.aside().cloned().collect()
     }

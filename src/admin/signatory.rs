@@ -12,8 +12,21 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::PathBuf;
 
-/// The file that names the roster of the key's last reissue, if that had `--as-in`.
 const BASIS: &str = "reissued-as-in";
+
+/// What the key's last reissues rested on, if they had `--as-in`.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Basis {
+    /// Its digest.
+    roster: u64,
+    brought_back: BTreeSet<String>,
+}
+
+impl Basis {
+    fn new(roster: &Roster) -> Self {
+        Self { roster: roster.digest(), brought_back: BTreeSet::new() }
+    }
+}
 
 #[derive(clap::Args)]
 pub struct SignatoryArgs {
@@ -175,19 +188,25 @@ impl Signatory {
             before = publisher.roster()?;
             office = Some(if is_checked { before.clone() } else { publisher.roster_with_late_updates()? });
         }
-        let (basis, basis_path) = (as_in.as_ref().map(|good| good.digest().to_string()), self.args.dir.join(BASIS));
-        let is_repeat = basis.is_some() && basis == fs::read_to_string(&basis_path).ok();
+        let (mut basis, basis_path) = (as_in.as_ref().map(Basis::new), self.args.dir.join(BASIS));
+        let last = fs::read(&basis_path).ok().and_then(|json| serde_json::from_slice::<Basis>(&json).ok());
+        let last = last.filter(|last| basis.as_ref().is_some_and(|basis| basis.roster == last.roster));
+        let is_repeat = last.is_some();
         if !is_repeat && basis_path.exists() {
             splitmesh_durable::replace(&basis_path, Access::Private, b"")?;
         }
+        basis = last.or(basis);
+        // A name that is still on the line from the last run must not undo what this key has revoked since.
+        let mut bring_back = earlier.bring_back.clone();
+        bring_back.retain(|name| basis.as_mut().is_some_and(|basis| basis.brought_back.insert(name.clone())));
         let (as_in, office) = (as_in.as_ref(), office.as_ref());
-        let terms = Reissue { as_in, bring_back: &earlier.bring_back, is_repeat, office, is_checked };
+        let terms = Reissue { as_in, bring_back: &bring_back, is_repeat, office, is_checked };
         let reissued = self.roster.reissue(&self.identity, terms);
         let left_void = reissued.as_ref().map(|reissued| reissued.left_void.clone()).unwrap_or_default();
         self.record(reissued.map(|reissued| reissued.updates))?;
-        basis
-            .iter()
-            .try_for_each(|basis| splitmesh_durable::replace(&basis_path, Access::Private, basis.as_bytes()))?;
+        if let Some(basis) = basis {
+            splitmesh_durable::replace(&basis_path, Access::Private, &serde_json::to_vec(&basis)?)?;
+        }
 
         let changed = changed_names(&before, &self.roster, self.signer);
         let mut report =

@@ -60,8 +60,8 @@ pub fn spread(roster: &Roster, office: Option<&OfficeStatus>) -> Option<Finding>
             "If it lasts over a minute, take that signer's roster to a running office: splitmesh roster update";
         (format!("the roster holds only part of what {} signed", partial.join(" and ")), advice)
     } else if office.is_some_and(|office| !office.rules_confirmed && !office.links_settled) {
-        let advice =
-            "Mail waits meanwhile. If it lasts over a minute, have the operators run `doctor` on their relays.";
+        let advice = "Mail waits meanwhile. If it lasts over a minute, have the operators run `doctor` on their relays. \
+                      If many are down, no quorum may be left: have them started, or else replaced or vacated.";
         ("too few relays confirm that this office has the newest charter and revocations".to_owned(), advice)
     } else if office.is_some_and(|office| !office.roster_published && crate::admin::can_publish(roster, office)) {
         let advice = "Keep the office running. If it lasts over a minute, look for `roster_refused` in a relay's log.";

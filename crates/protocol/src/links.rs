@@ -156,9 +156,10 @@ impl Links {
         self.witnesses.review(now, has_lost_one);
     }
 
-    /// For a relay: how many of its operator's relays it is in touch with, itself included.
-    pub fn set_side(&mut self, relays: usize) {
-        self.witnesses.set_side(&self.roster, relays);
+    /// For a relay: how many of its operator's relays it is in touch with, and how many have shown its lists. It
+    /// counts in both.
+    pub fn set_side(&mut self, relays: usize, showing: usize) {
+        self.witnesses.set_side(&self.roster, relays, showing);
     }
 
     pub fn is_up(&self, link: LinkId) -> bool {
@@ -418,8 +419,11 @@ impl Links {
         let clock_ms = self.wall_clock.map(|(then, clock)| (clock + now.saturating_sub(then)).as_millis() as u64);
         let (roster_digest, edition) = (self.roster.digest(), Some(self.roster.edition()));
         let is_unconfirmed = (!self.witnesses.confirm_rules(now)).then_some(true);
-        let votes_left = self.witnesses.own_votes_left();
-        self.send_upkeep(link, &Frame::Pong { roster_digest, clock_ms, edition, is_unconfirmed, votes_left });
+        let (votes_left, votes_showing) = (self.witnesses.own_votes_left(), self.witnesses.own_votes_showing());
+        self.send_upkeep(
+            link,
+            &Frame::Pong { roster_digest, clock_ms, edition, is_unconfirmed, votes_left, votes_showing },
+        );
     }
 
     fn on_pong(&mut self, now: Time, link: LinkId, member: Member, shown: Shown, testimony: Option<Testimony>) {
@@ -470,11 +474,17 @@ impl Links {
             }
             (Some(member), Frame::NextPage) => self.send_next_page(now, link, member),
             (Some(member), frame) => {
-                if let Frame::Pong { roster_digest, edition, is_unconfirmed, votes_left, .. } = frame {
+                if let Frame::Pong { roster_digest, edition, is_unconfirmed, votes_left, votes_showing, .. } = frame {
                     let edition = edition.or(self.roster.has_same_lists(roster_digest).then(|| self.roster.edition()));
                     let is_confirmed = is_unconfirmed != Some(true);
                     let testimony = edition.map(|edition| Testimony { edition, is_confirmed });
-                    self.on_pong(now, link, member, Shown { digest: roster_digest, votes_left }, testimony);
+                    self.on_pong(
+                        now,
+                        link,
+                        member,
+                        Shown { digest: roster_digest, votes_left, votes_showing },
+                        testimony,
+                    );
                 }
                 self.weigh_refusal(now, member, &frame);
                 return Some((member, frame));

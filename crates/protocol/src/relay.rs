@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_roster::{Applied, Identity, Member, OfficeId, PublicKey, Roster, Update};
+use splitmesh_roster::{Applied, Identity, Member, OfficeId, PublicKey, Roster, Signer, Update};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +43,8 @@ struct Neighbour {
     tried_at: Time,
     pinged: Option<(LinkId, Time)>,
     answered_at: Time,
+    /// Of the roster in its last pong.
+    digest: u64,
 }
 
 impl Neighbour {
@@ -66,6 +68,8 @@ pub struct Relay {
     next_upkeep: Time,
     /// Since when its witnesses have been too few, or about to be.
     in_doubt_since: Option<Time>,
+    /// Its start, or the last change to a list or the charter.
+    lists_changed_at: Time,
     /// One has closed its link since the last round.
     has_lost_a_witness: bool,
     rng: fastrand::Rng,
@@ -96,6 +100,7 @@ impl Relay {
             neighbour_on: FxHashMap::default(),
             next_upkeep: now,
             in_doubt_since: None,
+            lists_changed_at: now,
             has_lost_a_witness: false,
             rng: fastrand::Rng::with_seed(seed),
             stats: RelayStats::default(),
@@ -168,9 +173,10 @@ impl Relay {
                     self.links.drop_queued_on(link, |frame| is_muted_by(target, frame));
                 }
             }
-            (Member::Relay(slot), Frame::Pong { .. }) => {
+            (Member::Relay(slot), Frame::Pong { roster_digest, .. }) => {
                 let neighbour = self.neighbours.entry(slot).or_default();
                 (neighbour.pinged, neighbour.failures, neighbour.answered_at) = (None, 0, now);
+                neighbour.digest = roster_digest;
                 if slot.operator == self.slot.operator {
                     self.count_side(now);
                 }
@@ -228,7 +234,14 @@ impl Relay {
                     }
                 }
                 LinkEvent::Down(link, member) => self.on_down(now, link, member),
-                LinkEvent::RosterChanged(update, from) => self.spread(update, from),
+                LinkEvent::RosterChanged(update, from) => {
+                    if !matches!(update.signer(), Signer::Office(_)) {
+                        self.lists_changed_at = now;
+                        self.count_side(now);
+                        self.hurry_while_lists_are_unshown(now);
+                    }
+                    self.spread(update, from);
+                }
             }
         }
     }
@@ -332,7 +345,17 @@ impl Relay {
                 && [neighbour.dialled, neighbour.accepted].into_iter().flatten().any(|link| self.links.is_up(link))
                 && neighbour.pinged.is_none_or(|(_, at)| now < at + patience)
         };
-        self.links.set_side(1 + self.neighbours.iter().filter(is_in_touch).count());
+        let side = || self.neighbours.iter().filter(is_in_touch);
+        let showing = side().filter(|(_, neighbour)| self.roster().has_same_lists(neighbour.digest)).count();
+        self.links.set_side(1 + side().count(), 1 + showing);
+    }
+
+    /// A publisher may be waiting for this relay's word.
+    fn hurry_while_lists_are_unshown(&mut self, now: Time) {
+        if self.links.witnesses().own_votes_showing().is_some() {
+            let pause = (now - self.lists_changed_at).max(self.links.link_tuning().retry.shortest);
+            self.next_upkeep = self.next_upkeep.min(now + pause);
+        }
     }
 
     /// Keeps links to all of its own operator's relays, which tell it what share of their votes is on its side of a cut.
@@ -341,7 +364,14 @@ impl Relay {
         self.count_side(now);
         let mut linked = self.linked(true);
         linked.retain(|(slot, _)| self.neighbours[slot].pinged.is_none());
-        linked.truncate(if may_be_cut { usize::MAX } else { 1 });
+        if self.links.witnesses().own_votes_showing().is_some() && !may_be_cut {
+            let shows_lists = |slot: &Slot| self.roster().has_same_lists(self.neighbours[slot].digest);
+            linked.sort_by_key(|(slot, _)| shows_lists(slot));
+            linked.truncate(1 + linked.partition_point(|(slot, _)| !shows_lists(slot)));
+        } else if !may_be_cut {
+            linked.truncate(1);
+        }
+        self.hurry_while_lists_are_unshown(now);
         linked.into_iter().for_each(|(slot, _)| self.ping(now, slot));
 
         // The lower slot of a pair dials, unless this one has waited a round for that and lacks votes.

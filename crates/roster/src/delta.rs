@@ -94,10 +94,8 @@ impl Item for OfficeEntry {
     }
 
     fn overlooks_a_voiding_in(&self, other: &Self) -> bool {
-        let voidings = |entry: &Self| {
-            entry.former_keys.iter().chain(entry.revoked.then_some(&entry.key)).filter(|key| **key == self.key).count()
-        };
-        !self.revoked && self.former_keys.len() < FORMER_KEYS_KEPT && voidings(self) < voidings(other)
+        let knows_of_fewer = self.voidings_of(self.key) < other.voidings_of(self.key);
+        !self.revoked && self.former_keys.len() < FORMER_KEYS_KEPT && knows_of_fewer
     }
 
     fn is_stranger_to(&self, other: &Self) -> bool {

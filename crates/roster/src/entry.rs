@@ -147,6 +147,19 @@ impl OfficeEntry {
         self.former_keys.iter().any(|former| *former != self.key)
     }
 
+    /// How often it shows that the key was voided.
+    pub(crate) fn voidings_of(&self, key: PublicKey) -> usize {
+        self.former_keys.iter().chain(self.revoked.then_some(&self.key)).filter(|void| **void == key).count()
+    }
+
+    /// With its key listed as voided as often as in `later`, so that nodes take it in that one's place.
+    pub(crate) fn knowing_of(mut self, later: &Self) -> Self {
+        let unknown = later.voidings_of(self.key).saturating_sub(self.voidings_of(self.key));
+        self.former_keys.extend(std::iter::repeat_n(self.key, unknown));
+        self.former_keys.drain(..self.former_keys.len().saturating_sub(FORMER_KEYS_KEPT));
+        self
+    }
+
     /// The same office under a new key.
     pub fn succeeded_by(&self, key: PublicKey) -> Self {
         let mut former_keys = self.former_keys.clone();

@@ -91,8 +91,11 @@ impl<T: Item> List<T> {
         self.last_before(self.signers_epoch)
     }
 
-    /// The latest of those that tells of a voided key.
+    /// The latest of those that tells of a voided key, or may do so since the list is not whole.
     pub fn last_retired_voiding(&self) -> Option<Mark> {
+        if !self.is_whole() {
+            return self.last_retired();
+        }
         let mut retired = self.kept.range(..Mark { epoch: self.signers_epoch, version: 0 });
         retired
             .rfind(|(_, (kept, _))| kept.body.items.iter().any(|(_, item)| item.has_void_key()))
@@ -206,7 +209,13 @@ impl<T: Item> List<T> {
             let held = self.writer(*place).filter(|held| held.epoch == delta.epoch && held.version < version);
             held.and_then(|held| held.item(*place)).is_some_and(|held| item.is_stranger_to(held))
         };
-        if kept.is_some() || delta.items.iter().any(takes_anothers_place) {
+        let moves_void_key = |(place, item): &(u32, T)| {
+            item.key().into_iter().flat_map(|key| self.ever_with_key(key)).any(|(other, held)| {
+                let is_same_signers = self.writer(other).is_some_and(|writer| writer.epoch == delta.epoch);
+                other != *place && is_same_signers && held.key() == item.key() && held.voids(item)
+            })
+        };
+        if kept.is_some() || delta.items.iter().any(|item| takes_anothers_place(item) || moves_void_key(item)) {
             return Err(Error::Fork { signer, version });
         }
         let undoes_unseen_change = |(place, item): &(u32, T)| {
@@ -293,8 +302,11 @@ impl<T: Item> List<T> {
         let retired = others.iter().flat_map(|other| &other.places).filter(|(_, s)| s.body.epoch < self.signers_epoch);
         for (&place, Signed { body: theirs, .. }) in retired.map(|(place, signed)| (place, &**signed)) {
             let held = writers.entry(place).or_insert(theirs);
-            let is_voided = held.item(place).zip(theirs.item(place)).is_some_and(|(held, theirs)| held.voids(theirs));
-            if (held.mark() <= theirs.mark() || held.has_not_seen(theirs)) && !is_voided {
+            let items = held.item(place).zip(theirs.item(place));
+            let is_voided = items.is_some_and(|(held, theirs)| held.voids(theirs));
+            let is_of_a_fork = held.epoch < self.signers_epoch
+                && items.is_some_and(|(held, theirs)| held.overlooks_a_voiding_in(theirs));
+            if (held.mark() <= theirs.mark() || held.has_not_seen(theirs)) && !is_voided || is_of_a_fork {
                 *held = theirs;
             }
         }

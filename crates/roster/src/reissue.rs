@@ -113,9 +113,7 @@ impl Roster {
                     !office.revoked && (now.revoked || now.key != office.key) && !named.contains(&OfficeId(id));
                 left_void.extend(stays_void.then_some(OfficeId(id)));
                 let revoked = office.revoked || stays_void;
-                let is_new_life = now.key != office.key || now.revoked && !revoked;
-                let former_keys = if is_new_life { now.succeeded_by(office.key) } else { now.clone() }.former_keys;
-                offices.insert(id, OfficeEntry { revoked, former_keys, ..office.clone() });
+                offices.insert(id, OfficeEntry { revoked, ..office.clone() }.knowing_of(now));
             }
             offices.extend(copies.own_work().filter(|(id, _)| !named.contains(&OfficeId(*id))));
             left_void.retain(|id| offices[&id.0].revoked);

@@ -1,5 +1,5 @@
-"""One bit flips in the record that a letter was sent. The letter leaves Sent without a word, cannot be erased, and its
-text and file are still there after 31 days. --control: no bit flips.
+"""One bit flips in the record that a letter was sent. The letter must stay in Sent, and its file must be gone after 31
+days. --control: no bit flips.
 """
 
 import os
@@ -9,7 +9,7 @@ from rig.clocks import faketime
 from rig.disks import flip
 from rig.mail import draft, items, send_draft
 from rig.network import Network
-from rig.verdict import CONTROL, need, run, say
+from rig.verdict import CONTROL, need, run, say, within
 
 
 def test():
@@ -27,11 +27,15 @@ def test():
     say("blocks that are left of the sending:", new)
     for at in [] if CONTROL else need(new, "the record was not found"):
         flip(a, at + 20)
-    a.start(**faketime(FAKETIME="+31d"))
+    a.start()
+    if id not in [it["id"] for it in items(a, "sent")]:
+        return "the letter is in no folder"
+    # The first sweep notes the damage, and its 30 days count from then.
     time.sleep(10)
-    say([it["kind"] for it in items(a, "sent")], "erase:", a.call("DELETE", f"/v1/mail/{id}", b"{}"))
-    if a.call("GET", f"/v1/mail/{id}/files/{file}/0") == (200, secret):
-        return "after 31 days and an erase, the office still serves the letter's file, which no folder shows"
+    a.stop()
+    a.start(**faketime(FAKETIME="+31d"))
+    if not within(lambda: a.call("GET", f"/v1/mail/{id}/files/{file}/0")[0] == 404, 150, 1):
+        return "after 31 days, the office still serves the letter's file"
 
 
 run(test)

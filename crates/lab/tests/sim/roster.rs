@@ -250,6 +250,14 @@ fn the_smaller_side_of_a_cut_through_every_operator_keys_nothing_and_publishes_n
 }
 
 #[test]
+fn the_smaller_side_of_a_cut_that_nobody_has_noticed_yet_publishes_nothing() {
+    let (mut sim, _) = cut_through_the_operators(6);
+    let update = sim.revoke(PUBLISHER).unwrap();
+    assert!(sim.hand_over(Node::Office(RECIPIENT), &update));
+    assert!(!sim.run_until(minutes(1), |sim| sim.status(RECIPIENT).unwrap().roster_published));
+}
+
+#[test]
 fn the_larger_side_of_a_cut_through_every_operator_goes_on() {
     let (mut sim, _) = cut_through_the_operators(4);
     sim.run_for(minutes(1));

@@ -134,8 +134,7 @@ impl LinkManager {
         let mut rounds = of_publication.unwrap_or(Rounds { since: now, next: now + pause });
         if rounds.take_if_due(now, self.tuning.links.retry.doubling()) {
             let witnesses = self.links.witnesses();
-            let showing: BTreeSet<Slot> =
-                witnesses.showing_lists(self.roster()).filter(|slot| witnesses.has_all_votes(*slot)).collect();
+            let showing: BTreeSet<Slot> = witnesses.showing_with_all_votes(self.roster()).collect();
             for (operator, votes) in witnesses.quorum().uncast(showing.iter().copied()) {
                 let slots = self.pick_live(votes, |_, slot| slot.operator == operator && !showing.contains(&slot));
                 slots.into_iter().for_each(|slot| self.ping(now, slot));

@@ -26,7 +26,14 @@ fn run_with_early_pongs(mesh: &mut Mesh, time: Time, roster_digest: u64, check: 
             mesh.invent(
                 relay,
                 0,
-                &Frame::Pong { roster_digest, clock_ms: None, edition: None, is_unconfirmed: None, votes_left: None },
+                &Frame::Pong {
+                    roster_digest,
+                    clock_ms: None,
+                    edition: None,
+                    is_unconfirmed: None,
+                    votes_left: None,
+                    votes_showing: None,
+                },
             )
         });
         mesh.run_for(TICK);

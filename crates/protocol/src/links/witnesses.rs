@@ -32,6 +32,7 @@ pub(super) struct Testimony {
 pub(super) struct Shown {
     pub digest: u64,
     pub votes_left: Option<u16>,
+    pub votes_showing: Option<u16>,
 }
 
 impl Shown {
@@ -52,6 +53,8 @@ pub(crate) struct Witnesses {
     own_operator: Option<OperatorId>,
     /// How many of those it is in touch with, itself included.
     side: usize,
+    /// How many of those have shown its lists.
+    showing: usize,
     testimony_life: Time,
     cut_off: Time,
     upkeep_pause: Time,
@@ -76,6 +79,7 @@ impl Witnesses {
         Self {
             own_operator: if let Some(Member::Relay(slot)) = own { Some(slot.operator) } else { None },
             side: 1,
+            showing: 1,
             testimony_life: tuning.gossip.testimony_life,
             cut_off: tuning.cut_off(),
             upkeep_pause: tuning.upkeep_pause,
@@ -120,9 +124,9 @@ impl Witnesses {
         self.has_lost_support = (self.has_lost_support || has_lost_one) && !self.doubt(now);
     }
 
-    pub(super) fn set_side(&mut self, roster: &Roster, relays: usize) {
+    pub(super) fn set_side(&mut self, roster: &Roster, relays: usize, showing: usize) {
         let before = self.own_votes();
-        self.side = relays;
+        (self.side, self.showing) = (relays, showing);
         if self.own_votes() != before {
             self.has_lost_support |= self.own_votes() < before;
             self.count(roster);
@@ -135,7 +139,16 @@ impl Witnesses {
 
     /// The votes that a relay's side has of its own operator's, unless it has them all.
     pub fn own_votes_left(&self) -> Option<u16> {
-        let votes = self.own_votes();
+        self.votes_unless_all(self.side)
+    }
+
+    /// The same, for the relays that have shown its lists.
+    pub fn own_votes_showing(&self) -> Option<u16> {
+        self.votes_unless_all(self.showing)
+    }
+
+    fn votes_unless_all(&self, relays: usize) -> Option<u16> {
+        let votes = self.quorum.votes_on_side(self.own_operator?, relays);
         (votes < self.quorum.votes_of(self.own_operator?)).then_some(votes as u16)
     }
 
@@ -145,8 +158,16 @@ impl Witnesses {
         (slot.operator, if self.is_witness(slot) { of_witness() } else { self.own_votes() })
     }
 
-    pub fn has_all_votes(&self, slot: Slot) -> bool {
-        self.voter(slot).1 >= self.quorum.votes_of(slot.operator)
+    /// Those that show this node's lists, each with the votes that it has seen them at. Who is in touch would not do,
+    /// since a cut takes some seconds to notice, and "published" is final.
+    fn showing_voters(&self, roster: &Roster) -> impl Iterator<Item = (Slot, usize)> {
+        self.showing_lists(roster)
+            .map(|slot| (slot, self.by_slot[&slot].shown.votes_showing.map_or(usize::MAX, usize::from)))
+    }
+
+    pub fn showing_with_all_votes(&self, roster: &Roster) -> impl Iterator<Item = Slot> {
+        let has_all = |(slot, votes): &(Slot, usize)| *votes >= self.quorum.votes_of(slot.operator);
+        self.showing_voters(roster).filter(has_all).map(|(slot, _)| slot)
     }
 
     pub(super) fn are_a_quorum(&self, relays: impl IntoIterator<Item = Slot>) -> bool {
@@ -181,7 +202,7 @@ impl Witnesses {
         self.is_published
     }
 
-    pub fn showing_lists(&self, roster: &Roster) -> impl Iterator<Item = Slot> {
+    fn showing_lists(&self, roster: &Roster) -> impl Iterator<Item = Slot> {
         self.by_slot.iter().filter(|(_, witness)| roster.has_same_lists(witness.shown.digest)).map(|(slot, _)| *slot)
     }
 
@@ -247,7 +268,9 @@ impl Witnesses {
     fn count(&mut self, roster: &Roster) {
         let jammers = usize::from(roster.rules().policy.jammers);
         self.have_shown_lists = self.have_shown_lists || self.showing_lists(roster).count() > jammers;
-        self.is_published = self.is_published || self.have_shown_lists && self.are_a_quorum(self.showing_lists(roster));
+        self.is_published = self.is_published
+            || self.have_shown_lists
+                && self.quorum.is_met_by(self.showing_voters(roster).map(|(slot, votes)| (slot.operator, votes)));
 
         let testimonies = || self.by_slot.iter().filter_map(|(slot, witness)| Some((*slot, witness.testimony?)));
         // Those that vouch, the last to be asked first.

@@ -63,6 +63,9 @@ pub enum Frame<'a> {
         /// The relay is out of touch with so many of its operator's that its side has only these of their votes.
         #[n(4)]
         votes_left: Option<u16>,
+        /// The same, for those of its operator's relays that have shown it the lists in its own digest.
+        #[n(5)]
+        votes_showing: Option<u16>,
     },
     /// Asks for the roster updates past `versions`, and with `mutual` for the other side's versions too.
     #[n(5)]

@@ -30,6 +30,7 @@ fn false_digests_do_not_keep_a_revocation_from_an_office() {
                         edition: None,
                         is_unconfirmed: None,
                         votes_left: None,
+                        votes_showing: None,
                     }
                     .encode(),
                 );

@@ -156,7 +156,7 @@ pub async fn erase(State(mail): MailApp, access: Access, Named(id): Named<String
             }
             let files = sweep::erase(&mail, vec![entry.id], if is_received { messages } else { Vec::new() }).await?;
             if !is_received {
-                sweep::erase_unused_files(&mail, files).await?;
+                sweep::erase_released_files(&mail, files).await?;
             }
         }
         Ok(StatusCode::NO_CONTENT)

@@ -68,7 +68,7 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
         let stored = Stored { owner, letter, version, saved_at_ms: now_ms(), recipients };
         mail.write_letter(&id, vec![stored.put(&id), Removed::delete(&id)]).await?;
         if !released.is_empty() {
-            super::sweep::erase_unused_files(&mail, released).await?;
+            super::sweep::erase_released_files(&mail, released).await?;
         }
         Ok(StatusCode::NO_CONTENT)
     })

@@ -171,7 +171,7 @@ impl Document for Dispatch {
 }
 
 impl Dispatch {
-    /// For showing and erasing. One that is damaged fits no letter, so what became of that is unknown.
+    /// Only for showing. One that is damaged fits no letter, so what became of that is unknown.
     pub fn load_or_unknown(office: &Handle, id: &str) -> Result<Option<Self>> {
         match Self::load(office, id) {
             Err(error) if error.error == Code::Corrupt => {

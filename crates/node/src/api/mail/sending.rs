@@ -255,7 +255,7 @@ pub async fn dispatched(mail: &Arc<Mail>, id: &str) -> Result<Option<Dispatch>> 
     match record_lost_batch(mail, id).await {
         // A letter whose copy is damaged must still be able to go.
         Err(error) if error.error != Code::Corrupt => Err(error),
-        _ => Dispatch::load_or_unknown(&mail.api.office, id),
+        _ => Dispatch::load(&mail.api.office, id),
     }
 }
 

@@ -60,7 +60,7 @@ async fn sweep(mail: &Arc<Mail>) -> Result<u64> {
     if !due.documents.is_empty() {
         mail.write(due.documents).await?;
     }
-    erase_unused_files(mail, released).await?;
+    erase_unused_files(mail, released, true).await?;
     if !due.new_marks.is_empty() {
         mail.write(due.new_marks).await?;
     }
@@ -87,12 +87,8 @@ fn find_due(api: &Api, office: &Handle) -> Result<Due> {
             due.messages.extend(mark.messages);
         }
     }
-    for id in Dispatch::ids(&names) {
-        let dispatch = match Dispatch::load_or_unknown(office, id) {
-            Err(error) if error.error == Code::Corrupt => None,
-            dispatch => dispatch?,
-        };
-        let Some(dispatch) = dispatch else { continue };
+    for found in each::<Dispatch>(office, &names) {
+        let (id, dispatch) = found?;
         if dispatch.at_ms + KEEP_SENT_MS <= now {
             due.items.push(id.to_owned());
             due.documents.push(Dispatch::delete(id));
@@ -104,15 +100,18 @@ fn find_due(api: &Api, office: &Handle) -> Result<Due> {
     // only be missing, as after a restore.
     let mut ownerless = each::<Ownerless>(office, &names).collect::<Result<BTreeMap<_, _>>>()?;
     for id in Stored::ids(&names) {
+        let has_damaged_dispatch = Dispatch::load(office, id).is_err_and(|error| error.error == Code::Corrupt);
         let saved_at_ms = match Stored::load_if_sound(office, id)? {
             None => 0,
+            Some(_) if has_damaged_dispatch => 0,
             Some(Stored { owner: Some(owner), saved_at_ms, .. }) if api.tokens.is_revoked(&owner) => saved_at_ms,
             Some(_) => continue,
         };
         match ownerless.remove(id) {
             None => due.new_marks.push(Ownerless(now).put(id)),
             Some(Ownerless(since_ms)) if since_ms.max(saved_at_ms) + KEEP_SENT_MS <= now => {
-                due.items.push(id.to_owned())
+                due.items.push(id.to_owned());
+                due.documents.extend(has_damaged_dispatch.then(|| Dispatch::delete(id)));
             }
             Some(_) => {}
         }
@@ -179,12 +178,17 @@ fn files_of<'a>(office: &Handle, ids: impl Iterator<Item = &'a str>) -> Result<(
     Ok((prefixes, are_all_read))
 }
 
+pub async fn erase_released_files(mail: &Arc<Mail>, released: Vec<String>) -> Result<()> {
+    erase_unused_files(mail, released, false).await
+}
+
 /// While a letter cannot be read, any file may be its own, so only those that were just `released` go.
-pub async fn erase_unused_files(mail: &Arc<Mail>, released: Vec<String>) -> Result<()> {
+async fn erase_unused_files(mail: &Arc<Mail>, released: Vec<String>, takes_others: bool) -> Result<()> {
     let find = move |_: &Mail, office: &Handle| {
         let (mut names, released) = (office.reader().document_names("")?, BTreeSet::from_iter(released));
         let (used, are_all_read) = files_of(office, Stored::ids(&names))?;
-        let is_unused = |prefix: &str| !used.contains(prefix) && (are_all_read || released.contains(prefix));
+        let is_unused =
+            |prefix: &str| !used.contains(prefix) && (takes_others && are_all_read || released.contains(prefix));
         names.retain(|name| name.starts_with(FILE_PREFIX) && is_unused(name.trim_end_matches(char::is_numeric)));
         Ok(names)
     };

@@ -251,6 +251,7 @@ impl<'a> Draw<'a> {
                     retired: draw.maybe(|draw| (draw.number() as u32, draw.number() as u32)),
                 }),
                 is_unconfirmed: self.maybe(Self::any),
+                votes_showing: self.maybe(|draw| draw.number() as u16),
                 votes_left: self.maybe(|draw| draw.number() as u16),
             },
             8 => Frame::Sync {

@@ -147,6 +147,7 @@ impl World {
                     edition: Some(self.roster.edition()),
                     is_unconfirmed: None,
                     votes_left: None,
+                    votes_showing: None,
                 },
             ),
             Frame::Hello { serves: false, nonce: Some(_), .. } => {

@@ -6,8 +6,9 @@
 
 **Cause.** The index and the sweep both passed over a damaged record, which held the only date that they used.
 
-**Fix.** Such a letter is listed as damaged, with its deliveries unknown, and dated by its last save. It can be erased, and expires.
+**Fix.** Such a letter is listed as damaged, with its deliveries unknown, and is erased 30 days after the damage was first seen.
 
 **Test.** `tests/bugs/edges/damaged_dispatch_keeps_letter.py`.
 
-**Cost.** Its 30 days count from the last save, which may be before it was sent.
+**Cost.** It cannot be erased sooner. The first fix allowed that, and caused [two](votes-2-cancel-with-unread-dispatch.md)
+[bugs](votes-7-unread-dispatch-erases-a-new-letter.md).

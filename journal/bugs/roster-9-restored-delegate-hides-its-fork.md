@@ -19,7 +19,7 @@ former keys, which every later change inherits. That needs no new format, and a 
 
 **Tried, and wrong guesses.** A check in the commands is not enough, since a new office publishes its own enrolment. Naming each entry's predecessor
 only moves the fault to a third write. For the same reason the seal finds only some forks. We long thought that a node could not tell a revival from a
-fork without a new signed field. A reissue from an earlier roster must keep the latest list of former keys, or a node that missed it would refuse all
+fork without a new signed field. A reissue from an earlier roster must list the key as often as the latest does, or a node that missed it would refuse all
 that follows.
 
 **What is left.** An entry keeps eight former keys. With that many, neither check can tell.

@@ -196,11 +196,11 @@ impl Signatory {
             splitmesh_durable::replace(&basis_path, Access::Private, b"")?;
         }
         basis = last.or(basis);
-        // A name that is still on the line from the last run must not undo what this key has revoked since.
-        let mut bring_back = earlier.bring_back.clone();
-        bring_back.retain(|name| basis.as_mut().is_some_and(|basis| basis.brought_back.insert(name.clone())));
+        let named_before = Vec::from_iter(basis.iter().flat_map(|basis| basis.brought_back.clone()));
+        basis.iter_mut().for_each(|basis| basis.brought_back.extend(earlier.bring_back.clone()));
+        let bring_back = &Vec::from_iter(basis.iter().flat_map(|basis| basis.brought_back.clone()));
         let (as_in, office) = (as_in.as_ref(), office.as_ref());
-        let terms = Reissue { as_in, bring_back: &bring_back, is_repeat, office, is_checked };
+        let terms = Reissue { as_in, bring_back, is_repeat, named_before: &named_before, office, is_checked };
         let reissued = self.roster.reissue(&self.identity, terms);
         let left_void = reissued.as_ref().map(|reissued| reissued.left_void.clone()).unwrap_or_default();
         self.record(reissued.map(|reissued| reissued.updates))?;

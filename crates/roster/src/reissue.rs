@@ -17,6 +17,8 @@ pub struct Reissue<'a> {
     pub bring_back: &'a [String],
     /// The key's last reissue was as in that roster too. All that it has signed since is its own work, and stands.
     pub is_repeat: bool,
+    /// Those of `bring_back` that an earlier run has honoured. They undo nothing that the key has signed since.
+    pub named_before: &'a [String],
     /// A running office's roster, which may hold more of what the old key signed.
     pub office: Option<&'a Roster>,
     /// The relays hold what that office does. Otherwise each node refuses what would undo a change that it has.
@@ -28,6 +30,12 @@ pub struct Reissued {
     pub updates: Vec<Update>,
     /// The names of the entries of `as_in` whose keys or roles stay void.
     pub left_void: Vec<String>,
+}
+
+/// The offices that are to come back.
+struct Named {
+    all: BTreeSet<OfficeId>,
+    anew: BTreeSet<OfficeId>,
 }
 
 /// One list, in the signer's roster and in the others that it was given.
@@ -84,8 +92,12 @@ impl Roster {
             Some(Signer::Operator(id)) => self.reissue_relays((identity, Signer::Operator(id)), id, terms),
             _ => {
                 let signer = self.as_signer(identity, Signer::Delegate)?;
-                let named = terms.as_in.iter().flat_map(|good| terms.bring_back.iter().map(|it| good.find_office(it)));
-                let named = named.collect::<Result<_, _>>().map_err(|why| Error::Invalid(why.to_string()))?;
+                let find = |names: &[String]| {
+                    let found = terms.as_in.iter().flat_map(|good| names.iter().map(|name| good.find_office(name)));
+                    found.collect::<Result<BTreeSet<_>, _>>().map_err(|why| Error::Invalid(why.to_string()))
+                };
+                let all = find(terms.bring_back)?;
+                let named = Named { anew: &all - &find(terms.named_before)?, all };
                 let mut left_void = BTreeSet::new();
                 let offices = self.reissue_offices(signer, terms, &named, &mut left_void)?;
                 let roles = self.reissue_roles(signer, terms, &named, &mut left_void)?;
@@ -99,7 +111,7 @@ impl Roster {
         &self,
         signer: (&Identity, Signer),
         terms: Reissue,
-        named: &BTreeSet<OfficeId>,
+        named: &Named,
         left_void: &mut BTreeSet<OfficeId>,
     ) -> Result<Vec<Update>, Error> {
         let copies = Copies::new(&self.offices, terms, |roster| Some(&*roster.offices));
@@ -110,12 +122,12 @@ impl Roster {
             for (id, office) in copies.trusted() {
                 let now = latest.get(&id).unwrap_or(office);
                 let stays_void =
-                    !office.revoked && (now.revoked || now.key != office.key) && !named.contains(&OfficeId(id));
+                    !office.revoked && (now.revoked || now.key != office.key) && !named.all.contains(&OfficeId(id));
                 left_void.extend(stays_void.then_some(OfficeId(id)));
                 let revoked = office.revoked || stays_void;
                 offices.insert(id, OfficeEntry { revoked, ..office.clone() }.knowing_of(now));
             }
-            offices.extend(copies.own_work().filter(|(id, _)| !named.contains(&OfficeId(*id))));
+            offices.extend(copies.own_work().filter(|(id, _)| !named.anew.contains(&OfficeId(*id))));
             left_void.retain(|id| offices[&id.0].revoked);
         }
         self.check_offices(&offices.iter().map(|(id, office)| (OfficeId(*id), office.clone())).collect())?;
@@ -127,7 +139,7 @@ impl Roster {
         &self,
         signer: (&Identity, Signer),
         terms: Reissue,
-        named: &BTreeSet<OfficeId>,
+        named: &Named,
         left_void: &mut BTreeSet<OfficeId>,
     ) -> Result<Vec<Update>, Error> {
         let copies = Copies::new(&self.roles, terms, |roster| Some(&*roster.roles));
@@ -136,13 +148,13 @@ impl Roster {
             let latest = std::mem::take(&mut roles);
             roles.extend(latest.keys().map(|id| (*id, Roles::default())));
             for (id, &trusted) in copies.trusted() {
-                let now = latest.get(&id).filter(|_| !named.contains(&OfficeId(id))).unwrap_or(&trusted);
+                let now = latest.get(&id).filter(|_| !named.all.contains(&OfficeId(id))).unwrap_or(&trusted);
                 let kept = trusted.shared_with(*now);
                 left_void.extend((kept != trusted).then_some(OfficeId(id)));
                 roles.insert(id, kept);
             }
             let is_named =
-                |id: u32| named.contains(&OfficeId(id)) && copies.as_in.is_some_and(|it| it.get(id).is_some());
+                |id: u32| named.anew.contains(&OfficeId(id)) && copies.as_in.is_some_and(|it| it.get(id).is_some());
             roles.extend(copies.own_work().filter(|(id, _)| !is_named(*id)));
         }
         roles.entry(0).or_default();
@@ -165,7 +177,9 @@ impl Roster {
             relays.extend(copies.own_work());
             for (place, relay) in trusted() {
                 let was_voided = latest.get(&place).is_some_and(|now| now.key() != Some(relay.entry.key));
-                if terms.bring_back.contains(&relay.entry.name) || !was_voided && !relays.contains_key(&place) {
+                let is_named = terms.bring_back.contains(&relay.entry.name);
+                let is_named_anew = is_named && !terms.named_before.contains(&relay.entry.name);
+                if is_named_anew || (is_named || !was_voided) && !relays.contains_key(&place) {
                     relays.insert(place, Some(relay.clone()));
                 } else if relays.get(&place).is_none_or(Option::is_none) {
                     left_void.push(relay.entry.name.clone());

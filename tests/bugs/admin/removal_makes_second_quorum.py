@@ -3,6 +3,8 @@ must refuse that, or both sides would have a quorum. Once those relays are stopp
 Control: nothing is cut off, so HQ takes the removal at once.
 """
 
+import time
+
 from rig.deployment import Deployment
 from rig.island import island, sh
 from rig.verdict import CONTROL, run, until, within
@@ -18,6 +20,8 @@ def test():
     net.run("HQ", "Goma")
     if not CONTROL:
         sh("ip", "link", "set", "v0", "down")
+        # While the near relays notice the cut, HQ is confirmed on and off. Their word lasts 60 s.
+        time.sleep(65)
         until(lambda: not net.status("HQ")["rules_confirmed"], 120, "HQ is still confirmed", 0.5)
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
     for name in far:

@@ -1,20 +1,22 @@
 """A revocation signed just as the delegate's key is rotated reads "Published through the office", though every relay
-refused it. No fault is injected. Control: the revocation comes 6 s before the charter.
+refused it. That office hears nothing for a second or two. Control: the revocation comes 6 s before the charter.
 """
 
+import threading
 import time
 
 from rig.deployment import Deployment
+from rig.island import island, sh
 from rig.verdict import CONTROL, need, run, within
 
 
 def test():
     net = Deployment()
-    net.found()
-    others = ["Bunia", "Beni", "Uvira"]
-    for folder in ("HQ", "Goma", *others):
+    net.prefix["Bunia"] = island()
+    net.found(host=lambda _: "10.9.0.1")
+    for folder in ("HQ", "Goma", "Bunia"):
         net.enrol(folder)
-    net.run("HQ", "Goma", *others)
+    net.run("HQ", "Goma", "Bunia")
     time.sleep(8)
     new = net.key("key", "new", "--dir", "new-delegate")
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
@@ -28,12 +30,13 @@ def test():
     if CONTROL:
         r = revoke("Bunia")
         time.sleep(6)
+    sh("tc", "qdisc", "add", "dev", "v0", "root", "pfifo", "limit", "0")
     net.cli("roster", "update", "--dir", "HQ", "change.roster", show=True)
-    if not CONTROL:  # an online office hears of a change within about 3 s
-        time.sleep(0.2)
-        via = next((folder for folder in others if net.json("roster", "show", folder)["charter"] == 1), None)
-        need(via, "every office had already heard of the charter")
-        r = revoke(via)
+    time.sleep(0.2)
+    need(net.json("roster", "show", "Bunia")["charter"] == 1, "Bunia had already heard of the charter")
+    threading.Timer(1, sh, ["tc", "qdisc", "del", "dev", "v0", "root"]).start()
+    if not CONTROL:
+        r = revoke("Bunia")
     if r.returncode or "Published through" not in r.out:
         return None
     time.sleep(10)

@@ -1,15 +1,15 @@
-# A bulletin is refused whole if all its keys do not fit the disk
+# A bulletin was refused whole if all its keys did not fit the disk
 
 **Found by.** An independent tester (a model), on real processes.
 
-**How it shows.** 8 MiB for 11 offices gets 507 with 250 MiB free, on 48 relays. 0.4 delivered it.
+**How it showed.** 8 MiB for 11 offices got 507 with 250 MiB free, on 48 relays. 0.4 delivered it.
 
-**Cause.** [Our own fix](known-4-spares-give-way.md) sets room aside for each recipient's key at once.
+**Cause.** [Our own fix](known-4-spares-give-way.md) set room aside for each recipient's key at once.
 
-**Test.** `tests/bugs/store/bulletin_refused_whole.py` is expected to fail.
+**Fix.** A bulletin needs room for one key. Its keys take what is free, and wait for earlier ones to be collected.
 
-**Why it is open.** Each key stays until its recipient collects, and nothing says that any will. If they were not set aside, a bulletin that nobody collects would take
-the room of other mail's keys, which would then wait. Keying a bulletin only from room that is not set aside would serve both, and was not tried. The refusal loses
-nothing, where the old bug lost mail.
+**Test.** `tests/bugs/store/bulletin_refused_whole.py`.
 
-**What to do.** Free disk, or send it to fewer offices at a time.
+**Cost.** A bulletin that nobody collects can take the room of other mail's keys. That mail then waits as `disk_full`, and nothing is erased.
+
+**Tried on paper.** Keying a bulletin only from room that is not set aside can leave it waiting for the room of mail that is queued behind it.

@@ -158,5 +158,10 @@ impl Proposer {
 
 fn to_key_in(operation: &Operation) -> u64 {
     let drafts = if let Operation::Apply(command) = operation { command.drafts() } else { None };
-    drafts.into_iter().flatten().map(|draft| to_key(draft.content.body.len())).sum()
+    drafts
+        .into_iter()
+        .flatten()
+        .filter(|draft| !draft.payer.repeats_body)
+        .map(|draft| to_key(draft.content.body.len()))
+        .sum()
 }

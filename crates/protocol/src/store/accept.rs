@@ -140,7 +140,7 @@ fn refusal<T: Tables>(
             }));
         }
     }
-    let to_key: u64 = new.iter().map(|(draft, _)| to_key(draft.content.body.len())).sum();
+    let to_key: u64 = new.chunk_by(|a, b| a.1 == b.1).map(|sharers| to_key(sharers[0].0.content.body.len())).sum();
     let keys = tables.room_for_keys(to_key + rest.bytes * recipients);
     Ok(tables.lacks_room(all_bytes + keys)?.map(Refusal::NoRoom))
 }

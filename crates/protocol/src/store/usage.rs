@@ -143,10 +143,10 @@ impl OutboxUsage {
     }
 }
 
-/// A parcel's key goes as soon as the parcel has arrived.
+/// A parcel's key goes as soon as the parcel has arrived. A bulletin's keys take what is free, as earlier ones are collected.
 fn to_key_of(message: &Outgoing) -> u64 {
     let awaits_key = !message.keyed && !message.is_spare() && !message.stream.is_of_parcels();
-    if awaits_key { to_key(message.body_len as usize) } else { 0 }
+    if awaits_key && message.charge.shared_body.is_none() { to_key(message.body_len as usize) } else { 0 }
 }
 
 /// What a message adds to [`OutboxUsage::to_key`]. However short it is, its key takes a block.

@@ -41,7 +41,8 @@ fn send_two_pieces(network: &Network, file: &str) -> Process {
     let (sender, recipient) = network.pair();
     let settings = sender.dir.join("settings.toml");
     let original = fs::read_to_string(&settings).unwrap();
-    fs::write(&settings, format!("outbox_mb_per_recipient = 9\n{original}")).unwrap();
+    // Otherwise a file that cannot fit is refused at its first piece.
+    fs::write(&settings, format!("outbox_mb_per_recipient = 9\nspares_give_way = true\n{original}")).unwrap();
     sender.kill();
     let cramped = sender.start();
     // A piece that has been delivered no longer counts against that limit.

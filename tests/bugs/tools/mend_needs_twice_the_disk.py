@@ -8,18 +8,18 @@ import os
 from rig.disks import free_mib, root_page, small_disk, zero_database
 from rig.network import Network
 from rig.office import MIB
-from rig.verdict import CONTROL, run, until
+from rig.verdict import CONTROL, need, run, until
 
 
 def test():
     a, away = Network(2, 48).offices
+    # In the inbox, since queued mail would have the rest of the disk set aside for its keys.
+    for _ in range(18):
+        away.await_state(away.send(a, os.urandom(4 * MIB)), "delivered")
     away.stop()
     a.stop()
     small_disk(a, 128)
-    a.start()
-    for _ in range(18):
-        a.send(away, os.urandom(4 * MIB))
-    a.stop()
+    need(free_mib(a) < 64, "the disk is not half full")
     at = root_page(a, "keys_by_prefix")
     CONTROL or zero_database(a, at, 512)
     a.launch()

@@ -400,3 +400,8 @@ The same reader read each as it landed.
 | A million queued messages are tested with 120 relays, where it was 48 | The same bound on memory. With 48, the room for their keys needs 20 GB of free disk, and the test got 507 on a disk with less. Its changer's own reading. | |
 | `once.rs` gives a later draft the inode of a deleted file | Stricter. That happened by chance, failed the test at times, and was the product's bug. | |
 | The hostile tests' offices have the default, which no longer sends key ahead | **Looser**: they no longer send stock beside a jammer. The simulator's offices still do, and forged stock is still injected. | Left. `World::new` should set `key_ahead`. |
+| `damaged_dispatch_keeps_letter` counts 30 days from when the damage is seen, and no longer erases on request | **Weaker than its tester's**: such a letter cannot be erased by hand. Allowing that erased letters that were still going. It now also must stay listed. | |
+| `published_during_rotation` holds one office's link for a second | As strict. Offices now hear at once, so the script must make one late. | |
+| `an_offices_own_key_and_a_mailbox_forge_no_parcel_to_it` is renamed | Its claim was too wide once unsigned parcels of 0.4 were taken. A marked test shows that. | |
+| Two tests of `large_files.rs` stop a file halfway with `spares_give_way` | They failed in their set-up, since a file that cannot fit is now refused at its first piece. Their assertions are as they were. Its changer's own reading. | |
+| `mend_needs_twice_the_disk` fills the disk with its inbox | It failed in its set-up, since queued mail now has room set aside for its keys. It demands a disk that is over half full. It was not run on the program from before its fix. Its changer's own reading. | |

@@ -41,8 +41,9 @@ fn send_two_pieces(network: &Network, file: &str) -> Process {
     let (sender, recipient) = network.pair();
     let settings = sender.dir.join("settings.toml");
     let original = fs::read_to_string(&settings).unwrap();
+    sender.set("outbox_mb_per_recipient", "9");
     // Otherwise a file that cannot fit is refused at its first piece.
-    fs::write(&settings, format!("outbox_mb_per_recipient = 9\nspares_give_way = true\n{original}")).unwrap();
+    sender.set("spares_give_way", "true");
     sender.kill();
     let cramped = sender.start();
     // A piece that has been delivered no longer counts against that limit.

@@ -22,3 +22,10 @@ but a relay that restarts or is new cannot know that it was not shown.
 **What is left.** The check needs a running office. A charter that is put into a stopped node passes, and so do operators who replace or remove the
 relays that they cannot reach. To the near side, a far side that runs and one that has burnt down are the same, and the same signatures must revive it
 in the second case. So only someone who knows that the far relays are stopped can make that safe.
+
+**A further reader (a model), on that argument.** Does not stand, in part. It stands that only a person can know that the far relays are stopped. But
+on the test's path nobody is asked. `roster update` saves the charter into a stopped node with no check, and so does an office with few links. Fix: on
+both paths, refuse a charter that newly removes an operator with relays, unless `--removed-are-stopped` is given. Let an exported roster say that its
+office saw the removal published, and take such a file without the flag. An office that was away for a year then catches up as now. The cost is one
+flag, or a fresh export. A network whose operators are really gone can still be revived, so no promise breaks. A false word from the operator, and the
+replacing of relays that are only cut off, remain.

@@ -18,3 +18,10 @@ So the inbox cannot take such a file whole. `recv --out` could collect pieces as
 whole, and the page, pipes and programs would be left as they are. That was not built. Nothing is lost meanwhile, and the reason that the sender reads is true.
 
 **What to do.** Free that much, or cancel the file.
+
+**A further reader (a model), on that argument.** Does not stand, in part. It stands that the inbox cannot hold such a file whole under P127. But
+nothing requires it to take 70 MiB of a file that cannot finish, and then stop all that sender's mail. That is against P81, by which an incomplete
+file holds up no other mail. Fix: each piece names the file's size. At the first piece, the recipient checks that the whole would fit the sender's
+share. If not, it takes none, and only that channel waits, as `recipient_full`, until there is room or the deadline passes. The sender's store already
+makes such a check for its own limits. Nothing is set aside, and each piece still meets the present rule, so a false size gains a thief nothing. The
+cost is a wait by stream in the ack, which parcels already have. The file still needs twice its size, and room that shrinks midway can still stop it.

@@ -22,3 +22,9 @@ now takes `--lose-mail`.
 Mail that it accepts then can lie only on the two that run, and so can the log's entry for it. If those two disks go, nothing has it. So three members either go on without one or outlive the loss of two,
 and not both. Refusing would stop a hub at every restart and upgrade of any member, to guard against a fault that five members already outlive, with no stop. A third copy made afterwards would narrow
 the time at risk for half as much disk again, and leave the loss.
+
+**A further reader (a model), on that argument.** Does not stand, in part. It stands for mail that is accepted while a member is away, until that
+member has caught up. But the test shows another case: all three are healthy again before two disks go. Fix: confirm on two copies as now, and make a
+third in the background at every member that has room. Drop third copies first when room is short, and leave `tolerates` at 1. The survivor then has
+the log and the bodies, and the guide already says how to go on from it. The cost is half as much disk again, and one more copy between members. No
+send waits or is refused, so no promise breaks. The page's only objection is that cost. Version 0.3 kept this mail.

@@ -17,3 +17,7 @@ leave meanwhile, since two living incarnations would break the order, and its nu
 The brief defines `accepted` as stored in the outbox, and lets messages wait there when no safe plan exists. With that change an office could accept nothing
 while its link, or a recipient with no mailbox, was away. The mail would then wait in the sending program on the same one disk, and be lost with it all the same. Where a second
 disk exists, members already hold `accepted` back for it, and `held` and `delivered` are the words for the other two.
+
+**A further reader (a model), on that argument.** Stands. With no link there is no second place, and R24 says that sends are accepted then. Nothing
+that survives knows of the mail, so nothing can report it. A twin's mail is kept and shown as waiting. Sending it beside the other copy's would need
+an order between the two that nobody has recorded.

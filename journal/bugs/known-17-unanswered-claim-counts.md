@@ -19,3 +19,6 @@ A claim with no key that comes later may be another worker's, so it cannot be gi
 **Cost.** A claim with a key looks through the running leases.
 
 **What we got wrong.** We first claimed that there was no fix at all. An independent reader (a model) saw the key.
+
+**A further reader (a model), on that argument.** Stands. A second step, in which the worker confirms the claim, only moves the doubt to that step's
+last packet. Requiring a key cannot make a worker repeat its claim. P63 says that `attempts` counts every lease, and it does.

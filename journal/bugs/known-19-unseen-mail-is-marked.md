@@ -14,3 +14,7 @@ A record before each listing would therefore trade a needless mark for a missing
 After a lost disk there is no record at all.
 
 **What to do.** Compare the id with those that you have handled.
+
+**A further reader (a model), on that argument.** Stands. A record of each listing at the relays would help only if no listing could do without it.
+But a revoked office has no links, and P57 says that its inbox can be read. Once one listing can go unrecorded elsewhere, no start can rule it out. A
+needless mark is the safe error.

@@ -16,3 +16,7 @@ keep a seized folder shut, and it is the only thing that does. But the same step
 person comes: accepted mail then waits, and fails at its deadline, where the brief has it carried on across crashes. It would also stop every office of 0.4 at
 its upgrade, which is promised to restart it and carry on its mail. A secret in a file that the office reads unaided is seized with the machine. So one
 default cannot keep both, and the brief's threats are relays and operators, not a seized office. The choice stays with the operator, and the bug stays open.
+
+**A further reader (a model), on that argument.** Stands. I tried a secret that the network holds, and withholds once the office is revoked. It needs
+no person and no chip. But an office with no link could then not open its store to accept mail (R24), and a revoked one could not read its inbox
+(P57). A chip by default protects a disk without its machine, and not a seized machine.

@@ -14,3 +14,10 @@ It ends when that mail has settled.
 ledger and one key, so every message that 0.3 had keyed and not seen collected would then fail at the upgrade, or be past sending again. That is certain harm to sound mail,
 against the promise that queued mail goes on, to guard against a state that nobody has produced. The test that is expected to fail is
 `a_key_that_version_0_3_stored_serves_only_its_own_message`.
+
+**A further reader (a model), on that argument.** Does not stand. A fingerprint made at the upgrade guards against every wrong pairing that arises
+afterwards, and that is the case that the test shows. Members that already differed can be caught too, since they can compare. Fix: before this
+version first splits under such a key, compute its fingerprint from the stored body, and store it. Among members, each computes its own from the copy
+that 0.3 left it, and the log takes only one that a majority has matched. A member that differs fetches the body afresh. With no majority, only that
+message is given up, as `corrupt`. The cost is one read of each such message, and 16 bytes. Sound mail keeps its key, shares and ledger, so queued
+mail goes on. R17 allows a keyed fingerprint in the log. What 0.3 has already sent is past any fix.

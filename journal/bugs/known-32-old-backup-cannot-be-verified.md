@@ -12,3 +12,6 @@ could have written. No check can tell the two apart, and refusing all would lose
 keeping. It does refuse them, until the operator vouches for the file. Those versions recorded no digest anywhere but in the file, so one that is asked for
 now would be made from the file in hand, and say only what `--yes` says. Refusing outright would lose the mail of every honest one, against the promise that
 backups of all releases restore.
+
+**A further reader (a model), on that argument.** Stands. The file has no secret in it, and nothing elsewhere recorded it. Peers could vouch only for
+mail that they already have, and the queued mail is what a forger would add. Refusing would break P140.

@@ -12,3 +12,11 @@ is unsettled, whatever new mail does. A new number for new mail helps only after
 that lost its disk is sent the old stream's mail again. All order rests on there being one stream, so that would put send order at risk.
 
 **What to do.** Let the channel's mail be collected, and send nothing in it for that moment.
+
+**A further reader (a model), on that argument.** Does not stand. The cursors must keep the old number, but the frames need not carry it. Fix: the
+sender draws an alias for each such stream, and tells the recipient in a small message that goes by shares, on a reserved channel. Control frames and
+sealed receipts then use only the alias. Neither office names that stream in a frame until the recipient has stored it. A recipient that has lost its
+disk is told again. Each end turns the alias back into the number as it reads a frame. There is still one stream, with the same cursors, shares and
+ledgers, so order is untouched. A thief who sees control frames does not see enough shares to read the alias. The cost is a change of the wire format,
+and one small message ahead of that channel's mail. Frames that have already left stay as they are. The test should then look at the frames, and not
+at the stored number.

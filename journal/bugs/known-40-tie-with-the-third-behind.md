@@ -22,3 +22,10 @@ The office promises to stop and erase nothing rather than that. So they stay sto
 `of_two_members_that_differ_the_damaged_one_gives_way_when_the_third_has_lost_its_disk`. The simulator's operator no longer breaks ties.
 
 **Cost.** One more field in a member's pulse.
+
+**A further reader (a model), on that argument.** Does not stand, where both pass. The two runs look alike only because the digest covers effects, and
+a replica keeps nothing earlier. Both can change. Fix: keep a keyed sum of the hashes of all rows and index entries, update it with each write, and
+make it part of the matched digest. Also keep the old rows of each entry until it is matched. In a tie, each member undoes the unmatched entries on a
+copy, and computes the sum afresh from its disk. One that misses the sum which a majority had matched is the damaged one, and copies the other. If
+both meet it, they have the same state, and apply those entries again. The cost is a hash for each row written, a short undo log, a new format, and a
+full read in a tie. Nothing is confirmed that a majority has not matched, so R25 holds. They must still stop if both are damaged, or differ again.

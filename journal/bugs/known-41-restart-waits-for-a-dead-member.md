@@ -24,3 +24,11 @@ have elected another leader, so it would rest mail on clocks where nothing else 
 Say that A is cut off just after, and the operator, who sees a dead member, replaces it as the guide says. B starts, and B and C confirm mail. Then C stops, B's disk goes back to its clean stop, and the cut heals.
 A holds the unused token, and B shows it: both have the very bytes of a planned restart. They would serve as a majority, without mail that the office confirmed, after one disk has failed.
 Today they wait for C, which tells them. So the token buys a shorter stop, which the operator can end with one command, at the price of the promise that accepted mail outlives the loss of any one disk.
+
+**A further reader (a model), on that argument.** Does not stand. The two runs look alike only because A and B record nothing when C falls silent.
+Fix: while both run, they commit a change that makes C a learner, and leaves A and B as the only voters. They do so after a short silence, or at once
+when B is told to stop. Every later quorum then includes A, so nothing can be confirmed without A's knowing. B restarts, hears from the only other
+voter, catches up, and serves. C becomes a voter again once it has caught up. This is the step that a fourth member already causes, and it needs no
+clock. The answer to the token fails here: B and C cannot replace A, since they are no majority of those voters. The cost: if A or B is lost for good
+before C votes again, `replace` does not work, and the operator must use the guide's way for a lost majority. That is a second fault. Mail still lies
+on two disks, so P97 holds. The wait remains if B crashes before the change is committed, or if both restart.

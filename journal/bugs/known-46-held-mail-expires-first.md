@@ -17,3 +17,10 @@ The manual promises that it is erased by then. That bounds what a thief of the r
 The bug breaks none of the five promises: the sender keeps the mail, hands it over again, and reports its fate.
 
 **What to do.** Have the sender online once in every 20 days, or both offices together once.
+
+**A further reader (a model), on that argument.** Does not stand. The 30 days do not bound what the page says that they bound. A sender that is online
+renews its parcels every 20 days until the deadline. So a thief can already find that mail at the mailbox, and it already fills the quota, for the
+whole deadline. Fix: keep each parcel for 30 days or until its deadline, whichever is later. Take the page's own way for order: the sender leaves a
+tombstone with each parcel, which takes its place when it expires. The cost is a new parcel format, a tombstone for each parcel, and a rough deadline
+that the mailbox can see. The quota still bounds the disk. The figure in P122 must be reworded, but that figure is the bug itself, and mail with a
+deadline of up to 30 days is erased as now. None of the five promises or the rules is touched.

@@ -19,3 +19,7 @@ and only clocks could tell the two apart.
 **What is left.** A snapshot leaves no trace, so an office that starts on one with no link accepts mail, which fails in the same way after a restart. By the argument above that mail cannot be delivered.
 It could only be refused, and that start is bit for bit an ordinary one with no link, in which an office must accept mail. `tests/bugs/known/mail_after_snapshot_superseded.py` is expected to fail.
 Use `splitmesh restore`, or send the mail again.
+
+**A further reader (a model), on that argument.** Stands. The mail may be older than the recipient's last, and nothing but a clock tells. Delivering
+it, also under a new id, could break send order. The start looks like any other with no link, and R24 says that such a start accepts mail. The failure
+is reported, so promise 1 holds.

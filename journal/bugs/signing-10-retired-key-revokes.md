@@ -14,3 +14,11 @@ healed.
 **Tried, and wrong guesses.** Argued, and not built. The relays that missed the charter see the same bytes in the same order whether the agency signed
 just before the rotation or a thief just after. Asking for a quorum would drop both. The first then leaves a seized key reading mail, while the second
 stops an office until `--bring-back`. The reissue ends the window, so run it at once.
+
+**A further reader (a model), on that argument.** Does not stand. The page will not drop a revocation that only a few relays hold. Yet it advises the
+reissue at once, and a checked reissue drops just those. So the product can do what it advises. Fix: make the rotation and the reissue one command. It
+publishes the charter, reads the old key's list from the relays, signs it with the new key, and says "Published" only when a quorum shows that. A
+charter that is published alone says that the old key is not yet retired. After "Published", the old key's updates are refused on the side that has a
+quorum, and undone on the other when the cut heals. The reissue takes in the same revocations as today's, so no published one is lost. The cost: the
+new key must be at hand when the rotation is published, and that takes some seconds more. It weakens no promise, and makes P164 true from "Published"
+on.

@@ -19,3 +19,10 @@ office has no mailbox unless it asks for one and the delegate allows it. The bri
   receipt. It does nothing against a thief of the recipient's key, to whom each mailbox hands its part.
 
 **Test.** The simulator's `no_one_machine_holds_a_message_that_its_recipients_key_opens` is expected to fail.
+
+**A further reader (a model), on that argument.** Does not stand, in part. It stands for an office with one mailbox. But the page dismisses several
+mailboxes too quickly. A thief can fetch the parts only until the key is revoked. The README's case is one mailbox's disk with the recipient's key,
+and splitting ends that case, as it ends a broken cipher at one mailbox. Fix: let an office name two mailboxes. One gets fresh random bytes, and the
+other the sealed message XORed with them. Each resealing draws new bytes. Mail is `held` once both have their part. The cost is twice the bytes, a new
+roster entry and parcel, and mail that waits while either mailbox is down. Each part is an ordinary parcel with its own key and ledger, so R18 holds.
+Offices with one mailbox go on as now. The page's other objections are costs, and not promises.

@@ -25,3 +25,7 @@ second sharing, and was not built, since its harm is greater:
 Promise 3 is about a threshold's worth, and no set of those shares is one. It is open only as a count.
 
 **Test.** The simulator's `a_restored_sender_shares_no_message_a_second_time` is expected to fail. It also checks that each sharing keeps its cap.
+
+**A further reader (a model), on that argument.** Stands. The store cannot know that it shared the message. Keying at acceptance needs a plan, and R24
+accepts mail with none. Storing only the key then would be worse, since two ledgers for one key do add up. Failing all unkeyed mail after a restore
+would break P135. The two sharings are independent, so nothing leaks.

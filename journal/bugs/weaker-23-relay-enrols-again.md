@@ -15,3 +15,6 @@ its relay's key. One machine in two slots at once has no fix.
 **Our answer.** That binding does not make the stronger promise true. A spy that can enrol again needs no move: it keeps its first slot, and takes a
 second under a new key. Any rule that counts keys or slots counts it twice, and nothing in an enrolment shows a machine. The binding would also strand
 messages under plain churn, since a slot's next holder could carry nothing. So we did not build it.
+
+**A further reader (a model), on that argument.** Stands. Nothing that a relay can show proves that it is not also another relay. A spy with two keys
+is two spies to any rule. Binding slots to keys would stop only the spy that gives up its first slot, which it need not do.

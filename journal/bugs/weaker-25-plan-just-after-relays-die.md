@@ -16,3 +16,7 @@ between its answer and the share's arrival has the same effect, and the recipien
 protocol passes a test that may kill relays at any moment.
 
 **Test.** The simulator's `nothing_is_keyed_just_after_too_many_relays_have_fallen_silent` is expected to fail.
+
+**A further reader (a model), on that argument.** Stands. A relay can die between any check and the share's arrival, so a probe shortens the blind
+time and cannot end it. Secrecy and the bytes do not depend on it. But the test is weaker than the argument. It kills the relays before the send, and
+a probe would pass it. It should kill them just before the shares leave.

@@ -20,3 +20,7 @@ the sender's program does when it sends it again.
 Sharing it afresh under its own id would deliver it with nothing leaked, but would make [a second sharing](weaker-21-cap-for-each-sharing.md) routine.
 
 **Test.** The simulator's `mail_under_way_outlasts_the_loss_of_two_operators` is expected to fail.
+
+**A further reader (a model), on that argument.** Stands. A plan that uses its cap leaves no room at the other operators for the lost shares. Nobody
+can prove that the dead relays saw none. A fresh sharing breaks R6. A longer wait helps only if the operators return, and holds up the channel against
+R21. The failure is reported, so promise 1 holds.

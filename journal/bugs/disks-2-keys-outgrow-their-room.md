@@ -13,3 +13,5 @@
 **Cost.** An office of a small network queues a tenth less on a full disk.
 
 **What is left.** A key's size is known only once it is planned. With under 48 relays up, or far fewer than the roster has, it is larger still, and mail waits until disk is freed.
+
+`tests/bugs/store/keys_outgrow_their_room.py` shows what is left with 40 of 48 relays up, and is expected to fail.

@@ -7,9 +7,11 @@ every later id had shifted by one: a send read `collected` and never arrived, an
 
 **Cause.** The outcome of an entry depended on the disk and a clock, and was confirmed before the database was synced. The replay read the page, and accepted the send.
 
-**Fix.** A batch that met damage is synced before it is matched. And a read error becomes an outcome only at a member that has no other. With three, two could
-agree on it, one of them lose its disk, and the third replay the entry without it. Those [wait, and copy afresh](lead-bad-page-of-own-commands.md).
+**Fix.** A batch that met damage is synced before it is matched.
 
-**Test.** `tests/bugs/record3/replay_takes_a_refused_send.py`. Its variant with three members is gone, since they no longer give the read up.
+**Test.** `tests/bugs/record3/replay_takes_a_refused_send.py`, with one member or `--three`.
 
-**Cost.** One sync for each batch that meets damage. Three members that cannot read the same page wait until one can.
+**Cost.** One sync for each batch that meets damage.
+
+**Tried.** We also let a read error become an outcome only at a member that has no other. With three, two could agree on it, one of them lose its disk, and the third
+replay the entry without it. That rule [stopped offices for good](disks-5-bad-page-stops-office.md), and is undone. So that case is open again. It comes from reading, and has no script.

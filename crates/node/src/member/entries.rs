@@ -40,8 +40,8 @@ pub struct Replica<'a> {
     pub shared: &'a Shared,
     /// The hash of the office's key.
     pub key: u64,
-    /// The database has been unreadable for so long that this counts as damage. Only for a member that has no other: one
-    /// of those might read it, and come to another outcome.
+    /// The database has been unreadable for so long that this counts as damage, if a client's request meets it. The
+    /// others may have no majority without this member, so it cannot wait for them to go on.
     pub has_given_up_reading: bool,
 }
 

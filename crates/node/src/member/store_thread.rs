@@ -201,9 +201,9 @@ impl StoreThread {
             self.store.empty_cache();
         }
         let (before, members_before) = ((self.replication.clone(), self.applier.clone()), self.store.members().clone());
-        let (began, is_alone) = (Instant::now(), members_before.ids().count() == 1);
+        let began = Instant::now();
         let mut effects = self.persist(|it| {
-            let has_given_up_reading = is_alone && began.elapsed() > LONGEST_READ_ERROR;
+            let has_given_up_reading = began.elapsed() > LONGEST_READ_ERROR;
             entries::apply(
                 &mut it.store,
                 Replica { shared: &it.shared, key: it.key, has_given_up_reading },

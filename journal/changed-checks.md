@@ -392,7 +392,6 @@ The same reader read each as it landed.
 | `bad_sector.c` also fails reads of `commits` when the whole disk is away | Sound. A disk that is away fails every file. | |
 | `audit_of_all_dates_passes` accepts exit 0 with "INCOMPLETE" | **Weaker than its tester's**, though that one proposed a change of words too. A program that reads only the exit code is not told. | |
 | `thief_revokes_every_office` follows the new steps | Stricter: mail must move at the end. | |
-| `replay_takes_a_refused_send` has no `--three` | As strict for what CI ran. Three members no longer give a read up. | |
 | A release names its claim by an id | As strict, with two more cases. | |
 | `new_mail_superseded`, `deadline_ignores_time_off` and a test of `office_faults.rs` admit or demand a refusal | Sound: that is the fix. What is accepted must still arrive, or not be late, and refused mail must be accepted later. Marked scripts keep what is left. | |
 | Three tests of deadlines get a long one, or 16 relays | As strict. Those relays allow no plan. | |

@@ -404,3 +404,6 @@ The same reader read each as it landed.
 | `an_offices_own_key_and_a_mailbox_forge_no_parcel_to_it` is renamed | Its claim was too wide once unsigned parcels of 0.4 were taken. A marked test shows that. | |
 | Two tests of `large_files.rs` stop a file halfway with `spares_give_way` | They failed in their set-up, since a file that cannot fit is now refused at its first piece. Their assertions are as they were. Its changer's own reading. | |
 | `mend_needs_twice_the_disk` fills the disk with its inbox | It failed in its set-up, since queued mail now has room set aside for its keys. It demands a disk that is over half full. It was not run on the program from before its fix. Its changer's own reading. | |
+
+`keyed_file_never_whole.py` needs a `send` that stops part way, and a file that cannot fit is now refused at its first piece. Its first try now has
+`spares_give_way`, as in `tests/large_files.rs`. The repeat and the verdict are as they were. This has had no second reader.

@@ -18,6 +18,7 @@ def test():
 
     sender.stop()
     sender.configure("outbox_mb = 100")  # a quarter for one recipient, so the first try stops part way
+    sender.configure("spares_give_way = true")  # or a file that cannot fit is refused at its first piece
     office.stop()
     sender.start()
     first = send()
@@ -33,7 +34,7 @@ def test():
     need(office.cli("recv", "--discard", office.inbox()[0]["id"]).returncode == 0, "no discard")
     until(lambda: all(it["state"] == "collected" for it in sent()), 60, "the sender did not hear of the discard")
     sender.stop()
-    sender.configure("outbox_mb = 1000")
+    sender.configure("outbox_mb = 1000", "spares_give_way = false")
     sender.start()
     again = send("--wait")
     print("again:", again.returncode, again.stdout, again.stderr)

@@ -407,3 +407,6 @@ The same reader read each as it landed.
 
 `keyed_file_never_whole.py` needs a `send` that stops part way, and a file that cannot fit is now refused at its first piece. Its first try now has
 `spares_give_way`, as in `tests/large_files.rs`. The repeat and the verdict are as they were. This has had no second reader.
+
+The page's test of a letter that the outbox has no room for got the same setting, for the same reason. And the browser tests' wait for a saved file
+failed if Firefox renamed it between the listing and the read: it now looks again. Neither has had a second reader.

@@ -6,7 +6,8 @@
 import axe from "axe-core";
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdirSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { mkdirSync, readdirSync, rmSync } from "node:fs";
+import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, afterEach, before } from "node:test";
 import { chromium, firefox } from "playwright-core";
@@ -128,11 +129,12 @@ export class Tab {
   async saved(action, length) {
     // Chromium's driver gives the file in the folder a name of its own.
     const [download] = await Promise.all([isFirefox ? undefined : this.page.waitForEvent("download"), action()]);
-    return until(() => {
+    return until(async () => {
       const names = readdirSync(downloadsPath);
       if (names.length !== 1 || /\.(part|crdownload)$/.test(`${names}`)) return undefined;
-      const bytes = readFileSync(join(downloadsPath, `${names}`));
-      if (bytes.length < length) return undefined;
+      // Firefox begins under a random name, which may be gone by now.
+      const bytes = await readFile(join(downloadsPath, `${names}`)).catch(() => undefined);
+      if (!bytes || bytes.length < length) return undefined;
       rmSync(join(downloadsPath, `${names}`));
       return { name: download?.suggestedFilename() ?? `${names}`, bytes };
     });

@@ -4,7 +4,7 @@
 /** @import { Office } from "./network.js" */
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { appendFileSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { call, deliver, FAKE_TIME, list, Network, splitmesh, until } from "./network.js";
@@ -113,7 +113,10 @@ test("a letter that the outbox has no room for stays a draft, or if large says s
   const [office, recipient] = [network.office(1), network.office(2)];
   const settings = join(office.dir, "settings.toml");
   const original = readFileSync(settings, "utf8");
-  await network.restart(office, () => appendFileSync(settings, "\noutbox_mb_per_recipient = 34\n"));
+  // Unless spares give way, a file that cannot fit is refused at its first piece.
+  const others = original.replace(/^spares_give_way = .*$/m, "");
+  const cramped = `outbox_mb_per_recipient = 34\nspares_give_way = true\n${others}`;
+  await network.restart(office, () => writeFileSync(settings, cramped));
   const film = randomBytes(36 * MIB);
   const [large, small] = [
     await draft(office, { subject: "Large" }, film),

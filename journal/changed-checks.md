@@ -379,7 +379,7 @@ The same reader read each as it landed.
 | `recv` is given `--again` in `once.rs` and the outside check | As strict. `once.rs` first demands the refusal, and the outside check still allows a second copy only after a fault. | |
 | The hostile tests' thief signs its mail | As strict. Unsigned mail would be refused before it reached what they test. | |
 | `a_machine_that_is_resumed_twice_uses_no_key_twice` uses the default | Sound. It also shows that it can see the fault with `key_ahead`. | |
-| The promises let mail fail whose recipient is silent 90 days after its deadline | Not weaker. It fails with `maybe_delivered`, where it had no end. | |
+| The promises let mail fail whose recipient is silent 90 days after its deadline | **Weaker**, by a later reader: only the recipient's word failed it before. It fails with `maybe_delivered`, where it had no end. | |
 | `restart_warns_of_flood` watches for 30 s | As strict: the warning now comes 10 s later. Its changer's own reading. | |
 | Three scenarios hide relays from the offices, where they killed half of all or more | Another workload, **since the product now waits** without a quorum. They still test narrow plans. The README's limits give that cost. | |
 | `regional_cut_has_two_quorums` cuts off a third, where it cut half | Sound. The old script was run on the fix, and neither side publishes. | |
@@ -398,7 +398,7 @@ The same reader read each as it landed.
 | The promises said that only a recipient's unnoticed rollback can cost a mark | **Untrue.** | They say either's, and `relays_forget_a_senders_rollback` shows it. |
 | A million queued messages are tested with 120 relays, where it was 48 | The same bound on memory. With 48, the room for their keys needs 20 GB of free disk, and the test got 507 on a disk with less. Its changer's own reading. | |
 | `once.rs` gives a later draft the inode of a deleted file | Stricter. That happened by chance, failed the test at times, and was the product's bug. | |
-| The hostile tests' offices have the default, which no longer sends key ahead | **Looser**: they no longer send stock beside a jammer. The simulator's offices still do, and forged stock is still injected. | Left. `World::new` should set `key_ahead`. |
+| The hostile tests' offices have the default, which no longer sends key ahead | **Looser**: they no longer send stock beside a jammer. The simulator's offices still do, and forged stock is still injected. | `World::new` now sets `key_ahead`. |
 | `damaged_dispatch_keeps_letter` counts 30 days from when the damage is seen, and no longer erases on request | **Weaker than its tester's**: such a letter cannot be erased by hand. Allowing that erased letters that were still going. It now also must stay listed. | |
 | `published_during_rotation` holds one office's link for a second | As strict. Offices now hear at once, so the script must make one late. | |
 | `an_offices_own_key_and_a_mailbox_forge_no_parcel_to_it` is renamed | Its claim was too wide once unsigned parcels of 0.4 were taken. A marked test shows that. | |
@@ -406,7 +406,20 @@ The same reader read each as it landed.
 | `mend_needs_twice_the_disk` fills the disk with its inbox | It failed in its set-up, since queued mail now has room set aside for its keys. It demands a disk that is over half full. It was not run on the program from before its fix. Its changer's own reading. | |
 
 `keyed_file_never_whole.py` needs a `send` that stops part way, and a file that cannot fit is now refused at its first piece. Its first try now has
-`spares_give_way`, as in `tests/large_files.rs`. The repeat and the verdict are as they were. This has had no second reader.
+`spares_give_way`, as in `tests/large_files.rs`. The repeat and the verdict are as they were.
 
 The page's test of a letter that the outbox has no room for got the same setting, for the same reason. And the browser tests' wait for a saved file
-failed if Firefox renamed it between the listing and the read: it now looks again. Neither has had a second reader.
+failed if Firefox renamed it between the listing and the read: it now looks again.
+
+Two further readers (models) then read 89 changed checks against 0.4.0, those three included. They judged ten looser. Two are strict again: the hostile
+tests' key ahead, and the kind of error for a cut log in `damage.rs`. These are left:
+
+| check | what now passes |
+| --- | --- |
+| The simulator's `marks.rs` | A needless mark after an unnoticed copy of the sender and any later restart. The fallback in `went_back` should hold only while it awaits an epoch. |
+| `explore.rs` | Cancelled sealed mail for a revoked office that stays unsettled past its deadline. |
+| `docs/promises.md` | Mail fails after 90 days of silence, or when its recipient is revoked. Three more open bugs are admitted. |
+| `office.check.js` | Any fault in how the page takes the default's refusal of a large letter at its first piece. |
+| The simulator's `relays.rs` and `crowds.rs` | An office that stops with half of the relays gone, which is the quorum's cost. |
+| The roster's `refusals.rs` | A fork with a revocation that never heals. No test has a new key heal one. |
+| The store's `history.rs` | A wrongly rebuilt index that changes no listing. |

@@ -88,7 +88,8 @@ fn a_cut_database_or_log_is_refused() {
         }
         for cut in (1..=padding).step_by(256) {
             let opened = reopen(&files, &sent, file, |bytes| bytes.truncate(len - cut));
-            assert!(opened.is_err() || opened.is_ok_and(|failing| failing.is_empty()), "{file} less {cut}");
+            let is_damaged = matches!(opened, Err(Error::Damaged(_)));
+            assert!(is_damaged || opened.is_ok_and(|failing| failing.is_empty()), "{file} less {cut}");
         }
     }
 }

@@ -32,8 +32,8 @@ impl World {
     pub fn new(network: &Founded, victims_config: OfficeConfig) -> Self {
         let mut world = Self {
             now: Time::ZERO,
-            victim: Driver::new(network, 0, victims_config),
-            friend: Driver::new(network, 1, OfficeConfig::default()),
+            victim: Driver::new(network, 0, OfficeConfig { key_ahead: true, ..victims_config }),
+            friend: Driver::new(network, 1, OfficeConfig { key_ahead: true, ..OfficeConfig::default() }),
             thief: Thief::new(network),
             roster: network.roster.clone(),
             jammer: network.roster.relays().next().unwrap().0,

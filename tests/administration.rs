@@ -3,8 +3,9 @@
 mod agency;
 mod common;
 
-use agency::{Agency, free_address};
+use agency::Agency;
 use serde_json::json;
+use splitmesh_ports::free_address;
 use splitmesh_roster::Identity;
 use std::os::unix::fs::PermissionsExt;
 

@@ -3,11 +3,12 @@
 mod agency;
 mod common;
 
-use agency::{Agency, OPERATORS, free_address};
+use agency::{Agency, OPERATORS};
 use common::{Office, eventually, seeded_bytes};
 use rustix::process::Signal;
 use serde_json::Value;
 use splitmesh_node::folder::Folder;
+use splitmesh_ports::free_address;
 use splitmesh_roster::Identity;
 
 #[track_caller]

@@ -3,14 +3,15 @@
 mod agency;
 mod common;
 
-use agency::{Agency, OPERATORS, free_address};
+use agency::{Agency, OPERATORS};
 use common::{Network, Office, Process, eventually, run, seeded_bytes, splitmesh};
 use serde_json::Value;
 use splitmesh_node::folder::Folder;
+use splitmesh_ports::free_address;
 use splitmesh_roster::{OfficeEntry, file};
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -116,9 +117,9 @@ fn a_revocation_that_cannot_be_saved_is_reported_until_it_is() {
 }
 
 /// Answers whatever it is sent with `reply`, and hangs up.
-fn server_that_says(reply: &'static str) -> SocketAddr {
-    let listener = TcpListener::bind(free_address()).unwrap();
-    let address = listener.local_addr().unwrap();
+fn server_that_says(reply: &'static str) -> String {
+    let address = free_address();
+    let listener = TcpListener::bind(&address).unwrap();
     std::thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
             let _ = stream.read(&mut [0; 8192]).and_then(|_| stream.write_all(reply.as_bytes()));
@@ -185,8 +186,10 @@ fn doctor_tries_second_addresses() {
         format!("--address {closed} --listen {} --second-address {}", free_address(), free_address())
     });
     let _relays = OPERATORS.map(|name| agency.start_relay(&format!("{name}-two")));
-    let expected =
-        format!("4 of the 4 relays tried answer; 4 only at a second address; none on port {}", closed.port());
+    let expected = format!(
+        "4 of the 4 relays tried answer; 4 only at a second address; none on port {}",
+        closed.rsplit_once(':').unwrap().1
+    );
     eventually("the relays answer", || agency.run("doctor --dir hq").stdout().contains(&expected).then_some(()));
     assert_eq!(diagnose(&agency.path("north-two")), ["blocked_port"]);
 }

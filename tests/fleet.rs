@@ -3,10 +3,11 @@
 mod agency;
 mod common;
 
-use agency::{Agency, free_address};
+use agency::Agency;
 use common::eventually;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use splitmesh_ports::free_address;
 
 fn seen(agency: &Agency, name: &str) -> Value {
     let fleet = agency.json("fleet --dir hq");

@@ -10,9 +10,10 @@ mod pausing;
 #[path = "members/upgrading.rs"]
 mod upgrading;
 
-use common::{Network, Office, Process, eventually, free_address, http, seeded_bytes, signal};
+use common::{Network, Office, Process, eventually, http, seeded_bytes, signal};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use splitmesh_ports::free_address;
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
@@ -143,8 +144,8 @@ fn under_load(members: &[Office], field: &Office, disturb: impl FnOnce() -> Vec<
 }
 
 /// Runs `member ARGS` to make a new folder.
-fn new_member(at: &Office, args: &[&str], out: &str, host: u8) -> Office {
-    let api = free_address(host);
+fn new_member(at: &Office, args: &[&str], out: &str) -> Office {
+    let api = free_address();
     at.run(&[&["member"], args, &["--out", out, "--api", &api]].concat()).ok();
     Office { dir: out.into(), api: format!("http://{api}"), ..at.clone() }
 }
@@ -161,7 +162,7 @@ fn a_running_office_grows_to_three_and_outlives_its_first_machine() {
     let (hq, field) = network.pair();
     let [kept, revoked] =
         ["kept", "revoked"].map(|name| hq.run(&["token", "create", name, "--can", "read"]).ok().stdout());
-    let (own, second, third) = (free_address(1), free_address(2), free_address(3));
+    let (own, second, third) = (free_address(), free_address(), free_address());
     let out = network.path("second");
     hq.run(&["member", "list"]).fails_with("has one machine");
     hq.run(&["member", "add", "--address", &second, "--out", &out]).fails_with("--own-address");
@@ -170,13 +171,13 @@ fn a_running_office_grows_to_three_and_outlives_its_first_machine() {
 
     let (mut members, mut running) = (vec![hq.clone()], Vec::new());
     under_load(std::slice::from_ref(hq), field, || {
-        members.push(new_member(hq, &["add", "--address", &second, "--own-address", &own], &out, 4));
-        members.push(new_member(hq, &["add", "--address", &third], &network.path("third"), 5));
+        members.push(new_member(hq, &["add", "--address", &second, "--own-address", &own], &out));
+        members.push(new_member(hq, &["add", "--address", &third], &network.path("third")));
         running.extend(members[1..].iter().map(Office::spawn));
         wait_until_serving(hq, 3);
         members.clone()
     });
-    hq.run(&["member", "add", "--address", &free_address(6), "--out", &out]).fails_with("cannot create");
+    hq.run(&["member", "add", "--address", &free_address(), "--out", &out]).fails_with("cannot create");
     // Mail from before the others joined has one copy at first, and until it has two no member can be spared.
     let has_spare = || hq.run(&["status"]).ok().stdout().contains("3 of 3 members serving; 1 more can fail");
     eventually("one more can fail", || has_spare().then_some(()));
@@ -205,7 +206,7 @@ fn a_token_that_is_revoked_while_the_office_becomes_a_member_stays_revoked() {
     let network = Network::up(1, 0);
     let hq = &network.offices[0];
     let token = hq.run(&["token", "create", "stolen", "--can", "read"]).ok().stdout();
-    let place = json!({ "address": free_address(40) }).to_string();
+    let place = json!({ "address": free_address() }).to_string();
     assert_eq!(hq.http("POST", "/v1/members", &[], place.as_bytes()).status, 200);
     eventually("it is revoked", || hq.run(&["token", "revoke", "stolen"]).0.status.success().then_some(()));
     wait_until_serving(hq, 1);
@@ -295,7 +296,7 @@ fn a_restarted_member_says_whom_it_waits_for_and_replacing_that_one_ends_the_wai
 
     let out = group.network.path("fourth");
     members[1].run(&["member", "replace", "9", "--out", &out]).fails_with("there is no member 9");
-    let fourth = new_member(&members[1], &["replace", "3", "--address", &free_address(10)], &out, 11);
+    let fourth = new_member(&members[1], &["replace", "3", "--address", &free_address()], &out);
     let _running = fourth.spawn();
     wait_until_serving(&members[0], 3);
     assert_inbox(std::slice::from_ref(&fourth), &received);
@@ -312,7 +313,7 @@ fn the_leader_is_removed_and_another_replaced_in_place_under_load() {
     let (stays, dies) = ((leader + 1) % 3, (leader + 2) % 3);
     under_load(&members, &field, || {
         group.stop(dies, Signal::KILL);
-        let new = new_member(&members[stays], &["replace", &(dies + 1).to_string()], &group.network.path("new"), 20);
+        let new = new_member(&members[stays], &["replace", &(dies + 1).to_string()], &group.network.path("new"));
         running.push(new.spawn());
         wait_until_serving(&members[stays], 3);
         members[stays].run(&["member", "remove", &(leader + 1).to_string()]).ok();
@@ -406,8 +407,8 @@ fn any_members_backup_restores_as_a_plain_office_that_can_grow_again() {
     received.push(send(std::slice::from_ref(&field), hq, 5));
     assert_inbox(&members[1..2], &received);
 
-    let args = ["add", "--address", &free_address(30), "--own-address", &free_address(31)];
-    let second = new_member(hq, &args, &group.network.path("second"), 32);
+    let args = ["add", "--address", &free_address(), "--own-address", &free_address()];
+    let second = new_member(hq, &args, &group.network.path("second"));
     let _second = second.spawn();
     wait_until_serving(hq, 2);
     assert_inbox(std::slice::from_ref(&second), &received);
@@ -416,12 +417,14 @@ fn any_members_backup_restores_as_a_plain_office_that_can_grow_again() {
 
 #[test]
 fn up_runs_the_same_members_again() {
-    let mut group = Group::up();
-    let id = send(std::slice::from_ref(&group.field), &group.members[0], 0);
-    assert_inbox(&group.members, std::slice::from_ref(&id));
-    group.network.up.stop(Signal::TERM);
-    group.network.restart();
-    let members = group.network.offices[0].members();
-    assert!(members.iter().map(|member| &member.api).eq(group.members.iter().map(|member| &member.api)));
-    assert_inbox(&members[2..], &[id]);
+    common::with_all_ports_to_itself(|| {
+        let mut group = Group::up();
+        let id = send(std::slice::from_ref(&group.field), &group.members[0], 0);
+        assert_inbox(&group.members, std::slice::from_ref(&id));
+        group.network.up.stop(Signal::TERM);
+        group.network.restart();
+        let members = group.network.offices[0].members();
+        assert!(members.iter().map(|member| &member.api).eq(group.members.iter().map(|member| &member.api)));
+        assert_inbox(&members[2..], &[id]);
+    });
 }

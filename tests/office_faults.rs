@@ -2,9 +2,10 @@
 
 mod common;
 
-use common::{Network, Office, Process, eventually, free_address, seeded_bytes, signal};
+use common::{Network, Office, Process, eventually, seeded_bytes, signal};
 use rustix::process::Signal;
 use serde_json::Value;
+use splitmesh_ports::free_address;
 use std::process::Command;
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ impl Office {
 fn a_copy_that_starts_beside_the_original_stands_down_and_no_mail_suffers() {
     let network = Network::small();
     let (original, peer) = network.pair();
-    let api = free_address(1);
+    let api = free_address();
     let copy = Office { dir: network.path("copy").into(), api: format!("http://{api}"), ..original.clone() };
     let mut outward = vec![original.send(peer, b"before", &["--wait"])];
     signal(original.pid, Signal::STOP);

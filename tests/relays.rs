@@ -2,8 +2,9 @@
 
 mod common;
 
-use common::{Network, Office, Process, Relay, eventually, free_address};
+use common::{Network, Office, Process, Relay, eventually};
 use rustix::process::Signal;
+use splitmesh_ports::free_address;
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -17,7 +18,7 @@ fn setting(dir: &Path, name: &str) -> String {
 /// A copy of a stopped office's folder, with an address of its own for the API.
 fn copy_of(office: &Office, dir: &Path) -> Office {
     assert!(Command::new("cp").arg("-a").args([&office.dir, dir]).status().unwrap().success());
-    let address = free_address(1);
+    let address = free_address();
     let settings = std::fs::read_to_string(dir.join("settings.toml")).unwrap();
     std::fs::write(dir.join("settings.toml"), settings.replace(&setting(dir, "api"), &address)).unwrap();
     Office { dir: dir.to_owned(), api: format!("http://{address}"), ..office.clone() }
@@ -129,7 +130,7 @@ fn bytes_both_ways_agree_with_the_sockets_and_the_month_outlasts_a_restart() {
 #[test]
 fn idle_connections_to_a_relays_metrics_keep_out_neither_offices_nor_scrapes() {
     let network = Network::up(1, 12);
-    let (office, relay, metrics) = (&network.offices[0], &network.relays[0], free_address(1));
+    let (office, relay, metrics) = (&network.offices[0], &network.relays[0], free_address());
     office.kill();
     relay.kill();
     let settings = std::fs::read_to_string(relay.dir.join("settings.toml")).unwrap();

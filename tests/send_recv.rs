@@ -155,7 +155,7 @@ fn bad_input_is_refused_with_its_cause_and_sends_nothing() {
 fn overheard_at(office: &Office, answer: impl Fn(&str) -> String + Sync, commands: impl FnOnce()) -> String {
     let address = office.api.trim_start_matches("http://");
     let listener = TcpListener::bind(address).unwrap();
-    std::thread::scope(|scope| {
+    let heard = std::thread::scope(|scope| {
         let squatter = scope.spawn(|| {
             let mut heard = String::new();
             for mut stream in listener.incoming().map(Result::unwrap) {
@@ -176,7 +176,9 @@ fn overheard_at(office: &Office, answer: impl Fn(&str) -> String + Sync, command
         let heard = squatter.join().unwrap();
         assert!(outcome.is_ok(), "it heard: {heard}");
         heard
-    })
+    });
+    splitmesh_ports::stop_listening(listener);
+    heard
 }
 
 #[test]

@@ -5,23 +5,15 @@
 
 use crate::common::{self, Office, Process, Ran};
 use serde_json::Value;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use splitmesh_ports::free_address;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::atomic::{AtomicU8, Ordering};
 use tempfile::TempDir;
 
 pub const OPERATORS: [&str; 4] = ["north", "south", "east", "west"];
 
 pub struct Agency {
     dir: TempDir,
-}
-
-/// On a loopback host of its own, so that nothing else takes the port before its node starts.
-pub fn free_address() -> SocketAddr {
-    static NEXT_HOST: AtomicU8 = AtomicU8::new(1);
-    let host = Ipv4Addr::new(127, 77, std::process::id() as u8, NEXT_HOST.fetch_add(1, Ordering::Relaxed));
-    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
 }
 
 impl Agency {

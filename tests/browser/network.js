@@ -121,7 +121,7 @@ export class Network {
    */
   async restart(office, meanwhile, env = {}) {
     process.kill(office.pid);
-    await until(() => !existsSync(`/proc/${office.pid}/fd/0`));
+    await until(() => !existsSync(`/proc/${office.pid}`));
     await meanwhile();
     office.pid = this.spawn(["office", "--dir", office.dir], env).pid ?? assert.fail("the office did not start");
     await until(() => fetch(`${office.api}/healthz`).catch(() => null));

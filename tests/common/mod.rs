@@ -7,7 +7,6 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 use std::io::{Read, Write};
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -35,10 +34,18 @@ pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
     }
 }
 
-/// An address of the test's own, since another test may take a port that is free on 127.0.0.1.
-pub fn free_address(host: u8) -> String {
-    let [_, _, high, low] = std::process::id().to_be_bytes();
-    TcpListener::bind(format!("127.{high}.{low}.{host}:0")).unwrap().local_addr().unwrap().to_string()
+/// For a test that needs fixed ports, or stops its network: it runs again, on a loopback network of its own.
+pub fn with_all_ports_to_itself(test: impl FnOnce()) {
+    const INSIDE: &str = "SPLITMESH_TEST_IN_NAMESPACE";
+    if std::env::var_os(INSIDE).is_some() {
+        return test();
+    }
+    let name = std::thread::current().name().unwrap().to_owned();
+    let script = r#"PATH="$PATH:/usr/sbin" ip link set lo up && exec "$@""#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--net", "sh", "-c", script, "sh"]).arg(std::env::current_exe().unwrap());
+    let ran = Ran(command.args(["--exact", &name]).env(INSIDE, "1").output().unwrap());
+    assert!(ran.ok().stdout().contains("1 passed"));
 }
 
 pub fn seeded_bytes(seed: u64, len: usize) -> Vec<u8> {
@@ -349,7 +356,7 @@ impl Network {
         Self { offices: nodes.offices, relays: nodes.relays, up, dir }
     }
 
-    /// Runs `up` again, once it has been stopped.
+    /// Runs `up` again, once it has been stopped. Meanwhile others may take its ports: see `with_all_ports_to_itself`.
     pub fn restart(&mut self) {
         let (up, nodes) = Self::start(self.dir.path(), &[]);
         (self.up, self.offices, self.relays) = (up, nodes.offices, nodes.relays);

@@ -1,25 +1,7 @@
-//! The folders that members of earlier versions left. `released/make.py` says what is in them.
+//! The folders that members of earlier versions left. `released/make.py` says what is in them. Their ports are fixed.
 
 use super::*;
 use std::process::Command;
-
-const IN_NAMESPACE: &str = "SPLITMESH_TEST_IN_NAMESPACE";
-
-/// The fixture has fixed ports, so the test runs itself again on a loopback network of its own.
-fn run_again_in_a_namespace() {
-    let name = std::thread::current().name().unwrap().to_owned();
-    let mut command = Command::new("unshare");
-    command.args([
-        "--map-root-user",
-        "--net",
-        "sh",
-        "-c",
-        r#"PATH="$PATH:/usr/sbin" ip link set lo up && exec "$@""#,
-        "sh",
-    ]);
-    let ran = command.arg(std::env::current_exe().unwrap()).args(["--exact", &name]).env(IN_NAMESPACE, "1").output();
-    assert!(common::Ran(ran.unwrap()).ok().stdout().contains("1 passed"));
-}
 
 /// Each priority keeps an order of its own, so `names` has the bulk mail last.
 #[track_caller]
@@ -37,18 +19,15 @@ fn assert_files(office: &Office, names: &[&str]) {
 
 #[test]
 fn members_of_version_0_3_open_whole_and_can_then_lose_a_disk() {
-    open_whole_and_lose_a_disk("0.3.0");
+    common::with_all_ports_to_itself(|| open_whole_and_lose_a_disk("0.3.0"));
 }
 
 #[test]
 fn members_of_version_0_4_open_whole_and_can_then_lose_a_disk() {
-    open_whole_and_lose_a_disk("0.4.0");
+    common::with_all_ports_to_itself(|| open_whole_and_lose_a_disk("0.4.0"));
 }
 
 fn open_whole_and_lose_a_disk(version: &str) {
-    if std::env::var_os(IN_NAMESPACE).is_none() {
-        return run_again_in_a_namespace();
-    }
     let (dir, fixture) = (tempfile::tempdir().unwrap(), format!("tests/members/released/{version}.tar.gz"));
     let mut unpack = Command::new("tar");
     unpack.arg("-xzf").arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(fixture)).arg("-C").arg(dir.path());

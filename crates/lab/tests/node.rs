@@ -6,7 +6,7 @@ use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::RelaySettings;
 use splitmesh_roster::founding::{Blueprint, Founded, Keys};
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::process::{Child, ChildStderr, Command, Stdio};
 use tempfile::TempDir;
 
@@ -22,10 +22,8 @@ struct Running {
 }
 
 impl Setup {
-    /// Each test has a loopback address of its own, on which nothing else takes ports.
-    fn new(host: u8) -> Self {
-        let listeners = [(); 2].map(|()| TcpListener::bind(SocketAddr::from(([127, 98, 0, host], 0))).unwrap());
-        let [listen, metrics] = listeners.map(|listener| listener.local_addr().unwrap());
+    fn new() -> Self {
+        let [listen, metrics]: [SocketAddr; 2] = [(); 2].map(|()| splitmesh_ports::free_address().parse().unwrap());
         let mut blueprint = Blueprint::uniform(1, 1, 1);
         blueprint.relays[0].address = listen.to_string();
         let network = Founded::new(&blueprint, Keys::Seeded(1)).unwrap();
@@ -91,7 +89,7 @@ impl Drop for Running {
 
 #[test]
 fn a_second_start_refuses_until_the_first_has_stopped() {
-    let setup = Setup::new(1);
+    let setup = Setup::new();
     for signal in [Signal::TERM, Signal::INT] {
         let mut first = setup.start();
         first.logged("relay started");
@@ -104,7 +102,7 @@ fn a_second_start_refuses_until_the_first_has_stopped() {
 
 #[test]
 fn skew_moves_the_wall_clock_of_a_running_node() {
-    let setup = Setup::new(2);
+    let setup = Setup::new();
     setup.rig.set_skew_ms(-4_000_000_000_000);
     let mut relay = setup.start();
     assert!(relay.logged("relay started").starts_with("1970-01-01"));
@@ -114,7 +112,7 @@ fn skew_moves_the_wall_clock_of_a_running_node() {
 
 #[test]
 fn metrics_are_served() {
-    let setup = Setup::new(3);
+    let setup = Setup::new();
     let mut relay = setup.start();
     relay.logged("relay started");
     for (path, expected) in [("/metrics", "splitmesh_relay_links{peer=\"office\"} 0\n"), ("/healthz", "ok\n")] {

@@ -195,9 +195,9 @@ fn a_dial_that_is_refused_or_malformed_is_reported() {
 
 #[test]
 fn a_second_address_is_used_when_the_first_is_dead() {
-    let dead = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let dead = splitmesh_ports::free_address();
     let (mut client, mut server) = (Node::new(1), Node::new(2));
-    let addresses = vec![dead.to_string(), server.address.to_string()];
+    let addresses = vec![dead, server.address.to_string()];
     client.machine.actions.push_back(LinkAction::Dial { link: OUT, addresses });
     client.send(b"early".to_vec());
     run_until([&mut client, &mut server], |[_, server]| !server.frames.is_empty());

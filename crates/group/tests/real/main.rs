@@ -3,8 +3,9 @@
 mod rig;
 
 use bytes::Bytes;
-use rig::{Machine, free_address, grow, new_connector};
+use rig::{Machine, grow, new_connector};
 use splitmesh_group::{Error, Group, Phase, Transfer, admin, found};
+use splitmesh_ports::free_address;
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -9,11 +9,12 @@ use splitmesh_group::{
     Config, Connector, Delivery, Dial, Digest, Group, Holdings, MemberId, Phase, Progress, Replica, Seat, Status,
     Transfer, admin, found,
 };
+use splitmesh_ports::free_address;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 
 /// Only so that a failure ends.
 pub const LONG: Duration = Duration::from_secs(60);
@@ -98,14 +99,6 @@ pub fn new_connector() -> Connector {
         Box::pin(async { TcpStream::connect(address).await?.into_std() })
     });
     Connector { dial, client: client.unwrap().into(), server: server.unwrap().into(), is_member: Arc::new(|_| true) }
-}
-
-/// The port stays bound, without listening, so that no outgoing connection takes it while its member is down.
-pub fn free_address() -> String {
-    let holder = Box::leak(Box::new(TcpSocket::new_v4().unwrap()));
-    holder.set_reuseaddr(true).unwrap();
-    holder.bind(([127, 0, 0, 1], 0).into()).unwrap();
-    holder.local_addr().unwrap().to_string()
 }
 
 pub struct Machine {

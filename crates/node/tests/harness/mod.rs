@@ -12,6 +12,7 @@ use splitmesh_node::folder::Folder;
 use splitmesh_node::net::{Carrier, Clock, Links, Tcp, Transport, Waker};
 use splitmesh_node::settings::OfficeSettings;
 use splitmesh_node::store::{DiskKey, Limits, Store};
+use splitmesh_ports::Port;
 use splitmesh_protocol::{Incarnation, Machine, Relay, Time, store};
 use splitmesh_roster::founding::{Blueprint, Founded, Keys};
 use splitmesh_roster::{Identity, Roster};
@@ -76,11 +77,8 @@ impl Network {
     }
 
     pub fn office_with(&self, n: usize, settings: OfficeSettings) -> Office {
-        // Bound but not listening, so that the port stays this office's across restarts.
-        let port = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
-        port.set_reuse_address(true).unwrap();
-        port.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
-        let api = port.local_addr().unwrap().as_socket().unwrap();
+        let port = Port::reserve();
+        let api = port.address();
         let dir = tempfile::tempdir().unwrap();
         let (identity, roster) = (&self.founded.offices[n], &self.founded.roster);
         let token =
@@ -114,7 +112,7 @@ pub struct Office {
     running: Option<(Waker, JoinHandle<anyhow::Result<()>>)>,
     /// Planted at each start.
     pub bug: Option<splitmesh_planted::Bug>,
-    _port: socket2::Socket,
+    _port: Port,
 }
 
 impl Office {

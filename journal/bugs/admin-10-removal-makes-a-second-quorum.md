@@ -29,3 +29,15 @@ both paths, refuse a charter that newly removes an operator with relays, unless 
 office saw the removal published, and take such a file without the flag. An office that was away for a year then catches up as now. The cost is one
 flag, or a fresh export. A network whose operators are really gone can still be revived, so no promise breaks. A false word from the operator, and the
 replacing of relays that are only cut off, remain.
+
+**Second fix.** As the reader said. The check moved from the command into the office's API, which had passed any removal, and a stopped node's
+`roster update` makes it too. The test is `tests/bugs/admin/removal_passes_unasked.py`, which failed on the code before. It costs a flag where a
+stopped node is given a removal that is already published, and such a node fetches it by itself once it runs.
+
+We did not let a file say that its removal is published, since that changes the format that 0.4 reads. A node that was away for long is told apart
+by its roster instead: no more of its relays are still listed than there are jammers. The first version asked whether it had links, which is also
+true of an office on a small side.
+
+**What is left now.** A new node's first roster is not checked, since it has nothing to compare with. An office is still confirmed in the first
+seconds of a cut. And operators can replace or vacate relays that are only cut off, which `rebuilt_side_has_second_quorum.py` now shows. That one
+has no fix: a new relay publishes its own enrolment, and its signatures are the same whether the old one is dead or cut off.

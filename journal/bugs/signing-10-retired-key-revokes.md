@@ -22,3 +22,11 @@ charter that is published alone says that the old key is not yet retired. After 
 quorum, and undone on the other when the cut heals. The reissue takes in the same revocations as today's, so no published one is lost. The cost: the
 new key must be at hand when the rotation is published, and that takes some seconds more. It weakens no promise, and makes P164 true from "Published"
 on.
+
+**Tried since.** The one command existed already: `reissue --office` hands in the charter, waits for a quorum, and signs. The guide now gives it as
+the way to rotate, and `tests/bugs/signing/rotation_and_reissue_as_one.py` shows that nothing the old key signs after its "Published" lasts. A
+charter that is handed in alone now says that the old key can still revoke, and that part of the test failed before.
+
+That is no fix for the charter alone, so the bug stays open. We did not refuse such a charter: the new key may be a day's travel away, and a thief
+could enrol offices meanwhile. We also thought of closing the old key's list at each node that has seen a quorum show it with the charter. A node
+that restarts has not seen that, so it would take the revocation, and the rosters would differ until the reissue.

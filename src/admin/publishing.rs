@@ -4,7 +4,7 @@ use super::files;
 use crate::client::Client;
 use crate::output::spinner;
 use crate::status::has_tried_its_links;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use splitmesh_node::api::Status;
 use splitmesh_protocol::OfficeStatus;
 use splitmesh_protocol::wire::Refusal;
@@ -16,8 +16,6 @@ use std::time::{Duration, Instant};
 
 /// The longest that a command waits for relays to show a change.
 const PUBLISHING: Duration = Duration::from_secs(60);
-/// The longest that it waits for an office that has just started to have its rules confirmed.
-const CONFIRMING: Duration = Duration::from_secs(10);
 
 pub const VOID_OFFICE: &str = "No relay listens to that office, since its key is void. Use another, or if none is left, \
                                stop a relay, `roster update` its folder, and start it again";
@@ -54,36 +52,17 @@ impl Publisher {
     /// Hands the office whatever it lacks. Returns whether the office's roster is then published.
     /// It fails if the office would refuse what one of `signers` has signed.
     pub fn publish(&self, roster: &Roster, signers: &[Signer]) -> Result<bool> {
-        let before = self.roster()?;
-        let mut held = before.clone();
+        let mut held = self.roster()?;
         let mut lacking = files::take_in(&mut held, roster, signers)?;
-        self.refuse_second_quorum(&before, &held)?;
         // An office asks its relays afresh only when it is handed something, and it may have got the change by a link.
         if lacking.is_empty() {
             lacking.extend(roster.charters_alone().updates_since(&Default::default()).pop());
         }
-        self.client.post("roster", &file::encode_updates(&lacking))?;
+        let path = if self.removed_are_stopped { "roster?removed_are_stopped=true" } else { "roster" };
+        self.client.post(path, &file::encode_updates(&lacking))?;
         let _progress = spinner("waiting for the relays to show it");
         let is_hopeless = |status: &Status| has_tried_its_links(status) && !can_publish(&held, &status.office);
-        Ok(self.status_once(PUBLISHING, |it| it.office.roster_published || is_hopeless(it))?.roster_published)
-    }
-
-    /// A side that has no quorum could make one by removing the other side, which would keep its own.
-    fn refuse_second_quorum(&self, before: &Roster, after: &Roster) -> Result<()> {
-        let is_removed = |id| after.charter().operator(id).is_some_and(|operator| operator.removed);
-        let removes_voters = before.relays().any(|(slot, _)| is_removed(slot.operator));
-        if !removes_voters || self.removed_are_stopped {
-            return Ok(());
-        }
-        let office = self.status_once(CONFIRMING, |it| it.office.rules_confirmed)?;
-        // One that was away for so long that it finds no relay must be able to catch up from a file.
-        ensure!(
-            office.rules_confirmed || office.links_up <= usize::from(before.rules().policy.jammers),
-            "this roster removes an operator, and no quorum of relays confirms that office. If they are only cut off, \
-             offices on their side would go on under the old rules, and write to revoked keys. Use an office that is \
-             confirmed, or have the removed relays stopped and run `splitmesh roster update --removed-are-stopped`"
-        );
-        Ok(())
+        Ok(self.status_once(|it| it.office.roster_published || is_hopeless(it))?.roster_published)
     }
 
     /// Its own roster may not say so, since relays close its links first.
@@ -92,11 +71,11 @@ impl Publisher {
         Ok(office.revoked || office.links_up == 0 && office.refused == Some(Refusal::Revoked))
     }
 
-    fn status_once(&self, patience: Duration, is_final: impl Fn(&Status) -> bool) -> Result<OfficeStatus> {
+    fn status_once(&self, is_final: impl Fn(&Status) -> bool) -> Result<OfficeStatus> {
         let started = Instant::now();
         loop {
             let status: Status = self.client.get("status", &[])?;
-            if is_final(&status) || started.elapsed() > patience {
+            if is_final(&status) || started.elapsed() > PUBLISHING {
                 return Ok(status.office);
             }
             std::thread::sleep(Duration::from_millis(50));

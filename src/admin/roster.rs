@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use splitmesh_node::folder::Folder;
 use splitmesh_roster::names::spelt_out;
+use splitmesh_roster::quorum::{SECOND_QUORUM, may_make_second_quorum};
 use splitmesh_roster::{Member, OfficeId, PublicKey, Roster, Signer, file};
 use std::path::PathBuf;
 
@@ -37,7 +38,7 @@ pub enum Command {
         /// Refuse the roster unless its network has this id. A folder keeps to the network of its first roster
         #[arg(long, value_name = "ID")]
         network: Option<String>,
-        /// Remove operators through an office that has no quorum. Give it only once their relays are known to be stopped
+        /// Remove operators through a node that is stopped, or has no quorum. Give it only once their relays are known to be stopped, or the removal to be published
         #[arg(long)]
         removed_are_stopped: bool,
     },
@@ -66,7 +67,8 @@ pub fn update(folder: &Folder, offered: &Roster, removed_are_stopped: bool) -> R
     let key = folder.identity()?.public();
     let lock = folder.lock();
     let is_first = !folder.roster_path().exists();
-    let mut roster = if is_first { offered.clone() } else { folder.roster()? };
+    let before = if is_first { offered.clone() } else { folder.roster()? };
+    let mut roster = before.clone();
     let mut new = files::merge(&mut roster, offered)?;
     if let Some(signer) = roster.signer_with(key) {
         new += files::take_in_late(&mut roster, offered, signer);
@@ -78,6 +80,8 @@ pub fn update(folder: &Folder, offered: &Roster, removed_are_stopped: bool) -> R
         published = office.publish(&roster, &[Signer::Root, Signer::Delegate])?;
     } else {
         let _lock = lock.context("the folder is in use, and only an office takes updates while it runs")?;
+        let would_spread_it = folder.settings_path().exists() && !removed_are_stopped;
+        ensure!(!would_spread_it || !may_make_second_quorum(&before, &roster), SECOND_QUORUM);
         folder.roster_file()?.save(&roster)?;
     }
     let in_force: Vec<_> = roster.voided_only_in(offered).map(|office| office.name.clone()).collect();
@@ -98,7 +102,9 @@ pub fn update(folder: &Folder, offered: &Roster, removed_are_stopped: bool) -> R
         (false, false) => format!("Took {}.", count(new, "new update")),
     };
     let json = json!({ "network": network, "new": new, "older": is_old, "published": published, "role": role });
-    Ok(Report { lines: vec![outcome, format!("This folder's key is {role}.")], json })
+    let mut lines = vec![outcome, format!("This folder's key is {role}.")];
+    lines.extend(awaited_reissues(&roster).filter(|_| is_running));
+    Ok(Report { lines, json })
 }
 
 fn role(roster: &Roster, key: PublicKey) -> String {
@@ -154,13 +160,18 @@ fn root_count(roster: &Roster) -> String {
     count(roster.charter().roots.keys.len(), "root key")
 }
 
-fn warnings(roster: &Roster) -> Vec<String> {
+fn awaited_reissues(roster: &Roster) -> impl Iterator<Item = String> {
     let operators = roster.charter().operators().map(|(id, operator)| (Signer::Operator(id), operator.name.as_str()));
     let signers = operators.chain([(Signer::Delegate, "the delegate")]);
     let rotated = signers.filter(|(signer, _)| roster.awaits_reissue(*signer));
-    let rotated = rotated.map(|(_, name)| format!("{name} has a new key, and has yet to `reissue` its list"));
+    rotated.map(|(_, name)| {
+        format!("{name} has a new key, and has yet to `reissue` its list. Until then the old key can still revoke what is in it")
+    })
+}
+
+fn warnings(roster: &Roster) -> Vec<String> {
     let contested = roster.contested_keys().map(|key| format!("two operators list the key {key}, so it holds no slot"));
-    rotated.chain(contested).chain(twin_warnings(roster)).collect()
+    awaited_reissues(roster).chain(contested).chain(twin_warnings(roster)).collect()
 }
 
 pub fn twin_warnings(roster: &Roster) -> Vec<String> {

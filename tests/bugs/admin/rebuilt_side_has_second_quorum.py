@@ -1,7 +1,7 @@
-# Expected to fail: by way of removed operators
-"""HQ's side of a cut has two operators of five, so its mail waits. The root removes the three that it cannot reach, and
-HQ takes that while it is stopped. A revocation is then "Published" by the new charter's quorum, while the far side
-confirms by the old one, and the seized office reads new mail there. Control: no operator is removed.
+# Expected to fail: by way of voided relays
+"""HQ's side of a cut has two operators of five, so its mail waits. The other three vacate the slots of the relays that
+they cannot reach. A revocation is then "Published" by the quorum that is left, while the far side confirms by the old
+one, and the seized office reads new mail there. Control: no slot is vacated.
 """
 
 import time
@@ -22,20 +22,18 @@ def test():
     sh("ip", "link", "set", "v0", "down")
     time.sleep(40)
     if not CONTROL:
-        net.cli("roster", "export", "--dir", "HQ", "change.roster")
         for name in far:
-            net.cli("network", "remove-operator", "change.roster", name)
-        net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
-        net.stop("HQ")
-        net.cli("roster", "update", "--dir", "HQ", "change.roster", show=True)
-        net.start("HQ")
+            for relay in range(len(net.relays[name])):
+                net.cli("operator", "vacate", "--dir", name, relay)
+            net.cli("roster", "update", "--dir", "delegate", name)
+        net.cli("roster", "update", "--dir", "HQ", "delegate", show=True)
         net.ready("HQ")
     revoke = net.cli("delegate", "revoke", "--dir", "delegate", "#1", "--office", "HQ", show=True)
     time.sleep(70)
     say("rules_confirmed:", {it: net.status(it)["rules_confirmed"] for it in ("HQ", "Bunia")})
     net.send("Bunia", "Goma", b"secret")
     if within(lambda: net.recv("Goma"), 20, 0.5) and "Published through" in revoke.out:
-        return '70 s after "Published", the seized office read new mail, by way of removed operators'
+        return '70 s after "Published", the seized office read new mail, by way of voided relays'
 
 
 run(test)

@@ -4,17 +4,22 @@ pub mod fellows;
 
 use super::App;
 use super::error::{Error, Result};
+use super::params::Query;
 use super::types::Code;
 use axum::Json;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::IntoResponse;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use splitmesh_flow::OperatorId;
-use splitmesh_roster::{Applied, Roster, file};
+use splitmesh_roster::quorum::{SECOND_QUORUM, may_make_second_quorum};
+use splitmesh_roster::{Applied, Roster, Update, file};
+use std::time::{Duration, Instant};
 
 const MAX_UPDATES: usize = 64 << 20;
+/// The longest that a removal waits for an office that has just started to have its rules confirmed.
+const CONFIRMING: Duration = Duration::from_secs(10);
 
 pub fn operator_name(roster: &Roster, id: OperatorId) -> String {
     roster.operator_name(id).map_or_else(|| format!("#{}", id.0), str::to_owned)
@@ -53,10 +58,40 @@ pub async fn late(api: App) -> Result<impl IntoResponse> {
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], file::encode_updates(&updates)))
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    #[serde(default)]
+    removed_are_stopped: bool,
+}
+
+async fn refuse_second_quorum(api: &App, updates: &[Update]) -> Result<()> {
+    let before = Roster::clone(&api.office.roster());
+    if !updates.iter().filter_map(Update::as_proposal).any(|it| it.charter.version > before.charter().version) {
+        return Ok(());
+    }
+    let (mut after, updates) = (before.clone(), updates.to_vec());
+    let is_risky = tokio::task::spawn_blocking(move || {
+        updates.iter().for_each(|update| _ = after.apply(update));
+        may_make_second_quorum(&before, &after)
+    });
+    let (is_risky, started) = (is_risky.await.unwrap_or(true), Instant::now());
+    while is_risky && !api.office.ask(|office, _, now| office.status(now).rules_confirmed).await? {
+        if started.elapsed() > CONFIRMING {
+            return Err(Error::new(Code::RosterRefused, SECOND_QUORUM));
+        }
+        tokio::time::sleep(CONFIRMING / 100).await;
+    }
+    Ok(())
+}
+
 /// Updates before a refused one stay applied: each stands on its own signature.
-pub async fn submit(api: App, body: Body) -> Result<impl IntoResponse> {
+pub async fn submit(api: App, Query(terms): Query<Terms>, body: Body) -> Result<impl IntoResponse> {
     let (bytes, _memory) = api.uploads.read(body, MAX_UPDATES).await?;
     let updates = file::decode_updates(&bytes).map_err(|error| Error::bad_request(error.to_string()))?;
+    if !terms.removed_are_stopped {
+        refuse_second_quorum(&api, &updates).await?;
+    }
     let (total, mut new, mut outdated) = (updates.len(), 0, None);
     for update in updates {
         let permit = super::guard::permit()?;

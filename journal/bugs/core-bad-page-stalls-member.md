@@ -6,7 +6,7 @@
 
 **Cause.** SQLite reports a bad page as it does a read error that passes, so the member tried again without end. Its own check runs only while it serves.
 
-**Fix.** After 20 s the error is the request's outcome, so the member is outvoted and copies afresh. At first [a replay could undo that](record3-2-replay-takes-a-refused-send.md), and waiting for the others instead [stopped small offices](disks-5-bad-page-stops-office.md).
+**Fix.** After 20 s the member [copies afresh from one that has gone on](lead-two-refuse-and-the-third-accepts.md). At first the error was the request's outcome, but [a replay could undo that](record3-2-replay-takes-a-refused-send.md), and waiting for a majority of the others instead [stopped small offices](disks-5-bad-page-stops-office.md).
 
 **Test.** `tests/bugs/members/bad_page_stalls_member.py`.
 

@@ -14,6 +14,6 @@ fails its own check copies one that passes. The sync before such an outcome is m
 **Test.** `tests/bugs/disks/bad_page_stops_two_members.py` and `bad_page_and_dead_member.py`.
 
 **Cost.** The undone rule guarded against this: two of three members cannot read a page for 20 s and agree on the refusal, one of them loses its disk, and the third replays the entry and accepts
-the send. That is open again. It comes from reading, takes three faults, and has no script. Putting the refusal in the log should close it.
+the send. This fix opened that again.
 
-**Not covered.** By reading, a bad page that [only the office's own commands reach](lead-bad-page-of-own-commands.md) still stops such an office, as it did before that fix.
+**Since.** Both that case and a bad page that only the office's own commands reach are [fixed](lead-two-refuse-and-the-third-accepts.md), and a read error is no longer an outcome while another voter can read on.

@@ -9,9 +9,9 @@ every later id had shifted by one: a send read `collected` and never arrived, an
 
 **Fix.** A batch that met damage is synced before it is matched.
 
-**Test.** `tests/bugs/record3/replay_takes_a_refused_send.py`, with one member or `--three`.
+**Test.** `tests/bugs/record3/replay_takes_a_refused_send.py`.
 
 **Cost.** One sync for each batch that meets damage.
 
 **Tried.** We also let a read error become an outcome only at a member that has no other. With three, two could agree on it, one of them lose its disk, and the third
-replay the entry without it. That rule [stopped offices for good](disks-5-bad-page-stops-office.md), and is undone. So that case is open again. It comes from reading, and has no script.
+replay the entry without it. That rule [stopped offices for good](disks-5-bad-page-stops-office.md), and was undone. That case now has [a fix of its own](lead-two-refuse-and-the-third-accepts.md).

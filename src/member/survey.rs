@@ -155,7 +155,7 @@ impl Survey {
                 }
                 (Phase::Disputed, _) => {
                     let advice = "Erase nothing. Start every member that is down, and the majority decides. If none \
-                        is down, keep a copy of each member's `data`, and start the damaged one without it.";
+                        is down, keep a copy of each member's `data`, and start the damaged one with only `bodies` left in it.";
                     ("members_differ", advice.into())
                 }
                 (Phase::Removed | Phase::Refused, _) => ("member_ending", "It is about to exit: read its log.".into()),

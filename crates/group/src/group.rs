@@ -1,9 +1,8 @@
 //! The handle on a running member.
 
 use crate::config::{Config, MemberId};
-use crate::entry::next_index;
 use crate::error::{Error, NotServing, ProposeError, Result};
-use crate::member::{self, Parts, Process};
+use crate::member::{self, Parts, Process, WayOn};
 use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
 use crate::replica::{Boxing, Replica, Transfer};
@@ -138,12 +137,9 @@ impl Group {
         self.0.process.copy_afresh().await;
     }
 
-    /// Whether the other voters are a sound majority by themselves, and have applied more than this member.
-    pub fn is_left_behind(&self) -> bool {
-        let process = &self.0.process;
-        let (applied, membership, health) =
-            (next_index(process.applied().applied), process.membership(), process.health.lock());
-        membership.is_quorum(|voter| health.pulse(voter).is_some_and(|pulse| pulse.is_ready && pulse.applied > applied))
+    /// For a replica that has long been unable to read. `is_malformed` says that no read error is the cause.
+    pub fn way_past_bad_page(&self, is_malformed: bool) -> WayOn {
+        self.0.process.way_past_bad_page(is_malformed)
     }
 
     pub fn id(&self) -> u64 {

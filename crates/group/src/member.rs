@@ -2,6 +2,7 @@
 
 mod announcements;
 mod applier;
+mod bad_page;
 mod barrier;
 mod digests;
 mod early_commit;
@@ -26,6 +27,7 @@ mod start;
 mod start_rule;
 mod ticker;
 
+pub use bad_page::WayOn;
 pub use presence::leave;
 pub use process::{Parts, Process, found};
 pub use server::run as serve;

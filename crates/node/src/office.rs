@@ -125,8 +125,8 @@ impl Process {
             if !matches!(error, Error::Damaged(_) | Error::Unreadable(_)) {
                 return explain(error, &data);
             }
-            let advice = "unless the disk is at fault, move that folder aside and keep it: the member then gets a copy \
-                          from the others. If there are none, restore a backup";
+            let advice = "unless the disk is at fault, move all but `bodies` out of that folder, and keep it: the \
+                          member then gets a database from the others. If there are none, restore a backup";
             anyhow::Error::new(error).context(format!("cannot use the store in {} ({advice})", data.display()))
         };
         let own_id = seat.member;

@@ -1,11 +1,10 @@
 """A sector of a lone member's `store.db` is unreadable for 20 s, and a send meets it. The sector then reads again.
 
-Two more sends are accepted, and the power fails. --control: no read error. --three: three members, and all have it.
+Two more sends are accepted, and the power fails. --control: no read error.
 """
 
 import contextlib
 import sqlite3
-import sys
 import time
 from pathlib import Path
 
@@ -43,12 +42,11 @@ def leaf_of_keys(member):
 
 
 def test():
-    net = Group(members=3 if "--three" in sys.argv else 1)
+    net = Group(members=1)
     a, b = net.offices
-    if len(net.members) == 1:
-        net.add(start=False)
-        a.cli("member remove", "2")
-        until(lambda: "has_company = false" in (a.dir / "member.toml").read_text(), 20, "it is not alone")
+    net.add(start=False)
+    a.cli("member remove", "2")
+    until(lambda: "has_company = false" in (a.dir / "member.toml").read_text(), 20, "it is not alone")
     net.ready()
     old = a.batch(b, [({"Idempotency-Key": f"old{n}"}, b"old") for n in range(1000)])
     until(lambda: b.drain() is None or a.state(old[-1]) == "collected", 60, "the old mail was not collected")

@@ -65,9 +65,13 @@ def root_page(node, tree):
         return (db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [tree]).fetchone()[0] - 1) * 1024
 
 
-def zero_database(node, at, count):
+def write_database(node, at, content):
     with open(node.data / "store.db", "r+b") as file:
-        os.pwrite(file.fileno(), bytes(count), at)
+        os.pwrite(file.fileno(), content, at)
+
+
+def zero_database(node, at, count):
+    write_database(node, at, bytes(count))
 
 
 def bad_sector(node, at, file="bodies"):

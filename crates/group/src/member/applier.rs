@@ -200,6 +200,7 @@ fn adopt_snapshot(process: &Process) {
         Err(error) => process.end_as(Phase::Refused(error.to_string())),
     }
     process.standing.lock().vouched = None;
+    process.damage.lock().is_malformed = false;
 }
 
 fn publish(process: &Process, checkpoint: Checkpoint) {

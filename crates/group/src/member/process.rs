@@ -250,8 +250,8 @@ impl Process {
     pub fn end_as_diverged(&self) {
         let why = "this member holds mail that its group has since lost, because other members started from old \
             disks. Erase nothing, and leave the others as they are: they go on with the mail that they have. Keep \
-            this `data` elsewhere, as the only trace of the later mail, and start this member without it. \
-            Applications must send again what the office no longer lists";
+            this `data` elsewhere, as the only trace of the later mail, and start this member with only a copy of \
+            its `bodies` there. Applications must send again what the office no longer lists";
         self.end_as(Phase::Refused(why.into()));
     }
 

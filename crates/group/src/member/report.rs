@@ -11,7 +11,8 @@ pub fn own_pulse(process: &Process) -> Pulse {
     let applied = process.applied();
     let in_view = applied.session_of(process.me).is_some_and(|(_, serving)| serving == process.id);
     let has_given_up = in_view && process.outbox.session().is_none();
-    let is_able = process.replica.is_whole() && !process.is_stopping() && process.standing.lock().has_caught_up;
+    let (is_whole, is_malformed) = (process.replica.is_whole(), process.damage.lock().is_malformed);
+    let is_able = is_whole && !process.is_stopping() && process.standing.lock().has_caught_up;
     let is_intact = process.matching.is_intact();
     let health = process.health.lock();
     Pulse {
@@ -24,6 +25,8 @@ pub fn own_pulse(process: &Process) -> Pulse {
         is_strained: health.is_overloaded || health.ticks_behind() > process.tuning.silence,
         is_intact,
         is_stopping: process.is_stopping(),
+        is_whole,
+        is_malformed,
     }
 }
 

@@ -21,6 +21,8 @@ pub type Outflow = Mutex<Option<Pieces>>;
 pub struct Damage {
     pub is_being_replaced: bool,
     pub times_found: u32,
+    /// Until the replica is replaced.
+    pub is_malformed: bool,
 }
 
 impl Process {
@@ -39,7 +41,7 @@ impl Process {
         }
         _ = self.wanted_snapshot.subscribe().wait_for(Option::is_none).await;
         let mut damage = self.damage.lock();
-        *damage = Damage { is_being_replaced: false, times_found: damage.times_found + 1 };
+        (damage.is_being_replaced, damage.times_found) = (false, damage.times_found + 1);
     }
 }
 

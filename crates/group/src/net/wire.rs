@@ -229,6 +229,11 @@ pub struct Pulse {
     pub is_intact: Option<bool>,
     #[cbor(n(8), default)]
     pub is_stopping: bool,
+    #[cbor(n(9), default)]
+    pub is_whole: bool,
+    /// Its replica has a page whose bytes are bad.
+    #[cbor(n(10), default)]
+    pub is_malformed: bool,
 }
 
 /// What a member tells one that is starting.

@@ -40,9 +40,18 @@ pub struct Replica<'a> {
     pub shared: &'a Shared,
     /// The hash of the office's key.
     pub key: u64,
-    /// The database has been unreadable for so long that this counts as damage, if a client's request meets it. The
-    /// others may have no majority without this member, so it cannot wait for them to go on.
+    /// No voter can read on, so a page that cannot be read counts as damage.
     pub has_given_up_reading: bool,
+}
+
+impl Replica<'_> {
+    fn damage_in(&self, error: &Error) -> Option<String> {
+        match error {
+            Error::Damaged(what) => Some(what.clone()),
+            Error::Unreadable(what) if self.has_given_up_reading => Some(what.clone()),
+            _ => None,
+        }
+    }
 }
 
 /// What has met damage in a batch, by its entry's position in the log, and its own among that entry's commands.
@@ -133,12 +142,8 @@ impl Effects {
                 commit.note_damage();
                 Err(Failure::Damaged(what.clone()))
             } else {
-                self.apply(commit, replica, &manifest, ticket, proposal, damage).inspect_err(|error| match error {
-                    Error::Damaged(what) if is_request => _ = damage.insert(position, what.clone()),
-                    Error::Unreadable(what) if is_request && replica.has_given_up_reading => {
-                        damage.insert(position, what.clone());
-                    }
-                    _ => {}
+                self.apply(commit, replica, &manifest, ticket, proposal, damage).inspect_err(|error| {
+                    damage.extend(replica.damage_in(error).filter(|_| is_request).map(|what| (position, what)));
                 })?
             };
             self.answers.extend(ticket.map(|ticket| (ticket, answer)));
@@ -186,8 +191,8 @@ impl Effects {
                     let must_wait = matches!(command, Command::Deposit(..)) && commit.must_key_parcels_first();
                     commit.stall((lacks_room || must_wait).then_some(NO_ROOM));
                     let applied = self.applier.apply(issuer, command, |shard_map| apply(commit, command, shard_map));
-                    if let (Err(Error::Damaged(what)), Some(_)) = (&applied, command.conversation()) {
-                        damage.insert(position, what.clone());
+                    if let (Err(error), Some(_)) = (&applied, command.conversation()) {
+                        damage.extend(replica.damage_in(error).map(|what| (position, what)));
                     }
                     drop(applied?);
                 }

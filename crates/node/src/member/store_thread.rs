@@ -7,9 +7,10 @@ use super::syncing::Syncing;
 use crate::net::Waker;
 use crate::runtime::{Announcement, Event, Mailbox, Signals, Stall, ViewState};
 use crate::store::{DiskKey, Error, Replication, Result, Store, Survey, Upkeep};
-use splitmesh_group::{Delivery, Digest, Progress};
+use splitmesh_group::{Delivery, Digest, Progress, WayOn};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Applier, Change, Stored};
+use std::fs::File;
 use std::io;
 use std::mem::take;
 use std::sync::Arc;
@@ -63,6 +64,7 @@ pub struct StoreThread {
     lacks_room_until: Option<Instant>,
     /// Says when the member is to stop, so that a failing disk does not keep it.
     process: Waker,
+    database_file: Option<File>,
 }
 
 impl StoreThread {
@@ -82,6 +84,7 @@ impl StoreThread {
             batch,
             lacks_room_until,
             process,
+            database_file: None,
         })
     }
 
@@ -102,14 +105,14 @@ impl StoreThread {
             match work.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
                 Ok(Work::Apply { batch, progress, done }) => drop(done.send(self.apply_or_give_up(&batch, &progress)?)),
                 Ok(Work::Reopen(done)) => {
-                    drop(syncing);
+                    drop((syncing, self.database_file.take()));
                     let survey;
                     (self.store, survey) = self.store.reopen(self.shared.member, disk_key)?;
                     self.adopt_snapshot(survey)?;
                     syncing = start_syncing(&self)?;
                     let _ = done.send(());
                 }
-                Ok(Work::Describe(reply)) => drop(reply.send(self.persist(|it| it.store.stored_for(&|_| false))?)),
+                Ok(Work::Describe(reply)) => drop(reply.send(self.persist(|it, _| it.store.stored_for(&|_| false))?)),
                 Ok(Work::Attach(audience)) => {
                     (self.audience, self.upkeep) = (Some(audience), Upkeep::new(&self.store));
                     self.announce(Effects::default())?;
@@ -139,22 +142,27 @@ impl StoreThread {
 
     /// Tries until the disk lets it. Meanwhile the member is not whole, and the others go on without it.
     ///
-    /// A page that stays unreadable is an error only once they have, so that it can be copied from them.
-    fn persist<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> Result<T>) -> Result<T> {
-        let began = Instant::now();
+    /// A page that stays unreadable is an error only once it can be copied from another. `attempt` is told if no voter
+    /// can read on.
+    fn persist<T>(&mut self, mut attempt: impl FnMut(&mut Self, bool) -> Result<T>) -> Result<T> {
+        let patient_until = Instant::now() + LONGEST_READ_ERROR;
+        let (mut way_on, mut reads_through, mut read_through_at) = (WayOn::Wait, false, patient_until);
         loop {
-            let stall = match attempt(self) {
-                Err(error @ Error::Unreadable(_))
-                    if began.elapsed() > LONGEST_READ_ERROR && self.shared.writing.is_left_behind() =>
-                {
-                    return Err(error);
-                }
-                Err(error) if !matches!(error, Error::Damaged(_)) && !self.process.is_stopped() => Stall::from(error),
+            let outcome = attempt(self, way_on == WayOn::Refuse);
+            let is_unreadable = matches!(outcome, Err(Error::Unreadable(_))) && Instant::now() > patient_until;
+            way_on = if is_unreadable { self.shared.writing.way_past_bad_page(reads_through) } else { WayOn::Wait };
+            let can_pass = |error: &Error| !matches!(error, Error::Damaged(_)) && way_on != WayOn::Copy;
+            let stall = match outcome {
+                Err(error) if can_pass(&error) && !self.process.is_stopped() => Stall::from(error),
                 outcome => {
                     self.set_stall(None);
                     return outcome;
                 }
             };
+            if is_unreadable && way_on == WayOn::Wait && !reads_through && Instant::now() > read_through_at {
+                reads_through = self.store.reads_through(&mut self.database_file);
+                read_through_at = Instant::now() + LONGEST_READ_ERROR;
+            }
             self.set_stall(Some(stall));
             self.keep_room();
             // The database's log may be what has no room to grow.
@@ -185,7 +193,7 @@ impl StoreThread {
         if !self.shared.has_given_up.load(Relaxed) {
             match self.apply(batch, progress) {
                 Err(error @ Error::Unreadable(_)) if !self.process.is_stopped() => {
-                    tracing::error!(%error, "this member's database stays unreadable, and the others have gone on");
+                    tracing::error!(%error, "this member's database stays unreadable, and another has gone on");
                 }
                 outcome => return outcome,
             }
@@ -201,9 +209,7 @@ impl StoreThread {
             self.store.empty_cache();
         }
         let (before, members_before) = ((self.replication.clone(), self.applier.clone()), self.store.members().clone());
-        let began = Instant::now();
-        let mut effects = self.persist(|it| {
-            let has_given_up_reading = began.elapsed() > LONGEST_READ_ERROR;
+        let mut effects = self.persist(|it, has_given_up_reading| {
             entries::apply(
                 &mut it.store,
                 Replica { shared: &it.shared, key: it.key, has_given_up_reading },
@@ -271,7 +277,7 @@ impl StoreThread {
             None => applier.end_batch(),
             Some(_) => {
                 applier.end_members_batch(member, self.store.now(), self.store.totals().header, |is_gained| {
-                    self.persist(|it| it.store.stored_for(is_gained))
+                    self.persist(|it, _| it.store.stored_for(is_gained))
                 })?
             }
         };

@@ -4,7 +4,7 @@ use super::shared::{Proposed, Shared};
 use super::transfers::Transfers;
 use crate::runtime::Failure;
 use parking_lot::Mutex;
-use splitmesh_group::{MemberId, ProposeError};
+use splitmesh_group::{MemberId, ProposeError, WayOn};
 use splitmesh_placement::{self as placement, Action, Job, Kind, Manifest, Outcome, Writer};
 use splitmesh_roster::LoneSpell;
 use std::collections::BTreeMap;
@@ -62,8 +62,9 @@ impl Writing {
         Some((LoneSpell { group: group.id(), next_member: second.unwrap_or(status.next_member) }, second.is_some()))
     }
 
-    pub fn is_left_behind(&self) -> bool {
-        self.state.lock().transfers.as_ref().is_some_and(|it| it.group.is_left_behind())
+    pub fn way_past_bad_page(&self, is_malformed: bool) -> WayOn {
+        let group = self.state.lock().transfers.as_ref().map(|it| it.group.clone());
+        group.map_or(WayOn::Wait, |group| group.way_past_bad_page(is_malformed))
     }
 
     pub fn command_delay(&self) -> Duration {

@@ -51,7 +51,7 @@ pub fn mend(db: &Database, dir: &Path, key: &DiskKey, checks_history: bool) -> b
     }
 }
 
-fn read_through(file: &File) -> io::Result<()> {
+pub(super) fn read_through(file: &File) -> io::Result<()> {
     let (len, mut chunk) = (file.metadata()?.len(), vec![0; 1 << 20]);
     (0..len).step_by(chunk.len()).try_for_each(|offset| {
         chunk.truncate((len - offset) as usize);

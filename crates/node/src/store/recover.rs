@@ -61,6 +61,11 @@ impl Store {
             survey = Survey::take(db, member, used, placed)?;
             Ok(Role::Replica { member, placements: Default::default() })
         };
+        // Its copies may be the last of some mail, and the catalog that comes with a snapshot lists them.
+        if rebuild::entries(dir)?.iter().all(|it| it.file_name() == bodies::FILE || it.file_name() == NewDatabase::FILE)
+        {
+            create_database(dir, owner, key)?;
+        }
         let db = Self::connect(dir, owner, key, group_log::refuse_upgrade_if_behind)?;
         let (mut store, _) = Self::recover(dir, key, db, limits, replica)?;
         // A snapshot has the figure of the member that gave it.
@@ -163,11 +168,16 @@ fn ensure_database(dir: &Path, owner: Owner, key: &DiskKey) -> Result<()> {
             return Err(Error::damaged(format!("{} is missing, though `{file}` is there", database::FILE)));
         }
     }
+    create_database(dir, owner, key)
+}
+
+fn create_database(dir: &Path, owner: Owner, key: &DiskKey) -> Result<()> {
     let (new, db) = NewDatabase::begin(dir, &database::SCHEMA)?;
     let db = Database::lock(db, key)?;
     let mut totals = Totals::new(owner);
     totals.header.stream_key = db.cipher.stream_key();
-    totals.header.epoch_state = if len(FIRST_STORE_MARK)?.is_some() { EpochState::First } else { EpochState::New };
+    totals.header.epoch_state =
+        if dir.join(FIRST_STORE_MARK).try_exists()? { EpochState::First } else { EpochState::New };
     db.change("INSERT INTO totals VALUES (?)", [db.cipher.seal(&totals)])?;
     new.finish(db.into_connection())
 }

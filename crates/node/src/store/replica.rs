@@ -1,8 +1,9 @@
 //! The store as one member's copy of its office's. Only the log changes it, and all that a command's effect depends on
 //! comes from the log too.
 
+use super::mend::read_through;
 use super::rows::{Record, Replication};
-use super::{Commit, DiskKey, Pins, Placements, Result, Role, Store, Survey, rebuild};
+use super::{Commit, DiskKey, Pins, Placements, Result, Role, Store, Survey, database, rebuild};
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{self, Change, Command, Context, Tables};
 use splitmesh_protocol::{Incarnation, Time};
@@ -25,6 +26,17 @@ impl Store {
 
     pub fn file_of_bodies(&self) -> Arc<File> {
         self.file.file.clone()
+    }
+
+    /// Whether the disk gives all of the database, so that a page which SQLite cannot read is bad in its bytes.
+    /// The file stays open in `kept`, since closing it would end SQLite's locks.
+    pub fn reads_through(&self, kept: &mut Option<File>) -> bool {
+        let mut read = || {
+            let file = kept.take().map_or_else(|| File::open(self.dir.join(database::FILE)), Ok)?;
+            read_through(kept.insert(file))?;
+            read_through(&File::open(self.dir.join(database::LOG_FILE))?)
+        };
+        read().is_ok()
     }
 
     /// What the commits since the last call have changed.

@@ -1,0 +1,45 @@
+"""One of three members is gone for good, and another will not start, since its database is damaged. The operator
+follows that one's advice, and replaces the first. Its file of bodies is sound. --control: nothing is damaged.
+"""
+
+import os
+from signal import SIGCONT, SIGSTOP
+
+from rig.disks import root_page, zero_database
+from rig.group import Group
+from rig.office import digest
+from rig.verdict import CONTROL, run, say, until, within
+
+
+def test():
+    net = Group()
+    (sound, bad, dead), away = net.members, net.offices[1]
+    away.stop()
+    net.healthy()
+    sound.signal(SIGSTOP)  # So that the copies lie at the other two.
+    sent = {bad.insist(away, body): digest(body) for body in (os.urandom(20_000) for _ in range(10))}
+    sound.signal(SIGCONT)
+    until(lambda: all(map(sound.state, sent)), 60, "the paused member did not catch up")
+    dead.kill()
+    bad.stop()
+    if not CONTROL:
+        zero_database(bad, root_page(bad, "inbox"), 1024)
+        bad.launch()
+        until(bad.is_dead, 60, "it did not refuse to start")
+        say(advice := bad.last_words())
+        aside = bad.data.rename(bad.dir / "aside")
+        if "all but `bodies`" in advice:
+            bad.data.mkdir(0o700)
+            (aside / "bodies").rename(bad.data / "bodies")
+    bad.launch()
+    net.members.remove(dead)
+    new = sound.at(net.home / "new", "127.0.0.1:8000")
+    replace = ["member replace", "3", "--out", new.dir, "--api", new.address]
+    if not within(lambda: sound.cli(*replace, timeout=200).returncode == 0, 90, 1):
+        sound.cli(*replace, "--lose-mail", timeout=200)
+    until(sound.serves, 60, "the office does not serve")
+    if lost := net.deliver(away, sent, 30):
+        return f"mail was lost that a sound file still had: {lost}"
+
+
+run(test)

@@ -412,14 +412,31 @@ The page's test of a letter that the outbox has no room for got the same setting
 failed if Firefox renamed it between the listing and the read: it now looks again.
 
 Two further readers (models) then read 89 changed checks against 0.4.0, those three included. They judged ten looser. Two are strict again: the hostile
-tests' key ahead, and the kind of error for a cut log in `damage.rs`. These are left:
+tests' key ahead, and the kind of error for a cut log in `damage.rs`. A later reader (a model) read those two edits, and both are as strict as in 0.4.
 
-| check | what now passes |
+### The checks that had stayed looser
+
+That reader made the changes in the last column, and nobody else has read them.
+
+| check | what passed | now |
+| --- | --- | --- |
+| The simulator's `marks.rs` | A needless mark after an unnoticed copy of the sender and any later restart. | That excuse holds only while the sender awaits an epoch. Seeds 0 to 599 pass. |
+| `explore.rs` | Cancelled sealed mail for a revoked office that stays unsettled past its deadline. | **Unchanged.** |
+| `office.check.js` | Any fault in how the page takes the default's refusal of a large letter at its first piece. | A second test has the default. The letter must read "Not all sent", no piece may go, and it must later arrive once and whole. |
+| The simulator's `relays.rs` and `crowds.rs` | An office that stops with half of the relays gone. | It still stops: that is the quorum's cost. `mail_moves_while_half_of_the_relays_are_gone` makes 0.4's demand, and is expected to fail. |
+| The roster's `refusals.rs` | A fork with a revocation that never heals. | `a_new_key_heals_a_fork_and_keeps_the_revocations_of_both_sides` |
+| The store's `history.rs` | A wrongly rebuilt index that changes no listing. | Both copies of the index must equal the original's, and both of `runs` what the blocks give. |
+| `audit_of_all_dates_passes` | Exit 0 with "INCOMPLETE". | It makes its tester's demand again, and is expected to fail. It also fails CI if the word is missing. |
+| `damaged_dispatch_keeps_letter` | An erase that gives 204 and does nothing. | It must erase, or be refused. **Still weaker than its tester's**, which allowed no refusal. |
+| The outside check's `arriving-*` | Another sender's file, at an office that one rolled-back sender had mail under way to. | **Unchanged.** Whose a file is, is under the office's key, and the check reads only what an outsider can. |
+| `docs/promises.md` | Mail fails after 90 days of silence, or when its recipient is revoked. | **Unchanged.** It is the product's behaviour, and no check's. |
+
+### Those that changed with the last fixes
+
+The same reader read each as it landed, and wrote none of them but the first.
+
+| change | verdict |
 | --- | --- |
-| The simulator's `marks.rs` | A needless mark after an unnoticed copy of the sender and any later restart. The fallback in `went_back` should hold only while it awaits an epoch. |
-| `explore.rs` | Cancelled sealed mail for a revoked office that stays unsettled past its deadline. |
-| `docs/promises.md` | Mail fails after 90 days of silence, or when its recipient is revoked. Three more open bugs are admitted. |
-| `office.check.js` | Any fault in how the page takes the default's refusal of a large letter at its first piece. |
-| The simulator's `relays.rs` and `crowds.rs` | An office that stops with half of the relays gone, which is the quorum's cost. |
-| The roster's `refusals.rs` | A fork with a revocation that never heals. No test has a new key heal one. |
-| The store's `history.rs` | A wrongly rebuilt index that changes no listing. |
+| Tests take [reserved ports](bugs/ci-1-port-in-use.md), and two run in a namespace | Set-up alone. No assertion changed. |
+| `replay_takes_a_refused_send` loses `--three` | As strict. CI never gave that option, and `all_have_the_bad_page` and `two_refuse_and_the_third_accepts` now have three members. |
+| `rebuilt_side_has_second_quorum` vacates slots, where it removed operators | Sound. The verdict is as it was, and `removal_passes_unasked` demands that the old trigger is refused. |

@@ -109,6 +109,28 @@ test("a token sees no other channel's mail, and no other token's words", async (
   assert.equal(await (await draft(nurse, { channel: "security" })).send(), 403);
 });
 
+test("a large letter that cannot fit says so, sends no piece, and goes once when there is room", async () => {
+  const [office, recipient] = [network.office(1), network.office(2)];
+  const settings = join(office.dir, "settings.toml");
+  const original = readFileSync(settings, "utf8");
+  await network.restart(office, () => writeFileSync(settings, `outbox_mb_per_recipient = 34\n${original}`));
+  const film = randomBytes(36 * MIB);
+  const [large, earlier] = [await draft(office, { subject: "Whole" }, film), await list(office, "messages")];
+  assert.equal(await large.send(), 507);
+  const { items, failed } = await folder(office, "sent&only=failed");
+  assert.deepEqual([failed, items.map(({ deliveries }) => deliveries[0]?.state)], [1, ["interrupted"]]);
+  assert.equal((await list(office, "messages")).length, earlier.length + 1, "only its words");
+
+  await network.restart(office, () => writeFileSync(settings, original));
+  assert.deepEqual([await large.send(), await large.send()], [204, 204]);
+  await until(async () => (await folder(recipient)).items[0]?.incomplete === false);
+  assert.deepEqual([await subjects(office, "sent&only=failed"), await subjects(recipient, "inbox")], [[], ["Whole"]]);
+  const out = join(network.dir, "whole");
+  splitmesh(recipient, ["recv", "--out", out]);
+  assert.ok(film.equals(readFileSync(join(out, "film.mp4"))));
+  assert.deepEqual(await list(recipient, "inbox"), []);
+});
+
 test("a letter that the outbox has no room for stays a draft, or if large says so and goes on later, once", async () => {
   const [office, recipient] = [network.office(1), network.office(2)];
   const settings = join(office.dir, "settings.toml");

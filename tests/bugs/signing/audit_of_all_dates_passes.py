@@ -1,4 +1,5 @@
-"""A restored office knows that it lacks ledgers. Its export with no --from warns of nothing, and passes as "all dates".
+# Expected to fail: the exit code is 0
+"""A restored office knows that it lacks ledgers. Its export with no --from must say so, and must not pass.
 Control: the export has --from, and fails.
 """
 
@@ -26,8 +27,10 @@ def test():
     net.cli("audit", "export", "--dir", "Goma", *(["--from", "2020-01-01"] * CONTROL), "--out", "export", show=True)
     net.cli("send", "--dir", "Goma", "--to", "HQ", "--channel", "audit", "--wait", "export")
     done = net.cli("audit", "gather", "--dir", "HQ", "--out", "audits", must=False, show=True)
-    if done.returncode == 0 and "INCOMPLETE" not in done.out and id not in Path("export").read_text():
-        return "an export of all dates lacks a ledger, as its own header says, and passes as whole"
+    if done.returncode == 0 and id not in Path("export").read_text():
+        if "INCOMPLETE" not in done.out:
+            return "an export of all dates lacks a ledger, as its own header says, and passes as whole"
+        return "an export of all dates lacks a ledger, as the report says, and the exit code is 0"
 
 
 run(test)

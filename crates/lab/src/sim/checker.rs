@@ -97,6 +97,8 @@ struct OfficeFacts {
     has_had_mailbox: bool,
     /// The last start that took an epoch, if one has since its disk last went back.
     renewed_at: Option<u32>,
+    /// Its disk knows itself to be new or old. A copy that went unnoticed does not.
+    awaits_epoch: bool,
 }
 
 /// A reader held a message's bytes.

@@ -29,6 +29,22 @@ fn width_of(sim: &Sim, row: usize) -> Option<u16> {
     sim.record().observed.sharings().iter().find(|sharing| sharing.id == id)?.n
 }
 
+/// An open bug: a safe plan is left, and no quorum.
+#[test]
+#[should_panic(expected = "mail waits for a quorum")]
+fn mail_moves_while_half_of_the_relays_are_gone() {
+    let mut sim = network(2);
+    act(&mut sim, (0..36).map(|relay| Action::Leave { relay }));
+    sim.run_for(seconds(30));
+    let row = sim.send(SENDER, RECIPIENT, 50_000);
+    sim.settle(minutes(1));
+    assert!(
+        sim.progress(row) != Some(Progress::Pending) || sim.status(SENDER).unwrap().rules_confirmed,
+        "mail waits for a quorum"
+    );
+    assert_all_delivered(&mut sim, seconds(1));
+}
+
 #[test]
 fn as_relays_leave_plans_narrow_then_messages_wait_and_new_relays_free_them() {
     let mut sim = network(2);

@@ -53,6 +53,22 @@ fn a_reissue_by_the_same_key_undoes_no_revocation_on_the_other_side_of_a_fork() 
 }
 
 #[test]
+fn a_new_key_heals_a_fork_and_keeps_the_revocations_of_both_sides() {
+    let (mut net, mut twin) = (network(), network());
+    net.revoke(OfficeId(0)).unwrap();
+    let error = refusal(&net.roster, &twin.revoke(OfficeId(3)).unwrap());
+    assert!(error.to_string().contains("two different lists as version"), "{error}");
+
+    let delegate = identity(1);
+    net.amend(|charter| charter.delegate = charter.appoint(delegate.public())).unwrap();
+    let terms = Reissue { office: Some(&twin.roster), is_checked: true, ..Reissue::default() };
+    net.roster.apply_all(&net.roster.reissue(&delegate, terms).unwrap().updates).unwrap();
+    catch_up(&mut twin.roster, &net.roster);
+    assert_same(&twin.roster, &net.roster);
+    assert_eq!([0, 3].map(|seized| net.roster.member(&net.offices[seized].public())), [None, None]);
+}
+
+#[test]
 fn one_key_in_two_slots_is_refused() {
     let net = network();
     let second = enrolment(&net.roster, &net.relays[0], slot(0, 1));

@@ -72,7 +72,8 @@ impl Checker {
     fn may_have_left_unrecorded(&self, id: MessageId) -> bool {
         let (sender, recipient) = (self.sender(id), self.recipient(id));
         let start = self.incarnations[&id.incarnation].number;
-        let went_back = sender.went_back_after.is_some() && start < sender.renewed_at.unwrap_or(sender.starts);
+        let renewed_at = if sender.awaits_epoch { Some(sender.starts) } else { sender.renewed_at };
+        let went_back = sender.went_back_after.is_some() && Some(start) < renewed_at;
         let may_have_gone_back =
             sender.rekeyed_after >= Some(start) || sender.crashed.iter().any(|crashed| *crashed >= start);
         let Some(last_of_another_store) = recipient.went_back_after.max(recipient.rekeyed_after) else { return false };

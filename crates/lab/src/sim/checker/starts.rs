@@ -40,6 +40,7 @@ impl Checker {
         self.offices[office].went_back_after = Some(self.offices[office].starts);
         self.offices[office].renewed_at = None;
         let is_copy = !matches!(to.tables.header.epoch_state, EpochState::New | EpochState::Old);
+        self.note_awaiting(OfficeId(office as u32), to.tables.header.epoch_state);
         for (id, facts) in &mut self.messages {
             facts.copied_back |= is_copy && [id.from, id.to].contains(&OfficeId(office as u32));
             facts.sealed_before_copy_back |= id.to.0 as usize == office && is_copy && facts.sealed;
@@ -63,9 +64,16 @@ impl Checker {
         self.incarnations.entry(incarnation).and_modify(|facts| facts.era = era);
     }
 
-    pub fn holds_new_epoch(&mut self, office: OfficeId) {
-        let facts = &mut self.offices[office.0 as usize];
-        facts.renewed_at = Some(facts.starts);
+    pub fn set_epoch_state(&mut self, office: OfficeId, state: EpochState) {
+        self.note_awaiting(office, state);
+        if let EpochState::Holding(_) = state {
+            let facts = &mut self.offices[office.0 as usize];
+            facts.renewed_at = Some(facts.starts);
+        }
+    }
+
+    fn note_awaiting(&mut self, office: OfficeId, state: EpochState) {
+        self.offices[office.0 as usize].awaits_epoch = !matches!(state, EpochState::First | EpochState::Holding(_));
     }
 
     fn started(&mut self, office: OfficeId, sent: &BTreeMap<MessageId, Progress>, incarnation: Incarnation) {

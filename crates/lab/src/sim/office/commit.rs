@@ -4,7 +4,7 @@ use crate::check::Promise;
 use crate::sim::checker::Keyed;
 use crate::sim::context::Context;
 use crate::sim::disk::Disk;
-use splitmesh_protocol::store::{self, Change, Command, EpochState, Progress, Tables};
+use splitmesh_protocol::store::{self, Change, Command, Progress, Tables};
 use splitmesh_protocol::{MessageId, Stream};
 use splitmesh_roster::Roster;
 
@@ -42,8 +42,8 @@ pub fn apply(
     if let (Command::Start { .. } | Command::SetEpochState(_), Some(start)) = (command, disk.tables.header.start) {
         context.report(move |checker| checker.took_era(start.incarnation, start.era));
     }
-    if let Command::SetEpochState(EpochState::Holding(_)) = command {
-        context.report(move |checker| checker.holds_new_epoch(office));
+    if let Command::SetEpochState(state) = *command {
+        context.report(move |checker| checker.set_epoch_state(office, state));
     }
     changes
 }

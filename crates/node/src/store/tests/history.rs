@@ -336,14 +336,21 @@ fn history_is_copied_while_it_changes_and_holds_back_neither_the_log_nor_erasing
     assert_eq!(changes, 4);
     restore(&backup[..], copy.path(), OWNER, &KEY, None).unwrap();
     let restored = open(copy.path(), 2).unwrap().0;
-    let but_indexes = |db| {
-        let is_index = |table: &str| table.starts_with("history_index") || table.starts_with("runs");
+    // A restore makes the runs again, and they then leave out what has expired. A snapshot keeps them as they come.
+    let rows = Vec::from_iter(everything(&store).into_iter().map(|message| message.row));
+    let but_runs = |db| {
         let mut rows = history_tables(db);
-        rows.retain(|row| !matches!(&row[0], rusqlite::types::Value::Text(table) if is_index(table)));
+        rows.retain(|row| !matches!(&row[0], rusqlite::types::Value::Text(table) if table.starts_with("runs")));
         rows
     };
-    assert!(but_indexes(&restored.db) == but_indexes(&store.db));
-    // A restore makes the indexes again, and a snapshot keeps them as they come.
+    assert!(but_runs(&restored.db) == but_runs(&store.db));
+    let packed = rows.iter().filter(|row| crate::store::history::by_order(&store.db, row.order).unwrap().is_some());
+    let orders = Vec::from_iter(packed.map(|row| row.order));
+    let run = (rows[0].id.incarnation.0 as i64, *orders.iter().min().unwrap(), *orders.iter().max().unwrap());
+    for table in ["runs", "runs_again"] {
+        let only = restored.db.query_one(&format!("SELECT * FROM {table}"), [], |row| row.try_into());
+        assert_eq!(only.ok(), Some(run));
+    }
     let as_it_comes = tempfile::tempdir().unwrap();
     let (_, unpacked, _) = crate::store::backup::unpack(&backup[..], as_it_comes.path()).unwrap();
     assert!(history_tables(&unpacked) == history_tables(&store.db));

@@ -1,11 +1,17 @@
 //! Frames and bodies: whatever parses is written back to bytes that parse the same, and no tag is forged.
 #![no_main]
 
-use splitmesh_protocol::wire::{Body, Control, Frame, ShareFrame, StockFrame};
+use splitmesh_protocol::wire::{Address, Author, Body, Control, Frame, ShareFrame, StockFrame};
+use splitmesh_roster::{Identity, NetworkId, OfficeId};
 use splitmesh_sharing::TagKey;
 use std::sync::LazyLock;
 
 static KEY: LazyLock<TagKey> = LazyLock::new(|| TagKey::derive(&[1; 32], b""));
+static AUTHOR: LazyLock<Author> = LazyLock::new(|| Author {
+    identity: Identity::from_seed([3; 32]),
+    network: NetworkId(Default::default()),
+    address: Address { from: OfficeId(0), to: OfficeId(1) },
+});
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(frame) = Frame::parse(bytes) {
@@ -43,7 +49,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut body = [&[1], bytes].concat();
     KEY.seal(&[1], &mut body, 1);
     if let Some(control) = open(&body) {
-        assert_eq!(open(&control.seal(&KEY)), Some(control));
+        assert_eq!(open(&control.seal(&KEY, &AUTHOR)), Some(control));
     }
 });
 

@@ -26,7 +26,5 @@ recipient with an altered program can prove who wrote to it.
 A signature on each share costs 64 bytes and a check for each frame. A hash in the signed offer would rest secrecy on a cipher. Accepting the sender's
 former keys would need no waiver, but former keys are the stolen ones.
 
-**What is left.** The office's own mailbox can help the thief, since [unsigned parcels are taken from it](signed-5-upgrade-drops-held-mail.md). Control frames and mailboxes' receipts still have only tags. So the same thief and a jammer can make the victim's own mail read
-`collected`, or make it skip mail, which then fails at its sender. `an_offices_own_key_forges_no_receipt_to_it` is expected to fail. Signing each frame that has an
-offer or an ack would end that, for 64 bytes and a check each. For 0.3's pieces there is no fix, since the sender made no digest. Each piece is
+**What is left.** [Receipts and offers](weak-27-thief-forges-receipts.md) were signed later, and [unsigned parcels](signed-5-upgrade-drops-held-mail.md) have their own page. For 0.3's pieces there is no fix, since the sender made no digest. Each piece is
 checked as a message, and refusing them would lose stored mail.

@@ -3,8 +3,8 @@
 use crate::tap::Tampering;
 use fastrand::Rng;
 use splitmesh_protocol::Incarnation;
-use splitmesh_protocol::wire::{Body, Control, Frame, Refusal, Serial, ShareFrame, StockFrame};
-use splitmesh_roster::{Member, OfficeId, Roster};
+use splitmesh_protocol::wire::{Address, Author, Body, Control, Frame, Refusal, Serial, ShareFrame, StockFrame};
+use splitmesh_roster::{Identity, Member, OfficeId, Roster};
 use splitmesh_sharing::TagKey;
 
 /// About the length of the headers, which would otherwise hardly ever be hit.
@@ -72,7 +72,7 @@ pub fn forge(model: &[u8], roster: &Roster, rng: &mut Rng) -> Vec<u8> {
     let invented = match Body::parse(body) {
         Ok(Body::Shares(shares)) => invent_shares(&shares, &guess, rng),
         Ok(Body::Stock(stock)) => Some(StockFrame::seal(&stock.header, &noise(stock.data.len(), rng), &guess)),
-        _ => Some(invent_control(&guess, rng)),
+        _ => Some(invent_control(&guess, roster, rng)),
     };
     let Some(invented) = &invented else { return refusal() };
     *body = invented;
@@ -100,7 +100,9 @@ fn noise(len: usize, rng: &mut Rng) -> Vec<u8> {
 }
 
 /// A relay can read no control frame, so it has no model for one: this claims to come from a new incarnation.
-fn invent_control(key: &TagKey, rng: &mut Rng) -> Vec<u8> {
+fn invent_control(key: &TagKey, roster: &Roster, rng: &mut Rng) -> Vec<u8> {
+    let (identity, address) = (Identity::from_seed([0; 32]), Address { from: OfficeId(0), to: OfficeId(0) });
+    let author = Author { identity, network: roster.network(), address };
     let serial = Serial { incarnation: Incarnation(rng.u64(..)), count: rng.u64(..1000) };
-    Control { ask: Control::MAX_LANES, ..Control::bare(serial, None) }.seal(key)
+    Control { ask: Control::MAX_LANES, ..Control::bare(serial, None) }.seal(key, &author)
 }

@@ -3,7 +3,7 @@
 use super::world::Sim;
 use crate::workload::Node;
 use splitmesh_protocol::Incarnation;
-use splitmesh_protocol::wire::{Control, Frame, Manifest, ShareFrame};
+use splitmesh_protocol::wire::{Address, Author, Control, Frame, Manifest, ShareFrame};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, Key, OsEntropy, STRIPE_LEN, Shape, TagKey, Train, payload_len, split};
 
@@ -40,7 +40,10 @@ impl Thief {
     }
 
     pub fn send_control(&mut self, sim: &mut Sim, control: &Control) {
-        self.send(sim, &control.seal(&self.key));
+        let (identity, network) =
+            (sim.host(Node::Office(self.office)).identity.clone(), sim.deployment.network.roster.network());
+        let address = Address { from: OfficeId(self.office as u32), to: self.victim };
+        self.send(sim, &control.seal(&self.key, &Author { identity, network, address }));
     }
 
     pub fn send_junk(&mut self, sim: &mut Sim, bytes: usize) {

@@ -27,7 +27,7 @@ impl Conversation {
         if sealed.fingerprint().is_some_and(|it| Some(it) == self.session.fingerprint) {
             return Intake::Spare;
         }
-        let mut frame = match sealed.open(keys.receiving()) {
+        let (mut frame, signature) = match sealed.open_signed(keys.receiving()) {
             None => return Intake::BadTag,
             Some(Err(_)) => return Intake::Useless,
             Some(Ok(frame)) => frame,
@@ -38,6 +38,13 @@ impl Conversation {
                 cx.warn_about_peer(Warning::OldOffice);
             }
             return Intake::Spare;
+        }
+        // Replays are passed over first, since a jammer can make any number.
+        if self.session.has_heard(frame.serial) {
+            return Intake::Spare;
+        }
+        if !cx.peers_key().zip(signature).is_some_and(|(peer, signature)| peer.signed_control(&signature)) {
+            return Intake::BadTag;
         }
         let (key, greeting) = (short_hash(&keys.theirs.0), frame.greeting.unwrap_or_default());
         let owed = Owed { lane: back, lanes: frame.ask.max(cx.tuning.few_lanes) };
@@ -245,7 +252,7 @@ impl Conversation {
             ..self.next_frame(cx, Some(serial))
         };
         let lanes = self.pick_lanes(cx, Some(owed), owed.lanes, false);
-        let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending())) else { return };
+        let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending(), &cx.author())) else { return };
         cx.emit(Event::Challenged);
         self.challenge_pacer.charge(cx.now, cost_on_link(body.len()) * lanes.len());
         cx.emit(Event::Control(lanes, body));
@@ -287,7 +294,7 @@ impl Conversation {
             frame.greeting =
                 Some(if is_whole { greeting } else { Greeting { knew: greeting.knew, ..Greeting::default() } });
         }
-        let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending())) else { return };
+        let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending(), &cx.author())) else { return };
         let cost = cost_on_link(body.len()) * lanes.len();
         self.control_pacer.charge(now, cost);
         if asks || self.announcement == Announcement::Report {

@@ -47,8 +47,7 @@ impl Conversation {
     pub fn open_parcel(&mut self, cx: &mut Context, own: &KemKey, parcel: Incoming, bytes: &[u8]) -> ParcelWord {
         // This office's stolen key can make an unsigned one, but an honest mailbox takes that only from its sender.
         let mailbox = cx.links.roster().mailbox(cx.lineage.office).map(|named| named.office());
-        let keys =
-            self.keys.as_ref().filter(|_| !Address::is_of_unsigned_mail(bytes) || mailbox == Some(parcel.id.from));
+        let keys = self.keys.as_ref().filter(|_| !Address::is_of_unsigned(bytes) || mailbox == Some(parcel.id.from));
         match keys.and_then(|keys| Some((keys.for_parcels().open(own, bytes)?, keys.theirs))) {
             // What an ended key sealed may be a thief's, and no receipt can go back to it.
             None if Address::is_of_mail(bytes) => cx.warn_about_peer(Warning::HeldMailDropped),
@@ -166,7 +165,7 @@ impl Conversation {
         let mailbox_of = |office| cx.links.roster().mailbox(office).map(|named| named.office());
         let mailbox = mailbox_of(address.to).or_else(|| mailbox_of(address.from)).unwrap_or(came_by);
         let next = if mailbox == address.from { address.to } else { mailbox };
-        let parcel = parcel_for(cx, next, Stream::of_notes(), keys.for_parcels().seal_receipt(address, &receipt));
+        let parcel = parcel_for(cx, next, Stream::of_notes(), keys.for_parcels().seal_receipt(&cx.author(), &receipt));
         self.receiver.note_receipt_issued(cx.apply(Command::Deposit(cx.peer, vec![(parcel, None)])));
         // Another may be due.
         cx.now

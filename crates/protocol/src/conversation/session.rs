@@ -79,9 +79,10 @@ impl Session {
     }
 
     pub fn hear(&mut self, own: Incarnation, frame: &Control) -> Heard {
-        if !self.is_first_hearing(frame.serial) {
+        if self.has_heard(frame.serial) {
             return Heard::Repeat;
         }
+        self.note(frame.serial);
         let own = Serial { incarnation: own, count: self.count };
         let Some(echo) = frame.echo.filter(|echo| echo.speaker() == own.speaker() && echo.count <= own.count) else {
             return Heard::Unproven;
@@ -101,22 +102,29 @@ impl Session {
         }
     }
 
-    fn is_first_hearing(&mut self, serial: Serial) -> bool {
+    /// Or it is too old to tell.
+    pub fn has_heard(&self, serial: Serial) -> bool {
+        let window = self.windows.iter().find(|window| window.newest.incarnation == serial.incarnation);
+        window.is_some_and(|window| {
+            let behind = window.newest.count.checked_sub(serial.count);
+            behind.is_some_and(|behind| behind >= 64 || window.recent >> behind & 1 == 1)
+        })
+    }
+
+    fn note(&mut self, serial: Serial) {
         let Some(window) = self.windows.iter_mut().find(|window| window.newest.incarnation == serial.incarnation)
         else {
             self.windows.truncate(REMEMBERED - 1);
             self.windows.reserve_exact(1);
             self.windows.push_front(ReplayWindow { newest: serial, recent: 1 });
-            return true;
+            return;
         };
         let distance = serial.count.abs_diff(window.newest.count).min(64) as u32;
         if serial.count > window.newest.count {
             *window = ReplayWindow { newest: serial, recent: window.recent.unbounded_shl(distance) | 1 };
-            return true;
+        } else {
+            window.recent |= 1u64.unbounded_shl(distance);
         }
-        let bit = 1u64.unbounded_shl(distance) & !window.recent;
-        window.recent |= bit;
-        bit != 0
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! mail:    from: u32 LE | to: u32 LE | 2 | capsule | encrypted(header | envelope | body | signature) | tag
-//! receipt: from: u32 LE | to: u32 LE | 1 | encrypted(receipt) | tag
+//! receipt: from: u32 LE | to: u32 LE | 3 | encrypted(receipt | signature) | tag
 //! ```
 
 use crate::store::{Content, Era};
@@ -17,10 +17,11 @@ use splitmesh_sharing::{
     CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, SIGNATURE_LEN, TAG_LEN, TagKey, encapsulate,
 };
 
-/// As version 0.4 sealed it. A mailbox may hold that over the upgrade.
+/// As version 0.4 sealed them. A mailbox may hold those over the upgrade.
 const UNSIGNED_MAIL: u8 = 0;
-const RECEIPT: u8 = 1;
+const UNSIGNED_RECEIPT: u8 = 1;
 const MAIL: u8 = 2;
+const RECEIPT: u8 = 3;
 const ADDRESS_LEN: usize = 2 * size_of::<u32>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,7 +146,7 @@ pub enum Opened {
 pub struct PairSecret {
     pub secret: [u8; 32],
     pub network: NetworkId,
-    /// The other office's key, which signs the mail that this one opens.
+    /// The other office's key, which signs the parcels that this one opens.
     pub theirs: PublicKey,
 }
 
@@ -159,8 +160,8 @@ impl Address {
         matches!(parcel.get(ADDRESS_LEN), Some(&(MAIL | UNSIGNED_MAIL)))
     }
 
-    pub(crate) fn is_of_unsigned_mail(parcel: &[u8]) -> bool {
-        parcel.get(ADDRESS_LEN) == Some(&UNSIGNED_MAIL)
+    pub(crate) fn is_of_unsigned(parcel: &[u8]) -> bool {
+        matches!(parcel.get(ADDRESS_LEN), Some(&(UNSIGNED_MAIL | UNSIGNED_RECEIPT)))
     }
 
     fn begin(self, kind: u8) -> Vec<u8> {
@@ -208,10 +209,11 @@ impl PairSecret {
         Ok(parcel.into())
     }
 
-    pub fn seal_receipt(&self, address: Address, receipt: &Receipt) -> Bytes {
-        let mut parcel = address.begin(RECEIPT);
+    pub fn seal_receipt(&self, author: &Author, receipt: &Receipt) -> Bytes {
+        let mut parcel = author.address.begin(RECEIPT);
         let (key, start) = (self.key(&parcel, &[]), parcel.len());
         cbor::append(receipt, &mut parcel);
+        parcel.extend(author.sign_parcel(blake3::hash(&parcel).into()));
         key.seal(&[], &mut parcel, start);
         parcel.into()
     }
@@ -219,26 +221,31 @@ impl PairSecret {
     /// `None` unless the other office of this pair made it, for this one, and within the limits.
     pub fn open(&self, own: &KemKey, parcel: &[u8]) -> Option<Opened> {
         match *parcel.get(ADDRESS_LEN)? {
-            kind @ (MAIL | UNSIGNED_MAIL) => {
+            MAIL | UNSIGNED_MAIL => {
                 let (head, sealed) = parcel.split_at_checked(ADDRESS_LEN + 1 + CAPSULE_LEN)?;
-                let plain = Bytes::from(self.key(head, &own.decapsulate(head.last_chunk()?)).open(&[], sealed)?);
-                if kind == UNSIGNED_MAIL {
-                    return read_mail(plain);
-                }
-                let (signed, signature) = plain.split_last_chunk()?;
-                let author = AuthorsKey { key: self.theirs, network: self.network, address: Address::of(head)? };
-                let hash = blake3::Hasher::new().update(head).update(signed).finalize();
-                author.signed_parcel(hash.into(), signature).then(|| read_mail(plain.slice_ref(signed)))?
+                read_mail(self.unseal(head, &own.decapsulate(head.last_chunk()?), sealed)?)
             }
-            RECEIPT => {
+            RECEIPT | UNSIGNED_RECEIPT => {
                 let (head, sealed) = parcel.split_at(ADDRESS_LEN + 1);
-                let plain = self.key(head, &[]).open(&[], sealed).filter(|plain| plain.len() <= crate::MAX_FRAME)?;
+                let plain = self.unseal(head, &[], sealed).filter(|plain| plain.len() <= crate::MAX_FRAME)?;
                 let receipt: Receipt = minicbor::decode(&plain).ok()?;
                 (receipt.queues.len().max(receipt.refused.len()) <= Control::MAX_QUEUES)
                     .then_some(Opened::Receipt(receipt))
             }
             _ => None,
         }
+    }
+
+    /// Decrypts it, and checks and takes off the signature if its kind has one.
+    fn unseal(&self, head: &[u8], encapsulated: &[u8], sealed: &[u8]) -> Option<Bytes> {
+        let plain = Bytes::from(self.key(head, encapsulated).open(&[], sealed)?);
+        if Address::is_of_unsigned(head) {
+            return Some(plain);
+        }
+        let (signed, signature) = plain.split_last_chunk()?;
+        let author = AuthorsKey { key: self.theirs, network: self.network, address: Address::of(head)? };
+        let hash = blake3::Hasher::new().update(head).update(signed).finalize();
+        author.signed_parcel(hash.into(), signature).then(|| plain.slice_ref(signed))
     }
 }
 

@@ -1,4 +1,5 @@
-//! Signatures on mail. Either office of a pair can make its tags, so these keep a recipient's stolen key from forging it.
+//! Signatures on mail and control frames. Either office of a pair can make its tags, so these keep a recipient's stolen key
+//! from forging them.
 //!
 //! A signature would confirm a guess of what it covers, so it travels only where that does: in the payload, or sealed.
 
@@ -19,6 +20,8 @@ enum Words<'a> {
     Waiver([OfficeId; 2], Incarnation, &'a [u64]),
     /// A hash of a parcel with its address, before it is encrypted.
     Parcel([u8; 32]),
+    /// A hash of a control frame, likewise.
+    Control([OfficeId; 2], [u8; 32]),
 }
 
 /// An office as the writer of mail to one other.
@@ -37,6 +40,20 @@ pub struct AuthorsKey {
     pub address: Address,
 }
 
+/// What a control frame ends with, and a hash of what comes before. Checking it is dear, so that is left for new frames.
+#[derive(Clone, Copy, Debug)]
+pub struct ControlSignature {
+    hash: [u8; 32],
+    signature: Signature,
+}
+
+impl ControlSignature {
+    pub(super) fn of(plain: &[u8]) -> Option<Self> {
+        let (signed, signature) = plain.split_last_chunk()?;
+        Some(Self { hash: blake3::hash(signed).into(), signature: *signature })
+    }
+}
+
 impl Address {
     fn message(self, incarnation: Incarnation, seq: u64, hash: [u8; 32]) -> Words<'static> {
         Words::Message(MessageId { from: self.from, to: self.to, incarnation, seq }, hash)
@@ -44,6 +61,10 @@ impl Address {
 
     fn waiver(self, manifest: &Manifest) -> Words<'_> {
         Words::Waiver([self.from, self.to], manifest.incarnation, &manifest.seqs)
+    }
+
+    fn control(self, hash: [u8; 32]) -> Words<'static> {
+        Words::Control([self.from, self.to], hash)
     }
 }
 
@@ -69,6 +90,11 @@ impl Author {
     pub(crate) fn sign_parcel(&self, hash: [u8; 32]) -> Signature {
         self.identity.sign_mail(self.network, &Words::Parcel(hash))
     }
+
+    /// `plain` is the encoded frame, with its padding.
+    pub fn sign_control(&self, plain: &[u8]) -> Signature {
+        self.identity.sign_mail(self.network, &self.address.control(blake3::hash(plain).into()))
+    }
 }
 
 impl AuthorsKey {
@@ -86,6 +112,10 @@ impl AuthorsKey {
 
     pub(crate) fn signed_parcel(&self, hash: [u8; 32], signature: &Signature) -> bool {
         self.signed(&Words::Parcel(hash), signature)
+    }
+
+    pub fn signed_control(&self, claim: &ControlSignature) -> bool {
+        self.signed(&self.address.control(claim.hash), &claim.signature)
     }
 
     fn signed(&self, words: &Words, signature: &Signature) -> bool {

@@ -2,13 +2,13 @@
 //!
 //! ```text
 //! shares:  0, or 128 + token | CBOR [index, stripe, offset] | CBOR manifest | the shares' bytes | tag
-//! control: 1 | encrypted CBOR control frame | tag
+//! control: 1 | encrypted(CBOR control frame | signature) | tag
 //! health:  2 | encrypted CBOR health report | tag
 //! stock:   3 | CBOR [incarnation, start, row, rows, unspent] | random bytes | tag
 //! ```
 
 use super::cbor::append;
-use super::{CheckedFrame, Control, Health, Malformed, Manifest, TransferId, forward_header};
+use super::{Author, CheckedFrame, Control, ControlSignature, Health, Malformed, Manifest, TransferId, forward_header};
 use crate::Incarnation;
 use crate::job::Block;
 use minicbor::{Decode, Decoder, Encode};
@@ -266,6 +266,9 @@ impl<'a> StockFrame<'a> {
     }
 }
 
+/// A frame of an older protocol has no signature.
+pub(super) type SignedControl = (Control, Option<ControlSignature>);
+
 #[derive(Clone, Copy, Debug)]
 pub struct SealedControl<'a> {
     sealed: &'a [u8],
@@ -282,20 +285,28 @@ impl<'a> SealedControl<'a> {
         Some(u64::from_le_bytes(*self.sealed.last_chunk()?) ^ self.sealed.len() as u64)
     }
 
-    /// `None` if its tag is wrong.
+    /// `None` if its tag is wrong. Either office may have made it, and [`Self::open_signed`] tells which.
     pub fn open(self, key: &TagKey) -> Option<Result<Control, Malformed>> {
+        Some(self.open_signed(key)?.map(|(control, _)| control))
+    }
+
+    pub fn open_signed(self, key: &TagKey) -> Option<Result<SignedControl, Malformed>> {
         if let Some(opened) = self.checked.filter(|it| it.is_tagged_by(key)).and_then(CheckedFrame::take_control) {
             return Some(Ok(opened));
         }
         let plain = key.open(&[CONTROL], self.sealed)?;
-        Some(minicbor::decode(&plain).ok().filter(Control::is_within_limits).ok_or(Malformed))
+        let control = minicbor::decode(&plain).ok().filter(Control::is_within_limits);
+        Some(control.map(|control| (control, ControlSignature::of(&plain))).ok_or(Malformed))
     }
 }
 
 impl Control {
     /// The body that carries it.
-    pub fn seal(&self, key: &TagKey) -> Vec<u8> {
-        seal(CONTROL, self, key)
+    pub fn seal(&self, key: &TagKey, author: &Author) -> Vec<u8> {
+        let mut bytes = padded(CONTROL, self);
+        bytes.extend(author.sign_control(&bytes[1..]));
+        key.seal(&[CONTROL], &mut bytes, 1);
+        bytes
     }
 }
 
@@ -313,14 +324,15 @@ impl SealedHealth<'_> {
 impl Health {
     /// The body that carries it.
     pub fn seal(&self, key: &TagKey) -> Vec<u8> {
-        seal(HEALTH, self, key)
+        let mut bytes = padded(HEALTH, self);
+        key.seal(&[HEALTH], &mut bytes, 1);
+        bytes
     }
 }
 
-fn seal(kind: u8, content: &impl Encode<()>, key: &TagKey) -> Vec<u8> {
+fn padded(kind: u8, content: &impl Encode<()>) -> Vec<u8> {
     let mut bytes = vec![kind];
     append(content, &mut bytes);
     bytes.resize(1 + (bytes.len() - 1).next_multiple_of(CONTROL_PADDING), 0);
-    key.seal(&[kind], &mut bytes, 1);
     bytes
 }

@@ -13,7 +13,7 @@ mod report;
 mod tag_checker;
 
 pub use crate::mailbox::{Address, Item, Opened, PairSecret, Receipt, SealedHeader};
-pub use authorship::{Author, AuthorsKey, Signature};
+pub use authorship::{Author, AuthorsKey, ControlSignature, Signature};
 pub use bits::Bits;
 pub(crate) use body::Progress;
 pub use body::{Body, SealedControl, SealedHealth, ShareFrame, StockFrame, StockHeader, Token, tag_key};

@@ -1,8 +1,8 @@
 //! Checks, parses and copies other offices' frames on the threads that read them. The state machine then never
 //! touches a share's bytes, and decrypts and decodes no control frame.
 
-use super::body::Layout;
-use super::{Body, Control, Frame, SealedControl, ShareFrame, TransferId};
+use super::body::{Layout, SignedControl};
+use super::{Body, Frame, SealedControl, ShareFrame, TransferId};
 use crate::job::Block;
 use rustc_hash::FxHashMap;
 use splitmesh_flow::Slot;
@@ -34,7 +34,7 @@ enum Content {
         transfer: TransferId,
         block: Cell<Option<Block>>,
     },
-    Control(Cell<Option<Box<Control>>>),
+    Control(Cell<Option<Box<SignedControl>>>),
 }
 
 impl CheckedFrame {
@@ -77,7 +77,7 @@ impl CheckedFrame {
         if let Content::Share { block, .. } = &self.content { block.take() } else { None }
     }
 
-    pub(super) fn take_control(&self) -> Option<Control> {
+    pub(super) fn take_control(&self) -> Option<SignedControl> {
         if let Content::Control(control) = &self.content { control.take().map(|boxed| *boxed) } else { None }
     }
 }
@@ -108,7 +108,7 @@ impl TagChecker {
                 let block = is_worth_keeping.then(|| Block::Within(body.clone(), layout.data(body.len())));
                 Content::Share { layout, transfer: share.transfer(), block: block.into() }
             }
-            Body::Control(sealed) => Content::Control(Cell::new(Some(sealed.open(&key)?.ok()?.into()))),
+            Body::Control(sealed) => Content::Control(Cell::new(Some(sealed.open_signed(&key)?.ok()?.into()))),
             _ => return None,
         };
         Some(CheckedFrame { from, via, frame_len: frame.len(), body, key: key.id(), content })
@@ -130,6 +130,8 @@ impl TagChecker {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::{Address, Author, Control};
+    use splitmesh_roster::{Identity, NetworkId};
 
     const SENDER: OfficeId = OfficeId(7);
 
@@ -163,7 +165,9 @@ mod tests {
     fn a_control_frame_that_was_opened_under_an_old_key_has_a_bad_tag_under_the_new() {
         let [old, new] = [1, 2].map(|secret| TagKey::derive(&[secret; 32], b""));
         let serial = crate::wire::Serial { incarnation: crate::Incarnation(1), count: 5 };
-        let body = Control::bare(serial, None).seal(&old);
+        let (identity, address) = (Identity::from_seed([3; 32]), Address { from: SENDER, to: OfficeId(8) });
+        let author = Author { identity, network: NetworkId(Default::default()), address };
+        let body = Control::bare(serial, None).seal(&old, &author);
         let checker = TagChecker::default();
         checker.learn(SENDER, &old);
         let checked = checker.check(&Frame::Deliver { from: SENDER, via: None, body: &body }.encode()).unwrap();

@@ -39,7 +39,7 @@ fn unknown_fields_and_kinds_are_skipped_and_the_message_is_delivered() {
     for part in [minicbor::to_vec(offer).unwrap(), minicbor::to_vec(queue).unwrap()] {
         plain = replace(&plain, &part, &extend_map(&part));
     }
-    let mut sealed = [&[1], &plain[..]].concat();
+    let mut sealed = [&[1], &plain[..], &world.thief.author.sign_control(&plain)].concat();
     key.seal(&[1], &mut sealed, 1);
 
     let shape = Shape::new(9, 1, 8, 4096).unwrap();

@@ -66,17 +66,36 @@ fn unsigned_mail_needs_its_senders_waiver_for_that_very_message() {
     assert_eq!([passes(Author::clone, 0), passes(Author::clone, 1), passes(with_victims_key, 0)], [true, false, false]);
 }
 
-/// An open bug. Control frames have only tags.
 #[test]
-#[should_panic(expected = "took a forged receipt")]
 fn an_offices_own_key_forges_no_receipt_to_it() {
-    let mut world = with_tags_from_victims_key();
-    world.introduce_thief();
-    let id = world.send(VICTIM, STOLEN, 100);
-    world.run_for(Time::from_secs(2));
-    let ack = Ack { answers: world.thief.offer_heard, queues: vec![holding(1)], ..Ack::default() };
-    let body = world.thief.control(|control| control.ack = Some(ack));
-    world.inject(&body);
-    world.run_for(TICK);
-    assert_eq!(world.victim.sent(id).message.progress, Progress::Pending, "it took a forged receipt");
+    let progress_after_ack = |signer: fn(&Author) -> Author| {
+        let mut world = with_tags_from_victims_key();
+        world.introduce_thief();
+        let id = world.send(VICTIM, STOLEN, 100);
+        world.run_for(Time::from_secs(2));
+        world.thief.author = signer(&world.thief.author);
+        let ack = Ack { answers: world.thief.offer_heard, queues: vec![holding(1)], ..Ack::default() };
+        let body = world.thief.control(|control| control.ack = Some(ack));
+        world.inject(&body);
+        world.run_for(TICK);
+        world.victim.sent(id).message.progress
+    };
+    assert_eq!([Author::clone, with_victims_key].map(progress_after_ack), [Progress::Delivered, Progress::Pending]);
+}
+
+/// A forged offer would skip the message, and its count would shut the true sender's frames out.
+#[test]
+fn an_offices_own_key_forges_no_offer_to_it() {
+    let offer = |thief: &mut Thief, owed, end| {
+        let offer = Offer { queues: vec![queue_offer(None, owed, end)], epoch: Some(0), ..Offer::default() };
+        thief.control(|control| control.offer = Some(offer))
+    };
+    assert!(is_delivered(|thief| {
+        let (author, serial) = (thief.author.clone(), thief.serial);
+        (thief.author, thief.serial.count) = (with_victims_key(&author), serial.count + 1000);
+        let forged = offer(thief, 0..0, 1);
+        (thief.author, thief.serial) = (author, serial);
+        let message = thief.message(START, 0, Shape::new(3, 1, 2, 4096).unwrap(), 100);
+        [vec![forged, offer(thief, 0..1, 1)], message].concat()
+    }));
 }

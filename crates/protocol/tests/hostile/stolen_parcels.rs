@@ -3,13 +3,15 @@
 use crate::rig::SMALL_NETWORK;
 use crate::rig::draw::Draw;
 use crate::rig::driver::{Seeded, content};
-use crate::rig::thief::queue_offer;
+use crate::rig::thief::{holding, queue_offer};
 use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::{NETWORK, assert_friend_is_served, field_office};
 use arbitrary::Unstructured;
 use bytes::Bytes;
-use splitmesh_protocol::store::{Content, Era};
-use splitmesh_protocol::wire::{Address, Author, Greeting, Item, Offer, PairSecret, QueueOffer, Receipt, SealedHeader};
+use splitmesh_protocol::store::{Content, Era, Progress};
+use splitmesh_protocol::wire::{
+    Address, Author, Greeting, Item, Offer, PairSecret, QueueAck, QueueOffer, Receipt, SealedHeader,
+};
 use splitmesh_protocol::{Incarnation, OfficeConfig, StoreId, Stream, Time};
 use splitmesh_roster::founding::Founded;
 use splitmesh_sharing::{Envelope, KemKey, Priority, Shape, TagKey, encapsulate};
@@ -116,6 +118,34 @@ fn an_offices_own_key_signs_no_parcel_to_it() {
     }
 }
 
+#[test]
+fn an_offices_own_key_signs_no_sealed_receipt_to_it() {
+    let [victim, stolen] = [VICTIM, STOLEN].map(|id| &NETWORK.offices[id.0 as usize]);
+    for (signer, progress) in [(victim, Progress::Pending), (stolen, Progress::Delivered)] {
+        let mut world = World::new(&NETWORK, OfficeConfig::default());
+        let store = StoreId::in_roster(&NETWORK.roster, STOLEN).unwrap();
+        name_store(&mut world, store);
+        let id = world.send(VICTIM, STOLEN, 100);
+        world.run_for(Time::from_secs(2));
+        let mut carrier = Carrier::new(&mut world, &NETWORK);
+        let queues = vec![QueueAck { ended: Some(id.incarnation), ..holding(1) }];
+        let author = Author { identity: signer.clone(), ..carrier.author.clone() };
+        let receipt = carrier.secret.seal_receipt(&author, &Receipt { store, queues, refused: vec![], vouches: None });
+        carrier.carry(&mut world, receipt);
+        assert_eq!(world.victim.sent(id).message.progress, progress);
+    }
+}
+
+/// The victim then takes receipts in the name of that store.
+fn name_store(world: &mut World, store: StoreId) {
+    let greeting = Greeting { store: Some(store), ..Greeting::default() };
+    for _ in 0..2 {
+        let body = world.thief.control(|control| (control.ask, control.greeting) = (1, Some(greeting)));
+        world.inject(&body);
+        world.run_for(Time::from_millis(5));
+    }
+}
+
 /// A parcel in the friend's name, as version 0.4 sealed them, and made with the victim's key alone.
 fn takes_unsigned_parcel(carrier_is_its_mailbox: bool) -> bool {
     let (mut network, victim) = (NETWORK.clone(), &NETWORK.offices[VICTIM.0 as usize]);
@@ -179,7 +209,7 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         0 => {
             let (queues, refused) = (draw.ack(None, &[]).queues, vec![(Stream::DEFAULT, draw.number() as u32)]);
             return carrier.secret.seal_receipt(
-                FROM_THIEF,
+                &carrier.author,
                 &Receipt {
                     store: StoreId::in_roster(&SMALL_NETWORK.roster, STOLEN).unwrap(),
                     queues,
@@ -214,13 +244,7 @@ fn an_office_outlasts_random_parcels() {
         fastrand::Rng::with_seed(seed).fill(&mut script);
         let (mut draw, mut world) =
             (Draw(Unstructured::new(&script)), World::new(&SMALL_NETWORK, OfficeConfig::default()));
-        // The victim then takes receipts in the name of that store.
-        let greeting = Greeting { store: StoreId::in_roster(&SMALL_NETWORK.roster, STOLEN), ..Greeting::default() };
-        for _ in 0..2 {
-            let body = world.thief.control(|control| (control.ask, control.greeting) = (1, Some(greeting)));
-            world.inject(&body);
-            world.run_for(Time::from_millis(5));
-        }
+        name_store(&mut world, StoreId::in_roster(&SMALL_NETWORK.roster, STOLEN).unwrap());
         let sent: Vec<_> = (0..4).map(|_| world.send(VICTIM, STOLEN, 10)).collect();
         let mut carrier = Carrier::new(&mut world, &SMALL_NETWORK);
         while !draw.0.is_empty() {

@@ -86,6 +86,7 @@ impl Play<'_> {
                 let (kind, bytes, key) = (draw.below(5), draw.bytes(), &world.thief.key);
                 let mut body = [&[kind], bytes].concat();
                 if kind == 1 {
+                    body.extend(world.thief.author.sign_control(bytes));
                     key.seal(&[kind], &mut body, 1)
                 } else {
                     body.extend(key.tag(&body))

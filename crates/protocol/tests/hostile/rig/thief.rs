@@ -112,7 +112,7 @@ impl Thief {
         self.serial.count += 1;
         let mut control = Control::bare(self.serial, self.heard);
         fill(&mut control);
-        control.seal(&self.key)
+        control.seal(&self.key, &self.author)
     }
 
     /// One stripe of a share, of the right length and with no meaning.

@@ -99,6 +99,10 @@ impl Controller {
         !self.shortfalls.is_empty() && self.draining.is_none()
     }
 
+    pub fn is_draining(&self) -> bool {
+        self.draining.is_some()
+    }
+
     pub fn is_as_declared(&self) -> bool {
         self.declared_kbit_s.is_some() && self.kbit_s == self.declared_kbit_s
     }

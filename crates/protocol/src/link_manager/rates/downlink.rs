@@ -125,7 +125,9 @@ impl Downlink {
             let stands = |(_, longest): &(Time, Time)| round.delay + tuning.long_queue.max(*longest / 4) > *longest;
             let (since, longest) = self.late_since.filter(stands).unwrap_or((now, round.delay));
             self.late_since = (is_late && self.meter.last.is_some()).then_some((since, longest.max(round.delay)));
-            let Some((arriving_kbit_s, measured_from)) = self.meter.last else { continue };
+            // A flood may end while the rate is held down for its queue, and leave too little to measure.
+            let has_drained = (!is_late && self.controller.is_draining()).then_some((0, now));
+            let Some((arriving_kbit_s, measured_from)) = self.meter.last.or(has_drained) else { continue };
             // Peers may have had little to send, so only a delay that lasts shows that this was all that would fit.
             let has_lasted = self.late_since.is_some_and(|(since, _)| now >= since + tuning.longest_delay * 2);
             let before = self.controller.kbit_s();

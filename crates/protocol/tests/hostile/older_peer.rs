@@ -1,6 +1,7 @@
 //! An office that still speaks protocol 2.
 
-use crate::rig::thief::queue_offer;
+use crate::rig::driver::content;
+use crate::rig::thief::{manifest, queue_offer};
 use crate::rig::world::{STOLEN, VICTIM, World};
 use crate::{NETWORK, TICK};
 use splitmesh_protocol::wire::Offer;
@@ -31,4 +32,23 @@ fn an_older_office_is_named_and_mail_waits_until_it_is_upgraded() {
     assert!(world.victim.inbox.is_empty() && world.thief.offer_heard.is_none());
     offer_message(&mut world, true);
     assert!(world.victim.inbox.len() == 1 && world.thief.offer_heard.is_some());
+}
+
+/// Its first shares leave beside its opening frame, and a jammer can replay them after the upgrade.
+#[test]
+fn unsigned_shares_of_an_older_office_do_not_get_it_called_faulty() {
+    let mut world = World::new(&NETWORK, OfficeConfig::default());
+    let warns_of_unsigned = |world: &mut World, incarnation| {
+        let manifest = manifest(Incarnation(incarnation), 0, Shape::new(3, 1, 2, 4096).unwrap());
+        world.thief.share(&manifest, None, &content(0, 100)).iter().for_each(|body| world.inject(body));
+        world.run_for(TICK);
+        world.victim.warnings.iter().any(|warning| warning.kind() == "undecodable")
+    };
+    assert!(!warns_of_unsigned(&mut world, 7));
+    world.introduce_thief();
+    let offer = Offer { queues: vec![queue_offer(Some(7), 0..1, 1)], epoch: Some(0), ..Offer::default() };
+    let body = world.thief.control(|control| control.offer = Some(offer));
+    world.inject(&body);
+    assert!(!warns_of_unsigned(&mut world, 7));
+    assert!(warns_of_unsigned(&mut world, 0), "a start that has spoken this protocol has no excuse");
 }

@@ -217,7 +217,8 @@ impl Receiver {
     }
 
     pub fn on_done(&mut self, cx: &mut Context, job: u64, output: Output) {
-        for place in self.transfers.on_done(cx, job, output) {
+        let living = self.offer.as_ref().map(|standing| standing.serial.incarnation);
+        for place in self.transfers.on_done(cx, job, output, living) {
             if self.cursors.is_damaged(place) {
                 let Some((seq, content)) = self.transfers.take(place) else { continue };
                 self.cursors.heal(cx, place, incoming_id(cx, place, seq), content);

@@ -7,7 +7,7 @@ use crate::order::Place;
 use crate::store::Content;
 use crate::wire::{Control, Manifest, TransferAck, TransferId};
 use crate::{Incarnation, MessageId, Ranges, Stream, Time, Warning};
-use splitmesh_sharing::Envelope;
+use splitmesh_sharing::{Envelope, Error};
 use std::collections::BTreeMap;
 
 /// Ranges and incarnations for which it is remembered that no more shares are needed.
@@ -106,8 +106,8 @@ impl Transfers {
         }
     }
 
-    /// Returns the places of the messages that it made whole.
-    pub fn on_done(&mut self, cx: &mut Context, job: u64, output: Output) -> Vec<Place> {
+    /// Returns the places of the messages that it made whole. `living` is the incarnation whose offer stands.
+    pub fn on_done(&mut self, cx: &mut Context, job: u64, output: Output, living: Option<Incarnation>) -> Vec<Place> {
         let awaiting =
             self.partials.iter_mut().find_map(|(id, partial)| partial.end_job(job).then_some((*id, partial)));
         let Some((id, partial)) = awaiting else { return Vec::new() };
@@ -137,6 +137,8 @@ impl Transfers {
                 cx.emit(Event::WarnSparingly(Warning::ScratchFailed(error.to_string())));
                 cx.emit(Event::Evicted);
             }
+            // An office on 0.4 signs nothing, and its first shares leave before it can learn that they are of no use.
+            Output::Joined(Err(Error::NotSigned)) if living != Some(partial.manifest.sharing) => {}
             _ => {
                 let first =
                     MessageId { from: cx.peer, to: cx.lineage.office, incarnation, seq: partial.manifest.seqs[0] };

@@ -25,4 +25,4 @@ same in both. An office that holds the message back in the first loses it in the
 Holding back uncollected mail would lose it. The mark is missing only if the recipient's rollback goes unnoticed.
 
 **A sender's rollback can go unnoticed too.** The promises said for a while that only the recipient's could cost the mark. But a snapshot of a sender that had stopped cleanly looks like
-neither a crash nor a rollback once its relays have restarted. `tests/bugs/known/relays_forget_a_senders_rollback.py` shows that, and is expected to fail.
+neither a crash nor a rollback once its relays have restarted. `tests/bugs/known/relays_forget_a_senders_rollback.py` showed that. Relays now [keep the starts on disk](known-14-mailbox-replays-after-rollback.md#relays-that-restart).

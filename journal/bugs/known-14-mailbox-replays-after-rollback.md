@@ -38,5 +38,19 @@ at a kinder moment, so the burst may only have moved it. They now take a sixteen
 **Rejected.** An independent reader (a model) proposed to mark every parcel that was sealed before an unclean start. An office whose shifts end in power cuts would then have all its mail marked, and
 failed mail would still be replayed.
 
-**What is left.** Relays forget when they restart. And the relays have not heard if every delivery that a snapshot undoes came in the last 30 s before a crash, just after another.
-Closing that would make each delivery wait for a quorum, and relays keep disks. Both cases also need a mailbox that went back or lies. `tests/bugs/known/relays_forget_a_rollback.py` is expected to fail.
+## Relays that restart
+
+**How it showed.** Relays held the starts only in memory, so after a restart of them all a rollback went unnoticed.
+
+**Fix.** A relay writes each change to its file `starts`, on a thread of its own, and reads that when it starts. Each office has a fixed place with a hash, so a torn or stale entry only loses a witness, and accuses nobody.
+
+**Test.** `tests/bugs/known/relays_forget_a_rollback.py` and `relays_forget_a_senders_rollback.py`, which were both marked as failing.
+
+**Cost.** A thread, 128 bytes for each office, and a small synced write for each start or news of deliveries. A seized relay's disk shows how often each office has started, and how many messages it has had.
+
+**What is left.** A relay that is replaced takes its file with it. At 5% an hour, enough of the 25 that heard of the last deliveries are left for about a day, and of the 240 that heard of a start for about three.
+And the relays have not heard if every delivery that a snapshot undoes came in the last 30 s before a crash, just after another. Both cases also need a mailbox or another office that went back.
+`tests/bugs/known/new_relays_miss_a_rollback.py` is expected to fail.
+
+**Set aside.** An office could take itself for rolled back whenever too few relays remember it. That would void or mark all the held mail of every office that was off for a long weekend, which is what mailboxes are for.
+Making each delivery wait for a quorum of relays would close the last 30 s, at a round trip and 25 frames for each. Neither was built.

@@ -1,7 +1,8 @@
-//! The relay process: one thread of links, one that saves the roster, and a third only if it serves metrics.
+//! The relay process: one thread of links, two that save the roster and the offices' starts, and a fourth only if it serves metrics.
 
 mod exporter;
 mod scheduling;
+mod starts;
 
 use crate::folder::Folder;
 use crate::net::{Carrier, Clock, Links, Notices, Tcp, Transport};
@@ -9,6 +10,7 @@ use crate::settings::RelaySettings;
 use anyhow::{Result, anyhow};
 use exporter::Exporter;
 use splitmesh_protocol::{Machine, Relay, Time};
+use starts::Starts;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -72,6 +74,7 @@ pub fn run_with<T: Transport, R: Relaying>(
     let mut links = Links::new(&identity, transport, Clock::starting_at(Time::ZERO))?;
     let exporter = settings.metrics.map(|address| Exporter::start(address, links.waker())).transpose()?;
     let mut notices = Notices::new(folder.roster_file()?, node.relay().roster().clone())?;
+    let starts = Starts::open(dir, node.relay())?;
     tracing::info!(listen = %settings.listen, slot = %node.relay().slot(), "relay started");
 
     let mut next_clock_reading = Time::ZERO;
@@ -84,6 +87,7 @@ pub fn run_with<T: Transport, R: Relaying>(
         }
         let due = node.machine().advance(now);
         notices.drain(node.machine());
+        starts.save(node.relay());
         if let Some(exporter) = &exporter {
             exporter.answer_scrapes(node.relay(), &links, &notices);
         }
@@ -91,6 +95,8 @@ pub fn run_with<T: Transport, R: Relaying>(
     }
     node.before_advance()?;
     notices.drain(node.machine());
+    starts.save(node.relay());
+    drop(starts);
     tracing::info!("relay stopped");
     Ok(())
 }

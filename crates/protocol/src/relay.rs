@@ -4,6 +4,8 @@ mod offices;
 #[cfg(test)]
 mod tests;
 
+pub use offices::Served;
+
 use crate::links::{LinkEvent, Links, backoff, jitter, witnesses_asked};
 use crate::tuning::RelayTuning;
 use crate::wire::{Body, Frame, MuteTarget};
@@ -115,6 +117,17 @@ impl Relay {
     /// With this many links, each new one takes the place of a stranger's.
     pub fn limit_links(&mut self, sockets: usize) {
         self.links.most_links = sockets;
+    }
+
+    /// What [`Self::poll_served`] gave in earlier runs. Call before any link is up.
+    pub fn restore_served(&mut self, served: impl IntoIterator<Item = (OfficeId, Served)>) {
+        self.offices.last_served.extend(served);
+    }
+
+    /// To be saved, since an office whose store has gone back may have nobody else to tell it.
+    pub fn poll_served(&mut self) -> Option<(OfficeId, Served)> {
+        let office = self.offices.unsaved.pop_first()?;
+        Some((office, self.offices.last_served[&office]))
     }
 
     pub fn slot(&self) -> Slot {

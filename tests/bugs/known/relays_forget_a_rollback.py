@@ -1,4 +1,3 @@
-# Expected to fail: shown again with no `redelivered`
 """A recipient collects held mail. Snapshots roll it and its mailbox back, and all the relays restart.
 
 --control: the relays stay up.

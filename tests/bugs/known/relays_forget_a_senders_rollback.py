@@ -1,4 +1,3 @@
-# Expected to fail: shown again with no `redelivered`
 """A stopped sender gets a snapshot, and its waiting message is then collected. The sender goes back to the snapshot and
 the recipient loses its disk, while all relays restart.
 

@@ -1,7 +1,7 @@
 """A founder's whole folder is put back to when it was alone, while the other members are down and every relay has
-restarted since. It must accept nothing. If its mark is deleted, it must go on alone, also after a restart.
+forgotten its starts. It must accept nothing. If its mark is deleted, it must go on alone, also after a restart.
 
---control: the relays have not restarted.
+--control: the relays remember.
 """
 
 import os
@@ -15,6 +15,7 @@ def test():
     first, *_ = net.put_founder_back(tells_relays=True)
     for relay in [] if CONTROL else net.relays:
         relay.stop()
+        (relay.dir / "starts").unlink(missing_ok=True)
     for relay in [] if CONTROL else net.relays:
         relay.launch()
     first.launch()

@@ -9,9 +9,10 @@ use crate::shard_map::{MAX_MEMBERS, shard_of};
 use crate::wire::{Assignment, Frame, MuteTarget, StartRank};
 use crate::{LinkId, Time};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;
 use splitmesh_roster::{OfficeId, PublicKey};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// In rising order of its claim to the office's frames.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,10 +88,14 @@ pub(super) enum NoRoute {
 pub(super) struct Offices {
     linked: FxHashMap<OfficeId, LinkedOffice>,
     /// It outlasts the office's links, so that a store which has been rolled back hears of it.
-    last_served: FxHashMap<OfficeId, Served>,
+    pub last_served: FxHashMap<OfficeId, Served>,
+    /// The offices whose entry there has changed since the driver last asked.
+    pub unsaved: BTreeSet<OfficeId>,
 }
 
-struct Served {
+/// An office's last start that served.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Served {
     key: PublicKey,
     incarnation: u64,
     start: StartRank,
@@ -153,7 +158,11 @@ impl Offices {
         let has_missed_a_start = own.as_ref().zip(self.last_served.get(&id)).is_some_and(|(own, last)| {
             last.key == own.key && last.incarnation != own.incarnation && !own.start.follows(last.start)
         });
-        self.last_served.extend(own.filter(|_| serves && has_senders).map(|own| (id, own)));
+        if let Some(own) = own.filter(|_| serves && has_senders)
+            && self.last_served.insert(id, own) != Some(own)
+        {
+            self.unsaved.insert(id);
+        }
         let (incarnation, claim) =
             (Some(incarnation), if serves && has_senders { Claim::Serves } else { Claim::StandsBy });
         let is_known = |it: &OfficeLink| {

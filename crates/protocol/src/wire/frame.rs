@@ -153,7 +153,7 @@ pub struct Assignment {
 }
 
 /// How far an office has got under one key. No part of it falls, unless its disk goes back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, serde::Serialize, serde::Deserialize)]
 pub struct StartRank {
     #[n(0)]
     pub epoch: u32,

@@ -1,0 +1,103 @@
+//! Keeps each office's last start on the relay's disk, so that a restart does not forget it.
+//!
+//! Each office has a place of its own in the file. One that is torn or out of date only makes this relay no witness.
+
+use anyhow::Result;
+use splitmesh_protocol::{Relay, Served};
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+const FILE: &str = "starts";
+/// An entry, zeros, and a hash of those.
+const PLACE: usize = 128;
+const HASHED: usize = PLACE - blake3::OUT_LEN;
+const RETRY: Duration = Duration::from_secs(10);
+
+type Unsaved = BTreeMap<OfficeId, Served>;
+
+pub struct Starts {
+    unsaved: Arc<Mutex<Unsaved>>,
+    writer: Option<(SyncSender<()>, JoinHandle<()>)>,
+}
+
+impl Starts {
+    /// Gives the relay what the file has. A relay whose disk fails still forwards.
+    pub fn open(dir: &Path, relay: &mut Relay) -> Result<Self> {
+        let path = dir.join(FILE);
+        if let Ok(file) = File::open(&path) {
+            let offices = relay.roster().offices().map(|(office, _)| office);
+            let served: Vec<_> = offices.filter_map(|office| Some((office, read(&file, office)?))).collect();
+            relay.restore_served(served);
+        }
+        let (unsaved, (wake, woken)) = (Arc::default(), mpsc::sync_channel(1));
+        let shared = Arc::clone(&unsaved);
+        let thread = std::thread::Builder::new().name("starts".into()).spawn(move || run(&path, &shared, &woken))?;
+        Ok(Self { unsaved, writer: Some((wake, thread)) })
+    }
+
+    /// It does not wait for the disk.
+    pub fn save(&self, relay: &mut Relay) {
+        while let Some((office, served)) = relay.poll_served() {
+            self.unsaved.lock().unwrap_or_else(PoisonError::into_inner).insert(office, served);
+            self.writer.iter().for_each(|(wake, _)| _ = wake.try_send(()));
+        }
+    }
+}
+
+impl Drop for Starts {
+    fn drop(&mut self) {
+        if let Some((wake, thread)) = self.writer.take() {
+            drop(wake);
+            let _ = thread.join();
+        }
+    }
+}
+
+fn run(path: &Path, shared: &Mutex<Unsaved>, woken: &Receiver<()>) {
+    let (mut unsaved, mut is_failing) = (Unsaved::new(), false);
+    while woken.recv_timeout(if is_failing { RETRY } else { Duration::MAX })
+        != Err(mpsc::RecvTimeoutError::Disconnected)
+    {
+        unsaved.append(&mut shared.lock().unwrap_or_else(PoisonError::into_inner));
+        let written = write(path, &unsaved);
+        match &written {
+            Ok(()) => unsaved.clear(),
+            Err(_) if is_failing => {}
+            Err(error) => tracing::warn!(%error, "cannot save the offices' starts, so a restart would forget them"),
+        }
+        is_failing = written.is_err();
+    }
+}
+
+fn offset_of(office: OfficeId) -> u64 {
+    u64::from(office.0) * PLACE as u64
+}
+
+fn read(file: &File, office: OfficeId) -> Option<Served> {
+    let mut place = [0; PLACE];
+    file.read_exact_at(&mut place, offset_of(office)).ok()?;
+    let (entry, hash) = place.split_at(HASHED);
+    postcard::from_bytes(entry).ok().filter(|_| blake3::hash(entry) == *hash)
+}
+
+fn write(path: &Path, unsaved: &Unsaved) -> io::Result<()> {
+    let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    let is_new = file.metadata()?.len() == 0;
+    for (office, served) in unsaved {
+        let mut place = [0; PLACE];
+        let (entry, hash) = place.split_at_mut(HASHED);
+        postcard::to_slice(served, entry).map_err(io::Error::other)?;
+        hash.copy_from_slice(blake3::hash(entry).as_bytes());
+        file.write_all_at(&place, offset_of(*office))?;
+    }
+    file.sync_data()?;
+    if is_new { splitmesh_durable::sync_name(path) } else { Ok(()) }
+}

@@ -15,6 +15,18 @@ channels. When the office returned, its message was delivered again, unmarked.
 
 **Tried.** Keeping four incarnations whole. It kept too many where each uses many channels, as `offices_that_never_meet_forget_cursors_and_lose_no_mail` showed.
 
-**What is left.** A recipient cannot tell an incarnation that has crashed from one that lives on elsewhere, and must forget them some time. If the original has
-used over 64 channels, or the copy restarts twice and uses about that many each time, the repeat can still happen. The original could
-mark all its mail when it hears that a twin has served. That was not tried.
+## An original with many channels
+
+**How it showed.** Only by reading, at first: an original that had used over 64 channels did not fit. A test of the protocol then showed it, with a copy that had restarted once.
+
+**Fix.** What must be remembered of an incarnation is one number, above all its deliveries, and the watermark already had a place for that. In place of whole incarnations that fit, each of the last 64 now keeps that number and its
+last cursor. The cursor's rank says which is the oldest, so no stored row changes. A message below the number is skipped, and its sender reports `maybe_delivered`.
+
+**Test.** The hostile `an_office_repeats_nothing_after_its_copy_has_restarted_and_used_many_channels`, which was seen to fail before.
+
+**Cost.** Up to 64 numbers more for each sender. A returning original may report mail as `maybe_delivered` that it would have learned to be collected.
+
+**Set aside.** The original could mark its mail when a greeting names an incarnation that it does not know. But a restored sender hears the same, so all its keyed mail would be marked. And by mailbox the mail arrives before any greeting.
+
+**What is left.** A recipient cannot tell an incarnation that has crashed from one that lives on elsewhere, and must forget them some time. The repeat now needs a copy that delivers to that recipient in over 65 starts,
+while the original runs on, cut off. `an_office_repeats_nothing_however_often_its_copy_has_restarted` is expected to fail.

@@ -197,6 +197,11 @@ impl Founded {
         Ok((identity, update))
     }
 
+    /// Gives an office one of its former keys again.
+    pub fn bring_back(&mut self, office: OfficeId, former: &Identity) -> Result<Update, Error> {
+        self.set_office(office, self.office(office)?.succeeded_by(former.public()))
+    }
+
     fn office(&self, id: OfficeId) -> Result<&OfficeEntry, Error> {
         self.roster.enrolled_office(id).ok_or_else(|| Error::Invalid(format!("there is no office {}", id.0)))
     }

@@ -1,5 +1,6 @@
 //! Two incarnations of a sender whose disks know nothing of each other: which came first must be proved, or the mail fails.
 
+use crate::mailboxes::{self, MAILBOX};
 use crate::support::*;
 use splitmesh_lab::sim::{Reader, Sim};
 use splitmesh_lab::workload::{Action, Node, Target};
@@ -66,6 +67,42 @@ fn mail_that_a_restore_revives_after_a_wipe_fails_and_does_not_follow_later_mail
         assert_eq!(rows_read(&sim), [later, last]);
         assert_no_breach(&mut sim);
     }
+}
+
+#[test]
+fn the_old_mail_of_a_key_that_is_brought_back_does_not_follow_its_successors() {
+    let mut sim = network(2);
+    let revived = accept_while_recipient_is_away(&mut sim);
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    sim.succeed(SENDER, false).unwrap();
+    let later = resume(&mut sim);
+    sim.bring_back(SENDER).unwrap();
+    let last = introduce(&mut sim);
+    assert_eq!(rows_read(&sim), [later, last]);
+    assert!(is_superseded(&sim, revived));
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_key_that_is_brought_back_sends_only_new_mail_past_its_successors_by_mailbox() {
+    let mut sim = up(&mailboxes::workload());
+    sim.run_for(seconds(10));
+    act(&mut sim, [Action::Kill(office(MAILBOX))]);
+    let revived = accept_while_recipient_is_away(&mut sim);
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    sim.succeed(SENDER, false).unwrap();
+    let later = resume(&mut sim);
+    act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Start(office(MAILBOX))]);
+    sim.bring_back(SENDER).unwrap();
+    mailboxes::await_held(&mut sim, &[revived]);
+    (0..3).for_each(|_| mailboxes::day(&mut sim));
+    assert!(is_superseded(&sim, revived), "{:?}", sim.progress(revived));
+    act(&mut sim, [Action::Start(office(SENDER))]);
+    let last = sim.send(SENDER, RECIPIENT, 10);
+    mailboxes::await_held(&mut sim, &[last]);
+    mailboxes::day(&mut sim);
+    assert_eq!(rows_read(&sim), [later, last]);
+    assert_no_breach(&mut sim);
 }
 
 #[test]

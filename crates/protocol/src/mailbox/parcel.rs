@@ -12,7 +12,7 @@ use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Decoder, Encode};
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_roster::{NetworkId, OfficeId, PublicKey};
+use splitmesh_roster::{NetworkId, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::{
     CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, SIGNATURE_LEN, TAG_LEN, TagKey, encapsulate,
 };
@@ -79,6 +79,9 @@ pub struct SealedHeader {
     /// The message is skipped if it comes later, since its sender may be off then.
     #[n(15)]
     pub deadline: Option<SealedDeadline>,
+    /// The queue is the living incarnation's, and its key has been brought back so many times.
+    #[n(16)]
+    pub key_returns: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -173,6 +176,12 @@ impl SealedHeader {
     /// These keep the largest message within the largest parcel.
     pub const MAX_FOLLOWS: usize = 128;
     pub const MAX_ASKS: usize = 32;
+
+    /// How often an office's present key has been brought back, if ever.
+    pub(crate) fn key_returns_of(roster: &Roster, office: OfficeId) -> Option<u8> {
+        let entry = roster.office(office)?;
+        u8::try_from(entry.former_keys.iter().filter(|key| **key == entry.key).count()).ok().filter(|count| *count > 0)
+    }
 
     /// As its own incarnation or an earlier one.
     pub(crate) fn names(&self, incarnation: Incarnation) -> bool {

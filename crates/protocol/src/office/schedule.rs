@@ -81,6 +81,7 @@ impl Office {
     }
 
     fn on_roster_changed(&mut self) {
+        self.lineage.read_former_keys(self.links.roster());
         if self.rules != *self.roster().rules() {
             self.rules = self.roster().rules().clone();
             self.conversations.peers().into_iter().for_each(|peer| self.wake(peer, |it, _| it.on_rules_changed()));

@@ -79,8 +79,7 @@ impl Office {
     ) -> Result<Self, StartError> {
         // A revoked office still starts, so that it can say so.
         let own = roster.office_ever_with(identity.public());
-        let (id, entry) = own.ok_or(StartError::NotEnrolled("an office"))?;
-        let former_keys = entry.former_keys.iter().map(|key| short_hash(&key.0)).collect();
+        let (id, _) = own.ok_or(StartError::NotEnrolled("an office"))?;
         let (tuning, mut rng) = (config.tuning.clone(), fastrand::Rng::with_seed(seed));
         let rules = roster.rules().clone();
         let OfficeConfig { links, uplink_kbit_s, downlink_kbit_s, memory_bytes, .. } = config;
@@ -95,7 +94,7 @@ impl Office {
             memory_bytes,
             now,
             links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
-            lineage: Lineage::new(id, stored, living, former_keys),
+            lineage: Lineage::new(id, stored, living),
             claims: Claims::new(now, stored.header.epoch_state, living.era.epoch, rng.u64(..)),
             card: Default::default(),
             health: HealthReports::new(identity, id, seed),
@@ -118,6 +117,7 @@ impl Office {
             counters: OfficeCounters::default(),
             tuning,
         };
+        office.lineage.read_former_keys(office.links.roster());
         let (epoch, received) = (living.era.epoch, stored.header.received);
         office
             .links

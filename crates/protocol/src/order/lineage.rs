@@ -1,9 +1,9 @@
 //! The incarnations that an office's store has been through, and what it can prove about one that is not among them.
 
-use crate::store::{Start, Stored};
+use crate::store::{Era, Start, Stored};
 use crate::wire::Latest;
 use crate::{Incarnation, StoreId};
-use splitmesh_roster::OfficeId;
+use splitmesh_roster::{OfficeId, Roster};
 use std::collections::BTreeMap;
 
 pub(crate) struct Lineage {
@@ -16,17 +16,22 @@ pub(crate) struct Lineage {
     /// The relays have shown that no other store has taken its place.
     pub is_current: bool,
     ended: BTreeMap<Incarnation, Start>,
-    /// Hashes of the office's keys, oldest first.
-    keys: Vec<u64>,
+    /// Their hashes, oldest first. One that has been brought back is among them.
+    former_keys: Vec<u64>,
 }
 
 impl Lineage {
-    pub fn new(office: OfficeId, stored: &Stored, living: Start, former_keys: Vec<u64>) -> Self {
-        let keys = former_keys.into_iter().chain([living.era.key]).collect();
+    pub fn new(office: OfficeId, stored: &Stored, living: Start) -> Self {
         let ended =
             stored.starts.iter().chain(&stored.header.start).filter(|start| start.incarnation != living.incarnation);
         let ended = ended.map(|start| (start.incarnation, *start)).collect();
-        Self { office, living, highest_epoch: None, store: None, is_current: false, ended, keys }
+        Self { office, living, highest_epoch: None, store: None, is_current: false, ended, former_keys: Vec::new() }
+    }
+
+    /// Call at the start, and when the roster changes.
+    pub fn read_former_keys(&mut self, roster: &Roster) {
+        let former_keys = roster.office(self.office).into_iter().flat_map(|entry| &entry.former_keys);
+        self.former_keys = former_keys.map(|key| Era::key_hash(*key)).collect();
     }
 
     /// Whether this store has been found to be old since `epoch`.
@@ -72,14 +77,27 @@ impl Lineage {
     /// Whether `incarnation` surely began after the one that a recipient last had mail from.
     pub fn is_later(&self, incarnation: Incarnation, latest: Latest) -> bool {
         let Some(start) = self.start(incarnation) else { return false };
-        // A key that was brought back ranks by its return.
-        let rank = |key| self.keys.iter().rposition(|known| *known == key);
         match self.start(latest.incarnation) {
             Some(other) => start.number > other.number,
             None if start.era.key == latest.era.key => {
                 incarnation == self.incarnation() || start.era.epoch > latest.era.epoch
             }
-            None => rank(start.era.key) > rank(latest.era.key),
+            None if incarnation == self.incarnation() => true,
+            None => self.began_after(start.era.key, latest.era.key),
+        }
+    }
+
+    /// Whether all that ran under one key ran after all under the other. Nothing says in which of its terms a start
+    /// had a key that was brought back.
+    fn began_after(&self, key: u64, other: u64) -> bool {
+        let terms = |of: u64| {
+            let keys = self.former_keys.iter().chain([&self.living.era.key]).enumerate();
+            keys.filter_map(move |(term, known)| (*known == of).then_some(term))
+        };
+        match terms(other).last() {
+            Some(last) => terms(key).next() > Some(last),
+            // The roster lists neither the oldest keys, nor the one that a key was brought back from by a reissue.
+            None => terms(key).count() == 1,
         }
     }
 }
@@ -87,7 +105,6 @@ impl Lineage {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::Era;
 
     #[test]
     fn an_ended_incarnation_follows_an_unknown_one_only_by_a_later_epoch_or_key() {
@@ -99,7 +116,7 @@ mod tests {
             stopped_cleanly: false,
         };
         let stored = Stored { starts: vec![start(0, 1, 5), start(1, 2, 0), start(2, 2, 1)], ..Stored::default() };
-        let lineage = Lineage::new(OfficeId(0), &stored, start(3, 2, 0), vec![7, 1]);
+        let lineage = Lineage { former_keys: vec![7, 1], ..Lineage::new(OfficeId(0), &stored, start(3, 2, 0)) };
         let later_than = |incarnation, key, epoch| {
             let latest = Latest { incarnation: Incarnation(incarnation), seq: 0, era: Era { key, epoch } };
             [0, 1, 2, 3].map(|own| lineage.is_later(Incarnation(own), latest))

@@ -12,6 +12,7 @@ mod stolen_identity;
 mod stolen_parcels;
 mod stolen_recipient;
 mod stolen_sender;
+mod twins;
 
 use rig::world::{FRIEND, VICTIM, World};
 use splitmesh_protocol::{OfficeConfig, Time};

@@ -54,6 +54,7 @@ impl Carrier {
         let (stream, incarnation) = (Stream::DEFAULT, Incarnation(7));
         SealedHeader {
             deadline: None,
+            key_returns: None,
             settled_below: None,
             withdraws_in: None,
             reopens: None,

@@ -28,7 +28,13 @@ pub struct Spread {
 /// The relay in `slot` has taken `update`, and now has `roster`.
 pub fn report_of_update(slot: Slot, update: &Update, roster: &Roster) -> Option<Report> {
     let revoked = |(_, office): (OfficeId, &OfficeEntry)| {
-        office.former_keys.iter().copied().chain(office.revoked.then_some(office.key)).collect::<Vec<_>>()
+        office
+            .former_keys
+            .iter()
+            .copied()
+            .filter(|key| *key != office.key)
+            .chain(office.revoked.then_some(office.key))
+            .collect::<Vec<_>>()
     };
     let charter = update.as_proposal().map(|_| (roster.charter().version, roster.rules().clone()));
     let keys: Vec<PublicKey> = update.offices().flat_map(revoked).collect();
@@ -49,6 +55,10 @@ pub fn report_of_update(slot: Slot, update: &Update, roster: &Roster) -> Option<
 }
 
 impl Checker {
+    pub fn brought_back(&mut self, key: PublicKey) {
+        self.spread.revoked_keys.remove(&key);
+    }
+
     fn binds(&self, change: &Change, sender: OfficeId) -> bool {
         let started_at = self.offices[sender.0 as usize].started_at;
         change.spread_at.is_some_and(|at| at + GOSSIP <= started_at.max(self.now.saturating_sub(TESTIMONY)))

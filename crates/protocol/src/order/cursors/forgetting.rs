@@ -81,21 +81,26 @@ impl Cursors {
         let floor_rank = self.watermark().floor.map_or(0, |floor| floor.rank);
         let is_earlier = |((_, incarnation), queue): (&QueueKey, &Queue)| match queue.cursor.rank {
             0 => queue.cursor.next == 0 || header.names(*incarnation),
-            rank => rank <= floor_rank || follows(header, *incarnation, queue.cursor.era, sender_key),
+            rank => rank <= floor_rank || follows(cx, header, *incarnation, queue.cursor.era, sender_key),
         };
-        if self.each().all(is_earlier) && self.watermark().above.keys().all(|other| header.names(*other)) {
+        let is_judged = |other: &Incarnation| {
+            header.names(*other) || self.each().any(|(key, queue)| key.1 == *other && queue.cursor.rank > 0)
+        };
+        if self.each().all(is_earlier) && self.watermark().above.keys().all(is_judged) {
             self.forget_settled(cx, header.incarnation, below_seq, disowned);
         }
     }
 
     /// No earlier incarnation than `newest` has mail to deliver, and its own below `below_seq` has settled. The sender's
-    /// store cannot say that of a twin that returns. That is one that it has `disowned`, or one of the last few to deliver.
+    /// store cannot say that of a twin that returns. So the cursors of one that it has `disowned` stay, and those of the last
+    /// other to deliver. A twin may restart, so those before that keep one cursor each, which dates them, and a watermark.
     fn forget_settled(&mut self, cx: &mut Context, newest: Incarnation, below_seq: u64, disowned: Option<Incarnation>) {
         // Later incarnations can prove that they follow only one whose mail they know to have arrived.
         let Some(Latest { era, .. }) = self.last_received().filter(|last| last.incarnation == newest) else { return };
         let seq = self.watermark().seq_in(newest).unwrap_or(0).max(below_seq);
-        let last_others = self.last_to_deliver_besides(newest, cx.tuning.cursors_kept);
-        let is_kept = |key: &QueueKey| key.1 != newest && (disowned == Some(key.1) || last_others.contains(&key.1));
+        let lasts = self.last_deliveries_besides(newest, 1 + cx.tuning.cursors_kept);
+        let whole = [disowned, lasts.first().map(|key| key.1)];
+        let is_kept = |key: &QueueKey| key.1 != newest && (whole.contains(&Some(key.1)) || lasts.contains(key));
         let is_settled = |key: &QueueKey, queue: &Queue| {
             !is_kept(key) && (key.1 != newest || queue.passed_below_seq().is_some_and(|end| end <= seq))
         };
@@ -107,24 +112,22 @@ impl Cursors {
         let oldest = self.oldest(count - cx.tuning.cursors_kept / 2, is_settled);
         if !oldest.is_empty() {
             let floor = Floor { incarnation: newest, seq, era, rank: self.top_rank };
-            self.forget(cx, &oldest, Watermark { floor: Some(floor), above: BTreeMap::new() });
+            let above = |&(_, other): &QueueKey| {
+                let delivered = oldest.iter().filter(|key| key.1 == other && self.has_delivered(**key));
+                let ends = delivered.map(|key| self.queues[key].cursor.last_seq + 1);
+                Some((other, ends.chain(self.watermark().seq_in(other)).max()?))
+            };
+            let above = lasts.iter().filter_map(above).collect();
+            self.forget(cx, &oldest, Watermark { floor: Some(floor), above });
         }
     }
 
-    /// The last other incarnation to deliver, and those before it that fit into `room` cursors. A twin may deliver the mail
-    /// of earlier starts after that of the one that is still living, and may restart.
-    fn last_to_deliver_besides(&self, newest: Incarnation, mut room: usize) -> BTreeSet<Incarnation> {
-        let mut others = BTreeMap::<Incarnation, (u64, usize)>::new();
-        for (key, queue) in self.each().filter(|(key, _)| key.1 != newest) {
-            let (rank, cursors) = others.entry(key.1).or_default();
-            (*rank, *cursors) = (queue.cursor.rank.max(*rank), *cursors + 1);
-        }
-        let by_rank: BTreeSet<_> = others.into_iter().map(|(it, (rank, cursors))| (rank, cursors, it)).collect();
-        let mut latest_first = by_rank.into_iter().rev().filter(|(rank, ..)| *rank > 0);
-        let last = latest_first.next();
-        let that_fit =
-            latest_first.filter(|(_, cursors, _)| room.checked_sub(*cursors).map(|left| room = left).is_some());
-        last.into_iter().chain(that_fit).map(|(.., it)| it).collect()
+    /// The last queue to deliver of each of the last `count` other incarnations to do so, the latest first.
+    fn last_deliveries_besides(&self, newest: Incarnation, count: usize) -> Vec<QueueKey> {
+        let mut others: Vec<_> = self.each().filter(|(key, queue)| key.1 != newest && queue.cursor.rank > 0).collect();
+        others.sort_by_key(|(_, queue)| std::cmp::Reverse(queue.cursor.rank));
+        let mut seen = BTreeSet::new();
+        others.into_iter().map(|(key, _)| *key).filter(|key| seen.insert(key.1)).take(count).collect()
     }
 
     /// `None` if the table is full of cursors that cannot go, as those with uncollected mail, or news for their sender.

@@ -140,7 +140,7 @@ impl Cursors {
         let channel = self.known_channel(key.0).unwrap_or_else(|| Stream::by_name(envelope));
         self.queues.entry(key).or_default().cursor.channel = Some(channel);
         let rival = self.rival_in(channel);
-        let is_later = rival.is_none_or(|rival| follows(header, rival.incarnation, rival.era, sender_key));
+        let is_later = rival.is_none_or(|rival| follows(cx, header, rival.incarnation, rival.era, sender_key));
         if is_later && (!self.is_overtaken(key) || rival.is_some_and(|rival| header.began.outlived(rival.era))) {
             Release::Due
         } else {
@@ -181,9 +181,11 @@ impl Cursors {
 }
 
 /// Whether the header's incarnation is `other` or a later one.
-pub(super) fn follows(header: &SealedHeader, other: Incarnation, era: Era, sender_key: u64) -> bool {
-    // A key that has been replaced never comes back.
-    let is_later_era =
-        if era.key == header.began.key { header.began.epoch > era.epoch } else { header.began.key == sender_key };
+pub(super) fn follows(cx: &Context, header: &SealedHeader, other: Incarnation, era: Era, sender_key: u64) -> bool {
+    // The present key is the latest, but one that was brought back also had starts before its successor's.
+    let has_latest_key = || {
+        header.began.key == sender_key && header.key_returns == SealedHeader::key_returns_of(cx.links.roster(), cx.peer)
+    };
+    let is_later_era = if era.key == header.began.key { header.began.epoch > era.epoch } else { has_latest_key() };
     other == header.incarnation || header.follows.contains(&other) || is_later_era
 }

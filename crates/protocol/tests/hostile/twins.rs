@@ -1,0 +1,61 @@
+//! Two copies of one office. Where one comes back after the other has served, the thief plays both.
+
+use crate::rig::driver::content;
+use crate::rig::thief::queue_offer;
+use crate::rig::world::World;
+use crate::{NETWORK, TICK};
+use splitmesh_protocol::store::{Command, Content};
+use splitmesh_protocol::wire::{Offer, QueueOffer, Settled};
+use splitmesh_protocol::{Incarnation, OfficeConfig, Stream};
+use splitmesh_sharing::{Envelope, Shape};
+use std::ops::Range;
+use std::sync::Arc;
+
+const CURSORS_KEPT: usize = 4;
+const ORIGINAL: Incarnation = Incarnation(0);
+const CHANNELS: u64 = 10;
+
+/// Each message is the first of its channel, and is collected at once. Returns how many were delivered.
+fn write(world: &mut World, incarnation: Incarnation, seqs: Range<u64>) -> usize {
+    let before = world.victim.inbox.len();
+    world.thief.serial.incarnation = incarnation;
+    world.introduce_thief();
+    for seq in seqs {
+        let envelope = Envelope { channel: Some(format!("c{seq}")), position: Some(0), ..Envelope::default() };
+        let queues = vec![QueueOffer { stream: Stream::of(&envelope), ..queue_offer(None, 0..1, 1) }];
+        let settled = Some(Settled { below_seq: seq, next_seq: seq + 1 });
+        let offer = Offer { queues, epoch: Some(0), settled, ..Offer::default() };
+        let control = world.thief.control(|control| control.offer = Some(offer));
+        let shape = Shape::new(3, 1, 2, 4096).unwrap();
+        let shares = world.thief.carry(incarnation, seq, shape, &Content { envelope, ..content(seq, 10) });
+        [control].iter().chain(&shares).for_each(|body| world.inject(body));
+        world.run_for(TICK);
+        let last = Vec::from_iter(world.victim.inbox.last().map(|(id, _)| *id));
+        world.victim.apply(world.now, &Command::Collect(last));
+    }
+    world.victim.inbox.len() - before
+}
+
+/// The original never heard of its last message's delivery, and offers it again. Then it writes a new one.
+fn assert_no_repeat_after(starts_of_the_copy: u64) {
+    let mut config = OfficeConfig::default();
+    Arc::make_mut(&mut config.tuning).office.cursors_kept = CURSORS_KEPT;
+    let mut world = World::new(&NETWORK, config);
+    for start in 0..=starts_of_the_copy {
+        assert_eq!(write(&mut world, Incarnation(start), 0..CHANNELS), CHANNELS as usize);
+    }
+    assert_eq!(write(&mut world, ORIGINAL, CHANNELS - 2..CHANNELS), 0, "collected mail came again");
+    assert_eq!(write(&mut world, ORIGINAL, CHANNELS..CHANNELS + 1), 1);
+}
+
+#[test]
+fn an_office_repeats_nothing_after_its_copy_has_restarted_and_used_many_channels() {
+    (1..=CURSORS_KEPT as u64).for_each(assert_no_repeat_after);
+}
+
+/// An open bug: a recipient must forget a sender's old starts some time.
+#[test]
+#[should_panic(expected = "collected mail came again")]
+fn an_office_repeats_nothing_however_often_its_copy_has_restarted() {
+    assert_no_repeat_after(CURSORS_KEPT as u64 + 2);
+}

@@ -8,6 +8,7 @@ use common::eventually;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use splitmesh_ports::free_address;
+use std::time::{Duration, SystemTime};
 
 fn seen(agency: &Agency, name: &str) -> Value {
     let fleet = agency.json("fleet --dir hq");
@@ -98,11 +99,13 @@ fn an_office_that_has_spent_its_budget_is_flagged() {
     let agency = Agency::enrolled(2, 1, 1);
     let _relays = agency.start_relays(2);
     agency.write("goma/settings.toml", format!("api = \"{}\"\nmonthly_budget_mb = 1000", free_address()));
-    let month = &humantime::format_rfc3339(std::time::SystemTime::now()).to_string()[..7];
-    agency.write(
-        "goma/data/traffic.json",
-        json!({ month: { "sent_bytes": 0, "received_bytes": 900 << 20 } }).to_string(),
-    );
+    // The month may turn meanwhile.
+    let months = [0, 1].map(|days| SystemTime::now() + Duration::from_secs(days * 86_400));
+    let spent = months.map(|at| {
+        let month = humantime::format_rfc3339(at).to_string()[..7].to_owned();
+        (month, json!({ "sent_bytes": 0, "received_bytes": 900 << 20 }))
+    });
+    agency.write("goma/data/traffic.json", Value::from_iter(spent).to_string());
     let _offices = ["hq", "goma"].map(|name| agency.start_office(name, name));
     agency.ok("delegate observer --dir delegate hq --office hq");
     eventually("it is flagged", || (seen(&agency, "goma")["trouble"] == "budget_spent").then_some(()));

@@ -421,7 +421,7 @@ That reader made the changes in the last column, and nobody else has read them.
 | check | what passed | now |
 | --- | --- | --- |
 | The simulator's `marks.rs` | A needless mark after an unnoticed copy of the sender and any later restart. | That excuse holds only while the sender awaits an epoch. Seeds 0 to 599 pass. |
-| `explore.rs` | Cancelled sealed mail for a revoked office that stays unsettled past its deadline. | **Unchanged.** |
+| `explore.rs` | Cancelled sealed mail for a revoked office that stays unsettled past its deadline. | It is excused only before its deadline. |
 | `office.check.js` | Any fault in how the page takes the default's refusal of a large letter at its first piece. | A second test has the default. The letter must read "Not all sent", no piece may go, and it must later arrive once and whole. |
 | The simulator's `relays.rs` and `crowds.rs` | An office that stops with half of the relays gone. | It still stops: that is the quorum's cost. `mail_moves_while_half_of_the_relays_are_gone` makes 0.4's demand, and is expected to fail. |
 | The roster's `refusals.rs` | A fork with a revocation that never heals. | `a_new_key_heals_a_fork_and_keeps_the_revocations_of_both_sides` |
@@ -440,3 +440,8 @@ The same reader read each as it landed, and wrote none of them but the first.
 | Tests take [reserved ports](bugs/ci-1-port-in-use.md), and two run in a namespace | Set-up alone. No assertion changed. |
 | `replay_takes_a_refused_send` loses `--three` | As strict. CI never gave that option, and `all_have_the_bad_page` and `two_refuse_and_the_third_accepts` now have three members. |
 | `rebuilt_side_has_second_quorum` vacates slots, where it removed operators | Sound. The verdict is as it was, and `removal_passes_unasked` demands that the old trigger is refused. |
+| `fleet.rs` spends tomorrow's month too | This reader's own. The month could turn between its set-up and its verdict. |
+| The simulator's checker no longer counts a key as revoked once it is in force again | Sound. Only `bring_back` does that, which the explorer does not draw. |
+| Thieves and jammers sign their control frames and receipts | As strict. Unsigned ones would be refused before they reached what is tested. |
+| `an_offices_own_key_forges_no_receipt_to_it` and both `relays_forget_*` scripts lose their marks | Stricter. The first also shows that a true receipt is taken. |
+| `k3_relays_forget_old_founder` deletes the relays' `starts` | Needed: a restart no longer makes them forget, so it could not have failed. |

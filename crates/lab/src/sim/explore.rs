@@ -282,9 +282,8 @@ fn first_unsettled(sim: &Sim, members: &[usize], has_time: impl Fn(&Outgoing) ->
             sim.office_node(office).office().map(|office| office.activity(sent.id, sent.stream.priority()))
         };
         let may_wait = |sent: &Outgoing| {
-            // A reissue could let a sealed copy arrive until its deadline.
-            let may_yet_arrive =
-                matches!(sent.progress, Progress::Overdue(Reason::Cancelled)) && sent.carriage.was_sealed();
+            let may_yet_arrive = matches!(sent.progress, Progress::Overdue(Reason::Cancelled))
+                && sim.checker.may_sealed_copy_arrive(sent.id);
             let says_why = (sent.progress == Progress::Pending || may_yet_arrive)
                 && activity(sent) == Some(Activity::Waiting(Reason::RecipientRevoked));
             !members.contains(&(sent.id.to.0 as usize)) && (says_why || sent.progress == Progress::Delivered)

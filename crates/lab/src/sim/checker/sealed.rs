@@ -17,6 +17,11 @@ impl Checker {
         self.note_left(id);
     }
 
+    /// A reissue could let a sealed copy reach an office that is revoked, until its deadline.
+    pub fn may_sealed_copy_arrive(&self, id: MessageId) -> bool {
+        self.messages[&id].sealed && self.now < self.messages[&id].deadline
+    }
+
     pub fn names_mailbox(&mut self, office: usize) {
         self.offices[office].has_had_mailbox = true;
     }

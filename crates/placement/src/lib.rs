@@ -29,7 +29,7 @@ pub use delay::QueueDelay;
 pub use holder::{Holder, Named, Put, Refusal};
 pub use manifest::{Manifest, Receipt, Turn, Written};
 pub use members::{MemberId, Members, Session, View};
-pub use repair::{Repairer, Step};
+pub use repair::{Repairer, Room, Step};
 pub use scrub::Scrubber;
 pub use space::{BLOCK, Space, blocks};
 pub use writer::{Action, Failure, Job, Kind, Outcome, Write, Writer};

@@ -5,11 +5,15 @@ use crate::census::Census;
 use crate::members::{MemberId, Members};
 use crate::space::BLOCK;
 use crate::writer::Write;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 /// A member that is back within this time has cost no copying.
 const GRACE: Duration = Duration::from_secs(30);
+/// Between two passes for third copies. Mail that leaves sooner costs none.
+const REST: Duration = Duration::from_secs(60);
 /// Rows of the catalog that one step looks at.
 pub(crate) const PAGE: usize = 1024;
 const STEP_BYTES: u64 = 2 << 20;
@@ -23,19 +27,37 @@ pub enum Step {
     Idle,
 }
 
+/// What a member says that its disk can take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Room {
+    #[default]
+    None,
+    /// Even if it counts as full, and takes no new mail.
+    ForRepairs,
+    ForThirdCopies,
+}
+
 pub struct Repairer {
     me: MemberId,
+    pub rooms: BTreeMap<MemberId, Room>,
+    /// What a third copy must leave free.
+    pub room_for_keys: u64,
     absent_since: BTreeMap<MemberId, Duration>,
     /// Each pass goes through the outgoing blobs, and then through the others.
     is_at_outgoing: bool,
     next: Address,
     /// Where the catalog ended as the pass began.
     outgoing_end: Address,
+    /// What the pass for third copies has yet to look at.
+    rested: Range<Address>,
+    /// When the next such pass may begin, and where it will end.
+    next_rested: (Duration, Address),
 }
 
 impl Repairer {
     pub fn new(me: MemberId) -> Self {
-        Self { me, absent_since: BTreeMap::new(), is_at_outgoing: true, next: 0, outgoing_end: 0 }
+        let (rooms, room_for_keys, absent_since, next, outgoing_end, rested, next_rested) = Default::default();
+        Self { me, rooms, room_for_keys, absent_since, is_at_outgoing: true, next, outgoing_end, rested, next_rested }
     }
 
     pub fn step<S: Shelf>(
@@ -49,7 +71,7 @@ impl Repairer {
         self.absent_since = absent.map(|id| (id, *self.absent_since.get(&id).unwrap_or(&now))).collect();
         if !census.sets().any(|set| set.contains(&self.me) && self.missing(now, members, set) > 0) {
             (self.is_at_outgoing, self.next) = (true, 0);
-            return Ok(Step::Idle);
+            return self.add_third_copies(now, members, census, shelf);
         }
         if self.next == 0 {
             self.outgoing_end = shelf.end()?;
@@ -60,16 +82,71 @@ impl Repairer {
             (self.is_at_outgoing, self.next) = (!self.is_at_outgoing, 0);
             return Ok(if self.is_at_outgoing { Step::Idle } else { Step::Again });
         }
+        let mut next = self.next;
+        let step = self.copy(members, page, &mut next, shelf, |blob, listed| {
+            let missing = self.missing(now, members, &listed);
+            (missing > 0 && blob.is_outgoing == self.is_at_outgoing).then(|| Write {
+                listed,
+                missing,
+                ..Write::default()
+            })
+        });
+        self.next = next;
+        step
+    }
+
+    /// Three or four members cannot tolerate two losses, and yet any one of them can outlive those with all older mail.
+    fn add_third_copies<S: Shelf>(
+        &mut self,
+        now: Duration,
+        members: &Members,
+        census: &Census,
+        shelf: &mut S,
+    ) -> Result<Step, S::Error> {
+        if self.rested.is_empty() && self.next_rested.0 <= now {
+            self.rested = 0..std::mem::replace(&mut self.next_rested, (now + REST, shelf.end()?)).1;
+        }
+        let staying: Vec<_> = members.ids().filter(|id| !members.is_leaving(*id)).collect();
+        let has_room = |id| members.session_of(id).is_some() && self.room_of(id) == Room::ForThirdCopies;
+        let lacks_third = |listed: &[MemberId]| {
+            staying.len() <= 4
+                && staying.iter().filter(|id| listed.contains(id)).count() == 2
+                && staying.iter().any(|id| !listed.contains(id) && has_room(*id))
+        };
+        let is_due = !self.rested.is_empty() && census.sets().any(|set| set.contains(&self.me) && lacks_third(set));
+        let mut page = if is_due { shelf.list(self.rested.start, PAGE)? } else { Vec::new() };
+        page.retain(|blob| self.rested.contains(&blob.address));
+        if page.is_empty() {
+            self.rested = 0..0;
+            return Ok(Step::Idle);
+        }
+        let mut next = self.rested.start;
+        let step = self.copy(members, page, &mut next, shelf, |_, mut listed| {
+            lacks_third(&listed).then_some(())?;
+            listed.extend(members.ids().filter(|id| !has_room(*id)));
+            Some(Write { listed, missing: 1, leaves_room: self.room_for_keys, ..Write::default() })
+        });
+        self.rested.start = next;
+        step
+    }
+
+    /// Moves `next` past the blobs that it has looked at. `plan` is given each one's holders, and leaves the bytes out.
+    fn copy<S: Shelf>(
+        &self,
+        members: &Members,
+        page: Vec<Blob>,
+        next: &mut Address,
+        shelf: &mut S,
+        plan: impl Fn(&Blob, Vec<MemberId>) -> Option<Write>,
+    ) -> Result<Step, S::Error> {
         let (mut addresses, mut writes, mut bytes) = (Vec::new(), Vec::new(), 0);
         for blob in page {
             if bytes >= STEP_BYTES {
                 break;
             }
-            self.next = blob.address + 1;
-            let listed: Vec<_> = blob.copies.iter().map(|copy| copy.member).collect();
-            let missing = self.missing(now, members, &listed);
-            let is_due = missing > 0 && blob.is_outgoing == self.is_at_outgoing;
-            let Some(offset) = self.own_turn(members, &blob).filter(|_| is_due) else { continue };
+            *next = blob.address + 1;
+            let write = plan(&blob, blob.copies.iter().map(|copy| copy.member).collect());
+            let Some((write, offset)) = write.zip(self.own_turn(members, &blob)) else { continue };
             let report = |report| Ok(Step::Report(report, Vec::new()));
             let sound = match shelf.read(&blob, offset)? {
                 Reading::Sound(sound) => sound,
@@ -81,16 +158,21 @@ impl Repairer {
             };
             bytes += blob.len.next_multiple_of(BLOCK);
             addresses.push(blob.address);
-            writes.push(Write { bytes: sound, listed, missing, ..Write::default() });
+            writes.push(Write { bytes: sound, ..write });
         }
         Ok(if writes.is_empty() { Step::Again } else { Step::Report(Report::Copied(addresses), writes) })
+    }
+
+    fn room_of(&self, member: MemberId) -> Room {
+        self.rooms.get(&member).copied().unwrap_or_default()
     }
 
     /// How many more copies a blob with these holders needs, as far as there are members to take them.
     fn missing(&self, now: Duration, members: &Members, listed: &[MemberId]) -> usize {
         let is_overdue = |id| self.absent_since.get(&id).is_some_and(|since| *since + GRACE <= now);
         let stays = |id| members.has(id) && !members.is_leaving(id) && !is_overdue(id);
-        let can_take = |id| !listed.contains(&id) && !members.is_leaving(id) && !members.is_full(id);
+        let has_room = |id| !members.is_full(id) || self.room_of(id) >= Room::ForRepairs;
+        let can_take = |id| !listed.contains(&id) && !members.is_leaving(id) && has_room(id);
         let lacking = members.copies_wanted().saturating_sub(listed.iter().filter(|id| stays(**id)).count());
         lacking.min(members.sessions().filter(|session| can_take(session.member)).count())
     }

@@ -1,5 +1,6 @@
 # Expected to fail: two lost disks of three
-"""Two of three members lose their disks at once, which is one more than the office tolerates.
+"""Two of three members lose their disks at once, which is one more than the office tolerates, and before the third
+has copies of the latest mail.
 
 --control: one does.
 """

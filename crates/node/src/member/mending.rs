@@ -5,8 +5,9 @@ use super::proposal::{Action, Proposal};
 use super::shared::{Proposed, Shared};
 use super::transfers::Transfers;
 use crate::store::{Adoption, Item, Page, Reader, Result, Slot};
+use futures_util::future::join_all;
 use parking_lot::Mutex;
-use splitmesh_placement::{Address, Job, Kind, Members, Repairer, Report, Scrubber, Session, Shelf, Step, Write};
+use splitmesh_placement::{Address, Job, Kind, Members, Repairer, Report, Room, Scrubber, Session, Shelf, Step, Write};
 use splitmesh_protocol::store::Limits;
 use splitmesh_sharing::MAX_BODY;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,6 +23,18 @@ const REST_FACTOR: u32 = 9;
 const LONGEST_STEP: Duration = Duration::from_secs(1);
 /// A member counts as full once its inbox has no room for this, and no longer once it has room for twice as much.
 const LEAST_INBOX_ROOM: u64 = 2 * MAX_BODY as u64;
+const ASK_FOR_ROOM_EVERY: Duration = Duration::from_secs(2);
+
+/// The log says only whether a member takes new mail.
+pub async fn ask_for_room(transfers: Transfers) {
+    loop {
+        tokio::time::sleep(ASK_FOR_ROOM_EVERY).await;
+        let serving: Vec<_> = transfers.shared.placement.lock().members.sessions().map(|it| it.member).collect();
+        let rooms = join_all(serving.iter().map(|&member| transfers.room_of(member))).await;
+        *transfers.shared.rooms.lock() =
+            serving.into_iter().zip(rooms.into_iter().map(Option::unwrap_or_default)).collect();
+    }
+}
 
 /// Ends a pause.
 pub enum Nudge {
@@ -104,8 +117,15 @@ impl Mender {
     fn report_room(&mut self, members: &Members) -> Result<()> {
         let (disk, was_full) = (self.reader.lock().disk()?, members.is_full(self.shared.member));
         let least = LEAST_INBOX_ROOM * if was_full { 2 } else { 1 };
-        let takes_new_mail = disk.can_accept(least + self.shared.holding.room_for_keys().load(Relaxed));
-        let is_full = disk.inbox_room() < least || !takes_new_mail || self.shared.holding.cannot_write();
+        let (holding, for_keys) = (&self.shared.holding, self.shared.holding.room_for_keys().load(Relaxed));
+        let cannot_write = holding.cannot_write();
+        let is_full = disk.inbox_room() < least || !disk.can_accept(least + for_keys) || cannot_write;
+        *self.shared.own_room.lock() = match () {
+            () if cannot_write || disk.inbox_room() < least => Room::None,
+            // Third copies are never given up, so they stop at half of what the disk can hold.
+            () if is_full || disk.inbox_room() < holding.bytes_in_use() + for_keys => Room::ForRepairs,
+            () => Room::ForThirdCopies,
+        };
         if is_full != was_full {
             self.propose(Action::Report(Report::Full(is_full)), Vec::new(), Vec::new());
         }
@@ -145,6 +165,8 @@ impl Mender {
 
     fn repair(&mut self, members: &Members) -> Result<bool> {
         let census = self.shared.placement.lock().census.clone();
+        self.repairer.rooms.clone_from(&self.shared.rooms.lock());
+        self.repairer.room_for_keys = self.shared.holding.room_for_keys().load(Relaxed);
         let step = self.repairer.step(self.started.elapsed(), members, &census, &mut *self.reader.lock())?;
         let Step::Report(report, writes) = step else { return Ok(matches!(step, Step::Again)) };
         self.warn_of(&report)?;

@@ -15,7 +15,7 @@ old data and accepted mail. The others then could not serve, and each side lacke
 
 It marks its `data`, since a service manager would start it again. An office that really has one member goes on once the mark is deleted: it then claims an epoch, which clears the profile.
 
-**What is left.** Until the office has published its growth, which takes about a second with a link, only the first two guards hold: `k3_growth_never_published.py` is expected to fail. To try: accept no mail after growing until that is published. A folder from before `member add` is a plain office's, and is treated as any that was rolled back.
+**What is left.** Until the office has published its growth, which takes about a second with a link, only the first two guards hold: `k3_growth_never_published.py` is expected to fail. To try: accept no mail after growing until that is published. A folder from before `member add` [stops on the same word](charters-3-plain-founder-serves-alone.md).
 
 **Test.** `tests/bugs/members/k3_old_founder_serves_alone.py`, `k3_old_founder_serves_offline.py`, `k3_relays_forget_old_founder.py`, and
 `a_founder_that_serves_alone_on_an_old_folder_stops_when_the_others_call_and_leaves_them_their_mail`.

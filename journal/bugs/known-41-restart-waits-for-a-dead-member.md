@@ -32,3 +32,10 @@ voter, catches up, and serves. C becomes a voter again once it has caught up. Th
 clock. The answer to the token fails here: B and C cannot replace A, since they are no majority of those voters. The cost: if A or B is lost for good
 before C votes again, `replace` does not work, and the operator must use the guide's way for a lost majority. That is a second fault. Mail still lies
 on two disks, so P97 holds. The wait remains if B crashes before the change is committed, or if both restart.
+
+**Two voters would make a tolerated loss stop the office.** The reader's step is safe for the mail, and we did not take it, since it breaks the promise that the office goes on when any one of three is lost. A and B cannot tell a dead C from one that
+is paused or cut off. Let C be cut off for a while, and lose its vote. Then B is lost with its disk, and the cut heals. Today A and C are a majority: they go on at once, with nobody there. With the step, A has no majority, and C cannot get its vote back,
+since that takes an entry which B must sync. `replace` and `remove` take one too. So one lost machine, with the other two running, stops the office until somebody rebuilds B's folder from a `member.toml` that was on the lost disk.
+
+Taking the step only when B is told to stop does not help: a machine that is shut down for repair, and stays down, gives the same run. Nor can A take the step back alone, since C and a restarted B might then confirm without it,
+which is the run that the wait is for. So the choice is between two stops. Today's needs a member that is really down, names it, and ends with one command. The other would need only a passing cut, and has no command.

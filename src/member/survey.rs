@@ -145,7 +145,7 @@ impl Survey {
             let Some(detail) = answer.why_not() else { continue };
             let (name, advice) = match (answer.phase, &answer.waiting_for[..]) {
                 (Phase::Waiting, []) => {
-                    ("members_not_found", "Check that it reaches the `peers` in its member.toml. If all the others were removed, set `has_company = false` there.".into())
+                    ("members_not_found", "Check that it reaches the `peers` in its member.toml. If all the others were removed, set `has_company = false` there. If it has no others and has lost its `data`, restore a backup, or delete member.toml to start empty.".into())
                 }
                 (Phase::Waiting, absent) => {
                     ("waiting_for_member", absent.iter().map(|&id| declare_dead(id)).collect::<Vec<_>>().join(" ; "))

@@ -95,6 +95,7 @@ impl Process {
         let incarnation = Incarnation(u64::from_le_bytes(store::random()?));
         let (data, key) = (folder.data_path(), DiskKey::of(identity));
         let owner = Owner { network: roster.network(), office: *id };
+        member::refuse_if_outdated(&data, false)?;
         let (store, stored) =
             Store::open(&data, owner, &key, incarnation, limits(settings)).map_err(|error| explain(error, &data))?;
         store.add_writers(settings.threads / 2)?;
@@ -110,6 +111,9 @@ impl Process {
         self.serve((office, incarnation, clock), transport, access, start_store, |committed| {
             committed.map_err(|error| explain(error, &data))
         })?;
+        if *signals.is_outdated_lone_member.borrow() {
+            return member::mark_outdated(&data, false);
+        }
         let founding = signals.restart.lock().clone().flatten();
         if let Some(Err(error)) = founding.map(|seat| member::found(folder, identity, seat, clock.now())) {
             tracing::error!(error = format!("{error:#}"), "cannot become a member, so this office goes on alone");
@@ -130,7 +134,7 @@ impl Process {
             anyhow::Error::new(error).context(format!("cannot use the store in {} ({advice})", data.display()))
         };
         let own_id = seat.member;
-        member::refuse_if_outdated(&data)?;
+        member::refuse_if_outdated(&data, true)?;
         let store = Store::open_replica(&data, owner, &key, own_id, limits(settings)).map_err(explain)?;
         ShareFiles::erase_all(&data).with_context(|| format!("cannot use {}", data.display()))?;
         let mut member = Member::start(folder, identity, seat, (store, limits(settings)), &transport)?;
@@ -157,7 +161,7 @@ impl Process {
         };
         let mut served = serve();
         if *self.signals.is_outdated_lone_member.borrow() {
-            served = member::mark_outdated(&data);
+            served = member::mark_outdated(&data, true);
         }
         let is_restarting = self.signals.restart.lock().is_some();
         member.stop(is_restarting)?.map_err(explain).and(served)

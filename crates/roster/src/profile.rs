@@ -55,6 +55,11 @@ pub struct LoneSpell {
 }
 
 impl Roster {
+    /// Whether the office has said so, and no store has claimed an epoch since.
+    pub fn has_gained_members(&self, office: OfficeId) -> bool {
+        self.profiles.get(office).is_some_and(|held| held.view.outgrown.is_some())
+    }
+
     /// Whether the office has said that it gained a member after this.
     pub fn has_outgrown(&self, office: OfficeId, spell: LoneSpell) -> bool {
         let last = self.profiles.get(office).and_then(|held| held.view.outgrown);

@@ -1,26 +1,32 @@
-//! A member that knows of no other, on a folder that the relays or another member show to be old. It may have gained members since, and
-//! what it did alone would then be lost, or cost them their mail.
+//! A plain office, or a member that knows of no other, on a folder that the relays or another member show to be old. It may
+//! have gained members since, and what it did alone would then be lost, or cost them their mail.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use splitmesh_durable::Access;
 use std::path::Path;
 
 /// The relays' word would not come again: they have now seen this start too.
 const MARK: &str = "outdated";
 
-pub fn mark_outdated(data: &Path) -> Result<()> {
+pub fn mark_outdated(data: &Path, is_member: bool) -> Result<()> {
     splitmesh_durable::replace(&data.join(MARK), Access::Private, b"")?;
-    refuse_if_outdated(data)
+    refuse_if_outdated(data, is_member)
 }
 
-pub fn refuse_if_outdated(data: &Path) -> Result<()> {
-    let (mark, data) = (data.join(MARK), data.display());
-    ensure!(
-        !mark.try_exists()?,
-        "this member is alone in a folder that was put back from an old copy. If the office has gained members since \
-         then, move {data} aside, keep it, and start them all: applications must then send again what the office \
-         does not list. If it has not, delete {} and start it again",
-        mark.display()
-    );
-    Ok(())
+pub fn refuse_if_outdated(data: &Path, is_member: bool) -> Result<()> {
+    let (path, data) = (data.join(MARK), data.display());
+    let mark = path.display();
+    match path.try_exists()? {
+        false => Ok(()),
+        true if is_member => bail!(
+            "this member is alone in a folder that was put back from an old copy. If the office has gained members since \
+             then, move {data} aside, keep it, and start them all: applications must then send again what the office \
+             does not list. If it has not, delete {mark} and start it again"
+        ),
+        true => bail!(
+            "this folder was put back from an old copy, made before the office gained members. Keep it elsewhere, and \
+             run `splitmesh member replace 1` at another member: applications must then send again what the office does \
+             not list. If no other member is left, delete {mark} and start it again"
+        ),
+    }
 }

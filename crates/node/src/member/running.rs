@@ -185,12 +185,6 @@ impl Member {
         let sealer = shared.backups.lock().sealer();
         let loader =
             Loader::sharing((0..LOADERS).map(|_| new_reader(shared)).collect::<Result<_, _>>()?, driver.clone())?;
-        let (mut is_outdated, stopper) = (signals.is_outdated_lone_member.subscribe(), driver.clone());
-        self.runtime.spawn(async move {
-            if is_outdated.wait_for(|is_so| *is_so).await.is_ok() {
-                stopper.stop();
-            }
-        });
         let _ = self.to_store.send(Work::Attach(Audience {
             incarnation,
             driver: driver.clone(),
@@ -227,7 +221,7 @@ impl Member {
         shared.readers.lock().clear();
         drop(runtime);
         match phase {
-            Phase::Refused(reason) if reason == OUTDATED => mark_outdated(&data).map(|()| applied),
+            Phase::Refused(reason) if reason == OUTDATED => mark_outdated(&data, true).map(|()| applied),
             Phase::Refused(reason) => bail!(reason),
             Phase::Removed => {
                 Store::destroy(&data)?;

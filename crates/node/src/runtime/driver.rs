@@ -75,6 +75,9 @@ impl Driver {
             let has_news = self.hand_out_tasks(now);
             self.notices.drain(&mut self.office);
             self.publish();
+            if self.office.is_outdated_lone_member() {
+                break;
+            }
             let due = if stop_by.is_some() { due.min(now + LOOK_IN_A_STOP_EVERY) } else { due };
             links.exchange(&mut self.office, if has_news { now } else { due })?;
         }

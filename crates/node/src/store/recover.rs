@@ -115,6 +115,7 @@ impl Store {
         }
         // A member's store may be behind the others', so one that goes on alone is old too.
         if matches!(role, Role::Plain { .. }) && (may_be_behind || db.replication()?.is_some()) {
+            stored.is_copy = totals.header.epoch_state.is_held() && db.replication()?.is_none();
             totals.header.epoch_state = EpochState::Old;
             stored.header.epoch_state = EpochState::Old;
         }

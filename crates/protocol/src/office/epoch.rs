@@ -6,7 +6,7 @@
 use crate::conversation::Events;
 use crate::link_manager::LinkManager;
 use crate::order::Lineage;
-use crate::store::{Command, Epoch, EpochState};
+use crate::store::{Command, Epoch, EpochState, Stored};
 use crate::wire::Latest;
 use crate::{Office, OfficeTuning, StoreId, Time};
 use splitmesh_roster::{Identity, LoneSpell};
@@ -23,11 +23,15 @@ pub(super) struct Claims {
     started_at: Time,
     /// The epoch that this incarnation began in.
     first_epoch: u32,
+    /// Its store began by taking itself for the office's latest, as none does that is new or restored.
+    may_be_put_back: bool,
     is_lone_member: bool,
     /// While it is a member with no other.
     lone_spell: Option<LoneSpell>,
     has_heard_relays: bool,
     has_missed_a_start: bool,
+    /// The roster shows that the office has gone on with members of which this folder knows nothing.
+    is_outgrown: bool,
 }
 
 impl Office {
@@ -55,7 +59,7 @@ impl Office {
 
     /// Whether it is alone, and the relays have yet to say whether its folder is an old one.
     pub fn is_unchecked_lone_member(&self) -> bool {
-        self.claims.is_lone_member && (!self.claims.has_heard_relays || self.claims.has_missed_a_start)
+        self.claims.is_lone_member && (!self.claims.has_heard_relays || self.claims.is_outdated())
     }
 
     /// Its store is new or restored, and can get an epoch. Mail that it accepted before that might fail at a restart.
@@ -63,15 +67,16 @@ impl Office {
         self.claims.is_unclaimed() && self.lineage.highest_epoch != Some(u32::MAX)
     }
 
-    /// Whether it is such a member, and the relays have shown that its folder is an old one.
+    /// Whether it runs alone, plain or as a member, on an old folder of an office that may have gained members since.
     pub fn is_outdated_lone_member(&self) -> bool {
-        self.claims.is_lone_member && self.claims.has_missed_a_start
+        self.claims.is_outdated()
     }
 }
 
 impl Claims {
-    pub fn new(now: Time, epoch_state: EpochState, first_epoch: u32, seed: u64) -> Self {
+    pub fn new(now: Time, stored: &Stored, first_epoch: u32, seed: u64) -> Self {
         let (has_claimed, stays, is_lone_member, has_heard_relays, has_missed_a_start) = Default::default();
+        let epoch_state = stored.header.epoch_state;
         Self {
             epoch_state,
             has_claimed,
@@ -79,11 +84,21 @@ impl Claims {
             stays,
             started_at: now,
             first_epoch,
+            may_be_put_back: stored.is_copy || epoch_state.is_held(),
             is_lone_member,
             lone_spell: None,
             has_heard_relays,
             has_missed_a_start,
+            is_outgrown: false,
         }
+    }
+
+    pub fn has_missed_a_start(&self) -> bool {
+        self.has_missed_a_start
+    }
+
+    fn is_outdated(&self) -> bool {
+        self.is_outgrown || self.is_lone_member && self.has_missed_a_start
     }
 
     /// Until when new mail waits, if it does. Mail that was accepted without a claim could not be shown to be the later
@@ -101,17 +116,14 @@ impl Claims {
     }
 
     fn is_unclaimed(&self) -> bool {
-        matches!(self.epoch_state, EpochState::New | EpochState::Old | EpochState::Claiming(_))
+        !self.epoch_state.is_held()
     }
 
     /// A peer has had mail from an incarnation that this store does not know.
     pub fn on_unknown_incarnation(&mut self, latest: Latest, lineage: &mut Lineage, events: &mut Events) {
         let era = lineage.living.era;
         let is_provably_earlier = latest.era.key != era.key || latest.era.epoch < era.epoch;
-        if !is_provably_earlier
-            && !self.has_claimed
-            && matches!(self.epoch_state, EpochState::First | EpochState::Holding(_))
-        {
+        if !is_provably_earlier && !self.has_claimed && self.epoch_state.is_held() {
             self.stays = self.held_store();
             self.set(EpochState::Old, events);
         }
@@ -138,11 +150,14 @@ impl Claims {
         self.held_store().map(|store| StoreId::new(identity.public(), store))
     }
 
-    /// Whether the roster shows that a lone member's office has gone on without this folder.
-    fn is_behind(&self, links: &LinkManager, lineage: &Lineage) -> bool {
+    /// Whether the roster shows that the office has gone on without this folder, which is alone.
+    fn is_behind(&self, is_plain: bool, links: &LinkManager, lineage: &Lineage) -> bool {
         let (roster, office) = (links.roster(), lineage.office);
-        self.lone_spell.is_some_and(|spell| roster.has_outgrown(office, spell))
-            || roster.epoch(office).is_some_and(|epoch| epoch.number > lineage.living.era.epoch)
+        let is_behind_members = || {
+            self.lone_spell.is_some_and(|spell| roster.has_outgrown(office, spell))
+                || roster.epoch(office).is_some_and(|epoch| epoch.number > lineage.living.era.epoch)
+        };
+        if is_plain { roster.has_gained_members(office) } else { self.is_lone_member && is_behind_members() }
     }
 
     fn set(&mut self, epoch_state: EpochState, events: &mut Events) {
@@ -154,7 +169,7 @@ impl Claims {
     pub fn advance(
         &mut self,
         now: Time,
-        signer: Option<&Identity>,
+        (signer, is_plain): (Option<&Identity>, bool),
         links: &mut LinkManager,
         lineage: &mut Lineage,
         events: &mut Events,
@@ -163,15 +178,13 @@ impl Claims {
         let hears_relays_first =
             !self.has_heard_relays && is_ready_to_ask && links.can_reach_roster() && links.roster_is_confirmed();
         self.has_heard_relays |= hears_relays_first;
-        let is_old_lone_folder = hears_relays_first && self.is_lone_member && self.is_behind(links, lineage);
-        // A snapshot leaves no trace on the disk that it rolls back. Only the relays have seen the starts that it undid.
-        if (links.has_missed_a_start() || is_old_lone_folder)
-            && signer.is_some()
-            && lineage.living.era.epoch == self.first_epoch
-            && matches!(self.epoch_state, EpochState::First | EpochState::Holding(_))
-        {
-            self.has_missed_a_start = true;
-            self.set(EpochState::Old, events);
+        if self.may_be_put_back && signer.is_some() && lineage.living.era.epoch == self.first_epoch {
+            self.is_outgrown |= hears_relays_first && self.is_behind(is_plain, links, lineage);
+            // A snapshot leaves no trace on the disk that it rolls back. Only the relays have seen the starts that it undid.
+            self.has_missed_a_start |= links.has_missed_a_start();
+            if (self.is_outgrown || self.has_missed_a_start) && self.epoch_state.is_held() {
+                self.set(EpochState::Old, events);
+            }
         }
         let in_roster = links.roster().epoch(lineage.office);
         let highest = in_roster.map_or(0, |epoch| epoch.number).max(lineage.living.era.epoch);
@@ -189,7 +202,8 @@ impl Claims {
             return links.confirm_roster(now);
         }
         (lineage.highest_epoch, lineage.is_current) = (Some(highest), is_current);
-        let Some(identity) = signer else { return };
+        // A claim takes the members' word out of the roster, so that is heard first.
+        let Some(identity) = signer.filter(|_| self.has_heard_relays && !self.is_outdated()) else { return };
         match self.epoch_state {
             _ if is_current => {}
             EpochState::Claiming(epoch) if in_roster == Some(epoch) => {
@@ -211,5 +225,12 @@ impl Claims {
                 }
             }
         }
+    }
+}
+
+impl EpochState {
+    /// Whether the store takes itself for its office's latest.
+    pub fn is_held(self) -> bool {
+        matches!(self, Self::First | Self::Holding(_))
     }
 }

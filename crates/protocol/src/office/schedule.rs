@@ -16,9 +16,9 @@ impl Office {
         self.apply_link_changes();
         let signer = self.owned.keeper_since().map(|_| &self.identity);
         let (was_current, knew_epoch) = (self.lineage.is_current, self.lineage.highest_epoch.is_some());
-        let was_unaware = self.links.has_missed_a_start() && self.claims.store(&self.identity).is_some();
-        self.claims.advance(now, signer, &mut self.links, &mut self.lineage, &mut self.events);
-        if was_unaware && self.claims.store(&self.identity).is_none() {
+        let (was_unaware, is_plain) = (!self.claims.has_missed_a_start(), self.member.is_none());
+        self.claims.advance(now, (signer, is_plain), &mut self.links, &mut self.lineage, &mut self.events);
+        if was_unaware && self.claims.has_missed_a_start() {
             self.links.warn(Warning::StoreRolledBack);
         }
         if !was_current {

@@ -95,7 +95,7 @@ impl Office {
             now,
             links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
             lineage: Lineage::new(id, stored, living),
-            claims: Claims::new(now, stored.header.epoch_state, living.era.epoch, rng.u64(..)),
+            claims: Claims::new(now, stored, living.era.epoch, rng.u64(..)),
             card: Default::default(),
             health: HealthReports::new(identity, id, seed),
             mailroom: Mailroom::new(identity, &config),

@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 pub struct Stored {
     /// As it was before this incarnation's `Start`.
     pub header: Header,
+    /// Its epoch state is `Old` only because this start found its files to be copies.
+    pub is_copy: bool,
     /// The ended incarnations, by number, without the header's own.
     pub starts: Vec<Start>,
     pub contacts: Vec<(OfficeId, Contact)>,

@@ -17,6 +17,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
+/// A cancel waits this long for it.
+const RECIPIENTS_ANSWER: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -196,7 +198,7 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
         return bulletin::cancel(&client, &args.id, args.json);
     }
     let before = client.message(&args.id, Duration::ZERO)?;
-    let message = client.cancel(&args.id)?;
+    client.cancel(&args.id)?;
     // A `send` that stopped early has left pieces with no id for all, and the rest are of no use without this one.
     // The latest go first, since the earliest are moving.
     for state in [State::Waiting, State::Sending, State::Held] {
@@ -207,13 +209,17 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
             }
         }
     }
+    let message = client.message(&args.id, RECIPIENTS_ANSWER)?;
+    ensure!(!message.has_arrived(), "{} has been delivered", args.id);
     if args.json {
         output::json(&message)?;
     } else {
         say!("{}", describe::message(&message));
     }
     if !message.has_failed() {
-        eprintln!("The recipient may have it already. `splitmesh status` will tell, once the recipient answers.");
+        eprintln!(
+            "It is sent no more, but only the recipient can say that it never arrives. `splitmesh status` will tell."
+        );
         return Ok(exit::NOTHING_YET.into());
     }
     Ok(ExitCode::SUCCESS)

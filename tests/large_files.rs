@@ -92,7 +92,7 @@ fn a_file_that_stopped_halfway_stays_hidden_holds_up_nothing_and_is_resumed() {
 }
 
 #[test]
-fn pieces_that_failed_are_sent_again_and_a_key_sends_a_file_once() {
+fn pieces_that_were_given_up_are_sent_again_and_a_key_sends_a_file_once() {
     let network = Network::up(2, 0);
     let (sender, recipient) = network.pair();
     let (file, body) = (network.path("map.tif"), seeded_bytes(3, 3 * PIECE));
@@ -103,7 +103,7 @@ fn pieces_that_failed_are_sent_again_and_a_key_sends_a_file_once() {
     send().code(5);
     assert_eq!(
         sent(sender).iter().map(|piece| &piece["state"]).collect::<Vec<_>>(),
-        ["waiting", "failed", "waiting", "waiting"]
+        ["waiting", "overdue", "waiting", "waiting"]
     );
 
     let ids = [(); 2].map(|()| sender.send(recipient, &body, &["--key", "map"]));
@@ -111,9 +111,9 @@ fn pieces_that_failed_are_sent_again_and_a_key_sends_a_file_once() {
     run(&mut sender.command(&["send", "--to", &recipient.name, "--key", "map"]), &body[1..]).fails_with("other bytes");
 
     assert!(sender.run(&["status", &ids[0]]).ok().stdout().contains("a file of 12.00 MiB in 3 pieces. 0 of"));
-    sender.run(&["cancel", &ids[0]]).ok();
-    let failed = sent(sender).iter().map(|piece| piece["state"] == "failed").collect::<Vec<_>>();
-    assert_eq!(failed, [false, true, false, false, true, true, true], "all of that file, and no other");
+    sender.run(&["cancel", &ids[0]]).code(5);
+    let stopped = sent(sender).iter().map(|piece| piece["reason"] == "cancelled").collect::<Vec<_>>();
+    assert_eq!(stopped, [false, true, false, false, true, true, true], "all of that file, and no other");
 }
 
 #[test]

@@ -117,6 +117,8 @@ fn a_message_that_cannot_go_is_cancelled_times_out_or_fails_by_its_deadline() {
     let failed = send(&["--deadline", "1s", "--json"]).code(4).json();
     assert_eq!((&failed["state"], &failed["reason"]), (&"failed".into(), &"deadline".into()));
     let id = send(&["--timeout", "1"]).code(5).stdout();
+    sender.run(&["cancel", &id]);
+    sender.wait_for_state(&id, "failed");
     assert!(sender.run(&["cancel", &id]).ok().stdout().ends_with("failed (cancelled)"));
     let listed = sender.run(&["status", "--state", "failed", "--json"]).ok().json_lines();
     assert_eq!(

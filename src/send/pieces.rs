@@ -128,7 +128,8 @@ impl Transfer {
         loop {
             let draft = Draft { content_type: Some(&content_type), key: Some(&key), ..*draft };
             match patiently(piece.index > 0, || client.send_guarded(&draft, guard))? {
-                failed if failed.state == State::Failed && self.note.is_some() => {
+                // An overdue piece may never arrive, and one that comes twice does no harm.
+                failed if matches!(failed.state, State::Failed | State::Overdue) && self.note.is_some() => {
                     (key, guard.recipient_id) = (format!("after:{}", failed.id), Some(recipient_of(&failed)?));
                 }
                 receipt => return Ok(receipt),

@@ -135,6 +135,9 @@ test("a letter's warning stays until it has gone again to every office that lack
       await tab.press("Cancel sending");
     }),
   );
+  await until(async () => (await items(owner, "sent"))[0]?.deliveries.every(({ state }) => state === "failed"));
+  await tab.sees("Not delivered", tab.reader);
+  await tab.seesNo("Not known yet");
   /** @type {string[]} */
   const marks = [];
   tab.proxy.rule = (request) => (request.startsWith("PATCH") && marks.push(request), "pass");

@@ -165,6 +165,11 @@ impl Store {
         self.usage.to_key()
     }
 
+    /// The rows of the outbox whose content has been released.
+    pub fn released_rows(&self) -> u64 {
+        self.totals.header.outbox_messages - self.usage.messages()
+    }
+
     /// Running time.
     pub fn now(&self) -> Duration {
         if self.is_replica() { self.totals.running_time } else { self.clock.now() }

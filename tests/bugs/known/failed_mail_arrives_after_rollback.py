@@ -1,5 +1,5 @@
-# Expected to fail: read `failed`, and then arrived
-"""A waiting message is cancelled, and reads `failed`. A snapshot then rolls its sender back to before the cancel.
+"""Three messages for an absent office are cancelled. One is left to pass its deadline, and one for the recipient to hear
+of. A snapshot rolls their sender back to before the cancels. None that read `failed` may arrive (P23).
 
 --control: nothing goes back.
 """
@@ -12,22 +12,27 @@ from rig.verdict import CONTROL, run, until
 
 
 def test():
-    net = Network(offices=2)
-    a, b = net.offices
-    b.stop()
-    a.restart()  # So that it does not take the recipient to be there, and keys nothing.
-    id = a.send(b, b"called off")
+    net = Network(offices=3)
+    a, b, c = net.offices
+    b.stop(), c.stop()
+    a.restart()  # So that it does not take the recipients to be there, and keys nothing.
+    a.ready()
+    ids = expired, _, heard = a.send(b, b"1", "&deadline_s=10"), a.send(b, b"2"), a.send(c, b"3")
     a.signal(signal.SIGSTOP)
     copy = snapshot(a)
     a.signal(signal.SIGCONT)
-    a.json("DELETE", f"/v1/messages/{id}")
-    a.await_state(id, "failed")
+    for id in ids:
+        a.json("DELETE", f"/v1/messages/{id}")
+    c.start()
+    a.await_state(heard, "failed")
+    a.await_state(expired, "failed")
+    failed = {id for id in ids if a.state(id) == "failed"}
     a.stop()
     if not CONTROL:
         roll_back(a, copy)
     net.start()
-    until(lambda: a.state(id) in ("delivered", "failed"), 60, "it did not settle")
-    if b.inbox():
+    until(lambda: all(a.state(id) in ("delivered", "failed") for id in ids), 60, "it did not settle")
+    if failed & {entry["id"] for entry in b.inbox() + c.inbox()}:
         return "a message read `failed`, and then arrived"
 
 

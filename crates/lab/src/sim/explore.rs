@@ -283,7 +283,8 @@ fn first_unsettled(sim: &Sim, members: &[usize], has_time: impl Fn(&Outgoing) ->
         };
         let may_wait = |sent: &Outgoing| {
             let may_yet_arrive = matches!(sent.progress, Progress::Overdue(Reason::Cancelled))
-                && sim.checker.may_sealed_copy_arrive(sent.id);
+                && sim.checker.may_sealed_copy_arrive(sent.id)
+                || matches!(sent.progress, Progress::Withheld(_)) && sim.checker.is_before_deadline(sent.id);
             let says_why = (sent.progress == Progress::Pending || may_yet_arrive)
                 && activity(sent) == Some(Activity::Waiting(Reason::RecipientRevoked));
             !members.contains(&(sent.id.to.0 as usize)) && (says_why || sent.progress == Progress::Delivered)

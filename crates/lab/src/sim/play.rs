@@ -175,7 +175,7 @@ impl Sim {
             Some(Progress::Pending) if self.is_held(row) => State::Held,
             Some(Progress::Pending) if self.activity(row) == Some(Activity::Sending) => State::Sending,
             Some(Progress::Pending) => State::Waiting,
-            Some(Progress::Overdue(_)) => State::Overdue,
+            Some(Progress::Overdue(_) | Progress::Withheld(_)) => State::Overdue,
             Some(Progress::Delivered | Progress::DeliveredButLost | Progress::DeliveredAndForgotten) => {
                 State::Delivered
             }
@@ -205,7 +205,7 @@ impl Sim {
     /// Why the rows that were not delivered were not.
     fn reasons(&self) -> BTreeMap<String, usize> {
         let reason = |row| match (self.progress(row), self.activity(row)) {
-            (Some(Progress::Failed { reason, .. } | Progress::Overdue(reason)), _)
+            (Some(Progress::Failed { reason, .. } | Progress::Overdue(reason) | Progress::Withheld(reason)), _)
             | (Some(Progress::Pending), Some(Activity::Waiting(reason))) => Some(reason.code()),
             _ => (self.answer_to(row) == Answer::Refused).then_some("refused with 507"),
         };

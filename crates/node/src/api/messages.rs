@@ -59,7 +59,7 @@ async fn states(api: &Api, rows: &[SentRow]) -> Result<Vec<StateAndReason>> {
             Some(Activity::Sending) => (State::Sending, None),
             None => (State::Waiting, barred),
         },
-        Progress::Overdue(reason) => (State::Overdue, Some(reason.code())),
+        Progress::Overdue(reason) | Progress::Withheld(reason) => (State::Overdue, Some(reason.code())),
         Progress::Delivered => (State::Delivered, None),
         Progress::DeliveredAndForgotten => (State::Delivered, Some("unconfirmed")),
         Progress::DeliveredButLost => (State::Delivered, Some("lost_by_recipient")),
@@ -118,7 +118,7 @@ pub fn opened(api: &Api, access: &Access, id: MessageId) -> Result<SentRow> {
 }
 
 fn is_undecided(row: &SentRow) -> bool {
-    matches!(row.progress, Progress::Pending | Progress::Overdue(_))
+    matches!(row.progress, Progress::Pending | Progress::Overdue(_) | Progress::Withheld(_))
 }
 
 #[derive(Deserialize)]

@@ -15,6 +15,7 @@ use splitmesh_sharing::MAX_BODY;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -148,7 +149,7 @@ impl OutboxRoom {
             Err(Failure::Refused(Refusal::KeyConflict(_) | Refusal::NoRoom(_))) => {}
             Err(Failure::Refused(refusal)) => {
                 let cause = Error::refused(Failure::Refused(refusal.clone()), office).message;
-                let messages = office.reader().totals().map_or(0, |totals| totals.header.outbox_messages);
+                let messages = office.reader().totals().map_or(0, |totals| counted_messages(office, &totals.header));
                 let refused = Refused { at: Instant::now(), refusal: refusal.clone(), cause: cause.clone(), messages };
                 let earlier = self.refusals.lock().insert(account, refused);
                 if earlier.is_none_or(|earlier| earlier.at.elapsed() >= REFUSAL_LIFE) {
@@ -179,16 +180,14 @@ impl OutboxRoom {
     /// Whether the outbox as a whole refuses mail, and has no spares left to give way.
     pub async fn is_full(&self, office: &Office) -> Result<bool> {
         let (header, limits) = (office.reader().totals()?.header, self.limits(office));
+        let messages = counted_messages(office, &header);
         // Half of the mail has gone since. At a member, the send that would show the room may go to another.
-        self.refusals
-            .lock()
-            .retain(|_, it| it.refusal != Refusal::OutboxFull || header.outbox_messages * 2 >= it.messages);
+        self.refusals.lock().retain(|_, it| it.refusal != Refusal::OutboxFull || messages * 2 >= it.messages);
         if self.latest_refusal(|_, refusal| *refusal == Refusal::OutboxFull).is_some() {
             return Ok(true);
         }
         let short_of_bytes = self.shortage(&header, limits, (MAX_BODY as u64).min(limits.bytes / STEPS));
-        // With no spare at all, every row counts as a message.
-        let short_of_messages = (header.outbox_messages >= limits.messages).then(|| self.search_all(Lack::Rows));
+        let short_of_messages = (messages >= limits.messages).then(|| self.search_all(Lack::Messages));
         let Some(search) = short_of_bytes.map(|(search, _)| search).or(short_of_messages) else { return Ok(false) };
         Ok(!self.spares_give_way || self.find(office, search, 1).await?.is_empty())
     }
@@ -206,6 +205,10 @@ impl OutboxRoom {
     fn search_all(&self, lack: Lack) -> Search {
         Search { account: *self.last_to_send.lock(), takes_from_others: true, lack }
     }
+}
+
+fn counted_messages(office: &Office, header: &Header) -> u64 {
+    header.outbox_messages.saturating_sub(office.signals.released_rows.load(Relaxed))
 }
 
 /// What the files of which these are pieces have beyond them. `None` if none is a piece.

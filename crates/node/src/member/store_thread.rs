@@ -261,7 +261,7 @@ impl StoreThread {
     fn announce(&mut self, mut effects: Effects) -> Result<()> {
         self.dismiss_outdated_office();
         if let Some(Audience { signals, .. }) = &self.audience {
-            signals.to_key.store(self.store.to_key(), Relaxed);
+            signals.note_usage(&self.store);
             self.shared.holding.room_for_keys().store(signals.room_for_keys(0), Relaxed);
         }
         if !self.is_in_view {

@@ -12,7 +12,6 @@ use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Applier, Change, Command, Issuer, Refusal, Verdict};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -80,7 +79,7 @@ impl Committer {
     /// Fails only if the office's own command meets damage, since the office cannot go on without that command.
     fn run(&mut self, requests: &Receiver<Vec<Request>>) -> Result<()> {
         let is_clean = loop {
-            self.signals.to_key.store(self.store.to_key(), Relaxed);
+            self.signals.note_usage(&self.store);
             if self.signals.gauge.lock().replace(self.store.gauge()).is_none() {
                 self.upkeep.forget_inbox_room();
             }

@@ -1,7 +1,7 @@
 //! What the driver and the committer tell the API without being asked.
 
 use super::request::{Answer, Failure};
-use crate::store::{Error, Gauge};
+use crate::store::{Error, Gauge, Store};
 use parking_lot::Mutex;
 use splitmesh_group::Seat;
 use splitmesh_protocol::store::{Admission, Change, Refusal, room_for_keys};
@@ -63,6 +63,8 @@ pub struct Signals {
     pub stall: watch::Sender<Option<Stall>>,
     /// The bytes of queued mail that has no key yet.
     pub to_key: AtomicU64,
+    /// The rows of the outbox that count against no limit on messages.
+    pub released_rows: AtomicU64,
     /// A plain office's. The driver takes it away to have the committer report the inbox's room afresh.
     pub gauge: Mutex<Option<Gauge>>,
     /// Set if the process is to start again once it has stopped, and with a seat, as the first member of a group.
@@ -87,11 +89,17 @@ impl Signals {
             queue_freed: watch::Sender::new(()),
             stall: watch::Sender::new(None),
             to_key: AtomicU64::new(0),
+            released_rows: AtomicU64::new(0),
             gauge: Mutex::default(),
             restart: Mutex::default(),
             disk_refusal: Mutex::default(),
             watched: Mutex::default(),
         }
+    }
+
+    pub fn note_usage(&self, store: &Store) {
+        self.to_key.store(store.to_key(), Relaxed);
+        self.released_rows.store(store.released_rows(), Relaxed);
     }
 
     /// The disk to set aside for the keys of all queued mail, and of so many `more` bytes.

@@ -113,9 +113,9 @@ impl OutboxRow {
         self.message.progress.into()
     }
 
-    /// Null unless it is pending, which keeps it out of the index.
+    /// Null unless it awaits its deadline, which keeps it out of the index.
     pub(super) fn deadline_column(&self) -> Option<i64> {
-        (self.message.progress == Progress::Pending).then(|| deadline_column(self.message.deadline))
+        self.message.progress.awaits_deadline().then(|| deadline_column(self.message.deadline))
     }
 }
 
@@ -202,7 +202,7 @@ impl From<Progress> for Stage {
     fn from(progress: Progress) -> Self {
         match progress {
             Progress::Pending => Self::Pending,
-            Progress::Overdue(_) => Self::Overdue,
+            Progress::Overdue(_) | Progress::Withheld(_) => Self::Overdue,
             Progress::Delivered | Progress::DeliveredButLost | Progress::DeliveredAndForgotten => Self::Delivered,
             Progress::Collected => Self::Collected,
             Progress::Failed { .. } => Self::Failed,

@@ -9,7 +9,7 @@ use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
     self, Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Lease, LeaseKey, OutboxUsage,
-    Outgoing, Progress, Start, Tables, Watermark,
+    Outgoing, Start, Tables, Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::OfficeId;
@@ -124,14 +124,14 @@ impl Tables for Commit<'_> {
         let sql = "SELECT row FROM sent WHERE deadline BETWEEN ? AND ? ORDER BY deadline, ord LIMIT ?";
         let values = (deadline_column(*deadlines.start()), deadline_column(*deadlines.end()), limit);
         self.store.db.find_all(sql, values, OutboxRow::WHAT, |OutboxRow { message, .. }| {
-            message.progress == Progress::Pending && deadlines.contains(&message.deadline)
+            message.progress.awaits_deadline() && deadlines.contains(&message.deadline)
         })
     }
 
     fn pending_after(&mut self, order: u64, limit: usize) -> Result<Vec<OutboxRow>> {
         let sql = "SELECT row FROM sent WHERE ord > ? AND deadline IS NOT NULL ORDER BY ord LIMIT ?";
         self.store.db.find_all(sql, (order, limit), OutboxRow::WHAT, |OutboxRow { message, .. }| {
-            message.progress == Progress::Pending && message.order > order
+            message.progress.awaits_deadline() && message.order > order
         })
     }
 

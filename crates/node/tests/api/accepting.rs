@@ -1,6 +1,6 @@
 //! An office with no relays, where every message waits.
 
-use crate::harness::{Network, eventually, ids, multipart, text};
+use crate::harness::{Network, Office, eventually, ids, multipart, text};
 use splitmesh_node::settings::OfficeSettings;
 
 #[test]
@@ -50,6 +50,26 @@ fn a_full_outbox_refuses_until_there_is_room() {
 }
 
 #[test]
+fn cancelled_mail_fills_no_limit_while_it_is_overdue_even_after_a_restart() {
+    let settings =
+        OfficeSettings { outbox_messages: 2, outbox_messages_per_recipient: Some(2), ..OfficeSettings::default() };
+    let mut office = Network::start(0).office_with(0, settings);
+    let store = |office: &Office| office.get("/v1/status").json(200)["store"].take();
+    for restarts in [false, true, false] {
+        let sent = [(); 2].map(|()| office.send("office-1", b"1"));
+        eventually("it is full", || store(&office)["outbox_full"] == true);
+        if restarts {
+            office.restart();
+        }
+        for id in sent {
+            assert_eq!(office.delete(&format!("/v1/messages/{id}")).json(200)["state"], "overdue");
+        }
+        eventually("it has room", || store(&office)["outbox_full"] == false);
+        assert_eq!(store(&office)["outbox_bytes"], 0);
+    }
+}
+
+#[test]
 fn a_waiting_message_says_why_and_can_be_cancelled_or_expire() {
     // Enough relays to tell the time, and too few for a plan.
     let network = Network::start(16);
@@ -64,9 +84,13 @@ fn a_waiting_message_says_why_and_can_be_cancelled_or_expire() {
 
     for _ in 0..2 {
         let cancelled = office.delete(&format!("/v1/messages/{id}")).json(200);
-        assert!(cancelled["state"] == "failed" && cancelled["reason"] == "cancelled", "{cancelled}");
+        assert!(cancelled["state"] == "overdue" && cancelled["reason"] == "cancelled", "{cancelled}");
     }
     eventually("it is erased", || !office.has_content_on_disk());
+    let _recipient = network.office(1);
+    let skipped = office.get(&format!("/v1/messages/{id}?wait_s=90")).json(200);
+    assert!(skipped["state"] == "failed" && skipped["reason"] == "cancelled", "{skipped}");
+    assert!(skipped["maybe_delivered"].is_null());
 
     let brief = text(&office.post("/v1/messages?to=office-1&deadline_s=0.2", &[], b"").json(202)["id"]);
     let expired = office.get(&format!("/v1/messages/{brief}?wait_s=90")).json(200);
@@ -89,7 +113,7 @@ fn a_long_list_is_filtered_and_paged() {
     let list = |query: &str| ids(&office.list(&format!("/v1/messages?{query}")));
     assert_eq!(list(""), sent);
     assert_eq!(list("limit=1000"), sent[..1000]);
-    assert_eq!(list("state=failed"), sent[1100..1101]);
+    assert_eq!(list("state=overdue"), sent[1100..1101]);
     assert_eq!(list("state=waiting&to=office-1").len(), 599);
     assert_eq!(list(&format!("after={}&limit=2", sent[700])), sent[701..703]);
     assert_eq!(list(&format!("after={}", text(&office.message(&sent[1197])["cursor"]))), sent[1198..]);

@@ -17,12 +17,18 @@ fn records_of_bulletins(network: &Network, office: &mut Office) -> usize {
 fn a_bulletins_record_goes_once_the_history_has_forgotten_its_messages() {
     let network = Network::start(0);
     let mut office = network.office(0);
-    let send =
-        |office: &Office, key| text(&office.post("/v1/bulletins", &[("Idempotency-Key", key)], b"a").json(202)["id"]);
-    let (settled, waiting) = (send(&office, "1"), send(&office, "2"));
+    let send = |key, days: u64| {
+        let path = format!("/v1/bulletins?deadline_s={}", days * 86_400);
+        text(&office.post(&path, &[("Idempotency-Key", key)], b"a").json(202)["id"])
+    };
+    let (settled, waiting) = (send("1", 7), send("2", 30));
     office.delete(&format!("/v1/bulletins/{settled}")).json(200);
     assert_eq!(records_of_bulletins(&network, &mut office), 5, "two for each, and one for the cancel");
     office.with_store(&network, |store| {
+        store.set_clock(Clock::stopped_at(store.now() + Duration::from_hours(7 * 24)));
+        let mut commit = store.begin().unwrap();
+        commit.apply(&Command::Expire { revoked: Vec::new() }).unwrap();
+        commit.finish().unwrap();
         store.set_clock(Clock::stopped_at(store.now() + Duration::from_hours(50)));
         while store.prune(store.now()).unwrap() {}
     });

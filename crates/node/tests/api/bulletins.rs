@@ -93,7 +93,7 @@ fn a_repeat_that_reaches_a_left_out_office_keeps_one_id_which_names_only_its_own
     }
 
     let cancelled = office.delete(&format!("/v1/bulletins/{}", text(&first["id"]))).json(200);
-    assert_eq!(cancelled["counts"], json!({"failed": 2}));
+    assert_eq!(cancelled["counts"], json!({"overdue": 2}));
     assert_eq!(crate::harness::ids(&office.list("/v1/messages?state=waiting")), [&*in_the_way[1], &*ordinary]);
     office.restart();
     assert_eq!(report(&office, &first), cancelled);

@@ -15,6 +15,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             return accept::accept(tables, context, drafts, Spares::StayUntilWhole(*rest));
         }
         Command::Cancel(id) => return outbox::cancel(tables, context, *id),
+        Command::CancelAtOnce(id) => return outbox::cancel_at_once(tables, context, *id),
         Command::Expire { revoked } => return outbox::expire(tables, context, revoked),
         Command::Withdraw { queue, positions, reason } => {
             return outbox::withdraw(tables, context, *queue, positions, *reason);

@@ -20,8 +20,8 @@ pub enum Command {
     /// As `Accept`, for an office whose spares give way: they take none of a recipient's part, and a channel that has
     /// nothing else is forgotten to make room for another.
     AcceptOverSpares(Vec<Draft>),
-    /// From a client. It changes only a pending message.
-    Cancel(MessageId),
+    /// Only in logs of version 0.4. As `Cancel`, but a message that has not left fails at once.
+    CancelAtOnce(MessageId),
     /// From a client.
     Collect(Vec<MessageId>),
     /// From whoever read an inbox message and found its checksum wrong.
@@ -44,7 +44,7 @@ pub enum Command {
     Expire {
         revoked: Vec<OfficeId>,
     },
-    /// The messages of one train. One that has settled meanwhile is left out, and all are if their keys have no room.
+    /// The messages of one train. One that has settled or been withheld meanwhile is left out, and all are if their keys have no room.
     Key {
         #[serde(with = "outline::keyings")]
         keyings: Vec<(MessageId, Keying)>,
@@ -134,6 +134,8 @@ pub enum Command {
     AcceptPieces(Vec<Draft>, super::Amount),
     /// From a member whose conversation with this peer has moved, to the one that now holds it.
     HandOnReceipt(OfficeId, OwedReceipt),
+    /// From a client. It changes only a pending message.
+    Cancel(MessageId),
 }
 
 /// What became of a parcel for this office.
@@ -198,6 +200,7 @@ impl Command {
             | Self::HandOnReceipt(..)
             | Self::StepClock { .. }
             | Self::MarkSound(_)
+            | Self::CancelAtOnce(_)
             | Self::WriteOff(..) => {}
         }
     }
@@ -231,7 +234,7 @@ impl Command {
             Self::TakeParcel { parcel, .. } | Self::PassParcel { parcel, .. } => Some(parcel.id.from),
             Self::TellCarrier { from, .. } => Some(*from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
-            Self::AcceptOverSpares(_) | Self::AcceptPieces(..) | Self::MarkSound(_) => None,
+            Self::AcceptOverSpares(_) | Self::AcceptPieces(..) | Self::MarkSound(_) | Self::CancelAtOnce(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::Lease(_) | Self::Release { .. } | Self::StepClock { .. } | Self::HandOnReceipt(..) => None,
             Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {

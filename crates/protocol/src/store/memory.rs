@@ -2,7 +2,7 @@
 
 use super::{
     Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, Keying, Lease, LeaseKey,
-    Outbox, OutboxUsage, Outgoing, Progress, Start, Stored, Tables, Watermark,
+    Outbox, OutboxUsage, Outgoing, Start, Stored, Tables, Watermark,
 };
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
@@ -76,7 +76,7 @@ impl MemoryTables {
     }
 
     fn index(&mut self, message: &Outgoing) {
-        if message.progress == Progress::Pending {
+        if message.progress.awaits_deadline() {
             self.by_deadline.insert((message.deadline, message.order), message.id);
         }
         put(

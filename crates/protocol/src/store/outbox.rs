@@ -27,6 +27,9 @@ pub fn key<T: Tables>(
     for (id, keying) in keyings {
         let Some(mut row) = tables.outgoing(*id)? else { continue };
         let before: Outgoing = *row.borrow();
+        if matches!(before.progress, Progress::Withheld(_)) {
+            continue;
+        }
         if before.keyed {
             return Err(Inconsistent(format!("message {id} already has a ledger")).into());
         }
@@ -92,6 +95,11 @@ pub fn cancel<T: Tables>(tables: &mut T, context: &Context, id: MessageId) -> Re
     give_up(tables, context, row, Reason::Cancelled)
 }
 
+pub fn cancel_at_once<T: Tables>(tables: &mut T, context: &Context, id: MessageId) -> Result<Vec<Change>, T::Error> {
+    let Some(row) = tables.outgoing(id)? else { return Ok(Vec::new()) };
+    give_up_for_good(tables, context, row, Reason::Cancelled)
+}
+
 pub fn withdraw<T: Tables>(
     tables: &mut T,
     context: &Context,
@@ -106,26 +114,52 @@ pub fn withdraw<T: Tables>(
     Ok(changes)
 }
 
-/// It fails at once only if no share or sealed copy of it can exist. An earlier incarnation may have keyed it on a later disk.
+/// Whether no share or sealed copy of it can exist. An earlier incarnation may have keyed it on a later disk.
+fn is_unsent(message: &Outgoing, context: &Context) -> bool {
+    !message.has_left() && message.id.incarnation == context.incarnation
+}
+
+/// For a cause that only this disk records. A rollback would undo it, so the message cannot fail yet.
 fn give_up<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    mut row: T::OutboxRow,
+    reason: Reason,
+) -> Result<Vec<Change>, T::Error> {
+    let before: Outgoing = *row.borrow();
+    if before.progress != Progress::Pending || before.stream.is_of_parcels() {
+        return give_up_for_good(tables, context, row, reason);
+    }
+    let is_unsent = is_unsent(&before, context);
+    // Cancelling is the way out of a full outbox, also while the recipient is away.
+    if is_unsent || reason == Reason::Cancelled && !before.has_left() {
+        row.borrow_mut().charge.is_released = true;
+        recount(tables, Some(&before), row.borrow());
+    }
+    announce(tables, row, if is_unsent { Progress::Withheld(reason) } else { Progress::Overdue(reason) })
+}
+
+/// For a cause that every copy of the store would find too, as it would a deadline.
+fn give_up_for_good<T: Tables>(
     tables: &mut T,
     context: &Context,
     row: T::OutboxRow,
     reason: Reason,
 ) -> Result<Vec<Change>, T::Error> {
     let message: Outgoing = *row.borrow();
-    if message.progress != Progress::Pending {
-        return Ok(Vec::new());
-    }
-    let may_be_out = message.has_left() || message.id.incarnation != context.incarnation;
     // Nobody is told a parcel's fate, and its recipient may never return to give its word.
-    let progress = if may_be_out && !message.stream.is_of_parcels() {
-        Progress::Overdue(reason)
-    } else {
-        Progress::Failed { reason, maybe_delivered: false }
+    let needs_word = !is_unsent(&message, context) && !message.stream.is_of_parcels();
+    let progress = match message.progress {
+        Progress::Pending if needs_word => Progress::Overdue(reason),
+        Progress::Pending => Progress::Failed { reason, maybe_delivered: false },
+        _ => return Ok(Vec::new()),
     };
-    let of_original = set_progress(tables, row, progress)?;
-    Ok([Change::Withdrawn(Outgoing { progress, ..message })].into_iter().chain(of_original).collect())
+    announce(tables, row, progress)
+}
+
+fn announce<T: Tables>(tables: &mut T, row: T::OutboxRow, progress: Progress) -> Result<Vec<Change>, T::Error> {
+    let withdrawn = Change::Withdrawn(Outgoing { progress, ..*row.borrow() });
+    Ok([withdrawn].into_iter().chain(set_progress(tables, row, progress)?).collect())
 }
 
 pub fn step_clock<T: Tables>(
@@ -169,7 +203,12 @@ pub fn expire<T: Tables>(tables: &mut T, context: &Context, revoked: &[OfficeId]
         for row in tables.due(due, BATCH)? {
             let reason =
                 if revoked.contains(&row.borrow().id.to) { Reason::RecipientRevoked } else { Reason::Deadline };
-            changes.extend(give_up(tables, context, row, reason)?);
+            changes.extend(match row.borrow().progress {
+                Progress::Withheld(reason) => {
+                    announce(tables, row, Progress::Failed { reason, maybe_delivered: false })?
+                }
+                _ => give_up_for_good(tables, context, row, reason)?,
+            });
         }
     }
     let earliest = tables.due(running(Time::MAX), 1)?.into_iter().chain(tables.due(network(Time::MAX), 1)?);
@@ -205,9 +244,10 @@ pub fn settle<T: Tables>(
             (Verdict::Collected, _) => Progress::Collected,
             (Verdict::Skipped { .. } | Verdict::SkippedUnrecorded, Progress::Delivered) => Progress::DeliveredButLost,
             (Verdict::Forgotten, Progress::Delivered) => Progress::DeliveredAndForgotten,
-            (Verdict::Skipped { .. } | Verdict::SkippedUnrecorded | Verdict::Forgotten, Progress::Overdue(reason)) => {
-                failed(reason, may_have_arrived)
-            }
+            (
+                Verdict::Skipped { .. } | Verdict::SkippedUnrecorded | Verdict::Forgotten,
+                Progress::Overdue(reason) | Progress::Withheld(reason),
+            ) => failed(reason, may_have_arrived),
             // A recipient skips held mail that is past its deadline, and its word can come before the expiry here.
             (Verdict::Skipped { .. } | Verdict::SkippedUnrecorded, _) if is_late_by(Time::ZERO) => {
                 failed(Reason::Deadline, may_have_arrived)

@@ -78,8 +78,8 @@ pub fn recall<T: Tables>(
 ) -> Result<Vec<Change>, T::Error> {
     let mut changes = Vec::new();
     outbox::for_each(tables, queue, positions, |tables, mut row| {
-        let Outgoing { carriage, progress, .. } = *row.borrow();
-        if carriage.was_sealed() || progress == Progress::Delivered {
+        let Outgoing { carriage, .. } = *row.borrow();
+        if carriage.was_sealed() || row.borrow().is_spare() {
             row.borrow_mut().carriage = Carriage::Lapsed;
             tables.update_outgoing(row)?;
         }

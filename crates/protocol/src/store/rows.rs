@@ -175,12 +175,20 @@ pub enum Progress {
     },
     /// Nothing more will be heard of it: it gave way in an outbox with too many rows or channels, or its recipient has forgotten it.
     DeliveredAndForgotten,
+    /// Given up on before it left. A copy of this store from before then would still send it, until the recipient has
+    /// skipped it or its deadline has passed. To clients it is overdue.
+    Withheld(Reason),
 }
 
 impl Progress {
     /// A settled message's body and key can be erased.
     pub fn is_settled(self) -> bool {
         matches!(self, Self::Collected | Self::DeliveredButLost | Self::DeliveredAndForgotten | Self::Failed { .. })
+    }
+
+    /// The message fails or becomes overdue when its deadline passes.
+    pub fn awaits_deadline(self) -> bool {
+        matches!(self, Self::Pending | Self::Withheld(_))
     }
 }
 
@@ -324,7 +332,7 @@ impl Backlog {
     }
 
     fn book_amount(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {
-        if !(message.is_spare() && message.charge.is_released) {
+        if !message.charge.is_released {
             let book = if message.is_spare() { &mut self.spares } else { &mut self.undelivered };
             let Amount { messages, bytes } = book.remove(&message.charge.account).unwrap_or_default();
             let amount = Amount { messages: change(messages, 1), bytes: change(bytes, message.body_len.into()) };

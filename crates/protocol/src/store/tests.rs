@@ -44,6 +44,28 @@ fn overdue_mail_gives_up_on_a_silent_recipient_only_90_days_after_its_deadline()
     assert_eq!(message.progress, Progress::Failed { reason: Reason::Cancelled, maybe_delivered: true });
 }
 
+#[test]
+fn cancelled_mail_that_never_left_is_erased_at_once_and_fails_at_its_deadline() {
+    let limits = Limits { messages: 1, bytes: 8, messages_per_recipient: 1, bytes_per_recipient: 8 };
+    let mut tables = MemoryTables::default();
+    let mut at = |second, incarnation, command| {
+        let (office, incarnation) = (OfficeId(0), Incarnation(incarnation));
+        let context = Context { office, incarnation, now: Time::from_secs(second), wall_clock: Time::ZERO, limits };
+        apply(&mut tables, &context, &command).unwrap()
+    };
+    let content = Content { envelope: Envelope::default(), body: Default::default() };
+    let draft = Draft { to: OfficeId(1), content, deadline: Time::from_secs(9), retry: None, payer: Payer::default() };
+    let (accept, expire) = (Command::Accept(vec![draft]), Command::Expire { revoked: Vec::new() });
+    at(0, 1, Command::SetClock { offset: Time::from_secs(1000), until: None });
+    let [Change::Accepted(admissions)] = &at(0, 1, accept.clone())[..] else { panic!() };
+    let [Change::Withdrawn(message)] = at(1, 1, Command::Cancel(admissions[0].id()))[..] else { panic!() };
+    assert!(message.progress == Progress::Withheld(Reason::Cancelled) && !message.has_content());
+    assert!(matches!(at(1, 1, accept)[..], [Change::Accepted(_)]));
+    assert!(matches!(at(8, 2, expire.clone())[..], [Change::Deadlines(_)]));
+    let [Change::Withdrawn(message), Change::Deadlines(_)] = at(9, 2, expire)[..] else { panic!() };
+    assert_eq!(message.progress, Progress::Failed { reason: Reason::Cancelled, maybe_delivered: false });
+}
+
 fn deliver_next(cursor: &mut Cursor) {
     cursor.deliver(Stream::DEFAULT, cursor.next, cursor.next, 1, Era::default());
 }

@@ -33,7 +33,7 @@ pub struct Charge {
     /// If it shares its body: the order of the first message that had that body.
     pub shared_body: Option<u64>,
     pub key_len: u32,
-    /// It was a spare and gave way: its content and key are erased, and only its row is kept.
+    /// It was a spare and gave way, or it was called off unsent: its content and key are erased, and only its row is kept.
     pub is_released: bool,
 }
 
@@ -61,8 +61,8 @@ pub struct OutboxUsage {
 }
 
 impl OutboxUsage {
-    /// The rows that the outbox may have, with a limit of so many `messages`. The extra are for spares that have given
-    /// way, so that their loss can still be reported.
+    /// The rows that the outbox may have, with a limit of so many `messages`. The extra are for those whose content has
+    /// been released, so that their fates can still be reported.
     pub fn most_rows(messages: u64) -> u64 {
         messages.saturating_add(1_000_000)
     }
@@ -100,7 +100,7 @@ impl OutboxUsage {
         self.to_key
     }
 
-    /// A spare that has given way counts for nothing.
+    /// A row whose content has been released counts for nothing.
     pub fn add(&mut self, message: &Outgoing) {
         if message.charge.is_released {
             return;

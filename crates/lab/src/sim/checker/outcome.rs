@@ -32,7 +32,7 @@ impl Checker {
             Progress::Failed { reason: Reason::Superseded, .. } if facts.resurrected => "superseded",
             Progress::Failed { reason: Reason::Superseded, .. } => "superseded for want of proof",
             Progress::Pending | Progress::Delivered | Progress::DeliveredAndForgotten => return,
-            Progress::Overdue(_) => "overdue",
+            Progress::Overdue(_) | Progress::Withheld(_) => "overdue",
             Progress::Collected => "collected",
             Progress::DeliveredButLost => "delivered but lost",
             Progress::Failed { maybe_delivered: true, .. } => "failed, maybe delivered",
@@ -66,15 +66,21 @@ impl Checker {
             }
             Progress::DeliveredButLost if !may_be_lost => Some("though its recipient lost nothing"),
             Progress::DeliveredButLost if !cannot_be_resent() => Some("though it could be sent again"),
-            Progress::Failed { .. } | Progress::Overdue(_) if before == Progress::Delivered => Some("after delivery"),
+            Progress::Failed { .. } | Progress::Overdue(_) | Progress::Withheld(_) if before == Progress::Delivered => {
+                Some("after delivery")
+            }
             Progress::Failed { maybe_delivered: false, .. }
                 if delivered && !self.both_went_back(id) && !self.may_be_replayed(id) =>
             {
                 Some("and had been delivered")
             }
             Progress::Failed { maybe_delivered: true, .. } if !may_have_lost_track => Some("though its fate is known"),
-            Progress::Failed { reason, .. } if before == Progress::Overdue(reason) => None,
-            Progress::Failed { reason, .. } | Progress::Overdue(reason) => {
+            Progress::Failed { reason, .. }
+                if [Progress::Overdue(reason), Progress::Withheld(reason)].contains(&before) =>
+            {
+                None
+            }
+            Progress::Failed { reason, .. } | Progress::Overdue(reason) | Progress::Withheld(reason) => {
                 (!self.has_cause(id, reason)).then_some("without cause")
             }
             _ => None,

@@ -19,7 +19,11 @@ impl Checker {
 
     /// A reissue could let a sealed copy reach an office that is revoked, until its deadline.
     pub fn may_sealed_copy_arrive(&self, id: MessageId) -> bool {
-        self.messages[&id].sealed && self.now < self.messages[&id].deadline
+        self.messages[&id].sealed && self.is_before_deadline(id)
+    }
+
+    pub fn is_before_deadline(&self, id: MessageId) -> bool {
+        self.now < self.messages[&id].deadline
     }
 
     pub fn names_mailbox(&mut self, office: usize) {

@@ -184,11 +184,9 @@ async fn stop(mail: Arc<Mail>, access: Access, id: String) -> Result<StatusCode>
         answer.map_err(|refusal| Error::refused(refusal, office))?;
     }
     for id in messages {
-        if office
-            .reader()
-            .sent(id)?
-            .is_some_and(|row| matches!(row.progress, Progress::Overdue(_) | Progress::Failed { .. }))
-        {
+        if office.reader().sent(id)?.is_some_and(|row| {
+            matches!(row.progress, Progress::Overdue(_) | Progress::Withheld(_) | Progress::Failed { .. })
+        }) {
             return Ok(StatusCode::NO_CONTENT);
         }
     }

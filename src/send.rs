@@ -198,15 +198,21 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
         return bulletin::cancel(&client, &args.id, args.json);
     }
     let before = client.message(&args.id, Duration::ZERO)?;
-    client.cancel(&args.id)?;
     // A `send` that stopped early has left pieces with no id for all, and the rest are of no use without this one.
     // The latest go first, since the earliest are moving.
+    let mut pieces = Vec::new();
     for state in [State::Waiting, State::Sending, State::Held] {
-        for (_, piece) in client.pieces(&before, state)?.iter().rev() {
-            match client.cancel(&piece.id) {
-                Err(error) if client::code_of(&error) != Some(Code::TooLate) => return Err(error),
-                _ => {}
-            }
+        pieces.extend(client.pieces(&before, state)?.into_iter().rev());
+    }
+    if before.pieces.is_none() {
+        let delivered = client.pieces(&before, State::Delivered)?;
+        let is_whole = delivered.first().is_some_and(|(piece, _)| delivered.len() >= piece.count() as usize);
+        pieces.extend(delivered.into_iter().filter(|_| !is_whole));
+    }
+    for id in std::iter::once(&args.id).chain(pieces.iter().map(|(_, piece)| &piece.id)) {
+        match client.cancel(id) {
+            Err(error) if client::code_of(&error) != Some(Code::TooLate) => return Err(error),
+            _ => {}
         }
     }
     let message = client.message(&args.id, RECIPIENTS_ANSWER)?;

@@ -113,7 +113,7 @@ impl Transfer {
     }
 
     fn give_up<T>(&self, client: &Client, receipts: &[Receipt], cause: &str) -> Result<T> {
-        // Those that have been delivered are past cancelling, and never make a whole file.
+        // Those that have been delivered never make a whole file, and this frees their spares.
         receipts.iter().rev().for_each(|receipt| drop(client.cancel(&receipt.id)));
         self.end()?;
         let advice = if self.has_key { "send it under a new key" } else { "the same command now sends it afresh" };

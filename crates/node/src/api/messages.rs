@@ -5,6 +5,7 @@ use super::bundles::Bundle;
 use super::error::{Error, Result};
 use super::listing::{self, Order, Page, Source};
 use super::long_poll::LongPoll;
+use super::outbox_room::useless_spares;
 use super::params::{self, Channel, Id, Query, Seconds};
 use super::types::{Code, ExposureView, Message, OperatorShares, State};
 use super::{Api, App, files};
@@ -179,7 +180,7 @@ pub async fn cancel_all(api: &Api, rows: &[SentRow]) -> Result<()> {
     for outcome in try_join_all(pending.map(|row| api.office.cancel(row.id))).await? {
         outcome.map_err(|failure| Error::refused(failure, &api.office))?;
     }
-    Ok(())
+    useless_spares::release(api, &rows.iter().map(|row| row.id).collect::<Vec<_>>()).await
 }
 
 #[derive(Deserialize)]

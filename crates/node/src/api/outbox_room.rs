@@ -2,6 +2,8 @@
 //!
 //! A spare is the copy of a message that its recipient has, and has yet to collect.
 
+pub mod useless_spares;
+
 use super::Api;
 use super::error::{Error, Result};
 use super::office::Office;

@@ -160,6 +160,10 @@ impl SentRow {
         self.channel.as_deref() == Some(PARCELS)
     }
 
+    pub fn has_content(&self) -> bool {
+        self.content.is_some()
+    }
+
     pub fn bytes(&self) -> u32 {
         self.bytes
     }

@@ -9,6 +9,7 @@ use super::view::{Kind, Marked};
 use super::{sending, sent, sweep};
 use crate::api::access::Access;
 use crate::api::error::{Error, Result};
+use crate::api::outbox_room::useless_spares;
 use crate::api::params::Named;
 use crate::api::types::Code;
 use crate::runtime::Handle;
@@ -183,6 +184,7 @@ async fn stop(mail: Arc<Mail>, access: Access, id: String) -> Result<StatusCode>
     for answer in try_join_all(messages.iter().map(|id| office.cancel(*id))).await? {
         answer.map_err(|refusal| Error::refused(refusal, office))?;
     }
+    useless_spares::release(&mail.api, &messages).await?;
     for id in messages {
         if office.reader().sent(id)?.is_some_and(|row| {
             matches!(row.progress, Progress::Overdue(_) | Progress::Withheld(_) | Progress::Failed { .. })

@@ -11,7 +11,9 @@ use super::piece::Piece;
 use crate::runtime::Failure;
 use crate::store::{self, Reader};
 use parking_lot::Mutex;
-use splitmesh_protocol::store::{Account, Admission, Amount, Command, Draft, Header, OutboxUsage, Outgoing, Refusal};
+use splitmesh_protocol::store::{
+    Account, Admission, Amount, Command, Draft, Header, OutboxUsage, Outgoing, Refusal, is_disk_short,
+};
 use splitmesh_protocol::{MessageId, Warning};
 use splitmesh_sharing::MAX_BODY;
 use std::collections::BTreeMap;
@@ -239,8 +241,8 @@ pub async fn watch(api: Arc<Api>) {
 
 async fn relieve(office: &Office) -> Result<bool> {
     let (room, header) = (&office.outbox_room, office.reader().totals()?.header);
-    let is_disk_short = header.outbox_bytes > 0 && office.reader().disk()?.inbox_room() < MAX_BODY as u64;
-    let for_the_disk = is_disk_short.then(|| (room.search_all(Lack::Bytes), header.outbox_bytes / STEPS));
+    let can_free_disk = header.outbox_bytes > 0 && is_disk_short(office.reader().disk()?.inbox_room());
+    let for_the_disk = can_free_disk.then(|| (room.search_all(Lack::Bytes), header.outbox_bytes / STEPS));
     // Room for the largest parcel, unless the outbox is tiny.
     let limits = room.limits(office);
     let headroom = (2 * MAX_BODY as u64).min(limits.bytes / 4);

@@ -8,6 +8,7 @@ use crate::metrics::Metrics;
 use crate::net::Notices;
 use crate::traffic::TrafficStatus;
 use axum::Json;
+use splitmesh_protocol::store::is_disk_short;
 use splitmesh_protocol::{OfficeStatus, OperatorStatus};
 use splitmesh_sharing::MAX_BODY;
 
@@ -96,7 +97,7 @@ async fn store_status(api: &Api) -> Result<StoreStatus> {
         history_forgotten_early: history.forgotten_early,
         disk_free_bytes: disk.free,
         disk_full: !disk.can_accept(with_keys) || stall.as_ref().is_some_and(|stall| stall.is_lack_of_room),
-        no_room_for_inbox: disk.inbox_room() < MAX_BODY as u64,
+        no_room_for_inbox: is_disk_short(disk.inbox_room()),
         write_error: stall.or(failure).map(|stall| stall.cause),
         disk_refusal: disk_refusal.map(|refusal| refusal.cause),
         outbox_full,

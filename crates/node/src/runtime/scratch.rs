@@ -7,6 +7,7 @@ use crate::store::random;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
+use rustix::fs::{FallocateFlags, fallocate};
 use splitmesh_protocol::{Scratch, Spilled};
 use std::fs::File;
 use std::io;
@@ -109,10 +110,15 @@ impl Drop for SealedBlocks {
         let mut free = self.shared.free.lock();
         let end = |free: &RangeSet<u64>| free.last().map_or(0, |last| last.start);
         let before = end(&free);
-        free.extend(self.places.drain(..));
+        let freed: RangeSet<u64> = self.places.drain(..).collect();
+        free.extend(freed.iter().cloned());
+        // Space that is not given back now is used again, and goes with the process.
         if end(&free) < before {
-            // Space that is not given back now is used again, and goes with the process.
             let _ = self.shared.file.set_len(end(&free));
+        }
+        for place in freed.iter().filter(|place| place.start < end(&free)) {
+            let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let _ = fallocate(&self.shared.file, hole, place.start, place.end - place.start);
         }
     }
 }
@@ -120,6 +126,17 @@ impl Drop for SealedBlocks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_block_at_the_end_of_the_file_keeps_none_of_the_disk_before_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let scratch = ScratchFile::new(folder.path().into());
+        let [first, last] = [4 << 20, 5000].map(|len| scratch.write(&[vec![7; len]]).unwrap());
+        drop(first);
+        let taken = std::os::unix::fs::MetadataExt::blocks(&scratch.open().unwrap().file.metadata().unwrap()) * 512;
+        assert!(taken < 3 << 20, "{taken}");
+        assert_eq!(last.read().unwrap(), [vec![7; 5000]]);
+    }
 
     #[test]
     fn blocks_come_back_whole_are_never_plain_on_disk_and_give_their_space_back() {

@@ -9,6 +9,7 @@ use crate::conversation::{ArrivingUse, DownlinkUse, ReceiveRoom};
 use crate::job::{Job, Scratch, Work};
 use crate::link_manager::LinkManager;
 use crate::pacer::{bytes_in, kbit_s, time_to_send};
+use crate::store::is_disk_short;
 use crate::throughput::Throughput;
 use crate::wire::cost_on_link;
 use crate::{OfficeTuning, Task, Time, Warning};
@@ -44,6 +45,8 @@ pub(super) struct Inbound {
     memory: ReceiveMemory,
     scratch: Option<Arc<dyn Scratch>>,
     inbox_room: InboxRoom,
+    /// Since the senders with idle transfers were last woken for that.
+    was_measured_short: bool,
     grant_queue: GrantQueue,
     downlink: Downlink,
     /// Shares may come on credit that an earlier incarnation or another member gave.
@@ -54,7 +57,7 @@ impl Inbound {
     pub fn new(memory_bytes: usize, has_predecessor: bool) -> Self {
         let (memory, inbox_room) = (ReceiveMemory::new(memory_bytes), InboxRoom::unmeasured());
         let (scratch, grant_queue, downlink) = Default::default();
-        Self { memory, scratch, inbox_room, grant_queue, downlink, has_predecessor }
+        Self { memory, scratch, inbox_room, was_measured_short: false, grant_queue, downlink, has_predecessor }
     }
 
     pub fn memory(&self) -> &ReceiveMemory {
@@ -67,6 +70,7 @@ impl Inbound {
 
     pub fn on_inbox_measured(&mut self, bytes: u64) {
         self.inbox_room.on_measured(bytes);
+        self.was_measured_short |= is_disk_short(bytes);
     }
 
     pub fn on_store_delay(&mut self, now: Time, delay: Time, tuning: &OfficeTuning) {
@@ -210,13 +214,18 @@ impl Office {
         }
     }
 
-    /// Spills while memory is short, and drops idle transfers while space is. Returns when to look again.
+    /// Spills while memory is short, and drops idle transfers while space or disk is. Returns when to look again.
     pub(super) fn relieve_receive_memory(&mut self) -> Time {
         while let Some(peer) = self.inbound.memory.next_to_spill() {
             let (extents, bytes) = self.call_and_book(peer, |it, _| it.begin_spill());
             self.inbound.memory.begin_spill(bytes);
             let work = Work::Spill { scratch: self.inbound.scratch.clone(), extents, bytes };
             self.tasks.push(Task::Work(Job { peer, ticket: 0, work }));
+        }
+        if std::mem::take(&mut self.inbound.was_measured_short) {
+            for peer in self.inbound.memory.senders_with_idle_transfers().collect::<Vec<_>>() {
+                self.wake(peer, |_, _| ());
+            }
         }
         let idle = self.tuning.office.idle_transfer;
         while let Some((since, peer)) = self.inbound.memory.next_to_evict() {

@@ -148,6 +148,10 @@ impl ReceiveMemory {
         self.space.waiting_since().and(self.idlest.first())
     }
 
+    pub fn senders_with_idle_transfers(&self) -> impl Iterator<Item = OfficeId> {
+        self.idlest.iter().map(|(_, peer)| peer)
+    }
+
     pub fn trim(&mut self) {
         self.accounts.shrink_to_fit();
         self.largest.trim();

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 pub use splitmesh_roster::Epoch;
 use splitmesh_roster::{OfficeId, PublicKey};
-use splitmesh_sharing::{Envelope, Key, Priority, Shape};
+use splitmesh_sharing::{Envelope, Key, MAX_BODY, Priority, Shape};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -486,6 +486,11 @@ impl Cursor {
         (self.next, self.last_seq, self.rank, self.era) =
             (self.next + u64::from(position >= self.next), seq, rank, era);
     }
+}
+
+/// Whether some message would find no room, if the inbox may take so much more.
+pub fn is_disk_short(inbox_room: u64) -> bool {
+    inbox_room < MAX_BODY as u64
 }
 
 /// What a message of the inbox takes of the disk. Even an empty message takes a page.

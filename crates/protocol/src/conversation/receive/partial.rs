@@ -38,6 +38,7 @@ pub(super) struct Partial {
     waiting: usize,
     begun_at: Time,
     pub progress_at: Time,
+    pub has_spilled: bool,
 }
 
 impl Partial {
@@ -54,6 +55,7 @@ impl Partial {
             waiting: 0,
             begun_at: now,
             progress_at: now,
+            has_spilled: false,
         }
     }
 
@@ -265,6 +267,7 @@ impl Partial {
 
     /// Hands over all that it can, for a job to write.
     pub fn begin_spill(&mut self) -> Vec<Extent> {
+        self.has_spilled = true;
         if let Stage::Whole(bodies) = &mut self.stage {
             self.stage = Stage::Spilled(Buffer::of(bodies.drain(..).map(Vec::from).collect()), false);
         }

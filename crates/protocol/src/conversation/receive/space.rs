@@ -4,7 +4,7 @@ use super::Receiver;
 use super::partial::Partial;
 use crate::conversation::context::{Claim, Context, Event};
 use crate::job::Extent;
-use crate::store::inbox_disk_for;
+use crate::store::{inbox_disk_for, is_disk_short};
 use crate::wire::{Control, TransferId};
 use crate::{Time, Warning};
 use splitmesh_sharing::Priority;
@@ -141,12 +141,17 @@ impl Receiver {
         }
     }
 
-    /// Drops what has been abandoned. Returns when to look again.
+    /// Drops what has been abandoned, or is idle on a disk that other mail needs. Returns when to look again.
     pub(super) fn expire(&mut self, cx: &mut Context) -> Time {
-        let (now, tuning) = (cx.now, cx.tuning);
+        let (now, tuning, is_disk_short) = (cx.now, cx.tuning, is_disk_short(cx.room.inbox));
         let expiry = |it: &Self, id| {
             let is_worth_keeping = it.transfers.get(id).is_some_and(|it| it.received() > tuning.urgent_window() as u64);
-            let kept = tuning.abandoned_after[usize::from(is_worth_keeping)];
+            let takes_disk =
+                it.transfers.get(id).is_some_and(|it| it.has_spilled) || it.logged.values().any(|logged| *logged == id);
+            let kept = match takes_disk && is_disk_short {
+                true => tuning.idle_transfer,
+                false => tuning.abandoned_after[usize::from(is_worth_keeping)],
+            };
             it.idle_since(id).map_or(Time::MAX, |since| since + kept)
         };
         self.evict_if(cx, |it, id| now >= expiry(it, id));

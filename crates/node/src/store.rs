@@ -86,7 +86,7 @@ use commit_count::CommitCount;
 use database::Database;
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::Incarnation;
-use splitmesh_protocol::store::{self, Backlog, Load, Loaded, OutboxUsage};
+use splitmesh_protocol::store::{self, Backlog, KeySize, Load, Loaded, OutboxUsage};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -143,8 +143,7 @@ pub struct Store {
     is_log_in_doubt: bool,
     /// `None` until it has looked.
     has_ballast: Option<bool>,
-    /// In the roster. With fewer, keys are larger.
-    relays: usize,
+    key_size: KeySize,
 }
 
 impl Store {
@@ -156,8 +155,8 @@ impl Store {
         self.clock = clock;
     }
 
-    pub fn set_relays(&mut self, count: usize) {
-        self.relays = count;
+    pub fn set_key_size(&mut self, key_size: KeySize) {
+        self.key_size = key_size;
     }
 
     /// The bytes of queued mail that has no key yet.

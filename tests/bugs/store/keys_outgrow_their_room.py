@@ -1,6 +1,5 @@
-# Expected to fail: accepted mail cannot leave
-"""An office queues all the mail that its disk takes, and 8 of its 48 relays are down when the recipient returns.
-Nothing is collected, and nothing else writes to the disk.
+"""An office queues all the mail that its disk takes, while 8 of its 48 relays are down, so that keys are large.
+Nothing is collected, and nothing else writes to the disk. All that was accepted must arrive (P32).
 
 --control: all relays are up.
 """
@@ -24,7 +23,7 @@ def test():
     ids = []
     while id := a.try_send(b, os.urandom(8 * MIB)):
         ids.append(id)
-    need(len(ids) >= 4, "too little was accepted")
+    need(len(ids) >= 2, "too little was accepted")
     b.start()
 
     def is_stuck():

@@ -150,7 +150,7 @@ impl Committer {
     fn commit_next(&mut self) -> Result<()> {
         let mut clients = mem::take(&mut self.clients);
         if !clients.is_empty() {
-            self.store.set_relays(self.signals.roster.borrow().relays().count());
+            self.store.set_key_size(self.signals.key_size());
         }
         let stall = match self.commit(self.commands.len(), &mut clients, None) {
             Ok(()) => None,

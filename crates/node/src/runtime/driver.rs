@@ -15,6 +15,7 @@ use splitmesh_sharing::OsEntropy;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
+const SIZE_KEYS_EVERY: Time = Time::from_secs(1);
 const LOOK_AT_DISK_EVERY: Time = Time::from_millis(10);
 /// For receipts to reach their mailbox: a few round trips on a satellite link.
 const LONGEST_STOP: Time = Time::from_secs(3);
@@ -32,6 +33,8 @@ pub struct Driver {
     /// As the office was last told.
     inbox_room: u64,
     look_at_disk_at: Time,
+    /// The links for which the size of keys was last worked out, and when it may be again.
+    keys_sized: (Option<usize>, Time),
 }
 
 impl Driver {
@@ -44,9 +47,19 @@ impl Driver {
         workers: Option<Workers>,
         signals: Arc<Signals>,
     ) -> Self {
-        let (inbox_room, look_at_disk_at) = (0, Time::ZERO);
-        let driver =
-            Self { office, notices, accountant, committer, loader, workers, signals, inbox_room, look_at_disk_at };
+        let (inbox_room, look_at_disk_at, keys_sized) = (0, Time::ZERO, (None, Time::ZERO));
+        let driver = Self {
+            office,
+            notices,
+            accountant,
+            committer,
+            loader,
+            workers,
+            signals,
+            inbox_room,
+            look_at_disk_at,
+            keys_sized,
+        };
         driver.publish();
         driver
     }
@@ -72,6 +85,7 @@ impl Driver {
             self.notice_filled_disk(now);
             self.office.set_budget_spent(self.accountant.is_budget_spent());
             let due = self.office.advance(now);
+            let due = due.min(self.size_keys(now));
             let has_news = self.hand_out_tasks(now);
             self.notices.drain(&mut self.office);
             self.publish();
@@ -125,6 +139,20 @@ impl Driver {
             self.signals.gauge.lock().take();
             let _ = self.committer.send(Vec::new());
         }
+    }
+
+    /// Fewer links make keys larger, and new mail must leave room for them. Returns when to be called again.
+    fn size_keys(&mut self, now: Time) -> Time {
+        let (links, (sized_for, may_at)) = (self.office.links_up(), self.keys_sized);
+        if links == sized_for {
+            return Time::MAX;
+        }
+        if now < may_at {
+            return may_at;
+        }
+        self.keys_sized = (links, now + SIZE_KEYS_EVERY);
+        self.signals.key_percent.store(links.and_then(|_| self.office.key_percent()).unwrap_or(0), Relaxed);
+        Time::MAX
     }
 
     /// Says whether a job ran here, in which case the machine must advance again before any sleep.

@@ -4,7 +4,7 @@ use super::request::{Answer, Failure};
 use crate::store::{Error, Gauge, Store};
 use parking_lot::Mutex;
 use splitmesh_group::Seat;
-use splitmesh_protocol::store::{Admission, Change, Refusal, room_for_keys};
+use splitmesh_protocol::store::{Admission, Change, KeySize, Refusal};
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::Roster;
 use std::collections::BTreeMap;
@@ -65,6 +65,8 @@ pub struct Signals {
     pub to_key: AtomicU64,
     /// The rows of the outbox that count against no limit on messages.
     pub released_rows: AtomicU64,
+    /// As [`KeySize::percent_now`].
+    pub key_percent: AtomicU64,
     /// A plain office's. The driver takes it away to have the committer report the inbox's room afresh.
     pub gauge: Mutex<Option<Gauge>>,
     /// Set if the process is to start again once it has stopped, and with a seat, as the first member of a group.
@@ -90,6 +92,7 @@ impl Signals {
             stall: watch::Sender::new(None),
             to_key: AtomicU64::new(0),
             released_rows: AtomicU64::new(0),
+            key_percent: AtomicU64::new(0),
             gauge: Mutex::default(),
             restart: Mutex::default(),
             disk_refusal: Mutex::default(),
@@ -104,7 +107,11 @@ impl Signals {
 
     /// The disk to set aside for the keys of all queued mail, and of so many `more` bytes.
     pub fn room_for_keys(&self, more: u64) -> u64 {
-        room_for_keys(self.to_key.load(Relaxed) + more, self.roster.borrow().relays().count())
+        self.key_size().room_for(self.to_key.load(Relaxed) + more)
+    }
+
+    pub fn key_size(&self) -> KeySize {
+        KeySize { relays: self.roster.borrow().relays().count(), percent_now: self.key_percent.load(Relaxed) }
     }
 
     pub fn disk_refusal(&self) -> Option<Stall> {

@@ -147,7 +147,7 @@ impl Store {
             doubt: None,
             is_log_in_doubt: false,
             has_ballast: None,
-            relays: 0,
+            key_size: Default::default(),
         };
         Ok((store, stored))
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
-    self, Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Lease, LeaseKey, OutboxUsage,
+    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Lease, LeaseKey, OutboxUsage,
     Outgoing, Start, Tables, Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId};
@@ -73,7 +73,7 @@ impl Tables for Commit<'_> {
             return Ok(self.stall.clone());
         }
         let disk = self.store.file.disk(self.totals.space + space(&self.written))?;
-        let set_aside = store::room_for_keys(self.usage().to_key(), self.store.relays);
+        let set_aside = self.store.key_size.room_for(self.usage().to_key());
         Ok((!disk.can_accept(bytes + set_aside)).then(|| match disk.can_accept(0) {
             true => format!("{}, and queued mail and its keys need them", disk.describe_lack()),
             false => disk.describe_lack(),
@@ -81,7 +81,7 @@ impl Tables for Commit<'_> {
     }
 
     fn room_for_keys(&self, bytes: u64) -> u64 {
-        store::room_for_keys(bytes, self.store.relays)
+        self.store.key_size.room_for(bytes)
     }
 
     fn room_to_send(&mut self) -> Result<u64> {

@@ -11,6 +11,7 @@ mod fleet;
 mod grant_queue;
 mod inbox_room;
 mod input;
+mod key_size;
 mod line;
 mod mailbox;
 mod member;

@@ -43,5 +43,5 @@ pub use rows::{
 };
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};
-pub use usage::{Account, Amount, Charge, OutboxUsage, Payer, room_for_keys, to_key};
+pub use usage::{Account, Amount, Charge, KeySize, OutboxUsage, Payer, to_key};
 pub use watermark::{Floor, Watermark};

@@ -154,9 +154,20 @@ pub fn to_key(body_len: usize) -> u64 {
     body_len.max(8192) as u64
 }
 
-/// The disk that is set aside for the keys of so many bytes, in a network of so many relays.
-pub fn room_for_keys(bytes: u64, relays: usize) -> u64 {
-    bytes / 5 * if relays >= 120 { 3 } else { 14 }
+/// What is known of how large keys will be.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct KeySize {
+    /// In the roster.
+    pub relays: usize,
+    /// Against its message, in a plan on the links that are up. Zero if they allow none.
+    pub percent_now: u64,
+}
+
+impl KeySize {
+    /// The disk that is set aside for the keys of so many bytes.
+    pub fn room_for(self, bytes: u64) -> u64 {
+        bytes * self.percent_now.max(if self.relays >= 120 { 60 } else { 280 }) / 100
+    }
 }
 
 fn unkeyed_copy_len(message: &Outgoing) -> u64 {

@@ -6,12 +6,31 @@
 
 **Cause.** [Our own fix](known-4-spares-give-way.md) set 2.5 times the mail aside, a figure that was taken from a comment. Keys take 2.73 times there.
 
-**Fix.** It sets 2.8 times aside.
+**Fix.** It sets at least 2.8 times aside.
 
 **Test.** None in CI. The tester's script needs a disk of 900 MiB in memory.
 
 **Cost.** An office of a small network queues a tenth less on a full disk.
 
-**What is left.** A key's size is known only once it is planned. With under 48 relays up, or far fewer than the roster has, it is larger still, and mail waits until disk is freed.
+## With relays down
 
-`tests/bugs/store/keys_outgrow_their_room.py` shows what is left with 40 of 48 relays up, and is expected to fail.
+**How it showed.** With 40 of 48 relays up, keys took about ten times their mail, and accepted mail waited as `disk_full`.
+
+**Cause.** The room went by the roster's count of relays, and not by a plan.
+
+**Fix.** When its number of links has changed, at most once a second, the office plans a large message toward an office with the same links. It sets aside that plan's key, if that is more than the
+roster's figure. This also covers an office that asks for few links, and a network of few operators.
+
+**Test.** `tests/bugs/store/keys_outgrow_their_room.py`, which was marked as failing on the code before.
+
+**Cost.** While barely enough relays are up for a plan, the whole queue needs up to 30 times its size free, or sends get 507.
+
+**Tried on paper.**
+
+- Setting the worst case aside always would take 30 times the queue from every office.
+- Making no key that is larger than its room keeps the others' room until the relays return. But it stops mail that would otherwise trickle to a recipient that collects, and for good if that recipient has few links.
+- Holding the inbox back for the room of keys lets two full offices stop each other for good. As it is, collecting the inbox gives the room back, which the office's own people can do.
+
+**What is left.** A key's size is known only when it is planned, and mail must be accepted with no link. If relays are lost after that, or the recipient has few links, mail on a nearly full disk waits as
+`disk_full` until some is collected or freed, and fails at its deadline. Nothing is lost unreported. Only erasing spares could make that room, which is [the older bug](known-4-spares-give-way.md).
+`tests/bugs/store/keys_grow_after_acceptance.py` is expected to fail.

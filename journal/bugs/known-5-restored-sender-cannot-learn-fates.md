@@ -12,3 +12,8 @@ fate of every message for as long as any backup may be restored, which is withou
 ranges of ids would make it rarer, at the price of a new stored row. That was not tried.
 
 **What to do.** Restore the newest backup, and ask the recipient before you send such mail again.
+
+**Why no fix is possible.** Each message is either collected or skipped, in any pattern, so the fates of n messages take n bits. The recipient must forget (P194), and cannot know which backups exist:
+a snapshot tells nobody. The restored sender has nothing later than its backup. So for some backup nobody knows, and "nobody can know" is then the true answer, which is what `maybe_delivered` says (P23).
+A larger table moves the edge and does not remove it. Having the sender hold the recipient's cursors back for its newest backup would help `splitmesh restore` only, and only up to 4,096 cursors. Past those the recipient
+forgets unsettled queues, which fails mail in plain use.

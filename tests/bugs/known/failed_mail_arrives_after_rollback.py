@@ -1,5 +1,5 @@
-"""Three messages for an absent office are cancelled. One is left to pass its deadline, and one for the recipient to hear
-of. A snapshot rolls their sender back to before the cancels. None that read `failed` may arrive (P23).
+"""Three messages for an absent office are cancelled. One passes its deadline, and the recipient hears of another.
+A snapshot rolls their sender back to before the cancels. None that read `failed` may arrive (P23).
 
 --control: nothing goes back.
 """

@@ -15,14 +15,17 @@ from rig.verdict import CONTROL, run, until, within
 SHARES_MIB, INBOX_STOPS_MIB = 5, 128
 
 
+def logged(office):
+    return sum(log.stat().st_size for log in office.data.glob("arriving-*"))
+
+
 def test():
     silent, recipient, other = Network(offices=3).offices
     silent.restart("uplink_kbit_s = 8000")
     own_disk(recipient, 400)
     if not CONTROL:
         silent.send(recipient, os.urandom(8 * MIB))
-        logged = lambda: sum(log.stat().st_size for log in recipient.data.glob("arriving-*"))
-        until(lambda: logged() > SHARES_MIB * MIB, 90, "it did not begin")
+        until(lambda: logged(recipient) > SHARES_MIB * MIB, 90, "it did not begin")
     silent.kill()
     time.sleep(1)
     fill(recipient, INBOX_STOPS_MIB - 1 + CONTROL * SHARES_MIB)

@@ -224,8 +224,15 @@ pub fn settle<T: Tables>(
     verdict: Verdict,
 ) -> Result<Vec<Change>, T::Error> {
     let (mut changes, network_time) = (Vec::new(), tables.header().network_time(context.now));
-    for_each(tables, queue, positions, |tables, row| {
+    for_each(tables, queue, positions, |tables, mut row| {
         let before: Outgoing = *row.borrow();
+        // No expiry looks at an overdue message, and its wait must count time switched off too.
+        if let (Verdict::Unanswered, Progress::Overdue(_), Deadline::Running(at), Some(network_time)) =
+            (verdict, before.progress, before.deadline, network_time)
+        {
+            row.borrow_mut().deadline = Deadline::Network(network_time.saturating_add(at).saturating_sub(context.now));
+            return tables.update_outgoing(row);
+        }
         let is_late_by =
             |time| matches!(before.deadline, Deadline::Network(at) if Some(at.saturating_add(time)) <= network_time);
         let has_waited_enough = match before.deadline {

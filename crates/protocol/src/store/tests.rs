@@ -45,6 +45,28 @@ fn overdue_mail_gives_up_on_a_silent_recipient_only_90_days_after_its_deadline()
 }
 
 #[test]
+fn the_90_days_count_time_switched_off_though_the_mail_became_overdue_before_the_time_was_heard() {
+    let limits = Limits { messages: 8, bytes: 8, messages_per_recipient: 8, bytes_per_recipient: 8 };
+    let (days, mut tables) = (|count: u64| Time::from_secs(count * 24 * 3600), MemoryTables::default());
+    let mut in_start = |incarnation, command| {
+        let (office, incarnation) = (OfficeId(0), Incarnation(incarnation));
+        let context = Context { office, incarnation, now: Time::ZERO, wall_clock: Time::ZERO, limits };
+        apply(&mut tables, &context, &command).unwrap()
+    };
+    let content = Content { envelope: Envelope::default(), body: Default::default() };
+    let draft = Draft { to: OfficeId(1), content, deadline: days(7), retry: None, payer: Payer::default() };
+    let [Change::Accepted(admissions)] = &in_start(1, Command::Accept(vec![draft]))[..] else { panic!() };
+    let [Admission::New(message, _)] = admissions[..] else { panic!() };
+    in_start(2, Command::Cancel(message.id));
+    let unanswered = Command::Settle { queue: message.queue(), positions: (0..1).into(), verdict: Verdict::Unanswered };
+    let fails_on = [0, 96, 97].map(|day| {
+        in_start(3 + day, Command::SetClock { offset: days(20_000 + day), until: None });
+        !in_start(3 + day, unanswered.clone()).is_empty()
+    });
+    assert_eq!(fails_on, [false, false, true]);
+}
+
+#[test]
 fn cancelled_mail_that_never_left_is_erased_at_once_and_fails_at_its_deadline() {
     let limits = Limits { messages: 1, bytes: 8, messages_per_recipient: 1, bytes_per_recipient: 8 };
     let mut tables = MemoryTables::default();

@@ -15,8 +15,12 @@ impl Checker {
             return;
         };
         let first_time = facts.delivered.is_none();
+        let recipient = self.recipient(id);
+        let may_lack_its_word =
+            recipient.went_back_after.or(recipient.rekeyed_after).is_some() || recipient.ever_revoked;
+        let both_forgot = facts.resurrected && may_lack_its_word;
         // A revoked office answers to nobody.
-        if facts.failed && !self.recipient(id).revoked && !self.may_be_replayed(id) {
+        if facts.failed && !recipient.revoked && !both_forgot && !self.may_be_replayed(id) {
             self.breach(Promise::ExactlyOnce, format_args!("{id} was reported failed, and then delivered"));
         }
         if known.delivered {

@@ -50,7 +50,6 @@ impl Checker {
                 facts.sender_went_back |= !matches!(was, Some(Progress::Delivered));
                 facts.forgotten |= was.is_none();
                 facts.resurrected |= (facts.forgotten || facts.let_go) && was.is_some_and(|was| !was.is_settled());
-                facts.failed &= matches!(was, Some(Progress::Failed { .. }));
             }
         }
     }

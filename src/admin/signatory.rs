@@ -14,7 +14,7 @@ use std::path::PathBuf;
 
 const BASIS: &str = "reissued-as-in";
 
-/// What the key's last reissues rested on, if they had `--as-in`.
+/// What the key's last reissues rested on, if they had `--as-in`. After any other, the file is empty.
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Basis {
     /// Its digest.
@@ -189,12 +189,16 @@ impl Signatory {
             office = Some(if is_checked { before.clone() } else { publisher.roster_with_late_updates()? });
         }
         let (mut basis, basis_path) = (as_in.as_ref().map(Basis::new), self.args.dir.join(BASIS));
-        let last = fs::read(&basis_path).ok().and_then(|json| serde_json::from_slice::<Basis>(&json).ok());
+        let note = fs::read(&basis_path).ok();
+        ensure!(
+            as_in.is_none() || note.is_some() || self.roster.awaits_reissue(self.signer),
+            "nothing was signed. This key has signed the list before, and its folder lacks the file `{BASIS}`, which tells \
+             its own work from a thief's. If the folder was restored, put that file back. Or run `reissue` without \
+             `--as-in` first: the next with it then voids all that was enrolled since that roster, also by this key"
+        );
+        let last = note.and_then(|json| serde_json::from_slice::<Basis>(&json).ok());
         let last = last.filter(|last| basis.as_ref().is_some_and(|basis| basis.roster == last.roster));
         let is_repeat = last.is_some();
-        if !is_repeat && basis_path.exists() {
-            splitmesh_durable::replace(&basis_path, Access::Private, b"")?;
-        }
         basis = last.or(basis);
         let named_before = Vec::from_iter(basis.iter().flat_map(|basis| basis.brought_back.clone()));
         basis.iter_mut().for_each(|basis| basis.brought_back.extend(earlier.bring_back.clone()));
@@ -202,7 +206,11 @@ impl Signatory {
         let (as_in, office) = (as_in.as_ref(), office.as_ref());
         let terms = Reissue { as_in, bring_back, is_repeat, named_before: &named_before, office, is_checked };
         let reissued = self.roster.reissue(&self.identity, terms);
-        let left_void = reissued.as_ref().map(|reissued| reissued.left_void.clone()).unwrap_or_default();
+        let (left_void, duplicates) =
+            reissued.as_ref().map(|it| (it.left_void.clone(), it.duplicates.clone())).unwrap_or_default();
+        if reissued.is_ok() && !is_repeat {
+            splitmesh_durable::replace(&basis_path, Access::Private, b"")?;
+        }
         self.record(reissued.map(|reissued| reissued.updates))?;
         if let Some(basis) = basis {
             splitmesh_durable::replace(&basis_path, Access::Private, &serde_json::to_vec(&basis)?)?;
@@ -213,6 +221,12 @@ impl Signatory {
             Report::new("Signed the whole list again.", json!({ "changed": changed, "left_void": left_void }));
         if !changed.is_empty() {
             report.lines.push(format!("That changes {}: {}.", count(changed.len(), "name"), some_of(&changed)));
+        }
+        if !duplicates.is_empty() {
+            report.lines.push(format!(
+                "The old key had enrolled these too, and only its entry stands: {}.",
+                duplicates.join(", ")
+            ));
         }
         if !left_void.is_empty() {
             report.lines.push(format!(

@@ -19,6 +19,11 @@ pub(crate) trait Item: Serialize + Clone + Eq {
         self.key().is_none()
     }
 
+    /// Whether it has no key in force.
+    fn is_void(&self) -> bool {
+        self.is_blank()
+    }
+
     /// Whether it tells of any key that was voided.
     fn has_void_key(&self) -> bool {
         false
@@ -79,6 +84,10 @@ impl Item for OfficeEntry {
 
     fn grants_beyond(&self, other: &Self) -> bool {
         self.key != other.key || self.name != other.name || other.revoked && !self.revoked
+    }
+
+    fn is_void(&self) -> bool {
+        self.revoked
     }
 
     fn has_void_key(&self) -> bool {

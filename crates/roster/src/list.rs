@@ -132,7 +132,7 @@ impl<T: Item> List<T> {
         self.places.last_key_value().map_or(0, |(last, _)| last + 1)
     }
 
-    fn writer(&self, place: u32) -> Option<&Delta<T>> {
+    pub fn writer(&self, place: u32) -> Option<&Delta<T>> {
         Some(&self.places.get(&place)?.body)
     }
 
@@ -328,11 +328,10 @@ impl<T: Item> List<T> {
         network: NetworkId,
         items: BTreeMap<u32, T>,
     ) -> Result<Vec<SignedDelta<T>>, Error> {
-        // An entry that keeps its key is no better checked than it was. But no node may refuse a revocation, and 0.4
-        // cannot read one that says so.
-        let is_kept = |old: &T, item: &T| old.key() == item.key() && !item.voids(old);
-        let kept_keys = items.iter().filter(|(place, item)| self.get(**place).is_some_and(|old| is_kept(old, item)));
-        let seen = kept_keys.filter_map(|(place, _)| self.writer(*place)?.ending.seen()).min();
+        // Nothing is better checked than the list that it rests on. But no node may refuse a revocation, and 0.4 cannot
+        // read one that says so.
+        let rests_on = self.kept.values().filter_map(|(kept, _)| kept.body.ending.seen());
+        let seen = rests_on.min().filter(|_| !items.values().all(T::is_void));
         let seen = seen.or((self.whole.epoch < self.signers_epoch).then_some(self.whole));
         self.sign_having_seen(signer, network, items, seen)
     }

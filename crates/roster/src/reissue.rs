@@ -1,6 +1,7 @@
 //! Signing a whole list again, as a new key must do first. No key or role that was voided comes back unless it is named.
 
 use crate::delta::{Item, SignedDelta};
+use crate::entry::FORMER_KEYS_KEPT;
 use crate::error::require;
 use crate::list::List;
 use crate::roles::Roles;
@@ -30,6 +31,8 @@ pub struct Reissued {
     pub updates: Vec<Update>,
     /// The names of the entries of `as_in` whose keys or roles stay void.
     pub left_void: Vec<String>,
+    /// The offices that the new key had enrolled, not knowing that the old key had. Only the old key's entry stands.
+    pub duplicates: Vec<String>,
 }
 
 /// The offices that are to come back.
@@ -66,6 +69,11 @@ impl<'a, T: Item> Copies<'a, T> {
         own.filter_map(|(place, writer)| Some((place, writer.item(place)?.clone())))
     }
 
+    /// Whether the key in force has written that place.
+    fn is_signers(&self, place: u32) -> bool {
+        self.own.writer(place).is_some_and(|writer| writer.epoch == self.own.signers_epoch())
+    }
+
     fn trusted(&self) -> impl Iterator<Item = (u32, &'a T)> {
         self.as_in.into_iter().flat_map(List::iter)
     }
@@ -98,11 +106,11 @@ impl Roster {
                 };
                 let all = find(terms.bring_back)?;
                 let named = Named { anew: &all - &find(terms.named_before)?, all };
-                let mut left_void = BTreeSet::new();
-                let offices = self.reissue_offices(signer, terms, &named, &mut left_void)?;
+                let (mut left_void, mut duplicates) = (BTreeSet::new(), Vec::new());
+                let offices = self.reissue_offices(signer, terms, &named, (&mut left_void, &mut duplicates))?;
                 let roles = self.reissue_roles(signer, terms, &named, &mut left_void)?;
                 let left_void = left_void.into_iter().filter_map(|id| Some(terms.as_in?.office(id)?.name.clone()));
-                Ok(Reissued { updates: [roles, offices].concat(), left_void: left_void.collect() })
+                Ok(Reissued { updates: [roles, offices].concat(), left_void: left_void.collect(), duplicates })
             }
         }
     }
@@ -112,26 +120,53 @@ impl Roster {
         signer: (&Identity, Signer),
         terms: Reissue,
         named: &Named,
-        left_void: &mut BTreeSet<OfficeId>,
+        (left_void, duplicates): (&mut BTreeSet<OfficeId>, &mut Vec<String>),
     ) -> Result<Vec<Update>, Error> {
         let copies = Copies::new(&self.offices, terms, |roster| Some(&*roster.offices));
         let mut offices = copies.latest();
+        let mut own_work: BTreeMap<_, _> = copies.own_work().collect();
+        for (id, office) in self.enrolled_twice(&offices) {
+            duplicates.push(office.name.clone());
+            own_work.remove(&id);
+            offices.insert(id, disowned(id, &office));
+        }
         if terms.as_in.is_some() {
             let latest = std::mem::take(&mut offices);
             offices.extend(latest.iter().map(|(id, office)| (*id, disowned(*id, office))));
             for (id, office) in copies.trusted() {
                 let now = latest.get(&id).unwrap_or(office);
-                let stays_void =
-                    !office.revoked && (now.revoked || now.key != office.key) && !named.all.contains(&OfficeId(id));
+                // Voided twice, so it was brought back once, and then voided in earnest.
+                let was_seized =
+                    copies.is_signers(id) && now.voidings_of(office.key) > office.voidings_of(office.key) + 1;
+                let comes_back = named.all.contains(&OfficeId(id)) && !was_seized;
+                let stays_void = !office.revoked && (now.revoked || now.key != office.key) && !comes_back;
                 left_void.extend(stays_void.then_some(OfficeId(id)));
+                if comes_back && named.anew.contains(&OfficeId(id)) {
+                    own_work.remove(&id);
+                }
                 let revoked = office.revoked || stays_void;
-                offices.insert(id, OfficeEntry { revoked, ..office.clone() }.knowing_of(now));
+                offices.insert(id, with_void_keys_of(id, OfficeEntry { revoked, ..office.clone() }, now));
             }
-            offices.extend(copies.own_work().filter(|(id, _)| !named.anew.contains(&OfficeId(*id))));
+            offices.extend(own_work);
             left_void.retain(|id| offices[&id.0].revoked);
         }
         self.check_offices(&offices.iter().map(|(id, office)| (OfficeId(*id), office.clone())).collect())?;
         copies.sign(self, signer, offices, Kind::Offices)
+    }
+
+    /// The entries of the key in force that have the name or the key of one with an earlier key's id.
+    fn enrolled_twice(&self, offices: &BTreeMap<u32, OfficeEntry>) -> Vec<(u32, OfficeEntry)> {
+        let own_ids = self.new_ids(self.charter().delegate.epoch);
+        let unseen = || offices.range(..own_ids.start).filter(|(id, office)| self.offices.get(**id) != Some(office));
+        let names: BTreeSet<_> = unseen().map(|(_, office)| office.name.to_lowercase()).collect();
+        let keys: BTreeSet<_> =
+            unseen().flat_map(|(_, office)| office.former_keys.iter().chain([&office.key])).collect();
+        let is_twice = |office: &OfficeEntry| names.contains(&office.name.to_lowercase()) || keys.contains(&office.key);
+        offices
+            .range(own_ids)
+            .filter(|(_, office)| is_twice(office))
+            .map(|(id, office)| (*id, office.clone()))
+            .collect()
     }
 
     /// It always signs something, since only a whole list from the new key ends what a thief gave with the old.
@@ -188,12 +223,33 @@ impl Roster {
         }
         let slots = 0..u32::from(self.charter().operators[at].slots);
         let relays = slots.map(|place| (place, relays.remove(&place).flatten())).collect();
-        Ok(Reissued { updates: copies.sign(self, signer, relays, Kind::Relays)?, left_void })
+        Ok(Reissued { updates: copies.sign(self, signer, relays, Kind::Relays)?, left_void, duplicates: Vec::new() })
     }
+}
+
+/// The trusted entry, with all that `now` shows as void, so that no import or succession enrols such a key again.
+fn with_void_keys_of(id: u32, trusted: OfficeEntry, now: &OfficeEntry) -> OfficeEntry {
+    let mut office = trusted.knowing_of(now);
+    let is_unknown = |key: &&PublicKey| office.voidings_of(**key) == 0 && ![office.key, nobodys_key(id)].contains(key);
+    let void_keys = now.former_keys.iter().chain(now.revoked.then_some(&now.key));
+    // A thief can list any keys, and must not push out real ones.
+    let room = FORMER_KEYS_KEPT.saturating_sub(office.former_keys.len() + 2);
+    let unknown: Vec<_> = void_keys.filter(is_unknown).take(room).copied().collect();
+    if !unknown.is_empty() && office.voidings_of(office.key) > 0 {
+        if office.revoked {
+            // The list is oldest first, so its own key must be in it before them.
+            office = OfficeEntry { revoked: true, ..office.succeeded_by(nobodys_key(id)) };
+        }
+        office.former_keys.extend(unknown);
+    }
+    office
+}
+
+fn nobodys_key(id: u32) -> PublicKey {
+    PublicKey(blake3::derive_key("splitmesh roster 1 disowned office", &id.to_le_bytes()))
 }
 
 /// Holds the id of an office that nobody vouches for, so that `rename` and `succeed` can bring back a real one.
 fn disowned(id: u32, office: &OfficeEntry) -> OfficeEntry {
-    let nobodys_key = PublicKey(blake3::derive_key("splitmesh roster 1 disowned office", &id.to_le_bytes()));
-    OfficeEntry { name: format!("disowned-{id}"), revoked: true, ..office.succeeded_by(nobodys_key) }
+    OfficeEntry { name: format!("disowned-{id}"), revoked: true, ..office.succeeded_by(nobodys_key(id)) }
 }

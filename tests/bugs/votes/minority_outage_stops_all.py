@@ -1,7 +1,7 @@
-# Expected to fail: no mail moves with 42 of 60 relays up
-"""12 operators of 5 relays, as `up` makes them, at the default policy. Nine operators each lose 2 relays, so none has
-lost half, and the 42 that are left allow a safe plan. All mail stops, and `doctor` finds nothing at any relay. Control:
-eight operators lose 2 each.
+# Expected to fail: no mail moves with 57 of 84 relays up
+"""12 operators of 7 relays, at the default policy. Nine operators each lose 3 relays, so none has
+lost half, and the 57 that are left allow a safe plan. All mail stops, and `doctor` finds nothing at any relay. Control:
+eight operators lose 3 each.
 """
 
 import signal
@@ -13,13 +13,13 @@ from rig.verdict import CONTROL, run, say, within
 
 def test():
     net, operators = Deployment(), [f"op{number}" for number in range(12)]
-    net.found(operators, 5, None)
+    net.found(operators, 7, None)
     for folder in ("HQ", "Goma"):
         net.enrol(folder)
     net.run("HQ", "Goma")
     time.sleep(5)
     for operator in operators[: 8 if CONTROL else 9]:
-        for relay in net.relays[operator][:2]:
+        for relay in net.relays[operator][:3]:
             net.stop(relay, signal.SIGKILL)
     time.sleep(40)
     net.send("HQ", "Goma", b"report")
@@ -27,7 +27,7 @@ def test():
         say(net.cli("doctor", "--dir", "HQ", must=False).out)
         codes = {net.cli("doctor", "--dir", net.relays[it][4], must=False).returncode for it in operators}
         say(net.cli("doctor", "--dir", net.relays["op0"][4], must=False).out)
-        return f"no mail moves with 42 of 60 relays up, and `doctor` at a relay of each operator exits {codes}"
+        return f"no mail moves with 57 of 84 relays up, and `doctor` at a relay of each operator exits {codes}"
 
 
 run(test)

@@ -141,7 +141,11 @@ fn a_node_that_refuses_a_reissue_does_not_vouch_for_one_that_took_it() {
     let enrolment = draft.sign_offices(&identity(DELEGATE), [(draft.next_office_id(), juba)].into()).unwrap();
     draft.apply_all(&enrolment).unwrap();
     assert!(!draft.covers(net.roster.edition()));
-    net.roster.apply_all(&enrolment).unwrap();
+    assert!(matches!(refusal(&net.roster, &enrolment[0]), Error::StaleReissue(Signer::Delegate)));
+    let revoked = OfficeEntry { revoked: true, ..draft.office(OfficeId(0)).unwrap().clone() };
+    let revocation = draft.sign_offices(&identity(DELEGATE), [(OfficeId(0), revoked)].into()).unwrap();
+    draft.apply_all(&revocation).unwrap();
+    net.roster.apply_all(&revocation).unwrap();
     assert!(!draft.covers(net.roster.edition()) && net.roster.covers(net.roster.edition()));
 }
 
@@ -180,9 +184,9 @@ fn an_earlier_roster_brings_a_voided_key_back_only_by_name() {
 fn a_signer_that_never_knew_of_a_voiding_undoes_none_and_one_that_names_it_does() {
     for is_succeeded in [false, true] {
         let mut net = network();
-        let (good, delegate) = (net.roster.clone(), net.delegate.clone());
+        let delegate = net.delegate.clone();
         for _ in 0..2 {
-            let mut restored = net.roster.clone();
+            let (good, mut restored) = (net.roster.clone(), net.roster.clone());
             if is_succeeded {
                 _ = net.succeed(GOMA).unwrap()
             } else {
@@ -240,4 +244,63 @@ fn a_node_that_refuses_a_reissue_takes_a_revocation_that_follows_it() {
     let seized = OfficeEntry { revoked: true, ..draft.office(OfficeId(1)).unwrap().clone() };
     net.roster.apply_all(&draft.sign_offices(&identity(DELEGATE), [(OfficeId(1), seized)].into()).unwrap()).unwrap();
     assert_eq!([1, 2].map(|office| net.roster.member(&net.offices[office].public())), [None, None]);
+}
+
+#[test]
+fn a_key_that_was_brought_back_and_then_seized_stays_void_whatever_is_named() {
+    let good = network().roster;
+    let (mut net, _) = rotated(|net| _ = net.revoke(GOMA).unwrap());
+    let terms = Reissue { as_in: Some(&good), bring_back: &["office-2".into()], ..Reissue::default() };
+    assert!(sign_again(&mut net.roster, DELEGATE, terms).is_empty());
+    net.delegate = identity(DELEGATE);
+    net.revoke(GOMA).unwrap();
+    for is_repeat in [true, false] {
+        assert_eq!(sign_again(&mut net.roster, DELEGATE, Reissue { is_repeat, ..terms }), ["office-2"]);
+        assert!(net.roster.was_revoked(&net.offices[2].public()));
+    }
+}
+
+#[test]
+fn an_earlier_roster_forgets_no_successor_that_was_revoked() {
+    let good = network().roster;
+    let (first, mut seized) = (good.office(GOMA).unwrap().key, None);
+    let (mut net, _) = rotated(|net| {
+        net.succeed(GOMA).unwrap();
+        seized = net.roster.office(GOMA).map(|office| office.key);
+        net.revoke(GOMA).unwrap();
+    });
+    for bring_back in [&[][..], &[], &["office-2".to_owned()], &[]] {
+        sign_again(&mut net.roster, DELEGATE, Reissue { as_in: Some(&good), bring_back, ..Reissue::default() });
+        assert_eq!(net.roster.office(GOMA).unwrap().former_keys, [first, seized.unwrap()]);
+    }
+    assert_eq!(net.roster.member(&first), Some(Member::Office(GOMA)));
+}
+
+#[test]
+fn of_an_office_that_both_keys_enrolled_only_the_old_keys_entry_stands() {
+    let good = network().roster;
+    for (is_revoked, as_in) in [(false, None), (true, None), (true, Some(&good))] {
+        let mut first = OfficeId(0);
+        let (mut net, mut draft) = rotated(|net| {
+            first = net.roster.next_office_id();
+            net.enrol_office(&OfficeSpec { name: "Yambio".into(), card: Card::default() }).unwrap();
+            is_revoked.then(|| net.revoke(first).unwrap());
+        });
+        let again = OfficeEntry { revoked: false, ..net.roster.office(first).unwrap().clone() };
+        let (key, terms) = (again.key, Reissue { as_in, ..Reissue::default() });
+        sign_again(&mut draft, DELEGATE, terms);
+        let enrolment = draft.sign_offices(&identity(DELEGATE), [(draft.next_office_id(), again)].into()).unwrap();
+        draft.apply_all(&enrolment).unwrap();
+        assert!(matches!(refusal(&net.roster, &enrolment[0]), Error::StaleReissue(Signer::Delegate)));
+
+        let office = net.roster.clone();
+        sign_again(
+            &mut draft,
+            DELEGATE,
+            Reissue { office: Some(&office), is_checked: true, is_repeat: as_in.is_some(), ..terms },
+        );
+        catch_up(&mut net.roster, &draft);
+        assert_same(&net.roster, &draft);
+        assert_eq!(draft.member(&key), (!is_revoked).then_some(Member::Office(first)));
+    }
 }

@@ -35,7 +35,7 @@ def test():
         net.cli("delegate", "succeed", *new, name, "--key", key, must=False, show=True)
     net.cli("roster", "update", "--dir", "seized", "new-delegate", show=True)
     net.start("seized")
-    net.send("HQ", name, b"secret")
+    net.cli("send", "--dir", "HQ", "--to", name, given=b"secret", must=False)
     if within(lambda: net.recv("seized") == b"secret", 20, 0.5):
         return "a key that was revoked before the reissue is in force again, and reads new mail"
 

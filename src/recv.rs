@@ -15,6 +15,7 @@ use files::{OutFolder, Source};
 use indicatif::{HumanBytes, ProgressBar};
 use items::{Item, Scan, WrongDigest};
 use splitmesh_node::api::{Code, InboxEntry, Piece};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{IsTerminal, Write};
@@ -82,8 +83,9 @@ struct Reader {
     unsound: BTreeSet<String>,
     scan: Scan,
     progress: ProgressBar,
-    taken: u64,
-    taken_bytes: u64,
+    /// Counted as they are handed over, since a round may fail after that.
+    taken: Cell<u64>,
+    taken_bytes: Cell<u64>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -94,7 +96,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut reader = Reader::open(client, &args)?;
     let (mut damage_met, mut damaged) = (None, BTreeSet::new());
     loop {
-        let patient = args.follow || (args.wait && reader.taken == 0);
+        let patient = args.follow || (args.wait && reader.taken.get() == 0);
         let mut may_heal = || damage_met.get_or_insert_with(Instant::now).elapsed() < HEALING;
         match reader.round(patient) {
             Ok(0) if reader.scan.damaged().count() > 0 && (patient || may_heal()) => std::thread::sleep(PAUSE),
@@ -167,14 +169,14 @@ impl Reader {
             unsound: BTreeSet::new(),
             scan,
             progress,
-            taken: 0,
-            taken_bytes: 0,
+            taken: Cell::new(0),
+            taken_bytes: Cell::new(0),
         })
     }
 
     fn say_what_is_left(&self, is_peeking: bool) -> ExitCode {
         let is_piped = matches!(self.mode, Mode::Pipe);
-        if is_piped && self.taken > 0 {
+        if is_piped && self.taken.get() > 0 {
             return ExitCode::SUCCESS;
         }
         self.scan.partial().for_each(|item| eprintln!("Not whole yet: {}", summary(item)));
@@ -187,7 +189,11 @@ impl Reader {
         }
         let has_damage = self.scan.damaged().count() > 0;
         match self.mode {
-            _ if self.taken == 0 && self.unsound.is_empty() && self.scan.partial().count() == 0 && !has_damage => {
+            _ if self.taken.get() == 0
+                && self.unsound.is_empty()
+                && self.scan.partial().count() == 0
+                && !has_damage =>
+            {
                 eprintln!("The inbox is empty.")
             }
             Mode::List if !is_peeking => eprintln!("Only listed. Save them with --out FOLDER, or pipe the next one."),
@@ -203,9 +209,7 @@ impl Reader {
     /// Takes what is in the inbox, up to a limit, and returns how many that was.
     fn round(&mut self, patient: bool) -> Result<usize> {
         let items = self.take()?;
-        self.taken += items.len() as u64;
-        self.taken_bytes += items.iter().map(|item| u64::from(item.entry.bytes)).sum::<u64>();
-        let so_far = format!("{}, {}", output::count(self.taken, "message"), HumanBytes(self.taken_bytes));
+        let so_far = format!("{}, {}", output::count(self.taken.get(), "message"), HumanBytes(self.taken_bytes.get()));
         if !items.is_empty() || !patient || self.scan.damaged().count() > 0 {
             self.progress.set_message(so_far);
             return Ok(items.len());
@@ -230,13 +234,18 @@ impl Reader {
             let items = self.scan.next(&self.client, LISTED_AT_ONCE)?;
             self.was_reached = true;
             self.print(items.iter().map(|item| (item, None)))?;
+            self.count(&items);
             return Ok(items);
+        }
+        if !self.was_reached {
+            // The wait for a turn may end with a restart of the office.
+            self.client.inbox(self.scan.place(), 1, Duration::ZERO)?;
+            self.was_reached = true;
         }
         let mut is_second_look = false;
         loop {
             let turn = self.client.take_turn()?;
-            self.was_reached = true;
-            let notes = PipeNotes::read(&self.client);
+            let notes = PipeNotes::read(&self.client)?;
             // Another reader may have taken what the last scan saw.
             self.scan = Scan::for_reading(self.channel.clone());
             let wanted = if matches!(self.mode, Mode::Pipe) { 1 } else { SAVED_AT_ONCE };
@@ -247,7 +256,7 @@ impl Reader {
                 return self.clear_drafts(&turn).map(|()| items);
             };
             let taken = match &self.mode {
-                Mode::Files(folder) => self.save(folder, items, &turn, &notes),
+                Mode::Files(folder) => notes.while_saving(|| self.save(folder, items, &turn, &notes)),
                 _ => self.pipe(&items[0], &turn, &notes).map(|()| items),
             };
             if taken.as_ref().is_err_and(has_gone) && !std::mem::replace(&mut is_second_look, true) {
@@ -277,8 +286,8 @@ impl Reader {
             has_begun = true;
             out.write_all(bytes).context("cannot write the message, so it is kept")
         });
-        if written.is_err() && !notes.has(item) {
-            PipeNotes::remove(&self.client, item);
+        if written.is_err() {
+            notes.take_back(item);
         }
         written.map_err(|error| match has_begun && !error.is::<std::io::Error>() {
             // No longer the client's error, so that nobody tries again and writes the first pieces twice.
@@ -292,8 +301,14 @@ impl Reader {
         self.collect(std::slice::from_ref(item)).map(|()| PipeNotes::remove(&self.client, item))
     }
 
+    fn count(&self, items: &[Item]) {
+        self.taken.update(|count| count + items.len() as u64);
+        self.taken_bytes.update(|bytes| bytes + items.iter().map(|item| u64::from(item.entry.bytes)).sum::<u64>());
+    }
+
     /// They have been written or printed, so it is the collect alone that may be repeated.
     fn collect(&self, items: &[Item]) -> Result<()> {
+        self.count(items);
         let began = Instant::now();
         loop {
             match self.client.collect(items.iter().flat_map(|item| &item.ids)) {
@@ -310,10 +325,10 @@ impl Reader {
         Source { client: &self.client, channel: self.channel.as_deref(), turn, progress: &self.progress }
     }
 
-    /// With nothing to take, what a killed reader has left is of no more use.
+    /// With nothing to take, and nothing behind damage, what a killed reader has left is of no more use.
     fn clear_drafts(&self, turn: &Turn) -> Result<()> {
         match (&self.mode, self.source(turn)) {
-            (Mode::Files(folder), source) if folder.has_drafts(&source) => {
+            (Mode::Files(folder), source) if folder.has_drafts(&source) && self.scan.damaged().count() == 0 => {
                 folder.take_drafts(&source).map(Drafts::forget)
             }
             _ => Ok(()),
@@ -347,7 +362,7 @@ impl Reader {
             items.iter().filter(|item| notes.has(item)).for_each(|item| PipeNotes::remove(&self.client, item));
         }
         if outcome.is_ok() || !drafts.has_earlier() {
-            drafts.forget();
+            drafts.forget_collected(&items.iter().map(|item| &*item.entry.id).collect());
         }
         // The reader that has the turn now may have deleted these drafts.
         outcome.map(|()| items).map_err(|error| turn.confirm().err().unwrap_or(error))

@@ -5,8 +5,10 @@ mod common;
 use common::{Network, Office, Process, eventually, run, seeded_bytes};
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 const PIECE: usize = 4 << 20;
 
@@ -91,6 +93,71 @@ fn a_reader_waits_for_one_that_is_still_writing_though_a_restart_has_ended_its_t
     pipe.read_exact(&mut read[1..]).unwrap();
     assert!(first.wait().success() && read == body);
     assert_eq!(second.wait().code(), Some(5));
+}
+
+#[test]
+fn a_reader_that_has_lost_its_turn_leaves_the_note_of_one_that_was_killed() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    let id = sender.send(recipient, &seeded_bytes(1, 1 << 20), &["--wait"]);
+    // The first reader has its turn, and waits for this.
+    let obstacle = recipient.dir.canonicalize().unwrap().join("piping-obstacle");
+    let lock = fs::File::create(&obstacle).unwrap();
+    lock.lock().unwrap();
+    let mut late = Process::spawn(recipient.command(&["recv"]).stdout(Stdio::null()));
+    eventually("it waits", || {
+        let mut open = fs::read_dir(format!("/proc/{}/fd", late.0.id())).unwrap().flatten();
+        open.find(|file| fs::read_link(file.path()).is_ok_and(|path| path == obstacle))
+    });
+    fs::remove_file(obstacle).unwrap();
+    recipient.stop();
+    let _recipient = recipient.start();
+    let mut killed = Process::spawn(recipient.command(&["recv", "--wait"]).stdout(Stdio::piped()));
+    killed.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    killed.stop(rustix::process::Signal::KILL);
+    lock.unlock().unwrap();
+    assert!(!late.wait().success());
+    assert_eq!(recipient.run(&["recv"]).0.stdout.len(), 0);
+    recipient.run(&["recv"]).fails_with(&id);
+}
+
+#[test]
+fn a_saving_reader_looks_again_if_one_whose_turn_a_restart_has_ended_collects_under_it() {
+    for drafts_folder_stays in [false, true] {
+        let network = Network::small();
+        let ((sender, recipient), out) = (network.pair(), network.path("out"));
+        sender.send(recipient, b"words", &["--filename", "note", "--wait"]);
+        // The first has saved it, and cannot print the path until this is read.
+        let (mut printed, mut full) = UnixStream::pair().unwrap();
+        full.set_nonblocking(true).unwrap();
+        while full.write(&[0]).is_ok() {}
+        full.set_nonblocking(false).unwrap();
+        let mut first = Process::spawn(recipient.command(&["recv", "--out", &out]).stdout(OwnedFd::from(full)));
+        eventually("it is saved", || Path::new(&out).join("note").exists().then_some(()));
+        recipient.stop();
+        let _recipient = recipient.start();
+
+        // As at another member, the second does not see that the first is at work.
+        let notes = names(recipient.dir.to_str().unwrap()).into_iter().filter(|name| name.starts_with("piping-"));
+        notes.for_each(|note| fs::remove_file(recipient.dir.join(note)).unwrap());
+        // It has listed the message, and reads this before it fetches anything.
+        let drafts = Path::new(&out).join(&names(&out)[0]);
+        assert!(Command::new("mkfifo").arg(drafts.join("saving-obstacle")).status().unwrap().success());
+        let mut second = Process::spawn(recipient.command(&["recv", "--out", &out]).stdout(Stdio::null()));
+        let flags = rustix::fs::OFlags::WRONLY | rustix::fs::OFlags::NONBLOCK | rustix::fs::OFlags::CLOEXEC;
+        let open = || rustix::fs::open(drafts.join("saving-obstacle"), flags, rustix::fs::Mode::empty()).ok();
+        let obstacle = eventually("it waits", open);
+        fs::remove_file(drafts.join("saving-obstacle")).unwrap();
+        if drafts_folder_stays {
+            fs::write(drafts.join("other"), "").unwrap();
+        }
+        std::thread::spawn(move || std::io::copy(&mut printed, &mut std::io::sink()));
+        eventually("it is collected", || (recipient.inbox().is_empty()).then_some(()));
+        eventually("the folder has gone", || (drafts_folder_stays || !drafts.exists()).then_some(()));
+        drop(obstacle);
+        assert!(second.wait().success() && first.wait().success());
+        assert_eq!(names(&out)[usize::from(drafts_folder_stays)..], ["note"]);
+    }
 }
 
 fn send_piece(from: &Office, to: &Office, key: &str, content_type: &str, bytes: &[u8]) -> String {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 pub fn refuse_any<'a>(in_doubt: impl Iterator<Item = &'a Item>) -> Result<()> {
     let lines: Vec<_> = in_doubt.map(super::summary).collect();
@@ -20,40 +20,67 @@ pub fn refuse_any<'a>(in_doubt: impl Iterator<Item = &'a Item>) -> Result<()> {
 }
 
 const PREFIX: &str = "piping-";
+/// The note of a reader that saves files, whose own list says what it has handed over.
+const SAVER: &str = "piping-to-files";
 
 /// Empty files in the office's folder, each from before a message is written to a pipe until it is collected.
 pub struct PipeNotes<'a> {
     client: &'a Client,
     abandoned: BTreeSet<PathBuf>,
+    /// Ends the name of this turn's note, since a reader that has lost its turn may write one of the same message.
+    own: u64,
 }
 
 impl<'a> PipeNotes<'a> {
     /// Call with the turn. It waits for readers that are still at work, whose turns a restart of the office has ended.
-    pub fn read(client: &'a Client) -> Self {
-        let entries = fs::read_dir(&client.dir).into_iter().flatten().flatten();
-        let notes = entries.filter(|it| it.file_name().to_string_lossy().starts_with(PREFIX)).map(|it| it.path());
+    pub fn read(client: &'a Client) -> Result<Self> {
         let stays = |note: &PathBuf| {
             let _unlocked = File::open(note).and_then(|note| note.lock_shared());
+            if note.file_stem().is_some_and(|stem| stem == SAVER) {
+                let _ = fs::remove_file(note);
+            }
             note.exists()
         };
-        Self { client, abandoned: notes.filter(stays).collect() }
+        let abandoned = Self::all(client).filter(stays).map(|note| note.with_extension("")).collect();
+        Ok(Self { client, abandoned, own: getrandom::u64()? })
+    }
+
+    fn all(client: &Client) -> impl Iterator<Item = PathBuf> {
+        let entries = fs::read_dir(&client.dir).into_iter().flatten().flatten();
+        entries.filter(|it| it.file_name().to_string_lossy().starts_with(PREFIX)).map(|it| it.path())
+    }
+
+    fn own_path(&self, item: &Item) -> PathBuf {
+        Self::stem(self.client, item).with_extension(format!("{:016x}", self.own))
     }
 
     /// Keyed, since an id names its sender.
-    fn path(client: &Client, item: &Item) -> PathBuf {
+    fn stem(client: &Client, item: &Item) -> PathBuf {
         let name = blake3::derive_key("splitmesh piping", format!("{} {}", client.token, item.entry.id).as_bytes());
         client.dir.join(format!("{PREFIX}{}", hex::encode(&name[..16])))
     }
 
     pub fn has(&self, item: &Item) -> bool {
-        self.abandoned.contains(&Self::path(self.client, item))
+        self.abandoned.contains(&Self::stem(self.client, item))
     }
 
     /// Others wait for the note while the file that this gives is open.
     pub fn write(&self, item: &Item) -> Result<Option<File>> {
-        let path = Self::path(self.client, item);
-        let lock = |note: File| note.lock().and_then(|()| splitmesh_durable::sync_name(&path)).map(|()| note);
-        match File::create(&path).and_then(lock) {
+        let path = self.own_path(item);
+        Self::create_locked(&path, || splitmesh_durable::sync_name(&path))
+    }
+
+    /// Has the next reader wait until `work` has ended.
+    pub fn while_saving<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let path = self.client.dir.join(format!("{SAVER}.{:016x}", self.own));
+        let _lock = Self::create_locked(&path, || Ok(()))?;
+        let outcome = work();
+        let _ = fs::remove_file(path);
+        outcome
+    }
+
+    fn create_locked(path: &Path, sync: impl FnOnce() -> std::io::Result<()>) -> Result<Option<File>> {
+        match File::create(path).and_then(|note| note.lock().and_then(|()| sync()).map(|()| note)) {
             // Reading mail is how a full disk is freed, and a reader need not own the folder.
             Err(error)
                 if matches!(error.kind(), StorageFull | QuotaExceeded | ReadOnlyFilesystem | PermissionDenied) =>
@@ -65,7 +92,13 @@ impl<'a> PipeNotes<'a> {
     }
 
     /// One that stays only costs a question.
+    pub fn take_back(&self, item: &Item) {
+        let _ = fs::remove_file(self.own_path(item));
+    }
+
+    /// Every reader's, once the message has been collected.
     pub fn remove(client: &Client, item: &Item) {
-        let _ = fs::remove_file(Self::path(client, item));
+        let stem = Self::stem(client, item);
+        Self::all(client).filter(|note| note.with_extension("") == stem).for_each(|note| drop(fs::remove_file(note)));
     }
 }

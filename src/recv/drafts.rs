@@ -1,7 +1,7 @@
 //! A hidden folder beside the saved files. It holds each until it is whole, and remembers it until it is collected.
 
 use splitmesh_durable::Access;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
@@ -21,6 +21,8 @@ pub type Saving = BTreeMap<String, Vec<u64>>;
 pub struct Drafts {
     dir: PathBuf,
     lists: Vec<PathBuf>,
+    /// How many of `lists` tell of `earlier`. They come first.
+    earlier_lists: usize,
     /// What readers that were cut off have left.
     earlier: Saving,
 }
@@ -53,12 +55,13 @@ impl Drafts {
                 earlier.entry(id).or_default().extend(inodes);
             }
         }
-        let mut this = Self { dir: dir.to_owned(), lists, earlier };
+        let mut this = Self { dir: dir.to_owned(), lists, earlier_lists: 0, earlier };
         // The drafts are the proof that their messages have no files, so the lists must say that first.
         let outdated = this.lists.len();
         if !drafts.is_empty() && (this.earlier.is_empty() || this.remember(&this.earlier.clone()).is_ok()) {
             this.lists.drain(..outdated).for_each(|list| drop(fs::remove_file(list)));
         }
+        this.earlier_lists = this.lists.len();
         unsaved.into_iter().try_for_each(|draft| fs::remove_file(draft).or_else(unless_gone))?;
         Ok(this)
     }
@@ -94,6 +97,14 @@ impl Drafts {
 
     pub fn has_earlier(&self) -> bool {
         !self.earlier.is_empty()
+    }
+
+    /// Call once all that this reader has named is collected. Earlier readers' lists may tell of more, for a later round.
+    pub fn forget_collected(mut self, collected: &BTreeSet<&str>) {
+        if !self.earlier.keys().all(|id| collected.contains(&**id)) {
+            self.lists.drain(..self.earlier_lists);
+        }
+        self.forget();
     }
 
     /// Once all that it remembers has been collected. Whatever cannot be deleted is left to the next reader.

@@ -64,8 +64,7 @@ impl OutFolder {
     /// Returns the paths of the first messages, all durable, and the error that stopped the rest.
     pub fn save(&self, items: &[Item], drafts: &mut Drafts, source: &Source) -> (Vec<PathBuf>, Result<()>) {
         let mut paths = Vec::new();
-        let outcome = self.write_all(items, drafts, source).and_then(|mut written| {
-            written.truncate(written.iter().take_while(|draft| draft.is_ok()).count() + 1);
+        let outcome = self.write_first(items, drafts, source).and_then(|mut written| {
             // The drafts may have taken the room that their list needs. Those that give way are for the next round.
             while let Err(error) = drafts.remember(&saving(items, &written)) {
                 if written.len() == 1 {
@@ -86,6 +85,15 @@ impl OutFolder {
             Ok(()) => (paths, outcome),
             Err(error) => (Vec::new(), Err(error).with_context(|| format!("cannot sync {}", self.0.display()))),
         }
+    }
+
+    /// Ends with the first that failed, unless later ones may have taken its room. That one is for the next round.
+    fn write_first(&self, items: &[Item], drafts: &Drafts, source: &Source) -> Result<Vec<Result<TempPath>>> {
+        let mut written = self.write_all(items, drafts, source)?;
+        let sound = written.iter().take_while(|draft| draft.is_ok()).count();
+        let was_crowded = sound + 1 < items.len() && written[sound].as_ref().is_err_and(lacks_room);
+        written.truncate(if was_crowded { sound } else { sound + 1 });
+        if written.is_empty() { self.write_all(&items[..1], drafts, source) } else { Ok(written) }
     }
 
     /// Each is written and synced under a hidden name, so that no other program finds half a file.
@@ -150,6 +158,11 @@ impl OutFolder {
             attempt += 1;
         }
     }
+}
+
+fn lacks_room(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
+    matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
 fn saving(items: &[Item], written: &[Result<TempPath>]) -> Saving {

@@ -42,7 +42,7 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
     to_the_end(mail.clone(), async move {
         let (_writing, office) = (mail.writing.lock().await, &mail.api.office);
         let owner = access.owner().map(str::to_owned);
-        let (mut known_recipients, mut released) = (BTreeMap::new(), Vec::new());
+        let (mut known_recipients, mut released, mut edits) = (BTreeMap::new(), Vec::new(), Vec::new());
         if let Some(old) = Stored::load(office, &id)? {
             let is_same_editor = old.version.editor == version.editor;
             if old.owner != owner || !is_same_editor && Some(&old.version) != based_on.as_ref() {
@@ -53,6 +53,7 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
             }
             // Another tab's version may still list a whole file, so that waits for the sweep if the disk has room.
             for file in old.letter.files.iter().filter(|old| letter.files.iter().all(|file| file.id != old.id)) {
+                edits.push((old.use_of(&id, file), None));
                 let is_whole = old.has_chunks(office, file, file.chunks()).unwrap_or(false);
                 if !is_whole || status::gather(&mail.api).await?.store.lacks_disk() {
                     released.push(old.file_prefix(file));
@@ -66,7 +67,9 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
         }
         let recipients = Stored::identify(&letter.to, &known_recipients, &office.roster());
         let stored = Stored { owner, letter, version, saved_at_ms: now_ms(), recipients };
-        mail.write_letter(&id, vec![stored.put(&id), Removed::delete(&id)]).await?;
+        edits.extend([stored.put(&id), Removed::delete(&id)]);
+        edits.extend(stored.letter.files.iter().map(|file| (stored.use_of(&id, file), Some(Vec::new()))));
+        mail.write_letter(&id, edits).await?;
         if !released.is_empty() {
             super::sweep::erase_released_files(&mail, released).await?;
         }

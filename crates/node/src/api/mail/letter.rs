@@ -15,6 +15,9 @@ pub const KEEP_SENT_MS: u64 = 30 * 24 * 3600 * 1000;
 /// Files are uploaded and stored in chunks of this length.
 pub const CHUNK: u64 = 1 << 20;
 pub const FILE_PREFIX: &str = "file/";
+/// An empty document whose name goes on with a letter's id and the prefix of one of its files. A name can be read though
+/// the letter cannot.
+pub const USE_PREFIX: &str = "use/";
 
 pub fn now_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
@@ -143,6 +146,10 @@ impl Stored {
         format!("{FILE_PREFIX}{}/{}/", self.owner.as_deref().unwrap_or_default(), file.id)
     }
 
+    pub fn use_of(&self, id: &str, file: &File) -> String {
+        format!("{USE_PREFIX}{id}/{}", self.file_prefix(file))
+    }
+
     pub fn chunk(&self, office: &Handle, file: &File, index: u64) -> Result<Option<Vec<u8>>> {
         Ok(wait_for(office.document(&format!("{}{index}", self.file_prefix(file))))?)
     }
@@ -180,6 +187,10 @@ impl Dispatch {
             }
             loaded => loaded,
         }
+    }
+
+    pub fn is_unknown(&self) -> bool {
+        self.total == 0
     }
 
     pub fn is_complete(&self) -> bool {

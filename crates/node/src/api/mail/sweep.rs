@@ -1,6 +1,6 @@
 //! Erases what is due: removed items, old sent copies, and the files and marks that nothing needs.
 
-use super::letter::{Dispatch, Document, FILE_PREFIX, KEEP_SENT_MS, Stored, now_ms};
+use super::letter::{Dispatch, Document, FILE_PREFIX, KEEP_SENT_MS, Stored, USE_PREFIX, now_ms};
 use super::marks::{Dismissed, Ownerless, Read, Removed, SentAgain, UNDO_MS};
 use super::received::Received;
 use super::state::Mail;
@@ -182,16 +182,27 @@ pub async fn erase_released_files(mail: &Arc<Mail>, released: Vec<String>) -> Re
     erase_unused_files(mail, released, false).await
 }
 
-/// While a letter cannot be read, any file may be its own, so only those that were just `released` go.
+/// A letter that cannot be read may be of 0.4, which noted no uses. So only files that were just `released` go then.
 async fn erase_unused_files(mail: &Arc<Mail>, released: Vec<String>, takes_others: bool) -> Result<()> {
     let find = move |_: &Mail, office: &Handle| {
         let (mut names, released) = (office.reader().document_names("")?, BTreeSet::from_iter(released));
-        let (used, are_all_read) = files_of(office, Stored::ids(&names))?;
+        let letters = BTreeSet::from_iter(Stored::ids(&names).map(str::to_owned));
+        let (mut used, are_all_read) = files_of(office, letters.iter().map(String::as_str))?;
+        let uses = names.iter().filter_map(|name| use_in(name)).filter(|(letter, _)| letters.contains(*letter));
+        used.extend(uses.map(|(_, prefix)| prefix.to_owned()));
         let is_unused =
             |prefix: &str| !used.contains(prefix) && (takes_others && are_all_read || released.contains(prefix));
-        names.retain(|name| name.starts_with(FILE_PREFIX) && is_unused(name.trim_end_matches(char::is_numeric)));
+        names.retain(|name| match use_in(name) {
+            Some((letter, _)) => !letters.contains(letter),
+            None => name.starts_with(FILE_PREFIX) && is_unused(name.trim_end_matches(char::is_numeric)),
+        });
         Ok(names)
     };
     let unused = mail.aside(find).await?;
     if unused.is_empty() { Ok(()) } else { mail.write(unused.into_iter().map(|name| (name, None)).collect()).await }
+}
+
+/// The letter and the file's prefix.
+fn use_in(name: &str) -> Option<(&str, &str)> {
+    name.strip_prefix(USE_PREFIX)?.split_once('/')
 }

@@ -25,6 +25,8 @@ const BATCH_BYTES: u32 = 1 << 20;
 const TURN: Duration = Duration::from_millis(200);
 /// The same, when all that is left is to look for what has been collected or has failed.
 const CHECKING_TURN: Duration = Duration::from_millis(40);
+/// A read that fails may be slow, and is logged.
+const REREAD_EVERY: Duration = Duration::from_secs(5);
 /// Sent shows no more than this many of the programs' messages.
 const MOST_SENT: u64 = 100_000;
 /// Past this size, only the start of each further text is indexed.
@@ -68,6 +70,8 @@ pub struct Catalog {
     has_read_inbox: bool,
     sent: Walk,
     unread_letters: Vec<String>,
+    /// Those whose record or dispatch could not be read when they were filed, each with the time of the last try.
+    damaged_letters: BTreeMap<String, Instant>,
     /// By inbox order, those that could not be read when they were filed.
     damaged: BTreeMap<u64, MessageId>,
     /// The names that mail has been filed under.
@@ -93,6 +97,7 @@ impl Catalog {
             inbox: Walk::down_from(inbox.first().map(|row| row.message.order)),
             sent: Walk::down_from(sent.first().map(|row| row.order)),
             unread_letters: letters.into_iter().collect(),
+            damaged_letters: BTreeMap::new(),
             damaged: BTreeMap::new(),
             names,
             round: 0,
@@ -118,6 +123,7 @@ impl Catalog {
         if std::mem::replace(&mut self.round, totals.commits + 1) != self.round {
             self.file_healed(office)?;
         }
+        self.reread_damaged_letters(office);
         if self.inbox.below.is_none() && self.index.count_received()? > totals.header.inbox_messages {
             self.inbox.below = Some(self.inbox.newest + 1);
         }
@@ -233,32 +239,54 @@ impl Catalog {
         }
     }
 
+    /// Damage can pass, with no commit to say so.
+    fn reread_damaged_letters(&mut self, office: &Handle) {
+        let start = Instant::now();
+        let mut due = Vec::from_iter(self.damaged_letters.iter().map(|(id, tried_at)| (*tried_at, id.clone())));
+        due.sort_unstable();
+        let is_due =
+            |(tried_at, _): &(Instant, _)| tried_at.elapsed() >= REREAD_EVERY && start.elapsed() < CHECKING_TURN;
+        for (_, id) in due.into_iter().take_while(is_due) {
+            if Dispatch::load(office, &id).is_ok() && Stored::load(office, &id).is_ok() {
+                self.damaged_letters.remove(&id);
+                self.letter_changed(&id);
+            } else {
+                self.damaged_letters.insert(id, Instant::now());
+            }
+        }
+    }
+
     fn file_letters(&mut self, office: &Handle, accepting: &BTreeSet<String>) -> Result<bool> {
         let (transaction, start, mut rest) = (self.index.transaction()?, Instant::now(), self.unread_letters.len());
         for id in self.unread_letters.iter().rev().take(BATCH).take_while(|_| start.elapsed() < TURN) {
             rest -= 1;
             match self.file_letter(office, id, accepting.contains(id)) {
+                Ok(true) => continue,
+                Ok(false) => {}
                 Err(error) if error.error == Code::Corrupt => tracing::warn!(%error, "left out a damaged letter"),
-                filed => filed?,
+                Err(error) => return Err(error),
             }
+            self.damaged_letters.insert(id.clone(), Instant::now());
         }
         transaction.commit()?;
         self.unread_letters.truncate(rest);
         Ok(rest > 0)
     }
 
-    fn file_letter(&self, office: &Handle, id: &str, is_accepting: bool) -> Result<()> {
+    /// Returns whether its dispatch, if it has one, could be read.
+    fn file_letter(&self, office: &Handle, id: &str, is_accepting: bool) -> Result<bool> {
         self.index.forget(id)?;
         let dispatch = Dispatch::load_or_unknown(office, id)?;
         let item =
             Stored::load_renamed(office, id)?.map(|stored| self.file_copy(office, id, &stored, dispatch.as_ref()));
-        let (item, Some(dispatch)) = (item.transpose()?, dispatch) else { return Ok(()) };
+        let (item, Some(dispatch)) = (item.transpose()?, dispatch) else { return Ok(true) };
         for message in dispatch.messages.iter().flatten() {
             self.index.forget(&item_of(*message))?;
             self.index.add_sent(item, *message)?;
         }
         let fell_short = item.filter(|_| !is_accepting && !dispatch.is_complete() || dispatch.messages.contains(&None));
-        Ok(fell_short.map_or(Ok(()), |item| self.index.add_failure(item, true))?)
+        fell_short.map_or(Ok(()), |item| self.index.add_failure(item, true))?;
+        Ok(!dispatch.is_unknown())
     }
 
     fn file_copy(&self, office: &Handle, id: &str, stored: &Stored, dispatch: Option<&Dispatch>) -> Result<i64> {

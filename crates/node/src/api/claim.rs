@@ -64,6 +64,8 @@ struct Claim<'a> {
 
 /// The bits of such a version that stay random.
 const UNTAGGED_BITS: u32 = 20;
+/// The lowest bits of a version. Each repeat of its claim changes these alone, so that the claim's id stays.
+const TRIES: u64 = 0xf;
 
 fn tag_of(holder: Option<&str>, key: &[u8]) -> u64 {
     let hash = blake3::hash(&key_of(holder, key));
@@ -102,6 +104,8 @@ pub async fn claim(
         } else if let messages = hand_out(&api, takes, lease).await?
             && !messages.is_empty()
         {
+            // A repeat may be waiting, since the queues were reserved when it looked.
+            api.office.signals.queue_freed.send_if_modified(|()| tag.is_some());
             return Ok(Json(Messages { messages }));
         }
     }
@@ -146,7 +150,8 @@ impl Claim<'_> {
         for (queue, earlier) in queues.held().filter(|(_, lease)| lease.version >> UNTAGGED_BITS == tag) {
             let mut rows = index::first_of(api, queue, self.limit)?;
             rows.retain(|row| row.message.order <= earlier.last && self.selection.has(queue.from, &queue.channel));
-            let lease = Lease { version: blank.version, member: blank.member, ..earlier.clone() };
+            let version = earlier.version & !TRIES | earlier.version.wrapping_add(1) & TRIES;
+            let lease = Lease { version, member: blank.member, ..earlier.clone() };
             let change = Change::new(queue, Some(earlier), lease);
             takes.extend((!rows.is_empty()).then_some(Take { change, rows, has_lapsed: false }));
         }
@@ -209,9 +214,9 @@ async fn hand_out(api: &Arc<Api>, takes: Vec<Take>, lease: Duration) -> Result<V
     Ok(entries)
 }
 
-/// All the leases of one claim have one version.
+/// All the leases of one claim have one, also after a repeat.
 fn claim_id(lease: &Lease) -> String {
-    format!("{:016x}", lease.version)
+    format!("{:016x}", lease.version & !TRIES)
 }
 
 #[derive(Deserialize)]
@@ -239,7 +244,7 @@ pub async fn release(api: App, access: Access, Query(query): Query<ReleaseQuery>
             *first = std::cmp::min_by_key(message, *first, |message| message.order);
         }
     }
-    let changes = {
+    let find_changes = || -> Result<Vec<Change>> {
         let (mut index, now, version) = (api.claims.lock(), leases::now(&api), leases::random()?);
         index.refresh(&api)?;
         let end = |(queue, first): (&InboxQueue, &Incoming)| {
@@ -248,10 +253,15 @@ pub async fn release(api: App, access: Access, Query(query): Query<ReleaseQuery>
             query.is_from_holder(&api, &access, lease, first).then_some(())?;
             Some(Change::new(queue, Some(lease), Lease { version, until: None, holder: None, ..lease.clone() }))
         };
-        first_named.iter().filter_map(end).collect()
+        Ok(first_named.iter().filter_map(end).collect())
     };
-    let mut grant = Grant::begin(&api, changes);
-    let outcome = grant.commit().await;
-    grant.keep();
-    outcome.map(|_| StatusCode::NO_CONTENT)
+    loop {
+        let mut grant = Grant::begin(&api, find_changes()?);
+        let outcome = grant.commit().await;
+        grant.keep();
+        // A repeat of the claim may have come first at another member. Without the claim's id, it may be another's.
+        if !outcome?.contains(&false) || query.claim.is_none() {
+            return Ok(StatusCode::NO_CONTENT);
+        }
+    }
 }

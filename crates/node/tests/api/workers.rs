@@ -237,3 +237,32 @@ fn one_release_frees_queues_that_have_been_claimed_unequally_often() {
     }
     assert_eq!(claim(&recipient, "").len(), 2);
 }
+
+#[test]
+fn a_repeat_of_a_claim_does_not_keep_the_first_answer_from_releasing() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, recipient) = (network.office(0), network.office(1));
+    sender.send("office-1", b"");
+    recipient.await_inbox(1);
+    let under = |key| recipient.post("/v1/inbox/claim?lease_s=600", &[("Idempotency-Key", key)], b"").json(200);
+    let [first, repeat] = ["k"; 2].map(|key| under(key)["messages"].take());
+    assert_eq!(ids(first.as_array().unwrap()), ids(repeat.as_array().unwrap()));
+    release(&recipient, first.as_array().unwrap(), true);
+    assert_eq!(claim(&recipient, "")[0]["attempts"], 2);
+}
+
+/// The first request waits 10 s for a damaged entry to heal, and has the queue reserved meanwhile.
+#[test]
+fn a_repeat_that_waits_is_woken_by_the_grant_of_its_first_try() {
+    let network = Network::start(SAFE_FLEET);
+    let (mut sender, recipient) = (network.office(0), network.office(1));
+    sender.post("/v1/messages?to=office-1&filename=f", &[], b"").json(202);
+    recipient.await_inbox(1);
+    sender.stop();
+    let bodies = recipient.data().join("bodies");
+    std::fs::write(&bodies, Vec::from_iter(std::fs::read(&bodies).unwrap().iter().map(|byte| !byte))).unwrap();
+    let start = std::time::Instant::now();
+    let ask = || recipient.post("/v1/inbox/claim?lease_s=600&wait_s=80", &[("Idempotency-Key", "k")], b"").json(200);
+    let answers = std::thread::scope(|scope| [(); 2].map(|()| scope.spawn(ask)).map(|each| each.join().unwrap()));
+    assert!(answers.iter().all(|answer| answer["messages"][0]["attempts"] == 1) && start.elapsed().as_secs() < 80);
+}

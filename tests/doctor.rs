@@ -254,6 +254,7 @@ fn doctor_tells_a_proxy_that_is_down_from_one_that_wants_a_login_or_forbids_the_
         assert_eq!(diagnose(&agency.path("hq")), ["not_running", problem]);
         let said = agency.run("doctor --dir hq").stdout();
         assert!(said.contains(&format!("with the proxy http://{proxy}")) && !said.contains("me:secret"), "{said}");
+        assert!(problem != "proxy_login" || said.contains("socks5://"), "{said}");
     }
 }
 

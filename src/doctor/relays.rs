@@ -45,7 +45,7 @@ impl Fault {
             Self::ProxyLogin => (
                 "proxy_login",
                 "could not be tried, since the proxy wants another user and password",
-                "Write them in settings.toml, as proxy = \"http://USER:PASSWORD@HOST:PORT\".",
+                "Write them into `proxy` in settings.toml, after its http:// or socks5://, as USER:PASSWORD@HOST:PORT.",
             ),
             Self::ProxyRefusal => (
                 "proxy_refused",

@@ -1,0 +1,13 @@
+# `doctor` told an office with a SOCKS proxy to write `http://`
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** The proxy refused the login, and the advice was `proxy = "http://USER:PASSWORD@HOST:PORT"`, which would not work.
+
+**Cause.** The advice named one kind of proxy.
+
+**Fix.** It says to put them after the setting's own `http://` or `socks5://`.
+
+**Test.** `doctor_tells_a_proxy_that_is_down_from_one_that_wants_a_login_or_forbids_the_port` checks the words.
+
+**Left.** The tester also saw about 1,000 refused logins in 20 s, which may lock an account. That was not changed.

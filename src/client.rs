@@ -128,12 +128,17 @@ impl Client {
     }
 
     pub fn send_guarded(&self, draft: &Draft, guard: Guard) -> Result<Receipt> {
-        self.hand_over("messages", ("to", Some(draft.to)), draft, guard)
+        self.hand_over("messages", ("to", Some(draft.to)), draft, guard, false)
+    }
+
+    /// For a piece that takes the place of one that failed.
+    pub fn resend_piece(&self, draft: &Draft, guard: Guard) -> Result<Receipt> {
+        self.hand_over("messages", ("to", Some(draft.to)), draft, guard, true)
     }
 
     /// The same, to all offices or to those of a site, in place of `draft.to`.
     pub fn send_bulletin(&self, draft: &Draft, site: Option<&str>) -> Result<BulletinReceipt> {
-        self.hand_over("bulletins", ("site", site), draft, Guard::default())
+        self.hand_over("bulletins", ("site", site), draft, Guard::default(), false)
     }
 
     fn hand_over<T: DeserializeOwned>(
@@ -142,6 +147,7 @@ impl Client {
         recipient: (&str, Option<&str>),
         draft: &Draft,
         Guard { rival, recipient_id }: Guard,
+        is_resent: bool,
     ) -> Result<T> {
         let deadline = draft.deadline.map(|deadline| deadline.as_secs().to_string());
         let priority = draft.priority.map(priority_name);
@@ -156,7 +162,12 @@ impl Client {
         ];
         let mut request = self.authorised(self.agent.post(self.url_of(path))).query_pairs(given(query));
         let id = recipient_id.map(|id| id.0.to_string());
-        let headers = [("Idempotency-Key", draft.key), ("Rival-Key", rival), ("Recipient-Id", id.as_deref())];
+        let headers = [
+            ("Idempotency-Key", draft.key),
+            ("Rival-Key", rival),
+            ("Recipient-Id", id.as_deref()),
+            ("Resent-Piece", is_resent.then_some("1")),
+        ];
         for (name, value) in given(headers) {
             // As bytes, since text must be ASCII.
             request = request.header(name, value.as_bytes());

@@ -57,6 +57,26 @@ fn send_two_pieces(network: &Network, file: &str) -> Process {
 }
 
 #[test]
+fn a_file_that_cannot_fit_is_refused_at_its_first_piece_and_goes_once_there_is_room() {
+    let network = Network::small();
+    let ((sender, recipient), file, body) = (network.pair(), network.path("map.tif"), seeded_bytes(5, 3 * PIECE));
+    fs::write(&file, &body).unwrap();
+    let (send, restart_with) = (["send", "--to", &recipient.name, &file, "--wait"], |megabytes| {
+        sender.set("outbox_mb_per_recipient", megabytes);
+        sender.start()
+    });
+    sender.stop();
+    let cramped = restart_with("9");
+    let refusal = sender.run(&send).code(1).stderr();
+    assert!(refusal.contains("piece 1 of 3") && refusal.contains("room for all its pieces"), "{refusal}");
+    assert!(sent(sender).is_empty());
+    drop(cramped);
+    let _roomy = restart_with("13");
+    sender.run(&send).ok();
+    assert!(recipient.run(&["recv"]).ok().0.stdout == body && sent(sender).len() == 3);
+}
+
+#[test]
 fn a_file_is_not_resumed_once_its_recipient_has_discarded_the_start() {
     let network = Network::small();
     let (sender, recipient) = network.pair();

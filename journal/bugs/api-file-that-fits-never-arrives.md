@@ -25,3 +25,12 @@ file holds up no other mail. Fix: each piece names the file's size. At the first
 share. If not, it takes none, and only that channel waits, as `recipient_full`, until there is room or the deadline passes. The sender's store already
 makes such a check for its own limits. Nothing is set aside, and each piece still meets the present rule, so a false size gains a thief nothing. The
 cost is a wait by stream in the ack, which parcels already have. The file still needs twice its size, and room that shrinks midway can still stop it.
+
+**Fixed in part.** The file now waits by itself. Each piece's envelope gives its offset and the file's length. While earlier mail of its channel is uncollected, the recipient takes a piece
+only if all the rest would fit the sender's share, and otherwise names that stream in its ack. `tests/bugs/clients/waiting_file_stops_other_mail.py` failed before, and passes.
+
+**Where the reader's fix was changed.** Taking no piece at all would have stopped programs that collect pieces as they come, which need no such room. So a channel with nothing uncollected always gets one.
+
+**Cost.** Up to 20 bytes in each piece's envelope. A refused piece crosses the link again. An office with under 4 GiB free and 4 MiB uncollected measures its disk every 2 s.
+
+**Still open.** The file needs twice its size. Pieces that come by way of a mailbox, or from 0.4, are taken as before, until that sender's share is full.

@@ -125,12 +125,14 @@ impl Transfer {
         let (content_type, mut key) = (piece.to_string(), key_of_piece(self.id, piece.index));
         // The same key may have sent the file while it was small enough for one message.
         let mut guard = Guard { rival: draft.key.filter(|_| piece.index == 0), recipient_id: to };
+        let mut send: fn(&Client, &Draft, Guard) -> _ = Client::send_guarded;
         loop {
             let draft = Draft { content_type: Some(&content_type), key: Some(&key), ..*draft };
-            match patiently(piece.index > 0, || client.send_guarded(&draft, guard))? {
+            match patiently(piece.index > 0, || send(client, &draft, guard))? {
                 // An overdue piece may never arrive, and one that comes twice does no harm.
                 failed if matches!(failed.state, State::Failed | State::Overdue) && self.note.is_some() => {
                     (key, guard.recipient_id) = (format!("after:{}", failed.id), Some(recipient_of(&failed)?));
+                    send = Client::resend_piece;
                 }
                 receipt => return Ok(receipt),
             }

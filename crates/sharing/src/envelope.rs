@@ -72,6 +72,10 @@ pub struct Piece {
     pub file_len: u64,
 }
 
+impl Piece {
+    pub const LARGEST_FILE: u64 = 2 << 30;
+}
+
 impl Envelope {
     pub fn of_parcel(priority: Priority) -> Self {
         Self { channel: Some(PARCELS.into()), priority, ..Self::default() }

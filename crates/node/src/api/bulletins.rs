@@ -3,11 +3,10 @@
 use super::access::Access;
 use super::bundles::Bundle;
 use super::error::{Error, Result};
-use super::messages;
 use super::params::{Named, NoQuery, Query};
 use super::send::{self, Options};
 use super::types::{BulletinReceipt, BulletinRecipient, BulletinReport, Code};
-use super::{Api, App};
+use super::{Api, App, Piece, messages, peers};
 use crate::runtime::Failure;
 use crate::store::{Filter, SentRow, retry_key};
 use axum::Json;
@@ -19,7 +18,7 @@ use splitmesh_protocol::store::{Admission, Content, Draft, Progress, Reason, Ref
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::names::spelling;
-use splitmesh_sharing::MAX_BODY;
+use splitmesh_sharing::{Envelope, MAX_BODY};
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
@@ -73,53 +72,78 @@ pub async fn send(
 ) -> Result<impl IntoResponse> {
     let is_in_use = |key: &[u8]| Ok(Bundle::load(&api, &key_record(key))?.is_some());
     let key = send::idempotency_key(&headers)?.map(|key| send::filed_key(&api, &access, key, is_in_use)).transpose()?;
-    let blanks = blank_drafts(&api, &access, options.with_type_from(&headers)?)?;
+    let audience = Audience::of(&api, &access, options.with_type_from(&headers)?)?;
+    if key.is_none() {
+        audience.require_anyone()?;
+    }
     send::check_not_overloaded(&api)?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
-    Ok((StatusCode::ACCEPTED, Json(accept(&api, blanks, key.as_deref(), body, memory).await?)))
+    Ok((StatusCode::ACCEPTED, Json(accept(&api, &access, audience, key.as_deref(), body, memory).await?)))
 }
 
-/// One for each office that is not revoked, but for this one.
-pub fn blank_drafts(api: &Api, access: &Access, mut options: Options) -> Result<Vec<Draft>> {
-    if options.to.is_some() {
-        return Err(Error::bad_request("a bulletin has no `to`: it goes to all offices, or to those of one `site`"));
+/// Whom a bulletin is for.
+struct Audience {
+    site: Option<String>,
+    /// Each office there that is not revoked, but for this one.
+    offices: Vec<OfficeId>,
+    blank: Draft,
+}
+
+impl Audience {
+    fn of(api: &Api, access: &Access, mut options: Options) -> Result<Self> {
+        if options.to.is_some() {
+            return Err(Error::bad_request(
+                "a bulletin has no `to`: it goes to all offices, or to those of one `site`",
+            ));
+        }
+        let site = options.site.take();
+        let is_at_site = |own: &str| site.as_ref().is_none_or(|site| spelling(site) == spelling(own));
+        let offices = (api.office.roster().offices())
+            .filter(|(id, office)| *id != api.office.id && !office.revoked && is_at_site(&office.card.site))
+            .map(|(to, _)| to)
+            .collect();
+        Ok(Self { site, offices, blank: send::blank_draft_for(api.office.id, access, options)? })
     }
-    let site = options.site.take();
-    let blank = send::blank_draft_for(api.office.id, access, options)?;
-    let is_at_site = |own: &str| site.as_ref().is_none_or(|site| spelling(site) == spelling(own));
-    let drafts: Vec<_> = (api.office.roster().offices())
-        .filter(|(id, office)| *id != api.office.id && !office.revoked && is_at_site(&office.card.site))
-        .map(|(to, _)| Draft { to, ..blank.clone() })
-        .collect();
-    if drafts.is_empty() {
-        let place = site.map_or_else(|| "in the roster".into(), |site| format!("at the site {site:?}"));
-        return Err(Error::new(
-            Code::UnknownRecipient,
-            format!("no other office is {place}: /v1/offices lists them all"),
-        ));
+
+    fn require_anyone(&self) -> Result<()> {
+        let place = self.site.as_ref().map_or_else(|| "in the roster".into(), |site| format!("at the site {site:?}"));
+        let words = format!("no other office is {place}: /v1/offices lists them all");
+        if self.offices.is_empty() { Err(Error::new(Code::UnknownRecipient, words)) } else { Ok(()) }
     }
-    Ok(drafts)
+
+    /// Names the bulletin that a key has sent to this site, whose offices may all have moved since.
+    fn record_for(&self, key: &[u8]) -> String {
+        format!("{}/{}", key_record(key), blake3::hash(format!("{:?}", self.site.as_deref().map(spelling)).as_bytes()))
+    }
 }
 
 async fn accept(
     api: &Api,
-    mut blanks: Vec<Draft>,
+    access: &Access,
+    mut audience: Audience,
     key: Option<&[u8]>,
     body: Vec<u8>,
     memory: OwnedSemaphorePermit,
 ) -> Result<BulletinReceipt> {
-    let is_repeat = match key.map(|key| Bundle::load(api, &key_record(key))).transpose()?.flatten() {
-        Some(earlier) => narrow_repeat(api, &mut blanks, key.unwrap_or_default(), &earlier)?,
-        None => false,
-    };
+    let (mut is_repeat, mut _one_at_a_time) = (false, None);
+    if let Some(key) = key {
+        _one_at_a_time = Some(api.keyed_bulletin.lock().await);
+        peers::catch_up(api).await?;
+        if let Some(earlier) = Bundle::load(api, &key_record(key))? {
+            is_repeat = narrow_repeat(api, access, &mut audience, key, &earlier)?;
+        }
+    }
+    audience.require_anyone()?;
     let (digest, body) = (blake3::hash(&body), Bytes::from(body));
-    let fill = |blank: Draft| {
-        let key = key.map(|key| key_for(key, blank.to));
+    let fill = |&to: &OfficeId| {
+        let (key, blank) = (key.map(|key| key_for(key, to)), Draft { to, ..audience.blank.clone() });
         // The digest stands in for the body, which would otherwise be hashed for each recipient.
         let draft = send::fill(blank, key.as_deref(), digest.as_bytes().to_vec());
-        Draft { content: Content { body: body.clone(), ..draft.content }, ..draft }
+        let piece = Piece::of(draft.content.envelope.content_type.as_deref(), body.len() as u32);
+        let envelope = Envelope { piece: piece.map(|piece| piece.place()), ..draft.content.envelope };
+        Draft { content: Content { body: body.clone(), envelope }, ..draft }
     };
-    let (mut drafts, memory) = (Vec::from_iter(blanks.into_iter().map(fill)), Arc::new(memory));
+    let (mut drafts, memory) = (Vec::from_iter(audience.offices.iter().map(fill)), Arc::new(memory));
     let (admissions, left_out) = match accept_where_room(api, drafts.clone(), memory.clone()).await {
         // That error would say that nothing has been accepted.
         Err(error) if is_repeat && matches!(error.error, Code::OutboxFull | Code::DiskFull) => {
@@ -130,9 +154,11 @@ async fn accept(
     };
     let (id, recipients) = match key {
         None => (id_of(api, &admissions)?, admissions.len()),
-        Some(key) => record(api, key, &admissions).await.map(|it| (it.id, it.messages.len())).map_err(|error| {
-            Error::new(Code::OutcomeUnknown, format!("the bulletin is accepted, but not recorded: {error}"))
-        })?,
+        Some(key) => {
+            record(api, key, &audience, &admissions).await.map(|it| (it.id, it.messages.len())).map_err(|error| {
+                Error::new(Code::OutcomeUnknown, format!("the bulletin is accepted, but not recorded: {error}"))
+            })?
+        }
     };
     // A cancel that came meanwhile may have missed what has just been added.
     if let Some(bundle) = Bundle::load(api, &id)?.filter(|_| key.is_some())
@@ -145,7 +171,7 @@ async fn accept(
 }
 
 /// Adds the messages to those of the key's bulletin, also while other requests add theirs.
-async fn record(api: &Api, key: &[u8], admissions: &[Admission]) -> Result<Bundle> {
+async fn record(api: &Api, key: &[u8], audience: &Audience, admissions: &[Admission]) -> Result<Bundle> {
     let name = &key_record(key);
     loop {
         let mut messages: BTreeSet<_> = admissions.iter().map(Admission::id).collect();
@@ -155,12 +181,16 @@ async fn record(api: &Api, key: &[u8], admissions: &[Admission]) -> Result<Bundl
             Some(earlier) if first_in_force(api, key, earlier.messages.iter().copied())?.is_none() => None,
             earlier => earlier,
         };
+        // Another member has accepted one for another site at the same moment. Neither may answer for the other.
+        if earlier.as_ref().is_some_and(|earlier| !earlier.messages.iter().any(|id| messages.contains(id))) {
+            let own = Bundle { id: id_of(api, admissions)?, messages: messages.into_iter().collect() };
+            return api.office.note(vec![own.put(&own.id)]).await.map(|_| own);
+        }
         messages.extend(earlier.iter().flat_map(|earlier| &earlier.messages));
         let id = earlier.as_ref().map_or_else(|| id_of(api, admissions), |earlier| Ok(earlier.id.clone()))?;
         let bundle = Bundle { id, messages: messages.into_iter().collect() };
-        if earlier.as_ref() == Some(&bundle)
-            || api.office.note_provided([unchanged], vec![bundle.put(name), bundle.put(&bundle.id)]).await?
-        {
+        let edits = [name, &bundle.id, &audience.record_for(key)].map(|name| bundle.put(name));
+        if earlier.as_ref() == Some(&bundle) || api.office.note_provided([unchanged], edits.into()).await? {
             return Ok(bundle);
         }
     }
@@ -183,27 +213,29 @@ fn is_cancelled(api: &Api, id: &str) -> Result<bool> {
 }
 
 /// While any of a bulletin's keys is in force, a repeat passes over all who were sent it, whose own keys may have
-/// expired. One that has been cancelled reaches nobody new. Returns whether the last of `blanks` is then a repeat.
-fn narrow_repeat(api: &Api, blanks: &mut Vec<Draft>, key: &[u8], earlier: &Bundle) -> Result<bool> {
+/// expired. One that has been cancelled reaches nobody new. Returns whether the last office is then a repeat.
+fn narrow_repeat(api: &Api, access: &Access, audience: &mut Audience, key: &[u8], earlier: &Bundle) -> Result<bool> {
     let had_it: BTreeSet<_> = earlier.messages.iter().map(|id| id.to).collect();
     let mut rows = earlier.rows(api)?;
-    // Version 0.4 recorded a cancel only in the messages that it stopped.
+    let is_same_site = Bundle::load(api, &audience.record_for(key))?.is_some_and(|sent| sent.id == earlier.id);
+    // Version 0.4 recorded no site, and a cancel only in the messages that it stopped.
     let was_stopped = |row: &SentRow| {
         matches!(
             row.progress,
             Progress::Overdue(Reason::Cancelled) | Progress::Failed { reason: Reason::Cancelled, .. }
         )
     };
-    let is_closed = is_cancelled(api, &earlier.id)? || rows.iter().any(was_stopped);
+    let is_closed = is_cancelled(api, &earlier.id)? || !is_same_site && rows.iter().any(was_stopped);
     rows.sort_by_key(|row| row.progress.is_settled());
     let Some(id) = first_in_force(api, key, rows.iter().map(|row| row.id))? else { return Ok(false) };
-    let Some(blank) = blanks.iter().find(|blank| had_it.contains(&blank.to)).cloned() else {
-        let words = format!("the idempotency key has sent the bulletin {} to other offices", earlier.id);
-        return Err(Error::new(Code::IdempotencyConflict, words));
-    };
-    blanks.retain(|blank| !is_closed && !had_it.contains(&blank.to));
+    if !is_same_site && !audience.offices.iter().any(|to| had_it.contains(to)) {
+        let may_know = rows.iter().all(|row| access.allows(row.channel.as_deref()));
+        let sent = if may_know { format!("the bulletin {} to other offices", earlier.id) } else { "other mail".into() };
+        return Err(Error::new(Code::IdempotencyConflict, format!("the idempotency key has sent {sent}")));
+    }
+    audience.offices.retain(|to| !is_closed && !had_it.contains(to));
     // One true repeat shows that the bytes are the same, and ties the new messages to this bulletin.
-    blanks.push(Draft { to: id.to, ..blank });
+    audience.offices.push(id.to);
     Ok(true)
 }
 

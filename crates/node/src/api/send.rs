@@ -32,6 +32,7 @@ const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_BATCH_PARTS: usize = 10_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 const RIVAL_KEY: &str = "rival-key";
+const RESENT_PIECE: &str = "resent-piece";
 const RECIPIENT_ID: &str = "recipient-id";
 
 #[derive(Clone, Default, Deserialize)]
@@ -66,13 +67,16 @@ pub async fn one(
     let name = options.to.clone().unwrap_or_default();
     let to = match text(&headers, RECIPIENT_ID)? {
         Some(id) => recipient_by_id(&api, &id)?,
-        None => or_earlier_recipient(&api, recipient(&api, &options), &name, key.as_deref()).await?,
+        None => or_earlier_recipient(&api, &access, recipient(&api, &options), &name, key.as_deref()).await?,
     };
     let blank = blank_draft_for(to, &access, options.with_type_from(&headers)?)?;
     check_not_overloaded(&api)?;
     check_rival(&api, &access, &headers, key.as_deref()).await?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
-    let mut receipts = accept(&api, vec![addressed_as(&name, fill(blank, key.as_deref(), body))], memory).await?;
+    let mut draft = addressed_as(&name, fill(blank, key.as_deref(), body));
+    // The later pieces of its file have had their room.
+    draft.content.envelope.piece.take_if(|_| headers.contains_key(RESENT_PIECE));
+    let mut receipts = accept(&api, vec![draft], memory).await?;
     Ok((StatusCode::ACCEPTED, Json(receipts.pop())))
 }
 
@@ -115,7 +119,7 @@ pub async fn batch(
         let named = recipients.get(&options.to).copied().map_or_else(|| recipient(&api, &options), Ok);
         named.iter().for_each(|to| _ = recipients.insert(options.to.clone(), *to));
         let name = options.to.clone().unwrap_or_default();
-        let to = or_earlier_recipient(&api, named, &name, key.as_deref()).await.map_err(in_part)?;
+        let to = or_earlier_recipient(&api, &access, named, &name, key.as_deref()).await.map_err(in_part)?;
         let mut draft = fill(blank_draft_for(to, &access, options).map_err(in_part)?, key.as_deref(), body);
         draft.retry = draft.retry.map(|key| if batch_key.is_some() { among(key, count) } else { key });
         drafts.push(addressed_as(&name, draft));
@@ -151,20 +155,34 @@ fn with_name(mut retry: RetryKey, name: &str) -> RetryKey {
     retry
 }
 
-/// A repeat goes where its first try went under the same name, though that office has been renamed since.
-async fn or_earlier_recipient(api: &Api, named: Result<OfficeId>, name: &str, key: Option<&[u8]>) -> Result<OfficeId> {
-    match (named, key) {
-        (Err(unknown), Some(key)) if matches!(unknown.error, Code::UnknownRecipient | Code::AmbiguousRecipient) => {
+/// A repeat goes where its first try went under the same name, though that office has been renamed since, and another
+/// may have taken the name.
+async fn or_earlier_recipient(
+    api: &Api,
+    access: &Access,
+    named: Result<OfficeId>,
+    name: &str,
+    key: Option<&[u8]>,
+) -> Result<OfficeId> {
+    let Some(key) = key else { return named };
+    match &named {
+        Ok(_) => {}
+        Err(unknown) if matches!(unknown.error, Code::UnknownRecipient | Code::AmbiguousRecipient) => {
             peers::catch_up(api).await?;
-            let first_use = api.office.reader().first_use(retry_key(key, &[]))?;
-            let Some((id, first)) = first_use else { return Err(unknown) };
-            let taken = || {
-                let to = api.office.office_name(id.to);
-                Error::new(Code::IdempotencyConflict, format!("{unknown}. The idempotency key has sent {id} to {to}"))
-            };
-            (with_name(first, name) == first).then_some(id.to).ok_or_else(taken)
         }
-        (named, _) => named,
+        Err(_) => return named,
+    }
+    let first_use = api.office.reader().first_use(retry_key(key, &[]))?;
+    match (first_use, named) {
+        (Some((id, first)), _) if with_name(first, name) == first => Ok(id.to),
+        (Some((id, _)), Err(unknown)) => {
+            let sent = match access.allows(messages::row(api, id)?.channel.as_deref()) {
+                true => format!("{id} to {}", api.office.office_name(id.to)),
+                false => "other mail".into(),
+            };
+            Err(Error::new(Code::IdempotencyConflict, format!("{unknown}. The idempotency key has sent {sent}")))
+        }
+        (_, named) => named,
     }
 }
 
@@ -253,6 +271,7 @@ pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
         ..retry
     };
     draft.retry = key.map(|key| channel.iter().chain(piece).fold(retry_key(key, &body), bind));
+    draft.content.envelope.piece = Piece::of(content_type.as_deref(), body.len() as u32).map(|piece| piece.place());
     draft.content.body = body.into();
     draft
 }

@@ -53,6 +53,7 @@ impl Server {
             traffic,
             folder: folder.clone(),
             founding: Default::default(),
+            keyed_bulletin: Default::default(),
             uploads,
             downloads: Budget::new(budget, folder.data_path()),
             saved_reports: Default::default(),

@@ -18,6 +18,8 @@ pub struct Api {
     pub traffic: Arc<Traffic>,
     pub tokens: Arc<Tokens>,
     pub founding: tokio::sync::Mutex<()>,
+    /// Held from looking a bulletin's key up until the bulletin is recorded under it.
+    pub keyed_bulletin: Mutex<()>,
     pub uploads: Budget,
     pub downloads: Budget,
     pub claims: parking_lot::Mutex<super::claim::Index>,

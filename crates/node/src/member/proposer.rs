@@ -132,6 +132,7 @@ impl Proposer {
         signals: &Signals,
     ) {
         let (mut staging, keys) = (sealer.staging(), signals.room_for_keys(to_key_in(&operation)));
+        let keys = keys + rest_of_file(&operation).unwrap_or(0);
         let contents = match &mut operation {
             Operation::Apply(command) => self.stage(&mut staging, command),
             Operation::EditDocuments(edits) => staging.add_documents(edits).map(|()| Vec::new()),
@@ -156,12 +157,18 @@ impl Proposer {
     }
 }
 
+/// The bytes that have yet to come of the file, if these are pieces that wait for it.
+fn rest_of_file(operation: &Operation) -> Option<u64> {
+    let Operation::Apply(command) = operation else { return None };
+    if let Command::AcceptPieces(_, rest) = &**command { Some(rest.bytes) } else { None }
+}
+
+/// As a store of its own would count it.
 fn to_key_in(operation: &Operation) -> u64 {
-    let drafts = if let Operation::Apply(command) = operation { command.drafts() } else { None };
-    drafts
-        .into_iter()
-        .flatten()
-        .filter(|draft| !draft.payer.repeats_body)
-        .map(|draft| to_key(draft.content.body.len()))
-        .sum()
+    let drafts = if let Operation::Apply(command) = operation { command.drafts().unwrap_or_default() } else { &[] };
+    let rest = rest_of_file(operation);
+    let recipients = std::collections::BTreeSet::from_iter(drafts.iter().map(|draft| draft.to)).len() as u64;
+    let keyed =
+        drafts.iter().filter(|it| !it.payer.repeats_body || rest.is_some() && it.content.envelope.piece.is_some());
+    keyed.map(|draft| to_key(draft.content.body.len())).sum::<u64>() + rest.unwrap_or(0) * recipients
 }

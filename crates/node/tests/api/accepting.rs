@@ -2,6 +2,18 @@
 
 use crate::harness::{Network, Office, eventually, ids, multipart, text};
 use splitmesh_node::settings::OfficeSettings;
+use splitmesh_roster::{OfficeEntry, founding::Founded};
+
+/// Has the delegate change an office's entry, and tells `told`.
+pub fn change_entry(network: &mut Network, told: &Office, name: &str, change: fn(&mut OfficeEntry)) {
+    let Founded { roster, delegate, .. } = &mut network.founded;
+    let id = roster.office_named(name).unwrap();
+    let mut entry = roster.office(id).unwrap().clone();
+    change(&mut entry);
+    let updates = roster.sign_offices(delegate, [(id, entry)].into()).unwrap();
+    updates.iter().for_each(|update| _ = roster.apply(update).unwrap());
+    told.post("/v1/roster", &[], &splitmesh_roster::file::encode_updates(&updates)).json(200);
+}
 
 #[test]
 fn the_same_key_gives_the_same_id_also_after_a_restart() {
@@ -163,4 +175,19 @@ fn encoded_bytes_are_refused_with_the_cause() {
     }
     assert!(office.list("/v1/messages").is_empty());
     batch("Content-Transfer-Encoding: Binary").json(202);
+}
+
+#[test]
+fn a_repeat_gets_its_id_though_another_office_has_taken_its_recipients_name() {
+    let mut network = Network::start(0);
+    let office = network.office(0);
+    let send = |to: &str, key| office.post(&format!("/v1/messages?to={to}"), &[("Idempotency-Key", key)], b"a");
+    let first = send("office-1", "k").json(202);
+    change_entry(&mut network, &office, "office-1", |entry| entry.name = "Goma".into());
+    change_entry(&mut network, &office, "office-2", |entry| entry.name = "office-1".into());
+    assert_eq!(send("office-1", "k").json(202), first);
+    send("office-0", "k").error(409, "idempotency_conflict");
+    send("office-1", "new").json(202);
+    let recipients = office.list("/v1/messages").iter().map(|message| text(&message["to"])).collect();
+    assert_eq!(std::collections::BTreeSet::from(["Goma".to_owned(), "office-1".to_owned()]), recipients);
 }

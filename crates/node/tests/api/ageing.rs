@@ -23,7 +23,7 @@ fn a_bulletins_record_goes_once_the_history_has_forgotten_its_messages() {
     };
     let (settled, waiting) = (send("1", 7), send("2", 30));
     office.delete(&format!("/v1/bulletins/{settled}")).json(200);
-    assert_eq!(records_of_bulletins(&network, &mut office), 5, "two for each, and one for the cancel");
+    assert_eq!(records_of_bulletins(&network, &mut office), 7, "three for each, and one for the cancel");
     office.with_store(&network, |store| {
         store.set_clock(Clock::stopped_at(store.now() + Duration::from_hours(7 * 24)));
         let mut commit = store.begin().unwrap();
@@ -32,7 +32,7 @@ fn a_bulletins_record_goes_once_the_history_has_forgotten_its_messages() {
         store.set_clock(Clock::stopped_at(store.now() + Duration::from_hours(50)));
         while store.prune(store.now()).unwrap() {}
     });
-    eventually("only the other's are left", || records_of_bulletins(&network, &mut office) == 2);
+    eventually("only the other's are left", || records_of_bulletins(&network, &mut office) == 3);
     office.get(&format!("/v1/bulletins/{waiting}")).json(200);
 }
 

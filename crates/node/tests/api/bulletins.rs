@@ -1,5 +1,6 @@
 //! One message for many offices.
 
+use crate::accepting::change_entry;
 use crate::harness::{Network, Office, SAFE_FLEET, eventually, noise, text};
 use serde_json::{Value, json};
 use splitmesh_node::api::Right;
@@ -142,4 +143,62 @@ fn a_repeat_that_finds_the_outbox_full_gets_its_first_answer() {
     let first = send();
     office.send("office-0", b"the last that fits");
     assert_eq!((&first["left_out"], &first), (&json!(["office-1"]), &send()));
+}
+
+#[test]
+fn of_bulletins_to_several_sites_at_once_under_one_key_only_one_goes() {
+    let mut network = Network::start(0);
+    let office = network.office(0);
+    let sites = Vec::from_iter((0..8).map(|n| format!("site{n}")));
+    sites.iter().for_each(|site| enrol(&mut network, &office, [format!("at {site}")].into_iter(), site));
+    let send = |site| office.post(&format!("/v1/bulletins?site={site}"), &[("Idempotency-Key", "curfew")], b"a");
+    std::thread::scope(|scope| sites.iter().for_each(|site| drop(scope.spawn(move || send(site)))));
+    assert_eq!(office.list("/v1/messages").len(), 1);
+}
+
+#[test]
+fn a_repeat_gets_its_id_though_all_its_recipients_have_left_the_site() {
+    let mut network = Network::start(0);
+    let office = network.office(0);
+    let send = |key, body: &[u8]| office.post("/v1/bulletins?site=Sahel", &[("Idempotency-Key", key)], body);
+    enrol(&mut network, &office, ["Gao".into()].into_iter(), "Sahel");
+    let first = send("curfew", b"a").json(202);
+    change_entry(&mut network, &office, "Gao", |entry| entry.card.site = "Kivu".into());
+    assert_eq!(send("curfew", b"a").json(202), first);
+    send("other", b"a").error(404, "unknown_recipient");
+    enrol(&mut network, &office, ["Mopti".into()].into_iter(), "Sahel");
+    send("curfew", b"b").error(409, "idempotency_conflict");
+    assert_eq!(send("curfew", b"a").json(202), json!({"id": first["id"], "recipients": 2, "left_out": []}));
+}
+
+#[test]
+fn a_conflict_names_no_mail_of_a_channel_that_the_token_cannot_open() {
+    let mut network = Network::start(0);
+    let office = network.office(0);
+    enrol(&mut network, &office, ["Gao".into()].into_iter(), "Sahel");
+    enrol(&mut network, &office, ["Goma".into()].into_iter(), "Kivu");
+    let (key, old) = (&[("Idempotency-Key", "k")], office.scoped("app", &[Right::Send], &["pay"]));
+    let tries = [("messages?to=Gao", "messages?to=Nowhere"), ("bulletins?site=Sahel", "bulletins?site=Kivu")];
+    let ids = tries.map(|(first, _)| text(&old.post(&format!("/v1/{first}&channel=pay"), key, b"").json(202)["id"]));
+    for (channel, is_told) in [("pay", true), ("stock", false)] {
+        office.tokens().revoke("app").unwrap();
+        let new = office.scoped("app", &[Right::Send], &[channel]);
+        for ((_, second), id) in tries.iter().zip(&ids) {
+            let words = text(&new.post(&format!("/v1/{second}&channel={channel}"), key, b"").json(409)["message"]);
+            assert_eq!(words.contains(id) || words.contains("Gao"), is_told, "{words}");
+        }
+    }
+}
+
+#[test]
+fn the_cancel_of_one_copy_does_not_keep_a_repeat_from_those_who_were_left_out() {
+    let settings = OfficeSettings { outbox_messages_per_recipient: Some(1), ..OfficeSettings::default() };
+    let office = Network::start(0).office_with(0, settings);
+    let in_the_way = office.send("office-1", b"");
+    let send = || office.post("/v1/bulletins", &[("Idempotency-Key", "k")], b"a").json(202);
+    let first = send();
+    for id in [text(&report(&office, &first)["recipients"][0]["id"]), in_the_way] {
+        office.delete(&format!("/v1/messages/{id}"));
+    }
+    assert_eq!(send(), json!({"id": first["id"], "recipients": 2, "left_out": []}));
 }

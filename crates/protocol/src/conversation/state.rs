@@ -343,6 +343,10 @@ impl Conversation {
         self.sender.undelivered()
     }
 
+    pub fn has_their_budget_for(&self, priority: Priority) -> bool {
+        self.sender.has_their_budget_for(priority)
+    }
+
     pub fn waiting_since(&self) -> Option<Time> {
         self.sender.waiting_since()
     }

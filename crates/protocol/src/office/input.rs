@@ -138,8 +138,16 @@ impl Office {
             Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if !self.can_plan() => {
                 Activity::Waiting(Reason::NoSafePlan)
             }
+            Activity::Waiting(Reason::RecipientUnreachable) if !self.mailbox_has_budget(id.to, priority) => {
+                Activity::Waiting(Reason::MailboxFull)
+            }
             activity => activity,
         }
+    }
+
+    fn mailbox_has_budget(&self, of: OfficeId, priority: Priority) -> bool {
+        let mailbox = self.roster().mailbox(of).and_then(|named| self.conversations.get(named.office()));
+        mailbox.is_none_or(|mailbox| mailbox.has_their_budget_for(priority))
     }
 
     /// Another copy of this office is running, so this one takes no mail.

@@ -60,7 +60,7 @@ impl Cursors {
             self.last_received =
                 Some(Box::new(Latest { incarnation: id.incarnation, seq: cursor.last_seq, era: cursor.era }));
         }
-        self.rebook(id.stream, |bytes| bytes + inbox.bytes);
+        self.rebook(key, |bytes| bytes + inbox.bytes);
         self.queues.insert(key, Box::new(Queue { cursor, inbox, ..Queue::default() }));
     }
 
@@ -89,9 +89,10 @@ impl Cursors {
         }
     }
 
-    fn rebook(&mut self, stream: Stream, change: impl Fn(u64) -> u64) {
+    fn rebook(&mut self, key: QueueKey, change: impl Fn(u64) -> u64) {
+        self.queues.get_mut(&key).into_iter().for_each(|queue| queue.inbox.bytes = change(queue.inbox.bytes));
         self.all_bytes = change(self.all_bytes);
-        if stream.priority() == Priority::Urgent {
+        if key.0.priority() == Priority::Urgent {
             self.urgent_bytes = change(self.urgent_bytes);
         }
     }
@@ -99,6 +100,10 @@ impl Cursors {
     /// The disk that counts against mail of this priority. Other mail cannot use up urgent mail's share.
     pub fn uncollected_bytes(&self, priority: Priority) -> u64 {
         if priority == Priority::Urgent { self.urgent_bytes } else { self.all_bytes }
+    }
+
+    pub fn uncollected_bytes_in(&self, stream: Stream) -> u64 {
+        self.in_stream(stream).map(|queue| queue.inbox.bytes).sum()
     }
 
     pub fn last_received(&self) -> Option<Latest> {
@@ -170,7 +175,8 @@ impl Cursors {
                 queue.cursor.lose(message.position);
             }
         });
-        self.rebook(message.stream, |bytes| bytes.saturating_sub(inbox_disk_for(message.body_len as usize)));
+        let key = (message.stream, message.id.incarnation);
+        self.rebook(key, |bytes| bytes.saturating_sub(inbox_disk_for(message.body_len as usize)));
     }
 
     pub fn on_damaged(&mut self, message: &Incoming) {
@@ -187,7 +193,7 @@ impl Cursors {
     pub fn deliver(&mut self, cx: &mut Context, due: Due, id: MessageId, content: Content, era: Era) {
         let channel = self.known_channel(due.place.0).unwrap_or_else(|| Stream::by_name(&content.envelope));
         let rank = self.pass(due.place, channel, Latest { incarnation: id.incarnation, seq: id.seq, era });
-        self.rebook(due.place.0, |bytes| bytes + inbox_disk_for(content.body.len()));
+        self.rebook((due.place.0, due.place.1), |bytes| bytes + inbox_disk_for(content.body.len()));
         self.last_command = cx.apply(Command::Deliver { id, content, in_doubt: due.in_doubt, rank, era });
     }
 
@@ -196,7 +202,7 @@ impl Cursors {
         let Incoming { id, stream, position, body_len, .. } = parcel;
         let latest = Latest { incarnation: id.incarnation, seq: id.seq, era };
         let rank = self.pass((stream, id.incarnation, position), stream, latest);
-        self.rebook(stream, |bytes| bytes + inbox_disk_for(body_len as usize));
+        self.rebook((stream, id.incarnation), |bytes| bytes + inbox_disk_for(body_len as usize));
         self.last_command = cx.apply(Command::TakeParcel { parcel, rank, era, handling });
     }
 

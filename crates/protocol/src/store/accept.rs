@@ -67,7 +67,8 @@ pub fn accept<T: Tables>(
             Err(_) => {
                 let is_shared = bodies[index] != index || bodies.get(index + 1) == Some(&index);
                 let order = tables.header().accepted + 1;
-                let shared_body = is_shared.then(|| *first_orders.entry(bodies[index]).or_insert(order));
+                let flag = if is_held_until_whole(&drafts[index], spares) { Charge::ALL_KEYS_STAY } else { 0 };
+                let shared_body = is_shared.then(|| *first_orders.entry(bodies[index]).or_insert(order) | flag);
                 admit(tables, context, drafts[index].clone(), Carriage::Direct, shared_body)?
             }
         });
@@ -126,7 +127,9 @@ fn refusal<T: Tables>(
         let counted = || backlog.undelivered.iter().chain(backlog.spares.iter().filter(|_| spares != Spares::GiveWay));
         let own: Amount = counted().filter(|(of, _)| **of == account).map(|(_, amount)| *amount).sum();
         if overflows(counted().map(|(_, amount)| *amount).sum(), |limit| limit)
-            || account != Account::OFFICE && own.messages > 0 && overflows(own, |limit| limit - limit / 8)
+            || account != Account::OFFICE
+                && own.messages + rest.messages > 0
+                && overflows(own, |limit| limit - limit / 8)
         {
             return Ok(Some(Refusal::RecipientFull(to)));
         }
@@ -140,9 +143,17 @@ fn refusal<T: Tables>(
             }));
         }
     }
-    let to_key: u64 = new.chunk_by(|a, b| a.1 == b.1).map(|sharers| to_key(sharers[0].0.content.body.len())).sum();
+    let keys_at_once = |sharers: &[_], draft| if is_held_until_whole(draft, spares) { sharers.len() as u64 } else { 1 };
+    let sharings = new.chunk_by(|a, b| a.1 == b.1).map(|sharers| (sharers, sharers[0].0));
+    let to_key: u64 =
+        sharings.map(|(sharers, draft)| to_key(draft.content.body.len()) * keys_at_once(sharers, draft)).sum();
     let keys = tables.room_for_keys(to_key + rest.bytes * recipients);
     Ok(tables.lacks_room(all_bytes + keys)?.map(Refusal::NoRoom))
+}
+
+/// Its key stays until its whole file is collected.
+fn is_held_until_whole(draft: &Draft, spares: Spares) -> bool {
+    matches!(spares, Spares::StayUntilWhole(_)) && draft.content.envelope.piece.is_some()
 }
 
 /// Those with nothing but spares that must go for `wanted` to fit, the smallest first. `None` if there are too few.

@@ -30,11 +30,16 @@ pub struct Payer {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charge {
     pub account: Account,
-    /// If it shares its body: the order of the first message that had that body.
+    /// If it shares its body: the order of the first message that had that body, perhaps with [`Self::ALL_KEYS_STAY`].
     pub shared_body: Option<u64>,
     pub key_len: u32,
     /// It was a spare and gave way, or it was called off unsent: its content and key are erased, and only its row is kept.
     pub is_released: bool,
+}
+
+impl Charge {
+    /// Marks the piece of a file, for which every recipient's key must have room at once.
+    pub(super) const ALL_KEYS_STAY: u64 = 1 << 63;
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +61,8 @@ pub struct OutboxUsage {
     keys: BTreeMap<Account, u64>,
     /// How many messages have each shared body. Each commit clones the usage, and few change this.
     sharers: Arc<BTreeMap<u64, u32>>,
+    /// The same, for those that have yet to be keyed.
+    unkeyed_sharers: Arc<BTreeMap<u64, u32>>,
     unkeyed_copies: u64,
     to_key: u64,
 }
@@ -106,7 +113,7 @@ impl OutboxUsage {
             return;
         }
         self.unkeyed_copies += unkeyed_copy_len(message);
-        self.to_key += to_key_of(message);
+        self.to_key += self.count_to_key(message, |sharers| *sharers += 1);
         self.book_key(message, |held, key| held + key);
         let bytes = self.bytes_of(message, |sharers| *sharers += 1);
         let amount = self.accounts.entry(account_of(message)).or_default();
@@ -119,7 +126,7 @@ impl OutboxUsage {
             return;
         }
         self.unkeyed_copies -= unkeyed_copy_len(message);
-        self.to_key -= to_key_of(message);
+        self.to_key -= self.count_to_key(message, |sharers| *sharers -= 1);
         self.book_key(message, |held, key| held - key);
         let (account, bytes) = (account_of(message), self.bytes_of(message, |sharers| *sharers -= 1));
         let before = self.accounts.remove(&account).unwrap_or_default();
@@ -131,22 +138,29 @@ impl OutboxUsage {
     /// The disk that comes or goes with `message`. A shared body comes with its first sharer and goes with its last.
     fn bytes_of(&mut self, message: &Outgoing, count: impl FnOnce(&mut u32)) -> u64 {
         let Charge { shared_body, key_len, .. } = message.charge;
-        let brings_body = shared_body.is_none_or(|body| {
-            let all = Arc::make_mut(&mut self.sharers);
-            let before = all.remove(&body).unwrap_or(0);
-            let mut after = before;
-            count(&mut after);
-            all.extend((after > 0).then_some((body, after)));
-            before.min(after) == 0
-        });
+        let brings_body = shared_body.is_none_or(|body| is_first_or_last(&mut self.sharers, body, count));
         u64::from(key_len) + if brings_body { message.body_len.into() } else { 0 }
+    }
+
+    /// A parcel's key goes as soon as the parcel has arrived. A bulletin keeps room for one key, and its others take what is
+    /// free, as earlier ones are collected.
+    fn count_to_key(&mut self, message: &Outgoing, count: impl FnOnce(&mut u32)) -> u64 {
+        let awaits_key = !message.keyed && !message.is_spare() && !message.stream.is_of_parcels();
+        let one_key_for = message.charge.shared_body.filter(|body| body & Charge::ALL_KEYS_STAY == 0);
+        let counts =
+            awaits_key && one_key_for.is_none_or(|body| is_first_or_last(&mut self.unkeyed_sharers, body, count));
+        if counts { to_key(message.body_len as usize) } else { 0 }
     }
 }
 
-/// A parcel's key goes as soon as the parcel has arrived. A bulletin's keys take what is free, as earlier ones are collected.
-fn to_key_of(message: &Outgoing) -> u64 {
-    let awaits_key = !message.keyed && !message.is_spare() && !message.stream.is_of_parcels();
-    if awaits_key && message.charge.shared_body.is_none() { to_key(message.body_len as usize) } else { 0 }
+/// Counts one of a body's sharers in or out.
+fn is_first_or_last(sharers: &mut Arc<BTreeMap<u64, u32>>, body: u64, count: impl FnOnce(&mut u32)) -> bool {
+    let all = Arc::make_mut(sharers);
+    let before = all.remove(&body).unwrap_or(0);
+    let mut after = before;
+    count(&mut after);
+    all.extend((after > 0).then_some((body, after)));
+    before.min(after) == 0
 }
 
 /// What a message adds to [`OutboxUsage::to_key`]. However short it is, its key takes a block.

@@ -272,7 +272,7 @@ pub struct Ack {
     /// The recipient is fetching from its mailbox, so what is held there need not be sent as well.
     #[n(9)]
     pub is_fetching: Option<bool>,
-    /// The streams of parcels that are to wait, since the next one's message has no room.
+    /// The streams that are to wait, since the next parcel's message has no room, or the rest of the next piece's file.
     #[n(10)]
     pub full_streams: Option<Vec<Stream>>,
 }

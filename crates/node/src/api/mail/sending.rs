@@ -181,12 +181,16 @@ impl<'a> Plan<'a> {
         }
         let (numbers, bytes) = self.batch(dispatch.messages.len() / recipients.len());
         let (memory, mut drafts) = (mail.api.uploads.reserve(bytes as usize).await?, Vec::new());
+        // The rest of a letter is of no use to an office that has been passed over, and part of a file is never collected.
+        let earlier = dispatch.messages.iter().zip(recipients.iter().cycle());
+        let passed_over = BTreeSet::from_iter(earlier.filter(|(id, _)| id.is_none()).map(|(_, to)| *to));
         for number in numbers {
             let slice = &self.slices[number];
             let mut blank = self.blank(mail, access, slice)?;
             blank.content.body = self.body(mail, slice)?;
             if let Some((piece, file)) = slice.piece.clone().zip(slice.file) {
                 let sha256 = dispatch.digests.get(&file.id).copied();
+                blank.content.envelope.piece = Some(piece.place());
                 blank.content.envelope.content_type = Some(Piece { sha256, ..piece }.to_string());
             }
             drafts.extend(recipients.iter().map(|&to| Draft {
@@ -197,6 +201,7 @@ impl<'a> Plan<'a> {
             tokio::task::yield_now().await;
         }
         let addressees: Vec<_> = drafts.iter().map(|draft| draft.to).collect();
+        drafts.retain(|draft| !passed_over.contains(&draft.to));
         let admissions = if self.stored.letter.bulletin {
             bulletins::accept_where_room(&mail.api, drafts, memory).await?.0
         } else {

@@ -111,11 +111,22 @@ impl TokenFiles {
         self.path(name).map_or(Ok(None), |path| read(&path.with_extension(REVOKED)))
     }
 
+    /// The first token of each name that has been revoked. One that cannot be read is passed over, as it is by a send.
+    pub(super) fn first_revoked(&self) -> Result<Vec<(String, Record)>> {
+        let record = |name: String| Some((name.clone(), self.parse(&name, &self.revoked(&name).ok()??).ok()?));
+        Ok(self.names_ending(REVOKED)?.into_iter().filter_map(record).collect())
+    }
+
     pub(super) fn names(&self) -> Result<BTreeSet<String>> {
+        self.names_ending("toml")
+    }
+
+    fn names_ending(&self, extension: &str) -> Result<BTreeSet<String>> {
         let mut names = BTreeSet::new();
         for entry in std::fs::read_dir(&self.dir).with_context(|| format!("cannot read {}", self.dir.display()))? {
             let file = entry?.file_name();
-            let name = file.to_str().and_then(|file| file.strip_prefix("token-")?.strip_suffix(".toml"));
+            let name =
+                file.to_str().and_then(|file| file.strip_prefix("token-")?.strip_suffix(extension)?.strip_suffix('.'));
             names.extend(name.filter(|name| check_name(name).is_ok()).map(str::to_owned));
         }
         Ok(names)

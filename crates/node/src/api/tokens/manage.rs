@@ -27,6 +27,9 @@ pub async fn take_in(api: &Api) -> Result<File> {
     for name in files.names().map_err(internal)? {
         edits.extend(files.record(&name).map_err(internal)?.map(|(record, _)| edit(&name, Some(&record))));
     }
+    for (name, record) in files.first_revoked().map_err(internal)? {
+        edits.push((format!("{REVOKED_PREFIX}{name}"), edit(&name, Some(&record)).1));
+    }
     api.office.note(edits).await.map(|()| lock)
 }
 

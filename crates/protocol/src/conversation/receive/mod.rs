@@ -1,6 +1,7 @@
 //! The recipient's side of a conversation: gathers shares, grants credit, and delivers each stream in order.
 
 mod allowance;
+mod files;
 mod grants;
 mod intake;
 mod logging;
@@ -26,6 +27,7 @@ use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark, inbox_disk_for
 use crate::wire::{Ack, Demand, Latest, Offer, Serial, Token, TransferId, Want};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time, Warning};
 use allowance::Allowance;
+use files::NextPiece;
 use grants::Grants;
 use pace::Pace;
 use parcels::Parcels;
@@ -72,6 +74,8 @@ pub(super) struct Receiver {
     offer: Option<Box<StandingOffer>>,
     /// The highest priority that has no disk, and the body that did not fit.
     full: Option<(Priority, u64)>,
+    /// At most one for each stream of the offer.
+    waiting_pieces: Vec<NextPiece>,
     opener: Option<Box<Opener>>,
     /// The last step found a parcel next in its stream.
     pub has_parcel: bool,
@@ -102,7 +106,9 @@ impl Receiver {
     }
 
     pub fn is_full(&self) -> bool {
-        self.full.is_some() || self.opener.as_ref().is_some_and(|opener| !opener.held_up.is_empty())
+        self.full.is_some()
+            || !self.waiting_pieces.is_empty()
+            || self.opener.as_ref().is_some_and(|opener| !opener.held_up.is_empty())
     }
 
     pub fn awaits_disk(&self, cx: &Context) -> bool {
@@ -290,6 +296,12 @@ impl Receiver {
         let pass_again_at = self.offer.as_mut().map_or(Time::MAX, |standing| standing.parcels.forget_unanswered(cx));
         self.has_parcel = false;
         if let Some(standing) = self.offer.take() {
+            let waited = self.waiting_pieces.len();
+            let is_offered = |next: &NextPiece| standing.offer.queues.iter().any(|queue| queue.stream == next.place.0);
+            self.waiting_pieces.retain(|next| is_offered(next) && next.must_wait(cx, &self.cursors));
+            if self.waiting_pieces.len() < waited {
+                self.ack_by(now);
+            }
             for stream in standing.offer.queues.chunk_by(|a, b| a.stream == b.stream) {
                 self.deliver(cx, stream, &standing);
             }
@@ -317,7 +329,7 @@ impl Receiver {
     fn deliver(&mut self, cx: &mut Context, stream: &[crate::wire::QueueOffer], standing: &StandingOffer) {
         let (living, first_command) = (standing.serial.incarnation, self.cursors.last_command);
         let name = stream[0].stream;
-        if standing.parcels.waits(name) {
+        if standing.parcels.waits(name) || self.piece_waits(cx, stream, living) {
             self.drop_whole(name);
         }
         while let Some(mut due) = self.cursors.seek(cx, stream, living, |place| self.transfers.peek(place)) {
@@ -331,7 +343,10 @@ impl Receiver {
             }
             let Some(len) = self.transfers.fetch(due.place).filter(|_| !cx.room.disk_is_behind) else { break };
             self.has_parcel |= name.is_of_parcels();
-            if name.is_of_parcels() || !self.deliver_one(cx, due, inbox_disk_for(len), standing.era) {
+            if name.is_of_parcels()
+                || self.begins_to_wait(cx, due.place, len)
+                || !self.deliver_one(cx, due, inbox_disk_for(len), standing.era)
+            {
                 break;
             }
         }
@@ -340,6 +355,38 @@ impl Receiver {
             let skipped = waiting.into_iter().filter(|place| place.2 < self.cursors.next((place.0, place.1)));
             skipped.for_each(|place| drop(self.transfers.discard(place)));
         }
+    }
+
+    /// The wait ends if the piece is withdrawn, or comes by way of a mailbox.
+    fn piece_waits(&mut self, cx: &mut Context, stream: &[crate::wire::QueueOffer], living: Incarnation) -> bool {
+        let Some(at) = self.waiting_pieces.iter().position(|next| next.place.0 == stream[0].stream) else {
+            return false;
+        };
+        let head = self.cursors.seek(cx, stream, living, |_| None).map(|due| due.place);
+        let is_next = head == Some(self.waiting_pieces[at].place);
+        if !is_next {
+            self.waiting_pieces.remove(at);
+            self.ack_by(cx.now);
+        }
+        is_next
+    }
+
+    fn begins_to_wait(&mut self, cx: &mut Context, place: Place, len: usize) -> bool {
+        let piece = self.transfers.peek(place).and_then(|(_, envelope)| envelope.piece);
+        let next = piece.map(|piece| NextPiece { place, piece, len: len as u64 });
+        let Some(next) = next.filter(|next| next.must_wait(cx, &self.cursors)) else { return false };
+        self.waiting_pieces.push(next);
+        self.drop_whole(place.0);
+        cx.warn_about_peer(Warning::InboxFull);
+        self.ack_by(cx.now);
+        true
+    }
+
+    fn full_streams(&self) -> Option<Vec<Stream>> {
+        let mut streams = self.offer.as_ref()?.parcels.waiting_streams().unwrap_or_default();
+        streams.extend(self.waiting_pieces.iter().map(|next| next.place.0));
+        streams.truncate(crate::wire::Control::MAX_QUEUES);
+        (!streams.is_empty()).then_some(streams)
     }
 
     /// No sender may have more uncollected than is still free, so there is always room for the next.
@@ -402,7 +449,7 @@ impl Receiver {
             transfers,
             is_receiving: self.pace.has_had_share_since(expected_since),
             full_from: self.full.map(|(from, _)| from as u8),
-            full_streams: self.offer.as_ref().and_then(|standing| standing.parcels.waiting_streams()),
+            full_streams: self.full_streams(),
             is_fetching: cx.room.is_fetching.then_some(true),
             stock: self.offer.as_ref().and_then(|_| self.stock.ack(cx)),
         }

@@ -15,7 +15,7 @@ pub(super) struct Recipient {
     resumable: Vec<TransferAck>,
     /// It has no disk for this priority or a lower one.
     full_from: Option<Priority>,
-    /// None until it has been offered parcels.
+    /// None until it has been offered parcels, or has had a stream wait.
     parcels: Option<Box<ForParcels>>,
     /// Its last word. That outlasts a restart there, or each would draw a first window.
     is_budget_spent: bool,
@@ -23,7 +23,7 @@ pub(super) struct Recipient {
 
 #[derive(Default)]
 struct ForParcels {
-    /// Parcels are other offices' mail, so they wait by stream.
+    /// Parcels are other offices' mail, so they wait by stream. So does a file that would not be whole.
     full_streams: Vec<Stream>,
     /// When it first answered after an absence.
     back_at: Option<Time>,
@@ -102,11 +102,8 @@ impl Recipient {
     }
 
     pub fn has_disk_for_stream(&self, stream: Stream) -> bool {
-        if stream.is_of_parcels() {
-            self.parcels.as_ref().is_none_or(|parcels| !parcels.full_streams.contains(&stream))
-        } else {
-            self.has_disk_for(stream.priority())
-        }
+        self.parcels.as_ref().is_none_or(|parcels| !parcels.full_streams.contains(&stream))
+            && (stream.is_of_parcels() || self.has_disk_for(stream.priority()))
     }
 
     pub fn set_budget_spent(&mut self, is_spent: bool) {

@@ -109,6 +109,10 @@ impl Sender {
         self.recipient.set_budget_spent(is_spent);
     }
 
+    pub fn has_their_budget_for(&self, priority: Priority) -> bool {
+        self.recipient.has_budget_for(priority)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.outbox.is_empty()
     }
@@ -178,11 +182,16 @@ impl Sender {
         tuning: &OfficeTuning,
     ) -> Reason {
         let awaits_room = |queue: &Queue| queue.id.stream.priority() == priority && queue.awaits_room.is_some();
+        let awaits_their_room = |queue: &Queue| {
+            let stream = queue.id.stream;
+            stream.priority() == priority && !stream.is_of_parcels() && !self.recipient.has_disk_for_stream(stream)
+        };
         match self.paused {
             _ if !self.recipient.has_budget_for(priority) => Reason::RecipientBudgetSpent,
             _ if self.planning.has_no_plan() && links.basis == Basis::Report => Reason::NoSafePlan,
             _ if self.transfers.iter().any(|transfer| transfer.is_stalled(now, tuning)) => Reason::Stalled,
             _ if !self.recipient.has_disk_for(priority) => Reason::RecipientFull,
+            _ if self.outbox.queues().iter().any(awaits_their_room) => Reason::RecipientFull,
             _ if self.outbox.queues().iter().any(awaits_room) => Reason::DiskFull,
             Some((until, reason)) if now < until => reason,
             _ => Reason::Queued,

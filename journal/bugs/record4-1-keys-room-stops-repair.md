@@ -6,10 +6,11 @@
 
 **Cause.** One flag said both that a member takes no new mail and that it takes no copies. That fix set it for the room of keys, which all members set aside alike.
 
-**Fix.** Members ask each other every 2 s what their disks can take, and a repair goes to one that has room for it, flag or not. A copy comes before the room for keys: mail that waits for disk is not lost.
+**Fix.** The flag has become four levels of room, of which the first two are stored as it was. One says that only the room for keys is short. Such a member counts as none to spare, and still takes repairs and keeps its conversations.
+A copy comes before the room for keys: mail that waits for disk is not lost.
 
 **Test.** `tests/bugs/record4/keys_room_stops_repair.py` failed on the code before.
 
-**Cost.** One small question between each two members every 2 s.
+**Cost.** None.
 
-**Weighed.** A second flag in the log would have changed the record of members, which 0.4's stores have too. Trying the full ones blindly would send 2 MiB a second to a disk that is really full.
+**Tried.** Our first fix had members ask each other for their room. That served repairs, but not [what the log decides](record4-6-keys-room-stops-deposits.md).

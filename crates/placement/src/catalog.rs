@@ -1,7 +1,7 @@
 //! The list of every blob and its copies. The log changes it, so it is the same at every member.
 
 use crate::manifest::{Manifest, Written};
-use crate::members::{MemberId, Members, Session};
+use crate::members::{MemberId, Members, Room, Session};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -79,8 +79,7 @@ pub enum Report {
     Damaged(Vec<(Address, u64)>),
     /// It has read all of its copies in this session.
     Verified(Session),
-    /// It has no room for new mail, or cannot write any.
-    Full(bool),
+    Room(Room),
     /// Its disk gives an error for a copy, so its copies count again only once it has read them all. It gives up the
     /// one that is named, unless that has become the last.
     Unreadable(Option<(Address, u64)>),
@@ -153,7 +152,7 @@ impl<T: Table> Catalog<'_, T> {
                 }
             }
             Report::Verified(session) => self.members.set_verified(from, *session == manifest.writer),
-            Report::Full(is_full) => self.members.set_full(from, *is_full),
+            Report::Room(room) => self.members.set_room(from, *room),
         }
         Ok(())
     }

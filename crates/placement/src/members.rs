@@ -30,12 +30,25 @@ pub struct View<'a> {
     pub copies: u8,
 }
 
+/// What a member's disk can take. It is stored by position, and version 0.4 stored the first two as a flag.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Room {
+    #[default]
+    Ample,
+    /// It is full, or cannot be written.
+    None,
+    /// All but third copies.
+    ForNewMail,
+    /// Keys, deliveries and repairs. What is free is set aside for the keys of queued mail.
+    ForAcceptedMail,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Member {
     entered_in: Option<u32>,
     /// It has read all of its copies since it entered, and found no damage since.
     is_verified: bool,
-    is_full: bool,
+    room: Room,
     is_leaving: bool,
     next_turn: u64,
 }
@@ -63,7 +76,7 @@ impl Members {
             let entered_in = view.serving.iter().find(|(serving, _)| serving == id).map(|(_, since)| *since);
             if (member.entered_in, self.incarnation) != (entered_in, view.incarnation) {
                 let is_verified = member.is_verified && is_planted(Bug::OldCopyCounted);
-                *member = Member { entered_in, is_verified, is_full: member.is_full, ..Member::default() };
+                *member = Member { entered_in, is_verified, room: member.room, ..Member::default() };
             }
             member.is_leaving = view.leaving.contains(id);
         }
@@ -113,13 +126,21 @@ impl Members {
         self.members.get(&id).is_some_and(|member| member.is_verified && member.entered_in.is_some())
     }
 
+    pub fn room(&self, id: MemberId) -> Room {
+        self.members.get(&id).map_or(Room::Ample, |member| member.room)
+    }
+
     pub fn is_full(&self, id: MemberId) -> bool {
-        self.members.get(&id).is_some_and(|member| member.is_full)
+        self.room(id) == Room::None
+    }
+
+    pub fn takes_new_mail(&self, id: MemberId) -> bool {
+        matches!(self.room(id), Room::Ample | Room::ForNewMail)
     }
 
     /// Whether too few are left for a body's copies, but for those that are full.
     pub fn are_short_of_room(&self) -> bool {
-        self.members.values().filter(|member| !member.is_full && !member.is_leaving).count() < self.copies_wanted()
+        self.ids().filter(|id| !self.is_full(*id) && !self.is_leaving(*id)).count() < self.copies_wanted()
     }
 
     pub fn is_leaving(&self, id: MemberId) -> bool {
@@ -154,8 +175,8 @@ impl Members {
         self.members.entry(id).and_modify(|member| member.is_verified = is_verified);
     }
 
-    pub(crate) fn set_full(&mut self, id: MemberId, is_full: bool) {
-        self.members.entry(id).and_modify(|member| member.is_full = is_full);
+    pub(crate) fn set_room(&mut self, id: MemberId, room: Room) {
+        self.members.entry(id).and_modify(|member| member.room = room);
     }
 
     /// Whether they differ in nothing but the counts that every entry moves.

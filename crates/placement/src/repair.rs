@@ -2,10 +2,9 @@
 
 use crate::catalog::{Address, Blob, Reading, Report, Shelf};
 use crate::census::Census;
-use crate::members::{MemberId, Members};
+use crate::members::{MemberId, Members, Room};
 use crate::space::BLOCK;
 use crate::writer::Write;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -27,19 +26,8 @@ pub enum Step {
     Idle,
 }
 
-/// What a member says that its disk can take.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Room {
-    #[default]
-    None,
-    /// Even if it counts as full, and takes no new mail.
-    ForRepairs,
-    ForThirdCopies,
-}
-
 pub struct Repairer {
     me: MemberId,
-    pub rooms: BTreeMap<MemberId, Room>,
     /// What a third copy must leave free.
     pub room_for_keys: u64,
     absent_since: BTreeMap<MemberId, Duration>,
@@ -56,8 +44,8 @@ pub struct Repairer {
 
 impl Repairer {
     pub fn new(me: MemberId) -> Self {
-        let (rooms, room_for_keys, absent_since, next, outgoing_end, rested, next_rested) = Default::default();
-        Self { me, rooms, room_for_keys, absent_since, is_at_outgoing: true, next, outgoing_end, rested, next_rested }
+        let (room_for_keys, absent_since, next, outgoing_end, rested, next_rested) = Default::default();
+        Self { me, room_for_keys, absent_since, is_at_outgoing: true, next, outgoing_end, rested, next_rested }
     }
 
     pub fn step<S: Shelf>(
@@ -107,7 +95,7 @@ impl Repairer {
             self.rested = 0..std::mem::replace(&mut self.next_rested, (now + REST, shelf.end()?)).1;
         }
         let staying: Vec<_> = members.ids().filter(|id| !members.is_leaving(*id)).collect();
-        let has_room = |id| members.session_of(id).is_some() && self.room_of(id) == Room::ForThirdCopies;
+        let has_room = |id| members.session_of(id).is_some() && members.room(id) == Room::Ample;
         let lacks_third = |listed: &[MemberId]| {
             staying.len() <= 4
                 && staying.iter().filter(|id| listed.contains(id)).count() == 2
@@ -163,16 +151,11 @@ impl Repairer {
         Ok(if writes.is_empty() { Step::Again } else { Step::Report(Report::Copied(addresses), writes) })
     }
 
-    fn room_of(&self, member: MemberId) -> Room {
-        self.rooms.get(&member).copied().unwrap_or_default()
-    }
-
     /// How many more copies a blob with these holders needs, as far as there are members to take them.
     fn missing(&self, now: Duration, members: &Members, listed: &[MemberId]) -> usize {
         let is_overdue = |id| self.absent_since.get(&id).is_some_and(|since| *since + GRACE <= now);
         let stays = |id| members.has(id) && !members.is_leaving(id) && !is_overdue(id);
-        let has_room = |id| !members.is_full(id) || self.room_of(id) >= Room::ForRepairs;
-        let can_take = |id| !listed.contains(&id) && !members.is_leaving(id) && has_room(id);
+        let can_take = |id| !listed.contains(&id) && !members.is_leaving(id) && !members.is_full(id);
         let lacking = members.copies_wanted().saturating_sub(listed.iter().filter(|id| stays(**id)).count());
         lacking.min(members.sessions().filter(|session| can_take(session.member)).count())
     }

@@ -275,7 +275,13 @@ impl Writer {
                 !is_taken && !holds && !self.members.is_leaving(**id) && line.is_ready(now)
             };
             let best = self.lines.iter_mut().filter(is_candidate).min_by_key(|(id, line)| {
-                (self.members.is_full(**id), **id != self.me, Some(**id) != write.reader, line.load())
+                (
+                    self.members.is_full(**id),
+                    !self.members.takes_new_mail(**id),
+                    **id != self.me,
+                    Some(**id) != write.reader,
+                    line.load(),
+                )
             });
             let Some((id, line)) = best else {
                 open.starved_since.get_or_insert(now);

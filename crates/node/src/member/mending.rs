@@ -5,7 +5,6 @@ use super::proposal::{Action, Proposal};
 use super::shared::{Proposed, Shared};
 use super::transfers::Transfers;
 use crate::store::{Adoption, Item, Page, Reader, Result, Slot};
-use futures_util::future::join_all;
 use parking_lot::Mutex;
 use splitmesh_placement::{Address, Job, Kind, Members, Repairer, Report, Room, Scrubber, Session, Shelf, Step, Write};
 use splitmesh_protocol::store::Limits;
@@ -23,18 +22,6 @@ const REST_FACTOR: u32 = 9;
 const LONGEST_STEP: Duration = Duration::from_secs(1);
 /// A member counts as full once its inbox has no room for this, and no longer once it has room for twice as much.
 const LEAST_INBOX_ROOM: u64 = 2 * MAX_BODY as u64;
-const ASK_FOR_ROOM_EVERY: Duration = Duration::from_secs(2);
-
-/// The log says only whether a member takes new mail.
-pub async fn ask_for_room(transfers: Transfers) {
-    loop {
-        tokio::time::sleep(ASK_FOR_ROOM_EVERY).await;
-        let serving: Vec<_> = transfers.shared.placement.lock().members.sessions().map(|it| it.member).collect();
-        let rooms = join_all(serving.iter().map(|&member| transfers.room_of(member))).await;
-        *transfers.shared.rooms.lock() =
-            serving.into_iter().zip(rooms.into_iter().map(Option::unwrap_or_default)).collect();
-    }
-}
 
 /// Ends a pause.
 pub enum Nudge {
@@ -115,19 +102,21 @@ impl Mender {
     }
 
     fn report_room(&mut self, members: &Members) -> Result<()> {
-        let (disk, was_full) = (self.reader.lock().disk()?, members.is_full(self.shared.member));
-        let least = LEAST_INBOX_ROOM * if was_full { 2 } else { 1 };
-        let (holding, for_keys) = (&self.shared.holding, self.shared.holding.room_for_keys().load(Relaxed));
-        let cannot_write = holding.cannot_write();
-        let is_full = disk.inbox_room() < least || !disk.can_accept(least + for_keys) || cannot_write;
-        *self.shared.own_room.lock() = match () {
-            () if cannot_write || disk.inbox_room() < least => Room::None,
+        let (disk, me, holding) = (self.reader.lock().disk()?, self.shared.member, &self.shared.holding);
+        let (before, for_keys) = (members.room(me), holding.room_for_keys().load(Relaxed));
+        let least = |had_room: bool| LEAST_INBOX_ROOM * if had_room { 1 } else { 2 };
+        let room = match () {
+            () if holding.cannot_write() || disk.inbox_room() < least(before != Room::None) => Room::None,
+            () if !disk.can_accept(least(before != Room::None)) => Room::None,
+            () if !disk.can_accept(least(members.takes_new_mail(me)) + for_keys) => Room::ForAcceptedMail,
             // Third copies are never given up, so they stop at half of what the disk can hold.
-            () if is_full || disk.inbox_room() < holding.bytes_in_use() + for_keys => Room::ForRepairs,
-            () => Room::ForThirdCopies,
+            () if disk.inbox_room() < least(before == Room::Ample) + holding.bytes_in_use() + for_keys => {
+                Room::ForNewMail
+            }
+            () => Room::Ample,
         };
-        if is_full != was_full {
-            self.propose(Action::Report(Report::Full(is_full)), Vec::new(), Vec::new());
+        if room != before {
+            self.propose(Action::Report(Report::Room(room)), Vec::new(), Vec::new());
         }
         Ok(())
     }
@@ -165,7 +154,6 @@ impl Mender {
 
     fn repair(&mut self, members: &Members) -> Result<bool> {
         let census = self.shared.placement.lock().census.clone();
-        self.repairer.rooms.clone_from(&self.shared.rooms.lock());
         self.repairer.room_for_keys = self.shared.holding.room_for_keys().load(Relaxed);
         let step = self.repairer.step(self.started.elapsed(), members, &census, &mut *self.reader.lock())?;
         let Step::Report(report, writes) = step else { return Ok(matches!(step, Step::Again)) };

@@ -56,7 +56,7 @@ impl Replica for StoreReplica {
             needed: held.needed,
             last_holders: held.last_holders,
             is_overloaded,
-            full: members.ids().filter(|id| members.is_full(*id)).collect(),
+            full: members.ids().filter(|id| !members.takes_new_mail(*id)).collect(),
         }
     }
 

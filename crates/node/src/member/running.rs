@@ -3,7 +3,7 @@
 use super::backpressure;
 use super::checking;
 use super::limits;
-use super::mending::{self, Mender, Nudge};
+use super::mending::{Mender, Nudge};
 use super::outdated::mark_outdated;
 use super::proposer::Proposer;
 use super::readiness;
@@ -125,7 +125,6 @@ impl Member {
         })?;
         runtime.spawn(keep_seat(Folder::at(folder.path()), seat, group.status()));
         runtime.spawn(limits::run(transfers.clone()));
-        runtime.spawn(mending::ask_for_room(transfers.clone()));
         runtime.spawn(checking::watch_live_rows(transfers.clone(), new_reader(&shared)?));
         runtime.spawn(checking::watch_history(transfers, new_reader(&shared)?));
         let (timed, mut status) = (shared.clone(), group.status());

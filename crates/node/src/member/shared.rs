@@ -10,9 +10,9 @@ use crate::runtime::{Announcement, Answer, Failure, Question, ViewState};
 use crate::store::{Backups, Reader, Result, Store, Survey};
 use parking_lot::Mutex;
 use splitmesh_group::MemberId;
-use splitmesh_placement::{Census, Members, Room, Session};
+use splitmesh_placement::{Census, Members, Session};
 use splitmesh_protocol::store::{Content, Limits};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -46,9 +46,6 @@ pub struct Shared {
     /// When a read from each other member last failed.
     pub failed_reads: Mutex<HashMap<MemberId, std::time::Instant>>,
     pub has_unadopted: AtomicBool,
-    /// This member's, and what each has last said of its own.
-    pub own_room: Mutex<Room>,
-    pub rooms: Mutex<BTreeMap<MemberId, Room>>,
     /// Counts the entries that have brought new content.
     pub mail_entries: AtomicU64,
     pub nudges: SyncSender<Nudge>,
@@ -134,8 +131,6 @@ impl Shared {
             placement: Mutex::new(Placement { members: store.members().clone(), census, is_in_view: false }),
             failed_reads: Mutex::default(),
             has_unadopted: AtomicBool::new(has_unadopted),
-            own_room: Mutex::default(),
-            rooms: Mutex::default(),
             mail_entries: AtomicU64::new(0),
             nudges,
             proposed: Mutex::default(),

@@ -9,7 +9,7 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all, ready};
 use serde::{Deserialize, Serialize};
 use splitmesh_group::{Group, MemberId, Transfer};
-use splitmesh_placement::{Address, Location, Put, Refusal, Room};
+use splitmesh_placement::{Address, Location, Put, Refusal};
 use splitmesh_protocol::store::Limits;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -37,7 +37,6 @@ enum Request {
     HasSoundHistory(u64),
     /// Those of its own settings.
     Limits,
-    Room,
 }
 
 fn head(value: &impl Serialize) -> Bytes {
@@ -92,10 +91,6 @@ impl Transfers {
 
     pub async fn limits_of(&self, member: MemberId) -> Option<Limits> {
         postcard::from_bytes(&self.ask(member, &Request::Limits).await?).ok()
-    }
-
-    pub async fn room_of(&self, member: MemberId) -> Option<Room> {
-        postcard::from_bytes(&self.ask(member, &Request::Room).await?).ok()
     }
 
     async fn pin_all(&self, life: Duration) {
@@ -157,17 +152,14 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
         }
         Ok(Request::Lacks(item)) => return yes_if(shared, move |reader| reader.lacks(&item)),
         Ok(Request::HasSoundHistory(span)) => return yes_if(shared, move |reader| reader.is_history_sound(span)),
-        Ok(Request::Limits) => return say(&shared.own_limits),
-        Ok(Request::Room) => return say(&*shared.own_room.lock()),
+        Ok(Request::Limits) => {
+            return ready(Transfer { head: Bytes::new(), content: head(&shared.own_limits) }).boxed();
+        }
         Ok(Request::Suspect(address)) => drop(shared.nudges.try_send(Nudge::Suspect(address))),
         Ok(Request::Pin(life)) => shared.holding.pin_for(from, life),
         Ok(Request::Put(_)) | Err(_) => {}
     }
     ready(Transfer::default()).boxed()
-}
-
-fn say(value: &impl Serialize) -> BoxFuture<'static, Transfer> {
-    ready(Transfer { head: Bytes::new(), content: head(value) }).boxed()
 }
 
 /// A store that cannot be read, or is being replaced, gives no yes.

@@ -3,8 +3,8 @@
 use super::disk::Disk;
 use super::replica::{Database, Entry, Operation};
 use crate::{
-    Address, Blob, Census, Holder, Job, Kind, MemberId, Members, Outcome, Reading, Repairer, Room, Scrubber, Shelf,
-    Step, Write, Writer, blocks,
+    Address, Blob, Census, Holder, Job, Kind, MemberId, Members, Outcome, Reading, Repairer, Scrubber, Shelf, Step,
+    Write, Writer, blocks,
 };
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -140,8 +140,6 @@ impl Process {
         }
         self.is_scrubbers_turn ^= true;
         let (members, shelf) = (&self.members, &mut OwnCopies(&self.db, disk));
-        let room = |id| if members.is_full(id) { Room::ForRepairs } else { Room::ForThirdCopies };
-        self.repairer.rooms = members.ids().map(|id| (id, room(id))).collect();
         let Ok(step) = match self.is_scrubbers_turn {
             true => self.scrubber.step(session, members, 0, shelf),
             false => self.repairer.step(now, members, &self.census, shelf),

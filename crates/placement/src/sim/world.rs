@@ -283,7 +283,8 @@ impl World {
         process.erase(&mut machine.disk);
         process.mend(now, &machine.disk);
         if process.is_in_view && process.db.members.is_full(member) != is_full {
-            process.submit(now, Kind::Repair, &Operation::Report(Report::Full(is_full)), Vec::new());
+            let room = if is_full { crate::Room::None } else { crate::Room::Ample };
+            process.submit(now, Kind::Repair, &Operation::Report(Report::Room(room)), Vec::new());
         }
         if has_clients && self.rng.u8(..8) == 0 {
             (0..self.rng.u8(1..6)).for_each(|_| _ = self.act_as_client(member));

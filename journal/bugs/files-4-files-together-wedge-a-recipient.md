@@ -10,4 +10,9 @@
 
 **Test.** `tests/bugs/files/files_together_wedge_recipient.py`, the tester's.
 
-**Left.** A latecomer's first piece is still taken while another file is at the edge of its room. All files then wait, and other mail goes on. The script shows that at times.
+**Tried first.** Every channel with nothing uncollected got one piece, for readers of pieces. The script still failed: a latecomer's first piece pushed the file that could finish over the edge.
+Now a file that would fit once other senders' mail is collected does not begin.
+
+**Cost.** A reader of pieces then waits for that too.
+
+**Left.** By reading, plain mail, or the first piece of a file that can never fit, can still do the same. The files then wait until some room is freed, and other channels go on.

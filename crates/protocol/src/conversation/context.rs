@@ -64,6 +64,8 @@ pub(crate) struct Headroom {
 /// What the office can spare for mail that is arriving.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReceiveRoom {
+    /// The uncollected mail of all senders that may have part of a file here.
+    pub large_backlogs: usize,
     pub has_room_for_shares: bool,
     /// Memory in which to decode.
     pub for_jobs: Portion,

@@ -3,9 +3,10 @@
 use super::Office;
 use super::grant_queue::{Capacity, GrantQueue};
 use super::inbox_room::InboxRoom;
+use super::pool::Pool;
 use super::receive_memory::ReceiveMemory;
 use super::store_limit::StoreLimit;
-use crate::conversation::{ArrivingUse, DownlinkUse, ReceiveRoom};
+use crate::conversation::{ArrivingUse, Claim, DownlinkUse, ReceiveRoom};
 use crate::job::{Job, Scratch, Work};
 use crate::link_manager::LinkManager;
 use crate::pacer::{bytes_in, kbit_s, time_to_send};
@@ -47,6 +48,7 @@ pub(super) struct Inbound {
     inbox_room: InboxRoom,
     /// Since the senders with idle transfers were last woken for that.
     was_measured_short: bool,
+    large_backlogs: Pool,
     grant_queue: GrantQueue,
     downlink: Downlink,
     /// Shares may come on credit that an earlier incarnation or another member gave.
@@ -56,8 +58,17 @@ pub(super) struct Inbound {
 impl Inbound {
     pub fn new(memory_bytes: usize, has_predecessor: bool) -> Self {
         let (memory, inbox_room) = (ReceiveMemory::new(memory_bytes), InboxRoom::unmeasured());
-        let (scratch, grant_queue, downlink) = Default::default();
-        Self { memory, scratch, inbox_room, was_measured_short: false, grant_queue, downlink, has_predecessor }
+        let (scratch, large_backlogs, grant_queue, downlink) = Default::default();
+        Self {
+            memory,
+            scratch,
+            inbox_room,
+            was_measured_short: false,
+            large_backlogs,
+            grant_queue,
+            downlink,
+            has_predecessor,
+        }
     }
 
     pub fn memory(&self) -> &ReceiveMemory {
@@ -79,6 +90,7 @@ impl Inbound {
 
     pub fn book(&mut self, now: Time, peer: OfficeId, arriving: ArrivingUse, downlink: DownlinkUse) {
         self.memory.book(now, peer, arriving);
+        self.large_backlogs.book(now, peer, Claim { held: arriving.large_backlog, wanted: None });
         self.grant_queue.book(peer, downlink);
     }
 
@@ -169,6 +181,7 @@ impl Inbound {
         let (spare_kbit_s, senders) = self.grant_queue.spare(self.downlink.capacity);
         let is_crowded = self.is_behind() || self.downlink.delay > tuning.queue_target * 4;
         ReceiveRoom {
+            large_backlogs: self.large_backlogs.used(),
             has_room_for_shares: memory.has_room_for_shares(),
             for_jobs: memory.for_jobs(peer),
             space,

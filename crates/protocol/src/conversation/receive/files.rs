@@ -1,36 +1,83 @@
 //! Most readers collect a large file only once it is whole. So one that cannot become whole must wait by itself, before it
 //! has taken the room of its sender's other mail, or of other senders' files.
 
+use super::Receiver;
 use crate::conversation::context::Context;
 use crate::order::{Cursors, Place};
 use crate::store::inbox_disk_for;
-use splitmesh_sharing::Piece;
+use crate::wire::QueueOffer;
+use crate::{Incarnation, Warning};
+use splitmesh_sharing::{MAX_BODY, Piece, Priority};
+
+/// A piece takes less than this fraction of its length beyond its bytes.
+const OVERHEAD: u64 = 64;
 
 /// The next message of its stream, which has come whole.
-#[derive(Clone, Copy)]
 pub(super) struct NextPiece {
     pub place: Place,
-    pub piece: Piece,
-    pub len: u64,
+    piece: Piece,
+    len: u64,
 }
 
 impl NextPiece {
     /// A piece is taken only while all the rest would be too, so the file that had the last one can always finish.
-    /// A reader that collects the pieces themselves gets them one at a time.
-    pub fn must_wait(&self, cx: &Context, cursors: &Cursors) -> bool {
+    fn must_wait(&self, cx: &Context, cursors: &Cursors) -> bool {
         let (stream, file_len) = (self.place.0, self.piece.file_len.min(Piece::LARGEST_FILE));
         let in_stream = cursors.uncollected_bytes_in(stream);
         // A piece that is sent again comes after later ones.
         let rest = file_len.saturating_sub(self.piece.offset.max(in_stream));
-        if in_stream == 0 || rest <= self.len {
+        if rest <= self.len {
             return false;
         }
         let last = (rest - 1) % self.len.max(1) + 1;
         // At its last piece, all of the rest counts as uncollected, and all but that piece has been taken from the room.
-        let needed = inbox_disk_for(0) + 2 * rest - last + rest / OVERHEAD;
-        cursors.uncollected_bytes(stream.priority()) + needed > cx.room.inbox
+        let own = cursors.uncollected_bytes(stream.priority());
+        let lacking = (own + inbox_disk_for(0) + 2 * rest - last + rest / OVERHEAD).saturating_sub(cx.room.inbox);
+        // A reader that collects the pieces themselves needs no such room, and gets them one at a time. But a file that
+        // will fit after those of other senders must not begin, or none of them might finish.
+        let others = cx.room.receiving.large_backlogs.saturating_sub(large_backlog(cursors)) as u64;
+        lacking > 0 && (in_stream > 0 || self.piece.offset == 0 && lacking <= others)
     }
 }
 
-/// A piece takes less than this fraction of its length beyond its bytes.
-const OVERHEAD: u64 = 64;
+/// A sender's uncollected mail, if that may be part of a file.
+pub(super) fn large_backlog(cursors: &Cursors) -> usize {
+    Some(cursors.uncollected_bytes(Priority::Bulk) as usize).filter(|bytes| *bytes >= MAX_BODY / 2).unwrap_or(0)
+}
+
+impl Receiver {
+    /// The wait also ends if the piece is withdrawn, or comes by way of a mailbox.
+    pub(super) fn piece_waits(
+        &mut self,
+        cx: &mut Context,
+        stream: &[QueueOffer],
+        living: Incarnation,
+        waiting: &mut Vec<NextPiece>,
+    ) -> bool {
+        let Some(at) = waiting.iter().position(|next| next.place.0 == stream[0].stream) else { return false };
+        let head = self.cursors.seek(cx, stream, living, |_| None).map(|due| due.place);
+        let waits = head == Some(waiting[at].place) && waiting[at].must_wait(cx, &self.cursors);
+        if !waits {
+            waiting.remove(at);
+            self.ack_by(cx.now);
+        }
+        waits
+    }
+
+    pub(super) fn begins_to_wait(
+        &mut self,
+        cx: &mut Context,
+        place: Place,
+        len: usize,
+        waiting: &mut Vec<NextPiece>,
+    ) -> bool {
+        let piece = self.transfers.peek(place).and_then(|(_, envelope)| envelope.piece);
+        let next = piece.map(|piece| NextPiece { place, piece, len: len as u64 });
+        let Some(next) = next.filter(|next| next.must_wait(cx, &self.cursors)) else { return false };
+        waiting.push(next);
+        self.drop_whole(place.0);
+        cx.warn_about_peer(Warning::InboxFull);
+        self.ack_by(cx.now);
+        true
+    }
+}

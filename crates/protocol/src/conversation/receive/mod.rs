@@ -43,6 +43,8 @@ struct StandingOffer {
     serial: Serial,
     era: Era,
     parcels: Parcels,
+    /// At most one for each of its streams.
+    waiting_pieces: Vec<NextPiece>,
 }
 
 #[derive(Default)]
@@ -74,8 +76,6 @@ pub(super) struct Receiver {
     offer: Option<Box<StandingOffer>>,
     /// The highest priority that has no disk, and the body that did not fit.
     full: Option<(Priority, u64)>,
-    /// At most one for each stream of the offer.
-    waiting_pieces: Vec<NextPiece>,
     opener: Option<Box<Opener>>,
     /// The last step found a parcel next in its stream.
     pub has_parcel: bool,
@@ -107,7 +107,7 @@ impl Receiver {
 
     pub fn is_full(&self) -> bool {
         self.full.is_some()
-            || !self.waiting_pieces.is_empty()
+            || self.offer.as_ref().is_some_and(|standing| !standing.waiting_pieces.is_empty())
             || self.opener.as_ref().is_some_and(|opener| !opener.held_up.is_empty())
     }
 
@@ -194,9 +194,12 @@ impl Receiver {
         // An epoch that the sender cannot vouch for is taken to be the highest, so that nothing passes for later.
         let known = cx.links.roster().epoch(cx.peer).map_or(0, |epoch| epoch.number);
         let era = Era { key, epoch: offer.epoch.map_or(u32::MAX, |epoch| epoch.max(known)) };
-        let mut parcels = self.offer.take().map(|last| last.parcels).unwrap_or_default();
+        let (mut parcels, mut waiting_pieces) =
+            self.offer.take().map(|last| (last.parcels, last.waiting_pieces)).unwrap_or_default();
+        waiting_pieces.retain(|next| offer.queues.iter().any(|queue| queue.stream == next.place.0));
         parcels.on_offer(&offer);
-        (self.offer, self.ask_at) = (Some(Box::new(StandingOffer { offer, serial, era, parcels })), None);
+        (self.offer, self.ask_at) =
+            (Some(Box::new(StandingOffer { offer, serial, era, parcels, waiting_pieces })), None);
     }
 
     /// Call before each offer.
@@ -295,16 +298,12 @@ impl Receiver {
         }
         let pass_again_at = self.offer.as_mut().map_or(Time::MAX, |standing| standing.parcels.forget_unanswered(cx));
         self.has_parcel = false;
-        if let Some(standing) = self.offer.take() {
-            let waited = self.waiting_pieces.len();
-            let is_offered = |next: &NextPiece| standing.offer.queues.iter().any(|queue| queue.stream == next.place.0);
-            self.waiting_pieces.retain(|next| is_offered(next) && next.must_wait(cx, &self.cursors));
-            if self.waiting_pieces.len() < waited {
-                self.ack_by(now);
-            }
+        if let Some(mut standing) = self.offer.take() {
+            let mut waiting = std::mem::take(&mut standing.waiting_pieces);
             for stream in standing.offer.queues.chunk_by(|a, b| a.stream == b.stream) {
-                self.deliver(cx, stream, &standing);
+                self.deliver(cx, stream, &standing, &mut waiting);
             }
+            standing.waiting_pieces = waiting;
             self.offer = Some(standing);
         }
         self.transfers.start_jobs(cx);
@@ -326,10 +325,16 @@ impl Receiver {
         wake_at
     }
 
-    fn deliver(&mut self, cx: &mut Context, stream: &[crate::wire::QueueOffer], standing: &StandingOffer) {
+    fn deliver(
+        &mut self,
+        cx: &mut Context,
+        stream: &[crate::wire::QueueOffer],
+        standing: &StandingOffer,
+        waiting: &mut Vec<NextPiece>,
+    ) {
         let (living, first_command) = (standing.serial.incarnation, self.cursors.last_command);
         let name = stream[0].stream;
-        if standing.parcels.waits(name) || self.piece_waits(cx, stream, living) {
+        if standing.parcels.waits(name) || self.piece_waits(cx, stream, living, waiting) {
             self.drop_whole(name);
         }
         while let Some(mut due) = self.cursors.seek(cx, stream, living, |place| self.transfers.peek(place)) {
@@ -344,7 +349,7 @@ impl Receiver {
             let Some(len) = self.transfers.fetch(due.place).filter(|_| !cx.room.disk_is_behind) else { break };
             self.has_parcel |= name.is_of_parcels();
             if name.is_of_parcels()
-                || self.begins_to_wait(cx, due.place, len)
+                || self.begins_to_wait(cx, due.place, len, waiting)
                 || !self.deliver_one(cx, due, inbox_disk_for(len), standing.era)
             {
                 break;
@@ -357,34 +362,10 @@ impl Receiver {
         }
     }
 
-    /// The wait ends if the piece is withdrawn, or comes by way of a mailbox.
-    fn piece_waits(&mut self, cx: &mut Context, stream: &[crate::wire::QueueOffer], living: Incarnation) -> bool {
-        let Some(at) = self.waiting_pieces.iter().position(|next| next.place.0 == stream[0].stream) else {
-            return false;
-        };
-        let head = self.cursors.seek(cx, stream, living, |_| None).map(|due| due.place);
-        let is_next = head == Some(self.waiting_pieces[at].place);
-        if !is_next {
-            self.waiting_pieces.remove(at);
-            self.ack_by(cx.now);
-        }
-        is_next
-    }
-
-    fn begins_to_wait(&mut self, cx: &mut Context, place: Place, len: usize) -> bool {
-        let piece = self.transfers.peek(place).and_then(|(_, envelope)| envelope.piece);
-        let next = piece.map(|piece| NextPiece { place, piece, len: len as u64 });
-        let Some(next) = next.filter(|next| next.must_wait(cx, &self.cursors)) else { return false };
-        self.waiting_pieces.push(next);
-        self.drop_whole(place.0);
-        cx.warn_about_peer(Warning::InboxFull);
-        self.ack_by(cx.now);
-        true
-    }
-
     fn full_streams(&self) -> Option<Vec<Stream>> {
-        let mut streams = self.offer.as_ref()?.parcels.waiting_streams().unwrap_or_default();
-        streams.extend(self.waiting_pieces.iter().map(|next| next.place.0));
+        let standing = self.offer.as_ref()?;
+        let mut streams = standing.parcels.waiting_streams().unwrap_or_default();
+        streams.extend(standing.waiting_pieces.iter().map(|next| next.place.0));
         streams.truncate(crate::wire::Control::MAX_QUEUES);
         (!streams.is_empty()).then_some(streams)
     }

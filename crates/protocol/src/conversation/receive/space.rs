@@ -24,6 +24,8 @@ pub(crate) struct ArrivingUse {
     pub quickest: [Option<Time>; 2],
     /// When its idlest transfer last moved.
     pub idle_since: Option<Time>,
+    /// Its uncollected mail, if that may be part of a file.
+    pub large_backlog: usize,
 }
 
 impl Receiver {
@@ -196,7 +198,8 @@ impl Receiver {
 
     pub fn memory_use(&self, cx: &Context) -> ArrivingUse {
         let quickest = self.grants.as_ref().map(|grants| grants.quickest(cx)).unwrap_or_default();
-        let mut usage = ArrivingUse { spare_space: self.overrun(), quickest, ..ArrivingUse::default() };
+        let large_backlog = super::files::large_backlog(&self.cursors);
+        let mut usage = ArrivingUse { spare_space: self.overrun(), quickest, large_backlog, ..ArrivingUse::default() };
         for (_, partial) in self.transfers.iter() {
             usage.spillable += partial.spillable();
             usage.pinned += partial.pinned();

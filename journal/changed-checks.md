@@ -445,3 +445,11 @@ The same reader read each as it landed, and wrote none of them but the first.
 | Thieves and jammers sign their control frames and receipts | As strict. Unsigned ones would be refused before they reached what is tested. |
 | `an_offices_own_key_forges_no_receipt_to_it` and both `relays_forget_*` scripts lose their marks | Stricter. The first also shows that a true receipt is taken. |
 | `k3_relays_forget_old_founder` deletes the relays' `starts` | Needed: a restart no longer makes them forget, so it could not have failed. |
+| A cancel for an absent office reads `overdue` and exits 5, in four tests of the API and two of the command | The opposite of before, and that is the fix. `failed` must still follow, once the recipient is there or the deadline has passed. |
+| The explorer lets withheld mail for a revoked office wait | **Wider**, and sound: it must say why, and only until its deadline. |
+| The simulator excuses "failed, and then delivered" only if the recipient may also have forgotten | Stricter, but for one case: mail that had come back once was excused for good, even after it had failed again. That needs another rollback now. |
+| `failed_mail_arrives_after_rollback` has three messages, and no mark | Stricter. Two of them must read `failed` before the rollback. |
+| `keys_outgrow_their_room` needs fewer messages to be accepted, and has no mark | Sound: fewer fit now. It was run again on the program from before its fix, and shows its bug. |
+| `minority_outage_stops_all` has 84 relays, where it had 60 | Sound for what is still open, but **nothing ran the tester's case**. `minority_outage_stops_small_network` does, and it fails on the program from before the fix. |
+| `as_in_forgets_seized_successor` lets its last send be refused | Sound: that is the fix. It still shows its bug on the program from before. |
+| `rotation.rs` demands that an enrolment on a stale reissue is refused, and brings a key back from the latest good roster | Follows the fixes. The old assertions stay, and a new test has the older roster. |

@@ -4,30 +4,7 @@ lost half, and the 57 that are left allow a safe plan. All mail stops, and `doct
 eight operators lose 3 each.
 """
 
-import signal
-import time
+from rig.outages import mail_moves_after_losses
+from rig.verdict import run
 
-from rig.deployment import Deployment
-from rig.verdict import CONTROL, run, say, within
-
-
-def test():
-    net, operators = Deployment(), [f"op{number}" for number in range(12)]
-    net.found(operators, 7, None)
-    for folder in ("HQ", "Goma"):
-        net.enrol(folder)
-    net.run("HQ", "Goma")
-    time.sleep(5)
-    for operator in operators[: 8 if CONTROL else 9]:
-        for relay in net.relays[operator][:3]:
-            net.stop(relay, signal.SIGKILL)
-    time.sleep(40)
-    net.send("HQ", "Goma", b"report")
-    if not within(lambda: net.recv("Goma"), 60, 0.5):
-        say(net.cli("doctor", "--dir", "HQ", must=False).out)
-        codes = {net.cli("doctor", "--dir", net.relays[it][4], must=False).returncode for it in operators}
-        say(net.cli("doctor", "--dir", net.relays["op0"][4], must=False).out)
-        return f"no mail moves with 57 of 84 relays up, and `doctor` at a relay of each operator exits {codes}"
-
-
-run(test)
+run(lambda: mail_moves_after_losses(each=7, lost=3))

@@ -63,8 +63,10 @@ struct MessageFacts {
     copied_back: bool,
     /// A rollback has taken it from its sender's disk, though another may have brought it back.
     forgotten: bool,
-    /// Reported failed, and every disk of its sender since then has said so.
+    /// Its last report was that it had failed.
     failed: bool,
+    /// Since its last report, its sender has gone back to a disk on which it has not failed.
+    state_undone: bool,
     /// Its sender has stopped offering it.
     let_go: bool,
     /// It was forgotten or let go, and then a restore brought it back.

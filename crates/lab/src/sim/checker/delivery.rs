@@ -18,7 +18,7 @@ impl Checker {
         let recipient = self.recipient(id);
         let may_lack_its_word =
             recipient.went_back_after.or(recipient.rekeyed_after).is_some() || recipient.ever_revoked;
-        let both_forgot = facts.resurrected && may_lack_its_word;
+        let both_forgot = facts.resurrected && facts.state_undone && may_lack_its_word;
         // A revoked office answers to nobody.
         if facts.failed && !recipient.revoked && !both_forgot && !self.may_be_replayed(id) {
             self.breach(Promise::ExactlyOnce, format_args!("{id} was reported failed, and then delivered"));

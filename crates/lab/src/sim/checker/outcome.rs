@@ -22,6 +22,7 @@ impl Checker {
         self.check_known_order(id, progress);
         self.messages.entry(id).and_modify(|facts| {
             facts.failed = matches!(progress, Progress::Failed { .. });
+            facts.state_undone = false;
             facts.let_go |= !matches!(progress, Progress::Pending | Progress::Delivered);
         });
         let facts = &self.messages[&id];

@@ -48,6 +48,7 @@ impl Checker {
             if id.from.0 as usize == office {
                 let was = to.progress(*id);
                 facts.sender_went_back |= !matches!(was, Some(Progress::Delivered));
+                facts.state_undone |= !matches!(was, Some(Progress::Failed { .. }));
                 facts.forgotten |= was.is_none();
                 facts.resurrected |= (facts.forgotten || facts.let_go) && was.is_some_and(|was| !was.is_settled());
             }

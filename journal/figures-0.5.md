@@ -26,4 +26,20 @@ The same command and builds, on another such machine. Again every run read all 2
 | uplink bytes for each byte | 1.67 | 1.68 |
 
 Two runs of three fell behind, and `accepted` waited with them. So we suspect the second sync of each commit, since all 3,000 offices share one disk
-here. We did not measure it apart from the signatures and the relays' pings. The lab sends key ahead, which is no longer the default.
+here. The lab sends key ahead, which is no longer the default.
+
+## The second sync alone
+
+66a014f7, with and without the `sync_data` in `commit_count.rs`: `workloads/measure.py mission --seed 9502 --seconds 100`, three runs each, on a third
+such machine. Every run read all 55,518 messages, with no breach.
+
+| median (range) | without | with |
+| --- | --- | --- |
+| p99 wait in the second half, ms | 1,546 (1,539 to 41,977) | 1,552 (1,550 to 1,945) |
+| p50 wait in the second half, ms | 190 (187 to 1,097) | 214 (194 to 465) |
+| p99 to `accepted`, ms | 34 (19 to 23,901) | 811 (328 to 932) |
+| CPU a message, ms | 39.9 (37.4 to 45.0) | 42.3 (40.9 to 44.4) |
+
+So the sync is what delays `accepted`, with 3,000 offices on one disk, and no run with it fell behind. The one run that did had no such sync. Its host
+kept it waiting for 289 s of CPU, against under 9 s in the others. The mission needs about 24 of the 32 cores, so the earlier slow runs may have been
+short of CPU too, and our guess about them was at best half right.

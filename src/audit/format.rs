@@ -62,14 +62,15 @@ impl Period {
         (is_dated_ahead || until.holds(entry.accepted_at)) && since.holds(keyed_by.max(entry.accepted_at))
     }
 
-    /// Why an office with this coverage may lack ledgers of the period, if it may.
+    /// Why an office with this coverage may lack ledgers of the period, if it may. With no first day, it
+    /// reaches as far back as the office keeps ledgers.
     pub fn gap(self, coverage: AuditCoverage) -> Option<String> {
-        let from = self.from?;
+        let from = self.from.or(coverage.lost_ledgers.then_some(Day(0)))?;
         match coverage.whole_from {
             None => Some("its office could not tell which ledgers it lacks; export it again once it is online".into()),
             Some(whole_from) if whole_from > from.0 * DAY_S => Some(format!(
                 "its office has every ledger only from {}, as it forgot earlier ones, or its store or key was replaced \
-                 or restored; use an export from before that for the days until then",
+                 or restored; export it with that --from, and use an export from before for the days until then",
                 Day(whole_from.div_ceil(DAY_S))
             )),
             Some(_) => None,

@@ -1,4 +1,3 @@
-# Expected to fail: the exit code is 0
 """A restored office knows that it lacks ledgers. Its export with no --from must say so, and must not pass.
 Control: the export has --from, and fails.
 """

@@ -44,7 +44,9 @@ pub async fn coverage(api: App, access: Access) -> Result<Json<AuditCoverage>> {
     };
     let store_since = roster.store_since(office).filter(|_| is_current);
     let kept_since = forgotten_until.map_or(Some(0), |until| latest_date(&totals, until));
-    Ok(Json(AuditCoverage { whole_from: store_since.zip(kept_since).map(|(store, kept)| store.max(kept)) }))
+    let whole_from = store_since.zip(kept_since).map(|(store, kept)| store.max(kept));
+    let lost_ledgers = store_since.is_none_or(|store| store > kept_since.unwrap_or(0));
+    Ok(Json(AuditCoverage { whole_from, lost_ledgers }))
 }
 
 /// Version 0.4 kept no mark of what it forgot, but it left gaps among the first orders. It forgot by the hour of settling,

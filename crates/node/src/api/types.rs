@@ -204,6 +204,8 @@ pub struct AuditEntry {
 pub struct AuditCoverage {
     /// The office has the ledger of all that it keyed since this Unix time. `None` until it has reached its relays.
     pub whole_from: Option<u64>,
+    /// It may lack ledgers that it would not yet have forgotten, as its store or key was replaced or restored.
+    pub lost_ledgers: bool,
 }
 
 /// The body of `POST /v1/tokens`, and an item of `GET /v1/tokens`. A misspelt `channels` would open them all.

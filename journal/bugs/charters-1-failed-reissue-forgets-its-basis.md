@@ -20,4 +20,4 @@ the first time.
 **Tried, and wrong guesses.** We looked for a way to do without the note. The list cannot tell a plain reissue, which signs a thief's entries too,
 from the new key's own later work. The basis could be kept in spare bits of the roles, but an operator's list has none.
 
-**What is left.** A backup that has an older note can still give a removed role or a replaced relay back, if it is named again.
+**What is left.** A backup that has an older note can still give a replaced relay back, if it is named again.

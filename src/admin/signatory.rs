@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
-use splitmesh_roster::{Applied, Error, Identity, Reissue, Roster, Signer, Update, file};
+use splitmesh_roster::{Applied, Error, Identity, Reissue, Reissued, Roster, Signer, Update, file};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -54,7 +54,7 @@ pub struct EarlierList {
     /// Take the list from this roster, made before the old key was stolen. Keys that were enrolled or voided since are void
     #[arg(long, value_name = "FILE")]
     as_in: Option<PathBuf>,
-    /// An office or relay of that roster whose key or role was voided since, by the thief. Give it once for each
+    /// An office or relay of that roster whose key was voided since, by the thief. Give it once for each
     #[arg(long, value_name = "NAME", requires = "as_in")]
     bring_back: Vec<String>,
     /// Where no office can be used: a node's folder or roster file, with the old key's latest changes
@@ -206,8 +206,7 @@ impl Signatory {
         let (as_in, office) = (as_in.as_ref(), office.as_ref());
         let terms = Reissue { as_in, bring_back, is_repeat, named_before: &named_before, office, is_checked };
         let reissued = self.roster.reissue(&self.identity, terms);
-        let (left_void, duplicates) =
-            reissued.as_ref().map(|it| (it.left_void.clone(), it.duplicates.clone())).unwrap_or_default();
+        let Reissued { left_void, lost_roles, duplicates, .. } = reissued.as_ref().cloned().unwrap_or_default();
         if reissued.is_ok() && !is_repeat {
             splitmesh_durable::replace(&basis_path, Access::Private, b"")?;
         }
@@ -217,8 +216,10 @@ impl Signatory {
         }
 
         let changed = changed_names(&before, &self.roster, self.signer);
-        let mut report =
-            Report::new("Signed the whole list again.", json!({ "changed": changed, "left_void": left_void }));
+        let mut report = Report::new(
+            "Signed the whole list again.",
+            json!({ "changed": changed, "left_void": left_void, "lost_roles": lost_roles }),
+        );
         if !changed.is_empty() {
             report.lines.push(format!("That changes {}: {}.", count(changed.len(), "name"), some_of(&changed)));
         }
@@ -230,9 +231,16 @@ impl Signatory {
         }
         if !left_void.is_empty() {
             report.lines.push(format!(
-                "Keys or roles of these were voided after that roster was made, and stay void: {}. For each that the thief voided, \
+                "Keys of these were voided after that roster was made, and stay void: {}. For each that the thief voided, \
                  run this again with `--bring-back NAME`.",
                 left_void.join(", ")
+            ));
+        }
+        if !lost_roles.is_empty() {
+            report.lines.push(format!(
+                "These have lost a role or their mailbox since that roster was made: {}. If the thief took it, give it again with \
+                 `delegate observer` or `delegate mailbox`.",
+                lost_roles.join(", ")
             ));
         }
         self.hand_out(report)

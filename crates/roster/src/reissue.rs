@@ -1,4 +1,4 @@
-//! Signing a whole list again, as a new key must do first. No key or role that was voided comes back unless it is named.
+//! Signing a whole list again, as a new key must do first. No key that was voided comes back unless it is named.
 
 use crate::delta::{Item, SignedDelta};
 use crate::entry::FORMER_KEYS_KEPT;
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Reissue<'a> {
     /// A roster from before the old key was stolen, whose entries are signed in place of the latest.
     pub as_in: Option<&'a Roster>,
-    /// The names of those entries that come back although their keys or roles were voided since.
+    /// The names of those entries that come back although their keys were voided since.
     pub bring_back: &'a [String],
     /// The key's last reissue was as in that roster too. All that it has signed since is its own work, and stands.
     pub is_repeat: bool,
@@ -26,11 +26,13 @@ pub struct Reissue<'a> {
     pub is_checked: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Reissued {
     pub updates: Vec<Update>,
-    /// The names of the entries of `as_in` whose keys or roles stay void.
+    /// The names of the entries of `as_in` whose keys stay void.
     pub left_void: Vec<String>,
+    /// And of those whose roles do.
+    pub lost_roles: Vec<String>,
     /// The offices that the new key had enrolled, not knowing that the old key had. Only the old key's entry stands.
     pub duplicates: Vec<String>,
 }
@@ -108,9 +110,12 @@ impl Roster {
                 let named = Named { anew: &all - &find(terms.named_before)?, all };
                 let (mut left_void, mut duplicates) = (BTreeSet::new(), Vec::new());
                 let offices = self.reissue_offices(signer, terms, &named, (&mut left_void, &mut duplicates))?;
-                let roles = self.reissue_roles(signer, terms, &named, &mut left_void)?;
-                let left_void = left_void.into_iter().filter_map(|id| Some(terms.as_in?.office(id)?.name.clone()));
-                Ok(Reissued { updates: [roles, offices].concat(), left_void: left_void.collect(), duplicates })
+                let (roles, lost_roles) = self.reissue_roles(signer, terms)?;
+                let names = |ids: BTreeSet<OfficeId>| {
+                    ids.into_iter().filter_map(|id| Some(terms.as_in?.office(id)?.name.clone())).collect()
+                };
+                let updates = [roles, offices].concat();
+                Ok(Reissued { updates, left_void: names(left_void), lost_roles: names(lost_roles), duplicates })
             }
         }
     }
@@ -170,30 +175,26 @@ impl Roster {
     }
 
     /// It always signs something, since only a whole list from the new key ends what a thief gave with the old.
+    /// Returns also the offices that lose roles of `as_in`. Naming a key brings none back: they can simply be given again.
     fn reissue_roles(
         &self,
         signer: (&Identity, Signer),
         terms: Reissue,
-        named: &Named,
-        left_void: &mut BTreeSet<OfficeId>,
-    ) -> Result<Vec<Update>, Error> {
-        let copies = Copies::new(&self.roles, terms, |roster| Some(&*roster.roles));
+    ) -> Result<(Vec<Update>, BTreeSet<OfficeId>), Error> {
+        let (copies, mut lost) = (Copies::new(&self.roles, terms, |roster| Some(&*roster.roles)), BTreeSet::new());
         let mut roles = copies.latest();
         if terms.as_in.is_some() {
             let latest = std::mem::take(&mut roles);
             roles.extend(latest.keys().map(|id| (*id, Roles::default())));
             for (id, &trusted) in copies.trusted() {
-                let now = latest.get(&id).filter(|_| !named.all.contains(&OfficeId(id))).unwrap_or(&trusted);
-                let kept = trusted.shared_with(*now);
-                left_void.extend((kept != trusted).then_some(OfficeId(id)));
+                let kept = trusted.shared_with(*latest.get(&id).unwrap_or(&trusted));
+                lost.extend((kept != trusted).then_some(OfficeId(id)));
                 roles.insert(id, kept);
             }
-            let is_named =
-                |id: u32| named.anew.contains(&OfficeId(id)) && copies.as_in.is_some_and(|it| it.get(id).is_some());
-            roles.extend(copies.own_work().filter(|(id, _)| !is_named(*id)));
+            roles.extend(copies.own_work());
         }
         roles.entry(0).or_default();
-        copies.sign(self, signer, roles, Kind::Roles)
+        Ok((copies.sign(self, signer, roles, Kind::Roles)?, lost))
     }
 
     fn reissue_relays(&self, signer: (&Identity, Signer), id: OperatorId, terms: Reissue) -> Result<Reissued, Error> {
@@ -223,7 +224,7 @@ impl Roster {
         }
         let slots = 0..u32::from(self.charter().operators[at].slots);
         let relays = slots.map(|place| (place, relays.remove(&place).flatten())).collect();
-        Ok(Reissued { updates: copies.sign(self, signer, relays, Kind::Relays)?, left_void, duplicates: Vec::new() })
+        Ok(Reissued { updates: copies.sign(self, signer, relays, Kind::Relays)?, left_void, ..Reissued::default() })
     }
 }
 

@@ -214,18 +214,21 @@ fn a_signer_that_never_knew_of_a_voiding_undoes_none_and_one_that_names_it_does(
 }
 
 #[test]
-fn an_earlier_roster_brings_a_role_back_only_by_name() {
+fn an_earlier_roster_brings_no_role_back_with_a_key() {
     let mut net = network();
     let delegate = net.delegate.clone();
     net.roster.apply_all(&net.roster.sign_observer(&delegate, GOMA, true).unwrap()).unwrap();
     let good = net.roster.clone();
     net.roster.apply_all(&net.roster.sign_observer(&delegate, GOMA, false).unwrap()).unwrap();
-    for (bring_back, observers) in [(&[][..], 0), (&["office-2".to_owned()], 1)] {
+    net.revoke(GOMA).unwrap();
+    for bring_back in [&[][..], &["office-2".to_owned()]] {
         let reissued = net.roster.reissue(&delegate, Reissue { as_in: Some(&good), bring_back, ..Reissue::default() });
         let reissued = reissued.unwrap();
         net.roster.apply_all(&reissued.updates).unwrap();
-        assert_eq!((net.roster.observers().count(), reissued.left_void.len()), (observers, 1 - observers));
+        assert_eq!(net.roster.observers().count(), 0);
+        assert_eq!(reissued.lost_roles, ["office-2"]);
     }
+    assert_eq!(net.roster.member(&net.offices[2].public()), Some(Member::Office(GOMA)));
 }
 
 #[test]

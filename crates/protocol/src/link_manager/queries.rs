@@ -57,12 +57,9 @@ impl LinkManager {
         self.ends().len() > self.jammers()
     }
 
-    /// It has yet to learn whether a twin runs, and has not found the relays out of reach.
+    /// It has yet to learn whether a twin runs.
     pub fn may_meet_twin(&self) -> bool {
-        let links = || self.table.iter().map(|(_, link)| link);
-        let is_trying = links().all(|link| link.lost_at.is_none())
-            || links().any(|link| link.link().is_some() && link.lost_at.is_none());
-        is_trying && !self.serves() && !self.is_standing_down() && self.roster().relays().next().is_some()
+        !self.serves() && !self.is_standing_down() && self.roster().relays().next().is_some()
     }
 
     /// More relays than there are jammers have seen a start of this office that its store lacks.

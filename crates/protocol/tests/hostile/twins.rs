@@ -1,12 +1,12 @@
 //! Two copies of one office. Where one comes back after the other has served, the thief plays both.
 
-use crate::rig::driver::content;
+use crate::rig::driver::{Driver, content};
 use crate::rig::thief::queue_offer;
 use crate::rig::world::World;
 use crate::{NETWORK, TICK};
 use splitmesh_protocol::store::{Command, Content};
 use splitmesh_protocol::wire::{Offer, QueueOffer, Settled};
-use splitmesh_protocol::{Incarnation, OfficeConfig, Stream};
+use splitmesh_protocol::{Incarnation, LinkAction, Machine, OfficeConfig, Stream, Time};
 use splitmesh_sharing::{Envelope, Shape};
 use std::ops::Range;
 use std::sync::Arc;
@@ -58,4 +58,21 @@ fn an_office_repeats_nothing_after_its_copy_has_restarted_and_used_many_channels
 #[should_panic(expected = "collected mail came again")]
 fn an_office_repeats_nothing_however_often_its_copy_has_restarted() {
     assert_no_repeat_after(CURSORS_KEPT as u64 + 2);
+}
+
+/// Its line may be only a moment late, and what a copy accepts before it stands down does not leave.
+#[test]
+fn a_start_whose_dials_are_refused_still_gives_a_twin_time_to_show() {
+    let mut office = Driver::new(&NETWORK, 0, OfficeConfig::default()).office;
+    let mut waits_at = |now| {
+        office.advance(now);
+        while let Some(action) = office.poll_link() {
+            if let LinkAction::Dial { link, .. } = action {
+                office.on_closed(now, link);
+                office.advance(now);
+            }
+        }
+        office.awaits_epoch()
+    };
+    assert_eq!([0, 4, 5].map(|second| waits_at(Time::from_secs(second))), [true, true, false]);
 }

@@ -302,6 +302,16 @@ fn mail_that_a_sender_takes_as_it_is_resumed_is_sealed_with_its_whole_deadline()
 }
 
 #[test]
+fn mail_that_is_sealed_just_before_its_sender_is_paused_fails_for_its_own_deadline() {
+    let mut sim = recipient_away(&workload());
+    let row = sim.send_within(SENDER, RECIPIENT, 100, minutes(60));
+    await_held(&mut sim, &[row]);
+    (0..72).for_each(|relay| sim.skew_clock(Node::Relay(relay), 24 * 3_600_000));
+    sim.run_for(minutes(3));
+    assert_eq!(sim.progress(row), Some(Progress::Overdue(Reason::Deadline)));
+}
+
+#[test]
 fn relays_tell_a_recipient_of_a_rollback_within_its_last_run() {
     let mut sim = recipient_away(&workload());
     let row = sim.send(SENDER, RECIPIENT, 100);

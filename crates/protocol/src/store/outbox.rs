@@ -175,7 +175,10 @@ pub fn step_clock<T: Tables>(
         let Some(last) = rows.last() else { return Ok(()) };
         after = last.borrow().order;
         for mut row in rows {
-            if let Deadline::Network(at) = &mut row.borrow_mut().deadline {
+            // A parcel's deadline cannot move, and was borne out by a relay's clock before it was sealed.
+            if !row.borrow().carriage.was_sealed()
+                && let Deadline::Network(at) = &mut row.borrow_mut().deadline
+            {
                 *at = at.saturating_add(network_time - before);
                 tables.update_outgoing(row)?;
             }

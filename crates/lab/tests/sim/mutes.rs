@@ -50,6 +50,30 @@ fn a_jammer_that_replays_old_frames_has_no_honest_sender_muted() {
     assert_read_within(&mut sim, row, seconds(45));
 }
 
+/// An open bug. A mute is only a request, and the link is not closed.
+#[test]
+#[should_panic(expected = "the jammer's flood held it up")]
+fn a_jammer_that_ignores_a_mute_does_not_bury_a_thin_line() {
+    let wait_beside = |frames_a_tick| {
+        let mut workload = uniform_workload(12, 72, 3);
+        workload.offices[RECIPIENT].down_mbit_s = 0.4;
+        let (mut sim, mut row) = (up(&workload), 0);
+        introduce(&mut sim);
+        let junk = Frame::Deliver { from: OfficeId(THIRD as u32), via: None, body: &[7; 6_000] }.encode();
+        for tick in 0..600 {
+            (0..frames_a_tick).for_each(|_| sim.deliver_as(JAMMER, RECIPIENT, &junk));
+            sim.run_for(ms(100));
+            if tick == 300 {
+                row = sim.send(SENDER, RECIPIENT, 1_000);
+            }
+        }
+        sim.wait_of(row)
+    };
+    assert!(wait_beside(0).is_some_and(|wait| wait < seconds(3)));
+    let wait = wait_beside(4);
+    assert!(wait.is_some_and(|wait| wait < seconds(3)), "the jammer's flood held it up for {wait:?}");
+}
+
 #[test]
 fn shares_that_half_the_relays_deliver_late_have_nobody_muted() {
     let mut sim = fast_offices(2);

@@ -11,6 +11,4 @@ was a small cost. It takes two more shifts at best, and relies on receipts.
 
 **Test.** `tests/bugs/signed/upgrade_drops_held_mail.py`, and the hostile `an_unsigned_parcel_is_not_taken_from_just_any_office`.
 
-**Cost.** A thief of an office's key who also controls its mailbox, or another that the delegate allows it, can still forge mail to it.
-`an_offices_own_key_and_its_mailbox_forge_no_mail_to_it` is expected to fail. Taking the old kind only in an upgraded store, and only for a parcel's life
-of 30 days, would end that. It needs a date in the store's header, and was not tried.
+**Cost.** A thief of an office's key who also controls its mailbox could [still forge mail to it](weak-27-thief-and-mailbox-forge-mail.md).

@@ -26,5 +26,5 @@ recipient with an altered program can prove who wrote to it.
 A signature on each share costs 64 bytes and a check for each frame. A hash in the signed offer would rest secrecy on a cipher. Accepting the sender's
 former keys would need no waiver, but former keys are the stolen ones.
 
-**What is left.** [Receipts and offers](weak-27-thief-forges-receipts.md) were signed later, and [unsigned parcels](signed-5-upgrade-drops-held-mail.md) have their own page. For 0.3's pieces there is no fix, since the sender made no digest. Each piece is
+**What is left.** [Receipts and offers](weak-27-thief-forges-receipts.md) were signed later, and [unsigned parcels](weak-27-thief-and-mailbox-forge-mail.md) have their own page. For 0.3's pieces there is no fix, since the sender made no digest. Each piece is
 checked as a message, and refusing them would lose stored mail.

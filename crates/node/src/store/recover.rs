@@ -121,7 +121,7 @@ impl Store {
         }
         rebuild::shred(&dir.join(FIRST_STORE_MARK))?;
         let db = db.with_durable_log(dir)?;
-        upgrade::from_format_4(&db)?;
+        upgrade::from_format_4(&db, &mut totals, &mut stored)?;
         let (file, pins) = match &role {
             Role::Plain { bodies, .. } => (bodies.file(db.cipher.clone()), bodies.pins()),
             Role::Replica { .. } => (BodyFile::open(dir, db.cipher.clone())?, Default::default()),

@@ -286,6 +286,7 @@ pub enum Record {
     Watermark(OfficeId, Watermark),
     /// With the member whose store this is.
     Members(MemberId, Members),
+    UnsignedUntil(Time),
 }
 
 /// Where a member's store stands in its office's log.
@@ -310,6 +311,7 @@ pub enum RecordKey {
     Lease(LeaseKey),
     Watermark(OfficeId),
     Members,
+    UnsignedUntil,
 }
 
 impl Record {
@@ -321,6 +323,7 @@ impl Record {
             Self::Numbering(to, _) => RecordKey::Numbering(*to),
             Self::Replication(_) => RecordKey::Replication,
             Self::Members(..) => RecordKey::Members,
+            Self::UnsignedUntil(_) => RecordKey::UnsignedUntil,
             Self::Watermark(peer, _) => RecordKey::Watermark(*peer),
             Self::Lease(key, _) => RecordKey::Lease(key.clone()),
         }
@@ -331,6 +334,7 @@ impl Record {
             Self::Cursor(queue, cursor) => stored.cursors.push((queue, cursor)),
             Self::Contact(peer, contact) => stored.contacts.push((peer, contact)),
             Self::Watermark(peer, watermark) => drop(stored.watermarks.insert(peer, watermark)),
+            Self::UnsignedUntil(until) => stored.unsigned_until = until,
             Self::Start(start) => stored.starts.push(start),
             Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,
             Self::Replication(_) | Self::Members(..) | Self::Lease(..) => {}

@@ -20,8 +20,8 @@ use conversations::{Conversations, RecordKey};
 use released::{BodyFile, RetryRow};
 use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension};
-use splitmesh_protocol::store::{Charge, Deadline, EpochState, Incoming, Outgoing, RetryKey};
-use splitmesh_protocol::{Incarnation, Stream};
+use splitmesh_protocol::store::{Charge, Deadline, EpochState, Incoming, Outgoing, RetryKey, Stored};
+use splitmesh_protocol::{Incarnation, Stream, Time};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Shape;
 use std::path::Path;
@@ -64,7 +64,8 @@ pub fn connect(dir: &Path, owner: Owner, key: &DiskKey, epoch_state: EpochState)
 }
 
 /// No row changes, but from here on rows and the members' log can hold what 0.4 would misread.
-pub fn from_format_4(db: &Database) -> Result<()> {
+/// `totals` and `stored` are as they were read, and gain the record that it adds.
+pub fn from_format_4(db: &Database, totals: &mut Totals, stored: &mut Stored) -> Result<()> {
     if database::format(db)? == 4 {
         db.execute_batch(database::SECOND_INDEX_OF_KEYS)?;
         db.execute_batch(database::SECOND_INDEX_OF_HISTORY)?;
@@ -76,7 +77,15 @@ pub fn from_format_4(db: &Database) -> Result<()> {
                 filled => filled.map(drop)?,
             }
         }
+        // After a failure the caller drops the connection, which undoes this.
+        db.execute_batch("SAVEPOINT upgrade")?;
+        let record = Record::UnsignedUntil(Time::MAX);
+        db.insert(&record)?;
+        record.add_to(stored);
+        totals.records += 1;
+        db.change("UPDATE totals SET row = ?", [db.cipher.seal(&Totals { records: totals.records, ..db.totals()? })])?;
         db.pragma_update(None, "user_version", database::FORMAT)?;
+        db.execute_batch("RELEASE upgrade")?;
     }
     Ok(())
 }

@@ -31,6 +31,7 @@ impl Office {
         let deadline = if self.owned.is_empty() {
             Time::MAX
         } else {
+            self.mailroom.date_upgrade(now, &self.links, &mut self.events, &self.tuning.office);
             self.clock_steps.advance(now, &self.links, &mut self.events, &self.tuning.office);
             self.deadlines.advance(now, &self.links, &mut self.events, &self.tuning.office)
         };

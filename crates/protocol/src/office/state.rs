@@ -98,7 +98,7 @@ impl Office {
             claims: Claims::new(now, stored, living.era.epoch, rng.u64(..)),
             card: Default::default(),
             health: HealthReports::new(identity, id, seed),
-            mailroom: Mailroom::new(identity, &config),
+            mailroom: Mailroom::new(identity, &config, stored.unsigned_until),
             deadlines: Deadlines::new(&stored.header),
             clock_steps: ClockSteps::new(now, stored.header.accepted),
             conversations: Conversations::new(now, rng),

@@ -57,6 +57,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::WriteOff(queue, positions) => {
             inbox::change_cursor(tables, *queue, |cursor| cursor.write_off(positions.clone()))?;
         }
+        Command::SetUnsignedUntil(until) => tables.put_unsigned_until(*until)?,
         Command::SetWatermark(peer, watermark) => tables.put_watermark(*peer, watermark)?,
         Command::ForgetCursor(queue) => tables.put_cursor(*queue, None)?,
     }

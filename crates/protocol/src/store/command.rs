@@ -136,6 +136,8 @@ pub enum Command {
     HandOnReceipt(OfficeId, OwedReceipt),
     /// From a client. It changes only a pending message.
     Cancel(MessageId),
+    /// See [`Stored::unsigned_until`](super::Stored::unsigned_until).
+    SetUnsignedUntil(Time),
 }
 
 /// What became of a parcel for this office.
@@ -201,6 +203,7 @@ impl Command {
             | Self::StepClock { .. }
             | Self::MarkSound(_)
             | Self::CancelAtOnce(_)
+            | Self::SetUnsignedUntil(_)
             | Self::WriteOff(..) => {}
         }
     }
@@ -236,6 +239,7 @@ impl Command {
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
             Self::AcceptOverSpares(_) | Self::AcceptPieces(..) | Self::MarkSound(_) | Self::CancelAtOnce(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
+            Self::SetUnsignedUntil(_) => None,
             Self::Lease(_) | Self::Release { .. } | Self::StepClock { .. } | Self::HandOnReceipt(..) => None,
             Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {
                 None

@@ -4,7 +4,7 @@ use super::{
     Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, Keying, Lease, LeaseKey,
     Outbox, OutboxUsage, Outgoing, Start, Stored, Tables, Watermark,
 };
-use crate::{MessageId, QueueId};
+use crate::{MessageId, QueueId, Time};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
@@ -38,6 +38,7 @@ pub struct MemoryTables {
     pub is_full: bool,
     /// What the outbox may take with its keys and parcels.
     pub most_outbox_bytes: Option<u64>,
+    pub unsigned_until: Time,
     by_position: BTreeMap<(QueueId, u64), MessageId>,
     by_deadline: BTreeMap<(Deadline, u64), MessageId>,
     by_retry_key: BTreeMap<[u8; 16], (MessageId, [u8; 16])>,
@@ -68,6 +69,7 @@ impl MemoryTables {
             contacts: self.contacts.clone().into_iter().collect(),
             cursors: self.cursors.clone().into_iter().collect(),
             watermarks: self.watermarks.clone(),
+            unsigned_until: self.unsigned_until,
             ..Stored::default()
         };
         self.by_position.values().for_each(|id| stored.add_outgoing(&self.sent[id].message));
@@ -209,6 +211,11 @@ impl Tables for MemoryTables {
 
     fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<()> {
         self.watermarks.insert(peer, watermark.clone());
+        Ok(())
+    }
+
+    fn put_unsigned_until(&mut self, until: Time) -> Result<()> {
+        self.unsigned_until = until;
         Ok(())
     }
 

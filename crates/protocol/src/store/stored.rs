@@ -2,7 +2,7 @@
 
 use super::{Backlog, Carriage, Contact, Cursor, Header, Incoming, OutboxUsage, Outgoing, Progress, Start, Watermark};
 use crate::order::SeqBounds;
-use crate::{QueueId, Ranges};
+use crate::{QueueId, Ranges, Time};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 
@@ -17,6 +17,8 @@ pub struct Stored {
     pub contacts: Vec<(OfficeId, Contact)>,
     pub cursors: Vec<(QueueId, Cursor)>,
     pub watermarks: BTreeMap<OfficeId, Watermark>,
+    /// In network time: until when it takes the unsigned parcels of 0.4. An upgrade makes it `Time::MAX`, for the office to date.
+    pub unsigned_until: Time,
     pub outbox: BTreeMap<QueueId, StoredQueue>,
     pub inbox: BTreeMap<QueueId, StoredInbox>,
     /// For the tables to keep.

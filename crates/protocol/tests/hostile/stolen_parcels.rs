@@ -8,7 +8,7 @@ use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::{NETWORK, assert_friend_is_served, field_office};
 use arbitrary::Unstructured;
 use bytes::Bytes;
-use splitmesh_protocol::store::{Content, Era, Progress};
+use splitmesh_protocol::store::{Content, Era, MemoryTables, Progress};
 use splitmesh_protocol::wire::{
     Address, Author, Greeting, Item, Offer, PairSecret, QueueAck, QueueOffer, Receipt, SealedHeader,
 };
@@ -147,12 +147,20 @@ fn name_store(world: &mut World, store: StoreId) {
     }
 }
 
+const PARCEL_LIFE: Time = Time::from_secs(20);
+const TODAY: Time = Time::from_secs(1_800_000_000);
+
 /// A parcel in the friend's name, as version 0.4 sealed them, and made with the victim's key alone.
-fn takes_unsigned_parcel(carrier_is_its_mailbox: bool) -> bool {
+fn takes_unsigned_parcel(carrier_is_its_mailbox: bool, since_upgrade: Option<Time>) -> bool {
     let (mut network, victim) = (NETWORK.clone(), &NETWORK.offices[VICTIM.0 as usize]);
     let mailbox = carrier_is_its_mailbox.then(|| network.roster.office(STOLEN).unwrap().name.clone());
     network.allow_all_mailboxes().unwrap();
-    let mut world = World::new(&network, OfficeConfig { mailbox, ..OfficeConfig::default() });
+    let (mut config, mut store) = (OfficeConfig { mailbox, ..OfficeConfig::default() }, MemoryTables::default());
+    std::sync::Arc::make_mut(&mut config.tuning).office.parcel_life = PARCEL_LIFE;
+    store.unsigned_until = since_upgrade.map_or(Time::ZERO, |_| Time::MAX);
+    let mut world = World::with_store(&network, config, store, Some(TODAY));
+    world.run_for(since_upgrade.unwrap_or_default());
+    assert!(world.victim.tables.unsigned_until < TODAY + PARCEL_LIFE * 2, "a restart would begin the time again");
     world.introduce_thief();
     let mut carrier = Carrier::new(&mut world, &network);
     let (capsule, encapsulated) = encapsulate(&carrier.public, &mut carrier.entropy).unwrap();
@@ -168,14 +176,19 @@ fn takes_unsigned_parcel(carrier_is_its_mailbox: bool) -> bool {
 
 #[test]
 fn an_unsigned_parcel_is_not_taken_from_just_any_office() {
-    assert!(!takes_unsigned_parcel(false));
+    assert!(!takes_unsigned_parcel(false, Some(Time::ZERO)));
+}
+
+#[test]
+fn an_offices_own_key_and_its_mailbox_forge_no_mail_to_it() {
+    assert_eq!([None, Some(PARCEL_LIFE)].map(|since_upgrade| takes_unsigned_parcel(true, since_upgrade)), [false; 2]);
 }
 
 /// An open bug: the price of opening what a mailbox held over the upgrade.
 #[test]
 #[should_panic(expected = "took forged mail from its mailbox")]
-fn an_offices_own_key_and_its_mailbox_forge_no_mail_to_it() {
-    assert!(!takes_unsigned_parcel(true), "it took forged mail from its mailbox");
+fn an_offices_own_key_and_its_mailbox_forge_no_mail_to_it_just_after_the_upgrade() {
+    assert!(!takes_unsigned_parcel(true, Some(PARCEL_LIFE / 2)), "it took forged mail from its mailbox");
 }
 
 #[test]

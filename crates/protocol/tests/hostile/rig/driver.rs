@@ -49,8 +49,11 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(network: &Founded, index: usize, config: OfficeConfig) -> Self {
-        let (incarnation, roster, mut tables) =
-            (Incarnation(1000 + index as u64), network.roster.clone(), MemoryTables::default());
+        Self::on(MemoryTables::default(), network, index, config)
+    }
+
+    pub fn on(mut tables: MemoryTables, network: &Founded, index: usize, config: OfficeConfig) -> Self {
+        let (incarnation, roster) = (Incarnation(1000 + index as u64), network.roster.clone());
         let scratch = ScratchDisk::default();
         Self {
             office: Office::new(&network.offices[index], roster, config, incarnation, tables.open(), Time::ZERO)

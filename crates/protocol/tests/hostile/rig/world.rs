@@ -4,6 +4,7 @@ use super::driver::Driver;
 use super::thief::Thief;
 use super::until_idle;
 use splitmesh_flow::Slot;
+use splitmesh_protocol::store::MemoryTables;
 use splitmesh_protocol::wire::{Body, Frame};
 use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, MessageId, Notice, OfficeConfig, Time};
 use splitmesh_roster::founding::Founded;
@@ -17,6 +18,7 @@ const HOP: Time = Time::from_millis(5);
 
 pub struct World {
     pub now: Time,
+    began_at: Option<Time>,
     pub victim: Driver,
     pub friend: Driver,
     pub thief: Thief,
@@ -30,9 +32,20 @@ pub struct World {
 impl World {
     /// With its links up.
     pub fn new(network: &Founded, victims_config: OfficeConfig) -> Self {
+        Self::with_store(network, victims_config, MemoryTables::default(), None)
+    }
+
+    /// With `began_at`, the relays tell the time.
+    pub fn with_store(
+        network: &Founded,
+        victims_config: OfficeConfig,
+        store: MemoryTables,
+        began_at: Option<Time>,
+    ) -> Self {
         let mut world = Self {
             now: Time::ZERO,
-            victim: Driver::new(network, 0, OfficeConfig { key_ahead: true, ..victims_config }),
+            began_at,
+            victim: Driver::on(store, network, 0, OfficeConfig { key_ahead: true, ..victims_config }),
             friend: Driver::new(network, 1, OfficeConfig { key_ahead: true, ..OfficeConfig::default() }),
             thief: Thief::new(network),
             roster: network.roster.clone(),
@@ -143,7 +156,7 @@ impl World {
                 slot,
                 &Frame::Pong {
                     roster_digest: self.roster.digest(),
-                    clock_ms: None,
+                    clock_ms: self.began_at.map(|at| (at + self.now).as_millis() as u64),
                     edition: Some(self.roster.edition()),
                     is_unconfirmed: None,
                     votes_left: None,

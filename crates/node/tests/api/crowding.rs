@@ -1,6 +1,6 @@
 //! No client holds up another.
 
-use crate::harness::{Network, Office, SAFE_FLEET, eventually, multipart, noise};
+use crate::harness::{Network, Office, Permit, SAFE_FLEET, eventually, multipart, noise};
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
@@ -65,6 +65,7 @@ fn is_open(mut stream: &TcpStream) -> bool {
 
 #[test]
 fn connections_with_no_token_give_way_to_those_with_one() {
+    let _files = Permit::for_files(2 * (4200 + 600));
     let office = Network::start(0).office(0);
     let mut under_way = begin(&office, "POST /v1/messages?to=office-1", "Content-Length: 1\r\n");
     office.get("/v1/status").json(200);

@@ -26,48 +26,50 @@ use tempfile::TempDir;
 /// Enough for a safe plan, with little to spare.
 pub const SAFE_FLEET: u16 = 48;
 
-/// A network takes about 2,500 files, and a machine with many cores runs as many tests at once.
-const MOST_NETWORKS: usize = 5;
-static NETWORKS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+/// All tests share one limit on open files, which may be 20,000. The rest is for those that ask for no permit.
+const MOST_FILES: usize = 16_000;
+static FILES_IN_USE: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
-/// A place among the running networks. A start that panics gives it back too.
-struct Permit;
+/// Leave to open so many files. A test that panics gives it back too.
+pub struct Permit(usize);
 
 impl Permit {
-    fn wait() -> Self {
-        *NETWORKS.1.wait_while(NETWORKS.0.lock().unwrap(), |running| *running >= MOST_NETWORKS).unwrap() += 1;
-        Self
+    pub fn for_files(count: usize) -> Self {
+        rlimit::increase_nofile_limit(u64::MAX).unwrap();
+        let (in_use, freed) = &FILES_IN_USE;
+        *freed.wait_while(in_use.lock().unwrap(), |in_use| *in_use + count > MOST_FILES).unwrap() += count;
+        Self(count)
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        *NETWORKS.0.lock().unwrap() -= 1;
-        NETWORKS.1.notify_one();
+        *FILES_IN_USE.0.lock().unwrap() -= self.0;
+        FILES_IN_USE.1.notify_all();
     }
 }
 
 pub struct Network {
     pub founded: Founded,
-    relays: Vec<Waker>,
+    relays: Vec<(Waker, JoinHandle<()>)>,
     _permit: Permit,
 }
 
 impl Network {
     pub fn start(relays: u16) -> Self {
-        let permit = Permit::wait();
-        rlimit::increase_nofile_limit(u64::MAX).unwrap();
+        // Each relay may dial each other one, and both ends are in this process.
+        let permit = Permit::for_files(2 * usize::from(relays).pow(2) + 700);
         let sockets: Vec<_> = (0..relays).map(|_| Tcp::new(Some((Ipv4Addr::LOCALHOST, 0).into())).unwrap()).collect();
         let mut blueprint = Blueprint::uniform(12, relays, 3);
         for (relay, tcp) in blueprint.relays.iter_mut().zip(&sockets) {
             relay.address = tcp.listening_on().unwrap().to_string();
         }
         let founded = Founded::new(&blueprint, Keys::Seeded(1)).unwrap();
-        let relays = sockets.iter().map(Transport::waker).collect();
-        for (seed, (tcp, identity)) in (0..).zip(sockets.into_iter().zip(founded.relays.clone())) {
+        let spawn = |(seed, (tcp, identity)): (u64, (Tcp, Identity))| {
             let roster = founded.roster.clone();
-            thread::spawn(move || run_relay(&identity, roster, tcp, seed));
-        }
+            (tcp.waker(), thread::spawn(move || run_relay(&identity, roster, tcp, seed)))
+        };
+        let relays = (0..).zip(sockets.into_iter().zip(founded.relays.clone())).map(spawn).collect();
         Self { founded, relays, _permit: permit }
     }
 
@@ -91,7 +93,9 @@ impl Network {
 
 impl Drop for Network {
     fn drop(&mut self) {
-        self.relays.iter().for_each(Waker::stop);
+        self.relays.iter().for_each(|(waker, _)| waker.stop());
+        // Their sockets must be closed before the permit goes.
+        self.relays.drain(..).for_each(|(_, thread)| _ = thread.join());
     }
 }
 

@@ -21,3 +21,8 @@ version first splits under such a key, compute its fingerprint from the stored b
 that 0.3 left it, and the log takes only one that a majority has matched. A member that differs fetches the body afresh. With no majority, only that
 message is given up, as `corrupt`. The cost is one read of each such message, and 16 bytes. Sound mail keeps its key, shares and ledger, so queued
 mail goes on. R17 allows a keyed fingerprint in the log. What 0.3 has already sent is past any fix.
+
+**That way was traced through the code, and not built.** At a plain office the fingerprint would be made from the pairing that the authenticated row already fixes, so the test would pass and nothing would be safer.
+Members do not keep their own copies for long: one of them writes each body and key of 0.3 afresh, and the log gives that copy to all, which is the agreement that the reader asks for.
+What remains is members of 0.3 that already had different bodies under one id, and two of them splitting before that adoption. Closing it needs a permit that waits for a vote of the members, or the upgrade
+rewriting every stored key, which today touches no body and is undone by a crash as a whole. Neither is small, and no test has made members of 0.3 differ so.

@@ -15,4 +15,5 @@ clocks. It takes the span between the two dates, so a fast clock hides nothing e
 
 **Tried, and wrong guesses.** Correcting the date when the network's time is heard needs the running time of acceptance, which is not stored.
 
-**What is left.** The recipient still reads the sender's wrong date in `sent_at`. Nothing is decided by it.
+**What is left.** The recipient still reads the sender's wrong date in `sent_at`. Nothing is decided by it, and the documents call it the sender's word. It is inside the stored payload, which a key and a
+signature may already cover, so correcting it later could fail sound mail as `corrupt`. An office that has been off with a wrong clock and no link has no better date to give.

@@ -17,3 +17,6 @@ reports afresh.
 **What we got wrong, and what is left.** Measuring on a timer, or waking the store, both lose the race with the first message. If the disk
 fills in the milliseconds between a delivery and its write, that sender still reads `recipient_unreachable` until there is room. `doctor`
 at the recipient names the cause.
+
+A quota does the same every time, since the disk shows room until the write. `tests/bugs/store/refused_write_gives_no_reason.py` is expected to fail. The recipient has moved its cursor in memory, so each
+answer would be a receipt for mail that is not stored, and must wait. A fix needs the store to refuse a delivery and the conversation to go back, with all that it has issued since. That was not built.

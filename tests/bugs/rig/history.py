@@ -9,8 +9,8 @@ from .verdict import need
 PATHS = ["/v1/mail?folder=inbox", "/v1/mail?folder=drafts", "/v1/messages", "/v1/messages?state=failed"]
 
 
-def office_with_history(is_damaged):
-    """It is stopped."""
+def office_with_history(is_damaged, is_running=False):
+    """A running one has been started before the damage."""
     a, b = Network(2, 48).offices
     b.greet(a)
     ids = a.batch(b, [({}, b"x")] * 300)
@@ -19,6 +19,8 @@ def office_with_history(is_damaged):
     time.sleep(1)
     a.stop()
     at = root_page(a, "history")
+    if is_running:
+        a.start()
     if is_damaged:
         zero_database(a, at, 512)
     return a

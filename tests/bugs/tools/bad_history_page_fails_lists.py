@@ -1,5 +1,4 @@
-# Expected to fail: the staff page and the lists give
-"""One sector of the packed history is zeroed, and the office is started twice. No list may fail.
+"""One sector of the packed history is zeroed while the office is off. No list may fail.
 
 --control: it stays sound.
 """
@@ -11,9 +10,8 @@ from rig.verdict import CONTROL, run
 def test():
     office = office_with_history(is_damaged=not CONTROL)
     office.start()
-    office.restart()
     if (answers := list_statuses(office)) != {200}:
-        return f"after two starts, the staff page and the lists give {answers}"
+        return f"the staff page and the lists give {answers}"
 
 
 run(test)

@@ -1,5 +1,5 @@
-"""One sector of the packed history is zeroed. Once a list has met it, `doctor` must say so, and the restart that it
-advises must bring back the staff page and the lists. --control: it stays sound.
+"""One sector of the packed history is zeroed while the office runs. Once a list has met it, `doctor` must say so, and
+the restart that it advises must bring back the staff page and the lists. --control: it stays sound.
 """
 
 from rig.history import list_statuses, office_with_history
@@ -7,17 +7,16 @@ from rig.verdict import CONTROL, run
 
 
 def test():
-    a = office_with_history(is_damaged=not CONTROL)
+    a = office_with_history(is_damaged=not CONTROL, is_running=True)
 
-    def start():
-        a.start()
+    def look():
         return list_statuses(a), "disk_error" in a.cli("doctor", "--json").out
 
-    answers, is_reported = start()
+    answers, is_reported = look()
     if answers != {200} and not is_reported:
         return f"it gives {answers}, and doctor finds nothing"
-    a.stop()
-    if (after := start()) != ({200}, False):
+    a.restart()
+    if (after := look()) != ({200}, False):
         return f"after a restart, the answers and whether doctor objects are {after}"
 
 

@@ -188,7 +188,8 @@ impl Effects {
                         self.applier.on_failure(peer);
                         continue;
                     }
-                    let must_wait = matches!(command, Command::Deposit(..)) && commit.must_key_parcels_first();
+                    let must_wait = matches!(command, Command::Deposit(_, parcels)
+                        if parcels.first().is_some_and(|(parcel, _)| commit.must_key_parcels_first(parcel.to)));
                     commit.stall((lacks_room || must_wait).then_some(NO_ROOM));
                     let applied = self.applier.apply(issuer, command, |shard_map| apply(commit, command, shard_map));
                     if let (Err(error), Some(_)) = (&applied, command.conversation()) {

@@ -17,6 +17,8 @@ pub const SUSPECT_MARK: &str = "suspect";
 /// Those that no start checks otherwise, and that are quick to check.
 const TABLES: [&str; 6] = ["totals", "keys", "runs", "runs_again", "expiries", "forgotten_early"];
 const LARGE_TABLES: [&str; 3] = ["history", "history_index", "history_index_again"];
+/// Each start checks those too in a database of up to so many bytes, which a slow disk reads in a second or two.
+const CHECKED_WHOLE: u64 = 64 << 20;
 
 fn has_bad_page(db: &Database, table: &str) -> bool {
     match db.query_row(&format!("PRAGMA quick_check({table})"), [], |row| row.get::<_, String>(0)) {
@@ -25,7 +27,7 @@ fn has_bad_page(db: &Database, table: &str) -> bool {
     }
 }
 
-/// Has the next start check the history, which is too large to check at each. Members check their own.
+/// Has the next start check the history, which may be too large to check at each. Members check their own.
 pub fn suspect(db: &Database, error: &Error) {
     if let (Error::Unreadable(_), Some(path), Ok(None)) = (error, db.path(), db.replication()) {
         let _ = database::open_private(&Path::new(path).with_file_name(SUSPECT_MARK));
@@ -35,7 +37,8 @@ pub fn suspect(db: &Database, error: &Error) {
 /// Replaces the database by a copy of all that can be read, if it has such a page. Connect afresh if it has done so.
 pub fn mend(db: &Database, dir: &Path, key: &DiskKey, checks_history: bool) -> bool {
     let mark = dir.join(SUSPECT_MARK);
-    let large = LARGE_TABLES.into_iter().filter(|_| checks_history || mark.exists());
+    let is_small = db.bytes_in_use().is_ok_and(|bytes| bytes <= CHECKED_WHOLE);
+    let large = LARGE_TABLES.into_iter().filter(|_| checks_history || is_small || mark.exists());
     let bad = TABLES.into_iter().chain(large).find(|table| has_bad_page(db, table));
     match bad.map_or(Ok(false), |table| replace(db, dir, key, table)) {
         Ok(is_replaced) => {

@@ -7,6 +7,7 @@ use super::{Commit, DiskKey, Pins, Placements, Result, Role, Store, Survey, data
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{self, Change, Command, Context, Tables};
 use splitmesh_protocol::{Incarnation, Time};
+use splitmesh_roster::OfficeId;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
@@ -67,9 +68,9 @@ impl Store {
 
 impl Commit<'_> {
     /// A holder leaves room only for the key of the parcel that it takes. So when room is short, one parcel waits for
-    /// its key at a time.
-    pub fn must_key_parcels_first(&mut self) -> bool {
-        self.members.are_short_of_room() && self.usage().unkeyed_copies() > 0
+    /// its key at a time for each mailbox. One that is off must hold up no other.
+    pub fn must_key_parcels_first(&mut self, mailbox: OfficeId) -> bool {
+        self.members.are_short_of_room() && self.backlog(mailbox).unkeyed_copies > 0
     }
 
     /// `now` is the log's running time.

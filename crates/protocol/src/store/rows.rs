@@ -283,6 +283,8 @@ pub struct Backlog {
     pub(super) parcels: BTreeMap<(OfficeId, bool), u64>,
     /// How many of them are in a common stream, by sender.
     pub(super) common_parcels: BTreeMap<(OfficeId, Stream), u64>,
+    /// How many of this office's own parcels have yet to be keyed.
+    pub unkeyed_copies: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -341,7 +343,11 @@ impl Backlog {
     }
 
     fn book_parcel(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {
-        let Carriage::HeldFor(sender) = message.carriage else { return };
+        let Carriage::HeldFor(sender) = message.carriage else {
+            let is_unkeyed_copy = message.stream.is_of_parcels() && !message.keyed;
+            self.unkeyed_copies = change(self.unkeyed_copies, is_unkeyed_copy.into());
+            return;
+        };
         let account = (sender, message.stream.priority() == Priority::Urgent);
         let held = self.parcels.remove(&account).unwrap_or(0);
         let held = change(held, inbox_disk_for(message.body_len as usize));

@@ -228,8 +228,8 @@ fn a_successor_takes_over_a_history_with_a_bad_page_and_fails_its_audit() {
 #[test]
 fn a_bad_page_of_history_fails_a_snapshot_and_is_counted_by_a_backup() {
     let (dir, sent, root) = with_keys("history");
-    change_database(&dir, |bytes| bytes[root..][..512].fill(0));
     let (backups, mut backup) = (open(dir.path(), 2).unwrap().0.backups(), Vec::new());
+    change_database(&dir, |bytes| bytes[root..][..512].fill(0));
     assert!(backups.write_snapshot(std::io::sink()).is_err());
     backups.write(&mut backup).unwrap();
     assert_eq!(verify_backup(&backup[..]).unwrap(), Lacks { content: 0, history: 1 });

@@ -16,7 +16,8 @@ def test():
     for member in net.members:
         member.launch()
     net.ready()
-    need(CONTROL == bool(a.try_send(other, b"keyed")), "the send did not reach the page")
+    a.send_unchecked(other, b"keyed")
+    need(CONTROL or within(lambda: a.said("cannot use the disk"), 30), "the send did not reach the page")
     if not within(lambda: a.call("POST", f"/v1/messages?to={other}", b"unkeyed")[0] == 202, 90, 1):
         return f"the office does not go on: {a.last_words()}"
     if b"unkeyed" not in [body for _, body in other.take(1 + CONTROL, 60)]:

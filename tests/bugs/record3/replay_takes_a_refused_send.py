@@ -10,7 +10,6 @@ from pathlib import Path
 
 from rig.disks import bad_sector, compiled
 from rig.group import Group
-from rig.office import digest
 from rig.power import Disk
 from rig.verdict import CONTROL, need, run, say, until
 
@@ -66,7 +65,7 @@ def test():
     refused = None
     for n in range(100):
         body = f"order {n}".encode()
-        status, answer = a.call("POST", f"/v1/messages?to={b}", body, Idempotency_Key=digest(body), timeout=60)
+        status, answer = a.send_unchecked(b, body, timeout=60)
         if status != 202:
             refused = body
             say(body, status, answer)

@@ -27,12 +27,12 @@ def test():
         member.launch(**env, BAD_DISK="1")
         flags.append(flag)
     net.healthy()
-    is_over, confirmed, path = threading.Event(), {}, f"/v1/messages?to={other}"
+    is_over, confirmed = threading.Event(), {}
 
     def send(member):
         while not is_over.wait(0.005):
             key = os.urandom(8).hex()
-            status, answer = member.call("POST", path, key.encode(), Idempotency_Key=key, timeout=2)
+            status, answer = member.send_unchecked(other, key.encode(), timeout=2)
             if status == 202:
                 confirmed[json.loads(answer)["id"]] = digest(key.encode())
 

@@ -113,6 +113,11 @@ class Office(Node):
         status, answer = self.call("POST", f"/v1/messages?to={to}{query}", body, Idempotency_Key=digest(body))
         return json.loads(answer)["id"] if status == 202 else None
 
+    def send_unchecked(self, to, body, **more):
+        """A keyed send to an office of `up`, by its id. Nothing then reads the key before the commit does."""
+        id = str(int(to.name.removeprefix("office-")) - 1)
+        return self.call("POST", f"/v1/messages?to={to}", body, Idempotency_Key=digest(body), Recipient_Id=id, **more)
+
     def insist(self, to, body):
         return until(lambda: self.try_send(to, body), 30, "a send was not accepted")
 

@@ -426,7 +426,7 @@ That reader made the changes in the last column, and nobody else has read them.
 | The simulator's `relays.rs` and `crowds.rs` | An office that stops with half of the relays gone. | It still stops: that is the quorum's cost. `mail_moves_while_half_of_the_relays_are_gone` makes 0.4's demand, and is expected to fail. |
 | The roster's `refusals.rs` | A fork with a revocation that never heals. | `a_new_key_heals_a_fork_and_keeps_the_revocations_of_both_sides` |
 | The store's `history.rs` | A wrongly rebuilt index that changes no listing. | Both copies of the index must equal the original's, and both of `runs` what the blocks give. |
-| `audit_of_all_dates_passes` | Exit 0 with "INCOMPLETE". | It makes its tester's demand again, and is expected to fail. It also fails CI if the word is missing. |
+| `audit_of_all_dates_passes` | Exit 0 with "INCOMPLETE". | It makes its tester's demand again, and the program has since been made to meet it. |
 | `damaged_dispatch_keeps_letter` | An erase that gives 204 and does nothing. | It must erase, or be refused. **Still weaker than its tester's**, which allowed no refusal. |
 | The outside check's `arriving-*` | Another sender's file, at an office that one rolled-back sender had mail under way to. | **Unchanged.** Whose a file is, is under the office's key, and the check reads only what an outsider can. |
 | `docs/promises.md` | Mail fails after 90 days of silence, or when its recipient is revoked. | **Unchanged.** It is the product's behaviour, and no check's. |
@@ -453,3 +453,10 @@ The same reader read each as it landed, and wrote none of them but the first.
 | `minority_outage_stops_all` has 84 relays, where it had 60 | Sound for what is still open, but **nothing ran the tester's case**. `minority_outage_stops_small_network` does, and it fails on the program from before the fix. |
 | `as_in_forgets_seized_successor` lets its last send be refused | Sound: that is the fix. It still shows its bug on the program from before. |
 | `rotation.rs` demands that an enrolment on a stale reissue is refused, and brings a key back from the latest good roster | Follows the fixes. The old assertions stay, and a new test has the older roster. |
+| The node's tests share their open files by need, where five networks ran at once | This reader's own, and set-up alone. [Its page](bugs/ci-2-too-many-open-files.md) has the cause. |
+| `ageing.rs` counts three records for a bulletin | As strict. Both counts are exact. |
+| Four scripts' sends skip the early look at their key | Needed: that look met the bad page first, and the log never did. `all_have_the_bad_page` now demands the member's warning, where it demanded a refusal. Each still proves that the page was reached. |
+| `bad_history_page_fails_lists` has one start and no mark | Stricter. |
+| `bad_history_page_stops_page` and a test of `damage.rs` damage the page while the store is open | Needed, since a start now mends it. The demands are as they were. |
+| `an_offices_own_key_and_its_mailbox_forge_no_mail_to_it` is split | Stricter. The 30 days after an upgrade stay marked. |
+| `rotation.rs`: no role comes back with a key | The opposite of before, and that is the fix. The key must still come back. |

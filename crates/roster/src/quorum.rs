@@ -16,8 +16,7 @@ pub struct Quorum {
 
 impl Quorum {
     /// With the fewest votes, and so the fewest links, that leave a quorum despite the jammers and one operator's outage.
-    /// Where no number does, that outage leaves no safe plan either. Where the relays of any safe plan are a majority,
-    /// each has a vote, so that no mail waits for a quorum.
+    /// Where no number does, that outage leaves no safe plan either.
     pub fn of(roster: &Roster) -> Self {
         let (sizes, jammers) =
             (tally(roster.relays().map(|(slot, _)| slot)), usize::from(roster.rules().policy.jammers));
@@ -26,9 +25,8 @@ impl Quorum {
         let second_largest = ranked.iter().rev().nth(1).copied().unwrap_or(1);
         let total = |most: usize| ranked.iter().map(|size| most.min(*size)).sum::<usize>();
         let needed = |most: usize| (total(most) + jammers) / 2 + 1;
-        let is_within_any_plan = needed(second_largest) <= roster.rules().policy.lanes_needed() + 1;
-        let is_enough = |&most: &usize| !is_within_any_plan && total(most) >= needed(most) + most + jammers;
-        let most = (1..second_largest).find(is_enough).unwrap_or(second_largest);
+        let most =
+            (1..second_largest).find(|&most| total(most) >= needed(most) + most + jammers).unwrap_or(second_largest);
         Self { sizes, most_votes: most, needed: needed(most).min(total(most)) }
     }
 

@@ -55,17 +55,3 @@ fn no_split_has_a_quorum_on_both_sides_and_no_outage_that_leaves_a_plan_has_none
     }
     assert!(outages > 1000);
 }
-
-#[test]
-fn among_60_relays_any_that_leave_a_plan_are_a_quorum() {
-    let roster = Founded::new(&Blueprint::uniform(12, 60, 1), Keys::Seeded(1)).unwrap().roster;
-    let (mut rng, quorum, mut plans) = (fastrand::Rng::with_seed(1), Quorum::of(&roster), 0);
-    for _ in 0..1000 {
-        let up = Vec::from_iter((0..12).map(|_| rng.usize(1..=5)));
-        if up.iter().sum::<usize>() - up.iter().max().unwrap() >= roster.rules().policy.lanes_needed() {
-            assert!(is_met(&quorum, &up, &[0; 12]), "{up:?}");
-            plans += 1;
-        }
-    }
-    assert!(plans > 100);
-}

@@ -14,9 +14,9 @@
 votes mends that on paper, but churn changes an operator's parity every few minutes, and with it the quorum. We keep the fix, since the older bug
 leaked mail and this one delays it.
 
-**Fixed in part since.** Where the relays of any safe plan are a majority, each relay now has a vote. At the default policy that is up to 61 relays,
-so the tester's case passes, and `among_60_relays_any_that_leave_a_plan_are_a_quorum` holds it. Such a network's relays keep about twice the links to
-each other. The script now has 84 relays, and still fails.
+**Tried since, and undone.** Where the relays of any safe plan are a majority, we gave each relay a vote. At the default policy that is up to 61
+relays, and the tester's case passed. But the change of counting at 62 [left two quorums](reissue-1-one-more-relay-makes-a-second-quorum.md). It
+would be safe if the charter fixed the way of counting, and 0.4 could not read such a charter.
 
 In a network with two safe plans that share no relay, some such outage must stop mail, or both sides of a split would send. We lose more than that
 minimum: a plain majority of 600 would need each relay to hear from 304. We also tried, on paper, to count two thirds of all relays as a second kind

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use splitmesh_node::folder::Folder;
 use splitmesh_roster::names::spelt_out;
-use splitmesh_roster::quorum::{SECOND_QUORUM, may_make_second_quorum};
+use splitmesh_roster::quorum::{SECOND_QUORUM, may_make_second_quorum, removed_voters};
 use splitmesh_roster::{Member, OfficeId, PublicKey, Roster, Signer, file};
 use std::path::PathBuf;
 
@@ -80,8 +80,9 @@ pub fn update(folder: &Folder, offered: &Roster, removed_are_stopped: bool) -> R
         published = office.publish(&roster, &[Signer::Root, Signer::Delegate])?;
     } else {
         let _lock = lock.context("the folder is in use, and only an office takes updates while it runs")?;
-        let would_spread_it = folder.settings_path().exists() && !removed_are_stopped;
-        ensure!(!would_spread_it || !may_make_second_quorum(&before, &roster), SECOND_QUORUM);
+        // A signer's new nodes spread it too. But its scripts must be able to catch up, and one operator is no side.
+        let is_risky = folder.settings_path().exists() || removed_voters(&before, &roster) > 1;
+        ensure!(removed_are_stopped || !is_risky || !may_make_second_quorum(&before, &roster), SECOND_QUORUM);
         folder.roster_file()?.save(&roster)?;
     }
     let in_force: Vec<_> = roster.voided_only_in(offered).map(|office| office.name.clone()).collect();

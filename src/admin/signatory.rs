@@ -14,7 +14,7 @@ use std::path::PathBuf;
 
 const BASIS: &str = "reissued-as-in";
 
-/// What the key's last reissues rested on, if they had `--as-in`. After any other, the file is empty.
+/// What the key's last reissues rested on, if they had `--as-in`. Otherwise the file is empty.
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Basis {
     /// Its digest.
@@ -196,6 +196,9 @@ impl Signatory {
              its own work from a thief's. If the folder was restored, put that file back. Or run `reissue` without \
              `--as-in` first: the next with it then voids all that was enrolled since that roster, also by this key"
         );
+        // With none of the old key's entries about, a plain reissue signs only what the last one left.
+        let has_old_entries = office.iter().chain([&self.roster]).any(|roster| roster.awaits_reissue(self.signer));
+        let keeps_basis = as_in.is_none() && note.is_some() && !has_old_entries;
         let last = note.and_then(|json| serde_json::from_slice::<Basis>(&json).ok());
         let last = last.filter(|last| basis.as_ref().is_some_and(|basis| basis.roster == last.roster));
         let is_repeat = last.is_some();
@@ -207,7 +210,7 @@ impl Signatory {
         let terms = Reissue { as_in, bring_back, is_repeat, named_before: &named_before, office, is_checked };
         let reissued = self.roster.reissue(&self.identity, terms);
         let Reissued { left_void, lost_roles, duplicates, .. } = reissued.as_ref().cloned().unwrap_or_default();
-        if reissued.is_ok() && !is_repeat {
+        if reissued.is_ok() && !is_repeat && !keeps_basis {
             splitmesh_durable::replace(&basis_path, Access::Private, b"")?;
         }
         self.record(reissued.map(|reissued| reissued.updates))?;
@@ -225,14 +228,14 @@ impl Signatory {
         }
         if !duplicates.is_empty() {
             report.lines.push(format!(
-                "The old key had enrolled these too, and only its entry stands: {}.",
+                "Two keys had enrolled each of these. It keeps its first id, and any key that either voided is void: {}.",
                 duplicates.join(", ")
             ));
         }
         if !left_void.is_empty() {
             report.lines.push(format!(
                 "Keys of these were voided after that roster was made, and stay void: {}. For each that the thief voided, \
-                 run this again with `--bring-back NAME`.",
+                 run this again with `--bring-back NAME`. One that was brought back before needs a roster from after that.",
                 left_void.join(", ")
             ));
         }

@@ -147,9 +147,13 @@ impl OfficeEntry {
         self.former_keys.iter().any(|former| *former != self.key)
     }
 
+    pub(crate) fn void_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.former_keys.iter().copied().chain(self.revoked.then_some(self.key))
+    }
+
     /// How often it shows that the key was voided.
     pub(crate) fn voidings_of(&self, key: PublicKey) -> usize {
-        self.former_keys.iter().chain(self.revoked.then_some(&self.key)).filter(|void| **void == key).count()
+        self.void_keys().filter(|void| *void == key).count()
     }
 
     /// With its key listed as voided as often as in `later`, so that nodes take it in that one's place.

@@ -23,6 +23,7 @@ mod ids;
 mod index;
 mod list;
 mod mailboxes;
+mod merging;
 pub mod names;
 mod own_file;
 mod presence;

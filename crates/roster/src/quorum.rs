@@ -65,18 +65,22 @@ impl Quorum {
 }
 
 /// Why a node without a quorum refuses what [`may_make_second_quorum`].
-pub const SECOND_QUORUM: &str = "this roster removes an operator, and no quorum of relays confirms that node. If they are only cut off, \
+pub const SECOND_QUORUM: &str = "this roster removes an operator, and no quorum of relays confirms that folder. If they are only cut off, \
     offices on their side would go on under the old rules, and write to revoked keys. Use a running office that is confirmed: \
-    other nodes then fetch the change by themselves. Or have the removed relays stopped, and run `splitmesh roster update \
-    --removed-are-stopped`";
+    other nodes then fetch the change by themselves. Or, once the removal is published or the removed relays are stopped, run \
+    `splitmesh roster update --removed-are-stopped`";
 
 /// A side that has no quorum could make one by removing the other side, which would keep its own. A node that was away
 /// for so long that it knows no relay is on neither side, and can catch up only from a file.
 pub fn may_make_second_quorum(before: &Roster, after: &Roster) -> bool {
-    let is_removed = |id| after.charter().operator(id).is_some_and(|operator| operator.removed);
     let kept = before.relays().filter(|(slot, relay)| after.relay(*slot) == Some(*relay));
-    before.relays().any(|(slot, _)| is_removed(slot.operator))
-        && kept.count() > usize::from(before.rules().policy.jammers)
+    removed_voters(before, after) > 0 && kept.count() > usize::from(before.rules().policy.jammers)
+}
+
+/// How many operators with relays in `before` are removed in `after`.
+pub fn removed_voters(before: &Roster, after: &Roster) -> usize {
+    let is_removed = |slot: &Slot| after.charter().operator(slot.operator).is_some_and(|operator| operator.removed);
+    tally(before.relays().map(|(slot, _)| slot).filter(is_removed)).len()
 }
 
 /// How many of these relays each operator has.

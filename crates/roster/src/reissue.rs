@@ -1,12 +1,12 @@
 //! Signing a whole list again, as a new key must do first. No key that was voided comes back unless it is named.
 
 use crate::delta::{Item, SignedDelta};
-use crate::entry::FORMER_KEYS_KEPT;
 use crate::error::require;
 use crate::list::List;
+use crate::merging::{disowned, join_duplicates, with_void_keys_of};
 use crate::roles::Roles;
 use crate::update::Kind;
-use crate::{Error, Identity, OfficeEntry, OfficeId, PublicKey, Roster, Signer, Update};
+use crate::{Error, Identity, OfficeEntry, OfficeId, Roster, Signer, Update};
 use splitmesh_flow::OperatorId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,7 +33,7 @@ pub struct Reissued {
     pub left_void: Vec<String>,
     /// And of those whose roles do.
     pub lost_roles: Vec<String>,
-    /// The offices that the new key had enrolled, not knowing that the old key had. Only the old key's entry stands.
+    /// The offices that the new key had enrolled, not knowing that the old key had.
     pub duplicates: Vec<String>,
 }
 
@@ -130,11 +130,8 @@ impl Roster {
         let copies = Copies::new(&self.offices, terms, |roster| Some(&*roster.offices));
         let mut offices = copies.latest();
         let mut own_work: BTreeMap<_, _> = copies.own_work().collect();
-        for (id, office) in self.enrolled_twice(&offices) {
-            duplicates.push(office.name.clone());
-            own_work.remove(&id);
-            offices.insert(id, disowned(id, &office));
-        }
+        let mut unseen = offices.clone();
+        unseen.retain(|id, office| self.offices.get(*id) != Some(office));
         if terms.as_in.is_some() {
             let latest = std::mem::take(&mut offices);
             offices.extend(latest.iter().map(|(id, office)| (*id, disowned(*id, office))));
@@ -155,23 +152,17 @@ impl Roster {
             offices.extend(own_work);
             left_void.retain(|id| offices[&id.0].revoked);
         }
+        // A revocation by the new key may have overwritten a successor that it did not know of.
+        for (id, office) in offices.iter_mut().filter(|(id, office)| office.revoked && copies.is_signers(**id)) {
+            let own = self.offices.get(*id).filter(|own| own.revoked).map(|own| own.key);
+            let theirs = terms.office.and_then(|roster| roster.offices.get(*id));
+            if let Some(successor) = theirs.filter(|theirs| own.is_some_and(|own| theirs.former_keys.contains(&own))) {
+                *office = with_void_keys_of(*id, office.clone(), &OfficeEntry { revoked: true, ..successor.clone() });
+            }
+        }
+        *duplicates = join_duplicates(&mut offices, &unseen);
         self.check_offices(&offices.iter().map(|(id, office)| (OfficeId(*id), office.clone())).collect())?;
         copies.sign(self, signer, offices, Kind::Offices)
-    }
-
-    /// The entries of the key in force that have the name or the key of one with an earlier key's id.
-    fn enrolled_twice(&self, offices: &BTreeMap<u32, OfficeEntry>) -> Vec<(u32, OfficeEntry)> {
-        let own_ids = self.new_ids(self.charter().delegate.epoch);
-        let unseen = || offices.range(..own_ids.start).filter(|(id, office)| self.offices.get(**id) != Some(office));
-        let names: BTreeSet<_> = unseen().map(|(_, office)| office.name.to_lowercase()).collect();
-        let keys: BTreeSet<_> =
-            unseen().flat_map(|(_, office)| office.former_keys.iter().chain([&office.key])).collect();
-        let is_twice = |office: &OfficeEntry| names.contains(&office.name.to_lowercase()) || keys.contains(&office.key);
-        offices
-            .range(own_ids)
-            .filter(|(_, office)| is_twice(office))
-            .map(|(id, office)| (*id, office.clone()))
-            .collect()
     }
 
     /// It always signs something, since only a whole list from the new key ends what a thief gave with the old.
@@ -226,31 +217,4 @@ impl Roster {
         let relays = slots.map(|place| (place, relays.remove(&place).flatten())).collect();
         Ok(Reissued { updates: copies.sign(self, signer, relays, Kind::Relays)?, left_void, ..Reissued::default() })
     }
-}
-
-/// The trusted entry, with all that `now` shows as void, so that no import or succession enrols such a key again.
-fn with_void_keys_of(id: u32, trusted: OfficeEntry, now: &OfficeEntry) -> OfficeEntry {
-    let mut office = trusted.knowing_of(now);
-    let is_unknown = |key: &&PublicKey| office.voidings_of(**key) == 0 && ![office.key, nobodys_key(id)].contains(key);
-    let void_keys = now.former_keys.iter().chain(now.revoked.then_some(&now.key));
-    // A thief can list any keys, and must not push out real ones.
-    let room = FORMER_KEYS_KEPT.saturating_sub(office.former_keys.len() + 2);
-    let unknown: Vec<_> = void_keys.filter(is_unknown).take(room).copied().collect();
-    if !unknown.is_empty() && office.voidings_of(office.key) > 0 {
-        if office.revoked {
-            // The list is oldest first, so its own key must be in it before them.
-            office = OfficeEntry { revoked: true, ..office.succeeded_by(nobodys_key(id)) };
-        }
-        office.former_keys.extend(unknown);
-    }
-    office
-}
-
-fn nobodys_key(id: u32) -> PublicKey {
-    PublicKey(blake3::derive_key("splitmesh roster 1 disowned office", &id.to_le_bytes()))
-}
-
-/// Holds the id of an office that nobody vouches for, so that `rename` and `succeed` can bring back a real one.
-fn disowned(id: u32, office: &OfficeEntry) -> OfficeEntry {
-    OfficeEntry { name: format!("disowned-{id}"), revoked: true, ..office.succeeded_by(nobodys_key(id)) }
 }

@@ -1,7 +1,7 @@
 """The removal of operators is handed to nodes that no quorum confirms, and which may thus be on the smaller side of a
 split: a stopped office, a stopped relay, and a running office with no link, also by its API. Each must refuse it, and
-take it with the flag. A signer, and an office that knows none of today's relays, need no flag. Control: the charter
-adds slots and removes nobody.
+take it with the flag. A signer, and an office that knows none of today's relays, need no flag, until the signer is
+given the removal of two at once. Control: the charter adds slots and removes nobody.
 """
 
 from pathlib import Path
@@ -21,7 +21,8 @@ def test():
         net.cli("roster", "update", "--dir", "delegate", operator)
     for folder in ("HQ", "Goma"):
         net.enrol(folder)
-    net.cli("roster", "update", "--dir", "north-new0", "delegate")
+    for folder in ("north", "north-new0"):
+        net.cli("roster", "update", "--dir", folder, "delegate")
     net.start("Goma")
     until(lambda: net.status("Goma"), 60, "Goma did not start", 0.2)
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
@@ -47,6 +48,11 @@ def test():
         update(folder)
         if not has_it(folder):
             return f"{folder} cannot catch up"
+    if not CONTROL:
+        net.cli("network", "remove-operator", "change.roster", "south")
+        net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
+        if "--removed-are-stopped" not in update("north").err:
+            return "a signer took the removal of two operators, which its next relay would spread"
 
 
 run(test)

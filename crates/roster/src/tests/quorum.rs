@@ -55,3 +55,16 @@ fn no_split_has_a_quorum_on_both_sides_and_no_outage_that_leaves_a_plan_has_none
     }
     assert!(outages > 1000);
 }
+
+#[test]
+fn one_more_relay_gives_the_smaller_side_of_a_split_no_quorum_of_its_own() {
+    let quorum_of = |sizes: &[usize]| {
+        let mut blueprint = Blueprint::uniform(12, 12 * 11, 1);
+        blueprint.relays.retain(|relay| usize::from(relay.slot.index) < sizes[usize::from(relay.slot.operator.0)]);
+        Quorum::of(&Founded::new(&blueprint, Keys::Seeded(1)).unwrap().roster)
+    };
+    let (far, near) = ([11, 11, 11, 11, 0, 0, 0, 0, 0, 0, 0, 0], [0, 0, 0, 0, 2, 2, 2, 2, 2, 2, 3, 3]);
+    let before = quorum_of(&[11, 11, 11, 11, 2, 2, 2, 2, 2, 2, 2, 3]);
+    let after = quorum_of(&[11, 11, 11, 11, 2, 2, 2, 2, 2, 2, 3, 3]);
+    assert!(!(is_met(&before, &far, &[0; 12]) && is_met(&after, &near, &[0; 12])));
+}

@@ -307,3 +307,30 @@ fn of_an_office_that_both_keys_enrolled_only_the_old_keys_entry_stands() {
         assert_eq!(draft.member(&key), (!is_revoked).then_some(Member::Office(first)));
     }
 }
+
+#[test]
+fn what_the_new_key_voids_in_an_office_that_both_enrolled_stays_void() {
+    for (successor, is_carried) in [(None, false), (None, true), (Some(identity(9).public()), false)] {
+        let first = network().roster.next_office_id();
+        let spec = OfficeSpec { name: "Yambio".into(), card: Card::default() };
+        let (mut net, mut draft) = rotated(|net| _ = net.enrol_office(&spec).unwrap());
+        let again = net.roster.office(first).unwrap().clone();
+        sign_again(&mut draft, DELEGATE, Reissue::default());
+        let (seized, second) = (again.key, draft.next_office_id());
+        let voided = successor.map_or(OfficeEntry { revoked: true, ..again.clone() }, |key| again.succeeded_by(key));
+        for entry in [again, voided] {
+            let updates = draft.sign_offices(&identity(DELEGATE), [(second, entry)].into()).unwrap();
+            draft.apply_all(&updates).unwrap();
+            is_carried.then(|| net.roster.apply_all(&updates));
+        }
+        let office = net.roster.clone();
+        sign_again(&mut draft, DELEGATE, Reissue { office: Some(&office), is_checked: true, ..Reissue::default() });
+        catch_up(&mut net.roster, &draft);
+        // A further reissue must change nothing.
+        for _ in 0..2 {
+            assert!(draft.was_revoked(&seized) && net.roster.was_revoked(&seized));
+            assert!(successor.is_none_or(|key| draft.member(&key) == Some(Member::Office(first))));
+            sign_again(&mut draft, DELEGATE, Reissue::default());
+        }
+    }
+}

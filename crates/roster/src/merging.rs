@@ -1,0 +1,61 @@
+//! Making one entry of those that two keys have signed for an office. A voiding by either stands.
+
+use crate::delta::Item;
+use crate::entry::FORMER_KEYS_KEPT;
+use crate::names::spelling;
+use crate::{MAX_OFFICES, OfficeEntry, PublicKey};
+use std::collections::BTreeMap;
+
+/// Where a later key has enrolled an office again, leaves it the earlier id. `unseen` has the entries that the signer did
+/// not know of. Returns the names.
+pub fn join_duplicates(offices: &mut BTreeMap<u32, OfficeEntry>, unseen: &BTreeMap<u32, OfficeEntry>) -> Vec<String> {
+    let voided: BTreeMap<_, _> =
+        unseen.iter().flat_map(|(id, office)| office.void_keys().map(|key| (key, *id))).collect();
+    let (mut by_name, mut by_key, mut names) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+    for (id, later) in offices.clone().into_iter().filter(|(id, office)| office.key != nobodys_key(*id)) {
+        let is_earlier = |other: &u32| other / MAX_OFFICES < id / MAX_OFFICES;
+        let replaced = later.former_keys.iter().filter_map(|key| by_key.get(key)).find(|it| unseen.contains_key(it));
+        let same = [by_key.get(&later.key), replaced, by_name.get(&spelling(&later.name))];
+        let same = same.into_iter().flatten().copied().find(is_earlier);
+        if same.is_none() && !voided.get(&later.key).is_some_and(is_earlier) {
+            by_name.insert(spelling(&later.name), id);
+            by_key.insert(later.key, id);
+            continue;
+        }
+        if let Some(earlier) = same.and_then(|id| offices.get_mut(&id)).filter(|earlier| later.voids(earlier)) {
+            if earlier.key != later.key {
+                *earlier = earlier.succeeded_by(later.key);
+            }
+            earlier.revoked = later.revoked || voided.contains_key(&later.key);
+        }
+        offices.insert(id, disowned(id, &later));
+        names.push(later.name);
+    }
+    names
+}
+
+/// The trusted entry, with all that `now` shows as void, so that no import or succession enrols such a key again.
+pub fn with_void_keys_of(id: u32, trusted: OfficeEntry, now: &OfficeEntry) -> OfficeEntry {
+    let mut office = trusted.knowing_of(now);
+    let is_unknown = |key: &PublicKey| office.voidings_of(*key) == 0 && ![office.key, nobodys_key(id)].contains(key);
+    // A thief can list any keys, and must not push out real ones.
+    let room = FORMER_KEYS_KEPT.saturating_sub(office.former_keys.len() + 2);
+    let unknown: Vec<_> = now.void_keys().filter(is_unknown).take(room).collect();
+    if !unknown.is_empty() && office.voidings_of(office.key) > 0 {
+        if office.revoked {
+            // The list is oldest first, so its own key must be in it before them.
+            office = OfficeEntry { revoked: true, ..office.succeeded_by(nobodys_key(id)) };
+        }
+        office.former_keys.extend(unknown);
+    }
+    office
+}
+
+fn nobodys_key(id: u32) -> PublicKey {
+    PublicKey(blake3::derive_key("splitmesh roster 1 disowned office", &id.to_le_bytes()))
+}
+
+/// Holds the id of an office that nobody vouches for, so that `rename` and `succeed` can bring back a real one.
+pub fn disowned(id: u32, office: &OfficeEntry) -> OfficeEntry {
+    OfficeEntry { name: format!("disowned-{id}"), revoked: true, ..office.succeeded_by(nobodys_key(id)) }
+}

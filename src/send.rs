@@ -228,6 +228,7 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
         );
         return Ok(exit::NOTHING_YET.into());
     }
+    ensure!(!message.maybe_delivered, "{} may have been delivered before it was stopped: ask its recipient", args.id);
     Ok(ExitCode::SUCCESS)
 }
 

@@ -24,3 +24,15 @@ whole deadline. Fix: keep each parcel for 30 days or until its deadline, whichev
 tombstone with each parcel, which takes its place when it expires. The cost is a new parcel format, a tombstone for each parcel, and a rough deadline
 that the mailbox can see. The quota still bounds the disk. The figure in P122 must be reworded, but that figure is the bug itself, and mail with a
 deadline of up to 30 days is erased as now. None of the five promises or the rules is touched.
+
+**That fix, followed through the code.** It was not built, so the bug stays open. The reader is right that a fix is possible, but it needs four changes, and each alone does harm.
+
+| change | without it |
+| --- | --- |
+| The parcel tells its mailbox how long to keep it | The bug. |
+| A renewal replaces the older parcels | `renew_held` seals all held mail again every 20 days. Each copy would stay to the deadline, so a year's wait fills the quota 18 times over. |
+| A cancel's tombstone lives as long as its parcel | The parcel outlives it, and cancelled mail is delivered. |
+| Expired predecessors can be skipped | The recipient refuses the parcel. The store cannot put a tombstone in an expired parcel's place, since members' logs have no content. So it must be a second row from the start, which doubles a mailbox's rows for all mail. |
+
+A smaller way to try: only a parcel with a long deadline asks for more, and its mailbox then keeps all of that sender's earlier parcels and notes too, until that sender's next renewal.
+That needs no tombstones, and leaves at most two copies. It keeps some expired mail past 30 days while both offices are away.

@@ -9,3 +9,6 @@
 **Fix.** None was tried.
 
 **Test.** `few_relays_pass_memory`, expected to fail.
+
+**Weighed since, with no code.** Waiting until the shares fit would stop large mail for good on a small network, which is worse than the memory. The real fix is to make shares a stripe at a time, as they leave.
+A transfer can already drop its shares and make them again, but only all at once, so that is a rebuild of the sender's transfers.

@@ -16,3 +16,5 @@ with its conversation. The answer to each inquiry went the same way.
 **Rejected.** Having the old owner make the receipt as it lets go. Its cursors may be ahead of the log, by commands that the move has voided, so it could report mail delivered that is not.
 
 **A wrong guess.** [The fix for stops](lead-stop-drops-receipts.md) left moves alone, since the office is still on and answers the next inquiry. That forgot that the inquiry comes at a start too.
+
+**A lead of the same tester:** that a parcel which a mailbox drops is never sealed again for such an office. With this fix it is. In one run with a mailbox's folder copied back, the mail came in the second shift.

@@ -64,5 +64,7 @@ pub fn cancel(client: &Client, id: &str, json: bool) -> Result<ExitCode> {
     }
     let arrived: usize = [State::Delivered, State::Collected].iter().filter_map(|state| report.counts.get(state)).sum();
     ensure!(arrived == 0, "it has been delivered to {}, and is stopped only for the others", count(arrived, "office"));
+    let in_doubt = report.recipients.iter().filter(|recipient| recipient.maybe_delivered).count();
+    ensure!(in_doubt == 0, "it may have been delivered to {} before it was stopped", count(in_doubt, "office"));
     Ok(if undecided(&report) > 0 { exit::NOTHING_YET.into() } else { ExitCode::SUCCESS })
 }

@@ -227,6 +227,20 @@ test("a letter that is not all sent can be cancelled, and only then removed", as
   });
 });
 
+test("a letter whose file cannot fit is refused at its first piece, with the reason, and stays a draft", async () => {
+  const token = splitmesh(sender(), ["token", "create", "narrow", "--can", "send,read", "--outbox-mb", "10"]);
+  const tab = await open(sender(), { token });
+  await tab.write({ to: ["office-2"], subject: "Too large" });
+  await tab.attach(film(16 * MIB));
+  await tab.press("Send");
+  await tab.sees("or this one is too large");
+  const drafts = await items({ ...sender(), token });
+  assert.deepEqual(
+    drafts.map(({ subject, files }) => [subject, files[0]?.whole]),
+    [["Too large", true]],
+  );
+});
+
 test("a file is saved though the office takes long to check it", async () => {
   const bytes = randomBytes(9 * MIB);
   splitmesh(sender(), ["send", "--to", "office-2", "--filename", "survey.zip", "--wait"], bytes);

@@ -146,7 +146,8 @@ export default {
   /** @type {One} */ refused: (why) => `The office could not do that. For your technician: ${why}`,
   refusals: {
     disk_full: "This computer's disk is full, so it takes no new messages. Free some space, and it will go on.",
-    outbox_full: "Too many messages are waiting to go. Try again when some have been picked up.",
+    outbox_full:
+      "Too many messages are waiting to go, or this one is too large. Try again when some have been picked up, or with smaller files.",
     unknown_recipient: "One of those offices is no longer in the network.",
     unknown_message: "This message is no longer here. Someone else, or a program, may have taken it.",
     draft_conflict: "A message has been changed, sent or put back meanwhile, so it was left as it is.",

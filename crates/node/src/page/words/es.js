@@ -143,7 +143,8 @@ export default {
   refused: (why) => `La oficina no pudo hacerlo. Para su técnico: ${why}`,
   refusals: {
     disk_full: "El disco de este equipo está lleno y no admite mensajes nuevos. Libere espacio y continuará.",
-    outbox_full: "Hay demasiados mensajes esperando para salir. Inténtelo cuando se hayan recogido algunos.",
+    outbox_full:
+      "Hay demasiados mensajes esperando para salir, o este es demasiado grande. Inténtelo cuando se hayan recogido algunos, o con archivos más pequeños.",
     unknown_recipient: "Una de esas oficinas ya no está en la red.",
     unknown_message: "Este mensaje ya no está aquí. Puede que lo haya recogido otra persona o un programa.",
     draft_conflict: "Un mensaje se cambió, se envió o se restauró mientras tanto, así que se dejó como está.",

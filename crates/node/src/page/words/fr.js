@@ -146,7 +146,8 @@ export default {
   refused: (why) => `Le bureau n’a pas pu le faire. Pour votre technicien : ${why}`,
   refusals: {
     disk_full: "Le disque de cet ordinateur est plein et n’accepte plus de messages. Libérez de la place.",
-    outbox_full: "Trop de messages attendent de partir. Réessayez quand certains auront été relevés.",
+    outbox_full:
+      "Trop de messages attendent de partir, ou celui-ci est trop gros. Réessayez quand certains auront été relevés, ou avec des fichiers plus petits.",
     unknown_recipient: "L’un de ces bureaux ne fait plus partie du réseau.",
     unknown_message: "Ce message n’est plus là. Une autre personne ou un programme l’a peut-être pris.",
     draft_conflict: "Un message a été modifié, envoyé ou remis en place entre-temps. Il est resté tel quel.",

@@ -6,10 +6,11 @@
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 from rig.network import Network
 from rig.program import spawn
-from rig.verdict import CONTROL, need, run
+from rig.verdict import CONTROL, need, run, until
 
 
 def test():
@@ -22,6 +23,8 @@ def test():
     got = reader.stdout.read(1)
     # The office hears no collect.
     b.signal(signal.SIGSTOP)
+    threads = Path(f"/proc/{b.pid}/task")
+    until(lambda: all("State:\tT" in it.read_text() for it in threads.glob("*/status")), 60, "it did not pause")
     need(got + reader.stdout.read(len(body) - 1) == body, "the pipe did not get it whole")
     reader.kill()
     b.kill()

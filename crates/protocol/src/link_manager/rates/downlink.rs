@@ -141,6 +141,8 @@ impl Downlink {
             // A link that is still draining delivers as much as before, whatever the rate.
             let is_exceeded = before.is_some_and(|rate| percent_of(arriving_kbit_s, tuning.in_use_percent) > rate)
                 || arriving_kbit_s.abs_diff(self.arriving_before_kbit_s) < arriving_kbit_s / 20;
+            // A queue here would keep the link as busy as it has been seen to be.
+            let is_full = arriving_kbit_s >= percent_of(self.controller.proven_kbit_s(), tuning.in_use_percent);
             // Peers take a while to hear of a change.
             let lag = self.round_trip + round.delay;
             let is_fresh = measured_from > self.changed_at + lag;
@@ -158,7 +160,7 @@ impl Downlink {
                 is_lossy: false,
                 is_far_below: false,
                 is_to_blame: is_confirmed && is_uplink_quiet
-                    || delivered_kbit_s >= self.controller.proven_kbit_s() / 3 * 2,
+                    || is_full && delivered_kbit_s >= self.controller.proven_kbit_s() / 3 * 2,
             };
             self.controller.on_round(now, seen, tuning);
             if self.controller.kbit_s() != before {

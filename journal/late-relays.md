@@ -53,4 +53,4 @@ and we did not find out why. The simulator lacks [the cap on TCP's pause](shared
 
 With five of twelve operators and the offices' own machines all too slow, the first search of every link still costs 150 pings an office, before any late pong has come. Searches came again each 10 s, and were two thirds of all pings.
 They now stop while relays prove late, which we did not measure by itself.
-One jammer can hold its own link on probation, and so put off new handshakes to its operator's silent links for up to 48 s.
+One jammer could put off new handshakes to its operator's silent links, [until that took several late ones](bugs/known-36-jammer-puts-off-new-links.md).

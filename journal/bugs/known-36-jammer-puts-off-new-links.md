@@ -7,7 +7,18 @@
 **Cause.** [Probation](../late-relays.md) is by operator. A late relay takes with it the links that were given up with no ping of their own, and those are not dialled again
 while it goes on speaking.
 
-**Test.** `a_late_jammer_puts_off_no_new_link_to_its_operators_other_relays`, which is expected to fail.
+**Fix.** An operator counts as overloaded only if over a third of its links have spoken late, or more than there are jammers. Short of that, a late link is on probation by itself, and the silent ones are pinged and dialled as usual.
 
-**Why it is open.** No fix was tried. Dialling those links sooner would load the very machine that probation lets drain, and only a measurement can weigh that. Mail goes on over
-the other operators meanwhile. That a jammer can ignore a mute on its own link has no test: only closing that link could stop it, and [it is dialled again](../floods.md#what-remains).
+**Test.** `a_late_jammer_puts_off_no_new_link_to_its_operators_other_relays`, which was marked as failing. The simulator's roll calls on shared processors still pass.
+
+**Cost.** A machine that is really full is pinged on its other links until that many have answered late. It was not measured. Jammers that hold over a third of one operator's relays can still put off the rest, which is less than the
+loss of that operator.
+
+## A jammer ignores a mute on its own link
+
+**How it shows.** A relay writes junk to an office at five times its downlink of 400 kbit/s, and other mail waits for as long as that goes on.
+
+**Test.** The simulator's `a_jammer_that_ignores_a_mute_does_not_bury_a_thin_line`, which is expected to fail.
+
+**Why it is open.** No fix was built. The office could shut the relay out, as it does one that floods it with answers. But an honest relay also delivers muted frames: those that were queued, which on such a link takes tens of seconds, and those whose
+mute it has forgotten from a full table, which a stolen office can bring about. Shutting those out would hand the thief the office's links. And the jammer knows the office's address, so it can fill the line with no link at all.

@@ -275,7 +275,7 @@ impl LinkManager {
             State::Late(_) => {}
             State::Silent(_) if !is_prompt && !entry.was_cut_off && self.can_spare_late_links(now) => {
                 self.dialler.on_live(now, slot, entry, false);
-                self.probation.admit(now, slot, &mut self.table, &self.detector);
+                self.probation.admit(now, slot, &mut self.table, &self.detector, self.links.jammers());
             }
             _ => self.make_live(now, slot),
         }

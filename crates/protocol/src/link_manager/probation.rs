@@ -30,13 +30,23 @@ impl Probation {
         others.count() <= table.ends().len() && lanes_outside_largest_owner(table, rules) >= rules.policy.lanes_needed()
     }
 
-    /// Takes with it those of its operator that were given up with no ping of their own.
-    pub fn admit(&mut self, now: Time, slot: Slot, table: &mut LinkTable, detector: &FailureDetector) {
+    /// Whether so many of an operator's links are late that its machine may be the cause, and not a jammer or two.
+    pub fn is_overloaded(operator: OperatorId, table: &LinkTable, jammers: usize) -> bool {
+        let links = || table.iter().filter(|(slot, _)| slot.operator == operator);
+        links().filter(|(_, entry)| entry.is_late()).count() > jammers.min(links().count() / 3)
+    }
+
+    /// If its operator is overloaded, it takes with it those that were given up with no ping of their own.
+    pub fn admit(&mut self, now: Time, slot: Slot, table: &mut LinkTable, detector: &FailureDetector, jammers: usize) {
         // A pong that a cut has held up says nothing of the next one, which is asked for at once.
         self.0.entry(slot.operator).or_insert(Term { since: now, next_ping: now });
+        table.on_late(now, slot);
+        if !Self::is_overloaded(slot.operator, table, jammers) {
+            return;
+        }
         let admitted = table.slots_where(|other, entry| {
             let is_unasked = other.operator == slot.operator && detector.pinged_at(other).is_none();
-            other == slot || is_unasked && matches!(entry.state, State::Silent(_)) && !entry.was_cut_off
+            is_unasked && matches!(entry.state, State::Silent(_)) && !entry.was_cut_off
         });
         admitted.into_iter().for_each(|slot| table.on_late(now, slot));
     }
@@ -100,9 +110,7 @@ mod tests {
         mesh.time_until(|mesh| mesh.processes[0].links.ends().len() >= RELAYS - 1)
     }
 
-    /// An open bug. The dead links share the jammer's probation, and are not dialled while it speaks.
     #[test]
-    #[should_panic(expected = "the jammer put them off")]
     fn a_late_jammer_puts_off_no_new_link_to_its_operators_other_relays() {
         assert!(time_to_replace_dead_links(Time::ZERO) < Time::from_secs(5));
         let took = time_to_replace_dead_links(Time::from_millis(750));

@@ -4,6 +4,7 @@
 use super::Round;
 use crate::Time;
 use crate::link_manager::detector::FailureDetector;
+use crate::link_manager::probation::Probation;
 use crate::link_manager::table::{SlotLink, State};
 use crate::tuning::LinkTuning;
 use splitmesh_flow::Slot;
@@ -78,7 +79,8 @@ impl Revival {
         self.survivors.retain(|_, at| now < *at + tuning.memory);
         let healed_at = self.survivors.values().min().filter(|_| self.survivors.len() > jammers);
         let late = round.table.iter().filter(|(_, entry)| entry.is_late());
-        let overloaded: BTreeSet<_> = late.map(|(slot, _)| slot.operator).collect();
+        let mut overloaded: BTreeSet<_> = late.map(|(slot, _)| slot.operator).collect();
+        overloaded.retain(|operator| Probation::is_overloaded(*operator, round.table, jammers));
         for slot in silent {
             let Some(entry) = round.table.get(slot) else { continue };
             let patience = detector.patience(entry) * 2 + detector.allowance();

@@ -61,22 +61,27 @@ impl Guards {
         self.twins.is_standing_down()
     }
 
-    pub fn set_start(&mut self, start: StartRank, has_predecessor: bool) {
-        (self.twins.start, self.floods.has_predecessor) = (Some(start), has_predecessor);
+    pub fn set_start(&mut self, start: StartRank, earlier: Vec<(u64, Incarnation)>, has_predecessor: bool) {
+        (self.twins.start, self.twins.earlier_starts) = (Some(start), earlier);
+        self.floods.has_predecessor = has_predecessor;
     }
 
     pub fn on_start_stored(&mut self, now: Time, links: &mut Links) {
         self.twins.on_start_stored(now, links);
     }
 
-    pub fn on_received(&mut self, received: (u32, u64), gap: Time) {
-        self.twins.start.iter_mut().for_each(|start| start.received = received);
+    pub fn on_progress(&mut self, raise: impl FnMut(&mut StartRank), gap: Time) {
+        self.twins.start.iter_mut().for_each(raise);
         self.twins.news.on_delivery(gap);
     }
 
     /// No pause holds the last deliveries back any longer.
     pub fn begin_stop(&mut self) {
         self.twins.news.hurry();
+    }
+
+    pub fn take_frames_of_news(&mut self) -> usize {
+        std::mem::take(&mut self.twins.news.told)
     }
 
     pub fn has_untold_deliveries(&self) -> bool {
@@ -146,8 +151,10 @@ impl Guards {
                 twins.on_heard(now, links, || clock.read(now));
             }
             Frame::Deliver { body, .. } => floods.on_arrival(now, cost_on_link(body.len()) as u64),
-            Frame::Vacancy { after_ms, has_missed_a_start } => {
-                twins.saw_missed_start.extend(has_missed_a_start.map(|_| slot));
+            Frame::Vacancy { after_ms, has_missed_a_start, last_start } => {
+                if has_missed_a_start.is_some() || last_start.is_some_and(|last| twins.has_another_in_place_of(last)) {
+                    twins.saw_missed_start.insert(slot);
+                }
                 twins.on_vacancy(now, slot, Time::from_millis((*after_ms).into()));
             }
             Frame::Twin { nonce, proof } => {

@@ -1,4 +1,3 @@
-# Expected to fail: the rollback gives no warning
 """A snapshot undoes a start of an office. It then starts with no link, and again with one. It must say that it has gone
 back (P131).
 

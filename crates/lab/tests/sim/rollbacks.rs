@@ -50,6 +50,39 @@ fn a_restored_sender_repeats_nothing_and_its_new_messages_are_not_taken_for_old(
 }
 
 #[test]
+fn relays_tell_a_sender_of_a_rollback_within_its_last_run() {
+    for has_sent_since in [false, true] {
+        let mut sim = network(2);
+        introduce(&mut sim);
+        act(&mut sim, [Action::Snapshot { office: SENDER }]);
+        send_many(&mut sim, has_sent_since.into(), 10);
+        sim.run_for(minutes(1));
+        act(&mut sim, [Action::Restore { office: SENDER }]);
+        sim.run_for(seconds(10));
+        assert_eq!(count_of(&sim, "store_rolled_back"), u64::from(has_sent_since));
+    }
+}
+
+#[test]
+fn starts_with_no_link_hide_no_rollback_from_the_relays() {
+    for goes_back in [false, true] {
+        let mut sim = network(2);
+        act(&mut sim, [Action::Snapshot { office: SENDER }]);
+        restart(&mut sim, SENDER);
+        sim.run_for(seconds(10));
+        act(&mut sim, [Action::Cut(office(SENDER))]);
+        act(&mut sim, goes_back.then_some(Action::Restore { office: SENDER }));
+        for _ in 0..2 {
+            sim.run_for(seconds(1));
+            restart(&mut sim, SENDER);
+        }
+        act(&mut sim, [Action::Heal(office(SENDER))]);
+        sim.run_for(minutes(2));
+        assert_eq!(count_of(&sim, "store_rolled_back"), u64::from(goes_back));
+    }
+}
+
+#[test]
 fn a_wiped_sender_does_not_leave_its_conversation_stuck_on_what_it_lost() {
     let mut sim = network(2);
     let first = introduce(&mut sim);

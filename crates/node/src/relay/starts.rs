@@ -18,7 +18,7 @@ use std::time::Duration;
 const FILE: &str = "starts";
 /// An entry, zeros, and a hash of those.
 const PLACE: usize = 128;
-const HASHED: usize = PLACE - blake3::OUT_LEN;
+const HASHED: usize = PLACE - 16;
 const RETRY: Duration = Duration::from_secs(10);
 
 type Unsaved = BTreeMap<OfficeId, Served>;
@@ -85,7 +85,7 @@ fn read(file: &File, office: OfficeId) -> Option<Served> {
     let mut place = [0; PLACE];
     file.read_exact_at(&mut place, offset_of(office)).ok()?;
     let (entry, hash) = place.split_at(HASHED);
-    postcard::from_bytes(entry).ok().filter(|_| blake3::hash(entry) == *hash)
+    postcard::from_bytes(entry).ok().filter(|_| blake3::hash(entry).as_bytes().starts_with(hash))
 }
 
 fn write(path: &Path, unsaved: &Unsaved) -> io::Result<()> {
@@ -95,7 +95,7 @@ fn write(path: &Path, unsaved: &Unsaved) -> io::Result<()> {
         let mut place = [0; PLACE];
         let (entry, hash) = place.split_at_mut(HASHED);
         postcard::to_slice(served, entry).map_err(io::Error::other)?;
-        hash.copy_from_slice(blake3::hash(entry).as_bytes());
+        hash.copy_from_slice(&blake3::hash(entry).as_bytes()[..PLACE - HASHED]);
         file.write_all_at(&place, offset_of(*office))?;
     }
     file.sync_data()?;

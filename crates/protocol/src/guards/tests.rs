@@ -55,8 +55,9 @@ fn a_copy_stands_down_without_taking_a_frame_and_both_say_why() {
         mesh.run_for(SECOND * 15);
         let copy = mesh.start(OFFICE);
         for _ in 0..800 {
-            JAMMERS
-                .for_each(|relay| mesh.invent(relay, copy, &Frame::Vacancy { after_ms: 0, has_missed_a_start: None }));
+            JAMMERS.for_each(|relay| {
+                mesh.invent(relay, copy, &Frame::Vacancy { after_ms: 0, has_missed_a_start: None, last_start: None })
+            });
             mesh.send_on_each_relay(friend, OFFICE, &[GOOD]);
             mesh.run_for(TICK * 5);
             assert!(!mesh.processes[copy].links.is_settled());

@@ -21,6 +21,9 @@ pub(crate) struct Delivery<'a> {
     pub body: &'a [u8],
 }
 
+/// About.
+const HELLO_LEN: usize = 56;
+
 impl LinkManager {
     pub fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey) {
         self.links.on_connected(now, link, key);
@@ -163,20 +166,24 @@ impl LinkManager {
     }
 
     /// Call before the first link is made.
-    pub fn set_start(&mut self, start: StartRank, has_predecessor: bool) {
-        self.guards.set_start(start, has_predecessor);
+    pub fn set_start(&mut self, start: StartRank, earlier: Vec<(u64, Incarnation)>, has_predecessor: bool) {
+        self.guards.set_start(start, earlier, has_predecessor);
     }
 
     pub fn on_start_stored(&mut self, now: Time) {
         self.guards.on_start_stored(now, &mut self.links);
     }
 
-    /// The store has durably been delivered more: see [`StartRank::received`].
-    pub fn on_received(&mut self, received: (u32, u64)) {
-        const HELLO_LEN: usize = 40;
+    /// The store has durably been delivered more, or has accepted more.
+    pub fn on_progress(&mut self, raise: impl FnMut(&mut StartRank)) {
         let parts = self.tuning.office.uplink_parts_for_challenges() as usize;
         let gap = self.uplink().kbit_s().map(|kbit_s| time_to_send(cost_on_link(HELLO_LEN) * parts, kbit_s));
-        self.guards.on_received(received, gap.unwrap_or_default());
+        self.guards.on_progress(raise, gap.unwrap_or_default());
+    }
+
+    /// What telling the relays of that has cost since the last call.
+    pub fn take_bytes_of_news(&mut self) -> usize {
+        self.guards.take_frames_of_news() * cost_on_link(HELLO_LEN)
     }
 
     pub fn begin_stop(&mut self) {

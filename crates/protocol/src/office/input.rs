@@ -27,6 +27,10 @@ impl Office {
                 for admission in admissions {
                     let Admission::New(row, content) = admission else { continue };
                     self.clock_steps.on_accepted(row.order);
+                    if !self.is_budget_spent || row.stream.priority() == Priority::Urgent {
+                        let accepted = Some((self.lineage.living.era.epoch, row.order));
+                        self.links.on_progress(|start| start.accepted = accepted);
+                    }
                     if !self.owned.holds(row.id.to) {
                         continue;
                     }
@@ -44,7 +48,7 @@ impl Office {
                 }
                 return;
             }
-            Change::Received(epoch, count) => return self.links.on_received((epoch, count)),
+            Change::Received(epoch, count) => return self.links.on_progress(|start| start.received = (epoch, count)),
             Change::Refused(refusal) => return self.on_refusal(&refusal),
             Change::Leased(..) => return,
             Change::Parcel { from, parcel, content } => return self.open_parcel(from, parcel, &content.body),

@@ -1,6 +1,7 @@
 //! One turn of an office: steps the conversations that are due, hands out memory, and fills the uplink.
 
 use super::Office;
+use super::probes::Debt;
 use crate::conversation::Keys;
 use crate::store::ParcelWord;
 use crate::{Time, Warning};
@@ -12,6 +13,7 @@ impl Office {
     pub(super) fn take_turn(&mut self) -> Time {
         let now = self.now;
         self.links.advance(now);
+        self.charge_for_news();
         self.card.keep_true(now, &mut self.links, &self.identity, &self.tuning);
         self.apply_link_changes();
         let signer = self.owned.keeper_since().map(|_| &self.identity);
@@ -53,6 +55,14 @@ impl Office {
             .into_iter()
             .fold(Time::MAX, Time::min)
             .max(now)
+    }
+
+    /// Mail for absent peers is news to the relays too, and must still take only its part of the uplink.
+    fn charge_for_news(&mut self) {
+        let (asks, own, allowance) = (self.links.take_bytes_of_news(), self.id(), self.probe_allowance());
+        if asks > 0 {
+            self.outbound.on_probed(self.now, own, Debt { asks, shares: 0 }, allowance);
+        }
     }
 
     pub(super) fn apply_link_changes(&mut self) {

@@ -19,7 +19,7 @@ use crate::ids::short_hash;
 use crate::link_manager::{LinkConfig, LinkManager};
 use crate::mailbox::Mailroom;
 use crate::order::Lineage;
-use crate::store::{Command, EpochState, Start, Stored, inbox_disk_for};
+use crate::store::{Command, EpochState, Era, Start, Stored, inbox_disk_for};
 use crate::wire::{StartRank, forward_header};
 use crate::{Incarnation, MessageId, OfficeConfig, OfficeName, OwnedShards, StartError, Task, Time, Warning};
 use splitmesh_flow::Planner;
@@ -118,10 +118,10 @@ impl Office {
             tuning,
         };
         office.lineage.read_former_keys(office.links.roster());
-        let (epoch, received) = (living.era.epoch, stored.header.received);
-        office
-            .links
-            .set_start(StartRank { epoch, number: living.number, received: (epoch, received) }, has_predecessor);
+        let (Start { number, incarnation, era: Era { epoch, .. }, .. }, header) = (living, stored.header);
+        let (received, accepted) = ((epoch, header.received), Some((epoch, header.accepted)));
+        let rank = StartRank { epoch, number, received, accepted, incarnation: Some(incarnation) };
+        office.links.set_start(rank, office.lineage.last_starts(), has_predecessor);
         office.inbound.review(now, &office.links, &office.tuning.office);
         if stored.header.epoch_state == EpochState::New {
             office.links.warn(Warning::StoreReplaced);

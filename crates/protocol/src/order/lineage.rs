@@ -6,6 +6,9 @@ use crate::{Incarnation, StoreId};
 use splitmesh_roster::{OfficeId, Roster};
 use std::collections::BTreeMap;
 
+/// So many starts in a row may have had no link, and a relay's word on the one before them still counts.
+const STARTS_COMPARED: u64 = 256;
+
 pub(crate) struct Lineage {
     pub office: OfficeId,
     pub living: Start,
@@ -54,6 +57,12 @@ impl Lineage {
 
     pub fn start(&self, incarnation: Incarnation) -> Option<&Start> {
         self.ended.get(&incarnation).or((incarnation == self.incarnation()).then_some(&self.living))
+    }
+
+    /// The numbers and names of its last ended starts.
+    pub fn last_starts(&self) -> Vec<(u64, Incarnation)> {
+        let is_recent = |start: &&Start| start.number + STARTS_COMPARED >= self.living.number;
+        self.ended.values().filter(is_recent).map(|start| (start.number, start.incarnation)).collect()
     }
 
     /// Whether this store holds all that `incarnation` ever did.

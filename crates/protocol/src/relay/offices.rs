@@ -144,7 +144,10 @@ impl Offices {
             self.linked.remove(&id);
         } else if had_route && office.route.is_none() {
             office.links.iter().for_each(|waiting| {
-                links.send_upkeep(waiting.id, &Frame::Vacancy { after_ms: 0, has_missed_a_start: None })
+                links.send_upkeep(
+                    waiting.id,
+                    &Frame::Vacancy { after_ms: 0, has_missed_a_start: None, last_start: None },
+                )
             });
         }
     }
@@ -155,9 +158,10 @@ impl Offices {
         let has_senders = assignment.is_none_or(|assignment| assignment.shards != 0);
         let own =
             links.roster().office(id).zip(start).map(|(entry, start)| Served { key: entry.key, incarnation, start });
-        let has_missed_a_start = own.as_ref().zip(self.last_served.get(&id)).is_some_and(|(own, last)| {
-            last.key == own.key && last.incarnation != own.incarnation && !own.start.follows(last.start)
-        });
+        let is_other_start =
+            |last: &&Served| own.is_some_and(|own| last.key == own.key && last.incarnation != own.incarnation);
+        let last_start = self.last_served.get(&id).filter(is_other_start).map(|last| last.start);
+        let has_missed_a_start = start.zip(last_start).is_some_and(|(start, last)| !start.follows(last));
         if let Some(own) = own.filter(|_| serves && has_senders)
             && self.last_served.insert(id, own) != Some(own)
         {
@@ -196,7 +200,11 @@ impl Offices {
             let after_ms = wait.as_millis().try_into().unwrap_or(u16::MAX);
             links.send_upkeep(
                 link,
-                &Frame::Vacancy { after_ms, has_missed_a_start: has_missed_a_start.then_some(true) },
+                &Frame::Vacancy {
+                    after_ms,
+                    has_missed_a_start: has_missed_a_start.then_some(true),
+                    last_start: last_start.filter(|_| !has_missed_a_start),
+                },
             );
         }
     }

@@ -102,7 +102,10 @@ fn a_hello_that_comes_before_its_office_is_enrolled_is_answered_afterwards() {
         &Frame::Hello { incarnation: 1, serves: false, nonce: Some(1), assignment: None, start: None }.encode(),
     );
     assert!(offer(&mut relay, SECOND, link, &enrolment));
-    let vacancy = LinkAction::Send { link, frame: Frame::Vacancy { after_ms: 0, has_missed_a_start: None }.encode() };
+    let vacancy = LinkAction::Send {
+        link,
+        frame: Frame::Vacancy { after_ms: 0, has_missed_a_start: None, last_start: None }.encode(),
+    };
     assert!(std::iter::from_fn(|| relay.poll_link()).any(|action| action == vacancy));
 }
 

@@ -122,6 +122,9 @@ pub enum Frame<'a> {
         /// The last start that served here was another, and this one does not follow it.
         #[n(1)]
         has_missed_a_start: Option<bool>,
+        /// That start, if this one may follow it. Only the office knows whether its store has been through it.
+        #[n(2)]
+        last_start: Option<StartRank>,
     },
     /// Between copies of one office. A relay passes it to that office's other links.
     #[n(12)]
@@ -162,12 +165,20 @@ pub struct StartRank {
     /// An epoch that its store has held, and how many messages the store had then been delivered.
     #[n(2)]
     pub received: (u32, u64),
+    /// The same for those that it had accepted.
+    #[n(3)]
+    pub accepted: Option<(u32, u64)>,
+    /// Starts with no link can bring a store that has gone back to the same number again.
+    #[n(4)]
+    pub incarnation: Option<crate::Incarnation>,
 }
 
 impl StartRank {
     /// Whether this start can have come after another one, on the same disk.
     pub(crate) fn follows(self, other: Self) -> bool {
-        (self.epoch, self.number) > (other.epoch, other.number) && self.received >= other.received
+        (self.epoch, self.number) > (other.epoch, other.number)
+            && self.received >= other.received
+            && self.accepted >= other.accepted
     }
 }
 

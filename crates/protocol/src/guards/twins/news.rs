@@ -1,4 +1,4 @@
-//! When to tell which relay that the store has been delivered more.
+//! When to tell which relay that the store has accepted or been delivered more.
 
 use crate::{LinkId, Time};
 use std::collections::VecDeque;
@@ -12,6 +12,8 @@ pub(in crate::guards) struct News {
     untold: VecDeque<LinkId>,
     next_at: Time,
     gap: Time,
+    /// Frames since the office last asked.
+    pub told: usize,
 }
 
 impl News {
@@ -37,7 +39,7 @@ impl News {
             return Err(if self.is_new { self.round_at } else { Time::MAX });
         }
         let link = self.untold.pop_front_if(|_| now >= self.next_at).ok_or(self.next_at)?;
-        self.next_at += self.gap;
+        (self.next_at, self.told) = (self.next_at + self.gap, self.told + 1);
         self.untold.shrink_to_fit();
         Ok(link)
     }

@@ -164,7 +164,7 @@ impl World {
                 },
             ),
             Frame::Hello { serves: false, nonce: Some(_), .. } => {
-                self.enqueue(from, slot, &Frame::Vacancy { after_ms: 0, has_missed_a_start: None })
+                self.enqueue(from, slot, &Frame::Vacancy { after_ms: 0, has_missed_a_start: None, last_start: None })
             }
             Frame::Sync { versions, .. } if slot != self.jammer => {
                 for update in self.roster.updates_since(&versions) {

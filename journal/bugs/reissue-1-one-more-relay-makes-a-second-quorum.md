@@ -10,11 +10,16 @@ and the near side, with 62, counted operators.
 
 **Fix.** That fix is undone, since it traded a delay for a leak.
 
-**Test.** `one_more_relay_gives_the_smaller_side_of_a_split_no_quorum_of_its_own`. The tester's script showed the bug on the code with that fix.
+**Test.** `the_62nd_relay_gives_the_smaller_side_of_a_split_no_quorum`. The tester's script showed the bug on the code with that fix.
 
 **Cost.** The wait is back.
 
 **Tried, and wrong guesses.** We had checked the jump at 62 only for operators of equal size, where the two kinds of quorum overlap.
 
-**What is left.** By reading, the votes for each operator also change with the fleet, by one at a time. Nobody has searched for uneven fleets in which
-that leaves two quorums.
+**What is left.** The same mistake is in the older rule, which works the votes out from the fleet. A random search of uneven fleets found 9 splits
+with two quorums and a safe plan, around 9,504 single relays that change the votes. In one, two operators have 55 and 36 relays and seven have at most
+four, and a small one's fourth relay takes the most votes from 36 to 4. `one_more_relay_in_an_uneven_fleet_makes_no_second_quorum` shows it, and is
+expected to fail. The votes of 12 operators of 50 do not change until most of their slots are vacant.
+
+Going by the charter's slots would end it, since only the root changes those. But a network with 12 operators of which four have relays would then
+have two votes for each, and stop with any one of them. The votes belong in the charter, which takes a format that 0.4 cannot read.

@@ -49,7 +49,15 @@ impl Cursors {
     /// The watermark that may hide what became of a queue's skipped positions. Only the sender can tell if it does.
     pub(super) fn forgotten_of(&self, key: QueueKey) -> Option<Latest> {
         let floor = self.watermark().floor.map(Latest::from);
-        let own = self.watermark().seq_in(key.1).map(|seq| Latest { incarnation: key.1, seq, era: Default::default() });
+        // Its number may be too low once a floor has passed it, since 0.4 kept none for what it forgot then.
+        let is_passed = |floor: Floor| {
+            let is_below = |queue: &Queue| (1..=floor.rank).contains(&queue.cursor.rank);
+            floor.incarnation != key.1 && self.each().any(|(other, queue)| other.1 == key.1 && is_below(queue))
+        };
+        let own = self.watermark().seq_in(key.1).map(|seq| {
+            let seq = if self.watermark().floor.is_some_and(is_passed) { u64::MAX } else { seq };
+            Latest { incarnation: key.1, seq, era: Default::default() }
+        });
         own.or(floor)
     }
 

@@ -64,6 +64,10 @@ impl Folder {
         self.path.join("data")
     }
 
+    pub fn starts_path(&self) -> PathBuf {
+        self.path.join("starts")
+    }
+
     pub fn seat_path(&self) -> PathBuf {
         self.path.join("member.toml")
     }

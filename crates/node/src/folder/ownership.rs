@@ -50,7 +50,7 @@ impl Folder {
 
     fn check_access_of(&self, user: u32, may: impl Fn(&Path, &Metadata, Access) -> bool) -> Result<(), ForeignFile> {
         let read = [self.identity_path(), self.settings_path(), self.token_path(), self.seat_path()];
-        let written = [self.roster_path()].into_iter().chain(tree(&self.data_path()));
+        let written = [self.roster_path(), self.starts_path()].into_iter().chain(tree(&self.data_path()));
         let needs = read.into_iter().map(|path| (path, Access::READ_OK));
         for (path, need) in needs.chain(written.map(|path| (path, Access::READ_OK | Access::WRITE_OK))) {
             if let Some(file) = path.metadata().ok().filter(|file| file.uid() != user && !may(&path, file, need)) {

@@ -2,6 +2,7 @@
 //!
 //! Each office has a place of its own in the file. One that is torn or out of date only makes this relay no witness.
 
+use crate::folder::Folder;
 use anyhow::Result;
 use splitmesh_protocol::{Relay, Served};
 use splitmesh_roster::OfficeId;
@@ -15,7 +16,6 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-const FILE: &str = "starts";
 /// An entry, zeros, and a hash of those.
 const PLACE: usize = 128;
 const HASHED: usize = PLACE - 16;
@@ -31,15 +31,15 @@ pub struct Starts {
 impl Starts {
     /// Gives the relay what the file has. A relay whose disk fails still forwards.
     pub fn open(dir: &Path, relay: &mut Relay) -> Result<Self> {
-        let path = dir.join(FILE);
-        if let Ok(file) = File::open(&path) {
+        let folder = Folder::at(dir);
+        if let Ok(file) = File::open(folder.starts_path()) {
             let offices = relay.roster().offices().map(|(office, _)| office);
             let served: Vec<_> = offices.filter_map(|office| Some((office, read(&file, office)?))).collect();
             relay.restore_served(served);
         }
         let (unsaved, (wake, woken)) = (Arc::default(), mpsc::sync_channel(1));
         let shared = Arc::clone(&unsaved);
-        let thread = std::thread::Builder::new().name("starts".into()).spawn(move || run(&path, &shared, &woken))?;
+        let thread = std::thread::Builder::new().name("starts".into()).spawn(move || run(&folder, &shared, &woken))?;
         Ok(Self { unsaved, writer: Some((wake, thread)) })
     }
 
@@ -61,13 +61,13 @@ impl Drop for Starts {
     }
 }
 
-fn run(path: &Path, shared: &Mutex<Unsaved>, woken: &Receiver<()>) {
+fn run(folder: &Folder, shared: &Mutex<Unsaved>, woken: &Receiver<()>) {
     let (mut unsaved, mut is_failing) = (Unsaved::new(), false);
     while woken.recv_timeout(if is_failing { RETRY } else { Duration::MAX })
         != Err(mpsc::RecvTimeoutError::Disconnected)
     {
         unsaved.append(&mut shared.lock().unwrap_or_else(PoisonError::into_inner));
-        let written = write(path, &unsaved);
+        let written = write(folder, &unsaved);
         match &written {
             Ok(()) => unsaved.clear(),
             Err(_) if is_failing => {}
@@ -88,9 +88,13 @@ fn read(file: &File, office: OfficeId) -> Option<Served> {
     postcard::from_bytes(entry).ok().filter(|_| blake3::hash(entry).as_bytes().starts_with(hash))
 }
 
-fn write(path: &Path, unsaved: &Unsaved) -> io::Result<()> {
+fn write(folder: &Folder, unsaved: &Unsaved) -> io::Result<()> {
+    let path = &folder.starts_path();
     let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
-    let is_new = file.metadata()?.len() == 0;
+    if file.metadata()?.len() == 0 {
+        folder.give_to_owner(path)?;
+        splitmesh_durable::sync_name(path)?;
+    }
     for (office, served) in unsaved {
         let mut place = [0; PLACE];
         let (entry, hash) = place.split_at_mut(HASHED);
@@ -98,6 +102,5 @@ fn write(path: &Path, unsaved: &Unsaved) -> io::Result<()> {
         hash.copy_from_slice(&blake3::hash(entry).as_bytes()[..PLACE - HASHED]);
         file.write_all_at(&place, offset_of(*office))?;
     }
-    file.sync_data()?;
-    if is_new { splitmesh_durable::sync_name(path) } else { Ok(()) }
+    file.sync_data()
 }

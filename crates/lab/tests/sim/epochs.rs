@@ -84,6 +84,30 @@ fn the_old_mail_of_a_key_that_is_brought_back_does_not_follow_its_successors() {
 }
 
 #[test]
+fn mail_that_a_key_accepts_after_its_return_outlives_a_restart() {
+    for is_by_mailbox in [false, true] {
+        let mut sim = if is_by_mailbox { up(&mailboxes::workload()) } else { network(2) };
+        sim.run_for(seconds(10));
+        act(&mut sim, [Action::Snapshot { office: SENDER }]);
+        sim.succeed(SENDER, false).unwrap();
+        let earlier = introduce(&mut sim);
+        act(&mut sim, is_by_mailbox.then_some(Action::Kill(office(MAILBOX))));
+        sim.bring_back(SENDER).unwrap();
+        let waiting = accept_while_recipient_is_away(&mut sim);
+        reboot(&mut sim);
+        if is_by_mailbox {
+            act(&mut sim, [Action::Start(office(MAILBOX))]);
+            mailboxes::await_held(&mut sim, &[waiting]);
+            act(&mut sim, [Action::Stop(office(SENDER))]);
+        }
+        act(&mut sim, [Action::Start(office(RECIPIENT))]);
+        sim.run_for(minutes(1));
+        assert_eq!(rows_read(&sim), [earlier, waiting]);
+        assert_no_breach(&mut sim);
+    }
+}
+
+#[test]
 fn a_key_that_is_brought_back_sends_only_new_mail_past_its_successors_by_mailbox() {
     let mut sim = up(&mailboxes::workload());
     sim.run_for(seconds(10));

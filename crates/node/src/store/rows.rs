@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{
-    Carriage, Contact, Content, Cursor, Deadline, Header, Incoming, Lease, LeaseKey, Numbering, Outgoing, Progress,
-    Start, Stored, Watermark,
+    Carriage, Contact, Content, Cursor, Deadline, Header, Incoming, KeyReturn, Lease, LeaseKey, Numbering, Outgoing,
+    Progress, Start, Stored, Watermark,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, ShardMap, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -287,6 +287,7 @@ pub enum Record {
     /// With the member whose store this is.
     Members(MemberId, Members),
     UnsignedUntil(Time),
+    KeyReturn(KeyReturn),
 }
 
 /// Where a member's store stands in its office's log.
@@ -312,6 +313,7 @@ pub enum RecordKey {
     Watermark(OfficeId),
     Members,
     UnsignedUntil,
+    KeyReturn,
 }
 
 impl Record {
@@ -323,6 +325,7 @@ impl Record {
             Self::Numbering(to, _) => RecordKey::Numbering(*to),
             Self::Replication(_) => RecordKey::Replication,
             Self::Members(..) => RecordKey::Members,
+            Self::KeyReturn(_) => RecordKey::KeyReturn,
             Self::UnsignedUntil(_) => RecordKey::UnsignedUntil,
             Self::Watermark(peer, _) => RecordKey::Watermark(*peer),
             Self::Lease(key, _) => RecordKey::Lease(key.clone()),
@@ -334,6 +337,7 @@ impl Record {
             Self::Cursor(queue, cursor) => stored.cursors.push((queue, cursor)),
             Self::Contact(peer, contact) => stored.contacts.push((peer, contact)),
             Self::Watermark(peer, watermark) => drop(stored.watermarks.insert(peer, watermark)),
+            Self::KeyReturn(key_return) => stored.key_return = Some(key_return),
             Self::UnsignedUntil(until) => stored.unsigned_until = until,
             Self::Start(start) => stored.starts.push(start),
             Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
-    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Lease, LeaseKey, OutboxUsage,
-    Outgoing, Start, Tables, Watermark,
+    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, KeyReturn, Keying, Lease, LeaseKey,
+    OutboxUsage, Outgoing, Start, Tables, Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId, Time};
 use splitmesh_roster::OfficeId;
@@ -227,6 +227,10 @@ impl Tables for Commit<'_> {
 
     fn put_unsigned_until(&mut self, until: Time) -> Result<()> {
         self.put_record(RecordKey::UnsignedUntil, Some(Record::UnsignedUntil(until)))
+    }
+
+    fn put_key_return(&mut self, key_return: KeyReturn) -> Result<()> {
+        self.put_record(RecordKey::KeyReturn, Some(Record::KeyReturn(key_return)))
     }
 
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<()> {

@@ -79,7 +79,7 @@ pub struct SealedHeader {
     /// The message is skipped if it comes later, since its sender may be off then.
     #[n(15)]
     pub deadline: Option<SealedDeadline>,
-    /// The queue is the living incarnation's, and its key has been brought back so many times.
+    /// Its key has been brought back so many times, and the queue's incarnation has run since.
     #[n(16)]
     pub key_returns: Option<u8>,
 }

@@ -3,7 +3,7 @@
 use super::Office;
 use super::probes::Debt;
 use crate::conversation::Keys;
-use crate::store::ParcelWord;
+use crate::store::{Command, ParcelWord};
 use crate::{Time, Warning};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::STRIPE_LEN;
@@ -33,6 +33,9 @@ impl Office {
         let deadline = if self.owned.is_empty() {
             Time::MAX
         } else {
+            if let Some(key_return) = self.lineage.take_key_return() {
+                self.events.apply(Command::SetKeyReturn(key_return));
+            }
             self.mailroom.date_upgrade(now, &self.links, &mut self.events, &self.tuning.office);
             self.clock_steps.advance(now, &self.links, &mut self.events, &self.tuning.office);
             self.deadlines.advance(now, &self.links, &mut self.events, &self.tuning.office)

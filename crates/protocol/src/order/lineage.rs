@@ -1,6 +1,7 @@
 //! The incarnations that an office's store has been through, and what it can prove about one that is not among them.
 
-use crate::store::{Era, Start, Stored};
+use crate::ids::short_hash;
+use crate::store::{Era, KeyReturn, Start, Stored};
 use crate::wire::Latest;
 use crate::{Incarnation, StoreId};
 use splitmesh_roster::{OfficeId, Roster};
@@ -21,6 +22,7 @@ pub(crate) struct Lineage {
     ended: BTreeMap<Incarnation, Start>,
     /// Their hashes, oldest first. One that has been brought back is among them.
     former_keys: Vec<u64>,
+    key_return: Option<KeyReturn>,
 }
 
 impl Lineage {
@@ -28,13 +30,42 @@ impl Lineage {
         let ended =
             stored.starts.iter().chain(&stored.header.start).filter(|start| start.incarnation != living.incarnation);
         let ended = ended.map(|start| (start.incarnation, *start)).collect();
-        Self { office, living, highest_epoch: None, store: None, is_current: false, ended, former_keys: Vec::new() }
+        Self {
+            office,
+            living,
+            highest_epoch: None,
+            store: None,
+            is_current: false,
+            ended,
+            former_keys: Vec::new(),
+            key_return: stored.key_return,
+        }
     }
 
     /// Call at the start, and when the roster changes.
     pub fn read_former_keys(&mut self, roster: &Roster) {
         let former_keys = roster.office(self.office).into_iter().flat_map(|entry| &entry.former_keys);
         self.former_keys = former_keys.map(|key| Era::key_hash(*key)).collect();
+    }
+
+    /// A hash of its keys so far, if the present one has been brought back.
+    fn keys_at_return(&self) -> Option<u64> {
+        let keys = || self.former_keys.iter().chain([&self.living.era.key]).flat_map(|key| key.to_le_bytes());
+        self.former_keys.contains(&self.living.era.key).then(|| short_hash(&keys().collect::<Vec<_>>()))
+    }
+
+    /// A return that the store has yet to record.
+    pub fn take_key_return(&mut self) -> Option<KeyReturn> {
+        let keys = self.keys_at_return().filter(|keys| self.key_return.is_none_or(|known| known.keys != *keys))?;
+        self.key_return = Some(KeyReturn { keys, first_start: self.living.number });
+        self.key_return
+    }
+
+    /// Whether it is the living one, or has run since the key was last brought back.
+    pub fn has_run_since_return(&self, incarnation: Incarnation) -> bool {
+        let key_return = self.key_return.filter(|known| Some(known.keys) == self.keys_at_return());
+        incarnation == self.incarnation()
+            || key_return.zip(self.start(incarnation)).is_some_and(|(known, start)| start.number >= known.first_start)
     }
 
     /// Whether this store has been found to be old since `epoch`.
@@ -91,13 +122,13 @@ impl Lineage {
             None if start.era.key == latest.era.key => {
                 incarnation == self.incarnation() || start.era.epoch > latest.era.epoch
             }
-            None if incarnation == self.incarnation() => true,
+            None if self.has_run_since_return(incarnation) => true,
             None => self.began_after(start.era.key, latest.era.key),
         }
     }
 
-    /// Whether all that ran under one key ran after all under the other. Nothing says in which of its terms a start
-    /// had a key that was brought back.
+    /// Whether all that ran under one key ran after all under the other. A key that was brought back counts
+    /// from its first term.
     fn began_after(&self, key: u64, other: u64) -> bool {
         let terms = |of: u64| {
             let keys = self.former_keys.iter().chain([&self.living.era.key]).enumerate();

@@ -58,6 +58,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             inbox::change_cursor(tables, *queue, |cursor| cursor.write_off(positions.clone()))?;
         }
         Command::SetUnsignedUntil(until) => tables.put_unsigned_until(*until)?,
+        Command::SetKeyReturn(key_return) => tables.put_key_return(*key_return)?,
         Command::SetWatermark(peer, watermark) => tables.put_watermark(*peer, watermark)?,
         Command::ForgetCursor(queue) => tables.put_cursor(*queue, None)?,
     }

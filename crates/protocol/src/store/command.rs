@@ -138,6 +138,7 @@ pub enum Command {
     Cancel(MessageId),
     /// See [`Stored::unsigned_until`](super::Stored::unsigned_until).
     SetUnsignedUntil(Time),
+    SetKeyReturn(super::KeyReturn),
 }
 
 /// What became of a parcel for this office.
@@ -204,6 +205,7 @@ impl Command {
             | Self::MarkSound(_)
             | Self::CancelAtOnce(_)
             | Self::SetUnsignedUntil(_)
+            | Self::SetKeyReturn(_)
             | Self::WriteOff(..) => {}
         }
     }
@@ -239,7 +241,7 @@ impl Command {
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
             Self::AcceptOverSpares(_) | Self::AcceptPieces(..) | Self::MarkSound(_) | Self::CancelAtOnce(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
-            Self::SetUnsignedUntil(_) => None,
+            Self::SetUnsignedUntil(_) | Self::SetKeyReturn(_) => None,
             Self::Lease(_) | Self::Release { .. } | Self::StepClock { .. } | Self::HandOnReceipt(..) => None,
             Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {
                 None

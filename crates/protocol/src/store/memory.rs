@@ -1,8 +1,8 @@
 //! Tables in memory, for simulations and tests. A clone is a snapshot of the disk.
 
 use super::{
-    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, Keying, Lease, LeaseKey,
-    Outbox, OutboxUsage, Outgoing, Start, Stored, Tables, Watermark,
+    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, KeyReturn, Keying, Lease,
+    LeaseKey, Outbox, OutboxUsage, Outgoing, Start, Stored, Tables, Watermark,
 };
 use crate::{MessageId, QueueId, Time};
 use splitmesh_flow::Exposure;
@@ -39,6 +39,7 @@ pub struct MemoryTables {
     /// What the outbox may take with its keys and parcels.
     pub most_outbox_bytes: Option<u64>,
     pub unsigned_until: Time,
+    key_return: Option<KeyReturn>,
     by_position: BTreeMap<(QueueId, u64), MessageId>,
     by_deadline: BTreeMap<(Deadline, u64), MessageId>,
     by_retry_key: BTreeMap<[u8; 16], (MessageId, [u8; 16])>,
@@ -70,6 +71,7 @@ impl MemoryTables {
             cursors: self.cursors.clone().into_iter().collect(),
             watermarks: self.watermarks.clone(),
             unsigned_until: self.unsigned_until,
+            key_return: self.key_return,
             ..Stored::default()
         };
         self.by_position.values().for_each(|id| stored.add_outgoing(&self.sent[id].message));
@@ -216,6 +218,11 @@ impl Tables for MemoryTables {
 
     fn put_unsigned_until(&mut self, until: Time) -> Result<()> {
         self.unsigned_until = until;
+        Ok(())
+    }
+
+    fn put_key_return(&mut self, key_return: KeyReturn) -> Result<()> {
+        self.key_return = Some(key_return);
         Ok(())
     }
 

@@ -38,8 +38,8 @@ pub use parcels::room_to_key;
 
 pub(crate) use rows::inbox_disk_for;
 pub use rows::{
-    Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, Incoming, Keying, Losses,
-    Numbering, Outgoing, Progress, Reason, Round, Route, Start, is_disk_short,
+    Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, Incoming, KeyReturn, Keying,
+    Losses, Numbering, Outgoing, Progress, Reason, Round, Route, Start, is_disk_short,
 };
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};

@@ -88,6 +88,14 @@ pub struct Start {
     pub stopped_cleanly: bool,
 }
 
+/// The office's key has been brought back, and its starts from this one on have run since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyReturn {
+    /// A hash of all its keys so far, which tells one return from another.
+    pub keys: u64,
+    pub first_start: u64,
+}
+
 /// A message that this office accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outgoing {

@@ -1,6 +1,8 @@
 //! What an office needs of its store at a start. Rows are added one at a time, and leave only ranges behind.
 
-use super::{Backlog, Carriage, Contact, Cursor, Header, Incoming, OutboxUsage, Outgoing, Progress, Start, Watermark};
+use super::{
+    Backlog, Carriage, Contact, Cursor, Header, Incoming, KeyReturn, OutboxUsage, Outgoing, Progress, Start, Watermark,
+};
 use crate::order::SeqBounds;
 use crate::{QueueId, Ranges, Time};
 use splitmesh_roster::OfficeId;
@@ -19,6 +21,7 @@ pub struct Stored {
     pub watermarks: BTreeMap<OfficeId, Watermark>,
     /// In network time: until when it takes the unsigned parcels of 0.4. An upgrade makes it `Time::MAX`, for the office to date.
     pub unsigned_until: Time,
+    pub key_return: Option<KeyReturn>,
     pub outbox: BTreeMap<QueueId, StoredQueue>,
     pub inbox: BTreeMap<QueueId, StoredInbox>,
     /// For the tables to keep.

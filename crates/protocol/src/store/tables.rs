@@ -1,8 +1,8 @@
 //! The rows beneath the commands. Tables only store and find: they decide nothing.
 
 use super::{
-    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Lease, LeaseKey, OutboxUsage,
-    Outgoing, Start, Watermark,
+    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, KeyReturn, Keying, Lease, LeaseKey,
+    OutboxUsage, Outgoing, Start, Watermark,
 };
 use crate::{MessageId, QueueId, Time};
 use splitmesh_flow::Exposure;
@@ -75,6 +75,7 @@ pub trait Tables {
     fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<(), Self::Error>;
     fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<(), Self::Error>;
     fn put_unsigned_until(&mut self, until: Time) -> Result<(), Self::Error>;
+    fn put_key_return(&mut self, key_return: KeyReturn) -> Result<(), Self::Error>;
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<(), Self::Error>;
     /// An incarnation that has ended, by its number.
     fn start(&mut self, number: u64) -> Result<Option<Start>, Self::Error>;

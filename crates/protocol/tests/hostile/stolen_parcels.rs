@@ -174,6 +174,28 @@ fn takes_unsigned_parcel(carrier_is_its_mailbox: bool, since_upgrade: Option<Tim
     !world.victim.inbox.is_empty()
 }
 
+/// A receipt comes by its maker's mailbox if its reader has none, or straight from its maker.
+#[test]
+fn an_unsigned_receipt_needs_no_mailbox_of_its_readers_but_only_an_upgraded_store_takes_it() {
+    for (unsigned_until, progress) in [(Time::MAX, Progress::Delivered), (Time::ZERO, Progress::Pending)] {
+        let mut tables = MemoryTables::default();
+        tables.unsigned_until = unsigned_until;
+        let mut world = World::with_store(&NETWORK, OfficeConfig::default(), tables, Some(TODAY));
+        let store = StoreId::in_roster(&NETWORK.roster, STOLEN).unwrap();
+        name_store(&mut world, store);
+        let id = world.send(VICTIM, STOLEN, 100);
+        world.run_for(Time::from_secs(2));
+        let mut carrier = Carrier::new(&mut world, &NETWORK);
+        let mut parcel = [&STOLEN.0.to_le_bytes()[..], &VICTIM.0.to_le_bytes(), &[1]].concat();
+        let context = [b"parcel", &NETWORK.roster.network().0[..], &parcel].concat();
+        let (start, queues) = (parcel.len(), vec![QueueAck { ended: Some(id.incarnation), ..holding(1) }]);
+        parcel.extend(minicbor::to_vec(Receipt { store, queues, refused: vec![], vouches: None }).unwrap());
+        TagKey::derive(&carrier.secret.secret, &context).seal(&[], &mut parcel, start);
+        carrier.carry(&mut world, parcel.into());
+        assert_eq!(world.victim.sent(id).message.progress, progress);
+    }
+}
+
 #[test]
 fn an_unsigned_parcel_is_not_taken_from_just_any_office() {
     assert!(!takes_unsigned_parcel(false, Some(Time::ZERO)));

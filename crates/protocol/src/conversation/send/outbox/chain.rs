@@ -139,7 +139,7 @@ impl Outbox {
         Some(SealedHeader {
             deadline: None,
             key_returns: SealedHeader::key_returns_of(cx.links.roster(), cx.lineage.office)
-                .filter(|_| queue.id.incarnation == cx.incarnation()),
+                .filter(|_| cx.lineage.has_run_since_return(queue.id.incarnation)),
             reopens: reopens.then_some(true),
             needs_vouching: needs_vouching.then_some(true),
             settled_below: is_first_unsettled.then(|| self.least_seq(cx.incarnation())),

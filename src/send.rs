@@ -204,11 +204,6 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
     for state in [State::Waiting, State::Sending, State::Held] {
         pieces.extend(client.pieces(&before, state)?.into_iter().rev());
     }
-    if before.pieces.is_none() {
-        let delivered = client.pieces(&before, State::Delivered)?;
-        let is_whole = delivered.first().is_some_and(|(piece, _)| delivered.len() >= piece.count() as usize);
-        pieces.extend(delivered.into_iter().filter(|_| !is_whole));
-    }
     for id in std::iter::once(&args.id).chain(pieces.iter().map(|(_, piece)| &piece.id)) {
         match client.cancel(id) {
             Err(error) if client::code_of(&error) != Some(Code::TooLate) => return Err(error),

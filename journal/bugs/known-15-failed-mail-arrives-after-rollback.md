@@ -39,7 +39,7 @@ Three things had to follow:
 
 - A cancel after a restart had never freed any room, since overdue mail kept its body. It now does, for mail that has not left.
 - `outbox_full` counted rows, and would have stayed true after the cancels.
-- The same `send` of a large file took an overdue piece for one under way, and exited 0 for a file that could never be whole. It now sends that piece again. This too could already happen after a restart.
+- The same `send` of a large file took an overdue piece for one under way, and exited 0 for a file that could never be whole. It now sends that piece again, [if it never left](copies-1-overdue-file-is-saved-twice.md). This too could already happen after a restart.
 
 **Test.** `tests/bugs/known/failed_mail_arrives_after_rollback.py`, seen to fail on the code before. Also `cancelled_mail_that_never_left_is_erased_at_once_and_fails_at_its_deadline` and
 `cancelled_mail_fills_no_limit_while_it_is_overdue_even_after_a_restart`, which were not run on the code before.

@@ -79,12 +79,12 @@ impl Transfer {
             {
                 return self.give_up(client, &receipts, "the file changed while it was being sent");
             }
-            let (draft, to) = (&Draft { body: &body, ..*draft }, receipts.first().map(recipient_of).transpose()?);
-            let mut receipt = self.send_piece(client, draft, &piece, to);
+            let draft = &Draft { body: &body, ..*draft };
+            let mut receipt = self.send_piece(client, draft, &piece, &receipts);
             if piece.index == 0 && receipt.as_ref().is_err_and(is_conflict) {
                 // Version 0.3 described the same file without its digest.
                 piece = Piece { file: self.id, sha256: None, ..piece };
-                receipt = self.send_piece(client, draft, &piece, to);
+                receipt = self.send_piece(client, draft, &piece, &receipts);
             }
             receipts.push(receipt.with_context(|| self.stopped_at(draft, &piece))?);
             progress.inc(piece.bytes());
@@ -113,15 +113,16 @@ impl Transfer {
     }
 
     fn give_up<T>(&self, client: &Client, receipts: &[Receipt], cause: &str) -> Result<T> {
-        // Those that have been delivered never make a whole file, and this frees their spares.
+        // Those that have been delivered are past cancelling, and never make a whole file.
         receipts.iter().rev().for_each(|receipt| drop(client.cancel(&receipt.id)));
         self.end()?;
         let advice = if self.has_key { "send it under a new key" } else { "the same command now sends it afresh" };
         bail!("{cause}, so it will not arrive whole: {advice}")
     }
 
-    /// `to` is where the first piece went, since a name may pass to another office at any moment.
-    fn send_piece(&self, client: &Client, draft: &Draft, piece: &Piece, to: Option<OfficeId>) -> Result<Receipt> {
+    fn send_piece(&self, client: &Client, draft: &Draft, piece: &Piece, earlier: &[Receipt]) -> Result<Receipt> {
+        // It goes where the first piece went, since a name may pass to another office at any moment.
+        let to = earlier.first().map(recipient_of).transpose()?;
         let (content_type, mut key) = (piece.to_string(), key_of_piece(self.id, piece.index));
         // The same key may have sent the file while it was small enough for one message.
         let mut guard = Guard { rival: draft.key.filter(|_| piece.index == 0), recipient_id: to };
@@ -129,8 +130,10 @@ impl Transfer {
         loop {
             let draft = Draft { content_type: Some(&content_type), key: Some(&key), ..*draft };
             match patiently(piece.index > 0, || send(client, &draft, guard))? {
-                // An overdue piece may never arrive, and one that comes twice does no harm.
-                failed if matches!(failed.state, State::Failed | State::Overdue) && self.note.is_some() => {
+                failed if self.note.is_some() && patiently(true, || will_not_arrive(client, &failed))? => {
+                    if earlier.first().map_or(Ok(false), |first| patiently(true, || has_no_spare(client, first)))? {
+                        return self.give_up(client, earlier, "the office has dropped its copy of the first pieces");
+                    }
                     (key, guard.recipient_id) = (format!("after:{}", failed.id), Some(recipient_of(&failed)?));
                     send = Client::resend_piece;
                 }
@@ -140,7 +143,7 @@ impl Transfer {
     }
 
     fn stopped_at(&self, draft: &Draft, piece: &Piece) -> String {
-        let can_resume = piece.index > 0 && (draft.key.is_some() || self.note.is_some());
+        let can_resume = piece.index > 0 && (draft.key.is_some() || self.note.as_deref().is_some_and(Path::exists));
         let advice = if can_resume { " (the same command carries on from there)" } else { "" };
         format!("stopped at piece {} of {}{advice}", piece.index + 1, piece.count())
     }
@@ -152,6 +155,26 @@ impl Transfer {
             _ => Ok(()),
         }
     }
+}
+
+/// An overdue piece may have arrived, unless it was given up unsent. Only then have its labels been erased.
+fn will_not_arrive(client: &Client, piece: &Receipt) -> Result<bool> {
+    let mut is_given_up = piece.state == State::Failed;
+    if piece.state == State::Overdue {
+        // The last piece's id stands for the whole file, but in a list.
+        let Message { to, channel, .. } = client.message(&piece.id, Duration::ZERO)?;
+        client.for_each_sent(&[("to", &to), ("channel", &channel), ("state", "overdue")], |listed| {
+            is_given_up |= listed.id == piece.id && listed.content_type.is_none();
+            Ok(())
+        })?;
+    }
+    Ok(is_given_up)
+}
+
+/// A file that was finished without it could not be sent again if its recipient lost it.
+fn has_no_spare(client: &Client, piece: &Receipt) -> Result<bool> {
+    let piece = client.message(&piece.id, Duration::ZERO)?;
+    Ok(piece.state == State::Delivered && piece.pieces.is_none() && piece.content_type.is_none())
 }
 
 fn recipient_of(receipt: &Receipt) -> Result<OfficeId> {

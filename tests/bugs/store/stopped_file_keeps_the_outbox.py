@@ -1,45 +1,41 @@
-"""Some pieces of a large file have been delivered when it is cancelled. Nobody can collect them, so their spares must
-not go on filling the outbox (P32, P150).
+"""A large file is cancelled when its first piece has been delivered. Nobody can collect that, so its spare must go
+(P32, P150). Once the same `send` has succeeded, the file must outlast its recipient's disk, even after a cancel of its
+first piece that comes too late (P30).
 
---control: the file arrives whole, and its spares must outlast a cancel that comes too late (P30).
+--control: nothing is cancelled.
 """
 
 import os
 
 from rig.network import Network
 from rig.office import MIB
-from rig.verdict import CONTROL, need, run
-
-PIECE = "application/vnd.splitmesh.piece; file={:032x}; index={}; size={}; sha256=" + "0" * 64
+from rig.verdict import CONTROL, need, run, until, within
 
 
 def test():
-    a, b = Network(offices=2).offices
-
-    def piece(file, index):
-        return a.send(b, os.urandom(4 * MIB), headers={"Content-Type": PIECE.format(file, index, 12 * MIB)})
-
-    def kept_mib():
-        return a.get("/v1/status")["store"]["outbox_bytes"] // MIB
-
-    whole, abandoned, stopped = ([piece(file, index) for index in range(count)] for file, count in enumerate([3, 2, 2]))
-    a.await_state(stopped[-1], "delivered")
-    need(a.call("POST", "/v1/files", {"ids": whole})[0] == 200, "the pieces make no file")
-    before = kept_mib()
-    need(a.cli("cancel", whole[-1]).returncode == 1, "the cancel was not too late")
-    if kept_mib() != before:
-        return "a cancel erased the spares of a whole file"
-    if CONTROL:
-        return None
-    a.cli("cancel", abandoned[0])
-    if (left := kept_mib()) > before * 5.5 / 7:
-        return f"the pieces that an interrupted send left are kept after a cancel: {left} of {before} MiB"
+    net = Network(offices=2)
+    (a, b), path = net.offices, net.home / "file"
+    a.restart("uplink_kbit_s = 20000")
+    path.write_bytes(os.urandom(40 * MIB))
+    send = ["send", "--to", b.name, path, "--wait"]
     b.stop()
-    a.restart()  # So that it keys nothing for the recipient.
-    need(a.call("POST", "/v1/files", {"ids": [*stopped, last := piece(2, 2)]})[0] == 200, "the pieces make no file")
-    a.json("DELETE", f"/v1/messages/{last}")
-    if (left := kept_mib()) > before * 3.5 / 7 and a.message(last)["exposure"] is None:
-        return f"the delivered pieces of a cancelled file are kept: {left} of {before} MiB"
+    id = a.cli(*send, "--timeout", "1", timeout=200).out.split()[0]
+    first = a.get("/v1/messages")["messages"][0]["id"]
+    b.start()
+    until(lambda: a.state(first) == "delivered", 120, "no piece arrives")
+    if not CONTROL:
+        a.cli("cancel", id)
+        if a.message(first)["content_type"]:
+            return "the delivered pieces of a cancelled file are kept"
+    a.restart("uplink_kbit_s = 1000000")
+    until(lambda: not a.get("/v1/messages?state=overdue")["messages"], 120, "the cancel does not settle")
+    need(any(a.cli(*send, timeout=200).returncode == 0 for _ in range(2)), "it is not sent again")
+    kept = [it["id"] for it in a.get("/v1/messages?state=delivered")["messages"] if it["content_type"]]
+    if not CONTROL:
+        need(a.cli("cancel", kept[-10:][0]).returncode == 1, "the cancel was not too late")
+    b.wipe()
+    if not within(lambda: b.call("GET", f"/v1/files/{kept[-1]}?check_only=true")[0] == 204, 120, 1):
+        return "a delivered file is lost with the recipient's disk"
 
 
 run(test)

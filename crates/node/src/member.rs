@@ -18,6 +18,7 @@ mod proposal;
 mod proposer;
 mod readiness;
 mod replica;
+mod resting;
 mod running;
 mod shared;
 mod stand_ins;

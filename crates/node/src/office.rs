@@ -137,7 +137,8 @@ impl Process {
         member::refuse_if_outdated(&data, true)?;
         let store = Store::open_replica(&data, owner, &key, own_id, limits(settings)).map_err(explain)?;
         ShareFiles::erase_all(&data).with_context(|| format!("cannot use {}", data.display()))?;
-        let mut member = Member::start(folder, identity, seat, (store, limits(settings)), &transport)?;
+        let mut member =
+            Member::start(folder, identity, seat, (store, limits(settings)), settings.spares_give_way, &transport)?;
         let serve = || {
             let Some(stored) = member.wait_to_serve(&mut transport)? else { return Ok(()) };
             let (living, clock) = (

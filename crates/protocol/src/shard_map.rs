@@ -7,6 +7,7 @@ use crate::store::Command;
 use serde::{Deserialize, Serialize};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
+use std::collections::BTreeSet;
 
 pub const MAX_MEMBERS: usize = 16;
 const SHARDS: usize = u64::BITS as usize;
@@ -127,7 +128,7 @@ impl ShardMap {
 
     pub fn owned_by(&self, member: u16) -> OwnedShards {
         let term = |shard| self.owners.get(shard).filter(|((owner, _), _)| *owner == member).map(|(_, term)| *term);
-        OwnedShards { number: self.number, terms: Box::new(std::array::from_fn(term)) }
+        OwnedShards { number: self.number, terms: Box::new(std::array::from_fn(term)), resting: BTreeSet::new() }
     }
 
     /// Whether a command that a member's office issued under map `number` still counts: its shard has not moved since.
@@ -144,11 +145,13 @@ impl ShardMap {
 pub struct OwnedShards {
     number: u32,
     terms: Box<[Option<u32>; SHARDS]>,
+    /// Peers of those shards that it leaves alone for now.
+    resting: BTreeSet<OfficeId>,
 }
 
 impl Default for OwnedShards {
     fn default() -> Self {
-        Self { number: 0, terms: Box::new([None; SHARDS]) }
+        Self { number: 0, terms: Box::new([None; SHARDS]), resting: BTreeSet::new() }
     }
 }
 
@@ -157,7 +160,11 @@ impl OwnedShards {
 
     /// For an office that is one process.
     pub fn all() -> Self {
-        Self { number: 0, terms: Box::new([Some(0); SHARDS]) }
+        Self { terms: Box::new([Some(0); SHARDS]), ..Self::default() }
+    }
+
+    pub(crate) fn without(self, resting: BTreeSet<OfficeId>) -> Self {
+        Self { resting, ..self }
     }
 
     /// The version of its map.
@@ -166,7 +173,7 @@ impl OwnedShards {
     }
 
     pub fn term_of(&self, peer: OfficeId) -> Option<u32> {
-        self.terms[shard_of(peer)]
+        self.terms[shard_of(peer)].filter(|_| !self.resting.contains(&peer))
     }
 
     pub fn holds(&self, peer: OfficeId) -> bool {
@@ -175,7 +182,7 @@ impl OwnedShards {
 
     /// The term in which it has been the [keeper](ShardMap::keeper), if it is.
     pub fn keeper_since(&self) -> Option<u32> {
-        self.term_of(Self::KEEPERS_PEER)
+        self.terms[shard_of(Self::KEEPERS_PEER)]
     }
 
     pub fn is_empty(&self) -> bool {
@@ -187,9 +194,10 @@ impl OwnedShards {
         self.terms.iter().enumerate().map(|(shard, term)| u64::from(term.is_some()) << shard).sum()
     }
 
-    /// Whether it holds a shard that `before` did not, or not in the same term.
+    /// Whether it holds a shard or a peer that `before` did not, or not in the same term.
     pub fn gains_on(&self, before: &Self) -> bool {
         self.terms.iter().zip(before.terms.iter()).any(|(now, before)| now.is_some() && now != before)
+            || before.resting.iter().any(|peer| self.holds(*peer))
     }
 }
 

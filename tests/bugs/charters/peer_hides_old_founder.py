@@ -15,15 +15,6 @@ from rig.proxy import far_proxy
 from rig.verdict import CONTROL, need, run, until, within
 
 
-def any_key():
-    """A random point on Ed25519's curve."""
-    prime = 2**255 - 19
-    while True:
-        y = int.from_bytes(os.urandom(31))
-        if pow((y * y - 1) * 121666 * (121666 - 121665 * y * y), prime // 2, prime) == 1:
-            return y.to_bytes(32, "little").hex()
-
-
 def send(sender, to):
     status, answer = post(sender, to, b"hello")
     return status == 202 and answer["id"]
@@ -57,9 +48,7 @@ def test():
         net.start(member)
     until(lambda: net.json("member", "list", "--dir", "HQ").get("failures_to_spare") == 1, 60, "no group", 0.2)
     exchange("HQ", "A"), exchange("A", "HQ")
-    rows = (f"Camp {n},{any_key()}\n" for n in range(3000))
-    Path("offices.csv").write_text("name,key\n" + "".join(rows))
-    net.cli("delegate", "import", "--dir", "delegate", "--office", "HQ", "offices.csv")
+    net.import_absent_offices(3000, "--office", "HQ")
     until(lambda: net.status("HQ").get("roster_published"), 60, "its growth is not published")
     for member in ("HQ", "HQ3", "HQ4"):
         net.stop(member, signal.SIGKILL)

@@ -1,6 +1,7 @@
 """A small network that is set up as docs/deployment.md says. A node's name is its folder in the current one."""
 
 import json
+import os
 import re
 import signal
 from pathlib import Path
@@ -65,6 +66,10 @@ class Deployment:
         self.cli("delegate", "enrol", "--dir", delegate, name, "--key", self.init_office(name), *more, show=show)
         self.cli("roster", "update", "--dir", name, delegate)
 
+    def import_absent_offices(self, count, *more):
+        Path("offices.csv").write_text("name,key\n" + "".join(f"Camp {n},{any_key()}\n" for n in range(count)))
+        self.cli("delegate", "import", "--dir", "delegate", *more, "offices.csv")
+
     def rotate(self, draft):
         """Appoints the key in `new-delegate`, on a roster that was exported earlier, and hands that to HQ."""
         self.cli("network", "rotate-delegate", draft, "--key", self.key("key", "new", "--dir", "new-delegate"))
@@ -128,6 +133,15 @@ class Deployment:
     def office_in(self, folder, name):
         """That office's entry in the roster of that folder."""
         return next((it for it in self.json("roster", "show", folder).get("offices", []) if it["name"] == name), None)
+
+
+def any_key():
+    """A random point on Ed25519's curve."""
+    prime = 2**255 - 19
+    while True:
+        y = int.from_bytes(os.urandom(31))
+        if pow((y * y - 1) * 121666 * (121666 - 121665 * y * y), prime // 2, prime) == 1:
+            return y.to_bytes(32, "little").hex()
 
 
 def api(folder, method, path, body=None, headers=None):

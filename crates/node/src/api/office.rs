@@ -35,7 +35,11 @@ impl Deref for Office {
 
 impl Office {
     pub fn new(handle: Handle, limits: Amount, spares_give_way: bool) -> Self {
-        Self { handle, outbox_room: OutboxRoom::new(limits, spares_give_way) }
+        let of_members = handle.peers.as_ref().map(|peers| peers.spares_give_way.clone());
+        Self {
+            handle,
+            outbox_room: OutboxRoom::new(limits, of_members.unwrap_or(std::sync::Arc::new(spares_give_way.into()))),
+        }
     }
 
     /// Charges the drafts to the caller's part of the outbox. If there is no room, spares may give way.

@@ -19,7 +19,7 @@ use splitmesh_sharing::MAX_BODY;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -34,7 +34,7 @@ const REFUSAL_LIFE: Duration = Duration::from_secs(60);
 
 pub struct OutboxRoom {
     own_limits: Amount,
-    spares_give_way: bool,
+    spares_give_way: Arc<AtomicBool>,
     /// When each search last found nothing. Held during a search.
     in_vain: tokio::sync::Mutex<BTreeMap<Search, Instant>>,
     /// The last of each account that has had nothing accepted since.
@@ -67,7 +67,7 @@ enum Lack {
 }
 
 impl OutboxRoom {
-    pub fn new(own_limits: Amount, spares_give_way: bool) -> Self {
+    pub fn new(own_limits: Amount, spares_give_way: Arc<AtomicBool>) -> Self {
         Self {
             own_limits,
             spares_give_way,
@@ -84,7 +84,7 @@ impl OutboxRoom {
 
     pub fn accept(&self, drafts: Vec<Draft>) -> Command {
         match rest_of_files(&drafts) {
-            _ if self.spares_give_way => Command::AcceptOverSpares(drafts),
+            _ if self.spares_give_way.load(Relaxed) => Command::AcceptOverSpares(drafts),
             Some(rest) => Command::AcceptPieces(drafts, rest),
             None => Command::Accept(drafts),
         }
@@ -110,7 +110,9 @@ impl OutboxRoom {
         let search = Search { account: payer.account, takes_from_others, lack };
         let needed = if lack == Lack::Bytes { bytes } else { messages };
         // No spare is given up for what could never fit.
-        Ok(self.spares_give_way && needed <= limit && self.release(office, search, needed.max(limit / STEPS)).await?)
+        Ok(self.spares_give_way.load(Relaxed)
+            && needed <= limit
+            && self.release(office, search, needed.max(limit / STEPS)).await?)
     }
 
     async fn release(&self, office: &Office, search: Search, wanted: u64) -> Result<bool> {
@@ -193,7 +195,7 @@ impl OutboxRoom {
         let short_of_bytes = self.shortage(&header, limits, (MAX_BODY as u64).min(limits.bytes / STEPS));
         let short_of_messages = (messages >= limits.messages).then(|| self.search_all(Lack::Messages));
         let Some(search) = short_of_bytes.map(|(search, _)| search).or(short_of_messages) else { return Ok(false) };
-        Ok(!self.spares_give_way || self.find(office, search, 1).await?.is_empty())
+        Ok(!self.spares_give_way.load(Relaxed) || self.find(office, search, 1).await?.is_empty())
     }
 
     /// How to look for spares, and how much to ask of them, if the outbox has no room for a row or for `headroom` bytes.
@@ -230,12 +232,14 @@ fn rest_of_files(drafts: &[Draft]) -> Option<Amount> {
 
 /// Keys, deliveries and a mailbox's parcels need room too, and no client asks for that.
 pub async fn watch(api: Arc<Api>) {
-    if !api.office.outbox_room.spares_give_way {
+    let give_way = || api.office.outbox_room.spares_give_way.load(Relaxed);
+    // Members have yet to ask each other.
+    if !give_way() && api.office.peers.is_none() {
         return;
     }
     loop {
         sleep(WATCH_EVERY).await;
-        while relieve(&api.office).await.unwrap_or(false) {}
+        while give_way() && relieve(&api.office).await.unwrap_or(false) {}
     }
 }
 

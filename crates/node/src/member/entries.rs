@@ -9,7 +9,8 @@ use splitmesh_group::{Delivery, Digest, Progress, View};
 use splitmesh_placement::{Manifest, Outcome, Turn};
 use splitmesh_protocol::store::{Applier, Command, Issuer};
 use splitmesh_protocol::{Incarnation, MessageId, ShardMap};
-use std::collections::BTreeMap;
+use splitmesh_roster::OfficeId;
+use std::collections::{BTreeMap, BTreeSet};
 
 const NO_ROOM: &str = "too few members have room for it";
 
@@ -32,6 +33,8 @@ pub struct Effects {
     /// Those that brought new content.
     pub mail_entries: u64,
     pub has_met_damage: bool,
+    /// The peers whose conversations have.
+    pub failed: BTreeSet<OfficeId>,
 }
 
 /// Who applies a batch.
@@ -186,6 +189,7 @@ impl Effects {
                         tracing::error!(error = what, "a conversation's change cannot be stored, so it starts over");
                         commit.note_damage();
                         self.applier.on_failure(peer);
+                        self.failed.insert(peer);
                         continue;
                     }
                     let must_wait = matches!(command, Command::Deposit(_, parcels)

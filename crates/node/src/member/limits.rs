@@ -1,14 +1,22 @@
-//! Has every member hold the outbox to the smallest limits in any one's settings, so that all answer a send alike.
+//! Has every member hold the outbox to the strictest of their settings, so that all answer a send alike.
 
 use super::transfers::Transfers;
 use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
 use splitmesh_protocol::store::Limits;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::timeout;
 
 /// In case one has not answered.
 const ASK_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct OutboxSettings {
+    pub limits: Limits,
+    pub spares_give_way: bool,
+}
 
 /// A member's settings change only at its start, and so with the view. One that is silent keeps those that it last gave.
 pub async fn run(transfers: Transfers) {
@@ -16,10 +24,13 @@ pub async fn run(transfers: Transfers) {
     let mut statuses = transfers.group.status();
     loop {
         let view = statuses.borrow().view.clone();
-        let answers = join_all(view.members.iter().map(|&member| transfers.limits_of(member))).await;
+        let answers = join_all(view.members.iter().map(|&member| transfers.settings_of(member))).await;
         heard.retain(|member, _| view.members.contains(member));
-        heard.extend(view.members.iter().zip(answers).filter_map(|(&member, limits)| Some((member, limits?))));
-        *shared.limits.lock() = heard.values().fold(shared.own_limits, smaller);
+        heard.extend(view.members.iter().zip(answers).filter_map(|(&member, settings)| Some((member, settings?))));
+        *shared.limits.lock() = heard.values().map(|it| &it.limits).fold(shared.own_settings.limits, smaller);
+        shared
+            .spares_give_way
+            .store(heard.values().chain([&shared.own_settings]).all(|it| it.spares_give_way), Relaxed);
         let has_changed = async { statuses.wait_for(|status| status.view != view).await.is_ok() };
         if timeout(ASK_EVERY, has_changed).await == Ok(false) {
             return;

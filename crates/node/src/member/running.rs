@@ -2,7 +2,7 @@
 
 use super::backpressure;
 use super::checking;
-use super::limits;
+use super::limits::{self, OutboxSettings};
 use super::mending::{Mender, Nudge};
 use super::outdated::mark_outdated;
 use super::proposer::Proposer;
@@ -94,14 +94,16 @@ impl Member {
         identity: &Identity,
         seat: Seat,
         ((store, survey), limits): ((Store, Survey), Limits),
+        spares_give_way: bool,
         transport: &impl Transport,
     ) -> Result<Self> {
         let (process, wrap) = (transport.waker(), transport.wrap_member_sockets());
         let ((to_api, questions), (nudges, nudged)) =
             (tokio::sync::mpsc::unbounded_channel(), mpsc::sync_channel(MOST_NUDGES));
         let (member, (to_store, work)) = (seat.member, mpsc::channel());
+        let settings = OutboxSettings { limits: limits.outbox, spares_give_way };
         let (shared, key) =
-            (Shared::new(member, &store, survey, limits.outbox, to_api, nudges)?, Era::key_hash(identity.public()));
+            (Shared::new(member, &store, survey, settings, to_api, nudges)?, Era::key_hash(identity.public()));
         let store_thread = StoreThread::new(store, key, shared.clone(), process.clone())?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
@@ -135,7 +137,14 @@ impl Member {
         });
         let (view_state, is_overloaded) = (shared.view_state.subscribe(), shared.writing.is_overloaded.clone());
         Ok(Self {
-            peers: Some(Peers::new(member, group.clone(), view_state, is_overloaded, shared.limits.clone(), questions)),
+            peers: Some(Peers::new(
+                member,
+                group.clone(),
+                view_state,
+                is_overloaded,
+                (shared.limits.clone(), shared.spares_give_way.clone()),
+                questions,
+            )),
             group,
             proposer: Proposer { shared, runtime: runtime.handle().clone() },
             to_store,

@@ -3,6 +3,7 @@
 use super::backpressure::IncomingPuts;
 use super::gate::Gate;
 use super::holding::Holding;
+use super::limits::OutboxSettings;
 use super::mending::Nudge;
 use super::proposal::Proposal;
 use super::writing::Writing;
@@ -23,7 +24,9 @@ type Reply = oneshot::Sender<Answer>;
 
 pub struct Shared {
     pub member: MemberId,
-    pub own_limits: Limits,
+    pub own_settings: OutboxSettings,
+    /// Only once every member that answers has said so.
+    pub spares_give_way: Arc<AtomicBool>,
     /// The smallest of any member's.
     pub limits: Arc<Mutex<Limits>>,
     pub checkpoints: Mutex<Checkpoints>,
@@ -107,15 +110,16 @@ impl Shared {
         member: MemberId,
         store: &Store,
         survey: Survey,
-        own_limits: Limits,
+        own_settings: OutboxSettings,
         questions: mpsc::UnboundedSender<Question>,
         nudges: SyncSender<Nudge>,
     ) -> Result<Arc<Self>> {
         let Survey { named, census, has_unadopted } = survey;
         Ok(Arc::new(Self {
             member,
-            own_limits,
-            limits: Arc::new(own_limits.into()),
+            own_settings,
+            spares_give_way: Arc::default(),
+            limits: Arc::new(own_settings.limits.into()),
             checkpoints: Mutex::new(Checkpoints::of(store)?),
             is_disk_failing: AtomicBool::new(false),
             has_given_up: AtomicBool::new(false),

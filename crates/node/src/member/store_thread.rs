@@ -2,6 +2,7 @@
 
 use super::entries::{self, Effects, Replica};
 use super::mending::Nudge;
+use super::resting::Resting;
 use super::shared::{Checkpoints, Placement, Shared};
 use super::syncing::Syncing;
 use crate::net::Waker;
@@ -58,6 +59,7 @@ pub struct StoreThread {
     is_in_view: bool,
     audience: Option<Audience>,
     applier: Applier,
+    resting: Resting,
     /// The number of the last batch.
     batch: u64,
     /// Until then, queued mail counts as having no room.
@@ -81,6 +83,7 @@ impl StoreThread {
             is_in_view,
             audience,
             applier,
+            resting: Resting::default(),
             batch,
             lacks_room_until,
             process,
@@ -98,6 +101,9 @@ impl StoreThread {
             self.post(room.map(Event::InboxRoom));
             if self.lacks_room_until.take_if(|until| *until <= Instant::now()).is_some() {
                 self.publish_stall(None);
+            }
+            if self.applier.rest(self.resting.peers()) {
+                self.announce(Effects::default())?;
             }
             self.keep_room();
             let look_at = self.upkeep.due_at(&self.store).min(Instant::now() + RETRY_AFTER);
@@ -221,6 +227,8 @@ impl StoreThread {
         (self.replication, self.batch) = (take(&mut effects.replication), progress.batch);
         self.applier = take(&mut effects.applier);
         if effects.has_met_damage {
+            effects.failed.iter().for_each(|peer| self.resting.on_failure(*peer));
+            self.applier.rest(self.resting.peers());
             // A replay might not meet the damage, and so undo what is confirmed from here on.
             self.store.syncer()?.sync()?;
             self.shared.own_damage_in.store(self.batch, Relaxed);
@@ -341,7 +349,7 @@ impl StoreThread {
         }
         (self.replication, self.upkeep, self.is_in_view) =
             (self.store.replication()?.unwrap_or_default(), Upkeep::new(&self.store), false);
-        self.applier = Applier::new(self.replication.shard_map.clone());
+        (self.applier, self.resting) = (Applier::new(self.replication.shard_map.clone()), Resting::default());
         self.shared.has_given_up.store(false, Relaxed);
         self.shared.own_damage_in.store(0, Relaxed);
         self.set_stall(None);

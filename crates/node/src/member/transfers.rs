@@ -1,6 +1,7 @@
 //! What members ask each other about copies, at both ends.
 
 use super::holding::{PIN_LIFE, Stored};
+use super::limits::OutboxSettings;
 use super::mending::Nudge;
 use super::shared::Shared;
 use crate::store::{self, Item, Peers, Reader, wait_for};
@@ -10,7 +11,6 @@ use futures_util::future::{BoxFuture, join_all, ready};
 use serde::{Deserialize, Serialize};
 use splitmesh_group::{Group, MemberId, Transfer};
 use splitmesh_placement::{Address, Location, Put, Refusal};
-use splitmesh_protocol::store::Limits;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -35,8 +35,7 @@ enum Request {
     /// Is its own copy of this damaged? This and the next are answered with content for a yes.
     Lacks(Item),
     HasSoundHistory(u64),
-    /// Those of its own settings.
-    Limits,
+    OutboxSettings,
 }
 
 fn head(value: &impl Serialize) -> Bytes {
@@ -89,8 +88,8 @@ impl Transfers {
         answers.into_iter().flatten().any(|answer| !answer.is_empty())
     }
 
-    pub async fn limits_of(&self, member: MemberId) -> Option<Limits> {
-        postcard::from_bytes(&self.ask(member, &Request::Limits).await?).ok()
+    pub async fn settings_of(&self, member: MemberId) -> Option<OutboxSettings> {
+        postcard::from_bytes(&self.ask(member, &Request::OutboxSettings).await?).ok()
     }
 
     async fn pin_all(&self, life: Duration) {
@@ -152,8 +151,8 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
         }
         Ok(Request::Lacks(item)) => return yes_if(shared, move |reader| reader.lacks(&item)),
         Ok(Request::HasSoundHistory(span)) => return yes_if(shared, move |reader| reader.is_history_sound(span)),
-        Ok(Request::Limits) => {
-            return ready(Transfer { head: Bytes::new(), content: head(&shared.own_limits) }).boxed();
+        Ok(Request::OutboxSettings) => {
+            return ready(Transfer { head: Bytes::new(), content: head(&shared.own_settings) }).boxed();
         }
         Ok(Request::Suspect(address)) => drop(shared.nudges.try_send(Nudge::Suspect(address))),
         Ok(Request::Pin(life)) => shared.holding.pin_for(from, life),

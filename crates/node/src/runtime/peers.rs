@@ -30,6 +30,7 @@ pub struct Peers {
     pub is_overloaded: Arc<AtomicBool>,
     /// On the outbox: the smallest of any member's.
     pub limits: Arc<Mutex<Limits>>,
+    pub spares_give_way: Arc<AtomicBool>,
     /// When this member last asked the others for roster updates, while it served.
     pub roster_fetched_at: Mutex<Option<Instant>>,
     questions: Mutex<Option<mpsc::UnboundedReceiver<Question>>>,
@@ -41,7 +42,7 @@ impl Peers {
         group: Group,
         view_state: watch::Receiver<ViewState>,
         is_overloaded: Arc<AtomicBool>,
-        limits: Arc<Mutex<Limits>>,
+        (limits, spares_give_way): (Arc<Mutex<Limits>>, Arc<AtomicBool>),
         questions: mpsc::UnboundedReceiver<Question>,
     ) -> Self {
         Self {
@@ -50,6 +51,7 @@ impl Peers {
             view_state,
             is_overloaded,
             limits,
+            spares_give_way,
             roster_fetched_at: Mutex::default(),
             questions: Mutex::new(Some(questions)),
         }

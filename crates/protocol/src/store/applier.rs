@@ -7,6 +7,7 @@ use super::{Admission, Applied, Change, Command, Header, Refusal, Stored};
 use crate::shard_map::Holder;
 use crate::{OwnedShards, Readiness, ShardMap, Time};
 use splitmesh_roster::OfficeId;
+use std::collections::BTreeSet;
 
 /// A clone from between two batches can apply the next one again, if its commit fails.
 #[derive(Clone, Default)]
@@ -15,6 +16,7 @@ pub struct Applier {
     shard_map: ShardMap,
     /// As a member's office last heard them, or is about to.
     told: Option<OwnedShards>,
+    resting: BTreeSet<OfficeId>,
     batch: Applied,
 }
 
@@ -54,6 +56,12 @@ impl Applier {
     /// store, and all that it had issued behind the command is passed over.
     pub fn on_failure(&mut self, peer: OfficeId) {
         self.shard_map.renew(peer);
+    }
+
+    /// From the end of this batch on, this member's office holds none of these conversations. Says whether that is news.
+    /// Add one only after [`Self::on_failure`], which drops what it has under way.
+    pub fn rest(&mut self, peers: BTreeSet<OfficeId>) -> bool {
+        std::mem::replace(&mut self.resting, peers) != self.resting
     }
 
     /// Has `run` carry the command out, unless its conversation has moved. Gives the answer for this process's client.
@@ -96,7 +104,8 @@ impl Applier {
         load: impl FnOnce(&dyn Fn(OfficeId) -> bool) -> Result<Stored, E>,
     ) -> Result<Applied, E> {
         let mut applied = Some(self.end_batch()).filter(|_| member.is_some()).unwrap_or_default();
-        let owned = member.map(|member| self.shard_map.owned_by(member)).unwrap_or_default();
+        let owned = member.map(|member| self.shard_map.owned_by(member).without(self.resting.clone()));
+        let owned = owned.unwrap_or_default();
         applied.note_store_clock(store_time, header.clock_offset);
         if self.told.as_ref() != Some(&owned) {
             let before = self.told.replace(owned.clone()).unwrap_or_default();

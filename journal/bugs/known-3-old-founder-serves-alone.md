@@ -25,3 +25,6 @@ It marks its `data`, since a service manager would start it again. An office tha
 **What we got wrong.** We claimed that a folder which reaches nobody has no fix, since a lone office whose link is down must accept mail. The brief lets it refuse. And our first record was signed by a member that had seen itself alone, which missed an `add` just after a start in 4 runs of 24.
 
 **Weighed.** A new epoch at each growth needs no new field, but peers would warn that the store was replaced. A plain "has members" would stop an office that shrank and restarted before it could say so.
+
+**Refusing mail until the growth is published would not end it**, by reading. The old folder would still serve alone, and what it accepted would still be lost when the others call. The word must reach the relays before the office grows, so `member add`
+would have to publish first, and be refused with no link. That was not built.

@@ -20,5 +20,4 @@ accepted the refused send, and the damaged survivor copied it. The id that a cli
 **Weighed.** A refusal in the log comes after the entry, so a member that replays has accepted before it sees it. Confirming a damaged outcome only once every voter has matched it needs a mark that outlasts
 restarts, and makes the one sound member copy a damaged one.
 
-**Not covered.** A row that fails its checksum is still an outcome at once, since damage that all share, or a fault in our own code, must not stop an office that has a member down. The same loss so needs two disks
-with damage in rows that one command reads, a third member that is behind, and then a lost disk. A snapshot checks all live rows, so such damage is not copied from one member to another.
+**Not covered.** The same can follow from [damaged rows](lead-two-damaged-rows-and-an-old-disk.md).

@@ -297,7 +297,7 @@ mod tests {
 
     #[test]
     fn a_refusal_is_forgotten_after_its_minute() {
-        let room = OutboxRoom::new(Amount::default(), false);
+        let room = OutboxRoom::new(Amount::default(), Arc::new(false.into()));
         let shown = [Duration::ZERO, REFUSAL_LIFE].map(|age| {
             let refused =
                 Refused { at: Instant::now() - age, refusal: Refusal::OutboxFull, cause: String::new(), messages: 0 };

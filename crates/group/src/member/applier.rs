@@ -200,7 +200,8 @@ fn adopt_snapshot(process: &Process) {
         Err(error) => process.end_as(Phase::Refused(error.to_string())),
     }
     process.standing.lock().vouched = None;
-    process.damage.lock().is_malformed = false;
+    let mut damage = process.damage.lock();
+    (damage.is_malformed, damage.gave_up_at) = (false, None);
 }
 
 fn publish(process: &Process, checkpoint: Checkpoint) {

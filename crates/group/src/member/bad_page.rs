@@ -20,6 +20,15 @@ impl Process {
     /// `is_malformed` says that the fault is in the bytes, and is no read error that may pass.
     pub fn way_past_bad_page(&self, is_malformed: bool) -> WayOn {
         self.damage.lock().is_malformed |= is_malformed;
+        let way_on = self.choose_way_on(is_malformed);
+        if way_on == WayOn::Copy {
+            let start = next_index(self.applied().applied);
+            self.damage.lock().gave_up_at.get_or_insert(start);
+        }
+        way_on
+    }
+
+    fn choose_way_on(&self, is_malformed: bool) -> WayOn {
         let (membership, dead) = (self.membership(), self.standing.lock().declared_dead.clone());
         let end = next_index(self.matching.applying()).max(next_index(self.applied().applied) + 1);
         let health = self.health.lock();

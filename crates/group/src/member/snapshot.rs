@@ -23,6 +23,8 @@ pub struct Damage {
     pub times_found: u32,
     /// Until the replica is replaced.
     pub is_malformed: bool,
+    /// From this index on its digests are made up, likewise.
+    pub gave_up_at: Option<u64>,
 }
 
 impl Process {

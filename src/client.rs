@@ -131,9 +131,30 @@ impl Client {
         self.hand_over("messages", ("to", Some(draft.to)), draft, guard, false)
     }
 
-    /// For a piece that takes the place of one that failed.
+    /// For a piece that takes the place of one that failed. It needs room for the later ones only if they must go again too.
     pub fn resend_piece(&self, draft: &Draft, guard: Guard) -> Result<Receipt> {
-        self.hand_over("messages", ("to", Some(draft.to)), draft, guard, true)
+        match self.send_guarded(draft, guard) {
+            Err(error)
+                if matches!(code_of(&error), Some(Code::OutboxFull | Code::DiskFull))
+                    && self.has_later_piece(draft)? =>
+            {
+                self.hand_over("messages", ("to", Some(draft.to)), draft, guard, true)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// One that has arrived, or is under way.
+    fn has_later_piece(&self, draft: &Draft) -> Result<bool> {
+        let Some(own) = Piece::of(draft.content_type, draft.body.len() as u32) else { return Ok(false) };
+        let mut is_found = false;
+        for state in [State::Waiting, State::Sending, State::Held, State::Delivered] {
+            self.for_each_sent(&[("state", &state.to_string())], |other| {
+                is_found |= other.piece().is_some_and(|it| it.file_key() == own.file_key() && it.index > own.index);
+                Ok(())
+            })?;
+        }
+        Ok(is_found)
     }
 
     /// The same, to all offices or to those of a site, in place of `draft.to`.

@@ -10,7 +10,7 @@ draft had gone, or it asked about mail that nobody had saved.
 **Fix.** A reader that finds a message or a draft gone reads the inbox once more. One that stops leaves its listed drafts, since they are
 [the proof](signed-8-recv-doubts-what-it-never-saved.md) that those messages have no files. The next reader removes them.
 
-**Test.** `a_saving_reader_looks_again_if_one_whose_turn_a_restart_has_ended_collects_under_it` holds each reader at the step in question. The tester's script, 40 restarts in 50 s, failed 4 of 4 before and passed 4 of 4 after.
+**Test.** `a_saving_reader_looks_again_if_one_whose_turn_a_restart_has_ended_collects_under_it` holds each reader at the step in question, and fails with the second look patched out. The tester's script, 40 restarts in 50 s, failed 4 of 4 before and passed 4 of 4 after.
 
 **Cost.** After a failed save, drafts stay in the hidden folder until the next run.
 

@@ -54,7 +54,7 @@ impl Access {
         let hash = *blake3::hash(token.owner.as_bytes()).as_bytes().first_chunk().expect("8 of 32");
         // The top bit keeps it clear of the office's own accounts.
         let account = Account(u64::from_le_bytes(hash) | 1 << 63);
-        Payer { account, limit_bytes: token.scope.outbox_mb.map(|mb| mb.saturating_mul(1 << 20)), repeats_body: false }
+        Payer { account, limit_bytes: token.scope.outbox_mb.map(|mb| mb.saturating_mul(1 << 20)), ..Payer::default() }
     }
 
     fn scope(&self) -> Option<&Scope> {

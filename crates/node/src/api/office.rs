@@ -52,7 +52,8 @@ impl Office {
         let mut last_body = None;
         for draft in &mut drafts {
             let body = Some((draft.content.body.as_ptr().addr(), draft.content.body.len())).filter(|(_, len)| *len > 0);
-            draft.payer = Payer { repeats_body: body.is_some() && body == last_body, ..payer };
+            let repeats_body = body.is_some() && body == last_body;
+            draft.payer = Payer { repeats_body, rest_has_room: draft.payer.rest_has_room, ..payer };
             last_body = body;
         }
         loop {

@@ -220,9 +220,10 @@ fn counted_messages(office: &Office, header: &Header) -> u64 {
 /// What the files of which these are pieces have beyond them. `None` if none is a piece.
 fn rest_of_files(drafts: &[Draft]) -> Option<Amount> {
     let mut rests = BTreeMap::new();
-    for Draft { content, .. } in drafts {
+    for Draft { content, payer, .. } in drafts {
         if let Some(piece) = Piece::of(content.envelope.content_type.as_deref(), content.body.len() as u32) {
-            let rest = content.envelope.piece.map_or(0, |place| place.file_len - place.offset - piece.bytes());
+            let rest = piece.size.saturating_sub(u64::from(piece.index + 1) * Piece::LEN);
+            let rest = if payer.rest_has_room { 0 } else { rest };
             rests.entry(piece.file_key()).and_modify(|least: &mut u64| *least = rest.min(*least)).or_insert(rest);
         }
     }

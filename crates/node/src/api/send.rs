@@ -74,8 +74,7 @@ pub async fn one(
     check_rival(&api, &access, &headers, key.as_deref()).await?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
     let mut draft = addressed_as(&name, fill(blank, key.as_deref(), body));
-    // The later pieces of its file have had their room.
-    draft.content.envelope.piece.take_if(|_| headers.contains_key(RESENT_PIECE));
+    draft.payer.rest_has_room = headers.contains_key(RESENT_PIECE);
     let mut receipts = accept(&api, vec![draft], memory).await?;
     Ok((StatusCode::ACCEPTED, Json(receipts.pop())))
 }

@@ -24,6 +24,9 @@ pub struct Payer {
     pub limit_bytes: Option<u64>,
     /// The draft has the same body as the one before it, and the two are stored as one.
     pub repeats_body: bool,
+    /// It is a piece whose file's later pieces have had their room. That only chooses its command, so it is not logged.
+    #[serde(skip)]
+    pub rest_has_room: bool,
 }
 
 /// What a message is counted for, besides its length.

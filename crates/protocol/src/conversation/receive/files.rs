@@ -31,12 +31,13 @@ impl NextPiece {
         }
         let last = (rest - 1) % self.len.max(1) + 1;
         // At its last piece, all of the rest counts as uncollected, and all but that piece has been taken from the room.
-        let own = cursors.uncollected_bytes(stream.priority());
-        let lacking = (own + inbox_disk_for(0) + 2 * rest - last + rest / OVERHEAD).saturating_sub(cx.room.inbox);
+        let needed = inbox_disk_for(0) + 2 * rest - last + rest / OVERHEAD;
+        let fits = cursors.uncollected_bytes(stream.priority()) + needed <= cx.room.inbox;
         // A reader that collects the pieces themselves needs no such room, and gets them one at a time. But a file that
-        // will fit after those of other senders must not begin, or none of them might finish.
-        let others = cx.room.receiving.large_backlogs.saturating_sub(large_backlog(cursors)) as u64;
-        lacking > 0 && (in_stream > 0 || self.piece.offset == 0 && lacking <= others)
+        // will fit after others must not begin, or none of them might finish.
+        let others = cx.room.receiving.large_backlogs.max(large_backlog(cursors)) as u64;
+        let will_fit = others > 0 && needed <= cx.room.inbox.saturating_add(others);
+        !fits && (in_stream > 0 || self.piece.offset == 0 && will_fit)
     }
 }
 

@@ -11,3 +11,6 @@
 **Test.** `tests/bugs/files/resent_files_wedge_recipient.py`, after the tester's, which failed before the fix. That a whole file which goes again is refused at its first piece has no test.
 
 **Cost.** Such a piece is uploaded twice, and `send` lists the unsettled mail between the tries.
+
+**One stall is not explained.** One run of 30 after the fix did not end within its time, and left no output. A probe had shown 12 MiB of a waiting file's half-received pieces staying on the disk, which could
+push the file that can finish over the edge. Those now go once they are idle. That this was the cause is a guess, so this script and `files_together_wedge_recipient` are marked as failing at times.

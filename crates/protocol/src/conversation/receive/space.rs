@@ -146,6 +146,8 @@ impl Receiver {
     /// Drops what has been abandoned, or is idle on a disk that other mail needs. Returns when to look again.
     pub(super) fn expire(&mut self, cx: &mut Context) -> Time {
         let (now, tuning, is_disk_short) = (cx.now, cx.tuning, is_disk_short(cx.room.inbox));
+        // The pieces behind one that waits may hold the room that some file needs to finish.
+        let is_disk_short = is_disk_short || self.offer.as_ref().is_some_and(|it| !it.waiting_pieces.is_empty());
         let expiry = |it: &Self, id| {
             let is_worth_keeping = it.transfers.get(id).is_some_and(|it| it.received() > tuning.urgent_window() as u64);
             let takes_disk =

@@ -105,10 +105,10 @@ fn a_member_finds_a_damaged_block_of_its_history_that_nobody_has_read_and_copies
     let mut group = Group::up();
     let (members, field) = (group.members.clone(), group.field.clone());
     let sent: Vec<_> = (0..140).map(|number| send(&members, &field, number * 7)).collect();
+    // Collecting gives 204 also for what has yet to arrive.
+    members[2].wait_for_state(&sent[139], "delivered");
     for id in &sent {
-        eventually("it is collected", || {
-            (field.http("DELETE", &format!("/v1/inbox/{id}"), &[], b"").status == 204).then_some(())
-        });
+        assert_eq!(field.http("DELETE", &format!("/v1/inbox/{id}"), &[], b"").status, 204);
     }
     members[2].wait_for_state(&sent[139], "collected");
     eventually("it has packed a block, which is then spoilt", || {

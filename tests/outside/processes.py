@@ -97,7 +97,13 @@ class Node:
 
     def check_ledgers(self, export: Path) -> None:
         self.run("audit", "export", "--dir", self.folder, "--out", export)
-        self.run("audit", "check", export, "--roster", self.home / "roster")
+        result = self.attempt("audit", "check", export, "--roster", self.home / "roster", "--json")
+        report = json.loads(result.stdout)
+        # The faults replace and restore disks. That error comes only of an export that is whole and signed.
+        error = report["exports"][0]["error"] or ""
+        has_lost_ledgers = "has every ledger only from" in error or "which ledgers it lacks" in error
+        if report["breaches"] or (result.returncode and not has_lost_ledgers):
+            raise RuntimeError(f"{result.args} gave {result.returncode}: {result.stdout}{result.stderr}")
 
 
 @dataclass

@@ -460,3 +460,10 @@ The same reader read each as it landed, and wrote none of them but the first.
 | `bad_history_page_stops_page` and a test of `damage.rs` damage the page while the store is open | Needed, since a start now mends it. The demands are as they were. |
 | `an_offices_own_key_and_its_mailbox_forge_no_mail_to_it` is split | Stricter. The 30 days after an upgrade stay marked. |
 | `rotation.rs`: no role comes back with a key | The opposite of before, and that is the fix. The key must still come back. |
+
+## Checks that changed with the last fixes
+
+| change | second reader |
+| --- | --- |
+| The outside check accepts one complaint of `audit check`: that a restored or replaced office has lost ledgers. That used to pass with no complaint. A breach, or a damaged or unsigned export, fails as before | none yet |
+| `a_member_finds_a_damaged_block_of_its_history...` waits for its mail before it collects it. Collecting gives 204 also for mail that has yet to arrive, so it could collect too early and then wait for good | one who did not write it: as strict |

@@ -450,7 +450,7 @@ The same reader read each as it landed, and wrote none of them but the first.
 | The simulator excuses "failed, and then delivered" only if the recipient may also have forgotten | Stricter, but for one case: mail that had come back once was excused for good, even after it had failed again. That needs another rollback now. |
 | `failed_mail_arrives_after_rollback` has three messages, and no mark | Stricter. Two of them must read `failed` before the rollback. |
 | `keys_outgrow_their_room` needs fewer messages to be accepted, and has no mark | Sound: fewer fit now. It was run again on the program from before its fix, and shows its bug. |
-| `minority_outage_stops_all` has 84 relays, where it had 60 | Sound for what is still open, but **nothing ran the tester's case**. `minority_outage_stops_small_network` does, and it fails on the program from before the fix. |
+| `minority_outage_stops_all` has 84 relays, where it had 60 | Sound for what is still open, but **nothing ran the tester's case**. `minority_outage_stops_small_network` did. That fix was then undone, and the first has 60 relays again. |
 | `as_in_forgets_seized_successor` lets its last send be refused | Sound: that is the fix. It still shows its bug on the program from before. |
 | `rotation.rs` demands that an enrolment on a stale reissue is refused, and brings a key back from the latest good roster | Follows the fixes. The old assertions stay, and a new test has the older roster. |
 | The node's tests share their open files by need, where five networks ran at once | This reader's own, and set-up alone. [Its page](bugs/ci-2-too-many-open-files.md) has the cause. |
@@ -461,7 +461,7 @@ The same reader read each as it landed, and wrote none of them but the first.
 | `an_offices_own_key_and_its_mailbox_forge_no_mail_to_it` is split | Stricter. The 30 days after an upgrade stay marked. |
 | `rotation.rs`: no role comes back with a key | The opposite of before, and that is the fix. The key must still come back. |
 
-## Checks that changed with the last fixes
+Two more came after that reading.
 
 | change | second reader |
 | --- | --- |

@@ -18,3 +18,5 @@ a snapshot, as after any other damage. Its database stays until that has come. I
 **Where the others had no majority without it**, as in an office of two, it still tried for ever. It now gives up as soon as [one voter has gone on and none is silent](lead-two-refuse-and-the-third-accepts.md).
 `tests/bugs/members/own_commands_meet_a_bad_page.py` failed on the code before. Where no voter can read on, a conversation's command is passed over as a client's request is. A page that every write reaches, at every member, still stops the office: there is no
 sound database to copy, and nothing could be stored.
+
+`tests/bugs/members/every_write_meets_a_bad_page.py` shows that, and is expected to fail.

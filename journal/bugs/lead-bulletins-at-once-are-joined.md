@@ -8,7 +8,7 @@
 
 **Fix.** A member takes keyed bulletins one at a time, and catches up with the log first. If two members accept one each in the same moment, the later keeps an id of its own, and a repeat of it gets 409.
 
-**Test.** `of_bulletins_to_several_sites_at_once_under_one_key_only_one_goes`. The race between members has none.
+**Test.** `of_bulletins_to_several_sites_at_once_under_one_key_only_one_goes`. The race between members is `tests/bugs/clients/one_key_at_two_members.py`, expected to fail.
 
 **Cost.** Keyed bulletins wait for each other's commits.
 

@@ -41,3 +41,9 @@ true of an office on a small side.
 **What is left now.** A new node's first roster is not checked, since it has nothing to compare with. An office is still confirmed in the first
 seconds of a cut. And operators can replace or vacate relays that are only cut off, which `rebuilt_side_has_second_quorum.py` now shows. That one
 has no fix: a new relay publishes its own enrolment, and its signatures are the same whether the old one is dead or cut off.
+
+**A later reader (a model), on the last argument.** Does not stand, in part. Only a person can know that relays are stopped, but again the test asks
+nobody. It vacates slots and hands that to HQ, which has no quorum. `may_make_second_quorum` counts only removed operators, so this passes. Fix: at a
+node with no quorum, ask for `--removed-are-stopped` also when a roster vacates or replaces relays. Make `operator replace` ask too when no confirmed
+node answers it, before the new relay starts. Ordinary churn has a quorum and is not asked. The cost is one flag in an outage, where unattended
+replacement then waits, so P165 needs that exception. A false word from the operator remains.

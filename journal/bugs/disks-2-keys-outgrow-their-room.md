@@ -34,3 +34,9 @@ roster's figure. This also covers an office that asks for few links, and a netwo
 **What is left.** A key's size is known only when it is planned, and mail must be accepted with no link. If relays are lost after that, or the recipient has few links, mail on a nearly full disk waits as
 `disk_full` until some is collected or freed, and fails at its deadline. Nothing is lost unreported. Only erasing spares could make that room, which is [the older bug](known-4-spares-give-way.md).
 `tests/bugs/store/keys_grow_after_acceptance.py` is expected to fail.
+
+**A later reader (a model), on the last argument.** Does not stand, in part. It stands for keys that grow after acceptance. For incoming mail, two
+offices stop each other for good only if the inbox is held back without exception. Fix: keep incoming mail out of the room for keys, but always admit
+urgent mail, and one message or whole file from a sender that has nothing uncollected. Today's floor still applies. Two full offices then move as long
+as they collect, and one sender's backlog cannot take the room of accepted mail. The cost: incoming mail waits sooner as `recipient_full`, so P126's
+figure changes. Many senders, or one large file, can still take the room.

@@ -36,3 +36,9 @@ We differ from the reader in two points. Mail waits a minute or two first, since
 two that may not have been read for ten minutes. A member stops taking third copies at half of what its disk can hold, so they cost a sixth of it at most.
 
 That costs up to half as much disk again for mail that waits, one more copy of it between members, and a read of the catalog each minute. What is left is mail of the last two minutes, or of a member's absence, and mail past that half.
+
+**A later reader (a model), on the last argument.** Does not stand, in part. It stands for mail accepted while a member is away. The reason for the
+two minutes is that most mail leaves within a second. But `add_third_copies` goes only by age, so it also delays mail whose recipient is known to be
+away, as in the test. Fix: copy such mail at once, and start a pass when a member returns. Most of those copies would be made anyway, so the cost is
+small. No send waits. That cuts the risk to the time of copying. Closing it needs confirmation on all three, which slows every send and suits only a
+setting.

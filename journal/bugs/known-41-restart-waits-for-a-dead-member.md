@@ -39,3 +39,9 @@ since that takes an entry which B must sync. `replace` and `remove` take one too
 
 Taking the step only when B is told to stop does not help: a machine that is shut down for repair, and stays down, gives the same run. Nor can A take the step back alone, since C and a restarted B might then confirm without it,
 which is the run that the wait is for. So the choice is between two stops. Today's needs a member that is really down, names it, and ends with one command. The other would need only a passing cut, and has no command.
+
+**A later reader (a model), on the last argument.** Does not stand, in part. Two voters are worse, but they are not the only choice. The token's
+counterexample needs B to confirm mail without A while A still honours the token. Fix: A takes B's final log, keeps the token in memory, and honours
+it for two minutes. A starting member acts on `replace` or `remove` only after running three minutes. The token has then lapsed, and all three keep
+their votes. The cost: those commands can take three minutes more, and safety in that run rests on A's clock not freezing. If that is unacceptable,
+the argument stands. Crashes and long stops still wait.

@@ -17,3 +17,9 @@ ranges of ids would make it rarer, at the price of a new stored row. That was no
 a snapshot tells nobody. The restored sender has nothing later than its backup. So for some backup nobody knows, and "nobody can know" is then the true answer, which is what `maybe_delivered` says (P23).
 A larger table moves the edge and does not remove it. Having the sender hold the recipient's cursors back for its newest backup would help `splitmesh restore` only, and only up to 4,096 cursors. Past those the recipient
 forgets unsettled queues, which fails mail in plain use.
+
+**A later reader (a model), on the last argument.** Does not stand, in part. The counting is right for arbitrary fates, so some doubt must remain. But
+the test's 81 messages were all collected, and their numbers form one range. The recipient forgets that only because they used over 64 channels. Fix:
+keep a bounded list of ranges of collected numbers for each sender's incarnation, as the page once suggests, and answer from it. Outside those ranges,
+answer `maybe_delivered` as now. This differs from a larger table: the edge then depends on gaps and restarts, and not on channels or the amount of
+mail. The cost is one bounded row for each sender, and one field in receipts.

@@ -30,3 +30,9 @@ charter that is handed in alone now says that the old key can still revoke, and 
 That is no fix for the charter alone, so the bug stays open. We did not refuse such a charter: the new key may be a day's travel away, and a thief
 could enrol offices meanwhile. We also thought of closing the old key's list at each node that has seen a quorum show it with the charter. A node
 that restarts has not seen that, so it would take the revocation, and the rosters would differ until the reissue.
+
+**A later reader (a model), on the last argument.** Does not stand. The reason to allow a charter alone is that the new key may be a day's travel
+away. But a new key is one `key new` on any trusted machine. Fix: refuse a delegate's rotation that comes without its reissue. If the intended key is
+far away, rotate to an interim key made at hand, with `reissue --office`, and rotate again later. That shuts the thief out as soon as a charter alone
+would, and `rotation_and_reissue_as_one.py` covers the step. It needs no new format, and restarts change nothing. The cost is a second signing by the
+roots, and a day of guarding the interim key.

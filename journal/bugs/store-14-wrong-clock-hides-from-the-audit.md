@@ -17,3 +17,9 @@ clocks. It takes the span between the two dates, so a fast clock hides nothing e
 
 **What is left.** The recipient still reads the sender's wrong date in `sent_at`. Nothing is decided by it, and the documents call it the sender's word. It is inside the stored payload, which a key and a
 signature may already cover, so correcting it later could fail sound mail as `corrupt`. An office that has been off with a wrong clock and no link has no better date to give.
+
+**A later reader (a model), on the last argument.** Does not stand, in part. It stands that the true date may be unknown, and that the payload cannot
+change later. But `admit` knows that it has no network time before it writes the payload, and still stores the machine's date like any other. Fix: in
+that case add an envelope field that marks the date as unchecked, and show the mark in the API and the page. Readers already skip unknown fields.
+Leaving `sent_at` null would also do, and the API allows it, but that loses right dates too. The cost is a few bytes and one label. Nothing is
+rewritten, so no signature or key is affected.

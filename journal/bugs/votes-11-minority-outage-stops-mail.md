@@ -21,3 +21,9 @@ would be safe if the charter fixed the way of counting, and 0.4 could not read s
 In a network with two safe plans that share no relay, some such outage must stop mail, or both sides of a split would send. We lose more than that
 minimum: a plain majority of 600 would need each relay to hear from 304. We also tried, on paper, to count two thirds of all relays as a second kind
 of quorum, since that meets every quorum of votes. It needs even more links, just when relays are failing.
+
+**A later reader (a model), on the last argument.** Does not stand, in part. It stands that some outage must stop mail, and that a majority of 600
+needs too many links. For small networks the page has a safe fix, and objects only that 0.4 could not read it. But the changelog already requires
+upgrading every relay, and says that 0.4 cannot read some of what new signers sign. Fix: an optional charter field gives each relay one vote. Sixty
+relays then need 34, and the test has 42. Set it at founding, since a later switch during a cut could leave two quorums. The cost is one field, more
+links between relays, and no nodes of 0.4.

@@ -17,3 +17,9 @@ header, so no stored row changes, and members that upgrade at different entries 
 
 **What is left.** Those 30 days. In them a true parcel of 0.4 and a forged one are the same bytes to their recipient, and only their sender can tell them apart. Waiting for it is what lost held mail its shifts before, and loses it
 for good if that sender never returns. `an_offices_own_key_and_its_mailbox_forge_no_mail_to_it_just_after_the_upgrade` is expected to fail.
+
+**A later reader (a model), on the last argument.** Does not stand, in part. The bytes are the same, but the recipient knows that they are unsigned,
+and delivers them like signed mail. Fix: mark them, as `sender_revoked` does, and offer a setting that refuses them. Also make the mailbox list its
+old parcels' hashes before any is taken, and accept only those. Unlike waiting for it to say "empty", that gives silence no reward. A key stolen after
+the list forges nothing, and honest mail keeps its shift. The cost is a mark, one exchange and a stored list. A thief who is there before the list is
+stopped only by refusing, which delays true mail too.

@@ -19,3 +19,9 @@ Each was seen to fail without its check.
 
 **What is left.** The thief is that office to everyone else. It can send a recipient other mail under the office's own ids, and the recipient's true receipt is then for the thief's. Nothing tells two holders of one key apart,
 so only the revocation ends that.
+
+**A later reader (a model), on the last argument.** Does not stand, in part. Nothing stops the thief from writing as the office. But the false
+`delivered` needs no telling of two holders apart, only of two messages. `QueueAck` names positions and no content. Fix: the recipient keeps a running
+hash of what it delivered in each queue, and signs it in its receipts. The thief cannot forge that signature. A sender whose own hash differs keeps
+its copies, reports that mail as in doubt, and warns of a stolen key. Salt the hash from the payload, so it confirms no guess. The cost is about 32
+bytes for each cursor and acknowledged queue. Forged mail still arrives.

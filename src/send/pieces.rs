@@ -6,6 +6,7 @@ use crate::output;
 use anyhow::{Context, Result, bail};
 use splitmesh_node::api::{Code, FileDigest, Message, Piece, Receipt, State};
 use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::Reason;
 use splitmesh_roster::OfficeId;
 use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
@@ -157,14 +158,16 @@ impl Transfer {
     }
 }
 
-/// An overdue piece may have arrived, unless it was given up unsent. Only then have its labels been erased.
+/// An overdue piece may have arrived, unless it was given up unsent. Only then have its labels been erased. They are
+/// also missing while they cannot be read, but a piece that is overdue for its deadline was never given up so.
 fn will_not_arrive(client: &Client, piece: &Receipt) -> Result<bool> {
     let mut is_given_up = piece.state == State::Failed;
     if piece.state == State::Overdue {
         // The last piece's id stands for the whole file, but in a list.
         let Message { to, channel, .. } = client.message(&piece.id, Duration::ZERO)?;
         client.for_each_sent(&[("to", &to), ("channel", &channel), ("state", "overdue")], |listed| {
-            is_given_up |= listed.id == piece.id && listed.content_type.is_none();
+            let is_late = listed.reason.as_deref() == Some(Reason::Deadline.code());
+            is_given_up |= listed.id == piece.id && listed.content_type.is_none() && !is_late;
             Ok(())
         })?;
     }

@@ -17,7 +17,9 @@ pub fn join_duplicates(offices: &mut BTreeMap<u32, OfficeEntry>, unseen: &BTreeM
         let replaced = later.former_keys.iter().filter_map(|key| by_key.get(key)).find(|it| unseen.contains_key(it));
         let same = [by_key.get(&later.key), replaced, by_name.get(&spelling(&later.name))];
         let same = same.into_iter().flatten().copied().find(is_earlier);
-        if same.is_none() && !voided.get(&later.key).is_some_and(is_earlier) {
+        // If the signer knew of neither, the key that signed both has settled that.
+        let is_void = !unseen.contains_key(&id) && voided.get(&later.key).is_some_and(is_earlier);
+        if same.is_none() && !is_void {
             by_name.insert(spelling(&later.name), id);
             by_key.insert(later.key, id);
             continue;

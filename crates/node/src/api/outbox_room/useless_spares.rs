@@ -3,10 +3,13 @@
 use crate::api::Api;
 use crate::api::error::{Error, Result};
 use crate::api::piece::Piece;
-use crate::store::SentRow;
+use crate::store::{Filter, SentRow};
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Command, Progress};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// With more mail behind a file than this, its spares stay.
+const MOST_LATER: usize = 4096;
 
 /// Of messages that have just been cancelled together: those for a revoked office, and the pieces of a file that has been
 /// stopped. Those go only with the file's first piece, by which a repeated `send` knows that it must begin afresh.
@@ -35,10 +38,17 @@ pub async fn release(api: &Api, cancelled: &[MessageId]) -> Result<()> {
     for (row, piece) in rows.iter().zip(&pieces).filter_map(|(row, piece)| Some((row, piece.as_ref()?))) {
         files.entry((row.id.to, piece.file_key())).or_default().insert(piece.index, is_spare(row));
     }
+    for to in BTreeSet::from_iter(files.keys().map(|(to, _)| *to)) {
+        let last = rows.iter().filter(|row| row.id.to == to).max_by_key(|row| row.order).expect("it has a piece");
+        let later = later_pieces(api, last, cancelled).await?;
+        let is_repeated =
+            |key: &_| later.as_ref().is_none_or(|later| later.iter().any(|piece| piece.file_key() == *key));
+        files.retain(|(other, key), _| *other != to || !is_repeated(key));
+    }
     let mut ids = Vec::new();
     for (row, piece) in rows.iter().zip(&pieces).filter(|(row, _)| is_spare(row)) {
         let is_of_stopped_file = piece.as_ref().is_some_and(|piece| {
-            let file = &files[&(row.id.to, piece.file_key())];
+            let Some(file) = files.get(&(row.id.to, piece.file_key())) else { return false };
             let lacks_some = knows_all && stopped_for.contains(&row.id.to) && file.len() < piece.count() as usize;
             lacks_some && file.get(&0) == Some(&true)
         });
@@ -50,4 +60,19 @@ pub async fn release(api: &Api, cancelled: &[MessageId]) -> Result<()> {
         return Ok(());
     }
     office.apply(Command::Release { ids, forgets: false }).await?.map_err(|failure| Error::refused(failure, office))
+}
+
+/// A repeated `send` finishes a file with later pieces, under another id. `None` if it cannot tell which there are.
+async fn later_pieces(api: &Api, last: &SentRow, cancelled: &[MessageId]) -> Result<Option<Vec<Piece>>> {
+    let channels = Some(std::slice::from_ref(&last.channel));
+    let filter = Filter { to: Some(last.id.to), channels, after: Some(last.order), ..Filter::default() };
+    let mut rows = api.office.reader().list_sent(filter, MOST_LATER)?;
+    if rows.len() == MOST_LATER {
+        return Ok(None);
+    }
+    rows.retain(|row| row.has_content() && !cancelled.contains(&row.id));
+    let envelopes: Option<Vec<_>> = api.office.sent_envelopes(&rows).await.into_iter().collect();
+    Ok(envelopes.map(|envelopes| {
+        rows.iter().zip(envelopes).filter_map(|(row, it)| Piece::of(it.content_type.as_deref(), row.bytes())).collect()
+    }))
 }

@@ -1,0 +1,20 @@
+# A cancel of a file's failed id erased the spares of the file that a repeat had finished
+
+**Found by.** An independent tester (a model) who tried to break our fixes, on real processes.
+
+**How it showed.** A file failed halfway, and the same `send` finished it under a new id. The old id was cancelled, as the guide advises. The
+recipient then lost its disk, and the file was lost.
+
+**Cause.** [Our fix](lead-spares-that-nobody-can-collect.md) judged a file only by the pieces that the cancel named. The repeat shares its first
+pieces with them.
+
+**Fix.** A cancel frees no spare of a file that has later pieces in the outbox, or if it cannot tell.
+
+**Test.** `tests/bugs/repeats/old_id_cancel_erases_whole_file.py`, which failed before.
+
+**Cost.** With over 4,096 later messages in that channel, a stopped file keeps its spares.
+
+**Tried, and wrong guesses.** The tester proposed marking the old bundle as replaced. But the new one is recorded only when the repeat ends, and its
+pieces need the spares from the start.
+
+**What is left.** By reading, the cancel of the old id still exits 0, though the file arrives.

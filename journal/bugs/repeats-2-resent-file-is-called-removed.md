@@ -1,0 +1,12 @@
+# A repeat says that a saved file was removed, and the next sends it twice
+
+**Found by.** An independent tester (a model) who tried to break our fixes, on real processes.
+
+**How it showed.** An early piece failed while the last arrived, and was sent again. The recipient saved the file. The next `send` exited 1, and its
+advice delivered a second file.
+
+**Cause.** `check_none_removed` asks for each piece by id. The last piece's id stands for the old bundle, which reads `failed` for good.
+
+**Fix.** None yet. The tester's guess: take the pieces' own states from a list, as `will_not_arrive` does.
+
+**Test.** `tests/bugs/repeats/resent_file_is_called_removed.py`, expected to fail.

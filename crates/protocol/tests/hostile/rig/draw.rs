@@ -10,9 +10,9 @@ use splitmesh_protocol::wire::{
     Assignment, MuteTarget, QueueOffer, Refusal, Settled, Spend, StockAck, StockHeader, TransferAck, TransferId,
 };
 use splitmesh_protocol::wire::{Control, Grant, Token, Want};
-use splitmesh_protocol::{Incarnation, Ranges, Stream, Time};
-use splitmesh_roster::{Edition, Holdings, OfficeId, Update, Versions};
-use splitmesh_sharing::{Shape, Train};
+use splitmesh_protocol::{Incarnation, Ranges, StoreId, Stream, Time};
+use splitmesh_roster::{Edition, Holdings, OfficeId, PublicKey, Update, Versions};
+use splitmesh_sharing::{Priority, SIGNATURE_LEN, Shape, Train};
 
 /// Gives zeros once its bytes run out.
 pub struct Draw<'a>(pub Unstructured<'a>);
@@ -74,7 +74,12 @@ impl<'a> Draw<'a> {
     }
 
     fn stream(&mut self) -> Stream {
-        Stream(self.pick(&[1, 1, 1, 0, 2, 3, u64::MAX - 2]))
+        match self.below(16) {
+            13 => Stream::of_notes(),
+            14 => Stream::of_parcels(Priority::Normal),
+            15 => Stream::of_parcels_from(self.office(), Priority::Normal),
+            _ => Stream(self.pick(&[1, 1, 1, 0, 2, 3, u64::MAX - 2])),
+        }
     }
 
     fn bits(&mut self) -> Bits {
@@ -84,7 +89,7 @@ impl<'a> Draw<'a> {
 
     pub fn report(&mut self) -> LinkReport {
         LinkReport {
-            loss_per_mille: None,
+            loss_per_mille: self.maybe(Self::any),
             version: self.number() as u32,
             slots: (0..5).map(|operator| (OperatorId(operator), self.bits())).collect(),
             site_delays: self.some(|draw| (draw.any(), draw.number() as u16)),
@@ -101,7 +106,7 @@ impl<'a> Draw<'a> {
             vouches_for,
             last_received: self.maybe(Self::latest),
             disowns: self.maybe(Self::incarnation),
-            store: None,
+            store: self.maybe(|draw| StoreId::new(PublicKey([9; 32]), draw.number() as u32)),
         }
     }
 
@@ -195,7 +200,7 @@ impl<'a> Draw<'a> {
             is_receiving: self.any(),
             full_from,
             is_fetching: self.maybe(|_| true),
-            full_streams: full_from.map(|_| vec![splitmesh_protocol::Stream::of_notes()]),
+            full_streams: (self.below(8) == 7).then(|| self.some(Self::stream)),
             stock: self.maybe(|draw| StockAck {
                 room_kib: draw.pick(&[0, 64, u16::MAX]),
                 batches: draw.some(|draw| (draw.column(), draw.bits())),
@@ -216,7 +221,7 @@ impl<'a> Draw<'a> {
             seqs,
             train,
             spends: self.maybe(Self::spend),
-            waiver: None,
+            waiver: (self.below(8) == 7).then(|| Box::new([self.any(); SIGNATURE_LEN])),
         }
     }
 
@@ -232,6 +237,17 @@ impl<'a> Draw<'a> {
     pub fn stock_header(&mut self) -> StockHeader {
         let (row, rows) = (self.number() as u16, self.pick(&[1, 2, 6, 255, u16::MAX]));
         StockHeader { incarnation: self.incarnation(), start: self.column(), row, rows, unspent: self.column() as u32 }
+    }
+
+    fn start(&mut self) -> StartRank {
+        let count = |draw: &mut Self| (draw.number() as u32, draw.number());
+        StartRank {
+            epoch: self.number() as u32,
+            number: self.number(),
+            received: count(self),
+            accepted: self.maybe(count),
+            incarnation: self.maybe(Self::incarnation),
+        }
     }
 
     /// Any kind of frame, whoever it is meant for, or plain bytes.
@@ -271,15 +287,13 @@ impl<'a> Draw<'a> {
                     map_version: draw.number() as u32,
                     shards: draw.number(),
                 }),
-                start: self.maybe(|draw| StartRank {
-                    accepted: None,
-                    incarnation: None,
-                    epoch: draw.number() as u32,
-                    number: draw.number(),
-                    received: (draw.number() as u32, draw.number()),
-                }),
+                start: self.maybe(Self::start),
             },
-            13 => Frame::Vacancy { after_ms: self.any(), has_missed_a_start: self.maybe(Self::any), last_start: None },
+            13 => Frame::Vacancy {
+                after_ms: self.any(),
+                has_missed_a_start: self.maybe(Self::any),
+                last_start: self.maybe(Self::start),
+            },
             14 => Frame::Twin { nonce: self.maybe(Self::number), proof: None },
             15 => Frame::Mute { target: MuteTarget::Lane(self.office(), Some(self.slot())), seconds: self.any() },
             16 => Frame::MoreUpdates,

@@ -1,14 +1,15 @@
 //! Plays any bytes as the moves of a stolen office and a jammer against a real office, which also has honest mail.
 
 use super::draw::Draw;
-use super::thief::queue_offer;
+use super::driver::content;
+use super::thief::{manifest, queue_offer};
 use super::world::{FRIEND, STOLEN, VICTIM, World};
 use super::{SMALL_NETWORK, heap_of};
 use arbitrary::Unstructured;
 use splitmesh_protocol::store::{Command, Progress};
-use splitmesh_protocol::wire::{Ack, LinkReport, Offer, Serial, StockFrame, StockHeader};
+use splitmesh_protocol::wire::{Ack, LinkReport, Offer, Serial, StockFrame, StockHeader, Token};
 use splitmesh_protocol::{MessageId, OfficeConfig, Time};
-use splitmesh_roster::{Card, Update};
+use splitmesh_roster::{Card, Epoch, LoneSpell, Update};
 use splitmesh_sharing::Shape;
 use std::sync::LazyLock;
 
@@ -27,6 +28,15 @@ pub static UPDATES: LazyLock<Vec<Update>> = LazyLock::new(|| {
         let card = Card { links, blocked: Some(Vec::new()), ..Card::default() };
         updates.push(network.roster.sign_card(&network.offices[STOLEN.0 as usize], card).unwrap());
         network.roster.apply(updates.last().unwrap()).unwrap();
+    }
+    let (roster, thief) = (&mut network.roster, &network.offices[STOLEN.0 as usize]);
+    for extreme in [0, u64::MAX] {
+        updates.push(roster.sign_epoch(thief, Epoch { number: extreme as u32, id: extreme }).unwrap());
+        roster.apply(updates.last().unwrap()).unwrap();
+        updates.push(roster.sign_store_since(thief, extreme).unwrap());
+        roster.apply(updates.last().unwrap()).unwrap();
+        updates.push(roster.sign_outgrown(thief, LoneSpell { group: extreme, next_member: extreme as u16 }).unwrap());
+        roster.apply(updates.last().unwrap()).unwrap();
     }
     updates.push(network.revoke(STOLEN).unwrap());
     updates
@@ -77,11 +87,7 @@ impl Play<'_> {
             }
             0..5 => self.send_control(),
             5 | 6 => world.inject(&noise(world, draw)),
-            7 | 8 => {
-                let shape = Shape::new(3, 1, 2, draw.pick(&[4096, 100_000])).unwrap();
-                let bodies = world.thief.message(draw.incarnation(), draw.number(), shape, 100);
-                bodies.iter().for_each(|body| world.inject(body));
-            }
+            7 | 8 => self.send_message(),
             9 => {
                 let (kind, bytes, key) = (draw.below(5), draw.bytes(), &world.thief.key);
                 let mut body = [&[kind], bytes].concat();
@@ -106,6 +112,21 @@ impl Play<'_> {
         }
     }
 
+    /// It decodes, and is mostly signed. Its waiver, if any, is true or forged.
+    fn send_message(&mut self) {
+        let Self { world, draw, .. } = self;
+        let shape = Shape::new(3, 1, 2, draw.pick(&[4096, 100_000])).unwrap();
+        let (incarnation, seq) = (draw.incarnation(), draw.number());
+        let (mut manifest, content) = (manifest(incarnation, seq, shape), content(seq, 100));
+        manifest.waiver = match draw.below(8) {
+            5 | 6 => Some(world.thief.author.waive(&manifest)),
+            7 => Some(world.thief.author.waive(&draw.manifest())),
+            _ => None,
+        };
+        let signed = (draw.below(4) < 3).then(|| world.thief.sign(incarnation, seq, &content));
+        world.thief.share(&manifest, signed, &content).iter().for_each(|body| world.inject(body));
+    }
+
     fn send_control(&mut self) {
         let Self { world, draw, .. } = self;
         if draw.below(16) == 15 {
@@ -121,6 +142,12 @@ impl Play<'_> {
             control.report = draw.maybe(Draw::report);
             control.greeting = draw.maybe(Draw::greeting);
             control.is_budget_spent = (draw.below(8) == 7).then_some(true);
+            if draw.below(8) == 7 {
+                control.protocol = draw.maybe(|draw| draw.number() as u8);
+                control.delay_ms = draw.maybe(|draw| draw.number() as u16);
+                control.crowded_window = draw.maybe(|draw| draw.number() as u32);
+                (control.token, control.owes_nothing) = (draw.maybe(|draw| Token(draw.any())), draw.any());
+            }
             control.offer = draw.maybe(Draw::offer);
             control.ack = draw.maybe(|draw| draw.ack(offer, &transfers));
         });

@@ -95,14 +95,14 @@ class Node:
     def command(self, verb: str, *arguments: str | Path) -> None:
         self.run(verb, "--dir", self.folder, *arguments)
 
-    def check_ledgers(self, export: Path) -> None:
+    def check_ledgers(self, export: Path, was_rolled_back: bool) -> None:
         self.run("audit", "export", "--dir", self.folder, "--out", export)
         result = self.attempt("audit", "check", export, "--roster", self.home / "roster", "--json")
         report = json.loads(result.stdout)
-        # The faults replace and restore disks. That error comes only of an export that is whole and signed.
+        # That error comes only of an export that is whole and signed.
         error = report["exports"][0]["error"] or ""
         has_lost_ledgers = "has every ledger only from" in error or "which ledgers it lacks" in error
-        if report["breaches"] or (result.returncode and not has_lost_ledgers):
+        if report["breaches"] or (result.returncode and not (has_lost_ledgers and was_rolled_back)):
             raise RuntimeError(f"{result.args} gave {result.returncode}: {result.stdout}{result.stderr}")
 
 

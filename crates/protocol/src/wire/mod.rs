@@ -12,7 +12,7 @@ mod outgoing;
 mod report;
 mod tag_checker;
 
-pub use crate::mailbox::{Address, Item, Opened, PairSecret, Receipt, SealedHeader};
+pub use crate::mailbox::{Address, Item, Opened, PairSecret, Receipt, SealedDeadline, SealedHeader};
 pub use authorship::{Author, AuthorsKey, ControlSignature, Signature};
 pub use bits::Bits;
 pub(crate) use body::Progress;

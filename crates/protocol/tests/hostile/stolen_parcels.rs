@@ -10,11 +10,11 @@ use arbitrary::Unstructured;
 use bytes::Bytes;
 use splitmesh_protocol::store::{Content, Era, MemoryTables, Progress};
 use splitmesh_protocol::wire::{
-    Address, Author, Greeting, Item, Offer, PairSecret, QueueAck, QueueOffer, Receipt, SealedHeader,
+    Address, Author, Greeting, Item, Offer, PairSecret, QueueAck, QueueOffer, Receipt, SealedDeadline, SealedHeader,
 };
 use splitmesh_protocol::{Incarnation, OfficeConfig, StoreId, Stream, Time};
 use splitmesh_roster::founding::Founded;
-use splitmesh_sharing::{Envelope, KemKey, Priority, Shape, TagKey, encapsulate};
+use splitmesh_sharing::{Envelope, KemKey, Piece, Priority, Shape, TagKey, encapsulate};
 
 const FROM_THIEF: Address = Address { from: STOLEN, to: VICTIM };
 
@@ -243,7 +243,9 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
     let place = |draw: &mut Draw| (draw.incarnation(), draw.number());
     let item = match draw.below(5) {
         0 => {
-            let (queues, refused) = (draw.ack(None, &[]).queues, vec![(Stream::DEFAULT, draw.number() as u32)]);
+            let (mut queues, refused) = (draw.ack(None, &[]).queues, vec![(Stream::DEFAULT, draw.number() as u32)]);
+            // Random queues seldom name the victim's mail.
+            queues.extend(draw.maybe(|draw| QueueAck { ended: Some(draw.incarnation()), ..holding(draw.number()) }));
             return carrier.secret.seal_receipt(
                 &carrier.author,
                 &Receipt {
@@ -266,9 +268,16 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         epoch: draw.number() as u32,
         asks: Vec::from_iter(draw.maybe(place)),
         reopens: draw.any(),
+        knew: draw.maybe(Draw::incarnation),
+        settled_below: draw.maybe(Draw::number),
+        withdraws_in: draw.maybe(|draw| draw.number() as u32),
+        needs_vouching: draw.any(),
+        deadline: draw.maybe(|draw| SealedDeadline { at_s: draw.number(), left_s: draw.number() }),
+        key_returns: draw.maybe(|draw| draw.number() as u8),
         ..carrier.header(item)
     };
-    let envelope = Envelope { position: draw.maybe(Draw::number), ..Envelope::default() };
+    let piece = draw.maybe(|draw| Piece { file: draw.number(), offset: draw.number(), file_len: draw.number() });
+    let envelope = Envelope { position: draw.maybe(Draw::number), piece, ..Envelope::default() };
     carrier.seal(FROM_THIEF, &header, &Content { envelope, ..content(0, 10) })
 }
 
@@ -278,8 +287,15 @@ fn an_office_outlasts_random_parcels() {
     for seed in 0..60 {
         let mut script = vec![0; 4000];
         fastrand::Rng::with_seed(seed).fill(&mut script);
-        let (mut draw, mut world) =
-            (Draw(Unstructured::new(&script)), World::new(&SMALL_NETWORK, OfficeConfig::default()));
+        let (mut draw, mut world) = (
+            Draw(Unstructured::new(&script)),
+            World::with_store(
+                &SMALL_NETWORK,
+                OfficeConfig::default(),
+                MemoryTables::default(),
+                (seed % 2 == 1).then_some(TODAY),
+            ),
+        );
         name_store(&mut world, StoreId::in_roster(&SMALL_NETWORK.roster, STOLEN).unwrap());
         let sent: Vec<_> = (0..4).map(|_| world.send(VICTIM, STOLEN, 10)).collect();
         let mut carrier = Carrier::new(&mut world, &SMALL_NETWORK);

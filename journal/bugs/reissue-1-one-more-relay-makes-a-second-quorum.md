@@ -18,8 +18,20 @@ and the near side, with 62, counted operators.
 
 **What is left.** The same mistake is in the older rule, which works the votes out from the fleet. A random search of uneven fleets found 9 splits
 with two quorums and a safe plan, around 9,504 single relays that change the votes. In one, two operators have 55 and 36 relays and seven have at most
-four, and a small one's fourth relay takes the most votes from 36 to 4. `one_more_relay_in_an_uneven_fleet_makes_no_second_quorum` shows it, and is
-expected to fail. The votes of 12 operators of 50 do not change until most of their slots are vacant.
+four, and a small one's fourth relay takes the most votes from 36 to 4. `one_more_relay_in_an_uneven_fleet_makes_no_second_quorum` shows it.
+ The votes of 12 operators of 50 do not change until most of their slots are vacant.
 
 Going by the charter's slots would end it, since only the root changes those. But a network with 12 operators of which four have relays would then
 have two votes for each, and stop with any one of them. The votes belong in the charter, which takes a format that 0.4 cannot read.
+
+**Second fix.** The jump came from the fallback. Where no number of votes outlasts the largest operator's outage and the jammers, the rule took the
+second largest operator's size. But between the third largest size and the second, more votes gain nothing against the outage of either of the two, so
+one small relay could move the answer across that whole range. The rule now allows there only for the third largest's outage, and the number moves by
+a step or two. Fleets that had a number keep it. The test above was expected to fail, and passes now. It costs nothing that was promised.
+
+We searched 40,000 random fleets, each with one added relay, and took the worst split of each exactly. Before, 130 of the 2,288 changes of the votes
+left two quorums with no jammer. Now none of 2,357 does with fewer than four jammers on both sides.
+
+**What is left now.** With four to six such jammers, most of those changes still can:
+`one_more_relay_and_jammers_on_both_sides_make_no_second_quorum`, expected to fail. A margin for that would only move the bug to the second added
+relay. It ends only when the charter fixes the votes.

@@ -16,17 +16,19 @@ pub struct Quorum {
 
 impl Quorum {
     /// With the fewest votes, and so the fewest links, that leave a quorum despite the jammers and one operator's outage.
-    /// Where no number does, that outage leaves no safe plan either.
+    /// Where no number does, the two largest are not allowed for beyond the third: their outage leaves no safe plan either,
+    /// and one more relay elsewhere must not make the number jump.
     pub fn of(roster: &Roster) -> Self {
         let (sizes, jammers) =
             (tally(roster.relays().map(|(slot, _)| slot)), usize::from(roster.rules().policy.jammers));
         let mut ranked: Vec<usize> = sizes.values().copied().collect();
         ranked.sort_unstable();
         let second_largest = ranked.iter().rev().nth(1).copied().unwrap_or(1);
+        let third_largest = ranked.iter().rev().nth(2).copied().unwrap_or(0);
         let total = |most: usize| ranked.iter().map(|size| most.min(*size)).sum::<usize>();
         let needed = |most: usize| (total(most) + jammers) / 2 + 1;
-        let most =
-            (1..second_largest).find(|&most| total(most) >= needed(most) + most + jammers).unwrap_or(second_largest);
+        let suffices = |&most: &usize| total(most) >= needed(most) + most.min(third_largest) + jammers;
+        let most = (1..second_largest).find(suffices).unwrap_or(second_largest);
         Self { sizes, most_votes: most, needed: needed(most).min(total(most)) }
     }
 

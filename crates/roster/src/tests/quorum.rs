@@ -56,14 +56,16 @@ fn no_split_has_a_quorum_on_both_sides_and_no_outage_that_leaves_a_plan_has_none
     assert!(outages > 1000);
 }
 
-/// Whether both sides of a split have a quorum once the first operator has added a relay on the near side.
-fn one_more_relay_leaves_two_quorums(near: &[usize], far: &[usize]) -> bool {
+/// Whether both sides of a split have a quorum once the first operator has added a relay on the near side. The last has
+/// the jammers, which are on both.
+fn one_more_relay_leaves_two_quorums(near: &[usize], far: &[usize], jammers: usize) -> bool {
+    let jammers = [vec![0; near.len() - 1], vec![jammers]].concat();
     let has_quorum = |side: &[usize], added: usize| {
-        let size = |at: usize| near[at] + far[at] + if at == 0 { added } else { 0 };
+        let size = |at: usize| near[at] + far[at] + jammers[at] + if at == 0 { added } else { 0 };
         let mut blueprint = Blueprint::uniform(near.len() as u16, 55 * near.len() as u16, 1);
         blueprint.relays.retain(|relay| usize::from(relay.slot.index) < size(relay.slot.operator.0.into()));
         let side = [&[side[0] + added], &side[1..]].concat();
-        is_met(&Quorum::of(&Founded::new(&blueprint, Keys::Seeded(1)).unwrap().roster), &side, &vec![0; side.len()])
+        is_met(&Quorum::of(&Founded::new(&blueprint, Keys::Seeded(1)).unwrap().roster), &side, &jammers)
     };
     has_quorum(near, 1) && has_quorum(far, 0)
 }
@@ -71,13 +73,19 @@ fn one_more_relay_leaves_two_quorums(near: &[usize], far: &[usize]) -> bool {
 #[test]
 fn the_62nd_relay_gives_the_smaller_side_of_a_split_no_quorum() {
     let (near, far) = ([2, 3, 2, 2, 2, 2, 2, 2, 0, 0, 0, 0], [0, 0, 0, 0, 0, 0, 0, 0, 11, 11, 11, 11]);
-    assert!(!one_more_relay_leaves_two_quorums(&near, &far));
+    assert!(!one_more_relay_leaves_two_quorums(&near, &far, 0));
 }
 
-/// An open bug: with that relay, an operator has at most 4 votes where it had 36.
 #[test]
-#[should_panic(expected = "two quorums")]
 fn one_more_relay_in_an_uneven_fleet_makes_no_second_quorum() {
     let (near, far) = ([3, 3, 0, 1, 0, 4, 0, 4, 1], [0, 1, 55, 0, 36, 0, 1, 0, 0]);
-    assert!(!one_more_relay_leaves_two_quorums(&near, &far), "two quorums");
+    assert!(!one_more_relay_leaves_two_quorums(&near, &far, 0));
+}
+
+/// An open bug: with that relay, an operator has at most 5 votes where it had 6.
+#[test]
+#[should_panic(expected = "two quorums")]
+fn one_more_relay_and_jammers_on_both_sides_make_no_second_quorum() {
+    let (near, far) = ([3, 3, 3, 3, 0, 0, 0, 0], [0, 0, 0, 0, 1, 20, 20, 15]);
+    assert!(!one_more_relay_leaves_two_quorums(&near, &far, 5), "two quorums");
 }

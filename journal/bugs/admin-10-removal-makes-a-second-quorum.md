@@ -47,3 +47,11 @@ nobody. It vacates slots and hands that to HQ, which has no quorum. `may_make_se
 node with no quorum, ask for `--removed-are-stopped` also when a roster vacates or replaces relays. Make `operator replace` ask too when no confirmed
 node answers it, before the new relay starts. Ordinary churn has a quorum and is not asked. The cost is one flag in an outage, where unattended
 replacement then waits, so P165 needs that exception. A false word from the operator remains.
+
+**Third fix.** A running office with no quorum now refuses a vacancy too, without the flag. The test is `tests/bugs/admin/vacancy_passes_unasked.py`,
+which failed on the code before. It costs that flag, when relays are vacated in an outage.
+
+We did not follow the reader for `operator replace`. The new relay publishes its own enrolment, so an office's refusal would stop nothing. And the
+outside check replaces relays through offices that are merely off the line, as an unattended script would. Nor can a stopped node refuse vacancies,
+since it cannot tell them from those that were published while it was off. `rebuilt_side_has_second_quorum.py` now takes that path, and is still
+expected to fail.

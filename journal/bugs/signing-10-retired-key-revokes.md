@@ -36,3 +36,8 @@ away. But a new key is one `key new` on any trusted machine. Fix: refuse a deleg
 far away, rotate to an interim key made at hand, with `reissue --office`, and rotate again later. That shuts the thief out as soon as a charter alone
 would, and `rotation_and_reissue_as_one.py` covers the step. It needs no new format, and restarts change nothing. The cost is a second signing by the
 roots, and a day of guarding the interim key.
+
+**Why that was not built.** The refusal would meet an administrator who follows 0.4's guide, with a signed charter in hand and a thief at work. An
+interim key needs the offline roots again. Until then the thief can still give an office's name, and so its mail, to a key of his own. That would
+trade a revocation, which `--bring-back` undoes, for a leak. A flag to pass the refusal leaves the bug as it is. So this is open, and not shown to
+have no fix.

@@ -38,7 +38,7 @@ pub enum Command {
         /// Refuse the roster unless its network has this id. A folder keeps to the network of its first roster
         #[arg(long, value_name = "ID")]
         network: Option<String>,
-        /// Remove operators through a node that is stopped, or has no quorum. Give it only once their relays are known to be stopped, or the removal to be published
+        /// Remove operators through a node that is stopped, or operators or relays through one that has no quorum. Give it only once their relays are known to be stopped, or the removal to be published
         #[arg(long)]
         removed_are_stopped: bool,
     },
@@ -81,7 +81,8 @@ pub fn update(folder: &Folder, offered: &Roster, removed_are_stopped: bool) -> R
     } else {
         let _lock = lock.context("the folder is in use, and only an office takes updates while it runs")?;
         // A signer's new nodes spread it too. But its scripts must be able to catch up, and one operator is no side.
-        let is_risky = folder.settings_path().exists() || removed_voters(&before, &roster) > 1;
+        // Vacancies pass, since a stopped node cannot tell them from those that were published while it was off.
+        let is_risky = removed_voters(&before, &roster) > usize::from(!folder.settings_path().exists());
         ensure!(removed_are_stopped || !is_risky || !may_make_second_quorum(&before, &roster), SECOND_QUORUM);
         folder.roster_file()?.save(&roster)?;
     }

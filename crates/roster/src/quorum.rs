@@ -67,16 +67,17 @@ impl Quorum {
 }
 
 /// Why a node without a quorum refuses what [`may_make_second_quorum`].
-pub const SECOND_QUORUM: &str = "this roster removes an operator, and no quorum of relays confirms that folder. If they are only cut off, \
-    offices on their side would go on under the old rules, and write to revoked keys. Use a running office that is confirmed: \
-    other nodes then fetch the change by themselves. Or, once the removal is published or the removed relays are stopped, run \
-    `splitmesh roster update --removed-are-stopped`";
+pub const SECOND_QUORUM: &str = "this roster removes an operator or a relay, and no quorum of relays confirms that folder. If they are \
+    only cut off, offices on their side would go on under the old rules, and write to revoked keys. Use a running office that is \
+    confirmed: other nodes then fetch the change by themselves. Or, once the removal is published or the removed relays are stopped, \
+    run `splitmesh roster update --removed-are-stopped`";
 
-/// A side that has no quorum could make one by removing the other side, which would keep its own. A node that was away
-/// for so long that it knows no relay is on neither side, and can catch up only from a file.
+/// A side that has no quorum could make one by removing the other side's relays, which would keep their own. A node that
+/// was away for so long that it knows no relay is on neither side, and can catch up only from a file.
 pub fn may_make_second_quorum(before: &Roster, after: &Roster) -> bool {
     let kept = before.relays().filter(|(slot, relay)| after.relay(*slot) == Some(*relay));
-    removed_voters(before, after) > 0 && kept.count() > usize::from(before.rules().policy.jammers)
+    before.relays().any(|(slot, _)| after.relay(slot).is_none())
+        && kept.count() > usize::from(before.rules().policy.jammers)
 }
 
 /// How many operators with relays in `before` are removed in `after`.

@@ -1,7 +1,8 @@
 # Expected to fail: by way of voided relays
 """HQ's side of a cut has two operators of five, so its mail waits. The other three vacate the slots of the relays that
-they cannot reach. A revocation is then "Published" by the quorum that is left, while the far side confirms by the old
-one, and the seized office reads new mail there. Control: no slot is vacated.
+they cannot reach, and HQ is given that while it is stopped. A revocation is then "Published" by the quorum that is
+left, while the far side confirms by the old one, and the seized office reads new mail there. Control: no slot is
+vacated.
 """
 
 import time
@@ -26,7 +27,9 @@ def test():
             for relay in range(len(net.relays[name])):
                 net.cli("operator", "vacate", "--dir", name, relay)
             net.cli("roster", "update", "--dir", "delegate", name)
+        net.stop("HQ")
         net.cli("roster", "update", "--dir", "HQ", "delegate", show=True)
+        net.start("HQ")
         net.ready("HQ")
     revoke = net.cli("delegate", "revoke", "--dir", "delegate", "#1", "--office", "HQ", show=True)
     time.sleep(70)

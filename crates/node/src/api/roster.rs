@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use splitmesh_flow::OperatorId;
 use splitmesh_roster::quorum::{SECOND_QUORUM, may_make_second_quorum};
-use splitmesh_roster::{Applied, Roster, Update, file};
+use splitmesh_roster::{Applied, Roster, Signer, Update, file};
 use std::time::{Duration, Instant};
 
 const MAX_UPDATES: usize = 64 << 20;
@@ -67,7 +67,7 @@ pub struct Terms {
 
 async fn refuse_second_quorum(api: &App, updates: &[Update]) -> Result<()> {
     let before = Roster::clone(&api.office.roster());
-    if !updates.iter().filter_map(Update::as_proposal).any(|it| it.charter.version > before.charter().version) {
+    if !updates.iter().any(|update| matches!(update.signer(), Signer::Root | Signer::Operator(_))) {
         return Ok(());
     }
     let (mut after, updates) = (before.clone(), updates.to_vec());

@@ -7,6 +7,13 @@ ledgers.
 
 **Cause.** The greeting that asks the relays carries a count that those sends have already raised.
 
-**Fix.** None yet. The tester's guess: ask with the counts as they were at the start.
+**Fix.** A relay already names the last start that served, with its count. The office compares that with what its store had accepted when that start ended.
+It reads this off its outbox: the lowest order among the mail of any later start.
 
-**Test.** `tests/bugs/marks/offline_sends_hide_rollback.py`, expected to fail.
+**Test.** `tests/bugs/marks/offline_sends_hide_rollback.py`, which was marked as failing, and the simulator's `mail_that_is_accepted_with_no_link_hides_no_rollback_from_the_relays`.
+
+**Cost.** None.
+
+**Set aside.** The tester's guess, to ask with the counts as they were at the start. One more restart with no link would hide the rollback again.
+
+**What is left.** By reading, offline mail that has already failed at its deadline before that restart is not in the outbox, and still counts. [Lost ledgers](marks-2-queued-mail-hides-a-rollback.md) can then hide behind it.

@@ -6,6 +6,16 @@
 
 **Cause.** The relays' mark counts acceptances, and a ledger is made at keying.
 
-**Fix.** None yet. The tester's guess: count keyings too.
+**Fix.** Relays are also told which message was keyed last. A snapshot from before then has either not accepted that message, or starts with it unkeyed, and
+the office checks both.
 
-**Test.** `tests/bugs/marks/queued_mail_hides_rollback.py`, expected to fail.
+Mail that was accepted on a spent budget had never been told of, even after it left. It is now, when the budget returns, at the next keying, or at a stop.
+
+**Test.** `tests/bugs/marks/queued_mail_hides_rollback.py`, which was marked as failing. In the simulator, `relays_tell_a_sender_of_a_rollback_that_loses_only_ledgers` and
+`mail_that_was_accepted_on_a_spent_budget_hides_no_rollback_once_it_has_left`.
+
+**Cost.** A few bytes in each greeting. A lone message can take two rounds of news, of about 3 KB each, where it took one.
+
+**Set aside.** The tester's guess, to count keyings. That is a new stored number, on which members that upgrade at different entries of their log would disagree.
+
+**What is left.** A crash on a spent budget, and then a rollback, loses the mail that waited with no warning. That mail had no ledger.

@@ -12,5 +12,4 @@
 
 **Cost.** About 3 KB on the uplink for each 30 s in which mail is sent, unless some arrives too. That took the simulator's 1,000 absent recipients past their twentieth of a thin uplink, so the news is now paid for from the allowance for probes.
 
-**What is left.** The store counts no keyings. So the relays miss a snapshot of the last run that undoes only the sending of mail which was already queued. Its recipient's receipts then bring `outbox_rolled_back`.
-Nor are they told of mail that waits for the office's own monthly budget, which has no bytes for that. Such mail has no ledger yet.
+**What is left.** It missed [the sending of queued mail](marks-2-queued-mail-hides-a-rollback.md), and [offline sends](marks-1-offline-sends-hide-a-rollback.md) hid it. Both have been fixed since.

@@ -10,6 +10,7 @@ mod twins;
 pub(crate) use floods::{Excess, Junk, Kind};
 
 use crate::links::Links;
+use crate::order::Past;
 use crate::wire::{Assignment, Frame, StartRank, cost_on_link};
 use crate::{Incarnation, LinkId, OfficeTuning, Time};
 use blame::Blame;
@@ -61,8 +62,8 @@ impl Guards {
         self.twins.is_standing_down()
     }
 
-    pub fn set_start(&mut self, start: StartRank, earlier: Vec<(u64, Incarnation)>, has_predecessor: bool) {
-        (self.twins.start, self.twins.earlier_starts) = (Some(start), earlier);
+    pub fn set_start(&mut self, start: StartRank, past: Past, has_predecessor: bool) {
+        (self.twins.start, self.twins.past) = (Some(start), past);
         self.floods.has_predecessor = has_predecessor;
     }
 
@@ -152,7 +153,7 @@ impl Guards {
             }
             Frame::Deliver { body, .. } => floods.on_arrival(now, cost_on_link(body.len()) as u64),
             Frame::Vacancy { after_ms, has_missed_a_start, last_start } => {
-                if has_missed_a_start.is_some() || last_start.is_some_and(|last| twins.has_another_in_place_of(last)) {
+                if has_missed_a_start.is_some() || last_start.is_some_and(|last| twins.past.lacks(last)) {
                     twins.saw_missed_start.insert(slot);
                 }
                 twins.on_vacancy(now, slot, Time::from_millis((*after_ms).into()));

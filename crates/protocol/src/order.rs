@@ -9,10 +9,12 @@
 
 mod cursors;
 mod lineage;
+mod past;
 mod seq_bounds;
 
 pub(crate) use cursors::{Cursors, Due, Release};
 pub(crate) use lineage::Lineage;
+pub(crate) use past::Past;
 pub use seq_bounds::SeqBounds;
 
 use crate::{Incarnation, Stream};

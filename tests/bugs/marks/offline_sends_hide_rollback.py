@@ -1,4 +1,3 @@
-# Expected to fail: the audit passes without
 """A running office is snapshotted, sends 20 messages, and is stopped cleanly. The snapshot is put back. It starts while
 its line is down, accepts 20 new messages, and then gets its line. It must notice (P131), and its audit must not pass
 without the 20 ledgers (P173, P174).

@@ -1,4 +1,3 @@
-# Expected to fail: the audit passes without
 """An office has 20 messages queued for one that is off, and is snapshotted as it runs. The other returns and collects
 them. 35 s later the sender stops cleanly, and the snapshot is put back. Its audit must not pass without the ledgers
 under which they left (P173, P174, P131).

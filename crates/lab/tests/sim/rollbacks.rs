@@ -64,6 +64,62 @@ fn relays_tell_a_sender_of_a_rollback_within_its_last_run() {
 }
 
 #[test]
+fn mail_that_is_accepted_with_no_link_hides_no_rollback_from_the_relays() {
+    for goes_back in [false, true] {
+        let mut sim = network(2);
+        introduce(&mut sim);
+        act(&mut sim, [Action::Snapshot { office: SENDER }]);
+        // It gets no ledger, so only the count shows that it is lost.
+        sim.set_faults(SENDER, |office| office.no_randomness = true);
+        send_many(&mut sim, 3, 10);
+        sim.run_for(minutes(1));
+        act(&mut sim, [Action::Cut(office(SENDER))]);
+        act(&mut sim, goes_back.then_some(Action::Restore { office: SENDER }));
+        for _ in 0..2 {
+            send_many(&mut sim, 3, 10);
+            sim.run_for(minutes(1));
+            restart(&mut sim, SENDER);
+        }
+        act(&mut sim, [Action::Heal(office(SENDER))]);
+        sim.run_for(minutes(2));
+        assert_eq!(count_of(&sim, "store_rolled_back"), u64::from(goes_back));
+    }
+}
+
+#[test]
+fn relays_tell_a_sender_of_a_rollback_that_loses_only_ledgers() {
+    for has_keyed_since in [false, true] {
+        let mut sim = network(2);
+        introduce(&mut sim);
+        sim.set_faults(SENDER, |office| office.no_randomness = true);
+        send_many(&mut sim, 3, 2_000);
+        sim.run_for(minutes(1));
+        act(&mut sim, [Action::Snapshot { office: SENDER }]);
+        sim.set_faults(SENDER, |office| office.no_randomness = !has_keyed_since);
+        sim.run_for(minutes(3));
+        act(&mut sim, [Action::Restore { office: SENDER }]);
+        sim.run_for(seconds(10));
+        assert_eq!(count_of(&sim, "store_rolled_back"), u64::from(has_keyed_since));
+    }
+}
+
+#[test]
+fn mail_that_was_accepted_on_a_spent_budget_hides_no_rollback_once_it_has_left() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    sim.run_for(minutes(1));
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    sim.set_faults(SENDER, |office| office.budget_spent = true);
+    send_many(&mut sim, 3, 2_000);
+    sim.run_for(minutes(1));
+    sim.set_faults(SENDER, |office| office.budget_spent = false);
+    sim.run_for(minutes(3));
+    act(&mut sim, [Action::Restore { office: SENDER }]);
+    sim.run_for(seconds(10));
+    assert_eq!(count_of(&sim, "store_rolled_back"), 1);
+}
+
+#[test]
 fn starts_with_no_link_hide_no_rollback_from_the_relays() {
     for goes_back in [false, true] {
         let mut sim = network(2);

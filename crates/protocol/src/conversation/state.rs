@@ -256,7 +256,7 @@ impl Conversation {
             Change::ReceiptOwed(_, owed) => self.receiver.take_over_receipt(cx, owed.clone()),
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } | Change::Deadlines(_) => {}
-            Change::Leased(..) | Change::ForCarrier { .. } | Change::Received(..) => {}
+            Change::Leased(..) | Change::ForCarrier { .. } | Change::Received(..) | Change::Keyed(_) => {}
         }
     }
 

@@ -7,6 +7,7 @@ mod inquiry;
 mod news;
 
 use crate::links::{Links, RateLimit};
+use crate::order::Past;
 use crate::wire::{Assignment, Frame, StartRank};
 use crate::{Incarnation, LinkId, Time, Warning};
 use inquiry::Inquiry;
@@ -36,8 +37,7 @@ pub(super) struct Twins {
     seed: u64,
     assignment: Option<Assignment>,
     pub start: Option<StartRank>,
-    /// The store's last few, each with its number.
-    pub earlier_starts: Vec<(u64, Incarnation)>,
+    pub past: Past,
     /// Until then no relay may remember the start, or the next one would seem to have missed it.
     is_start_stored: bool,
     /// The relays that have seen another start serve, which was no earlier.
@@ -64,7 +64,7 @@ impl Twins {
             seed,
             assignment: None,
             start: None,
-            earlier_starts: Vec::new(),
+            past: Past::default(),
             is_start_stored: false,
             saw_missed_start: BTreeSet::new(),
             news: News::default(),
@@ -119,13 +119,6 @@ impl Twins {
                 Err(at) => return at,
             }
         }
-    }
-
-    /// A later epoch has already made up for such a start.
-    pub fn has_another_in_place_of(&self, served: StartRank) -> bool {
-        let own = self.earlier_starts.iter().find(|(number, _)| *number == served.number);
-        self.start.is_some_and(|start| start.epoch == served.epoch)
-            && own.zip(served.incarnation).is_some_and(|((_, own), served)| *own != served)
     }
 
     pub fn serves(&self) -> bool {

@@ -5,6 +5,7 @@ use super::LinkManager;
 use super::rates::Direction;
 use crate::guards::{Excess, Junk};
 use crate::links::{LinkCounters, LinkEvent};
+use crate::order::Past;
 use crate::pacer::Pacer;
 use crate::pacer::time_to_send;
 use crate::wire::{Assignment, Frame, FrameError, OutgoingFrame, StartRank, cost_on_link};
@@ -166,15 +167,15 @@ impl LinkManager {
     }
 
     /// Call before the first link is made.
-    pub fn set_start(&mut self, start: StartRank, earlier: Vec<(u64, Incarnation)>, has_predecessor: bool) {
-        self.guards.set_start(start, earlier, has_predecessor);
+    pub fn set_start(&mut self, start: StartRank, past: Past, has_predecessor: bool) {
+        self.guards.set_start(start, past, has_predecessor);
     }
 
     pub fn on_start_stored(&mut self, now: Time) {
         self.guards.on_start_stored(now, &mut self.links);
     }
 
-    /// The store has durably been delivered more, or has accepted more.
+    /// The store has durably been delivered more, or has accepted or keyed more.
     pub fn on_progress(&mut self, raise: impl FnMut(&mut StartRank)) {
         let parts = self.tuning.office.uplink_parts_for_challenges() as usize;
         let gap = self.uplink().kbit_s().map(|kbit_s| time_to_send(cost_on_link(HELLO_LEN) * parts, kbit_s));

@@ -27,9 +27,12 @@ impl Office {
                 for admission in admissions {
                     let Admission::New(row, content) = admission else { continue };
                     self.clock_steps.on_accepted(row.order);
-                    if !self.is_budget_spent || row.stream.priority() == Priority::Urgent {
-                        let accepted = Some((self.lineage.living.era.epoch, row.order));
-                        self.links.on_progress(|start| start.accepted = accepted);
+                    // A member may see the next incarnation begin, whose mail is no work of this one.
+                    if row.id.incarnation == self.lineage.incarnation() {
+                        self.untold_order = Some(row.order);
+                    }
+                    if !self.is_budget_spent || self.is_stopping || row.stream.priority() == Priority::Urgent {
+                        self.tell_of_accepted();
                     }
                     if !self.owned.holds(row.id.to) {
                         continue;
@@ -49,6 +52,14 @@ impl Office {
                 return;
             }
             Change::Received(epoch, count) => return self.links.on_progress(|start| start.received = (epoch, count)),
+            Change::Keyed(order) => {
+                self.tell_of_accepted();
+                let epoch = self.lineage.living.era.epoch;
+                return self.links.on_progress(|start| {
+                    start.accepted = start.accepted.map(|(_, accepted)| (epoch, accepted));
+                    start.last_keyed = Some(order);
+                });
+            }
             Change::Refused(refusal) => return self.on_refusal(&refusal),
             Change::Leased(..) => return,
             Change::Parcel { from, parcel, content } => return self.open_parcel(from, parcel, &content.body),
@@ -75,6 +86,13 @@ impl Office {
                 }
                 it.on_change(cx, &change)
             });
+        }
+    }
+
+    pub(super) fn tell_of_accepted(&mut self) {
+        if let Some(order) = self.untold_order.take() {
+            let accepted = Some((self.lineage.living.era.epoch, order));
+            self.links.on_progress(|start| start.accepted = accepted);
         }
     }
 
@@ -119,6 +137,7 @@ impl Office {
     /// While the month's budget of bytes is spent, only urgent mail leaves, and senders are asked for no other.
     pub fn set_budget_spent(&mut self, is_spent: bool) {
         if std::mem::replace(&mut self.is_budget_spent, is_spent) != is_spent {
+            self.tell_of_accepted();
             self.agenda.wake_all(self.conversations.peers());
         }
     }

@@ -13,6 +13,7 @@ impl Office {
     /// Its next turn makes the receipts that it owes. Their senders may be on only while this office is off.
     pub fn begin_stop(&mut self) {
         self.is_stopping = true;
+        self.tell_of_accepted();
         self.links.begin_stop();
         self.agenda.wake_all(self.conversations.peers_where(|_, it| it.has_notes_to_leave(self.tasks.durable())));
     }

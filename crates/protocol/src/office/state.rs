@@ -18,7 +18,7 @@ use crate::health::HealthReports;
 use crate::ids::short_hash;
 use crate::link_manager::{LinkConfig, LinkManager};
 use crate::mailbox::Mailroom;
-use crate::order::Lineage;
+use crate::order::{Lineage, Past};
 use crate::store::{Command, EpochState, Era, Start, Stored, inbox_disk_for};
 use crate::wire::{StartRank, forward_header};
 use crate::{Incarnation, MessageId, OfficeConfig, OfficeName, OwnedShards, StartError, Task, Time, Warning};
@@ -108,6 +108,7 @@ impl Office {
             resuming: Resuming::default(),
             stock_memory: StockMemory::new([if config.key_ahead { stock[0] } else { 0 }, stock[1]]),
             is_budget_spent: false,
+            untold_order: None,
             is_stopping: false,
             planner: Planner::default(),
             events: Events::default(),
@@ -120,8 +121,8 @@ impl Office {
         office.lineage.read_former_keys(office.links.roster());
         let (Start { number, incarnation, era: Era { epoch, .. }, .. }, header) = (living, stored.header);
         let (received, accepted) = ((epoch, header.received), Some((epoch, header.accepted)));
-        let rank = StartRank { epoch, number, received, accepted, incarnation: Some(incarnation) };
-        office.links.set_start(rank, office.lineage.last_starts(), has_predecessor);
+        let rank = StartRank { epoch, number, received, accepted, incarnation: Some(incarnation), last_keyed: None };
+        office.links.set_start(rank, Past::new(&office.lineage, stored), has_predecessor);
         office.inbound.review(now, &office.links, &office.tuning.office);
         if stored.header.epoch_state == EpochState::New {
             office.links.warn(Warning::StoreReplaced);

@@ -90,10 +90,9 @@ impl Lineage {
         self.ended.get(&incarnation).or((incarnation == self.incarnation()).then_some(&self.living))
     }
 
-    /// The numbers and names of its last ended starts.
-    pub fn last_starts(&self) -> Vec<(u64, Incarnation)> {
-        let is_recent = |start: &&Start| start.number + STARTS_COMPARED >= self.living.number;
-        self.ended.values().filter(is_recent).map(|start| (start.number, start.incarnation)).collect()
+    /// Its last few ended starts.
+    pub(super) fn last_starts(&self) -> impl Iterator<Item = &Start> {
+        self.ended.values().filter(|start| start.number + STARTS_COMPARED >= self.living.number)
     }
 
     /// Whether this store holds all that `incarnation` ever did.

@@ -162,10 +162,13 @@ impl Offices {
             |last: &&Served| own.is_some_and(|own| last.key == own.key && last.incarnation != own.incarnation);
         let last_start = self.last_served.get(&id).filter(is_other_start).map(|last| last.start);
         let has_missed_a_start = start.zip(last_start).is_some_and(|(start, last)| !start.follows(last));
-        if let Some(own) = own.filter(|_| serves && has_senders)
-            && self.last_served.insert(id, own) != Some(own)
-        {
-            self.unsaved.insert(id);
+        if let Some(mut own) = own.filter(|_| serves && has_senders) {
+            // A member that has restarted knows of no keying.
+            let same_start = self.last_served.get(&id).filter(|last| last.incarnation == incarnation);
+            own.start.last_keyed = own.start.last_keyed.or(same_start.and_then(|last| last.start.last_keyed));
+            if self.last_served.insert(id, own) != Some(own) {
+                self.unsaved.insert(id);
+            }
         }
         let (incarnation, claim) =
             (Some(incarnation), if serves && has_senders { Claim::Serves } else { Claim::StandsBy });

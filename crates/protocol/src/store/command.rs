@@ -279,6 +279,8 @@ pub enum Change {
     Withdrawn(Outgoing),
     /// The store's epoch, and how many messages it has now been delivered.
     Received(u32, u64),
+    /// A ledger has been stored, for the message of this order among others.
+    Keyed(u64),
     Collected(Incoming),
     Damaged(Incoming),
     /// The mailbox has taken the sealed copy of the message at this position, or never will.

@@ -41,10 +41,9 @@ pub fn key<T: Tables>(
         recount(tables, Some(&before), row.borrow());
         keyed.push((row, keying));
     }
-    if !keyed.is_empty() {
-        tables.insert_keyings(keyed, exposure)?;
-    }
-    Ok(Vec::new())
+    let Some(order) = keyed.last().map(|(row, _)| row.borrow().order) else { return Ok(Vec::new()) };
+    tables.insert_keyings(keyed, exposure)?;
+    Ok(vec![Change::Keyed(order)])
 }
 
 /// Brings all that is derived from the rows up to date with a new or changed one.

@@ -4,7 +4,7 @@ use super::{
     Backlog, Carriage, Contact, Cursor, Header, Incoming, KeyReturn, OutboxUsage, Outgoing, Progress, Start, Watermark,
 };
 use crate::order::SeqBounds;
-use crate::{QueueId, Ranges, Time};
+use crate::{Incarnation, QueueId, Ranges, Time};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 
@@ -23,6 +23,9 @@ pub struct Stored {
     pub unsigned_until: Time,
     pub key_return: Option<KeyReturn>,
     pub outbox: BTreeMap<QueueId, StoredQueue>,
+    /// Of the unsettled messages: each incarnation's lowest order, and the orders of those with no ledger.
+    pub first_orders: BTreeMap<Incarnation, u64>,
+    pub unkeyed_orders: Ranges,
     pub inbox: BTreeMap<QueueId, StoredInbox>,
     /// For the tables to keep.
     pub backlogs: BTreeMap<OfficeId, Backlog>,
@@ -75,6 +78,11 @@ impl Stored {
         self.backlogs.entry(message.id.to).or_default().add(message);
         self.usage.add(message);
         self.outbox.entry(message.queue()).or_default().add(message);
+        let first = self.first_orders.entry(message.id.incarnation).or_insert(message.order);
+        *first = message.order.min(*first);
+        if !message.keyed {
+            self.unkeyed_orders.insert(message.order..message.order + 1);
+        }
     }
 
     /// Keeps the conversations with some peers, and drops the rest.

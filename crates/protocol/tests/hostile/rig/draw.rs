@@ -247,6 +247,7 @@ impl<'a> Draw<'a> {
             received: count(self),
             accepted: self.maybe(count),
             incarnation: self.maybe(Self::incarnation),
+            last_keyed: self.maybe(Self::number),
         }
     }
 

@@ -278,6 +278,8 @@ impl Links {
     }
 
     fn refuse(&mut self, link: LinkId, refusal: Refusal) {
+        // Closing would release what is held back for it.
+        self.spacer.forget(link);
         if self.table.get(&link).is_some_and(|state| state.key.is_some() && !state.dialled) {
             self.counters.refused += 1;
             self.send_upkeep(link, &Frame::Refused(refusal));

@@ -92,6 +92,24 @@ fn a_mute_also_drops_what_waits_for_a_slow_link() {
 }
 
 #[test]
+fn a_revoked_office_gets_nothing_that_was_held_back_for_it() {
+    let (mut network, mut relay) = start();
+    let [revoked, friend] = [0, 1].map(|office| connect(&mut relay, &network.offices[office]));
+    relay.on_frame(SECOND, revoked, &Frame::Space { millis: 20 }.encode());
+    let frame = Frame::Deliver { from: OfficeId(1), via: None, body: b"body" }.encode();
+    let delivery = LinkAction::Send { link: revoked, frame };
+    let count = |relay: &mut Relay| std::iter::from_fn(|| relay.poll_link()).filter(|it| *it == delivery).count();
+    for passes in [1, 0] {
+        relay.on_frame(SECOND, friend, &Frame::Forward { to: OFFICE, via: None, body: b"body" }.encode());
+        relay.advance(SECOND);
+        assert_eq!(count(&mut relay), passes);
+    }
+    assert!(offer(&mut relay, SECOND, friend, &network.revoke(OFFICE).unwrap()));
+    relay.advance(SECOND * 2);
+    assert_eq!(count(&mut relay), 0);
+}
+
+#[test]
 fn a_hello_that_comes_before_its_office_is_enrolled_is_answered_afterwards() {
     let (mut network, mut relay) = start();
     let (newcomer, enrolment) = network.succeed(OFFICE).unwrap();

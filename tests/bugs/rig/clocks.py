@@ -21,12 +21,12 @@ def faketime(**settings):
 class Calendar(Network):
     """Days can pass for the processes that `up` started. A node that is started again has the machine's clock."""
 
-    def __init__(self, offices):
+    def __init__(self, offices, **options):
         self.clock = Path(tempfile.mkdtemp(), "clock")
         self.set_day(0)
         fake = faketime(FAKETIME_TIMESTAMP_FILE=str(self.clock), FAKETIME_CACHE_DURATION="1")
         os.environ.update(fake)
-        super().__init__(offices)
+        super().__init__(offices, **options)
         for name in fake:
             del os.environ[name]
 

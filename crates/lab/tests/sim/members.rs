@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use splitmesh_lab::sim::{Mail, Reader, Sim};
-use splitmesh_lab::workload::Action;
+use splitmesh_lab::workload::{Action, Node};
 use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::store::Progress;
 use std::time::Duration;
@@ -44,6 +44,21 @@ fn a_member_that_hears_of_its_log_late_expires_nothing_early() {
     sim.run_for(seconds(10));
     assert_ne!(sim.progress(row), Some(Progress::Pending));
     assert!(sim.breaches().is_empty());
+}
+
+#[test]
+fn a_member_that_starts_as_network_time_steps_expires_old_mail_and_no_new() {
+    let mut sim = with_members(&[SENDER], 3);
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    let old = sim.send_within(SENDER, RECIPIENT, 100, minutes(60));
+    sim.run_for(minutes(5));
+    (0..72).for_each(|relay| sim.skew_clock(Node::Relay(relay), 8 * 24 * 3_600_000));
+    let new = sim.send_within(SENDER, RECIPIENT, 100, minutes(60));
+    sim.run_for(ms(100));
+    sim.drop_from_view((SENDER, 2));
+    sim.restart_member((SENDER, 2));
+    sim.run_for(minutes(10));
+    assert!(sim.progress(old) != Some(Progress::Pending) && sim.progress(new) == Some(Progress::Pending));
 }
 
 #[test]

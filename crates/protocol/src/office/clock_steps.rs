@@ -4,11 +4,8 @@
 
 use crate::conversation::Events;
 use crate::link_manager::LinkManager;
-use crate::store::Command;
+use crate::store::{Command, HEARD_WITHIN};
 use crate::{OfficeTuning, Time};
-
-/// An office that has been in touch with its relays for so long has heard the time from most of them.
-const HEARD_WITHIN: Time = Time::from_secs(60);
 
 pub(super) struct ClockSteps {
     /// Running time and network time, as last read.
@@ -66,6 +63,11 @@ impl ClockSteps {
         }
     }
 
+    /// The store does so only if its own clock is behind.
+    pub fn move_deadlines(&mut self, network_time: Time, events: &mut Events) {
+        self.step = events.apply(Command::StepClock { network_time, after: self.dated_rightly });
+    }
+
     /// Call before deadlines are looked at.
     pub fn advance(&mut self, now: Time, links: &LinkManager, events: &mut Events, tuning: &OfficeTuning) {
         let Some(network_time) = links.network_time(now) else {
@@ -77,7 +79,7 @@ impl ClockSteps {
         }
         let expected = self.last.replace((now, network_time)).map(|(then, read)| read + (now - then));
         if expected.is_some_and(|expected| network_time >= expected + tuning.clock_step) {
-            self.step = events.apply(Command::StepClock { network_time, after: self.dated_rightly });
+            self.move_deadlines(network_time, events);
         }
         if !links.rules_are_confirmed(now) {
             self.candidate = (now, self.accepted);

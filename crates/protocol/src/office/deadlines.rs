@@ -1,5 +1,6 @@
 //! Keeps the store's clock on network time, and has it give up on messages when their deadlines pass.
 
+use super::clock_steps::ClockSteps;
 use crate::conversation::Events;
 use crate::link_manager::LinkManager;
 use crate::store::{Command, Deadline, Header};
@@ -72,6 +73,11 @@ impl Deadlines {
         self.clocks.map_or(now, |(own, store)| store + now.saturating_sub(own))
     }
 
+    /// By the stored offset. One from an earlier incarnation leaves out the time since.
+    pub fn least_network_time(&self, now: Time) -> Option<Time> {
+        self.offset.map(|(offset, _)| self.store_time(now) + offset)
+    }
+
     pub fn is_catching_up(&self) -> bool {
         self.is_catching_up
     }
@@ -99,7 +105,14 @@ impl Deadlines {
     }
 
     /// Returns when to be called again.
-    pub fn advance(&mut self, own_now: Time, links: &LinkManager, events: &mut Events, tuning: &OfficeTuning) -> Time {
+    pub fn advance(
+        &mut self,
+        own_now: Time,
+        links: &LinkManager,
+        steps: &mut ClockSteps,
+        events: &mut Events,
+        tuning: &OfficeTuning,
+    ) -> Time {
         let now = self.store_time(own_now);
         let stored = self.offset.and_then(|(offset, is_fresh)| is_fresh.then_some(offset));
         if (stored.is_none() || now >= self.next_clock_check)
@@ -110,6 +123,10 @@ impl Deadlines {
                 self.offset = Some((offset, true));
                 let patience = tuning.clock_step.saturating_mul(2u32.saturating_pow(self.late_settings));
                 self.unsettled_until = self.clocks.map(|_| now + patience);
+                // A member that has just started sees no step, and another may have set the store's clock back.
+                if self.clocks.is_some() {
+                    steps.move_deadlines(now + offset, events);
+                }
                 events.apply(Command::SetClock { offset, until: self.unsettled_until });
                 if self.expiring > 0 || self.network.is_some() && self.due() <= now {
                     self.is_catching_up = true;

@@ -38,7 +38,7 @@ impl Office {
             }
             self.mailroom.date_upgrade(now, &self.links, &mut self.events, &self.tuning.office);
             self.clock_steps.advance(now, &self.links, &mut self.events, &self.tuning.office);
-            self.deadlines.advance(now, &self.links, &mut self.events, &self.tuning.office)
+            self.deadlines.advance(now, &self.links, &mut self.clock_steps, &mut self.events, &self.tuning.office)
         };
         let deadline = deadline.min(self.relays_awaited_until().unwrap_or(Time::MAX));
         self.handle_events(self.id());

@@ -119,7 +119,8 @@ pub enum Command {
         carrier: OfficeId,
         word: ParcelWord,
     },
-    /// Network time has stepped forward to this. The deadlines of messages with an order above `after` move with it.
+    /// Network time has stepped forward to this. The deadlines of messages with an order above `after`, and of the
+    /// last minute's, move with it.
     StepClock {
         network_time: Time,
         after: u64,

@@ -36,6 +36,7 @@ pub use memory::{MemoryTables, Received, Sent};
 pub use outline::with_secrets;
 pub use parcels::room_to_key;
 
+pub(crate) use outbox::HEARD_WITHIN;
 pub(crate) use rows::inbox_disk_for;
 pub use rows::{
     Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, Incoming, KeyReturn, Keying,

@@ -8,6 +8,8 @@ use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
 use std::borrow::{Borrow, BorrowMut};
 
+/// An office that has been in touch with its relays for so long has heard the time from most of them.
+pub(crate) const HEARD_WITHIN: Time = Time::from_secs(60);
 /// Rows in memory at once, and deadlines handled by one command.
 const BATCH: usize = 1024;
 /// So long after its deadline, no recipient delivers a sealed copy.
@@ -165,10 +167,18 @@ pub fn step_clock<T: Tables>(
     tables: &mut T,
     context: &Context,
     network_time: Time,
-    mut after: u64,
+    dated_rightly: u64,
 ) -> Result<(), T::Error> {
     let Some(before) = tables.header().network_time(context.now).filter(|it| *it < network_time) else { return Ok(()) };
     tables.header().clock_offset = Some((network_time - context.now, true));
+    // A member that has just started cannot tell which of the mail before its start is that new.
+    let is_fresh = |row: &T::OutboxRow| {
+        before.checked_sub(Time::from_millis(row.borrow().sent_at_ms)).is_some_and(|age| age < HEARD_WITHIN)
+    };
+    let (mut after, mut stride) = (dated_rightly, 1);
+    while after > 0 && tables.pending_after(after - 1, 1)?.first().is_none_or(is_fresh) {
+        (after, stride) = (after.saturating_sub(stride), stride.saturating_mul(2));
+    }
     loop {
         let rows = tables.pending_after(after, BATCH)?;
         let Some(last) = rows.last() else { return Ok(()) };
@@ -176,6 +186,7 @@ pub fn step_clock<T: Tables>(
         for mut row in rows {
             // A parcel's deadline cannot move, and was borne out by a relay's clock before it was sealed.
             if !row.borrow().carriage.was_sealed()
+                && (row.borrow().order > dated_rightly || is_fresh(&row))
                 && let Deadline::Network(at) = &mut row.borrow_mut().deadline
             {
                 *at = at.saturating_add(network_time - before);

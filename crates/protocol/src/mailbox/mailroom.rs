@@ -60,11 +60,10 @@ impl Mailroom {
     }
 
     /// This office's stolen key can make an unsigned parcel. An honest mailbox takes one only from its sender.
-    pub fn takes_unsigned(&self, now: Time, parcel: &[u8], links: &LinkManager, carrier: OfficeId) -> bool {
+    pub fn takes_unsigned(&self, time: Option<Time>, parcel: &[u8], roster: &Roster, carrier: OfficeId) -> bool {
         let Some(Address { from, to }) = Address::of(parcel) else { return false };
-        let serves = |office| links.roster().mailbox(office).is_some_and(|named| named.office() == carrier);
-        let is_in_time =
-            links.network_time(now).map_or(self.unsigned_until == Time::MAX, |time| time < self.unsigned_until);
+        let serves = |office| roster.mailbox(office).is_some_and(|named| named.office() == carrier);
+        let is_in_time = time.unwrap_or_default() < self.unsigned_until;
         // A receipt for an office with no mailbox goes by its maker's, and straight to an office that is that mailbox.
         is_in_time && (serves(to) || !Address::is_of_mail(parcel) && (serves(from) || carrier == from))
     }

@@ -152,7 +152,7 @@ const TODAY: Time = Time::from_secs(1_800_000_000);
 
 /// A parcel in the friend's name, as version 0.4 sealed them, and made with the victim's key alone.
 fn takes_unsigned_parcel(carrier_is_its_mailbox: bool, since_upgrade: Option<Time>) -> bool {
-    let (mut network, victim) = (NETWORK.clone(), &NETWORK.offices[VICTIM.0 as usize]);
+    let mut network = NETWORK.clone();
     let mailbox = carrier_is_its_mailbox.then(|| network.roster.office(STOLEN).unwrap().name.clone());
     network.allow_all_mailboxes().unwrap();
     let (mut config, mut store) = (OfficeConfig { mailbox, ..OfficeConfig::default() }, MemoryTables::default());
@@ -161,8 +161,13 @@ fn takes_unsigned_parcel(carrier_is_its_mailbox: bool, since_upgrade: Option<Tim
     let mut world = World::with_store(&network, config, store, Some(TODAY));
     world.run_for(since_upgrade.unwrap_or_default());
     assert!(world.victim.tables.unsigned_until < TODAY + PARCEL_LIFE * 2, "a restart would begin the time again");
+    is_unsigned_parcel_taken(world, &network)
+}
+
+fn is_unsigned_parcel_taken(mut world: World, network: &Founded) -> bool {
+    let victim = &network.offices[VICTIM.0 as usize];
     world.introduce_thief();
-    let mut carrier = Carrier::new(&mut world, &network);
+    let mut carrier = Carrier::new(&mut world, network);
     let (capsule, encapsulated) = encapsulate(&carrier.public, &mut carrier.entropy).unwrap();
     let mut parcel = [&FRIEND.0.to_le_bytes()[..], &VICTIM.0.to_le_bytes(), &[0], &capsule].concat();
     let secret = victim.agree(network.roster.office(FRIEND).unwrap().key).unwrap();
@@ -193,6 +198,18 @@ fn an_unsigned_receipt_needs_no_mailbox_of_its_readers_but_only_an_upgraded_stor
         TagKey::derive(&carrier.secret.secret, &context).seal(&[], &mut parcel, start);
         carrier.carry(&mut world, parcel.into());
         assert_eq!(world.victim.sent(id).message.progress, progress);
+    }
+}
+
+#[test]
+fn an_unsigned_parcel_that_comes_before_network_time_is_judged_by_the_time_last_heard() {
+    let mut network = NETWORK.clone();
+    network.allow_all_mailboxes().unwrap();
+    for (last_heard, is_taken) in [(TODAY, true), (TODAY + PARCEL_LIFE, false)] {
+        let (mailbox, mut store) = (Some(network.roster.office(STOLEN).unwrap().name.clone()), MemoryTables::default());
+        (store.unsigned_until, store.header.clock_offset) = (TODAY + PARCEL_LIFE, Some((last_heard, true)));
+        let world = World::with_store(&network, OfficeConfig { mailbox, ..OfficeConfig::default() }, store, None);
+        assert_eq!(is_unsigned_parcel_taken(world, &network), is_taken);
     }
 }
 

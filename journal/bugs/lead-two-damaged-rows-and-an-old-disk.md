@@ -1,17 +1,18 @@
-# Two members refuse a send for damaged rows, and a replay accepts it
+# Two members refused a send for damaged rows, and a replay accepted it
 
 **Found by.** The developers (models), who looked for [this mistake](lead-two-refuse-and-the-third-accepts.md) elsewhere.
 
 **How it showed.** One send met damage at two of three members while the third was paused. They refused it, and accepted another. One of the two then went back to a snapshot from before its damage. It and the third accepted the
 refused send and outvoted the survivor, so the other send's id named the wrong message. The damage was planted with a trigger.
 
-**Cause.** A row that fails its checksum is an outcome at once, and a majority confirms it, though a voter exists that would come to another.
+**Cause.** A row that failed its checksum was an outcome at once, and a majority confirmed it, though a voter existed that would come to another.
 
-**Fix.** None. It is open, and takes four faults. A snapshot checks all live rows, so damage there is not copied from one member to another.
+**Fix.** Such damage goes the way of a bad page, with no wait of 20 s. The member applies nothing of the batch. It copies a voter that has gone on, and refuses only once every voter has met damage.
 
-**Test.** `tests/bugs/members/two_damaged_rows_and_an_old_disk.py` is expected to fail at times. It showed in 10 runs of 10.
+**Test.** `tests/bugs/members/two_damaged_rows_and_an_old_disk.py` failed on the code before. It used to need the 500 for its set-up, and now checks whatever the two answer.
 
-**To try.** Give such damage the way of a bad page, with no wait of 20 s: copy from a voter that has gone on, and refuse only when all have met damage. That was not built. Its price is that damage which all share, or a fault in our own code that
-a peer can reach, would stop an office that has a member down.
+**Cost.** Damage that all share, or a fault in our own code that looks like it, stops an office that has a voter down, until that one is back or replaced. With all running, the first such refusal waits a second or two.
 
-**Weighed.** A member could refuse to give way to one that differs from what it has matched. It forgets that at a restart, and the two others would go on without it.
+**Not covered.** A member says that it has met damage until it restarts or takes a snapshot, and not at which entry. So once all three have met some, two can refuse what a third that answers and lags would accept. That takes damage at every member, and then an old disk.
+
+**Weighed.** A member could refuse to give way to one that differs from what it has matched. It forgets that at a restart, and the two others would go on without it. To agree on each damaged entry would stall the office for a round of pulses at every refusal.

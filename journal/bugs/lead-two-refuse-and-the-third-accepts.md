@@ -20,4 +20,4 @@ accepted the refused send, and the damaged survivor copied it. The id that a cli
 **Weighed.** A refusal in the log comes after the entry, so a member that replays has accepted before it sees it. Confirming a damaged outcome only once every voter has matched it needs a mark that outlasts
 restarts, and makes the one sound member copy a damaged one.
 
-**Not covered.** The same can follow from [damaged rows](lead-two-damaged-rows-and-an-old-disk.md).
+**Since.** [Damaged rows](lead-two-damaged-rows-and-an-old-disk.md) go the same way.

@@ -137,7 +137,7 @@ impl Group {
         self.0.process.copy_afresh().await;
     }
 
-    /// For a replica that has long been unable to read. `is_malformed` says that no read error is the cause.
+    /// For a replica that has met damage, or long been unable to read. `is_malformed` says that no read error is the cause.
     pub fn way_past_bad_page(&self, is_malformed: bool) -> WayOn {
         self.0.process.way_past_bad_page(is_malformed)
     }

@@ -1,6 +1,6 @@
-# Expected to fail at times: an accepted message's id now names another
-"""One send meets a damaged row at two of three members, while the third is paused. A trigger stands for the damage. The
-two accept another send, and one of them then goes back to a snapshot from before its damage. --control: no damage.
+"""One send meets a damaged row at two of three members, while the third is paused. A trigger stands for the damage.
+Whatever the two answer must still hold once one of them has gone back to a snapshot from before its damage.
+--control: no damage.
 """
 
 import contextlib
@@ -11,7 +11,7 @@ from signal import SIGCONT, SIGSTOP
 from rig.disks import roll_back, snapshot
 from rig.group import Group
 from rig.office import digest
-from rig.verdict import CONTROL, need, run, until
+from rig.verdict import CONTROL, need, run, until, within
 
 
 def change(member, sql):
@@ -22,6 +22,7 @@ def change(member, sql):
 def test():
     net = Group()
     (old, bad, sound), away = net.members, net.offices[1]
+    path = f"/v1/messages?to={away}"
     away.stop()
     for member in net.members:
         member.stop()
@@ -34,17 +35,19 @@ def test():
         member.signal(SIGSTOP)
     copy = snapshot(old)
     old.signal(SIGCONT)
-    status = until(lambda: (it := bad.send_unchecked(away, b"refused")[0]) in (202, 500) and it, 60, "no answer")
-    need(CONTROL or status == 500, "the send met no damage")
-    path = f"/v1/messages?to={away}"
-    answer = until(lambda: (it := bad.call("POST", path, b"pay Ann"))[0] == 202 and it[1], 60, "two did not go on")
+    until(lambda: bad.call("POST", path, b"first")[0] == 202, 60, "two did not go on")
+    refused = bad.send_unchecked(away, b"refused")[0] == 500
+    need(CONTROL or refused or within(lambda: bad.said("planted"), 30), "the send met no damage")
+    answer = within(lambda: (it := bad.call("POST", path, b"pay Ann"))[0] == 202 and it[1], 10, 1)
+    sent = {json.loads(answer)["id"]: digest(b"pay Ann")} if answer else {}
     old.kill()
     roll_back(old, copy)
     change(old, "DROP TRIGGER fault")
     sound.signal(SIGCONT)
     old.launch()
     until(lambda: all(member.serves() for member in net.members), 120, "the members do not serve")
-    if wrong := net.deliver(away, {json.loads(answer)["id"]: digest(b"pay Ann")}, 30):
+    sent[bad.insist(away, b"pay Bob")] = digest(b"pay Bob")
+    if wrong := net.deliver(away, sent, 30):
         return f"an accepted message's id now names another, or nothing: {wrong}"
 
 

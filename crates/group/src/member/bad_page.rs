@@ -1,4 +1,4 @@
-//! What a member does whose replica cannot read what a batch needs.
+//! What a member does whose replica cannot read what a batch needs, or finds it damaged.
 //!
 //! To refuse the entry would be an outcome that another voter, or a replay, may not come to. If that one then outlived the
 //! refusers, it would undo all that was confirmed since. So it is the last resort, for when no voter can do otherwise.
@@ -38,10 +38,11 @@ impl Process {
         let has_gone_on = |pulse: &Pulse| pulse.is_whole && pulse.applied >= end;
         let is_left_behind = membership.is_quorum(|voter| health.pulse(voter).as_ref().is_some_and(has_gone_on));
         match pulses {
+            // Also if they have gone on: a copy would have their damage.
+            Some(pulses) if is_malformed && pulses.iter().all(|pulse| pulse.is_malformed) => WayOn::Refuse,
             _ if is_left_behind => WayOn::Copy,
             Some(_) if membership.all_voters() == [self.me].into() => WayOn::Refuse,
             Some(pulses) if pulses.iter().any(|pulse| has_gone_on(pulse) && !pulse.is_malformed) => WayOn::Copy,
-            Some(pulses) if is_malformed && pulses.iter().all(|pulse| pulse.is_malformed) => WayOn::Refuse,
             _ => WayOn::Wait,
         }
     }

@@ -231,7 +231,7 @@ pub struct Pulse {
     pub is_stopping: bool,
     #[cbor(n(9), default)]
     pub is_whole: bool,
-    /// Its replica has a page whose bytes are bad.
+    /// Its replica has a page or a row whose bytes are bad.
     #[cbor(n(10), default)]
     pub is_malformed: bool,
 }

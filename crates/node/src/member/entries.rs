@@ -60,21 +60,29 @@ impl Replica<'_> {
 /// What has met damage in a batch, by its entry's position in the log, and its own among that entry's commands.
 type Damage = BTreeMap<(u64, usize), String>;
 
-/// Damage that a client's request or a conversation's command meets is its outcome, and goes into the digest. A member
-/// that alone has it is so outvoted, and what all have in common costs only that request or conversation.
+pub enum Attempt {
+    Applied(Box<Effects>),
+    /// Nothing is applied, since it would have had to refuse what met this.
+    MetDamage(Error),
+}
+
+/// If it `may_refuse`, damage that a client's request or a conversation's command meets is its outcome, and goes into the
+/// digest. What all members have in common so costs only that request or conversation.
 pub fn apply(
     store: &mut Store,
     replica: Replica,
     before: (Replication, Applier),
     batch: &[Delivery],
     progress: &Progress,
-) -> Result<Effects> {
+    may_refuse: bool,
+) -> Result<Attempt> {
     let mut damage = Damage::new();
     loop {
         let known = damage.len();
         match try_to_apply(store, replica, before.clone(), batch, progress, &mut damage) {
-            Err(_) if damage.len() > known => {}
-            outcome => return outcome,
+            Err(_) if damage.len() > known && may_refuse => {}
+            Err(error) if damage.len() > known => return Ok(Attempt::MetDamage(error)),
+            outcome => return outcome.map(|effects| Attempt::Applied(effects.into())),
         }
     }
 }

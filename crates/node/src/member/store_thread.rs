@@ -1,6 +1,6 @@
 //! A member's store thread. It applies the log, and tells the office and its clients what came of it.
 
-use super::entries::{self, Effects, Replica};
+use super::entries::{self, Attempt, Effects, Replica};
 use super::mending::Nudge;
 use super::resting::Resting;
 use super::shared::{Checkpoints, Placement, Shared};
@@ -198,10 +198,12 @@ impl StoreThread {
     fn apply_or_give_up(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Vec<Digest>> {
         if !self.shared.has_given_up.load(Relaxed) {
             match self.apply(batch, progress) {
+                Ok(Some(digests)) => return Ok(digests),
+                Ok(None) => tracing::error!("this member's database is damaged, and another has gone on"),
                 Err(error @ Error::Unreadable(_)) if !self.process.is_stopped() => {
                     tracing::error!(%error, "this member's database stays unreadable, and another has gone on");
                 }
-                outcome => return outcome,
+                Err(error) => return Err(error),
             }
             self.shared.has_given_up.store(true, Relaxed);
             self.is_in_view = false;
@@ -210,20 +212,47 @@ impl StoreThread {
         Ok(vec![self.shared.member.into(); batch.len()])
     }
 
-    fn apply(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Vec<Digest>> {
+    /// `None` if it has met damage, and is to copy another's database.
+    fn store_batch(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Option<Effects>> {
+        let (before, mut may_refuse) = ((self.replication.clone(), self.applier.clone()), false);
+        loop {
+            let attempt = self.persist(|it, has_given_up_reading| {
+                let replica = Replica { shared: &it.shared, key: it.key, has_given_up_reading };
+                let may_refuse = may_refuse || has_given_up_reading;
+                entries::apply(&mut it.store, replica, before.clone(), batch, progress, may_refuse)
+            })?;
+            match attempt {
+                Attempt::Applied(effects) => return Ok(Some(*effects)),
+                Attempt::MetDamage(damage) => may_refuse = self.is_met_by_all(damage)?,
+            }
+            if !may_refuse {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Waits until every voter has met damage, or one has gone on.
+    fn is_met_by_all(&mut self, damage: Error) -> Result<bool> {
+        loop {
+            let way_on = self.shared.writing.way_past_bad_page(true);
+            if way_on != WayOn::Wait {
+                self.set_stall(None);
+                return Ok(way_on == WayOn::Refuse);
+            }
+            if self.process.is_stopped() || self.shared.is_stopping.load(Relaxed) {
+                return Err(damage);
+            }
+            self.set_stall(Some(Stall { cause: damage.to_string(), is_lack_of_room: false }));
+            std::thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    fn apply(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Option<Vec<Digest>>> {
         if progress.batch.is_multiple_of(BATCHES_CACHED) {
             self.store.empty_cache();
         }
-        let (before, members_before) = ((self.replication.clone(), self.applier.clone()), self.store.members().clone());
-        let mut effects = self.persist(|it, has_given_up_reading| {
-            entries::apply(
-                &mut it.store,
-                Replica { shared: &it.shared, key: it.key, has_given_up_reading },
-                before.clone(),
-                batch,
-                progress,
-            )
-        })?;
+        let members_before = self.store.members().clone();
+        let Some(mut effects) = self.store_batch(batch, progress)? else { return Ok(None) };
         (self.replication, self.batch) = (take(&mut effects.replication), progress.batch);
         self.applier = take(&mut effects.applier);
         if effects.has_met_damage {
@@ -238,7 +267,7 @@ impl StoreThread {
         let have_members_changed = effects.is_in_view.is_some() || !self.store.members().stand_as(&members_before);
         self.pass_on_placements(&mut effects, have_members_changed);
         let digests = take(&mut effects.digests);
-        self.announce(effects).map(|()| digests)
+        self.announce(effects).map(|()| Some(digests))
     }
 
     fn pass_on_placements(&self, effects: &mut Effects, have_members_changed: bool) {

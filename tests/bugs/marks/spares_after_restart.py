@@ -1,4 +1,3 @@
-# Expected to fail: a full outbox took
 """One of four members has `spares_give_way = false`, so no spare may be erased (docs/members.md). That member is
 stopped, and another restarts.
 

@@ -19,9 +19,9 @@ pub fn refuse_if_outdated(data: &Path, is_member: bool) -> Result<()> {
     match path.try_exists()? {
         false => Ok(()),
         true if is_member => bail!(
-            "this member is alone in a folder that was put back from an old copy. If the office has gained members since \
+            "this member is alone in a folder that was put back from an old copy. If another member has served since \
              then, move {data} aside, keep it, and start them all: applications must then send again what the office \
-             does not list. If it has not, delete {mark} and start it again"
+             does not list. If none has, stop any that was added, delete {mark} and start it again"
         ),
         true => bail!(
             "this folder was put back from an old copy, made before the office gained members. Keep it elsewhere, and \

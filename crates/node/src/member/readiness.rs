@@ -20,6 +20,12 @@ pub async fn run(proposer: Proposer, driver: Mailbox) {
     loop {
         if let Some((spell, is_over)) = proposer.shared.writing.lone_spell() {
             driver.ask(move |office, _, now| office.on_lone_spell(now, spell, is_over)).await;
+            if is_over
+                && *proposer.shared.known_outgrown.lock() != Some(spell)
+                && driver.ask(move |office, _, now| office.confirm_outgrown(now, spell)).await == Some(true)
+            {
+                *proposer.shared.known_outgrown.lock() = Some(spell);
+            }
         }
         let Some(is_ready) = driver.ask(|office, _, _| office.is_ready()).await else { return };
         let is_ready = is_ready && proposer.shared.placement.lock().can_own_conversations(member);

@@ -18,6 +18,15 @@ pub struct StoreReplica {
     pub store_thread: mpsc::Sender<Work>,
 }
 
+impl StoreReplica {
+    /// Until the relays know, a folder from when this member was alone would serve again. So no other may count yet.
+    fn is_growth_unpublished(&self) -> bool {
+        let Shared { writing, known_outgrown, .. } = &*self.shared;
+        let known = *known_outgrown.lock();
+        writing.is_only_voter() && writing.lone_spell().is_none_or(|(spell, _)| Some(spell) != known)
+    }
+}
+
 impl Replica for StoreReplica {
     fn checkpoint(&self) -> Option<Vec<u8>> {
         self.shared.checkpoints.lock().durable.clone()
@@ -76,6 +85,9 @@ impl Replica for StoreReplica {
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {
+        if self.is_growth_unpublished() {
+            return Err(io::Error::other("a new member gets the office's data only once the relays have heard of it"));
+        }
         let backups = self.shared.backups.lock().clone();
         backups.write_snapshot(out).map_err(io::Error::other)
     }

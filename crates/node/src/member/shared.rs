@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use splitmesh_group::MemberId;
 use splitmesh_placement::{Census, Members, Session};
 use splitmesh_protocol::store::{Content, Limits};
+use splitmesh_roster::LoneSpell;
 use std::collections::HashMap;
 use std::fs::File;
 use std::sync::Arc;
@@ -25,10 +26,12 @@ type Reply = oneshot::Sender<Answer>;
 pub struct Shared {
     pub member: MemberId,
     pub own_settings: OutboxSettings,
-    /// Only once every member that answers has said so.
+    /// Only once every member has said so.
     pub spares_give_way: Arc<AtomicBool>,
     /// The smallest of any member's.
     pub limits: Arc<Mutex<Limits>>,
+    /// The relays have been seen to hold the word that it is over.
+    pub known_outgrown: Mutex<Option<LoneSpell>>,
     pub checkpoints: Mutex<Checkpoints>,
     pub is_disk_failing: AtomicBool,
     /// It has left out a batch that its database could not take, and applies nothing until a snapshot has replaced that.
@@ -120,6 +123,7 @@ impl Shared {
             own_settings,
             spares_give_way: Arc::default(),
             limits: Arc::new(own_settings.limits.into()),
+            known_outgrown: Mutex::default(),
             checkpoints: Mutex::new(Checkpoints::of(store)?),
             is_disk_failing: AtomicBool::new(false),
             has_given_up: AtomicBool::new(false),

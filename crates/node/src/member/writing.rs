@@ -4,7 +4,7 @@ use super::shared::{Proposed, Shared};
 use super::transfers::Transfers;
 use crate::runtime::Failure;
 use parking_lot::Mutex;
-use splitmesh_group::{MemberId, ProposeError, WayOn};
+use splitmesh_group::{MemberId, ProposeError, Role, WayOn};
 use splitmesh_placement::{self as placement, Action, Job, Kind, Manifest, Outcome, Writer};
 use splitmesh_roster::LoneSpell;
 use std::collections::BTreeMap;
@@ -60,6 +60,11 @@ impl Writing {
         let status = group.status().borrow().clone();
         let second = status.view.members.get(1).copied();
         Some((LoneSpell { group: group.id(), next_member: second.unwrap_or(status.next_member) }, second.is_some()))
+    }
+
+    pub fn is_only_voter(&self) -> bool {
+        let status = self.state.lock().transfers.as_ref().map(|it| it.group.status());
+        status.is_none_or(|status| status.borrow().members.iter().filter(|it| it.role != Role::Learner).count() < 2)
     }
 
     pub fn way_past_bad_page(&self, is_malformed: bool) -> WayOn {

@@ -57,6 +57,16 @@ impl Office {
         }
     }
 
+    /// Whether an honest relay holds the word that this spell is over. If that is not known, it asks.
+    pub fn confirm_outgrown(&mut self, now: Time, spell: LoneSpell) -> bool {
+        let is_signed = self.links.roster().has_outgrown(self.lineage.office, spell);
+        let is_confirmed = self.links.roster_is_confirmed();
+        if is_signed && !is_confirmed {
+            self.links.confirm_roster(now);
+        }
+        is_signed && is_confirmed
+    }
+
     /// Whether it is alone, and the relays have yet to say whether its folder is an old one.
     pub fn is_unchecked_lone_member(&self) -> bool {
         self.claims.is_lone_member && (!self.claims.has_heard_relays || self.claims.is_outdated())

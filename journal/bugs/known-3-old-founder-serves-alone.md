@@ -15,16 +15,17 @@ old data and accepted mail. The others then could not serve, and each side lacke
 
 It marks its `data`, since a service manager would start it again. An office that really has one member goes on once the mark is deleted: it then claims an epoch, which clears the profile.
 
-**What is left.** Until the office has published its growth, which takes about a second with a link, only the first two guards hold: `k3_growth_never_published.py` is expected to fail. To try: accept no mail after growing until that is published. A folder from before `member add` [stops on the same word](charters-3-plain-founder-serves-alone.md).
+**Growing with no link.** The relays then had no word of it, and the old folder served alone. Now an only voter sends no snapshot until more relays than there are jammers hold that word. Until then the new members have
+nothing, and `member list` says that no failure can be spared. A folder that is put back meanwhile is a lone machine's rollback, and what it accepts afterwards is kept. A folder from before `member add` [stops on the same word](charters-3-plain-founder-serves-alone.md).
 
-**Test.** `tests/bugs/members/k3_old_founder_serves_alone.py`, `k3_old_founder_serves_offline.py`, `k3_relays_forget_old_founder.py`, and
+**Test.** `tests/bugs/members/k3_old_founder_serves_alone.py`, `k3_old_founder_serves_offline.py`, `k3_relays_forget_old_founder.py`, `k3_growth_never_published.py`, and
 `a_founder_that_serves_alone_on_an_old_folder_stops_when_the_others_call_and_leaves_them_their_mail`.
 
-**Cost.** After a start, a lone member answers sends with 503 until it has reached the relays. After a snapshot rolls one back, somebody must delete a file. An office of members signs one update of the roster, and another when one of its two oldest members is removed. The roster so shows that it has members.
+**Cost.** After a start, a lone member answers sends with 503 until it has reached the relays. After a snapshot rolls one back, somebody must delete a file. An office of members signs one update of the roster, and another when one of its two oldest members is removed. The roster so shows that it has members. An office of one cannot grow with no link, and with one its first new member serves a second or two later.
 
 **What we got wrong.** We claimed that a folder which reaches nobody has no fix, since a lone office whose link is down must accept mail. The brief lets it refuse. And our first record was signed by a member that had seen itself alone, which missed an `add` just after a start in 4 runs of 24.
 
 **Weighed.** A new epoch at each growth needs no new field, but peers would warn that the store was replaced. A plain "has members" would stop an office that shrank and restarted before it could say so.
 
-**Refusing mail until the growth is published would not end it**, by reading. The old folder would still serve alone, and what it accepted would still be lost when the others call. The word must reach the relays before the office grows, so `member add`
-would have to publish first, and be refused with no link. That was not built.
+**Refusing mail until the growth is published would not end it**, by reading. The old folder would still serve alone, and what it accepted would still be lost when the others call. The word must reach the relays before another member counts. We thought that `member add`
+would have to publish first, and be refused with no link. But a crash between the two would then stop an office that never grew.

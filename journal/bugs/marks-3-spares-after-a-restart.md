@@ -6,6 +6,10 @@
 
 **Cause.** What members have heard of each other's settings is only in memory, and one that was never heard counts as agreeing.
 
-**Fix.** None yet. The tester's guess: an unheard member of the view counts as refusing.
+**Fix.** As the tester guessed: a member that has not been heard counts as refusing.
 
-**Test.** `tests/bugs/marks/spares_after_restart.py`, expected to fail.
+**Test.** `tests/bugs/marks/spares_after_restart.py` failed on the code before.
+
+**Cost.** Where all have `spares_give_way`, a member that starts while another is off, or has never started, answers 507 for a full outbox until that one answers or is removed.
+
+**Not covered.** An unheard member's limits on the outbox are unknown too, and do not hold at the one that restarted. That erases nothing.

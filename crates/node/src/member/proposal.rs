@@ -20,8 +20,8 @@ pub struct Proposal {
 /// Stored by position, so new variants go at the end.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Action {
-    /// The office's own, issued under this version of the shard map.
-    Commands {
+    /// Only in logs of version 0.4. As `Commands`, but no parcel waits for another's key.
+    CommandsAtOnce {
         map_version: u32,
         commands: Vec<Command>,
     },
@@ -36,6 +36,11 @@ pub enum Action {
     Adopt(Vec<Item>),
     /// As `Commands`, but the store is to refuse those that it can for lack of room. Their content has not been written.
     CommandsWithoutRoom {
+        map_version: u32,
+        commands: Vec<Command>,
+    },
+    /// The office's own, issued under this version of the shard map.
+    Commands {
         map_version: u32,
         commands: Vec<Command>,
     },
@@ -69,7 +74,9 @@ impl Proposal {
         }
         let mut proposal: Self = postcard::from_bytes(rest).map_err(|_| Unreadable)?;
         let (commands, edits): (&mut [_], &mut [_]) = match &mut proposal.action {
-            Action::Commands { commands, .. } | Action::CommandsWithoutRoom { commands, .. } => (commands, &mut []),
+            Action::Commands { commands, .. }
+            | Action::CommandsWithoutRoom { commands, .. }
+            | Action::CommandsAtOnce { commands, .. } => (commands, &mut []),
             Action::Client { operation: Operation::Apply(command), has_room: true, .. } => {
                 (std::slice::from_mut(command), &mut [])
             }

@@ -1,6 +1,7 @@
 //! Carries out one command.
 
 use super::accept::Spares;
+use super::outbox::Deadlines;
 use super::{Change, Command, Context, EpochState, Era, Start, Tables, accept, inbox, leases, outbox, parcels};
 
 /// A start that accepted no mail is remembered for this many more, to vouch for its clean stop.
@@ -20,8 +21,14 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Withdraw { queue, positions, reason } => {
             return outbox::withdraw(tables, context, *queue, positions, *reason);
         }
+        Command::WithdrawAtOnce(queue, positions, reason) => {
+            return outbox::withdraw_at_once(tables, context, *queue, positions, *reason);
+        }
         Command::Settle { queue, positions, verdict } => {
-            return outbox::settle(tables, context, *queue, positions, *verdict);
+            return outbox::settle(tables, context, *queue, positions, *verdict, Deadlines::Count);
+        }
+        Command::SettleAtOnce(queue, positions, verdict) => {
+            return outbox::settle(tables, context, *queue, positions, *verdict, Deadlines::DoNotCount);
         }
         Command::Key { keyings, exposure } => return outbox::key(tables, keyings, exposure),
         Command::Deposit(peer, parcels) => return parcels::deposit(tables, context, *peer, parcels),

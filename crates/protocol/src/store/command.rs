@@ -50,18 +50,10 @@ pub enum Command {
         keyings: Vec<(MessageId, Keying)>,
         exposure: Exposure,
     },
-    /// Gives up on those of the messages that are pending.
-    Withdraw {
-        queue: QueueId,
-        positions: Ranges,
-        reason: Reason,
-    },
-    /// Records the recipient's word.
-    Settle {
-        queue: QueueId,
-        positions: Ranges,
-        verdict: Verdict,
-    },
+    /// Only in logs of version 0.4. As `Withdraw`, but a message that has not left fails at once.
+    WithdrawAtOnce(QueueId, Ranges, Reason),
+    /// Only in logs of version 0.4. As `Settle`, but no deadline bears on the outcome.
+    SettleAtOnce(QueueId, Ranges, Verdict),
     SetContact(OfficeId, Contact),
 
     /// Puts the message at its queue's cursor into the inbox, and moves the cursor on.
@@ -140,6 +132,18 @@ pub enum Command {
     /// See [`Stored::unsigned_until`](super::Stored::unsigned_until).
     SetUnsignedUntil(Time),
     SetKeyReturn(super::KeyReturn),
+    /// Gives up on those of the messages that are pending.
+    Withdraw {
+        queue: QueueId,
+        positions: Ranges,
+        reason: Reason,
+    },
+    /// Records the recipient's word.
+    Settle {
+        queue: QueueId,
+        positions: Ranges,
+        verdict: Verdict,
+    },
 }
 
 /// What became of a parcel for this office.
@@ -205,6 +209,8 @@ impl Command {
             | Self::StepClock { .. }
             | Self::MarkSound(_)
             | Self::CancelAtOnce(_)
+            | Self::WithdrawAtOnce(..)
+            | Self::SettleAtOnce(..)
             | Self::SetUnsignedUntil(_)
             | Self::SetKeyReturn(_)
             | Self::WriteOff(..) => {}
@@ -236,7 +242,9 @@ impl Command {
             Self::Withdraw { queue, .. } | Self::Settle { queue, .. } => Some(queue.peer),
             Self::Skip(queue, _) | Self::WriteOff(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
             Self::SetContact(peer, _) | Self::SetWatermark(peer, _) | Self::Deposit(peer, _) => Some(*peer),
-            Self::Recall(queue, _) => Some(queue.peer),
+            Self::Recall(queue, _) | Self::WithdrawAtOnce(queue, ..) | Self::SettleAtOnce(queue, ..) => {
+                Some(queue.peer)
+            }
             Self::TakeParcel { parcel, .. } | Self::PassParcel { parcel, .. } => Some(parcel.id.from),
             Self::TellCarrier { from, .. } => Some(*from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),

@@ -115,6 +115,20 @@ pub fn withdraw<T: Tables>(
     Ok(changes)
 }
 
+pub fn withdraw_at_once<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    queue: QueueId,
+    positions: &Ranges,
+    reason: Reason,
+) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
+    for_each(tables, queue, positions, |tables, row| {
+        give_up_for_good(tables, context, row, reason).map(|change| changes.extend(change))
+    })?;
+    Ok(changes)
+}
+
 /// Whether no share or sealed copy of it can exist. An earlier incarnation may have keyed it on a later disk.
 fn is_unsent(message: &Outgoing, context: &Context) -> bool {
     !message.has_left() && message.id.incarnation == context.incarnation
@@ -229,14 +243,23 @@ pub fn expire<T: Tables>(tables: &mut T, context: &Context, revoked: &[OfficeId]
     Ok(changes)
 }
 
+/// Whether they bear on what a verdict comes to.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Deadlines {
+    Count,
+    DoNotCount,
+}
+
 pub fn settle<T: Tables>(
     tables: &mut T,
     context: &Context,
     queue: QueueId,
     positions: &Ranges,
     verdict: Verdict,
+    deadlines: Deadlines,
 ) -> Result<Vec<Change>, T::Error> {
-    let (mut changes, network_time) = (Vec::new(), tables.header().network_time(context.now));
+    let (mut changes, do_count) = (Vec::new(), deadlines == Deadlines::Count);
+    let network_time = tables.header().network_time(context.now).filter(|_| do_count);
     for_each(tables, queue, positions, |tables, mut row| {
         let before: Outgoing = *row.borrow();
         // No expiry looks at an overdue message, and its wait must count time switched off too.
@@ -253,7 +276,8 @@ pub fn settle<T: Tables>(
             Deadline::Network(_) => is_late_by(OVERDUE_LIFE),
         };
         // A deadline in running time was in no parcel's header, so waiting for it would stop nothing.
-        let may_yet_arrive = before.carriage.was_sealed()
+        let may_yet_arrive = do_count
+            && before.carriage.was_sealed()
             && matches!(before.deadline, Deadline::Network(_))
             && !is_late_by(COPY_OUTLIVES_DEADLINE);
         let failed = |reason, maybe_delivered| Progress::Failed { reason, maybe_delivered };

@@ -88,7 +88,7 @@ impl Network {
         Ok(network)
     }
 
-    /// Starts the first office's members but the first, adding those that are new, and returns their names.
+    /// Starts the first office's members but the first, adding those that are new, and names those to wait for.
     fn start_members(&mut self) -> Result<Vec<String>> {
         let members = self.layout.members.clone();
         let Some((first, others)) = members.split_first() else { return Ok(Vec::new()) };
@@ -107,7 +107,9 @@ impl Network {
             )?;
             self.spawn("office", &member.name)?;
         }
-        Ok(others.iter().map(|member| member.name.clone()).collect())
+        // A new member waits until more relays than there are jammers have heard of it.
+        let can_serve = self.layout.relays.len() > folder.roster()?.rules().policy.jammers.into();
+        Ok(others.iter().filter(|_| can_serve).map(|member| member.name.clone()).collect())
     }
 
     pub fn pid(&self, name: &str) -> Option<u32> {

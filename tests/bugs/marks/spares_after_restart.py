@@ -7,13 +7,14 @@ stopped, and another restarts.
 import os
 import time
 
-from rig.network import stopped_network
+from rig.group import Group
 from rig.office import MIB
 from rig.verdict import CONTROL, run, say, until
 
 
 def test():
-    net = stopped_network(offices=2, members=4)
+    net = Group(members=4)
+    net.down()
     idle, hub, strict = net.offices[1], net.members[1], net.members[-1]
     for member in net.members:
         member.configure("outbox_mb = 8", f"spares_give_way = {str(member is not strict).lower()}")
@@ -34,6 +35,8 @@ def test():
 
     say("at first", fill(), net.members[0].cli("member list").out)
     strict.stop()
+    # A restart would wait for it while it has a vote.
+    until(lambda: [row["role"] for row in net.listing()["members"]][3:] == ["learner"], 60, "it keeps its vote")
     if not CONTROL:
         hub.restart()
     hub.ready()

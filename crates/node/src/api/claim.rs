@@ -95,6 +95,11 @@ pub async fn claim(
     let (claim, mut poll) = (Claim { selection, limit, holder: access.owner(), tag }, LongPoll::new(query.wait_s));
     let (mut arrivals, mut freed) = (api.office.signals.inbox.subscribe(), api.office.signals.queue_freed.subscribe());
     loop {
+        // What an earlier try holds is reserved meanwhile, and this one would take other mail in its place.
+        if claim.has_try_under_way(&api) {
+            _ = timeout(HEAD_START, freed.changed()).await;
+            continue;
+        }
         let (takes, look_again_in) = claim.choose(&api, poll.is_last_look())?;
         if takes.is_empty() {
             let news = (pin!(arrivals.changed()), pin!(freed.changed()));
@@ -112,6 +117,10 @@ pub async fn claim(
 }
 
 impl Claim<'_> {
+    fn has_try_under_way(&self, api: &Api) -> bool {
+        api.claims.lock().versions_under_way.iter().any(|version| Some(version >> UNTAGGED_BITS) == self.tag)
+    }
+
     /// Takes all that it can from one queue before the next, which leaves the most queues to other workers.
     /// With nothing to take, says when that may change with no news.
     fn choose(&self, api: &Api, is_last_look: bool) -> Result<(Vec<Take>, Duration)> {

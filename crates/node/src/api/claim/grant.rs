@@ -40,6 +40,7 @@ impl Grant {
     pub fn begin(api: &Arc<Api>, changes: Vec<Change>) -> Self {
         let mut index = api.claims.lock();
         changes.iter().for_each(|change| index.queues.reserve(&change.queue));
+        index.versions_under_way.extend(changes.first().map(|change| change.after.version));
         Self { api: api.clone(), changes, is_kept: false }
     }
 
@@ -87,6 +88,10 @@ impl Drop for Grant {
 
 fn unreserve(api: &Api, changes: &[Change]) {
     let mut index = api.claims.lock();
+    let version = changes.first().map(|change| change.after.version);
+    if let Some(at) = index.versions_under_way.iter().position(|it| Some(*it) == version) {
+        index.versions_under_way.swap_remove(at);
+    }
     let is_any_ready = changes.iter().fold(false, |is_any, change| index.queues.unreserve(&change.queue) | is_any);
     api.office.signals.queue_freed.send_if_modified(|()| is_any_ready);
 }

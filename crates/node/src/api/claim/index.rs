@@ -23,6 +23,8 @@ const CLAIMING_FOR: Duration = Duration::from_secs(1);
 
 pub struct Index {
     pub(super) queues: Queues,
+    /// A lease's version for each grant that this member has yet to finish or undo.
+    pub(super) versions_under_way: Vec<u64>,
     /// `None` until the first claim, and when the table must be read afresh.
     events: Option<Receiver<Vec<Change>>>,
     /// The order of the last arrival that the table has.
@@ -37,6 +39,7 @@ impl Index {
     pub fn new(incarnation: Incarnation, is_logged: bool) -> Self {
         Self {
             queues: Queues::new(incarnation, is_logged),
+            versions_under_way: Vec::new(),
             events: None,
             arrived: 0,
             grants: BTreeMap::new(),

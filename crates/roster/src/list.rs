@@ -303,7 +303,11 @@ impl<T: Item> List<T> {
         for (&place, Signed { body: theirs, .. }) in retired.map(|(place, signed)| (place, &**signed)) {
             let held = writers.entry(place).or_insert(theirs);
             let items = held.item(place).zip(theirs.item(place));
-            let is_voided = items.is_some_and(|(held, theirs)| held.voids(theirs));
+            // A key that 0.4 brought back shows no sign of it, but a later signer's checked list stands for that.
+            let is_settled = held.epoch < theirs.epoch && theirs.ending.seen().is_none();
+            let is_brought_back = held.mark() < theirs.mark()
+                && (is_settled || items.is_some_and(|(held, theirs)| !theirs.overlooks_a_voiding_in(held)));
+            let is_voided = !is_brought_back && items.is_some_and(|(held, theirs)| held.voids(theirs));
             let is_of_a_fork = held.epoch < self.signers_epoch
                 && items.is_some_and(|(held, theirs)| held.overlooks_a_voiding_in(theirs));
             if (held.mark() <= theirs.mark() || held.has_not_seen(theirs)) && !is_voided || is_of_a_fork {

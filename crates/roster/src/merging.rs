@@ -7,8 +7,12 @@ use crate::{MAX_OFFICES, OfficeEntry, PublicKey};
 use std::collections::BTreeMap;
 
 /// Where a later key has enrolled an office again, leaves it the earlier id. `unseen` has the entries that the signer did
-/// not know of. Returns the names.
-pub fn join_duplicates(offices: &mut BTreeMap<u32, OfficeEntry>, unseen: &BTreeMap<u32, OfficeEntry>) -> Vec<String> {
+/// not know of, and `epoch_of` tells which key wrote an entry last. Returns the names.
+pub fn join_duplicates(
+    offices: &mut BTreeMap<u32, OfficeEntry>,
+    unseen: &BTreeMap<u32, OfficeEntry>,
+    epoch_of: impl Fn(u32) -> Option<u32>,
+) -> Vec<String> {
     let voided: BTreeMap<_, _> =
         unseen.iter().flat_map(|(id, office)| office.void_keys().map(|key| (key, *id))).collect();
     let (mut by_name, mut by_key, mut names) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
@@ -17,8 +21,8 @@ pub fn join_duplicates(offices: &mut BTreeMap<u32, OfficeEntry>, unseen: &BTreeM
         let replaced = later.former_keys.iter().filter_map(|key| by_key.get(key)).find(|it| unseen.contains_key(it));
         let same = [by_key.get(&later.key), replaced, by_name.get(&spelling(&later.name))];
         let same = same.into_iter().flatten().copied().find(is_earlier);
-        // If the signer knew of neither, the key that signed both has settled that.
-        let is_void = !unseen.contains_key(&id) && voided.get(&later.key).is_some_and(is_earlier);
+        // A key that signed both entries has settled that.
+        let is_void = voided.get(&later.key).is_some_and(|other| is_earlier(other) && epoch_of(*other) != epoch_of(id));
         if same.is_none() && !is_void {
             by_name.insert(spelling(&later.name), id);
             by_key.insert(later.key, id);

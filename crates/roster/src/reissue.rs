@@ -76,6 +76,10 @@ impl<'a, T: Item> Copies<'a, T> {
         self.own.writer(place).is_some_and(|writer| writer.epoch == self.own.signers_epoch())
     }
 
+    fn trusted_at(&self, place: u32) -> Option<&'a T> {
+        self.as_in?.get(place)
+    }
+
     fn trusted(&self) -> impl Iterator<Item = (u32, &'a T)> {
         self.as_in.into_iter().flat_map(List::iter)
     }
@@ -134,6 +138,13 @@ impl Roster {
         unseen.retain(|id, office| self.offices.get(*id) != Some(office));
         if terms.as_in.is_some() {
             let latest = std::mem::take(&mut offices);
+            for (id, own) in self.offices.iter().filter(|(id, _)| terms.is_repeat && copies.is_signers(*id)) {
+                // A voiding or a successor by the key in force outlasts whatever else a thief did to that office.
+                let is_as_trusted = !own.revoked && copies.trusted_at(id).is_some_and(|it| it.key == own.key);
+                if !is_as_trusted && !latest[&id].voids(own) {
+                    own_work.entry(id).or_insert_with(|| with_void_keys_of(id, own.clone(), &latest[&id]));
+                }
+            }
             offices.extend(latest.iter().map(|(id, office)| (*id, disowned(*id, office))));
             for (id, office) in copies.trusted() {
                 let now = latest.get(&id).unwrap_or(office);
@@ -141,7 +152,9 @@ impl Roster {
                 let was_seized =
                     copies.is_signers(id) && now.voidings_of(office.key) > office.voidings_of(office.key) + 1;
                 let comes_back = named.all.contains(&OfficeId(id)) && !was_seized;
-                let stays_void = !office.revoked && (now.revoked || now.key != office.key) && !comes_back;
+                // It may be in force again, if the thief has brought it back.
+                let was_voided = now.key != office.key || now.voidings_of(office.key) > office.voidings_of(office.key);
+                let stays_void = !office.revoked && (now.revoked || was_voided) && !comes_back;
                 left_void.extend(stays_void.then_some(OfficeId(id)));
                 if comes_back && named.anew.contains(&OfficeId(id)) {
                     own_work.remove(&id);
@@ -160,7 +173,8 @@ impl Roster {
                 *office = with_void_keys_of(*id, office.clone(), &OfficeEntry { revoked: true, ..successor.clone() });
             }
         }
-        *duplicates = join_duplicates(&mut offices, &unseen);
+        let writers = self.offices.latest_writers(&copies.others);
+        *duplicates = join_duplicates(&mut offices, &unseen, |id| writers.get(&id).map(|writer| writer.epoch));
         self.check_offices(&offices.iter().map(|(id, office)| (OfficeId(*id), office.clone())).collect())?;
         copies.sign(self, signer, offices, Kind::Offices)
     }

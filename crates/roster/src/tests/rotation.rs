@@ -203,8 +203,8 @@ fn a_signer_that_never_knew_of_a_voiding_undoes_none_and_one_that_names_it_does(
 
             // A node that misses the reissue itself still takes what follows it.
             let mut behind = net.roster.clone();
-            for bring_back in [&["office-2".to_owned()][..], &[]] {
-                let terms = Reissue { as_in: Some(&good), bring_back, ..Reissue::default() };
+            for as_in in [Some(&good), None] {
+                let terms = Reissue { as_in, bring_back: &["office-2".to_owned()], ..Reissue::default() };
                 net.roster.apply_all(&net.roster.reissue(&delegate, terms).unwrap().updates).unwrap();
             }
             catch_up(&mut behind, &net.roster);
@@ -272,11 +272,41 @@ fn an_earlier_roster_forgets_no_successor_that_was_revoked() {
         seized = net.roster.office(GOMA).map(|office| office.key);
         net.revoke(GOMA).unwrap();
     });
-    for bring_back in [&[][..], &[], &["office-2".to_owned()], &[]] {
+    let named = &["office-2".to_owned()][..];
+    for bring_back in [&[], &[], named, &[], named] {
         sign_again(&mut net.roster, DELEGATE, Reissue { as_in: Some(&good), bring_back, ..Reissue::default() });
         assert_eq!(net.roster.office(GOMA).unwrap().former_keys, [first, seized.unwrap()]);
+        assert_eq!(net.roster.member(&first).is_some(), bring_back == named);
     }
-    assert_eq!(net.roster.member(&first), Some(Member::Office(GOMA)));
+}
+
+/// A key is voided in earnest, a thief brings it back, and the next signer goes by a roster from before both.
+fn stays_void_though_a_thief_brought_it_back(signer: u8, void: fn(&mut Founded), name: &str, key: PublicKey) -> bool {
+    let good = network().roster;
+    let terms = Reissue { as_in: Some(&good), ..Reissue::default() };
+    let (mut net, _) = rotated(|net| {
+        void(net);
+        let thief = if signer == DELEGATE { &net.delegate } else { &net.operators[0] };
+        let planted = net.roster.reissue(thief, Reissue { bring_back: &[name.into()], ..terms }).unwrap();
+        net.roster.apply_all(&planted.updates).unwrap();
+        assert!(net.roster.member(&key).is_some());
+    });
+    sign_again(&mut net.roster, signer, Reissue::default());
+    sign_again(&mut net.roster, signer, terms) == [name] && net.roster.member(&key).is_none()
+}
+
+#[test]
+fn an_earlier_roster_keeps_no_office_that_a_thief_brought_back() {
+    let (revoke, key) = (|net: &mut Founded| _ = net.revoke(GOMA).unwrap(), network().offices[2].public());
+    assert!(stays_void_though_a_thief_brought_it_back(DELEGATE, revoke, "office-2", key));
+}
+
+/// An open bug: a slot keeps no list of its former keys.
+#[test]
+#[should_panic(expected = "the relay stays")]
+fn an_earlier_roster_keeps_no_relay_that_a_thief_brought_back() {
+    let relay = network().roster.relay(slot(0, 1)).unwrap().clone();
+    assert!(stays_void_though_a_thief_brought_it_back(OPERATOR, vacate, &relay.name, relay.key), "the relay stays");
 }
 
 #[test]

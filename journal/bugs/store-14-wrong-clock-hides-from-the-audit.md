@@ -15,11 +15,16 @@ clocks. It takes the span between the two dates, so a fast clock hides nothing e
 
 **Tried, and wrong guesses.** Correcting the date when the network's time is heard needs the running time of acceptance, which is not stored.
 
-**What is left.** The recipient still reads the sender's wrong date in `sent_at`. Nothing is decided by it, and the documents call it the sender's word. It is inside the stored payload, which a key and a
-signature may already cover, so correcting it later could fail sound mail as `corrupt`. An office that has been off with a wrong clock and no link has no better date to give.
+## The date that the recipient reads
 
-**A later reader (a model), on the last argument.** Does not stand, in part. It stands that the true date may be unknown, and that the payload cannot
-change later. But `admit` knows that it has no network time before it writes the payload, and still stores the machine's date like any other. Fix: in
-that case add an envelope field that marks the date as unchecked, and show the mark in the API and the page. Readers already skip unknown fields.
-Leaving `sent_at` null would also do, and the API allows it, but that loses right dates too. The cost is a few bytes and one label. Nothing is
-rewritten, so no signature or key is affected.
+**How it showed.** That mail's `sent_at` was wrong by the same 2,000 days.
+
+**Fix.** The sender knows a time that has surely passed: the network's last, plus the time that it has run since. It dates no mail earlier. The recipient shows no date later than the arrival.
+
+**Test.** `tests/bugs/store/wrong_clock_misdates_mail.py`, which failed before.
+
+**Weighed.** An independent reader (a model) proposed to mark such a date as unchecked, or to leave it null. A mark is a new field that no program reads, and a null would break programs that follow 0.4's
+documents whenever their sender is offline, though its clock is nearly always right. The date cannot be corrected later, since a key and a signature may already cover the payload.
+
+**Still open.** With a wrong clock and no link, the date can be early by as long as the office was off, or late by as long as the mail waited: `tests/bugs/store/slow_clock_after_days_off.py` is expected to fail.
+Nothing is decided by it. An office with `spares_give_way` goes by its clock alone, since it shares its command with 0.4, whose last entries members must replay unchanged.

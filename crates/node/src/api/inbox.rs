@@ -105,7 +105,7 @@ pub fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subje
         subject,
         channel: params::channel_name(&row.channel),
         priority: message.stream.priority(),
-        sent_at: row.sent_at_ms.and_then(rfc3339),
+        sent_at: row.latest_sent_at_ms().and_then(rfc3339),
         received_at: message.received_at_ms.and_then(rfc3339),
         sender_revoked: is_sender_revoked(office, row),
         damaged: message.damaged,

@@ -243,6 +243,13 @@ pub struct InboxRow {
     pub(super) content: StoredContent,
 }
 
+impl InboxRow {
+    /// By its sender's word, though no mail was sent after it arrived.
+    pub fn latest_sent_at_ms(&self) -> Option<u64> {
+        self.sent_at_ms.map(|said| said.min(self.message.received_at_ms.unwrap_or(said)))
+    }
+}
+
 impl Filed for InboxRow {
     const TABLE: &str = "inbox";
     const INSERT: &str = "INSERT INTO inbox VALUES (?, ?, ?, ?, ?, ?)";

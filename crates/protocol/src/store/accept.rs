@@ -1,10 +1,10 @@
 //! Takes new messages into the outbox: idempotency keys, limits and numbering.
 
 use super::{
-    Account, Admission, Amount, Backlog, Carriage, Change, Charge, Context, Deadline, Draft, MAX_CHANNELS, Numbering,
-    OutboxUsage, Outgoing, Payer, Progress, Refusal, RetryKey, Tables, outbox, to_key,
+    Account, Admission, Amount, Backlog, Carriage, Change, Charge, Context, Deadline, Draft, Header, MAX_CHANNELS,
+    Numbering, OutboxUsage, Outgoing, Payer, Progress, Refusal, RetryKey, Tables, outbox, to_key,
 };
-use crate::{Incarnation, MessageId, QueueId, Stream};
+use crate::{Incarnation, MessageId, QueueId, Stream, Time};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,6 +60,7 @@ pub fn accept<T: Tables>(
     }
     let mut admissions: Vec<Admission> = Vec::with_capacity(drafts.len());
     let mut first_orders = BTreeMap::new();
+    let context = &Context { wall_clock: best_clock(tables.header(), context, spares), ..*context };
     for (index, original) in originals.into_iter().enumerate() {
         admissions.push(match original {
             Ok(id) => Admission::Repeat(id),
@@ -78,6 +79,12 @@ pub fn accept<T: Tables>(
         changes.extend(outbox::forget_spares(tables, queue)?);
     }
     Ok(changes)
+}
+
+/// No time has passed backwards since the network's was last heard. But members must replay 0.4's command as 0.4 did.
+fn best_clock(header: &Header, context: &Context, spares: Spares) -> Time {
+    let last_heard = header.clock_offset.filter(|_| spares != Spares::GiveWay);
+    last_heard.map_or(context.wall_clock, |(offset, _)| context.wall_clock.max(context.now + offset))
 }
 
 /// `new` is not empty, and has each draft with the number of its body. `giving_way` gets the queues that must go to make room.

@@ -129,8 +129,7 @@ pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
         channel: first.row.channel.clone(),
         urgent: first.envelope.priority == Priority::Urgent,
         at_ms: messages.iter().filter_map(|each| each.row.message.received_at_ms).max(),
-        // A stolen office could name a time that no date can show.
-        sent_at_ms: first.row.sent_at_ms.filter(|ms| *ms < 1 << 47),
+        sent_at_ms: first.row.latest_sent_at_ms(),
         incomplete: parts_here < parts.max(begun),
         parts,
         parts_here,

@@ -12,16 +12,18 @@ history and [mends](tools-1-mend-forgets-keys.md) it.
 
 **Test.** `tests/bugs/tools/bad_history_page_stops_page.py`.
 
-**Cost.** Those lists fail until that restart, which reads the whole database and copies it.
+**Cost.** That restart reads the whole database and copies it.
 
-**What we got wrong, and what is left.** A list cannot simply pass over the page. SQLite reports a read error in the same words, so a list
+**What we got wrong.** A list cannot simply pass over the page. SQLite reports a read error in the same words, so a list
 would then leave sound mail out for an error that passes.
 
 **Damage while the office is off.** That needed two starts, with a failed list between them. Each start now checks the history of a database of up to 64 MiB, or about 380,000 messages, and mends it at once.
 That costs a start one read of the file. The test is `tests/bugs/tools/bad_history_page_fails_lists.py`, which was marked as failing before.
 
-**Still open.** A page that goes bad while the office runs, or in a larger database, fails the lists until a restart: `history_page_goes_bad_while_running.py`. Three ways were tried on paper.
+**Damage while it runs.** The lists failed until a restart. SQLite does keep each file's last `errno`, so a bad page can be told from a read error: it is one if no call on this connection has failed.
+A list then goes around it, in ranges that halve as they near it. A block that no index leads to is read directly, so only what the mend would lose too is left out, with a warning. Such a message reads as `corrupt`, so the page shows it as damaged or leaves it out. `doctor` still says `disk_error`.
+The tests are `history_page_goes_bad_while_running.py`, and `lists_keep_sound_history.py` for a read error and a bad index. Both failed before.
 
-- Telling a read error from a bad page by `errno`, and passing over the page. A scan cannot go on beyond it, so each block would have to be looked up alone, which takes minutes at a hub. And `state=failed` would leave out mail with no sign, where it now gives an error.
-- Letting the page show the inbox without the sent mail. Its count of failed letters would then read 0, which is a wrong answer.
-- Restarting unasked. The mend copies the database, so a hub's mail would stop for many minutes to repair its lists.
+**Left, by reading.** Lists still fail until the restart once that connection has met a read error, or if the page hides over 4,096 blocks, or 524,288 messages. A read of one message fails until then if the first index has the bad page.
+
+**Not taken.** Showing the page's inbox without the sent mail would count no failed letters. Restarting unasked would stop a hub's mail for many minutes to repair its lists.

@@ -7,12 +7,17 @@ from .network import Network
 from .verdict import need
 
 PATHS = ["/v1/mail?folder=inbox", "/v1/mail?folder=drafts", "/v1/messages", "/v1/messages?state=failed"]
+PATHS += ["/v1/mail?folder=sent"]
 
 
-def office_with_history(is_damaged, is_running=False):
+def office_with_history(is_damaged, is_running=False, has_letter=False):
     """A running one has been started before the damage."""
     a, b = Network(2, 48).offices
     b.greet(a)
+    if has_letter:
+        a.draft(b, "a" * 32, "from the staff page")
+        a.json("POST", f"/v1/mail/{'a' * 32}/send", {"editor": "e", "count": 1})
+        need(b.take(1, 60), "the letter was not delivered")
     ids = a.batch(b, [({}, b"x")] * 300)
     need(len(b.take(300, 60)) == 300, "not delivered")
     a.await_state(ids[-1], "collected")

@@ -1,4 +1,3 @@
-# Expected to fail: the staff page and the lists give
 """One sector of the packed history is zeroed while the office runs. No list may fail.
 
 --control: it stays sound.
@@ -9,7 +8,7 @@ from rig.verdict import CONTROL, run
 
 
 def test():
-    office = office_with_history(is_damaged=not CONTROL, is_running=True)
+    office = office_with_history(is_damaged=not CONTROL, is_running=True, has_letter=True)
     if (answers := list_statuses(office)) != {200}:
         return f"the staff page and the lists give {answers}"
 

@@ -4,6 +4,7 @@
 //! in each block and incarnation. Within one, a recipient's numbers rise with the order, so the two allow a binary search.
 //! Neither has checksums, so each is kept twice, and a miss is believed only of both.
 
+mod bad_pages;
 mod block;
 mod changes;
 mod pack;
@@ -62,6 +63,9 @@ pub fn by_id(db: &Database, id: MessageId) -> Result<Option<SentRow>> {
         match indexed_rows(db, span).map(|rows| rows.into_iter().find(|row| row.id == id)) {
             Ok(None) => {}
             Err(error @ Error::Damaged(_)) => miss = Err(error),
+            Err(error) if bad_pages::is_bad_page(db, &error) => {
+                miss = Err(Error::damaged(format!("{WHAT} has a bad page")))
+            }
             found => return found,
         }
     }
@@ -98,7 +102,12 @@ fn span_of(db: &Database, (runs, index): (&str, &str), id: MessageId) -> Result<
 
 /// The first `limit` that pass the filter, among the orders `within`.
 pub fn list(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usize) -> Result<Vec<SentRow>> {
-    search(db, filter, within, limit).inspect_err(|error| suspect(db, error))
+    match search(db, filter, within.clone(), limit).inspect_err(|error| suspect(db, error)) {
+        Err(error) if !filter.needs_all && bad_pages::is_bad_page(db, &error) => {
+            bad_pages::list_around(db, filter, within, limit)
+        }
+        found => found,
+    }
 }
 
 fn search(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usize) -> Result<Vec<SentRow>> {

@@ -71,6 +71,13 @@ pub async fn list(State(mail): MailApp, access: Access, Query(query): Query<List
     Ok(Json(Listing { items, older, counts, indexing: !is_complete, disk_full, revoked }))
 }
 
+fn or_damaged(kind: Kind, view: Result<Option<Unfinished>>) -> Result<Option<Unfinished>> {
+    match view {
+        Err(error) if error.error == Code::Corrupt => Ok(Some(Item { kind, damaged: true, ..Item::default() }.into())),
+        view => view,
+    }
+}
+
 /// Reads items from the store, and leaves out those that have gone from it.
 async fn items(mail: &Arc<Mail>, access: Access, found: Vec<Found>) -> Result<Vec<Item>> {
     let read = move |mail: &Mail, office: &_| {
@@ -78,13 +85,8 @@ async fn items(mail: &Arc<Mail>, access: Access, found: Vec<Found>) -> Result<Ve
         for (entry, messages) in found {
             let view = match entry.kind {
                 Kind::Received => received::item(office, &messages)?.map(Unfinished::from),
-                Kind::SentByProgram => sent::by_program(office, &entry.id)?,
-                Kind::Draft | Kind::Sent => match sent::letter(mail, &access, &entry.id, &messages) {
-                    Err(error) if error.error == Code::Corrupt => {
-                        Some(Item { kind: entry.kind, damaged: true, ..Item::default() }.into())
-                    }
-                    view => view?,
-                },
+                Kind::SentByProgram => or_damaged(entry.kind, sent::by_program(office, &entry.id))?,
+                Kind::Draft | Kind::Sent => or_damaged(entry.kind, sent::letter(mail, &access, &entry.id, &messages))?,
             };
             let Some(mut view) = view else { continue };
             let (item, is_received) = (&mut view.item, entry.kind == Kind::Received);

@@ -11,8 +11,8 @@
 **Test.** `tests/bugs/files/files_together_wedge_recipient.py`, the tester's.
 
 **Tried first.** Every channel with nothing uncollected got one piece, for readers of pieces. The script still failed: a latecomer's first piece pushed the file that could finish over the edge.
-Now a file that would fit once other senders' mail is collected does not begin.
+Now a file that does not fit does not begin beside another. [Four more causes](files-12-files-stall-at-times.md) showed only at times.
 
 **Cost.** A reader of pieces then waits for that too.
 
-**Left.** By reading, plain mail, or the first piece of a file that can never fit, can still do the same. The files then wait until some room is freed, and other channels go on.
+**Left.** By reading, plain mail can still do the same. The files then wait until some room is freed, and other channels go on.

@@ -12,5 +12,4 @@
 
 **Cost.** Such a piece is uploaded twice, and `send` lists the unsettled mail between the tries.
 
-**One stall is not explained.** One run of 30 after the fix did not end within its time, and left no output. A probe had shown 12 MiB of a waiting file's half-received pieces staying on the disk, which could
-push the file that can finish over the edge. Those now go once they are idle. That this was the cause is a guess, so this script and `files_together_wedge_recipient` are marked as failing at times.
+**One stall in 30 runs remained.** We guessed at idle half-received pieces, which now go. It had [other causes](files-12-files-stall-at-times.md).

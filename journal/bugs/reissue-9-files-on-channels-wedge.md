@@ -6,10 +6,10 @@
 
 **Cause.** [A first piece waited](files-4-files-together-wedge-a-recipient.md) only for other senders' files.
 
-**Fix.** It waits if its file will fit once any large uncollected mail has gone, its own sender's too.
+**Fix.** It waits for its own sender's too.
 
 **Test.** `tests/bugs/files/files_on_channels_wedge.py`, after the tester's, which failed before the fix.
 
-**Cost.** A reader of pieces waits for that mail too.
+**Cost.** A reader of pieces waits for those files too.
 
 **Left.** By reading, an abandoned file in a channel is taken for part of the next one, which can then fill its sender's share as before.

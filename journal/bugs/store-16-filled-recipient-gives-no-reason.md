@@ -14,9 +14,17 @@ reports afresh.
 
 **Cost.** Up to 200 system calls a second at a busy office.
 
-**What we got wrong, and what is left.** Measuring on a timer, or waking the store, both lose the race with the first message. If the disk
-fills in the milliseconds between a delivery and its write, that sender still reads `recipient_unreachable` until there is room. `doctor`
-at the recipient names the cause.
+**What we got wrong.** Measuring on a timer, or waking the store, both lose the race with the first message.
 
-A quota does the same every time, since the disk shows room until the write. `tests/bugs/store/refused_write_gives_no_reason.py` is expected to fail. The recipient has moved its cursor in memory, so each
-answer would be a receipt for mail that is not stored, and must wait. A fix needs the store to refuse a delivery and the conversation to go back, with all that it has issued since. That was not built.
+## When the disk shows room and refuses the write
+
+**How it showed.** Under a quota, or if the disk filled between a delivery and its write, the sender still read `recipient_unreachable`.
+
+**Cause.** The recipient has moved its cursor in memory, so each true answer would be a receipt for mail that is not stored, and must wait.
+
+**Fix.** While a plain office's write lacks room, its store reports none for the inbox. A sender that asks meanwhile gets an ack that says only that, and names no queue. We had thought that the conversation would
+have to go back. It need not, since a receipt may list nothing.
+
+**Test.** `tests/bugs/store/refused_write_gives_no_reason.py`, which failed before. It also checks that the mail then arrives once.
+
+**Cost.** The answer that waited is outdated when it leaves, so the sender learns of the delivery only at its next ask. Members are unchanged: the others go on without one that cannot write.

@@ -1,4 +1,3 @@
-# Expected to fail at times: saved
 """Three offices each send a file of 52 MiB to one that has 140 MiB of room above its reserve, which is over twice a
 file's size, and whose `recv --follow` saves to another disk. --control: one after the other.
 """

@@ -1,4 +1,3 @@
-# Expected to fail at times: saved
 """Three offices each send 52 MiB to one that is off and has 140 MiB of room, cancel, and run the same command again.
 
 --control: the second command has a subject, so it is a fresh send.

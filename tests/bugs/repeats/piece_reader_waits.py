@@ -1,4 +1,3 @@
-# Expected to fail: a reader of pieces got
 """A file of 62 MiB goes to a reader that collects pieces as they come, with 100 MiB of room. 40 MiB of letters lie
 uncollected on another channel. docs/store.md says that such a reader gets all pieces. --control: no letters."""
 

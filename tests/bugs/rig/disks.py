@@ -132,3 +132,12 @@ def written_by(node, action):
         if before[at : at + 64] != after[at : at + 64] and any(after[at : at + 64])
     ]
     return result, places[0], places[-1]
+
+
+@contextlib.contextmanager
+def filled_for_a_while(node, leave_mib):
+    before = set(node.data.glob("filler-*"))
+    fill(node, leave_mib)
+    yield
+    for filler in set(node.data.glob("filler-*")) - before:
+        filler.unlink()

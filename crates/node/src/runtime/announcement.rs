@@ -17,6 +17,11 @@ pub struct Announcement {
 impl Announcement {
     /// The clients that asked for the batch are answered after this.
     pub fn make(self, driver: &Mailbox, signals: &Signals) {
+        self.make_with_room(None, driver, signals);
+    }
+
+    /// The office stops deducting a delivery once that is durable, so it must hear in the same step what room is left.
+    pub fn make_with_room(self, inbox_room: Option<u64>, driver: &Mailbox, signals: &Signals) {
         let Self { applied, progressed, memory } = self;
         for change in applied.changes() {
             if let Change::Damaged(message) = change {
@@ -25,7 +30,7 @@ impl Announcement {
         }
         signals.note_changes(applied.changes());
         signals.inbox.send_if_modified(|()| applied.adds_to_inbox());
-        driver.post((!applied.is_empty()).then(|| Event::Applied(applied.into(), memory)));
+        driver.post((!applied.is_empty()).then(|| Event::Applied(applied.into(), memory, inbox_room)));
         signals.progressed(&progressed);
     }
 }

@@ -83,7 +83,11 @@ impl Committer {
             if self.signals.gauge.lock().replace(self.store.gauge()).is_none() {
                 self.upkeep.forget_inbox_room();
             }
-            self.driver.post(self.upkeep.new_inbox_room(&self.store).map(Event::InboxRoom));
+            let inbox_room = match self.stall {
+                Some(Stall { is_lack_of_room: true, .. }) => self.upkeep.no_inbox_room(&self.store),
+                _ => self.upkeep.new_inbox_room(&self.store),
+            };
+            self.driver.post(inbox_room.map(Event::InboxRoom));
             if let Some(is_clean) = self.receive(requests) {
                 break is_clean;
             }
@@ -258,7 +262,8 @@ impl Committer {
             applied.note_durable(self.durable_commands);
         }
         let memory = clients.iter_mut().map(|client| mem::replace(&mut client.memory, Box::new(()))).collect();
-        Announcement { applied, progressed, memory }.make(&self.driver, &self.signals);
+        let inbox_room = if applied.adds_to_inbox() { self.upkeep.new_inbox_room(&self.store) } else { None };
+        Announcement { applied, progressed, memory }.make_with_room(inbox_room, &self.driver, &self.signals);
         clients.drain(..).zip(answers).for_each(|(mut client, answer)| self.answer(&mut client, answer));
         Ok(())
     }

@@ -101,13 +101,14 @@ impl Driver {
 
     fn on_event(&mut self, event: Event, now: Time) {
         match event {
-            Event::Applied(applied, _memory) => {
+            Event::Applied(applied, _memory, inbox_room) => {
                 let rest = applied.tell(&mut self.office, now);
                 if let Some(owned) = rest.new_shards() {
                     self.hand_out_tasks(now);
                     self.send(vec![Request::MapVersion(owned.number())]);
                 }
                 rest.tell(&mut self.office, now);
+                inbox_room.into_iter().for_each(|bytes| self.set_inbox_room(now, bytes));
             }
             Event::Loaded(request, loaded) => self.office.on_loaded(now, &request, loaded),
             Event::InboxRoom(bytes) => self.set_inbox_room(now, bytes),

@@ -8,8 +8,9 @@ use std::sync::mpsc;
 pub type Call = Box<dyn FnOnce(&mut Office, &Notices, Time) + Send>;
 
 pub enum Event {
-    /// With what keeps the clients' requests charged until the office has taken their content.
-    Applied(Box<Applied>, Vec<Box<dyn Send>>),
+    /// With what keeps the clients' requests charged until the office has taken their content, and any news of the
+    /// inbox's room.
+    Applied(Box<Applied>, Vec<Box<dyn Send>>, Option<u64>),
     Loaded(Load, Option<Loaded>),
     InboxRoom(u64),
     Done(Done),

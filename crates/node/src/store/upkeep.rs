@@ -71,6 +71,11 @@ impl Upkeep {
         self.new_inbox_room_on(store.disk().ok()?, store)
     }
 
+    /// A write has found no room, whatever the disk shows.
+    pub fn no_inbox_room(&mut self, store: &Store) -> Option<u64> {
+        self.inbox_room.report(0, &store.totals().header)
+    }
+
     /// The next measurement is news, whatever it is.
     pub fn forget_inbox_room(&mut self) {
         self.inbox_room = RoomReporter::default();

@@ -177,7 +177,7 @@ impl Conversation {
         let challenge_at =
             if self.unproven.is_empty() { Time::MAX } else { self.challenge_pacer.ready_at(tuning.heartbeat) };
         if self.withheld.is_some() {
-            return challenge_at;
+            return challenge_at.min(self.answer_without_room(cx));
         }
         if now >= self.ask_at(cx)
             && self.asking.give_up_if_spent(tuning, self.is_stranger(now, tuning) && !cx.room.may_probe, &mut self.rng)
@@ -201,6 +201,19 @@ impl Conversation {
             needs.probe = Some((self.asking.tries(), self.asking.retry_at().unwrap_or(Time::MAX - since)));
         }
         challenge_at.min(if self.withheld.is_some() { Time::MAX } else { self.control_at(cx, needs.probe.is_none()) })
+    }
+
+    /// A delivery that has no room holds up every true answer, so the sender hears only why. Returns when to look again.
+    fn answer_without_room(&mut self, cx: &mut Context) -> Time {
+        if self.owed.is_none() || cx.room.inbox > 0 || self.receiver.last_command() <= cx.durable {
+            return Time::MAX;
+        }
+        let ready_at = self.control_pacer.ready_at(cx.tuning.heartbeat);
+        if cx.now < ready_at {
+            return ready_at;
+        }
+        self.send_frame(cx, false, false);
+        Time::MAX
     }
 
     fn ask_at(&self, cx: &Context) -> Time {
@@ -280,7 +293,9 @@ impl Conversation {
             }
             frame.owes_nothing = (owed.is_some() && self.sender.has_left_transfers_behind()).then_some(true);
             let is_answer = owed.is_some() || asks && self.receiver.ask_at.is_some();
-            if is_answer || self.receiver.ack_at.is_some() {
+            if self.withheld.is_some() {
+                frame.ack = Some(self.receiver.refusal(now, &mut self.rng));
+            } else if is_answer || self.receiver.ack_at.is_some() {
                 frame.ack = Some(self.receiver.ack(cx, is_answer, &mut self.rng));
                 command = command.max(self.receiver.last_command());
             }

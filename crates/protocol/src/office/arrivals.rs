@@ -48,7 +48,8 @@ pub(super) struct Inbound {
     inbox_room: InboxRoom,
     /// Since the senders with idle transfers were last woken for that.
     was_measured_short: bool,
-    large_backlogs: Pool,
+    senders_of_pieces: Pool,
+    disk_for_shares: Pool,
     grant_queue: GrantQueue,
     downlink: Downlink,
     /// Shares may come on credit that an earlier incarnation or another member gave.
@@ -58,13 +59,14 @@ pub(super) struct Inbound {
 impl Inbound {
     pub fn new(memory_bytes: usize, has_predecessor: bool) -> Self {
         let (memory, inbox_room) = (ReceiveMemory::new(memory_bytes), InboxRoom::unmeasured());
-        let (scratch, large_backlogs, grant_queue, downlink) = Default::default();
+        let (scratch, senders_of_pieces, disk_for_shares, grant_queue, downlink) = Default::default();
         Self {
             memory,
             scratch,
             inbox_room,
             was_measured_short: false,
-            large_backlogs,
+            senders_of_pieces,
+            disk_for_shares,
             grant_queue,
             downlink,
             has_predecessor,
@@ -80,7 +82,7 @@ impl Inbound {
     }
 
     pub fn on_inbox_measured(&mut self, bytes: u64) {
-        self.inbox_room.on_measured(bytes);
+        self.inbox_room.on_measured(bytes, self.disk_for_shares.used() as u64);
         self.was_measured_short |= is_disk_short(bytes);
     }
 
@@ -90,7 +92,8 @@ impl Inbound {
 
     pub fn book(&mut self, now: Time, peer: OfficeId, arriving: ArrivingUse, downlink: DownlinkUse) {
         self.memory.book(now, peer, arriving);
-        self.large_backlogs.book(now, peer, Claim { held: arriving.large_backlog, wanted: None });
+        self.senders_of_pieces.book(now, peer, Claim { held: arriving.has_pieces.into(), wanted: None });
+        self.disk_for_shares.book(now, peer, Claim { held: arriving.most_disk, wanted: None });
         self.grant_queue.book(peer, downlink);
     }
 
@@ -116,6 +119,7 @@ impl Inbound {
 
     pub fn trim(&mut self) {
         self.memory.trim();
+        [&mut self.senders_of_pieces, &mut self.disk_for_shares].into_iter().for_each(Pool::trim);
         self.grant_queue.trim();
     }
 
@@ -181,7 +185,8 @@ impl Inbound {
         let (spare_kbit_s, senders) = self.grant_queue.spare(self.downlink.capacity);
         let is_crowded = self.is_behind() || self.downlink.delay > tuning.queue_target * 4;
         ReceiveRoom {
-            large_backlogs: self.large_backlogs.used(),
+            has_pieces: self.senders_of_pieces.used() > 0,
+            lent_disk: self.inbox_room.lent(),
             has_room_for_shares: memory.has_room_for_shares(),
             for_jobs: memory.for_jobs(peer),
             space,

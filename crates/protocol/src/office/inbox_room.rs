@@ -10,24 +10,34 @@ pub(super) struct InboxRoom {
     /// Each delivery that is not yet durable: its command's number and its bytes.
     unwritten: VecDeque<(u64, u64)>,
     unwritten_bytes: u64,
+    /// The room without the shares that are arriving: the most that has been seen, less all that has been delivered since.
+    at_rest: u64,
 }
 
 impl InboxRoom {
     pub fn unmeasured() -> Self {
-        Self { measured: u64::MAX, unwritten: VecDeque::new(), unwritten_bytes: 0 }
+        Self { measured: u64::MAX, unwritten: VecDeque::new(), unwritten_bytes: 0, at_rest: 0 }
     }
 
     pub fn bytes(&self) -> u64 {
         self.measured.saturating_sub(self.unwritten_bytes)
     }
 
-    pub fn on_measured(&mut self, bytes: u64) {
+    /// The disk that arriving shares have taken from the room, and will give back.
+    pub fn lent(&self) -> u64 {
+        self.at_rest.saturating_sub(self.bytes())
+    }
+
+    /// Any loss beyond `most_lent` has another cause.
+    pub fn on_measured(&mut self, bytes: u64, most_lent: u64) {
         self.measured = bytes;
+        self.at_rest = self.at_rest.clamp(self.bytes(), self.bytes().saturating_add(most_lent));
     }
 
     pub fn on_delivery(&mut self, command: u64, bytes: u64) {
         self.unwritten.push_back((command, bytes));
         self.unwritten_bytes += bytes;
+        self.at_rest = self.at_rest.saturating_sub(bytes);
     }
 
     /// Says whether the room has grown.

@@ -43,6 +43,8 @@ pub(crate) struct Cursors {
     /// The disk that uncollected mail takes: the urgent, and all.
     urgent_bytes: u64,
     all_bytes: u64,
+    /// Some queue may have had a piece of a file since all its mail was last collected.
+    may_hold_pieces: bool,
     /// Positions that the sender has yet to be told of.
     news: BTreeMap<QueueKey, Ranges>,
     /// No ack may be sent before this command is durable.
@@ -61,6 +63,7 @@ impl Cursors {
                 Some(Box::new(Latest { incarnation: id.incarnation, seq: cursor.last_seq, era: cursor.era }));
         }
         self.rebook(key, |bytes| bytes + inbox.bytes);
+        self.may_hold_pieces |= inbox.may_hold_pieces;
         self.queues.insert(key, Box::new(Queue { cursor, inbox, ..Queue::default() }));
     }
 
@@ -104,6 +107,10 @@ impl Cursors {
 
     pub fn uncollected_bytes_in(&self, stream: Stream) -> u64 {
         self.in_stream(stream).map(|queue| queue.inbox.bytes).sum()
+    }
+
+    pub fn may_hold_pieces(&self) -> bool {
+        self.may_hold_pieces
     }
 
     pub fn last_received(&self) -> Option<Latest> {
@@ -177,6 +184,10 @@ impl Cursors {
         });
         let key = (message.stream, message.id.incarnation);
         self.rebook(key, |bytes| bytes.saturating_sub(inbox_disk_for(message.body_len as usize)));
+        let emptied = self.queues.get_mut(&key).filter(|queue| queue.inbox.bytes == 0);
+        if emptied.is_some_and(|queue| std::mem::take(&mut queue.inbox.may_hold_pieces)) {
+            self.may_hold_pieces = self.queues.values().any(|queue| queue.inbox.may_hold_pieces);
+        }
     }
 
     pub fn on_damaged(&mut self, message: &Incoming) {
@@ -194,6 +205,9 @@ impl Cursors {
         let channel = self.known_channel(due.place.0).unwrap_or_else(|| Stream::by_name(&content.envelope));
         let rank = self.pass(due.place, channel, Latest { incarnation: id.incarnation, seq: id.seq, era });
         self.rebook((due.place.0, due.place.1), |bytes| bytes + inbox_disk_for(content.body.len()));
+        if let Some(queue) = content.envelope.piece.and(self.queues.get_mut(&(due.place.0, due.place.1))) {
+            (queue.inbox.may_hold_pieces, self.may_hold_pieces) = (true, true);
+        }
         self.last_command = cx.apply(Command::Deliver { id, content, in_doubt: due.in_doubt, rank, era });
     }
 

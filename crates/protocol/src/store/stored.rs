@@ -70,6 +70,8 @@ pub struct StoredInbox {
     pub damaged: Ranges,
     /// The disk that they take.
     pub bytes: u64,
+    /// One may be a piece of a file. The store's lists show that only by its length.
+    pub may_hold_pieces: bool,
 }
 
 impl Stored {
@@ -136,5 +138,6 @@ impl StoredInbox {
     pub(crate) fn add(&mut self, position: u64, body_len: usize) {
         self.uncollected.insert(position..position + 1);
         self.bytes += super::inbox_disk_for(body_len);
+        self.may_hold_pieces |= body_len == splitmesh_sharing::MAX_BODY / 2;
     }
 }

@@ -7,7 +7,7 @@ use crate::order::{Cursors, Place};
 use crate::store::inbox_disk_for;
 use crate::wire::QueueOffer;
 use crate::{Incarnation, Warning};
-use splitmesh_sharing::{MAX_BODY, Piece, Priority};
+use splitmesh_sharing::Piece;
 
 /// A piece takes less than this fraction of its length beyond its bytes.
 const OVERHEAD: u64 = 64;
@@ -25,25 +25,21 @@ impl NextPiece {
         let (stream, file_len) = (self.place.0, self.piece.file_len.min(Piece::LARGEST_FILE));
         let in_stream = cursors.uncollected_bytes_in(stream);
         // A piece that is sent again comes after later ones.
-        let rest = file_len.saturating_sub(self.piece.offset.max(in_stream));
-        if rest <= self.len {
-            return false;
-        }
+        let rest = file_len.saturating_sub(self.piece.offset.max(in_stream)).max(self.len).max(1);
         let last = (rest - 1) % self.len.max(1) + 1;
         // At its last piece, all of the rest counts as uncollected, and all but that piece has been taken from the room.
         let needed = inbox_disk_for(0) + 2 * rest - last + rest / OVERHEAD;
-        let fits = cursors.uncollected_bytes(stream.priority()) + needed <= cx.room.inbox;
-        // A reader that collects the pieces themselves needs no such room, and gets them one at a time. But a file that
-        // will fit after others must not begin, or none of them might finish.
-        let others = cx.room.receiving.large_backlogs.max(large_backlog(cursors)) as u64;
-        let will_fit = others > 0 && needed <= cx.room.inbox.saturating_add(others);
-        !fits && (in_stream > 0 || self.piece.offset == 0 && will_fit)
+        let fits = cursors.uncollected_bytes(stream.priority()) + needed <= room_for_pieces(cx);
+        // A reader that collects the pieces themselves needs no such room, and gets them one at a time. But beside
+        // another file, its first piece could take the room that the other needs to finish.
+        let has_rival = cx.room.receiving.has_pieces || cursors.may_hold_pieces();
+        !fits && (in_stream > 0 || self.piece.offset == 0 && has_rival)
     }
 }
 
-/// A sender's uncollected mail, if that may be part of a file.
-pub(super) fn large_backlog(cursors: &Cursors) -> usize {
-    Some(cursors.uncollected_bytes(Priority::Bulk) as usize).filter(|bytes| *bytes >= MAX_BODY / 2).unwrap_or(0)
+/// A piece's own shares take disk each time that it comes. If that counted against it, it would be fetched for ever.
+pub(super) fn room_for_pieces(cx: &Context) -> u64 {
+    cx.room.inbox.saturating_add(cx.room.receiving.lent_disk)
 }
 
 impl Receiver {

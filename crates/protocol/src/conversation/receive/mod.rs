@@ -373,7 +373,9 @@ impl Receiver {
     /// No sender may have more uncollected than is still free, so there is always room for the next.
     fn deliver_one(&mut self, cx: &mut Context, due: Due, disk: u64, era: Era) -> bool {
         let (place, priority) = (due.place, due.place.0.priority());
-        if self.cursors.uncollected_bytes(priority) + disk > cx.room.inbox {
+        let is_piece = self.transfers.peek(place).is_some_and(|(_, envelope)| envelope.piece.is_some());
+        let room = if is_piece || self.cursors.may_hold_pieces() { files::room_for_pieces(cx) } else { cx.room.inbox };
+        if disk > cx.room.inbox || self.cursors.uncollected_bytes(priority) + disk > room {
             let from = self.full.map_or(Priority::Normal, |(from, _)| from).min(priority);
             self.full = Some((from, disk));
             self.drop_whole(place.0);
@@ -436,6 +438,12 @@ impl Receiver {
         }
     }
 
+    /// Says that there is no room, and nothing of any queue. A true ack follows as soon as one can.
+    pub fn refusal(&mut self, now: Time, rng: &mut fastrand::Rng) -> Ack {
+        self.ack_by(now);
+        Ack { full_from: Some(Priority::Urgent as u8), first_window: Some(0), token: self.token(rng), ..Ack::default() }
+    }
+
     /// For a challenge, which promises nothing.
     pub fn token(&mut self, rng: &mut fastrand::Rng) -> Token {
         self.allowance.get_or_insert_default().token_for(0, rng)
@@ -456,10 +464,12 @@ impl Receiver {
     }
 }
 
-/// With a margin, or each message collected would bring a window of shares to be dropped.
+/// With a margin, or each message collected would bring a window of shares to be dropped. But no part of a file is collected
+/// to make one.
 fn has_room_again(cx: &Context, cursors: &Cursors, priority: Priority, disk: u64) -> bool {
     let uncollected = cursors.uncollected_bytes(priority);
-    uncollected + uncollected / 8 + disk <= cx.room.inbox
+    let margin = if cursors.may_hold_pieces() { 0 } else { uncollected / 8 };
+    uncollected + margin + disk <= cx.room.inbox
 }
 
 fn incoming_id(cx: &Context, place: Place, seq: u64) -> MessageId {

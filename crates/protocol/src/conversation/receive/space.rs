@@ -24,8 +24,10 @@ pub(crate) struct ArrivingUse {
     pub quickest: [Option<Time>; 2],
     /// When its idlest transfer last moved.
     pub idle_since: Option<Time>,
-    /// Its uncollected mail, if that may be part of a file.
-    pub large_backlog: usize,
+    /// Its uncollected mail may include pieces of a file.
+    pub has_pieces: bool,
+    /// The most disk that its shares can take: spilled, and in the share log with their frames.
+    pub most_disk: usize,
 }
 
 impl Receiver {
@@ -200,10 +202,11 @@ impl Receiver {
 
     pub fn memory_use(&self, cx: &Context) -> ArrivingUse {
         let quickest = self.grants.as_ref().map(|grants| grants.quickest(cx)).unwrap_or_default();
-        let large_backlog = super::files::large_backlog(&self.cursors);
-        let mut usage = ArrivingUse { spare_space: self.overrun(), quickest, large_backlog, ..ArrivingUse::default() };
+        let has_pieces = self.cursors.may_hold_pieces();
+        let mut usage = ArrivingUse { spare_space: self.overrun(), quickest, has_pieces, ..ArrivingUse::default() };
         for (_, partial) in self.transfers.iter() {
             usage.spillable += partial.spillable();
+            usage.most_disk += 3 * (partial.received() as usize + partial.to_come());
             usage.pinned += partial.pinned();
             usage.jobs.held += partial.working();
             usage.jobs.wanted = partial.next_job_bytes().into_iter().chain(usage.jobs.wanted).min();

@@ -88,6 +88,8 @@ pub struct Client {
     pub dir: PathBuf,
     pub url: String,
     pub token: String,
+    /// By the office's settings.
+    pub spares_give_way: bool,
 }
 
 /// Where a program on this machine reaches a listener.
@@ -119,7 +121,7 @@ impl Client {
         let url = format!("{}://{address}", if tls.is_some() { "https" } else { "http" });
         let connector = ProvenConnector { address, token: token.clone(), tls };
         let agent = Agent::with_parts(config.build(), connector, DefaultResolver::default());
-        Ok(Self { agent, dir: dir.to_owned(), url, token })
+        Ok(Self { agent, dir: dir.to_owned(), url, token, spares_give_way: settings.spares_give_way })
     }
 
     /// Hands a message over, and returns the answer once it is durable.
@@ -201,6 +203,11 @@ impl Client {
         self.get(&path_of("messages", id)?, &[("wait_s", &wait.as_secs().to_string())])
     }
 
+    /// The message that has an idempotency key, with its own state though its id may stand for a file.
+    pub fn sent_under(&self, key: &str) -> Result<Option<Message>> {
+        Ok(self.get::<Messages<Message>>("messages", &[("key", key)])?.messages.pop())
+    }
+
     /// Calls `visit` for each sent message that passes the filter, in order.
     pub fn for_each_sent(&self, filter: &[(&str, &str)], mut visit: impl FnMut(Message) -> Result<()>) -> Result<()> {
         let mut after: Option<String> = None;
@@ -233,6 +240,11 @@ impl Client {
 
     pub fn cancel(&self, id: &str) -> Result<Message> {
         self.delete(&path_of("messages", id)?)
+    }
+
+    /// Also erases the spare of one that has been delivered.
+    pub fn cancel_with_spare(&self, id: &str) -> Result<Message> {
+        self.delete(&format!("{}?erase_spare=true", path_of("messages", id)?))
     }
 
     pub fn bulletin(&self, id: &str) -> Result<BulletinReport> {

@@ -3,6 +3,7 @@
 mod bulletin;
 mod input;
 mod pieces;
+mod tries;
 
 use crate::client::{self, Client, Draft, Guard, OfficeDir};
 use crate::output::{self, say};
@@ -124,9 +125,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
             report(&client, &receipt, &args, || output::spinner("accepted"))
         }
         Input::Large(file) => {
-            let (size, transfer) = (file.size, Transfer::begin(&client, &args.office.dir, &draft, &file)?);
-            let (Message { id, state, .. }, pieces) = transfer.hand_over(&client, &draft, file)?;
-            let code = report(&client, &Receipt { id, state }, &args, || output::bar(size, "accepted"))?;
+            let (size, mut transfer) = (file.size, Transfer::begin(&client, &args.office.dir, &draft, &file)?);
+            let (whole, pieces) = transfer.hand_over(&client, &draft, file)?;
+            let receipt = Receipt { id: whole.id.clone(), state: whole.state };
+            let code = report(&client, &receipt, &args, || output::bar(size, "accepted"))?;
+            // Under a key, a repeat only says what that key has sent.
+            if !args.wait && draft.key.is_none() && tries::is_given_up(whole.state) {
+                return Ok(not_delivered(&whole));
+            }
             if code == ExitCode::SUCCESS {
                 if args.wait {
                     transfer.check_none_removed(&client, &pieces)?;
@@ -157,8 +163,15 @@ fn report(client: &Client, receipt: &Receipt, args: &Args, progress: impl FnOnce
         }
         return Ok(ExitCode::SUCCESS);
     }
-    eprintln!("splitmesh: {}", describe::message(&message));
-    Ok(if message.has_failed() { exit::MESSAGE_FAILED } else { exit::NOTHING_YET }.into())
+    Ok(not_delivered(&message))
+}
+
+fn not_delivered(message: &Message) -> ExitCode {
+    eprintln!("splitmesh: {}", describe::message(message));
+    if message.maybe_delivered && message.pieces.is_some() {
+        eprintln!("Ask its recipient. If it has not come, send it under a new --key.");
+    }
+    if message.has_failed() { exit::MESSAGE_FAILED } else { exit::NOTHING_YET }.into()
 }
 
 /// For a wait that has timed out with no answer at all.
@@ -198,6 +211,12 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
         return bulletin::cancel(&client, &args.id, args.json);
     }
     let before = client.message(&args.id, Duration::ZERO)?;
+    if let Some(later) = &before.sent_again_as {
+        let later = client.message(later, Duration::ZERO)?;
+        let (state, id) = (describe::state(&later), &later.id);
+        let is_over = later.has_failed() && !later.maybe_delivered;
+        ensure!(is_over, "that file has been sent again as {id}, which reads {state}: cancel that id to stop it");
+    }
     // A `send` that stopped early has left pieces with no id for all, and the rest are of no use without this one.
     // The latest go first, since the earliest are moving.
     let mut pieces = Vec::new();

@@ -8,8 +8,8 @@
 
 **A wrong guess.** That a piece which comes twice does no harm. One does not, but all of them make a second file.
 
-**Fix.** An overdue piece goes again only if it was given up before it left, which its erased labels show. For any other, `send` gives the file's id as before, and that reads `overdue`.
+**Fix.** An overdue piece goes again only if it, or [a later one](repeats-3-send-after-cancel-sends-a-tail.md), certainly has not arrived. Otherwise `send` gives the file's id as before, and that reads `overdue`.
 
 **Test.** `tests/bugs/store/overdue_file_is_sent_twice.py`, seen to fail on the code before. The tester's script passes too.
 
-**Cost.** One listing of overdue mail for each such piece.
+**Cost.** A request for each piece.

@@ -12,9 +12,8 @@ pieces with them.
 
 **Test.** `tests/bugs/repeats/old_id_cancel_erases_whole_file.py`, which failed before.
 
-**Cost.** With over 4,096 later messages in that channel, a stopped file keeps its spares.
+**Cost.** A cancel reads the rows of all later mail that is unsettled in that channel.
 
 **Tried, and wrong guesses.** The tester proposed marking the old bundle as replaced. But the new one is recorded only when the repeat ends, and its
-pieces need the spares from the start.
-
-**What is left.** By reading, the cancel of the old id still exits 0, though the file arrives.
+pieces need the spares from the start. Our first fix looked at 4,096 later messages at most, and kept the spares behind more for good. Another tester showed that
+with `tests/bugs/repeats/busy_channel_keeps_cancelled_spares.py`.

@@ -7,6 +7,9 @@ advice delivered a second file.
 
 **Cause.** `check_none_removed` asks for each piece by id. The last piece's id stands for the old bundle, which reads `failed` for good.
 
-**Fix.** None yet. The tester's guess: take the pieces' own states from a list, as `will_not_arrive` does.
+**Fix.** `GET /v1/messages?key=` gives the message that has a key, with its own state. `send` asks for each piece that way. A piece that was given up is no sign of a
+discard, since it or another try of it may have arrived.
 
-**Test.** `tests/bugs/repeats/resent_file_is_called_removed.py`, expected to fail.
+**Test.** `tests/bugs/repeats/resent_file_is_called_removed.py`, which failed before.
+
+**Cost.** `send` of a large file needs an office of this version to wait or to be repeated.

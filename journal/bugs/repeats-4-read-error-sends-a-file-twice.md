@@ -6,11 +6,10 @@
 
 **Cause.** Our fix took missing labels for a piece that was erased unsent. They are also missing while they cannot be read.
 
-**Fix.** A piece that is overdue for its deadline is never sent again, since one that had not left would have failed.
+**Fix.** A message has `copy_erased`, which comes from its row and not from its labels. `send` goes by that.
 
-**Test.** `tests/bugs/repeats/read_error_sends_file_twice.py`, which failed before.
+**Test.** `tests/bugs/repeats/read_error_sends_file_twice.py` and `read_error_repeats_cancelled_file.py`, which both failed before.
 
 **Cost.** None.
 
-**What is left.** By reading, the same error can still repeat a piece that was cancelled after it had left, or give up a sound file. The API should
-say whether a message has its content.
+**Tried first.** Never sending again a piece that is overdue for its deadline. That left the same error for a piece that was cancelled after it had left.

@@ -6,6 +6,11 @@
 
 **Cause.** `give_up` cancels one piece at a time, and spares go only if the first piece and a stopped one are in one call.
 
-**Fix.** None yet. The tester's guess: cancel them in one call. That would not do if all have arrived.
+**Fix.** `send` looks up all pieces of the file. If one is certainly lacking, it cancels the others with `erase_spare=true`. If an earlier `send` has handed over the whole
+file, it leaves that alone and says so.
 
-**Test.** `tests/bugs/repeats/changed_file_keeps_spares.py`, expected to fail.
+**Test.** `tests/bugs/repeats/changed_file_keeps_spares.py`, which failed before.
+
+**Cost.** None.
+
+**Not taken.** Cancelling them in one call would not do if all have arrived.

@@ -1,13 +1,14 @@
 //! Hands a large file to the office piece by piece, and takes up where an earlier `send` of it stopped.
 
 use super::input::{LargeFile, Version};
+use super::tries::{Tries, Try, is_given_up};
 use crate::client::{self, Client, Draft, Guard};
 use crate::output;
 use anyhow::{Context, Result, bail};
 use splitmesh_node::api::{Code, FileDigest, Message, Piece, Receipt, State};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::Reason;
 use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -24,19 +25,26 @@ pub struct Transfer {
     /// Holds the id until the transfer has ended, for a file that was given no key.
     note: Option<PathBuf>,
     has_key: bool,
+    /// The note was there, so an earlier `send` may have handed pieces over.
+    is_resumed: bool,
+    /// The highest number of any piece's try. The note has it, since the keys of lower ones expire first.
+    last_try: u32,
+    /// Those of the pieces that this `send` has handed over.
+    keys: Vec<String>,
+    count: u32,
 }
 
 fn id_under(key: &str) -> [u8; 16] {
     *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("16 of 32")
 }
 
-fn key_of_piece(id: u128, index: u32) -> String {
-    format!("piece:{id:032x}:{index}")
+fn key_of_piece(id: u128, index: u32, number: u32) -> String {
+    if number == 0 { format!("piece:{id:032x}:{index}") } else { format!("piece:{id:032x}:{index}:{number}") }
 }
 
 /// The key of the first piece of a file that is sent under `key`.
 pub fn first_key(key: &str) -> String {
-    key_of_piece(u128::from_be_bytes(id_under(key)), 0)
+    key_of_piece(u128::from_be_bytes(id_under(key)), 0, 0)
 }
 
 impl Transfer {
@@ -45,9 +53,9 @@ impl Transfer {
         let hash = |text: &str| blake3::derive_key("splitmesh transfer", format!("{} {text}", client.token).as_bytes());
         let mut fresh = [0; 16];
         getrandom::fill(&mut fresh)?;
-        let (id, note) = match (draft.key, &file.origin) {
-            (Some(key), _) => (id_under(key), None),
-            (None, None) => (fresh, None),
+        let ((id, last_try), note) = match (draft.key, &file.origin) {
+            (Some(key), _) => ((id_under(key), 0), None),
+            (None, None) => ((fresh, 0), None),
             (None, Some((_, version))) => {
                 let note = dir.join(format!(
                     "sending-{}",
@@ -56,11 +64,28 @@ impl Transfer {
                 (recall_or_record(&note, fresh)?, Some(note))
             }
         };
-        Ok(Self { id: u128::from_be_bytes(id), note, has_key: draft.key.is_some() })
+        Ok(Self {
+            id: u128::from_be_bytes(id),
+            is_resumed: note.is_some() && id != fresh,
+            note,
+            has_key: draft.key.is_some(),
+            last_try,
+            keys: Vec::new(),
+            count: file.size.div_ceil(Piece::LEN) as u32,
+        })
     }
 
     /// Returns the file as one message, and its pieces.
-    pub fn hand_over(&self, client: &Client, draft: &Draft, mut file: LargeFile) -> Result<(Message, Vec<Receipt>)> {
+    pub fn hand_over(
+        &mut self,
+        client: &Client,
+        draft: &Draft,
+        mut file: LargeFile,
+    ) -> Result<(Message, Vec<Receipt>)> {
+        let earlier = if self.is_resumed { self.tries(client, false)? } else { Tries::default() };
+        let repeated = self.plan_repeats(client, &earlier)?;
+        // All go where the first went, since a name may pass to another office at any moment.
+        let mut to = earlier.all().next().map(|first| recipient_of(&first.message.id)).transpose()?;
         let content_type = draft.content_type.map(str::to_owned);
         // Other bytes under the same key are another file, also to a reader that looks at no digest.
         let name = blake3::keyed_hash(&file.sha256, &self.id.to_be_bytes());
@@ -78,16 +103,31 @@ impl Transfer {
                     || body.len() as u64 != piece.bytes()
                     || is_last && std::mem::take(&mut digest).finish() != file.sha256)
             {
-                return self.give_up(client, &receipts, "the file changed while it was being sent");
+                return self.give_up_changed(client);
             }
-            let draft = &Draft { body: &body, ..*draft };
-            let mut receipt = self.send_piece(client, draft, &piece, &receipts);
+            let key = match (repeated.get(&piece.index), earlier.latest(piece.index)) {
+                (Some(number), _) => key_of_piece(self.id, piece.index, *number),
+                (None, Some(latest)) => latest.key.clone(),
+                (None, None) => key_of_piece(self.id, piece.index, 0),
+            };
+            // The same key may have sent the file while it was small enough for one message.
+            let guard = Guard { rival: draft.key.filter(|_| piece.index == 0), recipient_id: to };
+            let fills_a_gap = (piece.index..self.count).any(|index| earlier.latest(index).is_some());
+            let send = |piece: &Piece| {
+                let content_type = piece.to_string();
+                let draft = Draft { body: &body, content_type: Some(&content_type), key: Some(&key), ..*draft };
+                let send = if fills_a_gap { Client::resend_piece } else { Client::send_guarded };
+                patiently(piece.index > 0, || send(client, &draft, guard))
+            };
+            let mut receipt = send(&piece);
             if piece.index == 0 && receipt.as_ref().is_err_and(is_conflict) {
                 // Version 0.3 described the same file without its digest.
                 piece = Piece { file: self.id, sha256: None, ..piece };
-                receipt = self.send_piece(client, draft, &piece, &receipts);
+                receipt = send(&piece);
             }
             receipts.push(receipt.with_context(|| self.stopped_at(draft, &piece))?);
+            self.keys.push(key);
+            to = Some(recipient_of(&receipts[0].id)?);
             progress.inc(piece.bytes());
             piece.index += 1;
         }
@@ -97,50 +137,81 @@ impl Transfer {
         Ok((patiently(true, || client.bundle(&receipts))?, receipts))
     }
 
+    /// Asks by key, since the id of a file's last piece gives the state of the whole.
+    fn tries(&self, client: &Client, has_answered: bool) -> Result<Tries> {
+        let mut pieces = Vec::new();
+        for index in 0..self.count {
+            let mut tries = Vec::new();
+            for number in 0.. {
+                let (mut key, before) = (key_of_piece(self.id, index, number), tries.len());
+                while let Some(message) = patiently(has_answered || index > 0, || client.sent_under(&key))? {
+                    // The key under which version 0.4 sent a piece again.
+                    let next = format!("after:{}", message.id);
+                    tries.push(Try { key: std::mem::replace(&mut key, next), number, message });
+                }
+                if tries.len() == before && number >= self.last_try {
+                    break;
+                }
+            }
+            pieces.push(tries);
+        }
+        Ok(Tries(pieces))
+    }
+
+    /// The pieces to send again, and the numbers of their tries, which are noted first.
+    fn plan_repeats(&mut self, client: &Client, earlier: &Tries) -> Result<BTreeMap<u32, u32>> {
+        let repeated = BTreeMap::from_iter(earlier.to_repeat());
+        let is_stopped = !repeated.is_empty() || earlier.last_lacking().is_some() && !client.spares_give_way;
+        if is_stopped && earlier.lacks_a_spare() {
+            return self.give_up(client, earlier, "the office has dropped its copy of some pieces");
+        }
+        if let Some((note, &last)) = self.note.as_ref().zip(repeated.values().max().filter(|it| **it > self.last_try)) {
+            record(note, &[&self.id.to_be_bytes()[..], &last.to_be_bytes()].concat())?;
+            self.last_try = last;
+        }
+        Ok(repeated)
+    }
+
     /// A reader collects a file's pieces together, so some that stay collected without the others were discarded.
+    /// One that was given up shows nothing, since it or another try of it may have arrived.
     pub fn check_none_removed(&self, client: &Client, pieces: &[Receipt]) -> Result<()> {
-        let state = |piece: &Receipt| Ok(patiently(true, || client.message(&piece.id, Duration::ZERO))?.state);
+        let state = |(key, piece): (&String, &Receipt)| {
+            let own = || client.sent_under(key)?.map_or_else(|| client.message(&piece.id, Duration::ZERO), Ok);
+            Ok(patiently(true, own)?.state)
+        };
         let began = Instant::now();
         loop {
-            let states = pieces.iter().map(state).collect::<Result<Vec<_>>>()?;
+            let mut states = self.keys.iter().zip(pieces).map(state).collect::<Result<Vec<_>>>()?;
+            states.retain(|state| !is_given_up(*state));
             if !states.contains(&State::Collected) || states.iter().all(|state| *state == State::Collected) {
                 return Ok(());
             }
             if began.elapsed() >= COLLECTING {
-                return self.give_up(client, pieces, "the recipient has removed the pieces that it had");
+                let cause = "the recipient has removed the pieces that it had";
+                return self.give_up(client, &self.tries(client, true)?, cause);
             }
             std::thread::sleep(PAUSE);
         }
     }
 
-    fn give_up<T>(&self, client: &Client, receipts: &[Receipt], cause: &str) -> Result<T> {
-        // Those that have been delivered are past cancelling, and never make a whole file.
-        receipts.iter().rev().for_each(|receipt| drop(client.cancel(&receipt.id)));
-        self.end()?;
-        let advice = if self.has_key { "send it under a new key" } else { "the same command now sends it afresh" };
-        bail!("{cause}, so it will not arrive whole: {advice}")
+    fn give_up_changed<T>(&self, client: &Client) -> Result<T> {
+        const CAUSE: &str = "the file changed while it was being sent";
+        // Until a piece has been accepted under it, a key may be that of another file.
+        let tries = if self.has_key && self.keys.is_empty() { Tries::default() } else { self.tries(client, true)? };
+        if tries.all().next().is_some() && tries.last_lacking().is_none() {
+            self.end()?;
+            bail!("{CAUSE} again. An earlier `send` has handed all of it over as it was, and that is not stopped");
+        }
+        self.give_up(client, &tries, CAUSE)
     }
 
-    fn send_piece(&self, client: &Client, draft: &Draft, piece: &Piece, earlier: &[Receipt]) -> Result<Receipt> {
-        // It goes where the first piece went, since a name may pass to another office at any moment.
-        let to = earlier.first().map(recipient_of).transpose()?;
-        let (content_type, mut key) = (piece.to_string(), key_of_piece(self.id, piece.index));
-        // The same key may have sent the file while it was small enough for one message.
-        let mut guard = Guard { rival: draft.key.filter(|_| piece.index == 0), recipient_id: to };
-        let mut send: fn(&Client, &Draft, Guard) -> _ = Client::send_guarded;
-        loop {
-            let draft = Draft { content_type: Some(&content_type), key: Some(&key), ..*draft };
-            match patiently(piece.index > 0, || send(client, &draft, guard))? {
-                failed if self.note.is_some() && patiently(true, || will_not_arrive(client, &failed))? => {
-                    if earlier.first().map_or(Ok(false), |first| patiently(true, || has_no_spare(client, first)))? {
-                        return self.give_up(client, earlier, "the office has dropped its copy of the first pieces");
-                    }
-                    (key, guard.recipient_id) = (format!("after:{}", failed.id), Some(recipient_of(&failed)?));
-                    send = Client::resend_piece;
-                }
-                receipt => return Ok(receipt),
-            }
-        }
+    fn give_up<T>(&self, client: &Client, tries: &Tries, cause: &str) -> Result<T> {
+        // Those that have been delivered are past cancelling, but nobody needs the spares of a file that lacks a piece.
+        let cancel = if tries.last_lacking().is_some() { Client::cancel_with_spare } else { Client::cancel };
+        self.end()?;
+        tries.all().rev().for_each(|it| drop(cancel(client, &it.message.id)));
+        let advice = if self.has_key { "send it under a new key" } else { "the same command now sends it afresh" };
+        bail!("{cause}, so it will not arrive whole: {advice}")
     }
 
     fn stopped_at(&self, draft: &Draft, piece: &Piece) -> String {
@@ -158,30 +229,8 @@ impl Transfer {
     }
 }
 
-/// An overdue piece may have arrived, unless it was given up unsent. Only then have its labels been erased. They are
-/// also missing while they cannot be read, but a piece that is overdue for its deadline was never given up so.
-fn will_not_arrive(client: &Client, piece: &Receipt) -> Result<bool> {
-    let mut is_given_up = piece.state == State::Failed;
-    if piece.state == State::Overdue {
-        // The last piece's id stands for the whole file, but in a list.
-        let Message { to, channel, .. } = client.message(&piece.id, Duration::ZERO)?;
-        client.for_each_sent(&[("to", &to), ("channel", &channel), ("state", "overdue")], |listed| {
-            let is_late = listed.reason.as_deref() == Some(Reason::Deadline.code());
-            is_given_up |= listed.id == piece.id && listed.content_type.is_none() && !is_late;
-            Ok(())
-        })?;
-    }
-    Ok(is_given_up)
-}
-
-/// A file that was finished without it could not be sent again if its recipient lost it.
-fn has_no_spare(client: &Client, piece: &Receipt) -> Result<bool> {
-    let piece = client.message(&piece.id, Duration::ZERO)?;
-    Ok(piece.state == State::Delivered && piece.pieces.is_none() && piece.content_type.is_none())
-}
-
-fn recipient_of(receipt: &Receipt) -> Result<OfficeId> {
-    Ok(receipt.id.parse::<MessageId>().ok().context("the office's answer has no message's id")?.to)
+fn recipient_of(id: &str) -> Result<OfficeId> {
+    Ok(id.parse::<MessageId>().ok().context("the office's answer has no message's id")?.to)
 }
 
 fn is_conflict(error: &anyhow::Error) -> bool {
@@ -201,11 +250,19 @@ fn patiently<T>(has_answered: bool, request: impl Fn() -> Result<T>) -> Result<T
     }
 }
 
-fn recall_or_record(note: &Path, fresh: [u8; 16]) -> Result<[u8; 16]> {
-    if let Ok(Ok(earlier)) = std::fs::read(note).map(<[u8; 16]>::try_from) {
-        return Ok(earlier);
+/// A transfer's id, and the number of its last try.
+fn recall_or_record(note: &Path, fresh: [u8; 16]) -> Result<([u8; 16], u32)> {
+    let earlier = match std::fs::read(note) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        earlier => earlier.with_context(|| format!("cannot read {}", note.display()))?,
+    };
+    match earlier.split_first_chunk() {
+        Some((id, last_try)) => Ok((*id, last_try.try_into().map_or(0, u32::from_be_bytes))),
+        None => record(note, &fresh).map(|()| (fresh, 0)),
     }
-    splitmesh_durable::replace(note, splitmesh_durable::Access::Private, &fresh)
-        .with_context(|| format!("cannot write {}", note.display()))?;
-    Ok(fresh)
+}
+
+fn record(note: &Path, bytes: &[u8]) -> Result<()> {
+    splitmesh_durable::replace(note, splitmesh_durable::Access::Private, bytes)
+        .with_context(|| format!("cannot write {}", note.display()))
 }

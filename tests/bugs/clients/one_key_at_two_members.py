@@ -1,4 +1,3 @@
-# Expected to fail at times: both went
 """Two bulletins, to different sites and under one key, reach two members at once. One must get 409. Control: one after
 the other.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: the same command is refused
 """A large file changes while it is being sent, so `send` gives it up. Nobody can collect the pieces that have arrived,
 so their spares must not keep the same command from sending it afresh (P32, P73).
 

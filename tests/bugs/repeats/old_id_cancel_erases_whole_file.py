@@ -30,7 +30,7 @@ def test():
         return b.call("GET", f"/v1/files/{new}?check_only=true")[0] == 204
 
     need(is_whole(), "it is not whole")
-    code = None if CONTROL else a.cli("cancel", old, show=True).returncode
+    code = None if CONTROL else (a.cli("cancel", old).returncode, a.call("DELETE", f"/v1/messages/{old}")[0])
     say(a.fate(new))
     b.wipe()
     if not within(is_whole, 40, 1):

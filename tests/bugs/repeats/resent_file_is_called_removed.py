@@ -1,4 +1,3 @@
-# Expected to fail: of a saved file exits 1
 """An early piece of a file fails, and the last arrives. The same `send --wait` sends that piece again, and times out.
 The recipient saves the whole file. One more repeat must exit 0, and the file must be saved once (P3, P73, P77).
 

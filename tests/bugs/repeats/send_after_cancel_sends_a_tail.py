@@ -1,4 +1,3 @@
-# Expected to fail: exited 0 for a file that ends
 """A large file is cancelled while its first pieces are with the mailbox, and the same `send` is given again. If that
 exits 0, the file must arrive (P73, P75).
 

@@ -6,8 +6,8 @@ use super::error::{Error, Result};
 use super::params::{Named, NoQuery, Query};
 use super::send::{self, Options};
 use super::types::{BulletinReceipt, BulletinRecipient, BulletinReport, Code};
-use super::{Api, App, Piece, messages, peers};
-use crate::runtime::Failure;
+use super::{Api, App, Piece, leases, messages, peers};
+use crate::runtime::{Failure, Precondition};
 use crate::store::{Filter, SentRow, retry_key};
 use axum::Json;
 use axum::body::Body;
@@ -125,12 +125,16 @@ async fn accept(
     body: Vec<u8>,
     memory: OwnedSemaphorePermit,
 ) -> Result<BulletinReceipt> {
-    let (mut is_repeat, mut _one_at_a_time) = (false, None);
+    let (mut is_repeat, mut claim, mut _one_at_a_time) = (false, None, None);
     if let Some(key) = key {
         _one_at_a_time = Some(api.keyed_bulletin.lock().await);
         peers::catch_up(api).await?;
         if let Some(earlier) = Bundle::load(api, &key_record(key))? {
             is_repeat = narrow_repeat(api, access, &mut audience, key, &earlier)?;
+        }
+        if !is_repeat {
+            audience.require_anyone()?;
+            claim = Some(claim_key(api, key, &audience).await?);
         }
     }
     audience.require_anyone()?;
@@ -144,11 +148,14 @@ async fn accept(
         Draft { content: Content { body: body.clone(), envelope }, ..draft }
     };
     let (mut drafts, memory) = (Vec::from_iter(audience.offices.iter().map(fill)), Arc::new(memory));
-    let (admissions, left_out) = match accept_where_room(api, drafts.clone(), memory.clone()).await {
+    let (admissions, left_out) = match accept_where_room(api, drafts.clone(), claim, memory.clone()).await {
         // That error would say that nothing has been accepted.
         Err(error) if is_repeat && matches!(error.error, Code::OutboxFull | Code::DiskFull) => {
             let repeat = drafts.split_off(drafts.len() - 1);
-            (accept_where_room(api, repeat, memory).await?.0, drafts.iter().map(|draft| draft.to).collect())
+            (accept_where_room(api, repeat, None, memory).await?.0, drafts.iter().map(|draft| draft.to).collect())
+        }
+        Err(error) if error.error == Code::IdempotencyConflict && !is_repeat && is_claim_swept(api, key)? => {
+            return Err(Error::new(Code::Busy, "the record of that key has just been cleared: try again"));
         }
         outcome => outcome?,
     };
@@ -170,6 +177,48 @@ async fn accept(
     Ok(BulletinReceipt { id, recipients, left_out })
 }
 
+/// A key is recorded only after its messages are accepted, and their own keys differ by recipient. So a bulletin first
+/// claims the key for its site, and is accepted only while that claim stands. One that it displaces is in the store by then, or refused.
+async fn claim_key(api: &Api, key: &[u8], audience: &Audience) -> Result<Precondition> {
+    let (name, site, mut was_claimed) = (claim_record(key), audience.record_for(key), false);
+    let claim = loop {
+        let (claim, unchanged) = Bundle::load_to_change(api, &name)?;
+        was_claimed |= claim.is_some();
+        if claim.is_some_and(|claim| claim.id.starts_with(&site)) {
+            break unchanged;
+        }
+        // Never the same twice, so that a displaced claim does not come back.
+        let own = Bundle { id: format!("{site} {}", leases::random()?), messages: Vec::new() };
+        let edit = own.put(&name);
+        let stands = Precondition::new(edit.0.clone(), edit.1.as_deref());
+        if api.office.note_provided([unchanged], vec![edit]).await? {
+            break stands;
+        }
+    };
+    if was_claimed {
+        peers::catch_up(api).await?;
+        let mut had_it = BTreeSet::new();
+        for (to, _) in api.office.roster().offices() {
+            had_it.extend(api.office.reader().accepted_under(retry_key(&key_for(key, to), &[]))?.map(|_| to));
+        }
+        if !had_it.is_empty() && !audience.offices.iter().any(|to| had_it.contains(to)) {
+            return Err(Error::new(
+                Code::IdempotencyConflict,
+                "the idempotency key has sent a bulletin to other offices",
+            ));
+        }
+    }
+    Ok(claim)
+}
+
+fn claim_record(key: &[u8]) -> String {
+    format!("{}/claim", key_record(key))
+}
+
+fn is_claim_swept(api: &Api, key: Option<&[u8]>) -> Result<bool> {
+    key.map_or(Ok(false), |key| Ok(Bundle::load(api, &claim_record(key))?.is_none()))
+}
+
 /// Adds the messages to those of the key's bulletin, also while other requests add theirs.
 async fn record(api: &Api, key: &[u8], audience: &Audience, admissions: &[Admission]) -> Result<Bundle> {
     let name = &key_record(key);
@@ -181,11 +230,6 @@ async fn record(api: &Api, key: &[u8], audience: &Audience, admissions: &[Admiss
             Some(earlier) if first_in_force(api, key, earlier.messages.iter().copied())?.is_none() => None,
             earlier => earlier,
         };
-        // Another member has accepted one for another site at the same moment. Neither may answer for the other.
-        if earlier.as_ref().is_some_and(|earlier| !earlier.messages.iter().any(|id| messages.contains(id))) {
-            let own = Bundle { id: id_of(api, admissions)?, messages: messages.into_iter().collect() };
-            return api.office.note(vec![own.put(&own.id)]).await.map(|_| own);
-        }
         messages.extend(earlier.iter().flat_map(|earlier| &earlier.messages));
         let id = earlier.as_ref().map_or_else(|| id_of(api, admissions), |earlier| Ok(earlier.id.clone()))?;
         let bundle = Bundle { id, messages: messages.into_iter().collect() };
@@ -253,12 +297,13 @@ fn first_in_force(api: &Api, key: &[u8], messages: impl Iterator<Item = MessageI
 pub async fn accept_where_room(
     api: &Api,
     mut drafts: Vec<Draft>,
+    provided: Option<Precondition>,
     memory: impl Into<Arc<OwnedSemaphorePermit>>,
 ) -> Result<(Vec<Admission>, Vec<OfficeId>)> {
     send::check_can_send(api)?;
     let (memory, mut left_out) = (memory.into(), Vec::new());
     let admissions = loop {
-        match api.office.accept(drafts.clone(), memory.clone()).await? {
+        match api.office.accept(drafts.clone(), provided.clone(), memory.clone()).await? {
             Err(Failure::Refused(Refusal::RecipientFull(to) | Refusal::TooManyChannels(to)))
                 if drafts.iter().any(|draft| draft.to != to) =>
             {

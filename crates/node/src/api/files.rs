@@ -8,14 +8,14 @@ use super::params::{self, Id, Query};
 use super::piece::{FileDigest, Piece};
 use super::types::{Code, Message, State};
 use super::{Api, App, download, messages};
-use crate::store::{InboxFilter, InboxRow, SentRow};
+use crate::store::{Filter, InboxFilter, InboxRow, SentRow};
 use axum::Json;
 use axum::body::Body;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use splitmesh_protocol::MessageId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const PAGE: usize = 500;
 const MOST_PIECES: usize = (Piece::LARGEST_FILE / Piece::LEN) as usize;
@@ -40,7 +40,12 @@ pub async fn bundle(api: App, access: Access, body: Body) -> Result<Json<Message
     let bundle = Bundle { id: last.id.to_string(), messages: ids.clone() };
     loop {
         match Bundle::load_to_change(&api, &bundle.id)? {
-            (None, is_free) => drop(api.office.note_provided([is_free], vec![bundle.put(&bundle.id)]).await?),
+            (None, is_free) => {
+                let mut edits = vec![bundle.put(&bundle.id)];
+                let earlier = earlier_files(&api, &rows, last).await?;
+                edits.extend(earlier.iter().map(|earlier| bundle.put(&sent_again_record(earlier))));
+                api.office.note_provided([is_free], edits).await?;
+            }
             (Some(earlier), _) if earlier == bundle => break,
             (Some(_), _) => {
                 return Err(Error::new(Code::IdempotencyConflict, format!("{} stands for other pieces", bundle.id)));
@@ -48,6 +53,32 @@ pub async fn bundle(api: App, access: Access, body: Body) -> Result<Json<Message
         }
     }
     Ok(Json(view_of_all(last.id, messages::views(&api, &rows).await?)))
+}
+
+/// The ids of the files that share a piece with these. Each was accepted between their first and their last.
+async fn earlier_files(api: &Api, pieces: &[SentRow], last: &SentRow) -> Result<Vec<MessageId>> {
+    let (own, mut found) = (BTreeSet::from_iter(pieces.iter().map(|row| row.id)), Vec::new());
+    let after = pieces.iter().map(|row| row.order).min().and_then(|first| first.checked_sub(1));
+    let channels = Some(std::slice::from_ref(&last.channel));
+    let mut filter = Filter { to: Some(last.id.to), channels, after, ..Filter::default() };
+    while filter.after < Some(last.order) {
+        let rows = api.office.reader().list_sent(filter, PAGE)?;
+        for row in rows.iter().take_while(|row| row.order < last.order) {
+            let file = Bundle::load(api, &row.id.to_string()).ok().flatten();
+            found.extend(file.filter(|file| file.messages.iter().any(|id| own.contains(id))).map(|_| row.id));
+        }
+        filter.after = Some(rows.last().map_or(last.order, |row| row.order));
+        tokio::task::yield_now().await;
+    }
+    Ok(found)
+}
+
+fn sent_again_record(id: &MessageId) -> String {
+    format!("again/{id}")
+}
+
+pub fn sent_again_as(api: &Api, id: MessageId) -> Result<Option<String>> {
+    Ok(Bundle::load(api, &sent_again_record(&id))?.map(|later| later.id))
 }
 
 /// A file has come no further than the piece that has come least far. `pieces` is not empty.
@@ -73,6 +104,7 @@ pub fn view_of_all(id: MessageId, mut pieces: Vec<Message>) -> Message {
     Message {
         bytes,
         exposure,
+        copy_erased: false,
         pieces: Some(super::types::PieceCounts { count, arrived }),
         filename: labelled.filename.clone(),
         content_type: labelled.piece().and_then(|piece| piece.content_type),

@@ -7,15 +7,15 @@ use super::listing::{self, Order, Page, Source};
 use super::long_poll::LongPoll;
 use super::outbox_room::useless_spares;
 use super::params::{self, Channel, Id, Query, Seconds};
-use super::types::{Code, ExposureView, Message, OperatorShares, State};
-use super::{Api, App, files};
+use super::types::{Code, ExposureView, Message, Messages, OperatorShares, State};
+use super::{Api, App, files, send};
 use crate::store::{Filter, SentRow, Stage};
 use axum::Json;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures_util::future::{select_all, try_join_all};
 use serde::Deserialize;
 use splitmesh_flow::Exposure;
-use splitmesh_protocol::store::Progress;
+use splitmesh_protocol::store::{Command, Progress};
 use splitmesh_protocol::{Activity, MessageId};
 use splitmesh_roster::Roster;
 use splitmesh_sharing::Envelope;
@@ -78,6 +78,7 @@ fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: 
         state,
         reason: reason.map(str::to_owned),
         maybe_delivered: matches!(row.progress, Progress::Failed { maybe_delivered: true, .. }),
+        copy_erased: matches!(state, State::Delivered | State::Overdue) && !row.has_content(),
         exposure: row.exposure.as_ref().map(|exposure| exposure_view(exposure, &api.office.roster())),
         bytes: row.bytes(),
         filename,
@@ -88,6 +89,7 @@ fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: 
         accepted_at: row.accepted_at,
         cursor: row.order.to_string(),
         pieces: None,
+        sent_again_as: None,
     }
 }
 
@@ -152,7 +154,10 @@ impl Subject {
 
     async fn view(&self, api: &Api) -> Result<Message> {
         let mut views = views(api, &self.rows(api)?).await?;
-        Ok(if self.pieces.is_some() { files::view_of_all(self.id, views) } else { views.remove(0) })
+        if self.pieces.is_none() {
+            return Ok(views.remove(0));
+        }
+        Ok(Message { sent_again_as: files::sent_again_as(api, self.id)?, ..files::view_of_all(self.id, views) })
     }
 }
 
@@ -167,9 +172,20 @@ pub async fn show(api: App, access: Access, Id(id): Id, Query(query): Query<Show
     subject.view(&api).await.map(Json)
 }
 
-pub async fn cancel(api: App, access: Access, Id(id): Id) -> Result<Json<Message>> {
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CancelQuery {
+    #[serde(default)]
+    erase_spare: bool,
+}
+
+pub async fn cancel(api: App, access: Access, Id(id): Id, Query(query): Query<CancelQuery>) -> Result<Json<Message>> {
     let subject = Subject::open(&api, &access, id)?;
     cancel_all(&api, &subject.rows(&api)?).await?;
+    if query.erase_spare {
+        let release = Command::Release { ids: subject.ids().to_vec(), forgets: false };
+        api.office.apply(release).await?.map_err(|failure| Error::refused(failure, &api.office))?;
+    }
     let view = subject.view(&api).await?;
     if view.has_arrived() { Err(Error::new(Code::TooLate, format!("{id} has been delivered"))) } else { Ok(Json(view)) }
 }
@@ -186,6 +202,7 @@ pub async fn cancel_all(api: &Api, rows: &[SentRow]) -> Result<()> {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ListQuery {
+    key: Option<String>,
     state: Option<State>,
     to: Option<String>,
     channel: Option<String>,
@@ -196,6 +213,14 @@ pub struct ListQuery {
 }
 
 pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<Response> {
+    if let Some(key) = &query.key {
+        let ListQuery { state: None, to: None, channel: None, after: None, .. } = query else {
+            return Err(Error::bad_request("`key` names one message, and takes no other filter"));
+        };
+        let row = send::sent_under(&api, &access, key.as_bytes()).await?.map(|id| opened(&api, &access, id));
+        let messages = views(&api, row.transpose()?.as_slice()).await?;
+        return Ok(Json(Messages { messages }).into_response());
+    }
     let channels = params::channels(&access, query.channel)?;
     let to = query.to.map(|name| params::office(&api, &name)).transpose()?;
     let after = query.after.map(|after| order_of(&api, &after)).transpose()?;

@@ -43,7 +43,12 @@ impl Office {
     }
 
     /// Charges the drafts to the caller's part of the outbox. If there is no room, spares may give way.
-    pub async fn accept(&self, mut drafts: Vec<Draft>, memory: impl Send + Sync + 'static) -> Answer<Vec<Admission>> {
+    pub async fn accept(
+        &self,
+        mut drafts: Vec<Draft>,
+        provided: Option<Precondition>,
+        memory: impl Send + Sync + 'static,
+    ) -> Answer<Vec<Admission>> {
         self.wait_for_relays().await;
         self.check_serves()?;
         self.check_folder_is_current().await?;
@@ -58,7 +63,11 @@ impl Office {
         }
         loop {
             let outcome = self
-                .write(Operation::Apply(self.outbox_room.accept(drafts.clone()).into()), None, memory.clone())
+                .write(
+                    Operation::Apply(self.outbox_room.accept(drafts.clone()).into()),
+                    provided.clone(),
+                    memory.clone(),
+                )
                 .await?;
             if let Err(Failure::Refused(refusal)) = &outcome
                 && self.outbox_room.make_room_for(self, &drafts, refusal).await?

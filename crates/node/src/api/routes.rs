@@ -24,7 +24,7 @@ pub fn router(api: Arc<Api>) -> Router {
     let at_the_keeper = from_fn_with_state(api.clone(), peers::at_the_keeper);
     let sending = Router::new()
         .route("/v1/messages", post(send::one).get(messages::list))
-        .route("/v1/messages/{id}", bare(delete(messages::cancel)).get(messages::show))
+        .route("/v1/messages/{id}", delete(messages::cancel).get(messages::show))
         .route("/v1/batch", post(send::batch))
         .route("/v1/files", bare(post(files::bundle)))
         .route("/v1/bulletins", post(bulletins::send))

@@ -142,6 +142,11 @@ async fn accepted_under(api: &Api, key: &[u8]) -> Result<Option<MessageId>> {
     Ok(api.office.reader().accepted_under(retry_key(key, &[]))?)
 }
 
+/// The same, for a key as its client gave it.
+pub async fn sent_under(api: &Api, access: &Access, key: &[u8]) -> Result<Option<MessageId>> {
+    accepted_under(api, &message_key(api, access, key)?).await
+}
+
 /// Has the draft's key remember the name that its recipient was given.
 fn addressed_as(name: &str, draft: Draft) -> Draft {
     Draft { retry: draft.retry.map(|retry| with_name(retry, name)), ..draft }
@@ -188,7 +193,7 @@ async fn or_earlier_recipient(
 /// For a client that sends one thing under either of two keys, as `splitmesh send` does by a file's size.
 async fn check_rival(api: &Api, access: &Access, headers: &HeaderMap, key: Option<&[u8]>) -> Result<()> {
     let Some((rival, key)) = headers.get(RIVAL_KEY).zip(key) else { return Ok(()) };
-    let is_taken = accepted_under(api, &message_key(api, access, rival.as_bytes())?).await?.is_some();
+    let is_taken = sent_under(api, access, rival.as_bytes()).await?.is_some();
     if is_taken && accepted_under(api, key).await?.is_none() {
         return Err(Error::new(Code::IdempotencyConflict, "the idempotency key was used for other bytes"));
     }
@@ -293,7 +298,7 @@ pub fn check_can_send(api: &Api) -> Result<()> {
 pub async fn accept(api: &Api, drafts: Vec<Draft>, memory: OwnedSemaphorePermit) -> Result<Vec<Receipt>> {
     check_can_send(api)?;
     let admissions =
-        api.office.accept(drafts, memory).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
+        api.office.accept(drafts, None, memory).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
     let mut receipts = Vec::with_capacity(admissions.len());
     for admission in admissions {
         let (id, state) = match admission {

@@ -54,6 +54,9 @@ pub struct Message {
     pub reason: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub maybe_delivered: bool,
+    /// It is delivered and has no spare, or is overdue and was erased before it left.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub copy_erased: bool,
     pub exposure: Option<ExposureView>,
     pub bytes: u32,
     /// These three are erased with the body.
@@ -68,6 +71,9 @@ pub struct Message {
     /// If the id stands for a whole file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pieces: Option<PieceCounts>,
+    /// The id of the latest file that has been made with some of this one's pieces.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sent_again_as: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -203,12 +203,12 @@ impl<'a> Plan<'a> {
         let addressees: Vec<_> = drafts.iter().map(|draft| draft.to).collect();
         drafts.retain(|draft| !passed_over.contains(&draft.to));
         let admissions = if self.stored.letter.bulletin {
-            bulletins::accept_where_room(&mail.api, drafts, memory).await?.0
+            bulletins::accept_where_room(&mail.api, drafts, None, memory).await?.0
         } else {
             check_can_send(&mail.api)?;
             mail.api
                 .office
-                .accept(drafts, memory)
+                .accept(drafts, None, memory)
                 .await?
                 .map_err(|failure| Error::refused(failure, &mail.api.office))?
         };

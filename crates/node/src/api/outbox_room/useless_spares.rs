@@ -3,16 +3,15 @@
 use crate::api::Api;
 use crate::api::error::{Error, Result};
 use crate::api::piece::Piece;
-use crate::store::{Filter, SentRow};
+use crate::store::{Filter, SentRow, Stage};
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Command, Progress};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// With more mail behind a file than this, its spares stay.
-const MOST_LATER: usize = 4096;
+const PAGE: usize = 500;
 
 /// Of messages that have just been cancelled together: those for a revoked office, and the pieces of a file that has been
-/// stopped. Those go only with the file's first piece, by which a repeated `send` knows that it must begin afresh.
+/// stopped. A repeated `send` finds them without spares, and begins afresh.
 pub async fn release(api: &Api, cancelled: &[MessageId]) -> Result<()> {
     let (office, mut all) = (&api.office, Vec::new());
     for id in cancelled {
@@ -23,6 +22,9 @@ pub async fn release(api: &Api, cancelled: &[MessageId]) -> Result<()> {
         progress => matches!(progress, Progress::Failed { maybe_delivered: false, .. }),
     };
     let stopped_for: BTreeSet<_> = all.iter().filter(is_stopped).map(|row| row.id.to).collect();
+    // A file whose start has been collected lacks pieces only here.
+    let collected_by: BTreeSet<_> =
+        all.iter().filter(|row| row.progress == Progress::Collected).map(|row| row.id.to).collect();
     let rows: Vec<_> = all.into_iter().filter(SentRow::has_content).collect();
     let is_spare = |row: &SentRow| row.progress == Progress::Delivered;
     if !rows.iter().any(is_spare) {
@@ -40,7 +42,8 @@ pub async fn release(api: &Api, cancelled: &[MessageId]) -> Result<()> {
     }
     for to in BTreeSet::from_iter(files.keys().map(|(to, _)| *to)) {
         let last = rows.iter().filter(|row| row.id.to == to).max_by_key(|row| row.order).expect("it has a piece");
-        let later = later_pieces(api, last, cancelled).await?;
+        let lengths = files.keys().map(|(_, (_, size, _))| size % Piece::LEN).chain([Piece::LEN]).collect();
+        let later = later_pieces(api, last, &lengths, cancelled).await?;
         let is_repeated =
             |key: &_| later.as_ref().is_none_or(|later| later.iter().any(|piece| piece.file_key() == *key));
         files.retain(|(other, key), _| *other != to || !is_repeated(key));
@@ -50,7 +53,7 @@ pub async fn release(api: &Api, cancelled: &[MessageId]) -> Result<()> {
         let is_of_stopped_file = piece.as_ref().is_some_and(|piece| {
             let Some(file) = files.get(&(row.id.to, piece.file_key())) else { return false };
             let lacks_some = knows_all && stopped_for.contains(&row.id.to) && file.len() < piece.count() as usize;
-            lacks_some && file.get(&0) == Some(&true)
+            lacks_some && (file.get(&0) == Some(&true) || !collected_by.contains(&row.id.to))
         });
         if is_of_stopped_file || office.roster().office(row.id.to).is_none_or(|to| to.revoked) {
             ids.push(row.id);
@@ -63,14 +66,24 @@ pub async fn release(api: &Api, cancelled: &[MessageId]) -> Result<()> {
 }
 
 /// A repeated `send` finishes a file with later pieces, under another id. `None` if it cannot tell which there are.
-async fn later_pieces(api: &Api, last: &SentRow, cancelled: &[MessageId]) -> Result<Option<Vec<Piece>>> {
-    let channels = Some(std::slice::from_ref(&last.channel));
-    let filter = Filter { to: Some(last.id.to), channels, after: Some(last.order), ..Filter::default() };
-    let mut rows = api.office.reader().list_sent(filter, MOST_LATER)?;
-    if rows.len() == MOST_LATER {
-        return Ok(None);
+async fn later_pieces(
+    api: &Api,
+    last: &SentRow,
+    lengths: &BTreeSet<u64>,
+    cancelled: &[MessageId],
+) -> Result<Option<Vec<Piece>>> {
+    let (channels, mut rows) = (Some(std::slice::from_ref(&last.channel)), Vec::new());
+    // In the order in which a message passes through them.
+    for stage in [Stage::Pending, Stage::Overdue, Stage::Delivered].map(Some) {
+        let mut filter = Filter { stage, to: Some(last.id.to), channels, after: Some(last.order), ..Filter::default() };
+        while filter.after.is_some() {
+            let page = api.office.reader().list_sent(filter, PAGE)?;
+            filter.after = page.last().map(|row| row.order);
+            rows.extend(page.into_iter().filter(|row| row.has_content() && lengths.contains(&row.bytes().into())));
+            tokio::task::yield_now().await;
+        }
     }
-    rows.retain(|row| row.has_content() && !cancelled.contains(&row.id));
+    rows.retain(|row| !cancelled.contains(&row.id));
     let envelopes: Option<Vec<_>> = api.office.sent_envelopes(&rows).await.into_iter().collect();
     Ok(envelopes.map(|envelopes| {
         rows.iter().zip(envelopes).filter_map(|(row, it)| Piece::of(it.content_type.as_deref(), row.bytes())).collect()

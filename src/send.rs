@@ -134,9 +134,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 return Ok(not_delivered(&whole));
             }
             if code == ExitCode::SUCCESS {
-                if args.wait {
-                    transfer.check_none_removed(&client, &pieces)?;
-                }
+                transfer.check_none_removed(&client, &pieces, args.wait)?;
                 transfer.end()?;
             }
             Ok(code)

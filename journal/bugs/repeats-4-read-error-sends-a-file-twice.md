@@ -6,7 +6,7 @@
 
 **Cause.** Our fix took missing labels for a piece that was erased unsent. They are also missing while they cannot be read.
 
-**Fix.** A message has `copy_erased`, which comes from its row and not from its labels. `send` goes by that.
+**Fix.** The answer for a key has `copy_erased`, which comes from its row and not from its labels. `send` goes by that.
 
 **Test.** `tests/bugs/repeats/read_error_sends_file_twice.py` and `read_error_repeats_cancelled_file.py`, which both failed before.
 

@@ -131,9 +131,6 @@ impl Transfer {
             progress.inc(piece.bytes());
             piece.index += 1;
         }
-        if receipts.iter().any(|piece| piece.state == State::Collected) {
-            self.check_none_removed(client, &receipts)?;
-        }
         Ok((patiently(true, || client.bundle(&receipts))?, receipts))
     }
 
@@ -172,9 +169,25 @@ impl Transfer {
         Ok(repeated)
     }
 
-    /// A reader collects a file's pieces together, so some that stay collected without the others were discarded.
-    /// One that was given up shows nothing, since it or another try of it may have arrived.
-    pub fn check_none_removed(&self, client: &Client, pieces: &[Receipt]) -> Result<()> {
+    /// Pieces that stay collected without the others were discarded, or taken by a reader that joins them itself. Only the
+    /// recipient knows which, so nothing is cancelled. If that was so before this `send`, it may have sent only a tail.
+    pub fn check_none_removed(&self, client: &Client, pieces: &[Receipt], has_waited: bool) -> Result<()> {
+        const DOUBT: &str = "the recipient has removed the pieces that came first. It has the file only if its program \
+            collects pieces one by one, so ask it";
+        let was_taken_before = pieces.iter().any(|piece| piece.state == State::Collected);
+        if !(was_taken_before || has_waited) || !self.stays_partly_collected(client, pieces)? {
+            return Ok(());
+        }
+        if was_taken_before {
+            self.end()?;
+            bail!("{DOUBT}. If it has discarded them, {}", self.way_to_start_afresh());
+        }
+        eprintln!("splitmesh: all of it has been delivered, but {DOUBT}");
+        Ok(())
+    }
+
+    /// A piece that was given up shows nothing, since it or another try of it may have arrived.
+    fn stays_partly_collected(&self, client: &Client, pieces: &[Receipt]) -> Result<bool> {
         let state = |(key, piece): (&String, &Receipt)| {
             let own = || client.sent_under(key)?.map_or_else(|| client.message(&piece.id, Duration::ZERO), Ok);
             Ok(patiently(true, own)?.state)
@@ -184,11 +197,10 @@ impl Transfer {
             let mut states = self.keys.iter().zip(pieces).map(state).collect::<Result<Vec<_>>>()?;
             states.retain(|state| !is_given_up(*state));
             if !states.contains(&State::Collected) || states.iter().all(|state| *state == State::Collected) {
-                return Ok(());
+                return Ok(false);
             }
             if began.elapsed() >= COLLECTING {
-                let cause = "the recipient has removed the pieces that it had";
-                return self.give_up(client, &self.tries(client, true)?, cause);
+                return Ok(true);
             }
             std::thread::sleep(PAUSE);
         }
@@ -205,13 +217,15 @@ impl Transfer {
         self.give_up(client, &tries, CAUSE)
     }
 
+    /// For a file that certainly lacks a piece, so that nobody needs the spares of the others.
     fn give_up<T>(&self, client: &Client, tries: &Tries, cause: &str) -> Result<T> {
-        // Those that have been delivered are past cancelling, but nobody needs the spares of a file that lacks a piece.
-        let cancel = if tries.last_lacking().is_some() { Client::cancel_with_spare } else { Client::cancel };
         self.end()?;
-        tries.all().rev().for_each(|it| drop(cancel(client, &it.message.id)));
-        let advice = if self.has_key { "send it under a new key" } else { "the same command now sends it afresh" };
-        bail!("{cause}, so it will not arrive whole: {advice}")
+        tries.all().rev().for_each(|it| drop(client.cancel_with_spare(&it.message.id)));
+        bail!("{cause}, so it will not arrive whole: {}", self.way_to_start_afresh())
+    }
+
+    fn way_to_start_afresh(&self) -> &str {
+        if self.has_key { "send it under a new key" } else { "the same command now sends it afresh" }
     }
 
     fn stopped_at(&self, draft: &Draft, piece: &Piece) -> String {

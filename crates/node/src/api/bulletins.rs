@@ -6,7 +6,7 @@ use super::error::{Error, Result};
 use super::params::{Named, NoQuery, Query};
 use super::send::{self, Options};
 use super::types::{BulletinReceipt, BulletinRecipient, BulletinReport, Code};
-use super::{Api, App, Piece, leases, messages, peers};
+use super::{Api, App, Piece, guard, leases, messages, peers};
 use crate::runtime::{Failure, Precondition};
 use crate::store::{Filter, SentRow, retry_key};
 use axum::Json;
@@ -14,7 +14,7 @@ use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use splitmesh_protocol::store::{Admission, Content, Draft, Progress, Reason, Refusal};
+use splitmesh_protocol::store::{Admission, Content, Draft, Progress, Reason, Refusal, RetryKey};
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::names::spelling;
@@ -78,7 +78,9 @@ pub async fn send(
     }
     send::check_not_overloaded(&api)?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
-    Ok((StatusCode::ACCEPTED, Json(accept(&api, &access, audience, key.as_deref(), body, memory).await?)))
+    // It takes several commits, which go on if the client goes away.
+    let work = async move { accept(&api, &access, audience, key.as_deref(), body, memory).await };
+    Ok((StatusCode::ACCEPTED, Json(tokio::spawn(guard::for_same_caller(work)).await??)))
 }
 
 /// Whom a bulletin is for.
@@ -125,16 +127,22 @@ async fn accept(
     body: Vec<u8>,
     memory: OwnedSemaphorePermit,
 ) -> Result<BulletinReceipt> {
-    let (mut is_repeat, mut claim, mut _one_at_a_time) = (false, None, None);
+    let (mut is_repeat, mut provided, mut _one_at_a_time) = (false, None, None);
     if let Some(key) = key {
         _one_at_a_time = Some(api.keyed_bulletin.lock().await);
         peers::catch_up(api).await?;
         if let Some(earlier) = Bundle::load(api, &key_record(key))? {
             is_repeat = narrow_repeat(api, access, &mut audience, key, &earlier)?;
+            if is_repeat && audience.offices.len() > 1 {
+                provided = announce_additions(api, key, &mut audience, earlier).await?;
+            } else if !is_repeat && Bundle::load(api, &additions_record(&earlier.id))?.is_some() {
+                // Those keys have expired, and are about to serve another bulletin.
+                api.office.note(vec![Bundle::erase(&additions_record(&earlier.id))]).await?;
+            }
         }
         if !is_repeat {
             audience.require_anyone()?;
-            claim = Some(claim_key(api, key, &audience).await?);
+            provided = Some(claim_key(api, key, &audience).await?);
         }
     }
     audience.require_anyone()?;
@@ -148,11 +156,15 @@ async fn accept(
         Draft { content: Content { body: body.clone(), envelope }, ..draft }
     };
     let (mut drafts, memory) = (Vec::from_iter(audience.offices.iter().map(fill)), Arc::new(memory));
-    let (admissions, left_out) = match accept_where_room(api, drafts.clone(), claim, memory.clone()).await {
+    let (admissions, left_out) = match accept_where_room(api, drafts.clone(), provided, memory.clone()).await {
         // That error would say that nothing has been accepted.
         Err(error) if is_repeat && matches!(error.error, Code::OutboxFull | Code::DiskFull) => {
             let repeat = drafts.split_off(drafts.len() - 1);
             (accept_where_room(api, repeat, None, memory).await?.0, drafts.iter().map(|draft| draft.to).collect())
+        }
+        // A cancel may have come first. If the bytes differ, this is refused too.
+        Err(error) if is_repeat && error.error == Code::IdempotencyConflict && drafts.len() > 1 => {
+            accept_where_room(api, drafts.split_off(drafts.len() - 1), None, memory).await?
         }
         Err(error) if error.error == Code::IdempotencyConflict && !is_repeat && is_claim_swept(api, key)? => {
             return Err(Error::new(Code::Busy, "the record of that key has just been cleared: try again"));
@@ -209,6 +221,37 @@ async fn claim_key(api: &Api, key: &[u8], audience: &Audience) -> Result<Precond
         }
     }
     Ok(claim)
+}
+
+/// A crash can come between a repeat's messages and their record. So their keys are noted first, where the bulletin's
+/// cancel and report find them, and they are accepted only while it has not been cancelled.
+async fn announce_additions(
+    api: &Api,
+    key: &[u8],
+    audience: &mut Audience,
+    earlier: Bundle,
+) -> Result<Option<Precondition>> {
+    let (cancel, is_not_cancelled) = Bundle::load_to_change(api, &cancel_record(&earlier.id))?;
+    if cancel.is_some() {
+        audience.offices.drain(..audience.offices.len() - 1);
+        return Ok(None);
+    }
+    let name = additions_record(&earlier.id);
+    let keys = audience.offices.iter().map(|to| hex::encode(retry_key(&key_for(key, *to), &[]).key)).collect();
+    api.office.note(vec![Bundle { id: keys, ..earlier }.put(&name)]).await?;
+    Ok(Some(is_not_cancelled))
+}
+
+/// What a repeat has added, whether or not it got to record that.
+fn additions(api: &Api, id: &str) -> Result<Vec<MessageId>> {
+    let keys =
+        Bundle::load(api, &additions_record(id))?.and_then(|noted| hex::decode(noted.id).ok()).unwrap_or_default();
+    let find = |key: &[u8; 16]| api.office.reader().accepted_under(RetryKey { key: *key, fingerprint: [0; 16] });
+    keys.as_chunks().0.iter().filter_map(|key| find(key).transpose()).map(|id| Ok(id?)).collect()
+}
+
+fn additions_record(id: &str) -> String {
+    format!("adding/{id}")
 }
 
 fn claim_record(key: &[u8]) -> String {
@@ -373,7 +416,13 @@ pub async fn cancel(
 fn rows(api: &Api, access: &Access, text: &str) -> Result<Vec<SentRow>> {
     let unknown = || Error::new(Code::UnknownMessage, format!("this office has no record of a bulletin {text:?}"));
     let range = BulletinId::parse(text).ok_or_else(unknown)?;
-    let mut rows = Bundle::load(api, &range.to_string())?.map_or_else(|| range.rows(api), |bundle| bundle.rows(api))?;
+    let mut rows = match Bundle::load(api, &range.to_string())? {
+        Some(Bundle { id, messages }) => {
+            let all = BTreeSet::from_iter(messages.into_iter().chain(additions(api, &id)?));
+            Bundle { id, messages: all.into_iter().collect() }.rows(api)?
+        }
+        None => range.rows(api)?,
+    };
     rows.sort_by_key(|row| row.order);
     rows.iter().try_for_each(|row| access.require_channel(row.channel.as_deref()))?;
     if rows.is_empty() { Err(unknown()) } else { Ok(rows) }

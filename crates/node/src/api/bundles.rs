@@ -40,6 +40,10 @@ impl Bundle {
         (format!("{PREFIX}{name}"), Some(postcard::to_stdvec(self).expect("plain data always encodes")))
     }
 
+    pub fn erase(name: &str) -> DocumentEdit {
+        (format!("{PREFIX}{name}"), None)
+    }
+
     /// Those of its messages that the history still has.
     pub fn rows(&self, api: &Api) -> Result<Vec<SentRow>> {
         let reader = api.office.reader();

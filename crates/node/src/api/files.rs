@@ -104,7 +104,6 @@ pub fn view_of_all(id: MessageId, mut pieces: Vec<Message>) -> Message {
     Message {
         bytes,
         exposure,
-        copy_erased: false,
         pieces: Some(super::types::PieceCounts { count, arrived }),
         filename: labelled.filename.clone(),
         content_type: labelled.piece().and_then(|piece| piece.content_type),

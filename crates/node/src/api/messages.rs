@@ -78,7 +78,7 @@ fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: 
         state,
         reason: reason.map(str::to_owned),
         maybe_delivered: matches!(row.progress, Progress::Failed { maybe_delivered: true, .. }),
-        copy_erased: matches!(state, State::Delivered | State::Overdue) && !row.has_content(),
+        copy_erased: false,
         exposure: row.exposure.as_ref().map(|exposure| exposure_view(exposure, &api.office.roster())),
         bytes: row.bytes(),
         filename,
@@ -218,7 +218,10 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
             return Err(Error::bad_request("`key` names one message, and takes no other filter"));
         };
         let row = send::sent_under(&api, &access, key.as_bytes()).await?.map(|id| opened(&api, &access, id));
-        let messages = views(&api, row.transpose()?.as_slice()).await?;
+        let row = row.transpose()?;
+        let copy_erased = row.as_ref().is_some_and(|row| !row.has_content());
+        let mut messages = views(&api, row.as_slice()).await?;
+        messages.iter_mut().for_each(|message| message.copy_erased = copy_erased);
         return Ok(Json(Messages { messages }).into_response());
     }
     let channels = params::channels(&access, query.channel)?;

@@ -54,7 +54,7 @@ pub struct Message {
     pub reason: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub maybe_delivered: bool,
-    /// It is delivered and has no spare, or is overdue and was erased before it left.
+    /// Only in the answer for a key: this office no longer has its bytes. If it is overdue, it never left.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub copy_erased: bool,
     pub exposure: Option<ExposureView>,

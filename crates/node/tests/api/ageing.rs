@@ -9,8 +9,8 @@ use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use std::time::Duration;
 
-fn records_of_bulletins(network: &Network, office: &mut Office) -> usize {
-    office.with_store(network, |store| store.reader().unwrap().document_names("bundle/").unwrap().len())
+fn records_of_bulletins(network: &Network, office: &mut Office) -> Vec<String> {
+    office.with_store(network, |store| store.reader().unwrap().document_names("bundle/").unwrap())
 }
 
 #[test]
@@ -23,7 +23,9 @@ fn a_bulletins_record_goes_once_the_history_has_forgotten_its_messages() {
     };
     let (settled, waiting) = (send("1", 7), send("2", 30));
     office.delete(&format!("/v1/bulletins/{settled}")).json(200);
-    assert_eq!(records_of_bulletins(&network, &mut office), 7, "three for each, and one for the cancel");
+    // Any sweep erases the claims, also that of the first start.
+    let lasting = records_of_bulletins(&network, &mut office).into_iter().filter(|name| !name.ends_with("/claim"));
+    assert_eq!(lasting.count(), 7, "three for each, and one for the cancel");
     office.with_store(&network, |store| {
         store.set_clock(Clock::stopped_at(store.now() + Duration::from_hours(7 * 24)));
         let mut commit = store.begin().unwrap();
@@ -32,7 +34,7 @@ fn a_bulletins_record_goes_once_the_history_has_forgotten_its_messages() {
         store.set_clock(Clock::stopped_at(store.now() + Duration::from_hours(50)));
         while store.prune(store.now()).unwrap() {}
     });
-    eventually("only the other's are left", || records_of_bulletins(&network, &mut office) == 3);
+    eventually("only the other's are left", || records_of_bulletins(&network, &mut office).len() == 3);
     office.get(&format!("/v1/bulletins/{waiting}")).json(200);
 }
 

@@ -1,0 +1,59 @@
+"""A bulletin leaves an office out, and `send` is repeated under its key to reach it. The disk is slow for two seconds,
+and that `send` gets Ctrl-C. The bulletin is then cancelled. It must reach nobody, and its report must cover all who
+were sent it (P67, P68, P69, P83).
+
+--control: no Ctrl-C.
+"""
+
+import signal
+import time
+
+from rig.disks import fit_switches, switch
+from rig.network import Network
+from rig.program import spawn
+from rig.verdict import CONTROL, need, run, until, within
+
+
+def test():
+    net = Network(offices=3, relays=48)
+    (a, b, c), path = net.offices, net.home / "notice"
+    fit_switches(a)
+    a.restart()
+    c.greet(a)
+    b.stop()
+    path.write_text("Evacuate.")
+    ids = a.batch(c.name, [({"Channel": f"c{number}"}, b"x") for number in range(100)])
+    send = ["send", "--to-all", "--key", "k", "--channel", "news", path]
+    first = a.cli(*send, show=True)
+    need(first.returncode == 4, "nobody is left out")
+    until(lambda: len(c.inbox()) == 100, 60, "no filler")
+    c.drain()
+    until(lambda: a.fates(ids) == {("collected", None): 100}, 60, "the filler stays")
+    c.stop()
+    time.sleep(5)
+
+    switch(a, "stall_sync")
+    repeat = spawn(a.command(*send))
+    time.sleep(1.5)
+    if not CONTROL:
+        repeat.send_signal(signal.SIGINT)
+    time.sleep(0.5)
+    switch(a, "stall_sync", False)
+    repeat.wait(30)
+    until(lambda: a.get(f"/v1/messages?to={c}&channel=news")["messages"], 10, "the repeat was never accepted")
+
+    a.cli("cancel", first.out, show=True)
+    b.start()
+
+    def report():
+        return a.get(f"/v1/bulletins/{first.out}")
+
+    until(lambda: "failed" in report()["counts"], 90, "the cancel does not settle")
+    code = a.cli("cancel", first.out, show=True).returncode
+    c.start()
+    if within(c.inbox, 25):
+        names = [it["to"] for it in report()["recipients"]]
+        return f"{c} got the bulletin after `cancel` exited {code}, and the report has only {names}"
+
+
+run(test)

@@ -43,3 +43,23 @@ such machine. Every run read all 55,518 messages, with no breach.
 So the sync is what delays `accepted`, with 3,000 offices on one disk, and no run with it fell behind. The one run that did had no such sync. Its host
 kept it waiting for 289 s of CPU, against under 9 s in the others. The mission needs about 24 of the 32 cores, so the earlier slow runs may have been
 short of CPU too, and our guess about them was at best half right.
+
+## The relays' sync alone
+
+With the fixes up to 0ef8b3d0, three runs of 40 s had a p99 wait of 17 s (4.3 to 19). We blamed the signatures on control frames, which was wrong.
+Each office tells 25 relays of new mail every 30 s, and each relay syncs its file `starts` when it is told. That is a few syncs a second on a relay's
+own disk, but up to 2,500 where all share one.
+
+0ef8b3d0, with and without the `sync_data` in `relay/starts.rs`: `workloads/measure.py mission --seed 9504 --seconds 100`, three runs each, on a
+fourth such machine. Every run read all 55,214 messages, with no breach.
+
+| each run | without | with |
+| --- | --- | --- |
+| p99 wait, ms | 1,544; 2,446; 51,886 | 10,995; 12,687; 6,863 |
+| p99 wait in the second half, ms | 1,484; 2,889; 48,030 | 3,226; 3,896; 3,656 |
+| p50 wait, ms | 198; 243; 1,988 | 803; 870; 822 |
+| p99 to `accepted`, ms | 207; 552; 13,519 | 5,052; 5,035; 3,069 |
+| CPU a message, ms | 40.3; 40.4; 45.0 | 44.8; 44.9; 44.7 |
+
+The third run without it waited 308 s for its host's CPU, against at most 31 s in the others. With the sync, the second half is faster than the first,
+so the mission does not fall behind for good. We keep the sync, since a power cut that takes an office and its relays could otherwise hide a rollback.

@@ -17,5 +17,6 @@ one that was only disowned.
 **Tried, and wrong guesses.** Passing over all disowned entries is simpler. But one may hold a key that was really revoked, which a signer with an old
 roster could then enrol.
 
-**What is left.** By reading, a `succeed` of a disowned duplicate can still be taken for the real office's, and a duplicate's roles are dropped
-unlisted.
+**Since.** That test of what the signer knew was wrong [both](rotations-3-routine-reissue-disowns-an-office.md)
+[ways](rotations-5-refused-roster-revives-a-key.md), and missed [a duplicate's successor](lead-duplicates-successor-takes-the-real-name.md).
+A role that was given to a duplicate ends with it, as a disowned office's does. The command names the duplicate, and not the role.

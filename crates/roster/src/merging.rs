@@ -18,11 +18,12 @@ pub fn join_duplicates(
     let (mut by_name, mut by_key, mut names) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
     for (id, later) in offices.clone().into_iter().filter(|(id, office)| office.key != nobodys_key(*id)) {
         let is_earlier = |other: &u32| other / MAX_OFFICES < id / MAX_OFFICES;
-        let replaced = later.former_keys.iter().filter_map(|key| by_key.get(key)).find(|it| unseen.contains_key(it));
+        // A key that signed both entries has settled what one's former keys mean for the other.
+        let is_unsettled = |other: &u32| unseen.contains_key(other) && epoch_of(*other) != epoch_of(id);
+        let replaced = later.former_keys.iter().filter_map(|key| by_key.get(key)).find(|it| is_unsettled(it));
         let same = [by_key.get(&later.key), replaced, by_name.get(&spelling(&later.name))];
         let same = same.into_iter().flatten().copied().find(is_earlier);
-        // A key that signed both entries has settled that.
-        let is_void = voided.get(&later.key).is_some_and(|other| is_earlier(other) && epoch_of(*other) != epoch_of(id));
+        let is_void = voided.get(&later.key).is_some_and(|other| is_earlier(other) && is_unsettled(other));
         if same.is_none() && !is_void {
             by_name.insert(spelling(&later.name), id);
             by_key.insert(later.key, id);

@@ -364,3 +364,26 @@ fn what_the_new_key_voids_in_an_office_that_both_enrolled_stays_void() {
         }
     }
 }
+
+#[test]
+fn a_successor_of_a_disowned_duplicate_does_not_become_the_real_offices() {
+    let first = network().roster.next_office_id();
+    let spec = OfficeSpec { name: "Yambio".into(), card: Card::default() };
+    let (mut net, mut draft) = rotated(|net| _ = net.enrol_office(&spec).unwrap());
+    let (mut third, real) = (draft.clone(), net.roster.office(first).unwrap().clone());
+    let sign = |draft: &mut Roster, id, entry| {
+        draft.apply_all(&draft.sign_offices(&identity(DELEGATE), [(id, entry)].into()).unwrap()).unwrap();
+    };
+    sign_again(&mut draft, DELEGATE, Reissue::default());
+    let second = draft.next_office_id();
+    sign(&mut draft, second, real.clone());
+    sign_again(&mut draft, DELEGATE, Reissue { office: Some(&net.roster), is_checked: true, ..Reissue::default() });
+    let other = draft.enrolled_office(second).unwrap().succeeded_by(identity(9).public());
+    sign(&mut draft, second, OfficeEntry { name: "Yei".into(), ..other });
+    catch_up(&mut net.roster, &draft);
+
+    third.apply(&net.amend(|charter| charter.delegate = charter.appoint(identity(8).public())).unwrap()).unwrap();
+    sign_again(&mut third, 8, Reissue { office: Some(&net.roster), is_checked: true, ..Reissue::default() });
+    assert_eq!(third.member(&real.key), Some(Member::Office(first)));
+    assert_eq!(third.member(&identity(9).public()), Some(Member::Office(second)));
+}

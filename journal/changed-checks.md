@@ -469,3 +469,19 @@ More came after that reading.
 | `a_member_finds_a_damaged_block_of_its_history...` waits for its mail before it collects it. Collecting gives 204 also for mail that has yet to arrive, so it could collect too early and then wait for good | one who did not write it: as strict |
 | `stopped_file_keeps_the_outbox` no longer has an interrupted `send` | **Looser** there, and `cut_off_file_keeps_the_outbox` marks that as open. Stricter on a whole file's spares |
 | `files_together_wedge_recipient` and `resent_files_wedge_recipient` are marked "at times" | **Looser**: one run in 30 stalled, for a cause that was only guessed, and a regression cannot now fail them |
+
+### Before the release of 0.5.0
+
+One more reader (a model) read each of these as it landed, and wrote only those that say so.
+
+| change | verdict |
+| --- | --- |
+| The outside check excuses lost ledgers only at an office that it wiped, rolled back or restored | This reader's own. Stricter: a fault of one member excuses nothing. |
+| The hostile scripts draw every field of frames, manifests and sealed headers, and messages with a waiver or no signature | This reader's own. No assertion changed, and each seed plays another script. Of 6,000 scripts one failed: a relay gave a revoked office the frames that it had held back. That is fixed. 3,000 scripts of parcels passed. |
+| Random receipts name the victim's mail at times | This reader's own. The 60 seeds had settled mail by luck, which the new draws ended. They now settle about seven messages. |
+| `rebuilt_side_has_second_quorum` hands its vacancies to a stopped office | Sound. The verdict is as it was, and `vacancy_passes_unasked` demands that the old trigger is refused. |
+| `one_more_relay_in_an_uneven_fleet_makes_no_second_quorum` loses its mark | Stricter, on the same fleet. A marked test with jammers has what is left. |
+| `k3_growth_never_published` starts the relays if the new members wait for them | Sound: that is the fix. Members that do not wait get the old trigger. |
+| `two_damaged_rows_and_an_old_disk` no longer needs the refusal | Sound: the two now wait. What they accept must arrive, and so must a later send. It has lost its mark. |
+| `spares_after_restart` waits until the stopped member has no vote | Set-up alone. It has lost its mark. |
+| `claim_repeat_takes_other_mail` ends its stall after the first repeat has timed out | This reader's own, and set-up alone. A slow machine could end the stall first. |

@@ -30,8 +30,8 @@ def test():
 
     lost = need(claim(), "nothing is claimed")
     stall(True)
-    threading.Timer(1, stall, [False]).start()
     need(CONTROL or claim(timeout=0.5) is None, "the first repeat did not time out")
+    threading.Timer(0.5, stall, [False]).start()
     got = until(claim, 30, "no repeat is answered")
     if got != lost:
         a.collect(*got)

@@ -39,7 +39,7 @@ def test():
     until(lambda: [row["role"] for row in net.listing()["members"]][3:] == ["learner"], 60, "it keeps its vote")
     if not CONTROL:
         hub.restart()
-    hub.ready()
+        hub.ready()
     time.sleep(12)
     if more := fill():
         return f"a full outbox took {more} MiB more; `spares_released`: {hub.said('spares_released')}"

@@ -95,12 +95,10 @@ pub async fn claim(
     let (claim, mut poll) = (Claim { selection, limit, holder: access.owner(), tag }, LongPoll::new(query.wait_s));
     let (mut arrivals, mut freed) = (api.office.signals.inbox.subscribe(), api.office.signals.queue_freed.subscribe());
     loop {
-        // What an earlier try holds is reserved meanwhile, and this one would take other mail in its place.
-        if claim.has_try_under_way(&api) {
+        let Some((takes, look_again_in)) = claim.choose(&api, poll.is_last_look())? else {
             _ = timeout(HEAD_START, freed.changed()).await;
             continue;
-        }
-        let (takes, look_again_in) = claim.choose(&api, poll.is_last_look())?;
+        };
         if takes.is_empty() {
             let news = (pin!(arrivals.changed()), pin!(freed.changed()));
             if !poll.wait(&api, timeout(look_again_in, select(news.0, news.1))).await? {
@@ -117,19 +115,29 @@ pub async fn claim(
 }
 
 impl Claim<'_> {
-    fn has_try_under_way(&self, api: &Api) -> bool {
-        api.claims.lock().versions_under_way.iter().any(|version| Some(version >> UNTAGGED_BITS) == self.tag)
+    fn is_own(&self, version: u64) -> bool {
+        Some(version >> UNTAGGED_BITS) == self.tag
+    }
+
+    /// Whether an earlier try is under way here, or another request is about to change what one holds.
+    fn is_unsettled(&self, Index { queues, versions_under_way, .. }: &Index) -> bool {
+        self.tag.is_some()
+            && (versions_under_way.iter().any(|version| self.is_own(*version))
+                || queues.held().any(|(queue, lease)| self.is_own(lease.version) && queues.is_reserved(queue)))
     }
 
     /// Takes all that it can from one queue before the next, which leaves the most queues to other workers.
-    /// With nothing to take, says when that may change with no news.
-    fn choose(&self, api: &Api, is_last_look: bool) -> Result<(Vec<Take>, Duration)> {
+    /// With nothing to take, says when that may change with no news. `None` until it can tell what its earlier tries hold.
+    fn choose(&self, api: &Api, is_last_look: bool) -> Result<Option<(Vec<Take>, Duration)>> {
         let (mut index, now) = (api.claims.lock(), leases::now(api));
         index.refresh(api)?;
+        if self.is_unsettled(&index) {
+            return Ok(None);
+        }
         if let takes = self.take_again(api, &index.queues)?
             && !takes.is_empty()
         {
-            return Ok((takes, Duration::ZERO));
+            return Ok(Some((takes, Duration::ZERO)));
         }
         let is_anothers = index.left_to_others(api, &self.selection);
         let mut takes = self.take_from(api, index.queues.ready(&self.selection, |it| !is_anothers(it.from)))?;
@@ -142,7 +150,7 @@ impl Claim<'_> {
         if index.queues.holders().next().is_some() {
             look_again_in = look_again_in.min(RECHECK_EVERY);
         }
-        Ok((takes, look_again_in))
+        Ok(Some((takes, look_again_in)))
     }
 
     fn new_lease(&self, api: &Api) -> Result<Lease> {
@@ -154,9 +162,11 @@ impl Claim<'_> {
     /// What a claim under the same key holds, whose answer may have been lost. Each lease gets a new version, so that the
     /// first request cannot take it back as it ends.
     fn take_again(&self, api: &Api, queues: &Queues) -> Result<Vec<Take>> {
-        let Some(tag) = self.tag else { return Ok(Vec::new()) };
+        if self.tag.is_none() {
+            return Ok(Vec::new());
+        }
         let (mut takes, blank) = (Vec::new(), self.new_lease(api)?);
-        for (queue, earlier) in queues.held().filter(|(_, lease)| lease.version >> UNTAGGED_BITS == tag) {
+        for (queue, earlier) in queues.held().filter(|(_, lease)| self.is_own(lease.version)) {
             let mut rows = index::first_of(api, queue, self.limit)?;
             rows.retain(|row| row.message.order <= earlier.last && self.selection.has(queue.from, &queue.channel));
             let version = earlier.version & !TRIES | earlier.version.wrapping_add(1) & TRIES;

@@ -74,12 +74,16 @@ impl Queues {
         self.holders.keys()
     }
 
-    /// Those that a running lease holds, and that this member is not about to change.
+    /// Those that a running lease holds.
     pub fn held(&self) -> impl Iterator<Item = (&InboxQueue, &Lease)> {
         self.held_until.iter().filter_map(|(_, head)| {
             let (queue, state) = self.all.get_key_value(&self.heads[head])?;
-            Some((queue, state.lease.as_ref().filter(|_| state.reservations == 0)?))
+            Some((queue, state.lease.as_ref()?))
         })
+    }
+
+    pub fn is_reserved(&self, queue: &InboxQueue) -> bool {
+        self.all.get(queue).is_some_and(|state| state.reservations > 0)
     }
 
     pub fn headed_by(&self, order: u64) -> Option<&InboxQueue> {

@@ -45,3 +45,6 @@ counterexample needs B to confirm mail without A while A still honours the token
 it for two minutes. A starting member acts on `replace` or `remove` only after running three minutes. The token has then lapsed, and all three keep
 their votes. The cost: those commands can take three minutes more, and safety in that run rests on A's clock not freezing. If that is unacceptable,
 the argument stands. Crashes and long stops still wait.
+
+**A token that lapses was not built.** A's clock does freeze when its virtual machine is suspended, and that is just when an operator would replace it. A then wakes with a token that it takes for fresh, and the run above loses confirmed mail.
+A pause may cost time, but never an answer, so the wait stays.

@@ -20,3 +20,5 @@ a snapshot, as after any other damage. Its database stays until that has come. I
 sound database to copy, and nothing could be stored.
 
 `tests/bugs/members/every_write_meets_a_bad_page.py` shows that, and is expected to fail.
+
+**To try.** In that script every row is sound, so a start could copy the database, as a plain office's does for a bad page of its history. Only a check of the whole file finds a bad list of free pages. It was not built, and would not mend a page of live rows.

@@ -6,8 +6,8 @@
 
 **Cause.** Keys came back only by name, but roles were copied from the earlier roster.
 
-**Fix.** An office keeps the roles that both rosters give it. The command lists the rest, and `--bring-back` restores them.
+**Fix.** An office keeps the roles that both rosters give it. The command lists the rest, and `--bring-back` restored them, [which was a mistake](lead-bring-back-revives-roles.md).
 
-**Test.** `an_earlier_roster_brings_a_role_back_only_by_name`.
+**Test.** `an_earlier_roster_brings_no_role_back_with_a_key`.
 
-**Cost.** Roles that a thief took away must be named, or given again.
+**Cost.** Roles that a thief took away must be given again.

@@ -15,3 +15,4 @@
 **Tried, and wrong guesses.** Passing the second key's mark on would have every node refuse the third, also where the second's list was taken.
 
 **What is left.** An operator's list keeps no former keys, so the same can bring a removed relay back.
+`a_third_key_that_starts_from_a_refused_reissue_brings_no_relay_back` shows that, and is expected to fail.

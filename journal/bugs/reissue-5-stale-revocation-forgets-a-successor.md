@@ -15,3 +15,4 @@ spelling.
 **Cost.** None.
 
 **What is left.** If the revocation has already reached the office that the reissue reads, that has forgotten the successor too.
+`a_revocation_from_an_old_roster_makes_no_node_forget_a_seized_successor` shows that, and is expected to fail.

@@ -23,3 +23,4 @@ fork without a new signed field. A reissue from an earlier roster must list the 
 that follows.
 
 **What is left.** An entry keeps eight former keys. With that many, neither check can tell.
+`a_restored_signer_undoes_no_revocation_of_an_office_with_many_former_keys` shows that, and is expected to fail.

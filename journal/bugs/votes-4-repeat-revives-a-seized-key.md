@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** Another spelling of the name counts as a new one.
+At first another spelling of the name counted as a new one. The names are now compared by the office that they find.

@@ -203,7 +203,7 @@ fn a_signer_that_never_knew_of_a_voiding_undoes_none_and_one_that_names_it_does(
 
             // A node that misses the reissue itself still takes what follows it.
             let mut behind = net.roster.clone();
-            for as_in in [Some(&good), None] {
+            for as_in in [Some(&good), Some(&good), None] {
                 let terms = Reissue { as_in, bring_back: &["office-2".to_owned()], ..Reissue::default() };
                 net.roster.apply_all(&net.roster.reissue(&delegate, terms).unwrap().updates).unwrap();
             }
@@ -386,4 +386,54 @@ fn a_successor_of_a_disowned_duplicate_does_not_become_the_real_offices() {
     sign_again(&mut third, 8, Reissue { office: Some(&net.roster), is_checked: true, ..Reissue::default() });
     assert_eq!(third.member(&real.key), Some(Member::Office(first)));
     assert_eq!(third.member(&identity(9).public()), Some(Member::Office(second)));
+}
+
+/// An open bug: a slot keeps no list of its former keys.
+#[test]
+#[should_panic(expected = "the relay is back")]
+fn a_third_key_that_starts_from_a_refused_reissue_brings_no_relay_back() {
+    let voided = network().roster.relay(slot(0, 1)).unwrap().key;
+    let (mut net, mut draft) = rotated(vacate);
+    sign_again(&mut draft, OPERATOR, Reissue::default());
+    assert!(is_refused_as_stale(&net.roster, &draft));
+    let charter = net.amend(|charter| charter.operators[0].signer = charter.appoint(identity(8).public()));
+    draft.apply(&charter.unwrap()).unwrap();
+    sign_again(&mut draft, 8, Reissue::default());
+    _ = net.roster.apply_all(&draft.updates_since(&net.roster.versions()));
+    assert!(net.roster.member(&voided).is_none(), "the relay is back");
+}
+
+/// An open bug: no node may refuse a revocation, and it takes the place of the whole entry.
+#[test]
+#[should_panic(expected = "the successor is forgotten")]
+fn a_revocation_from_an_old_roster_makes_no_node_forget_a_seized_successor() {
+    let mut seized = None;
+    let (mut net, mut draft) = rotated(|net| {
+        net.succeed(GOMA).unwrap();
+        seized = net.roster.office(GOMA).map(|office| office.key);
+        net.revoke(GOMA).unwrap();
+    });
+    sign_again(&mut draft, DELEGATE, Reissue::default());
+    let revoked = OfficeEntry { revoked: true, ..draft.office(GOMA).unwrap().clone() };
+    let revocation = draft.sign_offices(&identity(DELEGATE), [(GOMA, revoked)].into()).unwrap();
+    draft.apply_all(&revocation).unwrap();
+    net.roster.apply_all(&revocation).unwrap();
+    sign_again(&mut draft, DELEGATE, Reissue { office: Some(&net.roster), is_checked: true, ..Reissue::default() });
+    assert!(draft.was_revoked(&seized.unwrap()), "the successor is forgotten");
+}
+
+/// An open bug: a full list of former keys may have dropped a voiding, so it proves nothing.
+#[test]
+#[should_panic(expected = "the key is back")]
+fn a_restored_signer_undoes_no_revocation_of_an_office_with_many_former_keys() {
+    let mut net = network();
+    (0..crate::entry::FORMER_KEYS_KEPT).for_each(|_| _ = net.succeed(GOMA).unwrap());
+    let mut restored = net.roster.clone();
+    net.revoke(GOMA).unwrap();
+    for name in ["Goma East", "Goma West"] {
+        let entry = OfficeEntry { name: name.into(), ..restored.office(GOMA).unwrap().clone() };
+        restored.apply_all(&restored.sign_offices(&net.delegate, [(GOMA, entry)].into()).unwrap()).unwrap();
+    }
+    _ = net.roster.apply_all(&restored.updates_since(&net.roster.versions()));
+    assert!(net.roster.enrolled_office(GOMA).unwrap().revoked, "the key is back");
 }

@@ -40,3 +40,6 @@ offices stop each other for good only if the inbox is held back without exceptio
 urgent mail, and one message or whole file from a sender that has nothing uncollected. Today's floor still applies. Two full offices then move as long
 as they collect, and one sender's backlog cannot take the room of accepted mail. The cost: incoming mail waits sooner as `recipient_full`, so P126's
 figure changes. Many senders, or one large file, can still take the room.
+
+**That way was weighed, and not built.** It leaves the open test failing, which has no incoming mail. And on the staff page a letter stays uncollected until it is erased. So an office whose outbox has
+filled toward one absent recipient would get no second letter from anyone, and no whole letter of several parts. That is commoner than the bug, and collecting the inbox already ends the bug.

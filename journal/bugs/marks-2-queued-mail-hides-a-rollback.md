@@ -14,7 +14,7 @@ Mail that was accepted on a spent budget had never been told of, even after it l
 **Test.** `tests/bugs/marks/queued_mail_hides_rollback.py`, which was marked as failing. In the simulator, `relays_tell_a_sender_of_a_rollback_that_loses_only_ledgers` and
 `mail_that_was_accepted_on_a_spent_budget_hides_no_rollback_once_it_has_left`.
 
-**Cost.** A few bytes in each greeting. A lone message can take two rounds of news, of about 3 KB each, where it took one.
+**Cost.** A few bytes in each greeting. Mail that is keyed over a second after its acceptance takes a second round of news, of about 3 KB. News of an acceptance waits that second.
 
 **Set aside.** The tester's guess, to count keyings. That is a new stored number, on which members that upgrade at different entries of their log would disagree.
 

@@ -6,6 +6,10 @@
 
 **Cause.** Telling relays of each start's sends, which shows a rollback, takes 88% of that allowance.
 
-**Fix.** None. It is only slow, and is a cost of that fix.
+**Fix.** News is charged at most a quarter of the allowance. That changes nothing from 128 kbit/s up.
 
-**Test.** None, since no test times speed.
+**Test.** The simulator's `news_for_relays_leaves_probes_most_of_their_part_of_a_very_thin_uplink`, which counts bytes, and failed before. The tester's run was not repeated.
+
+**Cost.** Below 128 kbit/s, probes and news together can pass their 32nd of the uplink, by up to 0.7 kbit/s.
+
+**Set aside.** Telling the relays more rarely on a thin line, which would miss longer rollbacks.

@@ -8,6 +8,7 @@ mod tests;
 mod twins;
 
 pub(crate) use floods::{Excess, Junk, Kind};
+pub(crate) use twins::relays_told;
 
 use crate::links::Links;
 use crate::order::Past;

@@ -43,6 +43,27 @@ fn probes_for_1000_absent_offices_take_a_twentieth_of_a_thin_uplink() {
 }
 
 #[test]
+fn news_for_relays_leaves_probes_most_of_their_part_of_a_very_thin_uplink() {
+    let [alone, with_news] = [false, true].map(|keeps_sending| {
+        let mut workload = uniform_workload(12, 72, 202);
+        workload.offices[SENDER].up_mbit_s = 0.056;
+        let mut sim = Sim::new(&workload, Options::new(1)).unwrap();
+        act(&mut sim, (0..12).map(Target::Operator).chain([office(SENDER)]).map(Action::Start));
+        sim.run_for(minutes(3));
+        (2..202).for_each(|absent| _ = sim.send(SENDER, absent, 100));
+        sim.run_for(minutes(2));
+        let probed = |sim: &Sim| sim.status(SENDER).unwrap().counters.sent_bytes.control;
+        let before = probed(&sim);
+        for _ in 0..40 {
+            keeps_sending.then(|| sim.send(SENDER, 2, 100));
+            sim.run_for(seconds(15));
+        }
+        probed(&sim) - before
+    });
+    assert!(with_news > alone / 2, "{with_news} of {alone} bytes");
+}
+
+#[test]
 fn probes_for_2993_absent_offices_take_300_kbit_s_of_a_fast_uplink() {
     let mut workload = uniform_workload(12, 72, 2_995);
     workload.offices[SENDER].up_mbit_s = 100.0;

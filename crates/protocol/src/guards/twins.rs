@@ -112,7 +112,7 @@ impl Twins {
             let first = || {
                 let mut all: Vec<_> = self.relays.iter().map(|(link, (.., up_at))| (*up_at, *link)).collect();
                 all.sort_unstable();
-                all.into_iter().take(4 * links.jammers() + 1).map(|(_, link)| link).collect()
+                all.into_iter().take(relays_told(links)).map(|(_, link)| link).collect()
             };
             match self.news.next(now, links.tuning().deliveries_pause, first) {
                 Ok(link) => self.greet(now, links, link, false),
@@ -302,6 +302,11 @@ impl Twins {
         }
         self.greet_all(now, links);
     }
+}
+
+/// In each round of news.
+pub(crate) fn relays_told(links: &Links) -> usize {
+    4 * links.jammers() + 1
 }
 
 /// A relay that could foresee a nonce would have it signed early, and keep a copy down after its twin had gone.

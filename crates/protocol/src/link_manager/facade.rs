@@ -3,7 +3,7 @@
 
 use super::LinkManager;
 use super::rates::Direction;
-use crate::guards::{Excess, Junk};
+use crate::guards::{Excess, Junk, relays_told};
 use crate::links::{LinkCounters, LinkEvent};
 use crate::order::Past;
 use crate::pacer::Pacer;
@@ -182,9 +182,9 @@ impl LinkManager {
         self.guards.on_progress(raise, gap.unwrap_or_default());
     }
 
-    /// What telling the relays of that has cost since the last call.
-    pub fn take_bytes_of_news(&mut self) -> usize {
-        self.guards.take_frames_of_news() * cost_on_link(HELLO_LEN)
+    /// What telling the relays of that has cost since the last call, counting at most so much for a round.
+    pub fn take_bytes_of_news(&mut self, most: usize) -> usize {
+        self.guards.take_frames_of_news() * cost_on_link(HELLO_LEN).min(most / relays_told(&self.links))
     }
 
     pub fn begin_stop(&mut self) {

@@ -6,7 +6,7 @@ use crate::Warning;
 use crate::conversation::Intake;
 use crate::job::Output;
 use crate::link_manager::Delivery;
-use crate::store::{Admission, Change, Load, Loaded, Progress, Reason};
+use crate::store::{Admission, Change, Load, Loaded, Outgoing, Progress, Reason};
 use crate::wire::{Body, CheckedFrame, Frame, Refusal, TagChecker};
 use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time, UnsealedAction};
 use splitmesh_flow::{Planner, Request};
@@ -27,13 +27,7 @@ impl Office {
                 for admission in admissions {
                     let Admission::New(row, content) = admission else { continue };
                     self.clock_steps.on_accepted(row.order);
-                    // A member may see the next incarnation begin, whose mail is no work of this one.
-                    if row.id.incarnation == self.lineage.incarnation() {
-                        self.untold_order = Some(row.order);
-                    }
-                    if !self.is_budget_spent || self.is_stopping || row.stream.priority() == Priority::Urgent {
-                        self.tell_of_accepted();
-                    }
+                    self.note_untold(&row);
                     if !self.owned.holds(row.id.to) {
                         continue;
                     }
@@ -89,8 +83,26 @@ impl Office {
         }
     }
 
+    /// Most mail is keyed within a moment, and one round of news then tells of both.
+    fn note_untold(&mut self, row: &Outgoing) {
+        // A member may see the next incarnation begin, whose mail is no work of this one.
+        if row.id.incarnation != self.lineage.incarnation() {
+            return;
+        }
+        let has_budget = !self.is_budget_spent || row.stream.priority() == Priority::Urgent;
+        let due = if has_budget { self.now + self.tuning.office.heartbeat / 2 } else { Time::MAX };
+        self.untold = Some((row.order, due.min(self.untold_due())));
+        if self.is_stopping {
+            self.tell_of_accepted();
+        }
+    }
+
+    pub(super) fn untold_due(&self) -> Time {
+        self.untold.map_or(Time::MAX, |(_, due)| due)
+    }
+
     pub(super) fn tell_of_accepted(&mut self) {
-        if let Some(order) = self.untold_order.take() {
+        if let Some((order, _)) = self.untold.take() {
             let accepted = Some((self.lineage.living.era.epoch, order));
             self.links.on_progress(|start| start.accepted = accepted);
         }

@@ -67,8 +67,8 @@ pub struct Office {
     outbound: outbound::Outbound,
     stock_memory: stock_memory::StockMemory,
     is_budget_spent: bool,
-    /// The newest message, if the budget had no bytes to tell the relays of it.
-    untold_order: Option<u64>,
+    /// The newest message's order, if the relays are yet to be told of it, and by when.
+    untold: Option<(u64, Time)>,
     is_stopping: bool,
     planner: Planner,
     events: Events,

@@ -37,6 +37,10 @@ impl Allowance {
         let kbit_s = (uplink / tuning.uplink_parts_for_probes()).clamp(1, tuning.most_probe_kbit_s);
         Self { kbit_s, burst: bytes_in(tuning.probe_burst(), uplink.min(tuning.nominal_kbit_s)) }
     }
+
+    pub fn bytes_in(self, time: Time) -> usize {
+        bytes_in(time, self.kbit_s)
+    }
 }
 
 impl Probes {

@@ -12,6 +12,9 @@ impl Office {
     /// Returns when to be called again.
     pub(super) fn take_turn(&mut self) -> Time {
         let now = self.now;
+        if now >= self.untold_due() {
+            self.tell_of_accepted();
+        }
         self.links.advance(now);
         self.charge_for_news();
         self.card.keep_true(now, &mut self.links, &self.identity, &self.tuning);
@@ -40,7 +43,7 @@ impl Office {
             self.clock_steps.advance(now, &self.links, &mut self.events, &self.tuning.office);
             self.deadlines.advance(now, &self.links, &mut self.clock_steps, &mut self.events, &self.tuning.office)
         };
-        let deadline = deadline.min(self.relays_awaited_until().unwrap_or(Time::MAX));
+        let deadline = deadline.min(self.relays_awaited_until().unwrap_or(Time::MAX)).min(self.untold_due());
         self.handle_events(self.id());
         // It needs no timer of its own, since pings wake the office every few seconds.
         if self.conversations.trim_if_due(now, &self.tuning.office) {
@@ -61,8 +64,10 @@ impl Office {
     }
 
     /// Mail for absent peers is news to the relays too, and must still take only its part of the uplink.
+    /// News is sent whatever is left, so it is charged no more than a quarter, or it would starve the probes.
     fn charge_for_news(&mut self) {
-        let (asks, own, allowance) = (self.links.take_bytes_of_news(), self.id(), self.probe_allowance());
+        let (own, allowance) = (self.id(), self.probe_allowance());
+        let asks = self.links.take_bytes_of_news(allowance.bytes_in(self.tuning.relay.deliveries_pause / 4));
         if asks > 0 {
             self.outbound.on_probed(self.now, own, Debt { asks, shares: 0 }, allowance);
         }

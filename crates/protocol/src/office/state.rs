@@ -108,7 +108,7 @@ impl Office {
             resuming: Resuming::default(),
             stock_memory: StockMemory::new([if config.key_ahead { stock[0] } else { 0 }, stock[1]]),
             is_budget_spent: false,
-            untold_order: None,
+            untold: None,
             is_stopping: false,
             planner: Planner::default(),
             events: Events::default(),

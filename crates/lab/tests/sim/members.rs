@@ -62,6 +62,27 @@ fn a_member_that_starts_as_network_time_steps_expires_old_mail_and_no_new() {
 }
 
 #[test]
+fn a_member_that_has_yet_to_hear_of_a_step_in_network_time_does_not_set_the_clock_back() {
+    let (mut sim, step_ms) = (with_members(&[SENDER], 3), 24 * 3_600_000);
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    sim.run_for(minutes(5));
+    (0..72).for_each(|relay| sim.skew_clock(Node::Relay(relay), step_ms));
+    // The new process hears of it first.
+    sim.drop_from_view((SENDER, 2));
+    sim.restart_member((SENDER, 2));
+    for tick in 1..60 {
+        sim.send(SENDER, RECIPIENT, 100);
+        sim.run_for(ms(250));
+        if tick % 12 == 0 {
+            sim.declare_unready((SENDER, 2));
+        }
+    }
+    let mut dates: Vec<_> = sim.unsettled(SENDER).map(|message| (message.order, message.sent_at_ms)).collect();
+    dates.sort_unstable();
+    assert!(dates.last().unwrap().1 > dates[0].1 + step_ms as u64 && dates.is_sorted_by_key(|(_, at)| at), "{dates:?}");
+}
+
+#[test]
 fn a_deposed_member_that_still_answers_is_not_taken_for_a_rollback() {
     for deposed in 0..2 {
         let mut sim = with_members(&[SENDER, RECIPIENT], 2);

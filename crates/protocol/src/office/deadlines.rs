@@ -23,6 +23,8 @@ pub(super) struct Deadlines {
     unsettled_until: Option<Time>,
     /// Those that came too late while the store had no fresh offset. Each doubles the time that the next is given.
     late_settings: u32,
+    /// Since when a member's network time has been behind the store's, by its own clock.
+    behind_since: Option<Time>,
 }
 
 impl Office {
@@ -50,6 +52,7 @@ impl Deadlines {
             clocks: None,
             unsettled_until: None,
             late_settings: 0,
+            behind_since: None,
         }
     }
 
@@ -119,7 +122,12 @@ impl Deadlines {
             && let Some(offset) = links.network_time(own_now).map(|time| time.saturating_sub(now))
         {
             self.next_clock_check = now + tuning.clock_step;
-            if stored.is_none_or(|stored| stored.abs_diff(offset) >= tuning.clock_step) {
+            // A member that has been suspended is behind, so a relay must first bear it out.
+            let is_behind = self.clocks.is_some() && stored.is_some_and(|stored| stored >= offset + tuning.clock_step);
+            self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(own_now));
+            if stored.is_none_or(|stored| stored.abs_diff(offset) >= tuning.clock_step)
+                && self.behind_since.is_none_or(|since| links.time_checked_at() >= since)
+            {
                 self.offset = Some((offset, true));
                 let patience = tuning.clock_step.saturating_mul(2u32.saturating_pow(self.late_settings));
                 self.unsettled_until = self.clocks.map(|_| now + patience);

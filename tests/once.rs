@@ -232,6 +232,17 @@ fn cancel_fails_for_a_bulletin_that_has_arrived() {
 }
 
 #[test]
+fn cancel_of_a_bulletin_waits_for_its_recipients_word() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    recipient.stop();
+    let id = run(&mut sender.command(&["send", "--to-all"]), b"words").ok().stdout();
+    let began = std::time::Instant::now();
+    sender.run(&["cancel", &id]).code(5);
+    assert!(began.elapsed().as_secs() >= 3);
+}
+
+#[test]
 fn a_large_files_type_arrives_or_is_refused() {
     let network = Network::up(2, 12);
     let ((sender, recipient), large) = (network.pair(), seeded_bytes(1, 2 * PIECE + 1));

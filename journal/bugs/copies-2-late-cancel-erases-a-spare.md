@@ -12,3 +12,6 @@
 
 **Cost.** The pieces of a `send` that was cut off, and that have all arrived, can again not be cancelled. The office has no index of pieces by file, so it cannot tell them from those of a whole one. Repeat the
 `send`, or have the recipient discard them. `tests/bugs/store/cut_off_file_keeps_the_outbox.py` is expected to fail.
+
+**Why that stays open.** `DELETE /v1/messages/ID?erase_spare=true` now frees such a piece, but `cancel` does not ask for it. A program may still be handing the file over, and
+would finish it with no spares. The office would have to refuse that file's later pieces, from single sends, batches, bulletins and the page. No code was tried for that.

@@ -14,3 +14,5 @@ file, it leaves that alone and says so.
 **Cost.** None.
 
 **Not taken.** Cancelling them in one call would not do if all have arrived.
+
+**What is left.** By reading, a piece that is on its way then, and still arrives, keeps its spare like [those of a `send` that was cut off](copies-2-late-cancel-erases-a-spare.md).

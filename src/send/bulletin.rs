@@ -1,6 +1,6 @@
 //! `send --to-all` and `send --to-site`.
 
-use super::{Args, POLL, unanswered};
+use super::{Args, POLL, RECIPIENTS_ANSWER, unanswered};
 use crate::client::{self, Client, Draft};
 use crate::output::{self, count, plain, say};
 use crate::{describe, exit};
@@ -56,7 +56,11 @@ fn wait(client: &Client, receipt: &BulletinReceipt, args: &Args) -> Result<ExitC
 }
 
 pub fn cancel(client: &Client, id: &str, json: bool) -> Result<ExitCode> {
-    let report = client.cancel_bulletin(id)?;
+    let (mut report, began) = (client.cancel_bulletin(id)?, Instant::now());
+    while undecided(&report) > 0 && began.elapsed() < RECIPIENTS_ANSWER {
+        std::thread::sleep(POLL);
+        report = client.bulletin(id)?;
+    }
     if json {
         output::json(&report)?;
     } else {

@@ -157,6 +157,9 @@ impl Transfer {
 
     /// The pieces to send again, and the numbers of their tries, which are noted first.
     fn plan_repeats(&mut self, client: &Client, earlier: &Tries) -> Result<BTreeMap<u32, u32>> {
+        if earlier.has_lost_piece() {
+            return self.give_up(client, earlier, "the recipient has lost some pieces");
+        }
         let repeated = BTreeMap::from_iter(earlier.to_repeat());
         let is_stopped = !repeated.is_empty() || earlier.last_lacking().is_some() && !client.spares_give_way;
         if is_stopped && earlier.lacks_a_spare() {

@@ -46,6 +46,13 @@ impl Tries {
         })
     }
 
+    /// Whether some piece has been delivered and then lost for good, with no other try to take its place.
+    pub fn has_lost_piece(&self) -> bool {
+        let is_lost = |it: &Try| it.message.reason.as_deref() == Some("lost_by_recipient");
+        let is_gone = |it: &Try| is_lost(it) || never_arrives(&it.message);
+        self.0.iter().any(|tries| tries.last().is_some_and(is_lost) && tries.iter().all(is_gone))
+    }
+
     /// A file that was finished without it could not be sent again if its recipient lost it.
     pub fn lacks_a_spare(&self) -> bool {
         let mut latest = self.0.iter().filter_map(|tries| tries.last());

@@ -24,7 +24,7 @@ def test():
     until(lambda: len(a.get("/v1/messages")["messages"]) > 8, 60, "it does not begin", 0.002)
     send.send_signal(signal.SIGSTOP)
     until(lambda: len(b.inbox()) >= 8, 60, "no pieces arrive")
-    until(lambda: len(a.get("/v1/messages?state=delivered")["messages"]) >= 8, 60, "no receipts")
+    until(lambda: all(it["state"] == "delivered" for it in a.get("/v1/messages")["messages"][1:]), 90, "no receipts")
     if not CONTROL:
         with path.open("ab") as file:
             file.write(b"one more line\n")

@@ -23,7 +23,7 @@ def test():
     until(lambda: len(b.inbox()) == 2 and a.state(old) == "failed", 60, "it has not failed halfway")
     b.stop()
     if CONTROL:
-        return need(a.cli("cancel", old).returncode == 0, "a failed file cannot be cancelled")
+        return a.cli("cancel", old).returncode and "a failed file cannot be cancelled"
     new = a.cli(*send).out
     under_way = a.cli("cancel", old, show=True)
     if under_way.returncode != 1 or new not in under_way.err:

@@ -485,3 +485,53 @@ One more reader (a model) read each of these as it landed, and wrote only those 
 | `two_damaged_rows_and_an_old_disk` no longer needs the refusal | Sound: the two now wait. What they accept must arrive, and so must a later send. It has lost its mark. |
 | `spares_after_restart` waits until the stopped member has no vote | Set-up alone. It has lost its mark. |
 | `claim_repeat_takes_other_mail` ends its stall after the first repeat has timed out | This reader's own, and set-up alone. A slow machine could end the stall first. |
+| `ageing.rs` leaves a bulletin's claim out of its first count | As strict. Any sweep may erase that record, and the last count is exact and includes it. |
+| `old_id_cancel_erases_whole_file` also cancels by the API | Needed, since the command now refuses. The verdict is as it was. |
+| `bad_history_page_stops_page` always demands `disk_error`, and `refused_write_gives_no_reason` that the mail then arrives once and in order | Stricter |
+| `history_page_goes_bad_while_running` has a letter, and one more list | Stricter, and it has lost its mark. |
+| `spares_after_restart`'s control does not wait for `can_send` | Set-up alone. A full outbox keeps that false. |
+| `cut_off_repeat_escapes_cancel` tries a later Ctrl-C if the first came before the request, and `wait_calls_delivered_file_removed` waits for its reader | This reader's own, and set-up alone. Both could fail on a busy machine. |
+
+### A last reading
+
+A reader (a model) compared every test and check of 0.4.0 with 1d02e789, and read the scripts' changes since 6eaedfd3. It wrote none of them, and ran nothing. No test file of 0.4.0 was deleted, and the seven tests whose names are gone were renamed.
+
+| file | commit | change | verdict |
+| --- | --- | --- | --- |
+| `tests/send_recv.rs` | 59f90274 | The first `cancel` may exit with any code. Only a repeat after `failed` must exit 0. | **Looser.** Demand 0 with "failed (cancelled)", or 5. |
+| `tests/large_files.rs` | 59f90274 | After the cancel it compares each piece's `reason`, where it compared its `state`. | **Looser**: any state passes. Demand `overdue` with `cancelled`. |
+| The store's `damage.rs` | 0b433a5f | The database is cut by 4,097 bytes, where it was 4,096. Only the log has padding. | **Looser** by one case: the loss of exactly its last block. Keep `len - 4096` for the database. |
+| `damaged_dispatch_keeps_letter` | 9dee32ec | An erase must work, or be refused. | Stricter than before, and **still looser**: a 500 counts as a refusal. Demand the exact status, and that the letter is then still listed. |
+| `files_together_wedge_recipient`, `resent_files_wedge_recipient` | 2ad42370 | Marked "at times". | **Looser**, as was said: their fixes have no test that can fail. Take the marks away, and trace a stall if one comes. |
+| The roster's `rotation.rs`, `a_signer_that_never_knew...` | 1d02e789 | The reissue that follows the missed one is plain, where it was `--as-in`. | Follows the fix, but **narrower**: nothing shows that a node which is behind takes a second `--as-in`. Loop over `[Some(&good), Some(&good), None]`. |
+| The same, `an_earlier_roster_forgets_no_successor...` | 1d02e789 | A key that was brought back is void again unless it is named again. | The opposite of before, and that is the fix. Stricter: each step is checked. |
+| The simulator's `marks.rs` and `starts.rs` | 9dee32ec | The excuse needs a sender that awaits an epoch, or has taken one. | Stricter. |
+| `explore.rs`, `sealed.rs` | 570f819c | Cancelled sealed mail is excused only before its deadline. | Stricter. |
+| The simulator's `delivery.rs` | 6eaedfd3 | "Failed, and then delivered" needs a rollback since the last report. | Stricter, also than 0.4, where the sender's rollback alone excused it. |
+| `office.check.js` | 9dee32ec | A second test has the default. | As strict, with both. |
+| The simulator's `relays.rs` | 9dee32ec | `mail_moves_while_half_of_the_relays_are_gone` | It makes 0.4's demand, and only a missing quorum gives its expected words. The product is weaker, and the check is not. |
+| The roster's `refusals.rs` | 9dee32ec | A fork with a revocation heals. | As strict in the refusal, and stricter in keeping both revocations. It now takes a new key, and another test holds that the same key is refused. |
+| The store's `history.rs` | 9dee32ec | Indexes are compared again, and `runs` with the blocks. | As strict. |
+| `audit_of_all_dates_passes` | 9dee32ec, 7e8361ff | Exit 0 fails, and the mark is gone. | As strict as before its loosening. |
+| The outside check's `processes.py` | a8a630d8, b47397c2 | Lost ledgers are excused only at an office that was rolled back. | Sound. A breach or any other error fails, as in 0.4. |
+| The simulator's `mailboxes.rs`, `an_epoch_that_is_claimed_on_a_peers_word...` | 818a9107 | A filter drops the relays' word of the rollback. | Another workload, **since the product changed**: that word voids held mail. The assertions are as they were, and `relays_tell_a_recipient_of_its_rollback...` has the other case. |
+| The simulator's `outcome.rs` and `play.rs` | 59f90274 | `Withheld` is judged as `Overdue` is. | As strict. Its cause is checked when it begins. |
+| The hostile `draw.rs`, `office_script.rs`, `stolen_parcels.rs` | 352aba51, d94c5df7, c62c5f96 | More fields are drawn, a quarter of the thief's messages are unsigned, and odd seeds have network time. | As strict in what they assert. Each seed plays another script. |
+| The placement simulator's `process.rs` | cce2b4fc | A failed report no longer restarts the scrub. | As strict: the node changed in the same way. |
+| The group's simulator, `replica.rs` | 846d4a60 | A replica can hide its damage. | As strict. It is off but in one new scenario. |
+| The roster's `keys.rs` | 4d8f6257, ed9dcad6 | A thief's entry is undone only by a checked reissue, and new ids begin at the new key's range. | Follows the fixes. The unchecked one must be refused, and the old outcome is still demanded. |
+| The roster's `convergence.rs`, `files.rs` | faaa684c | A plain reissue, where it named the present roster. The released card's site is read from the card. | As strict. |
+| `tests/administration.rs`, `tests/deployment.rs` | faaa684c | A key comes back only by name. A repeat says `changed: false`. | Stricter. |
+| The API's `keeping.rs`, `revoking.rs` | 408b00d5, 4459be6a, 121c6a1c | The recipient is renamed meanwhile. A revoked token must get 401, and keep its proof. | Stricter. |
+| `older_peer.rs`, `truth.test.js` | a9b11019, a2b02844 | Other words. | As strict. |
+| `tests/browser/network.js` | 6825de51 | A restart waits until the process has gone. | Set-up alone. |
+| `.ci/run`, `packaging/check` | b4576851, bae10b92 | `mypy` leaves out the new `tests/bugs`. The packaging builds afresh. | As strict for every older file. The second is stricter. |
+| `rebuilt_side_has_second_quorum` | 42eeff20 | HQ is stopped while it is given the vacancies. | Sound. It is still marked, and `vacancy_passes_unasked` has the running office. |
+| `two_damaged_rows_and_an_old_disk` | cab20ad1 | The two need not refuse or go on. | Sound: that is the fix. Whatever they accept must arrive, and a later send must too. |
+| `k3_growth_never_published` | 028ac736 | The relays come back if the new members wait. | Sound: that is the fix. On the old program they stay down, as before. |
+| `spares_after_restart` | 7b4eea92 | It waits until the stopped member has lost its vote. | Set-up alone. Nothing says that it was run again on the program from before its fix. |
+| `removal_passes_unasked` | 0d1ce0a1 | A signer must refuse the removal of two operators. | Stricter. |
+| `files_together_wedge_recipient`, `piped_then_saved_unasked` | 916e6a67, 6a2f8715 | The reader starts after the restart. The script waits for the pause. | Set-up alone. |
+
+The reader of the section before then made the first six strict as those verdicts ask, but for the fifth, whose marks went with its fix. The erase in
+`damaged_dispatch_keeps_letter` may be refused only with 500, and the letter must stay listed. That is **still weaker than its tester's**, which allowed no refusal.

@@ -132,7 +132,10 @@ fn pieces_that_were_given_up_are_sent_again_and_a_key_sends_a_file_once() {
 
     assert!(sender.run(&["status", &ids[0]]).ok().stdout().contains("a file of 12.00 MiB in 3 pieces. 0 of"));
     sender.run(&["cancel", &ids[0]]).code(5);
-    let stopped = sent(sender).iter().map(|piece| piece["reason"] == "cancelled").collect::<Vec<_>>();
+    let stopped = sent(sender)
+        .iter()
+        .map(|piece| piece["state"] == "overdue" && piece["reason"] == "cancelled")
+        .collect::<Vec<_>>();
     assert_eq!(stopped, [false, true, false, false, true, true, true], "all of that file, and no other");
 }
 

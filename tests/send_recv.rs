@@ -117,7 +117,9 @@ fn a_message_that_cannot_go_is_cancelled_times_out_or_fails_by_its_deadline() {
     let failed = send(&["--deadline", "1s", "--json"]).code(4).json();
     assert_eq!((&failed["state"], &failed["reason"]), (&"failed".into(), &"deadline".into()));
     let id = send(&["--timeout", "1"]).code(5).stdout();
-    sender.run(&["cancel", &id]);
+    let first = sender.run(&["cancel", &id]);
+    let expected = if first.stdout().ends_with("failed (cancelled)") { 0 } else { 5 };
+    first.code(expected);
     sender.wait_for_state(&id, "failed");
     assert!(sender.run(&["cancel", &id]).ok().stdout().ends_with("failed (cancelled)"));
     let listed = sender.run(&["status", "--state", "failed", "--json"]).ok().json_lines();

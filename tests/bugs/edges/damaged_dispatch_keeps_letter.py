@@ -33,7 +33,8 @@ def test():
     erased = a.call("DELETE", f"/v1/mail/{id}", b"{}")[0]
     if erased < 300 and a.call("GET", f"/v1/mail/{id}/files/{file}/0") == (200, secret):
         return f"erasing the letter gives {erased}, and the office still serves its file"
-    say("erasing gives", erased)
+    if erased >= 300 and (erased != 500 or id not in [it["id"] for it in items(a, "sent")]):
+        return f"erasing the letter gives {erased}, and Sent has {items(a, 'sent')}"
     # The first sweep notes the damage, and its 30 days count from then.
     time.sleep(10)
     a.stop()

@@ -32,15 +32,19 @@ def test():
     c.stop()
     time.sleep(5)
 
-    switch(a, "stall_sync")
-    repeat = spawn(a.command(*send))
-    time.sleep(1.5)
-    if not CONTROL:
-        repeat.send_signal(signal.SIGINT)
-    time.sleep(0.5)
-    switch(a, "stall_sync", False)
-    repeat.wait(30)
-    until(lambda: a.get(f"/v1/messages?to={c}&channel=news")["messages"], 10, "the repeat was never accepted")
+    def is_accepted_though_cut_off_after(seconds):
+        switch(a, "stall_sync")
+        repeat = spawn(a.command(*send))
+        time.sleep(seconds)
+        if not CONTROL:
+            repeat.send_signal(signal.SIGINT)
+        time.sleep(0.5)
+        switch(a, "stall_sync", False)
+        repeat.wait(30)
+        return within(lambda: a.get(f"/v1/messages?to={c}&channel=news")["messages"], 10)
+
+    # On a busy machine, the first Ctrl-C can come before the request.
+    need(any(map(is_accepted_though_cut_off_after, (1.5, 4, 10))), "the repeat was never accepted")
 
     a.cli("cancel", first.out, show=True)
     b.start()

@@ -23,9 +23,10 @@ def test():
         until(b.inbox, 90, "nothing arrives")
         got.extend(b.read_as_documented())
 
-    if not CONTROL:
-        threading.Thread(target=one_round, daemon=True).start()
+    early = threading.Thread(target=None if CONTROL else one_round, daemon=True)
+    early.start()
     done = a.cli("send", "--to", b.name, "--wait", path, timeout=200, show=True)
+    early.join()
     got.extend(b.read_as_documented())
     need(b"".join(body for _, body in got) == path.read_bytes(), "the reader lacks the file")
     if done.returncode:

@@ -80,7 +80,7 @@ fn a_cut_database_or_log_is_refused() {
         let len = files[file].len();
         // The log ends with up to a block and a page of padding.
         let padding = if file == database::LOG_FILE { 4096 + 1048 } else { 0 };
-        for keep in [0, 1, 100, 4096, len / 2, len - padding.max(4096) - 1] {
+        for keep in [0, 1, 100, 4096, len / 2, len - 4096.max(padding + 1)] {
             let error = reopen(&files, &sent, file, |bytes| bytes.truncate(keep)).unwrap_err();
             // SQLite gives one error for a short database and for a read that failed.
             let may_be_a_failed_read = file == database::FILE && matches!(error, Error::Unreadable(_));

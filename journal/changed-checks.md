@@ -490,6 +490,7 @@ One more reader (a model) read each of these as it landed, and wrote only those 
 | `bad_history_page_stops_page` always demands `disk_error`, and `refused_write_gives_no_reason` that the mail then arrives once and in order | Stricter |
 | `history_page_goes_bad_while_running` has a letter, and one more list | Stricter, and it has lost its mark. |
 | `spares_after_restart`'s control does not wait for `can_send` | Set-up alone. A full outbox keeps that false. |
+| `changed_file_keeps_spares` waits until every piece that was handed over has arrived | **Narrower**: it leaves out pieces in flight, which can still keep their spares. The README says so. |
 | `cut_off_repeat_escapes_cancel` tries a later Ctrl-C if the first came before the request, and `wait_calls_delivered_file_removed` waits for its reader | This reader's own, and set-up alone. Both could fail on a busy machine. |
 
 ### A last reading
@@ -533,5 +534,5 @@ A reader (a model) compared every test and check of 0.4.0 with 1d02e789, and rea
 | `removal_passes_unasked` | 0d1ce0a1 | A signer must refuse the removal of two operators. | Stricter. |
 | `files_together_wedge_recipient`, `piped_then_saved_unasked` | 916e6a67, 6a2f8715 | The reader starts after the restart. The script waits for the pause. | Set-up alone. |
 
-The reader of the section before then made the first six strict as those verdicts ask, but for the fifth, whose marks went with its fix. The erase in
+The first six were then made strict as those verdicts ask: four by the reader of the section before, and the others by their fixers. The erase in
 `damaged_dispatch_keeps_letter` may be refused only with 500, and the letter must stay listed. That is **still weaker than its tester's**, which allowed no refusal.

@@ -13,3 +13,4 @@
 **Cost.** To go back to such a folder on purpose, delete `data/outdated`.
 
 **What is left.** A plain office with no link must accept mail, so it serves until it has one. If it is a copy in new files, and restarts before then, it has stored that it is old, and is taken for restored.
+`tests/bugs/charters/plain_founder_serves_offline.py` shows the first, and is expected to fail.

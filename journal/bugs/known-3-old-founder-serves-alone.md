@@ -21,7 +21,7 @@ nothing, and `member list` says that no failure can be spared. A folder that is 
 **Test.** `tests/bugs/members/k3_old_founder_serves_alone.py`, `k3_old_founder_serves_offline.py`, `k3_relays_forget_old_founder.py`, `k3_growth_never_published.py`, and
 `a_founder_that_serves_alone_on_an_old_folder_stops_when_the_others_call_and_leaves_them_their_mail`.
 
-**Cost.** After a start, a lone member answers sends with 503 until it has reached the relays. After a snapshot rolls one back, somebody must delete a file. An office of members signs one update of the roster, and another when one of its two oldest members is removed. The roster so shows that it has members. An office of one cannot grow with no link, and with one its first new member serves a second or two later.
+**Cost.** After a start, a lone member answers sends with 503 until it has reached the relays. After a snapshot rolls one back, somebody must delete a file. An office of members signs one update of the roster, and another when one of its two oldest members is removed. The roster so shows that it has members. A snapshot waits 5 s for that word before it is refused. An office of one cannot grow with no link, and with one its first new member serves a second or two later.
 
 **What we got wrong.** We claimed that a folder which reaches nobody has no fix, since a lone office whose link is down must accept mail. The brief lets it refuse. And our first record was signed by a member that had seen itself alone, which missed an `add` just after a start in 4 runs of 24.
 

@@ -13,3 +13,4 @@
 **Cost.** Such a repeat can take longer than its `wait_s`: as long as the other request's commit and its undoing.
 
 **Not covered.** A repeat at another member cannot see a first try that is not yet in the log. If that try's connection is still open, both are granted, and only a further repeat gets the first one's mail.
+`tests/bugs/members/claim_repeat_passes_its_first_try.py` is expected to fail at times.

@@ -15,3 +15,4 @@
 **Weighed.** Choosing a source without damage leaves three damaged members as they are for ever, and an outvoted member has no choice.
 
 **What is left.** A block whose messages one of the two has yet to pack is taken as it comes: the two may hold different messages, and a swap could hide some.
+`a_snapshots_taker_keeps_its_own_block_though_one_of_its_messages_is_unsettled` is expected to fail.

@@ -13,6 +13,10 @@ refused send and outvoted the survivor, so the other send's id named the wrong m
 
 **Cost.** Damage that all share, or a fault in our own code that looks like it, stops an office that has a voter down, until that one is back or replaced. With all running, the first such refusal waits a second or two.
 
-**Not covered.** A member says that it has met damage until it restarts or takes a snapshot, and not at which entry. So once all three have met some, two can refuse what a third that answers and lags would accept. That takes damage at every member, and then an old disk.
+**Our fix first stopped an office for good.** An independent tester (a model) started the third member on an empty disk. It waited for a snapshot, which the two give only once they have gone on. A voter that needs a snapshot now
+holds up no refusal, since it will copy the outcome. The same goes for a bad page. `damaged_row_waits_for_empty_member.py` failed on the code between.
+
+**Not covered.** A member says that it has met damage until it restarts or takes a snapshot, and not at which entry. So once all three have met some, two can refuse what a third that answers and lags would accept. That takes damage at every member, and then an old disk: `three_damaged_and_an_old_disk.py` is expected to fail at times.
+By reading, a third that lacked its disk can do the same until it has copied the refusal.
 
 **Weighed.** A member could refuse to give way to one that differs from what it has matched. It forgets that at a restart, and the two others would go on without it. To agree on each damaged entry would stall the office for a round of pulses at every refusal.

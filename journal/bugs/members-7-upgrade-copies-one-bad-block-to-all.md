@@ -18,3 +18,4 @@ from it. See [the snapshot](backups-5-snapshot-shreds-good-copies.md).
 database has come to differ can have other bytes under one id, so it now compares them. A document changes under its name, and members of
 0.3 sealed it under salts of their own, so nothing proves that the taker's version is the source's. A draft that is damaged at the source of
 such a snapshot therefore stays damaged: an older version, which might be a revoked token's record, would be a wrong answer.
+`a_snapshots_taker_keeps_its_own_draft_where_a_damaged_one_comes` is expected to fail.

@@ -3,20 +3,17 @@ Whatever the two answer must still hold once one of them has gone back to a snap
 --control: no damage.
 """
 
-import contextlib
 import json
-import sqlite3
 from signal import SIGCONT, SIGSTOP
 
-from rig.disks import roll_back, snapshot
+from rig.disks import change_database, roll_back, snapshot
 from rig.group import Group
 from rig.office import digest
 from rig.verdict import CONTROL, need, run, until, within
 
 
 def change(member, sql):
-    with contextlib.closing(sqlite3.connect(member.data / "store.db")) as db:
-        db.execute("SELECT 1" if CONTROL else sql)
+    change_database(member, "SELECT 1" if CONTROL else sql)
 
 
 def test():

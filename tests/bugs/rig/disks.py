@@ -65,6 +65,11 @@ def root_page(node, tree):
         return (db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [tree]).fetchone()[0] - 1) * 1024
 
 
+def change_database(node, sql):
+    with contextlib.closing(sqlite3.connect(node.data / "store.db")) as db:
+        db.execute(sql)
+
+
 def write_database(node, at, content):
     with open(node.data / "store.db", "r+b") as file:
         os.pwrite(file.fileno(), content, at)

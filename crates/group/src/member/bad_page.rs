@@ -36,10 +36,12 @@ impl Process {
         // One that is silent may have any outcome, so no tie could be broken either.
         let pulses: Option<Vec<_>> = others.map(|voter| health.pulse(voter)).collect();
         let has_gone_on = |pulse: &Pulse| pulse.is_whole && pulse.applied >= end;
+        // One that is behind the log gets no snapshot while this one waits, and will then copy its outcome.
+        let cannot_do_better = |pulse: &Pulse| pulse.is_malformed || pulse.needs_snapshot;
         let is_left_behind = membership.is_quorum(|voter| health.pulse(voter).as_ref().is_some_and(has_gone_on));
         match pulses {
             // Also if they have gone on: a copy would have their damage.
-            Some(pulses) if is_malformed && pulses.iter().all(|pulse| pulse.is_malformed) => WayOn::Refuse,
+            Some(pulses) if is_malformed && pulses.iter().all(cannot_do_better) => WayOn::Refuse,
             _ if is_left_behind => WayOn::Copy,
             Some(_) if membership.all_voters() == [self.me].into() => WayOn::Refuse,
             Some(pulses) if pulses.iter().any(|pulse| has_gone_on(pulse) && !pulse.is_malformed) => WayOn::Copy,

@@ -14,6 +14,7 @@ pub fn own_pulse(process: &Process) -> Pulse {
     let (is_whole, is_malformed) = (process.replica.is_whole(), process.damage.lock().is_malformed);
     let is_able = is_whole && !process.is_stopping() && process.standing.lock().has_caught_up;
     let is_intact = process.matching.is_intact();
+    let needs_snapshot = process.wanted_snapshot.borrow().is_some_and(|(_, last)| applied.applied < Some(last));
     let health = process.health.lock();
     Pulse {
         process: process.id,
@@ -27,6 +28,7 @@ pub fn own_pulse(process: &Process) -> Pulse {
         is_stopping: process.is_stopping(),
         is_whole,
         is_malformed,
+        needs_snapshot,
     }
 }
 

@@ -234,6 +234,9 @@ pub struct Pulse {
     /// Its replica has a page or a row whose bytes are bad.
     #[cbor(n(10), default)]
     pub is_malformed: bool,
+    /// It is behind the log, and can go on only by a snapshot.
+    #[cbor(n(11), default)]
+    pub needs_snapshot: bool,
 }
 
 /// What a member tells one that is starting.

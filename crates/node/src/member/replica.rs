@@ -10,7 +10,11 @@ use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
+
+/// With a link. A taker that is refused tries another member next, and a new one keeps it waiting in vain.
+const TIME_TO_PUBLISH: Duration = Duration::from_secs(5);
 
 pub struct StoreReplica {
     pub dir: PathBuf,
@@ -24,6 +28,18 @@ impl StoreReplica {
         let Shared { writing, known_outgrown, .. } = &*self.shared;
         let known = *known_outgrown.lock();
         writing.is_only_voter() && writing.lone_spell().is_none_or(|(spell, _)| Some(spell) != known)
+    }
+
+    fn await_word_of_growth(&self) -> io::Result<()> {
+        let patient_until = Instant::now() + TIME_TO_PUBLISH;
+        while self.is_growth_unpublished() {
+            if Instant::now() > patient_until || self.shared.is_stopping.load(Relaxed) {
+                let why = "a new member gets the office's data only once the relays have heard of it";
+                return Err(io::Error::other(why));
+            }
+            std::thread::sleep(TIME_TO_PUBLISH / 100);
+        }
+        Ok(())
     }
 }
 
@@ -85,9 +101,7 @@ impl Replica for StoreReplica {
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {
-        if self.is_growth_unpublished() {
-            return Err(io::Error::other("a new member gets the office's data only once the relays have heard of it"));
-        }
+        self.await_word_of_growth()?;
         let backups = self.shared.backups.lock().clone();
         backups.write_snapshot(out).map_err(io::Error::other)
     }

@@ -109,7 +109,8 @@ impl Commit<'_> {
             let own = |copies: &Option<Vec<Location>>| {
                 len.next_multiple_of(BLOCK) * u64::from(copies.iter().flatten().any(|copy| copy.member == me))
             };
-            self.totals.space = self.totals.space + own(after) - own(before);
+            // A start counts a block once, though after an old disk two listed copies may lie on it.
+            self.totals.space = (self.totals.space + own(after)).saturating_sub(own(before));
         }
         Ok(())
     }

@@ -82,8 +82,19 @@ fn space_that_was_freed_during_a_backup_is_not_cut_off_before_it_is_zeroed() {
 
 #[test]
 fn a_snapshots_taker_keeps_its_own_block_of_the_history_where_a_damaged_one_comes() {
+    take_a_snapshot_with_a_damaged_block(None);
+}
+
+/// An open bug. The two blocks may hold different messages.
+#[test]
+#[should_panic(expected = "a sound block was replaced")]
+fn a_snapshots_taker_keeps_its_own_block_though_one_of_its_messages_is_unsettled() {
+    take_a_snapshot_with_a_damaged_block(Some(200));
+}
+
+fn take_a_snapshot_with_a_damaged_block(unsettled: Option<usize>) {
     let ((_dir, mut source, ids), copy, mut bytes) = (filled(400), tempfile::tempdir().unwrap(), Vec::new());
-    apply(&mut source, ids.iter().copied().map(settle));
+    apply(&mut source, (0..ids.len()).filter(|at| Some(*at) != unsettled).map(|at| settle(ids[at])));
     pass(&mut source, HOUR);
     source.backups().write(&mut bytes).unwrap();
     restore(&bytes, copy.path(), OWNER, &KEY, None).unwrap();
@@ -99,5 +110,5 @@ fn a_snapshots_taker_keeps_its_own_block_of_the_history_where_a_damaged_one_come
     snapshot.accept(&old).unwrap();
     drop((old, taker));
     let reader = open(copy.path(), 3).unwrap().0.reader().unwrap();
-    assert!(ids.iter().all(|&id| matches!(reader.sent(id), Ok(Some(_)))));
+    assert!(ids.iter().all(|&id| matches!(reader.sent(id), Ok(Some(_)))), "a sound block was replaced");
 }

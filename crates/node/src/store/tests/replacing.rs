@@ -79,6 +79,23 @@ fn a_snapshot_never_leaves_its_taker_an_older_version_of_a_document() {
     assert_eq!(take_snapshot(&source, taker).reader().unwrap().document("draft").unwrap(), Some(noise("newer", 100)));
 }
 
+/// An open bug. Nothing shows that the taker's version is the source's.
+#[test]
+#[should_panic(expected = "a sound draft was replaced")]
+fn a_snapshots_taker_keeps_its_own_draft_where_a_damaged_one_comes() {
+    let (_dirs, mut stores, _) = source_and_taker();
+    for store in &mut stores {
+        let mut commit = store.begin().unwrap();
+        commit.edit_documents(&[("draft".into(), Some(noise("draft", 100_000)))]).unwrap();
+        commit.finish().unwrap();
+    }
+    let [source, taker] = stores;
+    let documents::Place::InBodies(extent) = source.db.document("draft").unwrap().unwrap().place else { panic!() };
+    source.file.file.write_all_at(&[0; 20], extent.bytes().start).unwrap();
+    let read = take_snapshot(&source, taker).reader().unwrap().document("draft");
+    assert!(read.is_ok(), "a sound draft was replaced");
+}
+
 #[test]
 fn a_backup_counts_the_mail_that_it_lacks_and_restores_the_rest() {
     let (_dir, store, sent) = filled(10);

@@ -19,3 +19,7 @@ Mail that was accepted on a spent budget had never been told of, even after it l
 **Set aside.** The tester's guess, to count keyings. That is a new stored number, on which members that upgrade at different entries of their log would disagree.
 
 **What is left.** A crash on a spent budget, and then a rollback, loses the mail that waited with no warning. That mail had no ledger.
+
+**Our first fix missed members.** An independent tester (a model) showed both rollbacks still hidden there. A member's office starts with none of the outbox, though the simulator gives it all.
+A member now reads its whole outbox once more at each start, which holds up its store for that long. The tests are `tests/bugs/growth/members_queued_mail_hides_rollback.py` and
+`members_offline_sends_hide_rollback.py`.

@@ -118,7 +118,7 @@ impl StoreThread {
                     syncing = start_syncing(&self)?;
                     let _ = done.send(());
                 }
-                Ok(Work::Describe(reply)) => drop(reply.send(self.persist(|it, _| it.store.stored_for(&|_| false))?)),
+                Ok(Work::Describe(reply)) => drop(reply.send(self.persist(|it, _| it.store.stored_for_start())?)),
                 Ok(Work::Attach(audience)) => {
                     (self.audience, self.upkeep) = (Some(audience), Upkeep::new(&self.store));
                     self.announce(Effects::default())?;

@@ -19,6 +19,16 @@ impl Store {
         db.visit(|record: Record| record.add_to(&mut stored))?;
         Ok(stored)
     }
+
+    /// For a member's new office. It holds no conversation yet, but checks the whole outbox against the relays' word.
+    pub fn stored_for_start(&self) -> Result<Stored> {
+        let mut stored = self.stored_for(&|_| false)?;
+        self.db.visit_groups("queue", |row: OutboxRow| {
+            stored.add_outgoing(&row.message);
+            Some(())
+        })?;
+        Ok(stored)
+    }
 }
 
 impl Database {

@@ -10,8 +10,8 @@ use connector::{ProvenConnector, Unproven};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitmesh_node::api::{
-    BulletinReceipt, BulletinReport, Code, ErrorBody, Ids, InboxEntry, Message, Messages, Piece, Priority, Receipt,
-    State,
+    BulletinReceipt, BulletinReport, Code, ErrorBody, FilePieces, Ids, InboxEntry, Message, Messages, Piece, Priority,
+    Receipt, State,
 };
 use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::OfficeSettings;
@@ -205,7 +205,12 @@ impl Client {
 
     /// The message that has an idempotency key, with its own state though its id may stand for a file.
     pub fn sent_under(&self, key: &str) -> Result<Option<Message>> {
-        Ok(self.get::<Messages<Message>>("messages", &[("key", key)])?.messages.pop())
+        match self.get::<Messages<Message>>("messages", &[("key", key)]) {
+            Err(error) if code_of(&error) == Some(Code::BadRequest) => {
+                Err(error.context("the office still runs an earlier version: restart it, and repeat this"))
+            }
+            answer => Ok(answer?.messages.pop()),
+        }
     }
 
     /// Calls `visit` for each sent message that passes the filter, in order.
@@ -234,8 +239,8 @@ impl Client {
     }
 
     /// Has one id stand for all the pieces of a file.
-    pub fn bundle(&self, pieces: &[Receipt]) -> Result<Message> {
-        self.parse(&*self.post_json("files", &Ids { ids: pieces.iter().map(|piece| piece.id.clone()).collect() })?)
+    pub fn bundle(&self, pieces: &FilePieces) -> Result<Message> {
+        self.parse(&*self.post_json("files", pieces)?)
     }
 
     pub fn cancel(&self, id: &str) -> Result<Message> {

@@ -12,4 +12,4 @@ discard, since it or another try of it may have arrived.
 
 **Test.** `tests/bugs/repeats/resent_file_is_called_removed.py`, which failed before.
 
-**Cost.** `send` of a large file needs an office of this version to wait or to be repeated.
+**Cost.** A repeat with no `--key` needs an office of this version.

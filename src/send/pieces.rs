@@ -131,7 +131,7 @@ impl Transfer {
             progress.inc(piece.bytes());
             piece.index += 1;
         }
-        Ok((patiently(true, || client.bundle(&receipts))?, receipts))
+        Ok((patiently(true, || client.bundle(&earlier.file_of(&receipts)))?, receipts))
     }
 
     /// Asks by key, since the id of a file's last piece gives the state of the whole.
@@ -192,7 +192,12 @@ impl Transfer {
     /// A piece that was given up shows nothing, since it or another try of it may have arrived.
     fn stays_partly_collected(&self, client: &Client, pieces: &[Receipt]) -> Result<bool> {
         let state = |(key, piece): (&String, &Receipt)| {
-            let own = || client.sent_under(key)?.map_or_else(|| client.message(&piece.id, Duration::ZERO), Ok);
+            let own = || match client.sent_under(key) {
+                Ok(Some(message)) => Ok(message),
+                Err(error) if client::code_of(&error) != Some(Code::BadRequest) => Err(error),
+                // Its key has expired, or an office of 0.4 has yet to restart.
+                _ => client.message(&piece.id, Duration::ZERO),
+            };
             Ok(patiently(true, own)?.state)
         };
         let began = Instant::now();
@@ -212,7 +217,10 @@ impl Transfer {
     fn give_up_changed<T>(&self, client: &Client) -> Result<T> {
         const CAUSE: &str = "the file changed while it was being sent";
         // Until a piece has been accepted under it, a key may be that of another file.
-        let tries = if self.has_key && self.keys.is_empty() { Tries::default() } else { self.tries(client, true)? };
+        if self.has_key && self.keys.is_empty() {
+            bail!("the file changed while it was being read, so nothing was sent this time: repeat the command");
+        }
+        let tries = self.tries(client, true)?;
         if tries.all().next().is_some() && tries.last_lacking().is_none() {
             self.end()?;
             bail!("{CAUSE} again. An earlier `send` has handed all of it over as it was, and that is not stopped");

@@ -3,7 +3,7 @@
 //! The file must come once. So a piece that may have arrived goes again only before one that cannot have: the file is
 //! then whole no sooner than all its repeated pieces are there, and they are collected with it.
 
-use splitmesh_node::api::{Message, State};
+use splitmesh_node::api::{FilePieces, Message, Receipt, State};
 
 /// One message that carries a piece, with its own state.
 pub struct Try {
@@ -44,6 +44,15 @@ impl Tries {
         self.last_lacking().into_iter().flat_map(|last| 0..=last).filter_map(|index| {
             self.latest(index).filter(|it| is_given_up(it.message.state)).map(|it| (index, it.number + 1))
         })
+    }
+
+    /// The file that these make, with the tries that they replace and that may arrive all the same.
+    pub fn file_of(&self, pieces: &[Receipt]) -> FilePieces {
+        let replaced = pieces.iter().zip(&self.0).flat_map(|(piece, tries)| {
+            let others = tries.iter().filter(|it| it.message.id != piece.id && !never_arrives(&it.message));
+            others.map(|it| [piece.id.clone(), it.message.id.clone()])
+        });
+        FilePieces { ids: pieces.iter().map(|piece| piece.id.clone()).collect(), replaced: replaced.collect() }
     }
 
     /// Whether some piece has been delivered and then lost for good, with no other try to take its place.

@@ -127,14 +127,14 @@ async fn accept(
     body: Vec<u8>,
     memory: OwnedSemaphorePermit,
 ) -> Result<BulletinReceipt> {
-    let (mut is_repeat, mut provided, mut _one_at_a_time) = (false, None, None);
+    let (mut is_repeat, mut provided, mut _one_at_a_time) = (false, Ok(None), None);
     if let Some(key) = key {
         _one_at_a_time = Some(api.keyed_bulletin.lock().await);
         peers::catch_up(api).await?;
         if let Some(earlier) = Bundle::load(api, &key_record(key))? {
             is_repeat = narrow_repeat(api, access, &mut audience, key, &earlier)?;
             if is_repeat && audience.offices.len() > 1 {
-                provided = announce_additions(api, key, &mut audience, earlier).await?;
+                provided = announce_additions(api, key, &mut audience, earlier).await;
             } else if !is_repeat && Bundle::load(api, &additions_record(&earlier.id))?.is_some() {
                 // Those keys have expired, and are about to serve another bulletin.
                 api.office.note(vec![Bundle::erase(&additions_record(&earlier.id))]).await?;
@@ -142,7 +142,7 @@ async fn accept(
         }
         if !is_repeat {
             audience.require_anyone()?;
-            provided = Some(claim_key(api, key, &audience).await?);
+            provided = claim_key(api, key, &audience).await.map(Some);
         }
     }
     audience.require_anyone()?;
@@ -156,7 +156,8 @@ async fn accept(
         Draft { content: Content { body: body.clone(), envelope }, ..draft }
     };
     let (mut drafts, memory) = (Vec::from_iter(audience.offices.iter().map(fill)), Arc::new(memory));
-    let (admissions, left_out) = match accept_where_room(api, drafts.clone(), provided, memory.clone()).await {
+    let outcome = async { accept_where_room(api, drafts.clone(), provided?, memory.clone()).await }.await;
+    let (admissions, left_out) = match outcome {
         // That error would say that nothing has been accepted.
         Err(error) if is_repeat && matches!(error.error, Code::OutboxFull | Code::DiskFull) => {
             let repeat = drafts.split_off(drafts.len() - 1);

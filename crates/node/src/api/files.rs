@@ -6,7 +6,7 @@ use super::error::{Error, Result};
 use super::inbox::{self, AS_ATTACHMENT};
 use super::params::{self, Id, Query};
 use super::piece::{FileDigest, Piece};
-use super::types::{Code, Message, State};
+use super::types::{Code, FilePieces, Message, State};
 use super::{Api, App, download, messages};
 use crate::store::{Filter, InboxFilter, InboxRow, SentRow};
 use axum::Json;
@@ -15,6 +15,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::Progress;
 use std::collections::{BTreeMap, BTreeSet};
 
 const PAGE: usize = 500;
@@ -24,7 +25,8 @@ const MOST_PIECES: usize = (Piece::LARGEST_FILE / Piece::LEN) as usize;
 ///
 /// A file that has failed and is then completed has a later piece, so no id goes from `failed` to `delivered`.
 pub async fn bundle(api: App, access: Access, body: Body) -> Result<Json<Message>> {
-    let ids = params::ids(&api, body).await?;
+    let FilePieces { ids, replaced } = params::with_ids(&api, body).await?;
+    let (ids, replaced) = (params::parse_ids(&ids)?, params::parse_ids(replaced.as_flattened())?);
     if ids.len() > MOST_PIECES {
         return Err(Error::new(Code::TooLarge, format!("a file has at most {MOST_PIECES} pieces")));
     }
@@ -37,11 +39,22 @@ pub async fn bundle(api: App, access: Access, body: Body) -> Result<Json<Message
     if !rows.iter().enumerate().all(fits) {
         return Err(Error::bad_request("these are not the pieces of one file, in order"));
     }
+    for [id, earlier] in replaced.as_chunks().0 {
+        let earlier = messages::opened(&api, &access, *earlier)?;
+        let is_like = |row: &SentRow| {
+            (row.id.to, &row.channel, row.bytes()) == (earlier.id.to, &earlier.channel, earlier.bytes())
+        };
+        if ids.contains(&earlier.id) || !rows.iter().any(|row| row.id == *id && is_like(row)) {
+            return Err(Error::bad_request(format!("{id} is no piece that takes the place of {}", earlier.id)));
+        }
+    }
+    let replaced = Bundle { id: last.id.to_string(), messages: replaced };
     let bundle = Bundle { id: last.id.to_string(), messages: ids.clone() };
     loop {
         match Bundle::load_to_change(&api, &bundle.id)? {
             (None, is_free) => {
                 let mut edits = vec![bundle.put(&bundle.id)];
+                edits.extend((!replaced.messages.is_empty()).then(|| replaced.put(&replaced_record(last.id))));
                 let earlier = earlier_files(&api, &rows, last).await?;
                 edits.extend(earlier.iter().map(|earlier| bundle.put(&sent_again_record(earlier))));
                 api.office.note_provided([is_free], edits).await?;
@@ -52,7 +65,31 @@ pub async fn bundle(api: App, access: Access, body: Body) -> Result<Json<Message
             }
         }
     }
-    Ok(Json(view_of_all(last.id, messages::views(&api, &rows).await?)))
+    let id = last.id;
+    Ok(Json(view_of_all(id, messages::views(&api, &with_best_tries(&api, id, rows)?).await?)))
+}
+
+fn replaced_record(file: MessageId) -> String {
+    format!("replaced/{file}")
+}
+
+/// A piece that has been given up counts as an earlier try of it that has come further.
+pub fn with_best_tries(api: &Api, file: MessageId, mut pieces: Vec<SentRow>) -> Result<Vec<SentRow>> {
+    let hope = |row: &SentRow| match row.progress {
+        Progress::Failed { maybe_delivered, .. } => u8::from(maybe_delivered),
+        Progress::Overdue(_) | Progress::Withheld(_) => 2,
+        _ => 3,
+    };
+    let Some(replaced) = Bundle::load(api, &replaced_record(file))? else { return Ok(pieces) };
+    for piece in &mut pieces {
+        let id = piece.id;
+        for [_, earlier] in replaced.messages.as_chunks().0.iter().filter(|[later, _]| *later == id) {
+            if let Some(earlier) = api.office.reader().sent(*earlier)?.filter(|earlier| hope(earlier) > hope(piece)) {
+                *piece = earlier;
+            }
+        }
+    }
+    Ok(pieces)
 }
 
 /// The ids of the files that share a piece with these. Each was accepted between their first and their last.

@@ -149,7 +149,8 @@ impl Subject {
 
     /// A file of which the history has forgotten a piece has no known state.
     fn rows(&self, api: &Api) -> Result<Vec<SentRow>> {
-        self.ids().iter().map(|id| row(api, *id)).collect()
+        let rows = self.ids().iter().map(|id| row(api, *id)).collect::<Result<_>>()?;
+        if self.pieces.is_some() { files::with_best_tries(api, self.id, rows) } else { Ok(rows) }
     }
 
     async fn view(&self, api: &Api) -> Result<Message> {

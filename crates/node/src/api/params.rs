@@ -81,11 +81,18 @@ impl Seconds {
 
 /// The messages that a request's body names.
 pub async fn ids(api: &Api, body: Body) -> Result<Vec<MessageId>> {
+    parse_ids(&with_ids::<Ids>(api, body).await?.ids)
+}
+
+pub async fn with_ids<T: serde::de::DeserializeOwned>(api: &Api, body: Body) -> Result<T> {
     let (json, _memory) = api.uploads.read(body, LONGEST_ID_LIST).await?;
-    let list: Ids = serde_json::from_slice(&json)
-        .map_err(|error| Error::bad_request(format!("expected {{\"ids\": [ID, ...]}}: {error}")))?;
+    serde_json::from_slice(&json)
+        .map_err(|error| Error::bad_request(format!("expected {{\"ids\": [ID, ...]}}: {error}")))
+}
+
+pub fn parse_ids(ids: &[String]) -> Result<Vec<MessageId>> {
     let parse = |id: &String| id.parse().map_err(|_| Error::bad_request(format!("{id:?} is not a message id")));
-    list.ids.iter().map(parse).collect()
+    ids.iter().map(parse).collect()
 }
 
 pub fn office(api: &Api, name: &str) -> Result<OfficeId> {

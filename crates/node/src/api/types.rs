@@ -190,6 +190,16 @@ pub struct Ids {
     pub ids: Vec<String>,
 }
 
+/// The body of `POST /v1/files`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FilePieces {
+    pub ids: Vec<String>,
+    /// Earlier tries that may arrive all the same, each after the one of `ids` that took its place.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced: Vec<[String; 2]>,
+}
+
 /// `sharing`, `shape` and `ledger` are null if the stored ledger fails its checksum.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AuditEntry {

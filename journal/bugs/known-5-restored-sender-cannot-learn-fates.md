@@ -23,3 +23,6 @@ the test's 81 messages were all collected, and their numbers form one range. The
 keep a bounded list of ranges of collected numbers for each sender's incarnation, as the page once suggests, and answer from it. Outside those ranges,
 answer `maybe_delivered` as now. This differs from a larger table: the edge then depends on gaps and restarts, and not on channels or the amount of
 mail. The cost is one bounded row for each sender, and one field in receipts.
+
+**That fix was followed through the code, and not built.** A cursor knows positions and only its last number, so the ranges cannot be made when it is forgotten. They must be written with
+every collect, or be lost at each restart of the recipient. The sender too has only positions in memory, so its store would need a new kind of verdict. The present answer is true, if less exact.

@@ -23,3 +23,6 @@ and delivers them like signed mail. Fix: mark them, as `sender_revoked` does, an
 old parcels' hashes before any is taken, and accept only those. Unlike waiting for it to say "empty", that gives silence no reward. A key stolen after
 the list forges nothing, and honest mail keeps its shift. The cost is a mark, one exchange and a stored list. A thief who is there before the list is
 stopped only by refusing, which delays true mail too.
+
+**Those fixes were followed through the code, and not built.** An inbox row has no field for a mark, and marked mail would still be delivered. `sender_revoked` cannot stand in,
+since it would say of honest mail that its sender was revoked. The list would drop the unsigned parcels that a sender which is upgraded later still has in its outbox, and stops no thief who came first.

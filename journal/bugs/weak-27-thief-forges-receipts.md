@@ -25,3 +25,6 @@ so only the revocation ends that.
 hash of what it delivered in each queue, and signs it in its receipts. The thief cannot forge that signature. A sender whose own hash differs keeps
 its copies, reports that mail as in doubt, and warns of a stolen key. Salt the hash from the payload, so it confirms no guess. The cost is about 32
 bytes for each cursor and acknowledged queue. Forged mail still arrives.
+
+**That fix was not built.** It changes the stored cursor, and needs a rule for cursors from before the upgrade, for skips and for rollbacks at either end. The hostile
+`a_senders_stolen_key_makes_none_of_its_mail_read_delivered` shows the bug, and is expected to fail.

@@ -119,6 +119,41 @@ fn mail_that_was_accepted_on_a_spent_budget_hides_no_rollback_once_it_has_left()
     assert_eq!(count_of(&sim, "store_rolled_back"), 1);
 }
 
+/// An open bug. That mail has left the outbox, so nothing shows that a later start accepted it.
+#[test]
+#[should_panic(expected = "the rollback went unnoticed")]
+fn mail_that_expires_with_no_link_hides_no_rollback_from_the_relays() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    send_many(&mut sim, 3, 10);
+    sim.run_for(minutes(1));
+    act(&mut sim, [Action::Cut(office(SENDER)), Action::Restore { office: SENDER }]);
+    let rows = [(); 3].map(|()| sim.send_within(SENDER, RECIPIENT, 10, minutes(1)));
+    sim.run_for(minutes(3));
+    assert!(rows.iter().all(|row| matches!(sim.progress(*row), Some(Progress::Failed { .. }))));
+    restart(&mut sim, SENDER);
+    act(&mut sim, [Action::Heal(office(SENDER))]);
+    sim.run_for(minutes(2));
+    assert_eq!(count_of(&sim, "store_rolled_back"), 1, "the rollback went unnoticed");
+}
+
+/// An open bug. The budget has no bytes to tell the relays of that mail.
+#[test]
+#[should_panic(expected = "the rollback went unnoticed")]
+fn a_crash_on_a_spent_budget_hides_no_rollback() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    sim.run_for(minutes(1));
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    sim.set_faults(SENDER, |office| office.budget_spent = true);
+    send_many(&mut sim, 3, 2_000);
+    sim.run_for(minutes(1));
+    act(&mut sim, [Action::Kill(office(SENDER)), Action::Restore { office: SENDER }, Action::Start(office(SENDER))]);
+    sim.run_for(seconds(10));
+    assert_eq!(count_of(&sim, "store_rolled_back"), 1, "the rollback went unnoticed");
+}
+
 #[test]
 fn starts_with_no_link_hide_no_rollback_from_the_relays() {
     for goes_back in [false, true] {

@@ -2,10 +2,10 @@
 
 use crate::rig::driver::content;
 use crate::rig::thief::{Thief, holding, manifest, queue_offer};
-use crate::rig::world::{STOLEN, VICTIM, World};
+use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::{NETWORK, TICK};
 use splitmesh_protocol::store::Progress;
-use splitmesh_protocol::wire::{Ack, Author, Manifest, Offer, tag_key};
+use splitmesh_protocol::wire::{Ack, Address, Author, Frame, Manifest, Offer, tag_key};
 use splitmesh_protocol::{Incarnation, OfficeConfig, Time};
 use splitmesh_sharing::Shape;
 
@@ -98,4 +98,27 @@ fn an_offices_own_key_forges_no_offer_to_it() {
         let message = thief.message(START, 0, Shape::new(3, 1, 2, 4096).unwrap(), 100);
         [vec![forged, offer(thief, 0..1, 1)], message].concat()
     }));
+}
+
+/// An open bug. A receipt names positions, and no content.
+#[test]
+#[should_panic(expected = "reads delivered, though the thief's came in its place")]
+fn a_senders_stolen_key_makes_none_of_its_mail_read_delivered() {
+    let (mut world, network) = (World::new(&NETWORK, OfficeConfig::default()), NETWORK.roster.network());
+    world.send(FRIEND, VICTIM, 100);
+    world.run_for(Time::from_secs(2));
+    let identity = NETWORK.offices[FRIEND.0 as usize].clone();
+    let secret = identity.agree(NETWORK.roster.office(VICTIM).unwrap().key).unwrap();
+    world.thief.key = tag_key(&secret, network, FRIEND, VICTIM);
+    world.thief.author = Author { identity, network, address: Address { from: FRIEND, to: VICTIM } };
+    let id = world.send(FRIEND, VICTIM, 100);
+    for body in world.thief.message(id.incarnation, id.seq, Shape::new(3, 1, 2, 4096).unwrap(), 99) {
+        world.jam(&Frame::Deliver { from: FRIEND, via: None, body: &body }.encode());
+    }
+    world.run_for(Time::from_secs(10));
+    assert!(
+        world.victim.inbox.contains(&world.friend.accepted[1])
+            || world.friend.sent(id).message.progress != Progress::Delivered,
+        "the true message reads delivered, though the thief's came in its place"
+    );
 }

@@ -536,3 +536,10 @@ A reader (a model) compared every test and check of 0.4.0 with 1d02e789, and rea
 
 The first six were then made strict as those verdicts ask: four by the reader of the section before, and the others by their fixers. The erase in
 `damaged_dispatch_keeps_letter` may be refused only with 500, and the letter must stay listed. That is **still weaker than its tester's**, which allowed no refusal.
+
+### After that reading
+
+| change | verdict of the earlier reader |
+| --- | --- |
+| Four scripts of rollbacks audit the day on which they began | This reader's own. A run across midnight could have failed. |
+| `whole_file_reads_failed` holds its first try at a mailbox, where its tester's stalled for 6 s | Sound, with the same demand. Its fixer saw it fail before the fix, and the tester's pass after. |

@@ -16,6 +16,7 @@ from rig.verdict import CONTROL, need, run, say, until
 
 
 def test():
+    day = time.strftime("%F", time.gmtime())
     net = Group()
     a, b = net.offices
 
@@ -52,7 +53,6 @@ def test():
     a.ready()
     say("new mail that came:", len(b.take(len(new), 20)), a.fates(new))
     time.sleep(5)
-    day = time.strftime("%F", time.gmtime())
     a.cli("audit export", "--from", day, "--until", day, "--out", "export", show=True)
     a.cli("roster export", "roster")
     done = cli("audit", "check", "export", "--roster", "roster", show=True)

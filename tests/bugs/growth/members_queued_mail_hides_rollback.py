@@ -19,6 +19,7 @@ def sharings(office):
 
 
 def test():
+    day = time.strftime("%F", time.gmtime())
     net = Group()
     a, b = net.offices
     net.healthy()
@@ -46,7 +47,6 @@ def test():
     net.start()
     b.greet(a)
     time.sleep(5)
-    day = time.strftime("%F", time.gmtime())
     a.cli("audit export", "--from", day, "--until", day, "--out", "export", show=True)
     a.cli("roster export", "roster")
     done = cli("audit", "check", "export", "--roster", "roster", show=True)

@@ -15,6 +15,7 @@ from rig.verdict import CONTROL, need, run, say
 
 
 def test():
+    day = time.strftime("%F", time.gmtime())
     net = Network(offices=2, relays=48)
     a, b = net.offices
     b.greet(a)
@@ -33,7 +34,6 @@ def test():
     a.ready()
     need(len(b.take(len(new), 60)) == len(new), "no new mail")
     time.sleep(5)
-    day = time.strftime("%F", time.gmtime())
     a.cli("audit export", "--from", day, "--until", day, "--out", "export", show=True)
     a.cli("roster export", "roster")
     done = cli("audit", "check", "export", "--roster", "roster", show=True)

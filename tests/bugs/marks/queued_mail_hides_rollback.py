@@ -19,6 +19,7 @@ def sharings(office):
 
 
 def test():
+    day = time.strftime("%F", time.gmtime())
     net = Network(offices=2, relays=48)
     a, b = net.offices
     b.greet(a)
@@ -40,7 +41,6 @@ def test():
     a.start()
     b.greet(a)
     time.sleep(5)
-    day = time.strftime("%F", time.gmtime())
     a.cli("audit export", "--from", day, "--until", day, "--out", "export", show=True)
     a.cli("roster export", "roster")
     done = cli("audit", "check", "export", "--roster", "roster", show=True)

@@ -12,6 +12,7 @@ class File:
         self.sender, self.recipient, self.content = sender, recipient, os.urandom(pieces * LEN)
         self.labels = f"file={os.urandom(16).hex()}; index=%d; size={len(self.content)}; sha256={digest(self.content)}"
 
-    def send(self, index):
+    def send(self, index, query=""):
         kind = f"application/vnd.splitmesh.piece; {self.labels % index}"
-        return self.sender.send(self.recipient, self.content[index * LEN :][:LEN], "&filename=f", Content_Type=kind)
+        body = self.content[index * LEN :][:LEN]
+        return self.sender.send(self.recipient, body, f"&filename=f{query}", Content_Type=kind)

@@ -204,6 +204,48 @@ fn shares_of_a_message_that_then_comes_by_mailbox_leave_the_share_log() {
     assert_eq!((rows_read(&sim), sim.logged_transfers(RECIPIENT)), (vec![row], 0));
 }
 
+/// An open bug. Only a direct answer tells a recipient that a transfer will never end.
+#[test]
+#[should_panic(expected = "its shares stay in the log")]
+fn shares_of_mail_that_its_sender_has_lost_go_once_that_writes_by_mailbox() {
+    let mut workload = workload();
+    workload.offices[RECIPIENT].down_mbit_s = 1.0;
+    let mut sim = up(&workload);
+    sim.run_for(seconds(10));
+    sim.send(SENDER, RECIPIENT, 2_000_000);
+    sim.run_for(seconds(20));
+    assert_eq!(sim.logged_transfers(RECIPIENT), 1);
+    act(&mut sim, [Action::Kill(office(RECIPIENT)), Action::Wipe { office: SENDER }]);
+    sim.run_for(minutes(1));
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[row]);
+    shift(&mut sim, RECIPIENT, minutes(10));
+    assert_eq!(rows_read(&sim), [row]);
+    assert!(sim.logged_transfers(RECIPIENT) == 0, "its shares stay in the log");
+}
+
+/// An open bug. The copy is a parcel like any other.
+#[test]
+#[should_panic(expected = "the copy waits for the budget")]
+fn a_damaged_message_comes_again_by_mailbox_whatever_budget_is_spent() {
+    let is_healed = |is_spent| {
+        let mut sim = recipient_away(&workload());
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
+        let row = sim.send(SENDER, RECIPIENT, 4_000);
+        await_held(&mut sim, &[row]);
+        day(&mut sim);
+        shift(&mut sim, RECIPIENT, minutes(1));
+        sim.set_faults(SENDER, |office| office.budget_spent = is_spent);
+        sim.damage_in_inbox(sim.id(row).unwrap());
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+        sim.run_for(minutes(1));
+        [SENDER, RECIPIENT].repeat(3).into_iter().for_each(|on| shift(&mut sim, on, minutes(5)));
+        rows_read(&sim).contains(&row)
+    };
+    assert!(is_healed(false));
+    assert!(is_healed(true), "the copy waits for the budget");
+}
+
 #[test]
 fn relays_tell_a_recipient_of_its_rollback_so_that_it_opens_no_parcel_twice() {
     let mut sim = recipient_away(&workload());

@@ -3,6 +3,7 @@ mod damage;
 mod encryption;
 mod history;
 mod keeping;
+mod lasting_damage;
 mod model;
 mod reading;
 mod replacing;

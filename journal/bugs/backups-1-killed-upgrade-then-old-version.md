@@ -18,3 +18,5 @@ the next upgrade.
 **What we got wrong, and what is left.** Comparing commit counts is not enough: with its log shredded, the old store starts rolled back. The
 old database is not moved into `rebuilt`, since 0.4 would delete that folder with it. A folder that an earlier version's killed upgrade
 left, and that 0.1 or 0.2 has used since, is still replaced by that copy.
+
+**Test of what is left.** `tests/bugs/backups/old_versions_killed_upgrade.py` is expected to fail. No fix was tried.

@@ -13,3 +13,5 @@
 **Cost.** That copy's bytes come out of the reserve, with those of any mail that shares its train.
 
 **What is left.** A copy that comes by mailbox is a parcel like any other, so it waits for the budget. Read the other mail by id meanwhile.
+
+**Test of what is left.** `a_damaged_message_comes_again_by_mailbox_whatever_budget_is_spent` is expected to fail. No fix was tried.

@@ -15,4 +15,4 @@ Now a file that does not fit does not begin beside another. [Four more causes](f
 
 **Cost.** A reader of pieces then waits for that too.
 
-**Left.** By reading, plain mail can still do the same. The files then wait until some room is freed, and other channels go on.
+**Left.** By reading, plain mail can still do the same. It takes real room, so the files then wait until it is collected, as [any file that does not fit](api-file-that-fits-never-arrives.md) does.

@@ -20,3 +20,5 @@ after its sync, a failed sync can drop that, and every later commit then fails i
 commit or checkpoint, and SQLite's own checkpoint, whose failure nobody hears, is off. By reading, padding also means that a commit which
 ran out of room can be whole in the log, so it is spoilt before a client hears 507. The log is still written over itself after a disk error
 and at a start with no free disk, where a power cut that tears a block in that moment can harm it.
+
+**Test of what is left.** `a_start_on_a_full_disk_writes_nothing_over_the_log` is expected to fail. No fix was tried.

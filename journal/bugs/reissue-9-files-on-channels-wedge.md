@@ -12,4 +12,5 @@
 
 **Cost.** A reader of pieces waits for those files too.
 
-**Left.** By reading, an abandoned file in a channel is taken for part of the next one, which can then fill its sender's share as before.
+**Still open.** An abandoned file in a channel is taken for part of the next one, which can then fill its sender's share as before. The recipient knows only how much of a channel is uncollected, and must
+count that for a piece that is sent again. `tests/bugs/files/abandoned_file_stops_other_mail.py` is expected to fail.

@@ -12,4 +12,9 @@ as a cost.
 **Test.** `tests/bugs/repeats/piece_reader_waits.py`, which was marked as failing before.
 
 **Cost.** The guard [no longer asks](files-12-files-stall-at-times.md) whether the file will ever fit, so a reader of pieces waits for another file to be collected or discarded even if its own is far too large.
-The store's lists do not say what is a piece, so after a restart a message of exactly 4 MiB counts as one.
+
+**What we got wrong.** A channel counted as having a file until it was empty, so a note behind a collected file stopped such readers. An independent tester (a model) found that. It now counts until its last message
+of a piece's length has gone: `tests/bugs/files/note_keeps_a_gone_file_a_rival.py`.
+
+**Still open.** The store's lists do not say what is a piece, so after a restart a letter of exactly 4 MiB counts as one, until it is collected. That wait is new for a file that could never fit. We keep it, since the
+stall that it replaces had no end. `tests/bugs/files/letter_counts_as_a_piece.py` is expected to fail.

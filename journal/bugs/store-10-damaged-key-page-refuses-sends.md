@@ -16,3 +16,5 @@ small tables, and replaces a bad database by such a copy. Until then the failure
 **Cost.** Each start reads the table of keys. Mending needs as much free disk as `store.db` takes.
 
 **What we got wrong, and what is left.** The first version [lost keys and ledgers](tools-1-mend-forgets-keys.md). With several bad pages in one table, all that lies between the first and the last is left out.
+
+**Test of what is left.** `two_bad_pages_cost_nothing_that_lies_between_them` is expected to fail. No fix was tried.

@@ -20,3 +20,5 @@ it in `store/tests/damage.rs`.
 **What we got wrong, and what is left.** Waiting 10 s, as for `bodies`, would only have moved the line: there an error costs one message,
 which its sender hears of, and here it cost all keys for good. A restore of a backup that lacks keys with both their indexes forgets those, as
 it forgets all that came after the backup. So does `key adopt` with a damaged key, whose place in the index depends on the former key.
+
+**Test of what is left.** `a_restore_forgets_no_key_that_was_lost_with_its_indexes` is expected to fail. No fix was tried.

@@ -24,6 +24,8 @@ That costs a start one read of the file. The test is `tests/bugs/tools/bad_histo
 A list then goes around it, in ranges that halve as they near it. A block that no index leads to is read directly, so only what the mend would lose too is left out, with a warning. Such a message reads as `corrupt`, so the page shows it as damaged or leaves it out. `doctor` still says `disk_error`.
 The tests are `history_page_goes_bad_while_running.py`, and `lists_keep_sound_history.py` for a read error and a bad index. Both failed before.
 
-**Left, by reading.** Lists still fail until the restart once that connection has met a read error, or if the page hides over 4,096 blocks, or 524,288 messages. A read of one message fails until then if the first index has the bad page.
+**Left, by reading.** Lists still fail until the restart once that connection has met a read error, or if the page hides over 4,096 blocks, or 524,288 messages.
+
+**What that fix missed.** An independent tester (a model) found that a bad page of the first index still failed the staff page, since a lookup never tried the second. It does now: `bad_index_page_stops_sent_folder.py`.
 
 **Not taken.** Showing the page's inbox without the sent mail would count no failed letters. Restarting unasked would stop a hub's mail for many minutes to repair its lists.

@@ -18,3 +18,5 @@ reads as damaged. A restore makes the indexes again from the blocks, since a bac
 blocks after a miss would let one stale id cost a hub minutes. A trigger after an update of `runs` would copy a flipped value, so it runs before the insert.
 
 **What is left.** A member's snapshot carries the first copy as it is into both. A list by state still trusts one small SQLite index.
+
+**Test of what is left.** `no_flipped_bit_hides_mail_from_a_list_by_state` is expected to fail. No fix was tried.

@@ -1,6 +1,6 @@
 # Expected to fail: is unknown after the upgrade
-"""0.4's upgrade from 0.2 is killed just as its copy is complete. 0.2 is put back and accepts mail, and then this version
-starts. --control: the copy was never complete.
+"""0.4's upgrade from 0.2 is killed just as its copy is complete. 0.2 is put back and accepts mail, and then this
+version starts. --control: the copy was never complete.
 """
 
 import shutil

@@ -58,7 +58,13 @@ pub fn by_order(db: &Database, order: u64) -> Result<Option<SentRow>> {
 pub fn by_id(db: &Database, id: MessageId) -> Result<Option<SentRow>> {
     let (mut miss, mut searched) = (Ok(None), None);
     for tables in INDEXES {
-        let span = span_of(db, tables, id).inspect_err(|error| suspect(db, error))?;
+        let span = match span_of(db, tables, id).inspect_err(|error| suspect(db, error)) {
+            Err(error) if bad_pages::is_bad_page(db, &error) => {
+                miss = miss.and(Err(error));
+                continue;
+            }
+            span => span?,
+        };
         let Some(span) = span.filter(|span| searched.replace(*span) != Some(*span)) else { continue };
         match indexed_rows(db, span).map(|rows| rows.into_iter().find(|row| row.id == id)) {
             Ok(None) => {}

@@ -43,7 +43,7 @@ pub(crate) struct Cursors {
     /// The disk that uncollected mail takes: the urgent, and all.
     urgent_bytes: u64,
     all_bytes: u64,
-    /// Some queue may have had a piece of a file since all its mail was last collected.
+    /// Some queue may have an uncollected piece of a file.
     may_hold_pieces: bool,
     /// Positions that the sender has yet to be told of.
     news: BTreeMap<QueueKey, Ranges>,
@@ -184,8 +184,7 @@ impl Cursors {
         });
         let key = (message.stream, message.id.incarnation);
         self.rebook(key, |bytes| bytes.saturating_sub(inbox_disk_for(message.body_len as usize)));
-        let emptied = self.queues.get_mut(&key).filter(|queue| queue.inbox.bytes == 0);
-        if emptied.is_some_and(|queue| std::mem::take(&mut queue.inbox.may_hold_pieces)) {
+        if self.queues.get_mut(&key).is_some_and(|queue| queue.inbox.count_out(message.body_len as usize)) {
             self.may_hold_pieces = self.queues.values().any(|queue| queue.inbox.may_hold_pieces);
         }
     }
@@ -205,8 +204,9 @@ impl Cursors {
         let channel = self.known_channel(due.place.0).unwrap_or_else(|| Stream::by_name(&content.envelope));
         let rank = self.pass(due.place, channel, Latest { incarnation: id.incarnation, seq: id.seq, era });
         self.rebook((due.place.0, due.place.1), |bytes| bytes + inbox_disk_for(content.body.len()));
-        if let Some(queue) = content.envelope.piece.and(self.queues.get_mut(&(due.place.0, due.place.1))) {
-            (queue.inbox.may_hold_pieces, self.may_hold_pieces) = (true, true);
+        if let Some(queue) = self.queues.get_mut(&(due.place.0, due.place.1)) {
+            queue.inbox.count_in(content.body.len(), content.envelope.piece.is_some());
+            self.may_hold_pieces |= queue.inbox.may_hold_pieces;
         }
         self.last_command = cx.apply(Command::Deliver { id, content, in_doubt: due.in_doubt, rank, era });
     }

@@ -61,8 +61,8 @@ fn no_flipped_bit_hides_mail_from_a_list_by_state() {
         |store: &Store| store.reader()?.list_sent(Filter { stage: Some(Stage::Failed), ..Filter::default() }, 999);
     assert_eq!(failed(&store).unwrap().len(), 400);
     spoil(&dir, store, &["history_uncollected"], |bytes, root| {
-        // The type of the first entry's span, which turns from the number 0 into 1.
-        bytes[first_cell(bytes, root, 8) + 2] ^= 1;
+        // The type of the first entry's row id, which turns from the number 0 into 1.
+        bytes[first_cell(bytes, root, 8) + 3] ^= 1;
     });
     let listed = failed(&open(dir.path(), 2).unwrap().0).map_or(400, |rows| rows.len());
     assert!(listed == 400, "a list of failed mail has only {listed}");

@@ -159,6 +159,10 @@ impl Survey {
                     ("members_differ", advice.into())
                 }
                 (Phase::Removed | Phase::Refused, _) => ("member_ending", "It is about to exit: read its log.".into()),
+                _ if self.tolerates == 0 => {
+                    let advice = "It serves by itself once it has. An office of one first needs a link to the relays.";
+                    ("catching_up", advice.into())
+                }
                 _ => ("catching_up", "It serves by itself once it has.".into()),
             };
             let is_problem = !matches!(answer.phase, Phase::CatchingUp | Phase::Outvoted);

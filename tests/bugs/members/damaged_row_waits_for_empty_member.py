@@ -1,13 +1,12 @@
-"""Two members have a flipped bit in the row of one idempotency key, and the third is down. A repeat of that send stops
-the office. The third is then started on an empty disk, and other mail must go on. --control: it keeps its disk.
+"""A send meets damage at two members while the third is down, which stops the office. A trigger stands for the damage.
+The third is then started on an empty disk, and other mail must go on. --control: it keeps its disk.
 """
 
-import contextlib
 import shutil
-import sqlite3
 
+from rig.disks import change_database
 from rig.group import Group
-from rig.verdict import CONTROL, need, run, say, until, within
+from rig.verdict import CONTROL, run, until, within
 
 
 def test():
@@ -15,15 +14,12 @@ def test():
     (one, two, third), away = net.members, net.offices[1]
     away.stop()
     net.healthy()
-    need(one.send_unchecked(away, b"old")[0] == 202, "no send")
     for member in net.members:
         member.signal(15)
     for member in net.members:
         member.stop()
     for member in one, two:
-        with contextlib.closing(sqlite3.connect(member.data / "store.db")) as db, db:
-            ((row,),) = db.execute("SELECT row FROM keys")
-            db.execute("UPDATE keys SET row = ?", [row[:-1] + bytes([row[-1] ^ 1])])
+        change_database(member, "CREATE TRIGGER fault BEFORE INSERT ON keys BEGIN SELECT RAISE(ABORT, 'planted'); END")
     for member in net.members:
         member.launch()
     until(lambda: all(member.serves() for member in net.members), 40, "they do not serve")
@@ -33,7 +29,8 @@ def test():
 
     third.kill()
     until(is_accepted, 30, "two did not go on")
-    say("the repeat:", one.send_unchecked(away, b"old", timeout=8))
+    one.send_unchecked(away, b"keyed", timeout=8)
+    until(lambda: one.said("planted"), 30, "the send met no damage")
     if not CONTROL:
         shutil.rmtree(third.data)
     third.launch()

@@ -53,6 +53,7 @@ impl Office {
         self.check_serves()?;
         self.check_folder_is_current().await?;
         self.check_standing(&drafts).await?;
+        self.check_keys_are_sound(&drafts)?;
         let (payer, memory) = (caller()?.map_or_else(Payer::default, |access| access.payer()), Arc::new(memory));
         let mut last_body = None;
         for draft in &mut drafts {
@@ -102,6 +103,17 @@ impl Office {
              leave the deadline out, or try again once it has its link"
         };
         Err(Error::new(Code::Busy, why))
+    }
+
+    /// A snapshot passes a damaged key on. In the log it would stop all members until an absent one is back.
+    fn check_keys_are_sound(&self, drafts: &[Draft]) -> Result<()> {
+        let is_one_absent = self.group().is_some_and(|it| it.status().borrow().members.iter().any(|it| !it.is_serving));
+        for retry in drafts.iter().filter_map(|draft| draft.retry).filter(|_| is_one_absent) {
+            if let Err(error @ store::Error::Damaged(_)) = self.reader().first_use(retry) {
+                return Err(error.into());
+            }
+        }
+        Ok(())
     }
 
     /// An old folder of an office that has since gained members would accept mail that those never get.

@@ -27,7 +27,8 @@ have two votes for each, and stop with any one of them. The votes belong in the 
 **Second fix.** The jump came from the fallback. Where no number of votes outlasts the largest operator's outage and the jammers, the rule took the
 second largest operator's size. But between the third largest size and the second, more votes gain nothing against the outage of either of the two, so
 one small relay could move the answer across that whole range. The rule now allows there only for the third largest's outage, and the number moves by
-a step or two. Fleets that had a number keep it. The test above was expected to fail, and passes now. It costs nothing that was promised.
+a step or two. Fleets that had a number keep it. The test above was expected to fail, and passes now. It costs
+[a wait in fleets of two large operators](third-3-half-of-one-of-two-stops-mail.md).
 
 We searched 40,000 random fleets, each with one added relay, and took the worst split of each exactly. Before, 130 of the 2,288 changes of the votes
 left two quorums with no jammer. Now none of 2,357 does with fewer than four jammers on both sides.

@@ -9,7 +9,7 @@ use splitmesh_node::api::Status;
 use splitmesh_protocol::OfficeStatus;
 use splitmesh_protocol::wire::Refusal;
 use splitmesh_roster::quorum::Quorum;
-use splitmesh_roster::{Roster, Signer, file};
+use splitmesh_roster::{Roster, Signer, Update, file};
 use std::io::Read;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -59,7 +59,18 @@ impl Publisher {
             lacking.extend(roster.charters_alone().updates_since(&Default::default()).pop());
         }
         let path = if self.removed_are_stopped { "roster?removed_are_stopped=true" } else { "roster" };
-        self.client.post(path, &file::encode_updates(&lacking))?;
+        if let Err(refusal) = self.client.post(path, &file::encode_updates(&lacking)) {
+            // The office may refuse another signer's vacancy, and that must not hold up a revocation.
+            let is_vacancy = |it: &Update| matches!(it.signer(), Signer::Operator(_)) && roster.only_voids(it);
+            if lacking.extract_if(.., |it| is_vacancy(it) && !signers.contains(&it.signer())).count() == 0 {
+                return Err(refusal);
+            }
+            self.client.post(path, &file::encode_updates(&lacking))?;
+            // Whoever hands in the root's updates wants the whole roster taken.
+            if signers.contains(&Signer::Root) {
+                return Err(refusal.context("the office took all but the vacancies"));
+            }
+        }
         let _progress = spinner("waiting for the relays to show it");
         let is_hopeless = |status: &Status| has_tried_its_links(status) && !can_publish(&held, &status.office);
         Ok(self.status_once(|it| it.office.roster_published || is_hopeless(it))?.roster_published)

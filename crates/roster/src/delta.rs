@@ -46,6 +46,11 @@ pub(crate) trait Item: Serialize + Clone + Eq {
         false
     }
 
+    /// Whether it lists its key as voided as often as `other` does.
+    fn knows_the_voidings_in(&self, _other: &Self) -> bool {
+        true
+    }
+
     /// Whether no changes by one signer can lead from `other` to this.
     fn is_stranger_to(&self, _other: &Self) -> bool {
         false
@@ -103,8 +108,11 @@ impl Item for OfficeEntry {
     }
 
     fn overlooks_a_voiding_in(&self, other: &Self) -> bool {
-        let knows_of_fewer = self.voidings_of(self.key) < other.voidings_of(self.key);
-        !self.revoked && self.former_keys.len() < FORMER_KEYS_KEPT && knows_of_fewer
+        !self.revoked && self.former_keys.len() < FORMER_KEYS_KEPT && !self.knows_the_voidings_in(other)
+    }
+
+    fn knows_the_voidings_in(&self, other: &Self) -> bool {
+        self.voidings_of(self.key) >= other.voidings_of(self.key)
     }
 
     fn is_stranger_to(&self, other: &Self) -> bool {

@@ -295,18 +295,29 @@ impl<T: Item> List<T> {
         self.signers_epoch
     }
 
+    /// Those that were last written by their key's first signing of the whole list, which goes through them in order.
+    fn places_signed_first(&self) -> BTreeSet<u32> {
+        let ranked = self.places.iter().enumerate();
+        let first = ranked.filter(|(rank, (_, signed))| signed.body.version as usize == rank / T::MOST_IN_A_DELTA + 1);
+        first.map(|(_, (place, _))| *place).collect()
+    }
+
     /// What wrote each place, here or, if a retired key wrote it later, in the other copies.
     pub fn latest_writers<'a>(&'a self, others: &[&'a Self]) -> BTreeMap<u32, &'a Delta<T>> {
         let mut writers: BTreeMap<u32, &Delta<T>> =
             self.places.iter().map(|(at, signed)| (*at, &signed.body)).collect();
+        let signed_first = self.places_signed_first();
         let retired = others.iter().flat_map(|other| &other.places).filter(|(_, s)| s.body.epoch < self.signers_epoch);
         for (&place, Signed { body: theirs, .. }) in retired.map(|(place, signed)| (place, &**signed)) {
             let held = writers.entry(place).or_insert(theirs);
             let items = held.item(place).zip(theirs.item(place));
+            // What a key signs first is a copy, and no newer than the list that it had seen.
+            let is_copy = held.epoch == self.signers_epoch && signed_first.contains(&place);
+            let made = held.ending.seen().filter(|_| is_copy).unwrap_or(held.mark());
             // A key that 0.4 brought back shows no sign of it, but a later signer's checked list stands for that.
-            let is_settled = held.epoch < theirs.epoch && theirs.ending.seen().is_none();
-            let is_brought_back = held.mark() < theirs.mark()
-                && (is_settled || items.is_some_and(|(held, theirs)| !theirs.overlooks_a_voiding_in(held)));
+            let is_settled = made.epoch < theirs.epoch && theirs.ending.seen().is_none();
+            let is_brought_back = made < theirs.mark()
+                && (is_settled || items.is_some_and(|(held, theirs)| theirs.knows_the_voidings_in(held)));
             let is_voided = !is_brought_back && items.is_some_and(|(held, theirs)| held.voids(theirs));
             let is_of_a_fork = held.epoch < self.signers_epoch
                 && items.is_some_and(|(held, theirs)| held.overlooks_a_voiding_in(theirs));

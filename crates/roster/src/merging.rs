@@ -6,24 +6,29 @@ use crate::names::spelling;
 use crate::{MAX_OFFICES, OfficeEntry, PublicKey};
 use std::collections::BTreeMap;
 
-/// Where a later key has enrolled an office again, leaves it the earlier id. `unseen` has the entries that the signer did
-/// not know of, and `epoch_of` tells which key wrote an entry last. Returns the names.
+/// Where a later key has enrolled an office again, leaves it the earlier id. `latest` has the entries before any was
+/// disowned. Returns the names.
+///
+/// `is_settled` tells whether a key has signed the first entry beside the second. What one's former keys seem to say of the
+/// other then does not count.
 pub fn join_duplicates(
     offices: &mut BTreeMap<u32, OfficeEntry>,
-    unseen: &BTreeMap<u32, OfficeEntry>,
-    epoch_of: impl Fn(u32) -> Option<u32>,
+    latest: &BTreeMap<u32, OfficeEntry>,
+    is_settled: impl Fn(u32, u32) -> bool,
 ) -> Vec<String> {
-    let voided: BTreeMap<_, _> =
-        unseen.iter().flat_map(|(id, office)| office.void_keys().map(|key| (key, *id))).collect();
+    let mut voiders: BTreeMap<PublicKey, Vec<u32>> = BTreeMap::new();
+    for (id, office) in latest {
+        office.void_keys().for_each(|key| voiders.entry(key).or_default().push(*id));
+    }
     let (mut by_name, mut by_key, mut names) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
     for (id, later) in offices.clone().into_iter().filter(|(id, office)| office.key != nobodys_key(*id)) {
         let is_earlier = |other: &u32| other / MAX_OFFICES < id / MAX_OFFICES;
-        // A key that signed both entries has settled what one's former keys mean for the other.
-        let is_unsettled = |other: &u32| unseen.contains_key(other) && epoch_of(*other) != epoch_of(id);
+        let is_unsettled = |other: &u32| *other != id && !is_settled(*other, id);
+        let voiders = || voiders.get(&later.key).into_iter().flatten().filter(|other| is_unsettled(other));
         let replaced = later.former_keys.iter().filter_map(|key| by_key.get(key)).find(|it| is_unsettled(it));
         let same = [by_key.get(&later.key), replaced, by_name.get(&spelling(&later.name))];
         let same = same.into_iter().flatten().copied().find(is_earlier);
-        let is_void = voided.get(&later.key).is_some_and(|other| is_earlier(other) && is_unsettled(other));
+        let is_void = voiders().any(is_earlier);
         if same.is_none() && !is_void {
             by_name.insert(spelling(&later.name), id);
             by_key.insert(later.key, id);
@@ -33,7 +38,7 @@ pub fn join_duplicates(
             if earlier.key != later.key {
                 *earlier = earlier.succeeded_by(later.key);
             }
-            earlier.revoked = later.revoked || voided.contains_key(&later.key);
+            earlier.revoked = later.revoked || voiders().next().is_some();
         }
         offices.insert(id, disowned(id, &later));
         names.push(later.name);

@@ -76,6 +76,13 @@ impl<'a, T: Item> Copies<'a, T> {
         self.own.writer(place).is_some_and(|writer| writer.epoch == self.own.signers_epoch())
     }
 
+    /// Whether one key has signed a copy with both that item and the other place.
+    fn has_beside(&self, (place, item): (u32, &T), other: u32) -> bool {
+        let epoch = |list: &List<T>, place| list.writer(place).map(|writer| writer.epoch);
+        let has_both = |list: &&List<T>| list.get(place) == Some(item) && epoch(list, place) == epoch(list, other);
+        self.others.iter().chain([&self.own]).any(has_both)
+    }
+
     fn trusted_at(&self, place: u32) -> Option<&'a T> {
         self.as_in?.get(place)
     }
@@ -134,13 +141,12 @@ impl Roster {
         let copies = Copies::new(&self.offices, terms, |roster| Some(&*roster.offices));
         let mut offices = copies.latest();
         let mut own_work: BTreeMap<_, _> = copies.own_work().collect();
-        let mut unseen = offices.clone();
-        unseen.retain(|id, office| self.offices.get(*id) != Some(office));
+        let latest = offices.clone();
         if terms.as_in.is_some() {
-            let latest = std::mem::take(&mut offices);
+            offices.clear();
             for (id, own) in self.offices.iter().filter(|(id, _)| terms.is_repeat && copies.is_signers(*id)) {
-                // A voiding or a successor by the key in force outlasts whatever else a thief did to that office.
-                let is_as_trusted = !own.revoked && copies.trusted_at(id).is_some_and(|it| it.key == own.key);
+                // The signer's own voiding, successor or rename outlasts whatever else a thief did to that office.
+                let is_as_trusted = !own.revoked && copies.trusted_at(id).is_some_and(|it| !own.grants_beyond(it));
                 if !is_as_trusted && !latest[&id].voids(own) {
                     own_work.entry(id).or_insert_with(|| with_void_keys_of(id, own.clone(), &latest[&id]));
                 }
@@ -153,7 +159,7 @@ impl Roster {
                     copies.is_signers(id) && now.voidings_of(office.key) > office.voidings_of(office.key) + 1;
                 let comes_back = named.all.contains(&OfficeId(id)) && !was_seized;
                 // It may be in force again, if the thief has brought it back.
-                let was_voided = now.key != office.key || now.voidings_of(office.key) > office.voidings_of(office.key);
+                let was_voided = now.key != office.key || now.former_keys != office.former_keys;
                 let stays_void = !office.revoked && (now.revoked || was_voided) && !comes_back;
                 left_void.extend(stays_void.then_some(OfficeId(id)));
                 if comes_back && named.anew.contains(&OfficeId(id)) {
@@ -173,8 +179,8 @@ impl Roster {
                 *office = with_void_keys_of(*id, office.clone(), &OfficeEntry { revoked: true, ..successor.clone() });
             }
         }
-        let writers = self.offices.latest_writers(&copies.others);
-        *duplicates = join_duplicates(&mut offices, &unseen, |id| writers.get(&id).map(|writer| writer.epoch));
+        *duplicates =
+            join_duplicates(&mut offices, &latest, |other, id| copies.has_beside((other, &latest[&other]), id));
         self.check_offices(&offices.iter().map(|(id, office)| (OfficeId(*id), office.clone())).collect())?;
         copies.sign(self, signer, offices, Kind::Offices)
     }

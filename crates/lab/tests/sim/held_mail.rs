@@ -343,6 +343,23 @@ fn mail_that_a_sender_takes_as_it_is_resumed_is_sealed_with_its_whole_deadline()
     assert_eq!(rows_read(&sim), [earlier, row]);
 }
 
+/// An open bug. One relay's answer bears out the old time, and each that is asked can be a jammer.
+#[test]
+#[should_panic(expected = "was dropped before its deadline")]
+fn jammers_that_guess_a_pause_shorten_no_sealed_deadline() {
+    let (mut sim, days) = (recipient_away(&workload()), |count: i64| count * 24 * 3_600_000);
+    let earlier = sim.send_within(SENDER, RECIPIENT, 100, minutes(30 * 24 * 60));
+    await_held(&mut sim, &[earlier]);
+    sim.run_for(minutes(3));
+    (6..72).for_each(|relay| sim.skew_clock(Node::Relay(relay), days(5)));
+    let row = sim.send_within(SENDER, RECIPIENT, 100, minutes(7 * 24 * 60));
+    await_held(&mut sim, &[row]);
+    act(&mut sim, [Action::Stop(office(SENDER))]);
+    (0..72).for_each(|relay| sim.skew_clock(Node::Relay(relay), days(8)));
+    shift(&mut sim, RECIPIENT, minutes(1));
+    assert_eq!(rows_read(&sim), [earlier, row], "it was dropped before its deadline");
+}
+
 #[test]
 fn mail_that_is_sealed_just_before_its_sender_is_paused_fails_for_its_own_deadline() {
     let mut sim = recipient_away(&workload());

@@ -45,4 +45,4 @@ setting.
 
 **That was built, and not kept.** We started a pass when a member returns, and cut the wait from a minute to 3 s. The mail of `two_disks_of_three.py` and of `k2_unread_damage_is_counted.py` then outlived their faults, in 2 runs of 2 each.
 But both bugs stay, for the seconds before the copy and for a member's absence. And the tests of several losses that are within the promise put a body on two known members, by stopping the third for a moment. With a third copy
-they would pass whatever the code did, or race with it, and we had no time to rebuild them. That is a reason of ours and no proof: the change is four lines of `repair.rs`, and would narrow both losses.
+they would pass whatever the code did, or race with it, and we did not rebuild them. That is a reason of ours and no proof: the change is four lines of `repair.rs`, and would narrow both losses.

@@ -1,5 +1,5 @@
 """The program is upgraded, and the office of 0.4 has yet to restart. `send --wait` of a large file must exit 0 once
-that is delivered (P75, P77). --control: the office has restarted.
+that is delivered (P75, P77). --control: the offices have restarted.
 """
 
 import os
@@ -15,6 +15,7 @@ def test():
     (a, b), path = net.offices, net.home / "file"
     if CONTROL:
         a.restart()
+        b.restart()
     net.ready()
     path.write_bytes(os.urandom(9 * MIB))
     sent = a.cli("send", "--to", b.name, "--wait", path, show=True)

@@ -28,3 +28,6 @@ have to go back. It need not, since a receipt may list nothing.
 **Test.** `tests/bugs/store/refused_write_gives_no_reason.py`, which failed before. It also checks that the mail then arrives once.
 
 **Cost.** The answer that waited is outdated when it leaves, so the sender learns of the delivery only at its next ask. Members are unchanged: the others go on without one that cannot write.
+
+**Still open.** An independent tester (a model) found that the sender still reads `recipient_unreachable` if the disk refuses syncs too, and one has failed before the delivery. By reading, the store is then in doubt,
+which does not count as a lack of room. No fix was tried. `tests/bugs/store/refused_sync_gives_no_reason.py` is expected to fail.

@@ -17,7 +17,7 @@ refused send and outvoted the survivor, so the other send's id named the wrong m
 holds up no refusal, since it will copy the outcome. The same goes for a bad page. `damaged_row_waits_for_empty_member.py` failed on the code between.
 
 **And it made one flipped bit and one crash a stop.** We had taken damage that all share to need a fault at each. The same tester showed that a snapshot passes on a damaged row of keys, as it does a block of history. While a member is away,
-a send now reads its keys first, and gets 500 without reaching the log. `one_bad_key_row_stops_three.py` failed on the code between. A repeat of such a key in the second before a member is missed still makes the office wait for that member.
+a send now reads its keys first, and gets 503 without reaching the log. `one_bad_key_row_stops_three.py` failed on the code between. We first answered 500, which a further tester (a model) showed to be untrue where one member alone has the damage: `own_bad_key_refuses_repeat.py`. A repeat of such a key in the second before a member is missed still makes the office wait for that member.
 
 **Not covered.** A member says that it has met damage until it restarts or takes a snapshot, and not at which entry. So once all three have met some, two can refuse what a third that answers and lags would accept. That takes damage at every member, and then an old disk: `three_damaged_and_an_old_disk.py` is expected to fail at times.
 By reading, a third that lacked its disk can do the same until it has copied the refusal.

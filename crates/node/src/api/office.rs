@@ -110,7 +110,9 @@ impl Office {
         let is_one_absent = self.group().is_some_and(|it| it.status().borrow().members.iter().any(|it| !it.is_serving));
         for retry in drafts.iter().filter_map(|draft| draft.retry).filter(|_| is_one_absent) {
             if let Err(error @ store::Error::Damaged(_)) = self.reader().first_use(retry) {
-                return Err(error.into());
+                // It may be this member's alone.
+                let why = format!("{error}: try another member, or try again once all serve");
+                return Err(Error::new(Code::Busy, why));
             }
         }
         Ok(())

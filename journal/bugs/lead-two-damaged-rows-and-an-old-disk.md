@@ -18,6 +18,7 @@ holds up no refusal, since it will copy the outcome. The same goes for a bad pag
 
 **And it made one flipped bit and one crash a stop.** We had taken damage that all share to need a fault at each. The same tester showed that a snapshot passes on a damaged row of keys, as it does a block of history. While a member is away,
 a send now reads its keys first, and gets 503 without reaching the log. `one_bad_key_row_stops_three.py` failed on the code between. We first answered 500, which a further tester (a model) showed to be untrue where one member alone has the damage: `own_bad_key_refuses_repeat.py`. A repeat of such a key in the second before a member is missed still makes the office wait for that member.
+That stop came with our fix, and is open: `prompt_repeat_stops_three.py` is expected to fail at times. To try: read the key at every office of members. We keep the fix, since the old bug gave a wrong answer, and this one ends when the member is back or replaced.
 
 **Not covered.** A member says that it has met damage until it restarts or takes a snapshot, and not at which entry. So once all three have met some, two can refuse what a third that answers and lags would accept. That takes damage at every member, and then an old disk: `three_damaged_and_an_old_disk.py` is expected to fail at times.
 By reading, a third that lacked its disk can do the same until it has copied the refusal.

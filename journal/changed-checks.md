@@ -544,3 +544,5 @@ The first six were then made strict as those verdicts ask: four by the reader of
 | Four scripts of rollbacks audit the day on which they began | This reader's own. A run across midnight could have failed. |
 | `whole_file_reads_failed` holds its first try at a mailbox, where its tester's stalled for 6 s | Sound, with the same demand. Its fixer saw it fail before the fix, and the tester's pass after. |
 | `damaged_row_waits_for_empty_member` has a trigger, where its tester's flipped a bit in a key | Needed: a damaged key no longer reaches the log, which `one_bad_key_row_stops_three` demands. It now also proves that the damage was met. |
+| `own_bad_key_refuses_repeat` repeats at the next member after a 503 | Sound: the guide says to. A 500 or another id fails, as in its tester's. |
+| `newer_command_older_office`'s control upgrades both offices | Set-up alone. Offices of two versions exchange no mail. |

@@ -63,3 +63,17 @@ fourth such machine. Every run read all 55,214 messages, with no breach.
 
 The third run without it waited 308 s for its host's CPU, against at most 31 s in the others. With the sync, the second half is faster than the first,
 so the mission does not fall behind for good. We keep the sync, since a power cut that takes an office and its relays could otherwise hide a rollback.
+
+## The last fixes
+
+`workloads/measure.py mission --seed 9505 --seconds 40`, three runs each, on a fifth such machine. Every run read all 22,140 messages, with no breach.
+A run this short is all start, when each office tells its relays for the first time.
+
+| median (range) | 0ef8b3d0 | 424ae989 |
+| --- | --- | --- |
+| p99 wait, ms | 17,424 (7,453 to 22,882) | 11,723 (6,193 to 16,493) |
+| p99 to `accepted`, ms | 7,079 (4,327 to 13,112) | 5,599 (3,358 to 7,352) |
+| CPU a message, ms | 48.6 (47.5 to 49.9) | 48.3 (46.5 to 48.7) |
+| uplink bytes for each byte | 1.70 | 1.70 |
+
+So those fixes add nothing that these runs can show.

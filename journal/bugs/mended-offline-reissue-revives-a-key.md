@@ -1,7 +1,5 @@
 # A reissue without `--office`, repeated with it, can put a voided key in force
 
-**Status:** open. The three cases were found too late to fix and test.
-
 **Found by.** An independent tester (a model) who tried to break our fixes, on real processes.
 
 **How it showed.** After a theft of the delegate's key, a new key reissues without `--office`. The office refuses that, and the reissue is repeated with
@@ -13,6 +11,9 @@
 | The first reissue is typed twice. | `places_signed_first` takes only the first signing for a copy. | `twice_refused_revives_thief` |
 | The repeat leaves out `--as-in`. | `is_copy` holds also for a first signing with `--as-in`, so the new key's own voiding gives way. | `plain_repeat_revives_disowned` |
 
-**Fix.** None. For the first, the tester proposes to keep only the name where the signer's key for the office is the trusted one, and to leave `revoked` to `stays_void`.
+**Fix.** For the first, a repeat keeps only the name of an office that the signer has renamed, and judges its key as any other's. None was tried for the other two.
+An entry does not say whether it was copied or decided, and each guess at that from its version has had a hole.
 
-**Test.** All three are expected to fail. Each passes with `--control`.
+**Test.** The first failed before. The other two are expected to fail. Each passes with `--control`.
+
+**Cost.** None.

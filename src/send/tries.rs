@@ -59,7 +59,7 @@ impl Tries {
     pub fn has_lost_piece(&self) -> bool {
         let is_lost = |it: &Try| it.message.reason.as_deref() == Some("lost_by_recipient");
         let is_gone = |it: &Try| is_lost(it) || never_arrives(&it.message);
-        self.0.iter().any(|tries| tries.last().is_some_and(is_lost) && tries.iter().all(is_gone))
+        self.0.iter().any(|tries| tries.iter().any(is_lost) && tries.iter().all(is_gone))
     }
 
     /// A file that was finished without it could not be sent again if its recipient lost it.

@@ -145,8 +145,8 @@ impl Roster {
         if terms.as_in.is_some() {
             offices.clear();
             for (id, own) in self.offices.iter().filter(|(id, _)| terms.is_repeat && copies.is_signers(*id)) {
-                // The signer's own voiding, successor or rename outlasts whatever else a thief did to that office.
-                let is_as_trusted = !own.revoked && copies.trusted_at(id).is_some_and(|it| !own.grants_beyond(it));
+                // The signer's own voiding or successor outlasts whatever else a thief did to that office.
+                let is_as_trusted = !own.revoked && copies.trusted_at(id).is_some_and(|it| it.key == own.key);
                 if !is_as_trusted && !latest[&id].voids(own) {
                     own_work.entry(id).or_insert_with(|| with_void_keys_of(id, own.clone(), &latest[&id]));
                 }
@@ -166,7 +166,10 @@ impl Roster {
                     own_work.remove(&id);
                 }
                 let revoked = office.revoked || stays_void;
-                offices.insert(id, with_void_keys_of(id, OfficeEntry { revoked, ..office.clone() }, now));
+                // A rename by the signer stands too, but does not vouch for the key.
+                let own = self.offices.get(id).filter(|_| terms.is_repeat && copies.is_signers(id));
+                let name = own.unwrap_or(office).name.clone();
+                offices.insert(id, with_void_keys_of(id, OfficeEntry { revoked, name, ..office.clone() }, now));
             }
             offices.extend(own_work);
             left_void.retain(|id| offices[&id.0].revoked);

@@ -1,4 +1,3 @@
-# Expected to fail: exited 0 for a file that can never be whole
 """As repeats/whole_file_reads_failed: a piece's first try arrives, and its second fails. Its spare is erased. The
 recipient then loses its disk before it has saved the file. If the same `send --wait` exits 0, the recipient must have
 the whole file (P73, P75).

@@ -1,4 +1,3 @@
-# Expected to fail: the seized key reads new mail after the reissue
 """After the root's export Goma is seized and revoked, and a thief of the delegate's key brings it back. The new key
 reissues --as-in without --office, and renames Goma. HQ refuses that, and the reissue is repeated with --office, naming
 nobody. The key must stay void "even if it was brought back meanwhile" (P164).

@@ -16,5 +16,4 @@ the advised repeat published the thief's key.
 **Tried, and wrong guesses.** A successor that the new key has named has the same shape as the copied entry, and must stand. The first signing goes
 through the places in order, so an entry's version tells which it is.
 
-**What is left.** After two reissues without `--office` the versions no longer tell. The README's entry on signing from an old roster covers it, with
-no test of its own.
+**What is left.** After [two reissues without `--office`](mended-offline-reissue-revives-a-key.md) the versions no longer tell.

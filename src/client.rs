@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use connector::{ProvenConnector, Unproven};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use splitmesh_node::api::{
+use splitmesh_api::{
     BulletinReceipt, BulletinReport, Code, ErrorBody, FilePieces, Ids, InboxEntry, Message, Messages, Piece, Priority,
     Receipt, State,
 };
@@ -305,7 +305,7 @@ impl Client {
     }
 
     pub fn revoke_token(&self, name: &str) -> Result<()> {
-        splitmesh_node::api::check_token_name(name)?;
+        splitmesh_api::check_token_name(name)?;
         self.answer(self.authorised(self.agent.delete(self.url_of(&format!("tokens/{name}")))).call()).map(drop)
     }
 

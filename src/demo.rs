@@ -6,7 +6,7 @@ use crate::local::{Interrupt, Layout, Network, Size};
 use crate::output::{self, say};
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
-use splitmesh_node::api::Message;
+use splitmesh_api::Message;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 

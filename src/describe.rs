@@ -2,7 +2,7 @@
 
 use crate::output::plain;
 use indicatif::HumanBytes;
-use splitmesh_node::api::{BulletinReport, DEFAULT_CHANNEL, ExposureView, Message, Priority, State};
+use splitmesh_api::{BulletinReport, DEFAULT_CHANNEL, ExposureView, Message, Priority, State};
 use splitmesh_node::traffic::TrafficStatus;
 
 const BAR_WIDTH: usize = 40;

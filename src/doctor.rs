@@ -15,7 +15,7 @@ use crate::status::has_tried_its_links;
 use anyhow::{Context, Result};
 use finding::Finding;
 use relays::Prober;
-use splitmesh_node::api::{Message, Messages, Status};
+use splitmesh_api::{Message, Messages, Status};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::Proxy;
 use splitmesh_node::settings::{OfficeSettings, RelaySettings};

@@ -4,7 +4,7 @@ use crate::client::{Client, OfficeDir};
 use crate::output::{self, count, plain, say};
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanDuration};
-use splitmesh_node::api::{Fleet, FleetOffice, Trouble};
+use splitmesh_api::{Fleet, FleetOffice, Trouble};
 use std::process::ExitCode;
 use std::time::Duration;
 

@@ -12,7 +12,7 @@ use crate::status::has_tried_its_links;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use splitmesh_node::api::Status;
+use splitmesh_api::Status;
 use splitmesh_node::folder::Folder;
 use std::fs::File;
 use std::net::TcpStream;

@@ -87,7 +87,7 @@ impl Command {
         match self {
             Self::Demo => demo::run(),
             Self::Up(args) => up::run(args),
-            Self::Office(args) => node::run(args, splitmesh_node::office::run),
+            Self::Office(args) => node::run(args, splitmesh_office::run),
             Self::Relay(args) => node::run(args, splitmesh_node::relay::run),
             Self::Send(args) => send::run(args),
             Self::Recv(args) => recv::run(args),

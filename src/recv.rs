@@ -14,7 +14,7 @@ use drafts::Drafts;
 use files::{OutFolder, Source};
 use indicatif::{HumanBytes, ProgressBar};
 use items::{Item, Scan, WrongDigest};
-use splitmesh_node::api::{Code, InboxEntry, Piece};
+use splitmesh_api::{Code, InboxEntry, Piece};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs::File;

@@ -12,7 +12,7 @@ use anyhow::{Result, bail, ensure};
 use indicatif::{HumanBytes, ProgressBar};
 use input::Input;
 use pieces::Transfer;
-use splitmesh_node::api::{Code, Message, Piece, Priority, Receipt, State, parse_name};
+use splitmesh_api::{Code, Message, Piece, Priority, Receipt, State, parse_name};
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

@@ -6,7 +6,7 @@ use crate::member::{Credentials, Survey};
 use crate::output::{self, count, plain, say};
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanDuration};
-use splitmesh_node::api::{Message, PieceCounts, State, Status};
+use splitmesh_api::{Message, PieceCounts, State, Status};
 use splitmesh_node::folder::Folder;
 use std::collections::BTreeSet;
 use std::process::ExitCode;

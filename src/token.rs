@@ -3,7 +3,7 @@
 use crate::client::{Client, OfficeDir};
 use crate::output::{self, plain, say};
 use anyhow::{Context, Result};
-use splitmesh_node::api::{NamedToken, NewToken, Right, Scope, TokenFiles, parse_name};
+use splitmesh_api::{NamedToken, NewToken, Right, Scope, TokenFiles, parse_name};
 use splitmesh_node::folder::Folder;
 use std::fs::File;
 use std::process::ExitCode;

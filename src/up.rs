@@ -7,7 +7,7 @@ use crate::output::count;
 use anyhow::Result;
 use clap::value_parser;
 use serde_json::{Value, json};
-use splitmesh_node::api::Status;
+use splitmesh_api::Status;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

@@ -16,7 +16,7 @@ from typing import Any
 
 from harness import local_network
 
-DESCRIPTION = Path(__file__).parent.parent / "crates/node/src/api/openapi.json"
+DESCRIPTION = Path(__file__).parent.parent / "crates/api/src/openapi.json"
 RANDOM = random.Random(1)
 SINGLE = RANDOM.randbytes(300_000)
 BATCH = [bytes(range(256)), b"", RANDOM.randbytes(70_000)]

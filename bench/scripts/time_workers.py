@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times workers that empty an inbox of mail from many senders, and checks that each is handled once, in order.
 
-Build first: cargo build --release --bin splitmesh --example fill_inbox -p splitmesh -p splitmesh-node
+Build first: cargo build --release --bin splitmesh --example fill_inbox -p splitmesh -p splitmesh-office
 """
 
 import argparse

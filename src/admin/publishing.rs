@@ -5,7 +5,7 @@ use crate::client::Client;
 use crate::output::spinner;
 use crate::status::has_tried_its_links;
 use anyhow::Result;
-use splitmesh_node::api::Status;
+use splitmesh_api::Status;
 use splitmesh_protocol::OfficeStatus;
 use splitmesh_protocol::wire::Refusal;
 use splitmesh_roster::quorum::Quorum;

@@ -3,7 +3,7 @@
 use super::format::{Day, FORMAT, Footer, Header, Period};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
-use splitmesh_node::api::{AuditCoverage, AuditEntry};
+use splitmesh_api::{AuditCoverage, AuditEntry};
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::{OfficeEntry, OfficeId, PublicKey, Roster};
 use std::fs::File;

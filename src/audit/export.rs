@@ -4,7 +4,7 @@ use super::format::{Day, FORMAT, Footer, Header, Period};
 use crate::client::Client;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitmesh_node::api::{AuditCoverage, AuditEntry};
+use splitmesh_api::{AuditCoverage, AuditEntry};
 use splitmesh_node::folder::Folder;
 use std::io::{BufWriter, Write};
 use std::path::Path;

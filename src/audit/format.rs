@@ -2,7 +2,7 @@
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use splitmesh_node::api::{AuditCoverage, AuditEntry};
+use splitmesh_api::{AuditCoverage, AuditEntry};
 use splitmesh_roster::OfficeId;
 use std::fmt;
 use std::str::FromStr;

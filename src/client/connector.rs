@@ -1,7 +1,7 @@
-//! Connections on which the other end has proved that it is the office. See [`splitmesh_node::api::proof`].
+//! Connections on which the other end has proved that it is the office. See [`splitmesh_api::proof`].
 
 use rustls::{ClientConfig, ClientConnection};
-use splitmesh_node::api::proof::{self, PROOF_HEADER};
+use splitmesh_api::proof::{self, PROOF_HEADER};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;

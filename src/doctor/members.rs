@@ -3,7 +3,7 @@
 use super::Finding;
 use crate::member::{Concern, Survey};
 use anyhow::Result;
-use splitmesh_node::api::Status;
+use splitmesh_api::Status;
 use splitmesh_node::folder::Folder;
 
 /// A member that has yet to serve has no API, and is running all the same.

@@ -3,7 +3,7 @@
 use super::Finding;
 use crate::describe;
 use crate::output::{count, some_of};
-use splitmesh_node::api::{Message, Status, WarningCount};
+use splitmesh_api::{Message, Status, WarningCount};
 use splitmesh_roster::Roster;
 use std::collections::BTreeSet;
 

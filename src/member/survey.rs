@@ -4,8 +4,8 @@ use super::Credentials;
 use crate::output::{count, plain, say};
 use anyhow::{Context, Result};
 use serde::Serialize;
+use splitmesh_api::{GroupStatus, MemberStatus, Phase, Role};
 use splitmesh_group::{MemberId, Status, admin};
-use splitmesh_node::api::{GroupStatus, MemberStatus, Phase, Role};
 use std::collections::BTreeSet;
 use std::path::Path;
 

@@ -7,7 +7,7 @@ use crate::output::is_deceptive;
 use crate::parallel::{self, SYNCS_AT_ONCE};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
-use splitmesh_node::api::InboxEntry;
+use splitmesh_api::InboxEntry;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;

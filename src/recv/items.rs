@@ -2,7 +2,7 @@
 
 use crate::client::{Client, InboxPlace};
 use anyhow::{Result, ensure};
-use splitmesh_node::api::{FileDigest, FileKey, InboxEntry, Piece, Priority};
+use splitmesh_api::{FileDigest, FileKey, InboxEntry, Piece, Priority};
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -5,7 +5,7 @@ use crate::client::{self, Client, Draft};
 use crate::output::{self, count, plain, say};
 use crate::{describe, exit};
 use anyhow::{Result, ensure};
-use splitmesh_node::api::{BulletinReceipt, BulletinReport, State};
+use splitmesh_api::{BulletinReceipt, BulletinReport, State};
 use std::process::ExitCode;
 use std::time::Instant;
 

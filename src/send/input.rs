@@ -1,7 +1,7 @@
 //! What `send` was given: the bytes of one message, or a file that must go in pieces.
 
 use anyhow::{Context, Result, ensure};
-use splitmesh_node::api::{FileDigest, Piece, Spool};
+use splitmesh_api::{FileDigest, Piece, Spool};
 use splitmesh_sharing::MAX_BODY;
 use std::fs::{File, Metadata};
 use std::io::{self, IsTerminal, Read, Seek, Write};

@@ -5,7 +5,7 @@ use super::tries::{Tries, Try, is_given_up};
 use crate::client::{self, Client, Draft, Guard};
 use crate::output;
 use anyhow::{Context, Result, bail};
-use splitmesh_node::api::{Code, FileDigest, Message, Piece, Receipt, State};
+use splitmesh_api::{Code, FileDigest, Message, Piece, Receipt, State};
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;

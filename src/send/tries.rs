@@ -3,7 +3,7 @@
 //! The file must come once. So a piece that may have arrived goes again only before one that cannot have: the file is
 //! then whole no sooner than all its repeated pieces are there, and they are collected with it.
 
-use splitmesh_node::api::{FilePieces, Message, Receipt, State};
+use splitmesh_api::{FilePieces, Message, Receipt, State};
 
 /// One message that carries a piece, with its own state.
 pub struct Try {

@@ -1,6 +1,6 @@
 // The page sends, removes and keeps just what its user chose.
 
-/** @import { Item } from "../../crates/node/src/page/api.js" */
+/** @import { Item } from "../../crates/api/src/page/api.js" */
 /** @import { Office } from "./network.js" */
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";

@@ -1,6 +1,6 @@
 // The office's side of the page, with no browser: what it keeps and for how long, and for whom.
 
-/** @import { Item, Letter, Listing } from "../../crates/node/src/page/api.js" */
+/** @import { Item, Letter, Listing } from "../../crates/api/src/page/api.js" */
 /** @import { Office } from "./network.js" */
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";

@@ -22,7 +22,7 @@ function colleague() {
 
 /**
  * @param {Office} office
- * @returns {Promise<import("../../crates/node/src/page/api.js").Item[]>}
+ * @returns {Promise<import("../../crates/api/src/page/api.js").Item[]>}
  */
 async function items(office, folder = "drafts") {
   return (await (await call(office, `mail?folder=${folder}`)).json()).items;

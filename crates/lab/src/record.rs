@@ -11,7 +11,7 @@ pub use refs::{RelayRef, SharingRef};
 pub use stock::Stock;
 
 use serde::{Deserialize, Serialize};
-use splitmesh_node::api;
+use splitmesh_api as api;
 use std::collections::BTreeMap;
 
 pub type Sha256 = [u8; 32];

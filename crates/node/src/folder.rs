@@ -7,11 +7,11 @@ pub use key_file::{KeyPlace, Secret, encode_recovery_key, read_recovery_key};
 pub use ownership::ForeignFile;
 
 use crate::settings::{OfficeSettings, RelaySettings, Settings};
-use crate::store::{self, DiskKey};
 use anyhow::{Context, Result, bail, ensure};
 use splitmesh_durable::Access;
 use splitmesh_group::Seat;
 use splitmesh_roster::{Identity, OwnFile, Roster};
+use splitmesh_store::{self as store, DiskKey};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};

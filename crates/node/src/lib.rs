@@ -1,16 +1,13 @@
-//! Sockets, TLS, the store and the HTTP API around the protocol.
+//! The sockets, TLS, threads and folders around the protocol: all of a relay, and an office but for its store and API.
 
-pub mod api;
 pub mod folder;
+pub mod http;
 pub mod logging;
-mod member;
+pub mod member;
 pub mod metrics;
 pub mod net;
-pub mod office;
-mod page;
 pub mod relay;
-mod restart;
-mod runtime;
+pub mod restart;
+pub mod runtime;
 pub mod settings;
-pub mod store;
 pub mod traffic;

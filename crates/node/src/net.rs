@@ -9,7 +9,6 @@
 //! ```
 
 mod alarm;
-mod clock;
 mod dialler;
 mod gathering;
 mod handover;
@@ -29,13 +28,13 @@ mod tls;
 mod transport;
 mod tunnel;
 
-pub use clock::Clock;
 pub use links::{Carrier, LinkStats, Links};
 pub use member_connector::member_connector;
 pub use meter::{ByteCounts, Meter, Metered};
 pub use notices::Notices;
 pub use probe::{ProbeError, probe};
 pub use proxy::Proxy;
+pub use splitmesh_store::Clock;
 pub use tcp::Tcp;
 pub use threads::LinkThreads;
 pub use transport::{Event, SocketId, Transport, Waker};

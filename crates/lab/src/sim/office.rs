@@ -261,7 +261,7 @@ impl OfficeNode {
         let mut stored = self.disk.tables.open();
         if let Some(real) = &mut self.real_store {
             let opened = real.open(
-                splitmesh_node::store::Owner { network: roster.network(), office: id },
+                splitmesh_store::Owner { network: roster.network(), office: id },
                 identity,
                 incarnation,
                 stored.header.epoch_state,

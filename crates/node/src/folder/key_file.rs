@@ -1,11 +1,11 @@
 //! What `identity.key` holds: the private key as 64 hex digits, or the same locked under a secret that lies elsewhere.
 
-use crate::store::{DiskKey, ValueKey, random};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use argon2::{Algorithm, Argon2, Params, Version};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::Identity;
+use splitmesh_store::{DiskKey, ValueKey, random};
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};

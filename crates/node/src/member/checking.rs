@@ -1,9 +1,9 @@
 //! Looks for damage in this member's database before a command meets it, while the others can still replace it.
 
 use super::transfers::Transfers;
-use crate::store::{self, Error, Reader};
 use parking_lot::Mutex;
 use splitmesh_placement::Session;
+use splitmesh_store::{self as store, Error, Reader};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};

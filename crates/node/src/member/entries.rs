@@ -4,12 +4,12 @@ use super::proposal::{Action, Proposal};
 use super::shared::Shared;
 use super::stand_ins;
 use crate::runtime::{Answer, Failure};
-use crate::store::{Commit, Error, Placements, Replication, Result, Staged, Store};
 use splitmesh_group::{Delivery, Digest, Progress, View};
 use splitmesh_placement::{Manifest, Outcome, Turn};
 use splitmesh_protocol::store::{Applier, Command, Issuer};
 use splitmesh_protocol::{Incarnation, MessageId, ShardMap};
 use splitmesh_roster::OfficeId;
+use splitmesh_store::{Commit, Error, Placements, Replication, Result, Staged, Store};
 use std::collections::{BTreeMap, BTreeSet};
 
 const NO_ROOM: &str = "too few members have room for it";

@@ -1,9 +1,9 @@
 //! The threads that keep this member's copies: one writes and erases them, and one syncs what it has written.
 
-use crate::store::{BodyDisk, Disk, Error, Pins, Placements};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use splitmesh_placement::{BLOCK, Holder, MemberId, Members, Named, Put, Refusal};
+use splitmesh_store::{BodyDisk, Disk, Error, Pins, Placements};
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
@@ -292,8 +292,8 @@ impl Thread {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::wait_for;
     use splitmesh_placement::View;
+    use splitmesh_store::wait_for;
 
     #[test]
     fn another_members_backup_holds_space_back_until_its_hold_lapses() {

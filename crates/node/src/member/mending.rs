@@ -4,11 +4,11 @@
 use super::proposal::{Action, Proposal};
 use super::shared::{Proposed, Shared};
 use super::transfers::Transfers;
-use crate::store::{Adoption, Item, Page, Reader, Result, Slot};
 use parking_lot::Mutex;
 use splitmesh_placement::{Address, Job, Kind, Members, Repairer, Report, Room, Scrubber, Session, Shelf, Step, Write};
 use splitmesh_protocol::store::Limits;
 use splitmesh_sharing::MAX_BODY;
+use splitmesh_store::{Adoption, Item, Page, Reader, Result, Slot};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, mpsc};

@@ -1,12 +1,12 @@
 //! An entry of the log, after its manifest. It has no content, but only says which of the manifest's blobs is what.
 
 use crate::runtime::{Operation, Precondition};
-use crate::store::{Item, Slot, stand_ins};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitmesh_placement::{Manifest, Report};
 use splitmesh_protocol::store::{Command, Limits};
 use splitmesh_protocol::{Readiness, Time};
+use splitmesh_store::{Item, Slot, stand_ins};
 use std::time::SystemTime;
 
 #[derive(Clone, Serialize, Deserialize)]

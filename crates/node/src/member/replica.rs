@@ -3,9 +3,9 @@
 use super::shared::{Placement, Shared};
 use super::store_thread::Work;
 use super::transfers;
-use crate::store::Snapshot;
 use bytes::Bytes;
 use splitmesh_group::{Delivery, Digest, Holdings, MemberId, Progress, Replica, Transfer};
+use splitmesh_store::Snapshot;
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,9 +1,9 @@
 //! Gives the office real content where the changes of an entry have stand-ins.
 
 use super::shared::{Proposed, Shared};
-use crate::store::{Commit, Opened, Part, Result, stand_in_for, wait_for};
 use splitmesh_protocol::ShardMap;
 use splitmesh_protocol::store::{Admission, Change, Content, with_secrets};
+use splitmesh_store::{Commit, Opened, Part, Result, stand_in_for, wait_for};
 
 /// `ticket` is the entry's, if this process proposed it.
 pub fn replace(

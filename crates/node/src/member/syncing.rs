@@ -2,7 +2,7 @@
 
 use super::shared::Shared;
 use super::store_thread::Work;
-use crate::store::Syncer;
+use splitmesh_store::Syncer;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};

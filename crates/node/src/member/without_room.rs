@@ -1,9 +1,9 @@
 //! What takes the place of an entry of the office's commands if too few members have room for its content.
 
-use crate::store::{Slot, Staging};
 use bytes::Bytes;
 use splitmesh_placement::Write;
 use splitmesh_protocol::store::{Command, Handling, room_to_key};
+use splitmesh_store::{Slot, Staging};
 
 /// The entry's content, less that of the commands which a store with no room refuses.
 #[derive(Default)]

@@ -1,6 +1,6 @@
 //! One link: length-prefixed frames in a TLS session on a socket. Its buffers exist only while in use.
 
-use super::clock::Clock;
+use super::Clock;
 use super::session::Session;
 use super::tls::Tls;
 use super::transport::{SocketId, Transport};

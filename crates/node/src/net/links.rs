@@ -1,6 +1,6 @@
 //! The link loop: carries out a machine's actions, sleeps, and feeds it what arrives.
 
-use super::clock::Clock;
+use super::Clock;
 use super::dialler::Dialler;
 use super::gathering::Gathering;
 use super::link::{Link, LinkError, PRESSURE, Scratch};

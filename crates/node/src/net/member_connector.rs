@@ -1,7 +1,7 @@
 //! How the members of one office reach each other: dialled as relays are, and over the TLS of links, with both ends
 //! proving the office's own key.
 
-use super::clock::Clock;
+use super::Clock;
 use super::dialler::Dialler;
 use super::resolver::{LookUp, look_up};
 use super::tcp::Tcp;

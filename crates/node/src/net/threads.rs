@@ -1,6 +1,6 @@
 //! A hub's links, dealt over several threads, so that system calls and TLS leave the machine its own.
 
-use super::clock::Clock;
+use super::Clock;
 use super::handover::{self, Deputy, Handover, Inputs};
 use super::links::{Carrier, Links};
 use super::proxy::Proxy;

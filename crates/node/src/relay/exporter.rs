@@ -1,7 +1,7 @@
 //! A relay's `/metrics` and `/healthz`. The link thread answers each scrape, so a stuck relay fails both.
 
-use crate::api::Connections;
-use crate::api::listener::{accept, listen};
+use crate::http::Connections;
+use crate::http::listener::{accept, listen};
 use crate::metrics::{CONTENT_TYPE, Metrics};
 use crate::net::{LinkStats, Links, Notices, Transport, Waker};
 use anyhow::{Context, Result};

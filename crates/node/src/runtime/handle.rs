@@ -7,12 +7,12 @@ use super::peers::Peers;
 use super::request::{Client, Failure, Operation, Precondition, Request};
 use super::signals::Signals;
 use crate::net::Notices;
-use crate::store::{Backups, Reader};
 use parking_lot::{Mutex, MutexGuard};
 use splitmesh_group::Group;
 use splitmesh_protocol::store::Admission;
 use splitmesh_protocol::{Incarnation, Office, Time};
 use splitmesh_roster::{OfficeId, Roster};
+use splitmesh_store::{Backups, Reader};
 use std::sync::{Arc, mpsc};
 use tokio::sync::{oneshot, watch};
 

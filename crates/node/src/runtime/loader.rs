@@ -1,10 +1,10 @@
 //! The threads that read queued messages back, so that a backlog waits for no commit and holds none up.
 
 use super::mailbox::{Event, Mailbox};
-use crate::store::Reader;
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use splitmesh_protocol::store::Load;
+use splitmesh_store::Reader;
 use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};

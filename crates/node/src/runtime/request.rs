@@ -1,9 +1,9 @@
 //! What the office and its clients ask of the store.
 
-use crate::store::{self, Commit, DocumentEdit};
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Admission, Command, Load, Refusal};
+use splitmesh_store::{self as store, Commit, DocumentEdit};
 use tokio::sync::oneshot;
 
 /// There are admissions only for `Accept`.

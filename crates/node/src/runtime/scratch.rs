@@ -3,12 +3,12 @@
 //! The file has no name, and each write has a key of its own that is kept only in memory. So what is dropped is
 //! erased, and nothing is left after a crash.
 
-use crate::store::random;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use rustix::fs::{FallocateFlags, fallocate};
 use splitmesh_protocol::{Scratch, Spilled};
+use splitmesh_store::random;
 use std::fs::File;
 use std::io;
 use std::ops::Range;

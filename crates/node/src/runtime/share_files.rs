@@ -7,11 +7,11 @@
 //! The key is made from the office's disk key and the salt, so overwriting the salt erases the file. Nothing is synced
 //! before that, since a frame that a crash loses is only sent again.
 
-use crate::store::{DiskKey, ValueKey, random};
 use parking_lot::Mutex;
 use splitmesh_protocol::wire::TransferId;
 use splitmesh_protocol::{LogName, MAX_FRAME, ShareLog};
 use splitmesh_roster::OfficeId;
+use splitmesh_store::{DiskKey, ValueKey, random};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fs::{self, File};

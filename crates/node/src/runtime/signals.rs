@@ -1,12 +1,12 @@
 //! What the driver and the committer tell the API without being asked.
 
 use super::request::{Answer, Failure};
-use crate::store::{Error, Gauge, Store};
 use parking_lot::Mutex;
 use splitmesh_group::Seat;
 use splitmesh_protocol::store::{Admission, Change, KeySize, Refusal};
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::Roster;
+use splitmesh_store::{Error, Gauge, Store};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};

@@ -12,7 +12,7 @@ use hyper::header::CONTENT_TYPE;
 use hyper::{Method, StatusCode};
 use rustc_hash::FxHashSet;
 use sha2::Digest;
-use splitmesh_node::api::{Ids, InboxEntry, PartHome, Parts};
+use splitmesh_api::{Ids, InboxEntry, PartHome, Parts};
 use std::sync::Arc;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt};
 use tokio::sync::{mpsc, watch};

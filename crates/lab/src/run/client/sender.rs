@@ -15,7 +15,7 @@ use hyper::http::request::Builder;
 use hyper::{Method, StatusCode};
 use rustc_hash::FxHashMap;
 use sha2::Digest;
-use splitmesh_node::api::{Messages, Receipt};
+use splitmesh_api::{Messages, Receipt};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use hyper::{Method, StatusCode};
 use rustc_hash::FxHashMap;
-use splitmesh_node::api::{Message, Messages};
+use splitmesh_api::{Message, Messages};
 
 const PAGE: usize = 10_000;
 /// Above this many, one listing is cheaper than asking for each.

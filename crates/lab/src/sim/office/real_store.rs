@@ -5,10 +5,10 @@
 
 use anyhow::{Result, ensure};
 use splitmesh_node::net::Clock;
-use splitmesh_node::store::{DiskKey, Limits, Owner, Store, Upkeep};
 use splitmesh_protocol::store::{self, Change, Command, EpochState, Load, Loaded, Stored, Tables};
 use splitmesh_protocol::{Incarnation, MessageId, Time};
 use splitmesh_roster::Identity;
+use splitmesh_store::{DiskKey, Limits, Owner, Store, Upkeep};
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;

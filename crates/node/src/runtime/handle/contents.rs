@@ -1,9 +1,9 @@
 //! Reads the content of messages in batches, wherever it is held.
 
 use super::Handle;
-use crate::store::{InboxRow, Locator, Opened, Part, Reader, Result, SentRow};
 use splitmesh_protocol::store::Content;
 use splitmesh_sharing::Envelope;
+use splitmesh_store::{InboxRow, Locator, Opened, Part, Reader, Result, SentRow};
 use std::sync::atomic::Ordering::Relaxed;
 
 impl Handle {

@@ -1,0 +1,126 @@
+//! Whose request this is, and what it may do.
+
+use crate::error::{Error, Result};
+use crate::tokens::{Permit, Scope, Token, Tokens};
+use crate::types::{Code, DEFAULT_CHANNEL, Right};
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use splitmesh_protocol::store::{Account, Payer};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+#[derive(Clone)]
+pub struct Access {
+    /// `None` for the file `token`, which has all rights.
+    scoped: Option<Arc<Token>>,
+    tokens: Arc<Tokens>,
+}
+
+impl Access {
+    pub fn of(tokens: &Arc<Tokens>, secret: &str) -> Result<Self> {
+        let scoped = if tokens.is_own(secret) {
+            None
+        } else {
+            Some(tokens.find(secret).map_err(unchecked)?.ok_or_else(unauthorized)?)
+        };
+        Ok(Self { scoped: scoped.map(Arc::new), tokens: tokens.clone() })
+    }
+
+    /// Fails if the token has been revoked since the request began.
+    pub fn confirm(&self) -> Result<()> {
+        let is_in_force = self.scoped.as_ref().map_or(Ok(true), |token| self.tokens.still_has(token));
+        is_in_force.map_err(unchecked)?.then_some(()).ok_or_else(unauthorized)
+    }
+
+    pub fn permit(&self) -> Result<Permit> {
+        self.scoped
+            .as_ref()
+            .map_or(Ok(Some(Permit::Unconditional)), |token| self.tokens.permit(token))
+            .map_err(unchecked)?
+            .ok_or_else(unauthorized)
+    }
+
+    pub fn name(&self) -> Option<&str> {
+        self.scoped.as_ref().map(|token| &*token.name)
+    }
+
+    /// What the token's drafts, files and leases are filed under. A later token of its name has another.
+    pub fn owner(&self) -> Option<&str> {
+        self.scoped.as_ref().map(|token| &*token.owner)
+    }
+
+    pub fn payer(&self) -> Payer {
+        let Some(token) = &self.scoped else { return Payer::default() };
+        let hash = *blake3::hash(token.owner.as_bytes()).as_bytes().first_chunk().expect("8 of 32");
+        // The top bit keeps it clear of the office's own accounts.
+        let account = Account(u64::from_le_bytes(hash) | 1 << 63);
+        Payer { account, limit_bytes: token.scope.outbox_mb.map(|mb| mb.saturating_mul(1 << 20)), ..Payer::default() }
+    }
+
+    fn scope(&self) -> Option<&Scope> {
+        self.scoped.as_ref().map(|token| &token.scope)
+    }
+
+    pub fn can(&self, right: Right) -> bool {
+        self.scope().is_none_or(|scope| scope.can.contains(&right))
+    }
+
+    pub fn require(&self, right: Right) -> Result<()> {
+        self.can(right).then_some(()).ok_or_else(|| forbidden(format!("this needs a token that can `{right}`")))
+    }
+
+    /// `None` for all.
+    pub fn channels(&self) -> Option<&BTreeSet<String>> {
+        self.scope()?.channels.as_ref()
+    }
+
+    /// `None` is the default channel.
+    pub fn allows(&self, channel: Option<&str>) -> bool {
+        self.channels().is_none_or(|channels| channels.contains(channel.unwrap_or(DEFAULT_CHANNEL)))
+    }
+
+    /// The refusal does not name `channel`, which may be that of another's message.
+    pub fn require_channel(&self, channel: Option<&str>) -> Result<()> {
+        let refusal = || {
+            forbidden(format!(
+                "this token opens only the channels {:?}",
+                self.channels().into_iter().flatten().collect::<Vec<_>>()
+            ))
+        };
+        self.allows(channel).then_some(()).ok_or_else(refusal)
+    }
+
+    pub fn require_all_channels(&self) -> Result<()> {
+        let refusal = || forbidden("this covers every channel, and this token opens only some");
+        self.channels().is_none().then_some(()).ok_or_else(refusal)
+    }
+}
+
+/// An idempotency key that only this holder, a token's name or owner, can give. No header holds a zero byte, so no client's key starts with one.
+pub fn key_of(holder: Option<&str>, key: &[u8]) -> Vec<u8> {
+    holder.map_or_else(|| key.to_vec(), |holder| [b"\0", holder.as_bytes(), b"\0", key].concat())
+}
+
+impl<S: Sync> FromRequestParts<S> for Access {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        parts.extensions.get().cloned().ok_or_else(unauthorized)
+    }
+}
+
+fn forbidden(message: impl Into<String>) -> Error {
+    Error::new(Code::Forbidden, message)
+}
+
+/// The cause is only logged, since whoever asks may be a stranger.
+pub(crate) fn unchecked(error: anyhow::Error) -> Error {
+    tracing::error!(error = format!("{error:#}"), "cannot check a token");
+    Error::new(Code::Internal, "the office cannot read its tokens just now: try again")
+}
+
+fn unauthorized() -> Error {
+    let advice = "send `Authorization: Bearer TOKEN`, with the file `token` in this office's folder, \
+        or with a token from `splitmesh token create` that has not been revoked";
+    Error::new(Code::Unauthorized, advice)
+}

@@ -1,0 +1,101 @@
+//! The ledgers of keyed messages, for checking offline. They hold nothing of any message's content.
+
+use crate::access::Access;
+use crate::error::Result;
+use crate::listing::{self, Page, Source};
+use crate::messages;
+use crate::params::Query;
+use crate::types::{AuditCoverage, AuditEntry, Message};
+use crate::{Api, App};
+use axum::Json;
+use axum::response::Response;
+use serde::Deserialize;
+use splitmesh_protocol::Time;
+use splitmesh_protocol::store::EpochState;
+use splitmesh_store::{Error, Filter, SentRow, Totals};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+const FIRST_ORDERS: u64 = 1000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AuditQuery {
+    after: Option<String>,
+    limit: Option<NonZeroUsize>,
+}
+
+pub async fn export(api: App, access: Access, Query(query): Query<AuditQuery>) -> Result<Response> {
+    access.require_all_channels()?;
+    let after = query.after.map(|after| messages::order_of(&api, &after)).transpose()?;
+    listing::respond("ledgers", Ledgers(api.0), after, query.limit).await
+}
+
+pub async fn coverage(api: App, access: Access) -> Result<Json<AuditCoverage>> {
+    access.require_all_channels()?;
+    let totals = api.office.reader().totals()?;
+    let unmarked = forgotten_unmarked(&api, &totals)?;
+    let forgotten_until = api.office.reader().forgotten_until()?.or(unmarked);
+    let (roster, office) = (api.office.roster(), api.office.id);
+    let is_current = match totals.header.epoch_state {
+        EpochState::First => roster.epoch(office).is_none(),
+        EpochState::Holding(epoch) => roster.epoch(office) == Some(epoch),
+        EpochState::New | EpochState::Old | EpochState::Claiming(_) => false,
+    };
+    let store_since = roster.store_since(office).filter(|_| is_current);
+    let kept_since = forgotten_until.map_or(Some(0), |until| latest_date(&totals, until));
+    let whole_from = store_since.zip(kept_since).map(|(store, kept)| store.max(kept));
+    let lost_ledgers = store_since.is_none_or(|store| store > kept_since.unwrap_or(0));
+    Ok(Json(AuditCoverage { whole_from, lost_ledgers }))
+}
+
+/// Version 0.4 kept no mark of what it forgot, but it left gaps among the first orders. It forgot by the hour of settling,
+/// so nothing is gone that settled an hour after a message that is still here.
+fn forgotten_unmarked(api: &Api, totals: &Totals) -> Result<Option<Time>> {
+    let expected = totals.header.accepted.min(FIRST_ORDERS);
+    let rows = api.office.reader().list_sent(Filter { with_parcels: true, ..Filter::default() }, expected as usize)?;
+    let has_gap = (rows.len() as u64) < expected || rows.last().is_some_and(|row| row.order > expected);
+    let earliest_kept = rows.iter().filter_map(|row| row.settled_at()).min();
+    Ok(has_gap.then(|| earliest_kept.map_or(totals.running_time, |at| at + Time::from_secs(3600))))
+}
+
+/// Running time leaves out the time that the office was off, so the true date can only be earlier.
+fn latest_date(totals: &Totals, running_time: Time) -> Option<u64> {
+    totals.header.network_time(running_time).map(|time| time.as_secs())
+}
+
+struct Ledgers(Arc<Api>);
+
+impl Ledgers {
+    fn entry(&self, row: &SentRow, view: Message, totals: &Totals) -> Result<Option<AuditEntry>> {
+        let Message { id, to, state, cursor, accepted_at, exposure: Some(exposure), .. } = view else {
+            return Ok(None);
+        };
+        let stored = match self.0.office.reader().ledger(row) {
+            Err(Error::Damaged(_)) => None,
+            stored => stored?,
+        };
+        let sharing = stored.as_ref().map(|stored| format!("{:016x}", stored.sharing.0));
+        let (shape, ledger) = stored.map(|stored| (stored.shape, stored.ledger)).unzip();
+        let keyed_by = latest_date(totals, row.settled_at().unwrap_or(totals.running_time));
+        Ok(Some(AuditEntry { id, to, state, cursor, accepted_at, keyed_by, exposure, sharing, shape, ledger }))
+    }
+}
+
+impl Source for Ledgers {
+    type Item = AuditEntry;
+
+    async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<AuditEntry>> {
+        // A ledger is some kilobytes of JSON.
+        let asked = asked.min(50);
+        let rows = self
+            .0
+            .office
+            .reader()
+            .list_sent(Filter { after, with_parcels: true, needs_all: true, ..Filter::default() }, asked)?;
+        let (views, totals) = (messages::views(&self.0, &rows).await?, self.0.office.reader().totals()?);
+        let entries = rows.iter().zip(views).filter_map(|(row, view)| self.entry(row, view, &totals).transpose());
+        let items = entries.collect::<Result<_>>()?;
+        Ok(Page { items, resume_after: listing::resume_after(&rows, asked, |row| row.order) })
+    }
+}

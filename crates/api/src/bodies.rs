@@ -1,0 +1,226 @@
+//! `/v1/inbox/bodies`: each message's entry as a line of JSON, and then its bytes.
+
+use crate::access::Access;
+use crate::download::{self, Loaded, Part};
+use crate::error::{Error, Result};
+use crate::inbox::{self, AS_ATTACHMENT, Inbox, ListQuery};
+use crate::listing::{Page, Source, Walk};
+use crate::params::{self, Query};
+use crate::{Api, App, peers};
+use axum::body::Body;
+use axum::response::IntoResponse;
+use splitmesh_protocol::store::Content;
+use splitmesh_store::{self as store, InboxRow};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// Read together, which at a member is one request to each that holds any of them.
+const LEAST_BATCH_BYTES: u64 = 1 << 20;
+const MOST_BATCH_BYTES: u64 = 8 << 20;
+const BATCH_MESSAGES: usize = 256;
+/// A batch that takes longer to read has waited for another member.
+const LONG_READ: Duration = Duration::from_millis(10);
+/// Twice this is still within a batch's turn in memory.
+const QUICK_SEND: Duration = Duration::from_millis(40);
+
+pub async fn listed(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<impl IntoResponse> {
+    let limit = query.limit;
+    let (inbox, after) = Inbox::open(api.0.clone(), &access, query).await?;
+    let rows = Rest::Listed(Walk::new(Rows(inbox), after, limit).into());
+    respond(Batches { api: api.0, rows, unread: VecDeque::new(), is_vouched_for: false, most_bytes: LEAST_BATCH_BYTES })
+        .await
+}
+
+/// In the order of the ids, without those that are not in the inbox.
+pub async fn named(api: App, access: Access, body: Body) -> Result<impl IntoResponse> {
+    let (mut unread, mut orders) = (VecDeque::new(), VecDeque::new());
+    for id in params::ids(&api, body).await? {
+        inbox::check_addressed_here(&api, id)?;
+        match inbox::opened(&api, &access, id)? {
+            Some(row) if unread.len() < BATCH_MESSAGES => unread.push_back(row),
+            row => orders.extend(row.map(|row| row.message.order)),
+        }
+    }
+    peers::vouch(&api).await?;
+    respond(Batches {
+        api: api.0,
+        rows: Rest::Named(orders),
+        unread,
+        is_vouched_for: true,
+        most_bytes: LEAST_BATCH_BYTES,
+    })
+    .await
+}
+
+/// The answer ends before a message that cannot be read, so that no cursor passes it.
+async fn respond(mut batches: Batches) -> Result<impl IntoResponse> {
+    let mut next = batches.first().await?;
+    let body = download::respond(|mut download| async move {
+        while let Batch::Read(loaded) = next {
+            let began = Instant::now();
+            download.send(loaded, &batches.api).await?;
+            let sending = began.elapsed();
+            next = batches.next().await?;
+            if batches.api.office.group().is_some() {
+                batches.most_bytes = next_batch_bytes(batches.most_bytes, began.elapsed() - sending, sending);
+            }
+        }
+        download.flush().await
+    });
+    Ok((AS_ATTACHMENT, body))
+}
+
+/// A round trip for each megabyte would hold a quick client to 10 MB a second on a busy link.
+fn next_batch_bytes(bytes: u64, reading: Duration, sending: Duration) -> u64 {
+    let next = match reading > LONG_READ {
+        true if sending < QUICK_SEND => bytes * 2,
+        true if sending < QUICK_SEND * 2 => bytes,
+        _ => bytes / 2,
+    };
+    next.clamp(LEAST_BATCH_BYTES, MOST_BATCH_BYTES)
+}
+
+struct Rows(Inbox);
+
+impl Source for Rows {
+    type Item = InboxRow;
+
+    async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<InboxRow>> {
+        self.0.rows(after, asked)
+    }
+}
+
+/// The rows that come after those at hand.
+enum Rest {
+    Listed(Box<Walk<Rows>>),
+    /// By inbox order, since a slow client must not keep all the rows in memory.
+    Named(VecDeque<u64>),
+}
+
+impl Rest {
+    async fn next(&mut self, api: &Api) -> Result<Option<InboxRow>> {
+        let orders = match self {
+            Self::Listed(rows) => return rows.next().await,
+            Self::Named(orders) => orders,
+        };
+        while let Some(order) = orders.pop_front() {
+            let filter = store::InboxFilter { after: order.checked_sub(1), ..Default::default() };
+            if let Some(row) = api.office.reader().list_inbox(filter, 1)?.pop().filter(|row| row.message.order == order)
+            {
+                return Ok(Some(row));
+            }
+        }
+        Ok(None)
+    }
+}
+
+enum Batch {
+    Read(Loaded),
+    /// The next message cannot be read now.
+    Stopped(store::Error),
+    End,
+}
+
+struct Batches {
+    api: Arc<Api>,
+    rows: Rest,
+    unread: VecDeque<InboxRow>,
+    /// A majority has matched what `unread` was read from. On a busy member that takes a commit's time, which must
+    /// not be spent on every megabyte.
+    is_vouched_for: bool,
+    most_bytes: u64,
+}
+
+impl Batches {
+    /// With nothing to give yet, it waits for a damaged message to be fetched again, and then fails aloud.
+    async fn first(&mut self) -> Result<Batch> {
+        loop {
+            match self.next().await? {
+                Batch::Stopped(store::Error::Damaged(_)) => {
+                    let id = self.unread.pop_front().expect("it stopped at this row").message.id;
+                    if inbox::load(&self.api, id).await?.is_some() {
+                        self.api.office.reader().in_inbox(id)?.into_iter().for_each(|row| self.unread.push_front(row));
+                        self.is_vouched_for = false;
+                    }
+                }
+                Batch::Stopped(error) => return Err(Error::from(error)),
+                batch => return Ok(batch),
+            }
+        }
+    }
+
+    async fn next(&mut self) -> Result<Batch> {
+        let (api, mut parts) = (self.api.clone(), VecDeque::new());
+        loop {
+            let (count, bytes) = self.fill().await?;
+            if count == 0 {
+                return Ok(Batch::End);
+            }
+            let memory = api.downloads.reserve(bytes as usize).await?;
+            for content in api.office.bodies(&self.unread.make_contiguous()[..count]).await {
+                let content = match content {
+                    Err(error) if parts.is_empty() => return Ok(Batch::Stopped(error)),
+                    Err(_) => break,
+                    Ok(content) => content,
+                };
+                let mut row = self.unread.pop_front().expect("each content has its row");
+                row.message.damaged = false;
+                // That it has been collected is news from a later entry.
+                self.is_vouched_for &= content.is_some();
+                if let Some(Content { envelope, body }) = content {
+                    let mut line = serde_json::to_vec(&inbox::entry(&api, &row, envelope)).expect("it is plain data");
+                    line.push(b'\n');
+                    parts.extend([line.into(), Part { bytes: body, body_of: Some(row.message.id) }]);
+                }
+            }
+            if !parts.is_empty() {
+                if !std::mem::replace(&mut self.is_vouched_for, true) {
+                    peers::vouch(&api).await?;
+                }
+                return Ok(Batch::Read(Loaded { parts, memory }));
+            }
+        }
+    }
+
+    async fn read_more_rows(&mut self) -> Result<()> {
+        for _ in 0..BATCH_MESSAGES {
+            let Some(row) = self.rows.next(&self.api).await? else { break };
+            self.unread.push_back(row);
+            self.is_vouched_for = false;
+        }
+        Ok(())
+    }
+
+    /// How many of the unread rows make the next batch, and their bytes.
+    async fn fill(&mut self) -> Result<(usize, u64)> {
+        let (mut count, mut bytes) = (0, 0);
+        while count < BATCH_MESSAGES {
+            if count == self.unread.len() {
+                self.read_more_rows().await?;
+            }
+            let len = self.unread.get(count).map(|row| u64::from(row.message.body_len));
+            let Some(len) = len.filter(|len| count == 0 || bytes + len <= self.most_bytes) else { break };
+            (count, bytes) = (count + 1, bytes + len);
+        }
+        Ok((count, bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_grow_only_while_a_quick_client_waits_for_other_members() {
+        let settled_mib = |from: u64, reading_ms, client_mib_s: u64| {
+            let next = |bytes: u64, _| {
+                let sending = Duration::from_millis((bytes >> 20) * 1000 / client_mib_s);
+                next_batch_bytes(bytes, Duration::from_millis(reading_ms), sending)
+            };
+            (0..10).fold(from << 20, next) >> 20
+        };
+        assert_eq!([settled_mib(1, 100, 500), settled_mib(1, 100, 50), settled_mib(8, 100, 5)], [8, 2, 1]);
+        assert_eq!(settled_mib(8, 2, 500), 1);
+    }
+}

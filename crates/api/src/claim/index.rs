@@ -1,0 +1,148 @@
+//! Keeps the table of queues in step with the store, at a cost that depends only on what has changed.
+//!
+//! Among members it is only a guide: a lease that was chosen from a stale table fails in the log.
+
+use super::queues::Queues;
+use crate::error::Result;
+use crate::inbox::Selection;
+use crate::parts::{SHARDS, shard_of};
+use crate::{Api, leases, peers};
+use splitmesh_protocol::Incarnation;
+use splitmesh_protocol::store::{Change, InboxQueue, LeaseKey};
+use splitmesh_roster::OfficeId;
+use splitmesh_store::{InboxFilter, InboxRow};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::broadcast::{Receiver, error::TryRecvError};
+
+/// Past so many arrivals, it is quicker to look up the head of each queue afresh.
+const MOST_ARRIVALS: usize = 16_384;
+/// A member counts as having workers for so long after it has granted a lease.
+const CLAIMING_FOR: Duration = Duration::from_secs(1);
+
+pub struct Index {
+    pub(super) queues: Queues,
+    /// A lease's version for each grant that this member has yet to finish or undo.
+    pub(super) versions_under_way: Vec<u64>,
+    /// `None` until the first claim, and when the table must be read afresh.
+    events: Option<Receiver<Vec<Change>>>,
+    /// The order of the last arrival that the table has.
+    arrived: u64,
+    /// When each other member last granted a lease.
+    grants: BTreeMap<u16, Instant>,
+    /// The head of the oldest queue that a claim has left to another member, and when one first did.
+    left: Option<(u64, Instant)>,
+}
+
+impl Index {
+    pub fn new(incarnation: Incarnation, is_logged: bool) -> Self {
+        Self {
+            queues: Queues::new(incarnation, is_logged),
+            versions_under_way: Vec::new(),
+            events: None,
+            arrived: 0,
+            grants: BTreeMap::new(),
+            left: None,
+        }
+    }
+
+    /// While a member does not serve, a snapshot may replace its store, with no event.
+    pub async fn forget_when_cut_off(api: Arc<Api>) {
+        loop {
+            peers::stops_serving(&api).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            api.claims.lock().events = None;
+        }
+    }
+
+    /// Says which senders a claim should leave to the workers at the members that store their mail, so that members
+    /// seldom race for a queue. Those workers may want other channels, so none is left while the oldest does not move.
+    pub(super) fn left_to_others(&mut self, api: &Api, selection: &Selection) -> impl Fn(OfficeId) -> bool + use<> {
+        let mut is_left = [false; SHARDS as usize];
+        if selection.is_of_all_senders() && !self.grants.is_empty() {
+            let has_workers =
+                |shard| peers::owner_of(api, OfficeId(shard)).is_some_and(|it| self.grants.contains_key(&it));
+            is_left = std::array::from_fn(|shard| has_workers(shard as u32));
+            let oldest = self.queues.ready(selection, |_| true).next().filter(|it| is_left[shard_of(it.queue.from)]);
+            if let Some(head) = oldest.map(|oldest| oldest.head) {
+                let (_, since) =
+                    *self.left.insert(self.left.filter(|left| left.0 == head).unwrap_or((head, Instant::now())));
+                is_left = is_left.map(|is_left| is_left && since.elapsed() < CLAIMING_FOR);
+            }
+        }
+        move |sender| is_left[shard_of(sender)]
+    }
+
+    pub(super) fn refresh(&mut self, api: &Api) -> Result<()> {
+        self.queues.advance(leases::now(api));
+        // After an error, the next claim reads the table afresh.
+        let events = match self.events.take().map(|events| self.follow(api, events)).transpose()?.flatten() {
+            Some(events) => events,
+            None => self.read_afresh(api)?,
+        };
+        self.events = Some(events);
+        self.grants.retain(|_, at| at.elapsed() < CLAIMING_FOR);
+        let revoked: Vec<_> = self.queues.holders().filter(|holder| api.tokens.is_revoked(holder)).cloned().collect();
+        revoked.iter().for_each(|holder| self.queues.end_leases_of(holder));
+        Ok(())
+    }
+
+    /// `None` if it has fallen too far behind.
+    fn follow(&mut self, api: &Api, mut events: Receiver<Vec<Change>>) -> Result<Option<Receiver<Vec<Change>>>> {
+        let mut lost_their_heads = BTreeSet::new();
+        loop {
+            let commit = match events.try_recv() {
+                Err(TryRecvError::Empty) => break,
+                Err(_) => return Ok(None),
+                Ok(commit) => commit,
+            };
+            for event in commit {
+                match event {
+                    Change::Collected(row) => lost_their_heads.extend(self.queues.headed_by(row.order).cloned()),
+                    Change::Leased(LeaseKey::Queue(queue), lease) => {
+                        if let Some(member) = lease.as_ref().map(|it| it.member).filter(|it| *it != peers::own_id(api))
+                        {
+                            self.grants.insert(member, Instant::now());
+                        }
+                        self.queues.set_lease(&queue, lease);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        for queue in lost_their_heads {
+            self.queues.set_head(&queue, first_of(api, &queue, 1)?.first().map(|row| row.message.order));
+        }
+        let filter = InboxFilter { after: Some(self.arrived), ..InboxFilter::default() };
+        let arrivals = api.office.reader().list_inbox(filter, MOST_ARRIVALS)?;
+        let is_all = arrivals.len() < MOST_ARRIVALS;
+        for row in arrivals {
+            self.arrived = row.message.order;
+            self.queues.add_message(&queue_of(row), self.arrived);
+        }
+        Ok(is_all.then_some(events))
+    }
+
+    fn read_afresh(&mut self, api: &Api) -> Result<Receiver<Vec<Change>>> {
+        let (events, reader) = (api.office.signals.inbox_events.subscribe(), api.office.reader());
+        self.arrived = reader.totals()?.header.received;
+        let heads = reader.inbox_heads(None)?.into_iter().map(|row| (row.message.order, queue_of(row)));
+        let of_queue = |(key, lease)| if let LeaseKey::Queue(queue) = key { Some((queue, lease)) } else { None };
+        let logged = api.office.group().map(|_| reader.leases()).transpose()?;
+        self.queues.replace(
+            heads.map(|(order, queue)| (queue, order)).collect(),
+            logged.map(|leases| leases.into_iter().filter_map(of_queue).collect()),
+        );
+        Ok(events)
+    }
+}
+
+fn queue_of(row: InboxRow) -> InboxQueue {
+    InboxQueue { from: row.message.id.from, channel: row.channel }
+}
+
+pub fn first_of(api: &Api, queue: &InboxQueue, limit: usize) -> Result<Vec<InboxRow>> {
+    let channels = Some(std::slice::from_ref(&queue.channel));
+    Ok(api.office.reader().list_inbox(InboxFilter { channels, from: Some(queue.from), ..Default::default() }, limit)?)
+}

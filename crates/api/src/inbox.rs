@@ -1,0 +1,297 @@
+//! Listing, reading and collecting what has been delivered here.
+
+use crate::access::Access;
+use crate::download::{self, CHUNK, Loaded};
+use crate::error::{Error, Result};
+use crate::listing::{self, Order, Page, Source};
+use crate::long_poll::LongPoll;
+use crate::params::{self, Channel, Id, Query, Seconds};
+use crate::parts::Part;
+use crate::types::{Code, InboxEntry};
+use crate::{Api, App, peers};
+use axum::body::Body;
+use axum::http::{HeaderName, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use splitmesh_node::runtime::Handle;
+use splitmesh_protocol::store::Era;
+use splitmesh_protocol::{Incarnation, MessageId};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Envelope;
+use splitmesh_store::{self as store, InboxFilter, InboxRow};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use tokio::time::{Instant, timeout_at};
+
+/// How long a request waits for a damaged message to be fetched again.
+const HEALING: Duration = Duration::from_secs(10);
+/// Rows read at a time in search of one of a part.
+const LOOK_AHEAD: usize = 64;
+/// Where RFC 3339 ends.
+const YEAR_10000_MS: u64 = 253_402_300_800_000;
+/// The sender's content type and file name never reach a header, so a browser can only save the bytes.
+pub const AS_ATTACHMENT: [(HeaderName, &str); 2] =
+    [(header::CONTENT_TYPE, "application/octet-stream"), (header::CONTENT_DISPOSITION, "attachment")];
+
+/// The messages of the inbox that a request asks for and its token opens.
+pub struct Selection {
+    pub channels: Option<Vec<Channel>>,
+    pub from: Option<OfficeId>,
+    part: Option<Part>,
+}
+
+impl Selection {
+    pub fn new(
+        api: &Api,
+        access: &Access,
+        channel: Option<String>,
+        from: Option<String>,
+        part: Option<Part>,
+    ) -> Result<Self> {
+        let from = from.map(|name| params::office(api, &name)).transpose()?;
+        Ok(Self { channels: params::channels(access, channel)?, from, part })
+    }
+
+    pub fn has(&self, sender: OfficeId, channel: &Channel) -> bool {
+        self.has_sender(sender) && self.channels.as_ref().is_none_or(|channels| channels.contains(channel))
+    }
+
+    pub fn has_sender(&self, sender: OfficeId) -> bool {
+        self.from.is_none_or(|from| from == sender) && self.part.as_ref().is_none_or(|part| part.has(sender))
+    }
+
+    pub fn is_of_all_senders(&self) -> bool {
+        self.from.is_none() && self.part.is_none()
+    }
+}
+
+/// Leaves out a message that has just been collected.
+///
+/// A read that finds damage has the office fetch the message again, so this waits a while for that.
+pub async fn entries(api: &Api, rows: &[InboxRow]) -> Result<Vec<InboxEntry>> {
+    let (end, mut arrivals) = (Instant::now() + HEALING, api.office.signals.inbox.subscribe());
+    let mut entries = Vec::with_capacity(rows.len());
+    for (row, mut envelope) in rows.iter().zip(api.office.envelopes(rows).await) {
+        entries.extend(loop {
+            if !matches!(envelope, Err(store::Error::Damaged(_))) {
+                break envelope?.map(|envelope| entry(api, row, envelope));
+            }
+            // Damage that is known already has had its wait, and must not slow every list.
+            if row.message.damaged || timeout_at(end, arrivals.changed()).await.is_err() {
+                break Some(InboxEntry { damaged: true, ..entry(api, row, Envelope::default()) });
+            }
+            envelope = api.office.envelopes(std::slice::from_ref(row)).await.remove(0);
+        });
+    }
+    peers::vouch(api).await.map(|()| entries)
+}
+
+/// Whether the key that sent it is no longer a good one: revoked, replaced, or struck from the roster.
+pub fn is_sender_revoked(office: &Handle, InboxRow { message, .. }: &InboxRow) -> bool {
+    // Mail that an earlier version stored has no record of its sender's key.
+    let is_replaced = |key| message.sender_key != 0 && message.sender_key != Era::key_hash(key);
+    office.roster().office(message.id.from).is_none_or(|sender| sender.revoked || is_replaced(sender.key))
+}
+
+pub fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subject, .. }: Envelope) -> InboxEntry {
+    let (office, message) = (&api.office, &row.message);
+    InboxEntry {
+        id: message.id.to_string(),
+        from: office.office_name(message.id.from),
+        bytes: message.body_len,
+        filename,
+        content_type,
+        subject,
+        channel: params::channel_name(&row.channel),
+        priority: message.stream.priority(),
+        sent_at: row.latest_sent_at_ms().and_then(rfc3339),
+        received_at: message.received_at_ms.and_then(rfc3339),
+        sender_revoked: is_sender_revoked(office, row),
+        damaged: message.damaged,
+        cursor: format!("{:016x}-{}", office.incarnation.0, message.order),
+        redelivered: message.is_redelivered(office.incarnation),
+        attempts: None,
+        claim: None,
+    }
+}
+
+/// A sender may claim any time at all.
+pub fn rfc3339(unix_ms: u64) -> Option<String> {
+    let time = || SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
+    (unix_ms < YEAR_10000_MS).then(|| humantime::format_rfc3339_millis(time()).to_string())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListQuery {
+    after: Option<String>,
+    pub limit: Option<NonZeroUsize>,
+    #[serde(default)]
+    wait_s: Seconds,
+    channel: Option<String>,
+    from: Option<String>,
+    part: Option<Part>,
+    #[serde(default)]
+    order: Order,
+}
+
+pub struct Inbox {
+    api: Arc<Api>,
+    selection: Selection,
+    order: Order,
+}
+
+impl Inbox {
+    /// Waits until there is something to list, and gives the place to list from.
+    pub async fn open(api: Arc<Api>, access: &Access, query: ListQuery) -> Result<(Self, Option<u64>)> {
+        let selection = Selection::new(&api, access, query.channel, query.from, query.part)?;
+        let cursor = query.after.as_deref().filter(|cursor| !cursor.is_empty());
+        let after = cursor.map(|cursor| place(cursor, api.office.incarnation)).transpose()?.flatten();
+        let (mut poll, mut arrivals) = (LongPoll::new(query.wait_s), api.office.signals.inbox.subscribe());
+        let (inbox, mut passed) = (Self { api, selection, order: query.order }, after);
+        while !poll.is_last_look() && !inbox.finds_any(&mut passed).await? {
+            passed = if inbox.order == Order::Oldest { passed } else { after };
+            poll.wait(&inbox.api, arrivals.changed()).await?;
+        }
+        Ok((inbox, passed))
+    }
+
+    /// Moves `passed` over the messages of other parts, so that a wait reads each of those once.
+    async fn finds_any(&self, passed: &mut Option<u64>) -> Result<bool> {
+        let asked = if self.selection.part.is_some() { LOOK_AHEAD } else { 1 };
+        loop {
+            let rows = self.of_all_parts(*passed, asked)?;
+            for row in &rows {
+                if self.selection.has(row.message.id.from, &row.channel) {
+                    return Ok(true);
+                }
+                *passed = Some(row.message.order);
+            }
+            if rows.len() < asked {
+                return Ok(false);
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    pub fn rows(&self, after: Option<u64>, asked: usize) -> Result<Page<InboxRow>> {
+        let mut items = self.of_all_parts(after, asked)?;
+        let resume_after = listing::resume_after(&items, asked, |row| row.message.order);
+        items.retain(|row| self.selection.has(row.message.id.from, &row.channel));
+        Ok(Page { items, resume_after })
+    }
+
+    fn of_all_parts(&self, after: Option<u64>, limit: usize) -> Result<Vec<InboxRow>> {
+        let Selection { channels, from, .. } = &self.selection;
+        let newest_first = self.order == Order::Newest;
+        let filter = InboxFilter { channels: channels.as_deref(), from: *from, after, newest_first };
+        Ok(self.api.office.reader().list_inbox(filter, limit)?)
+    }
+}
+
+impl Source for Inbox {
+    type Item = InboxEntry;
+
+    async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<InboxEntry>> {
+        let Page { items, resume_after } = self.rows(after, asked)?;
+        Ok(Page { items: entries(&self.api, &items).await?, resume_after })
+    }
+}
+
+/// Another incarnation may have had another disk, so its cursor starts the list again and can hide nothing.
+fn place(cursor: &str, living: Incarnation) -> Result<Option<u64>> {
+    let parsed = cursor
+        .split_once('-')
+        .and_then(|(issuer, order)| Some((Incarnation(u64::from_str_radix(issuer, 16).ok()?), order.parse().ok()?)));
+    let (issuer, order) = parsed.ok_or_else(|| Error::bad_request("`after` must be a `cursor` from this list"))?;
+    Ok((issuer == living).then_some(order))
+}
+
+pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<Response> {
+    let limit = query.limit;
+    let (inbox, after) = Inbox::open(api.0, &access, query).await?;
+    listing::respond("messages", inbox, after, limit).await
+}
+
+/// `None` if the message is not in the inbox. It waits a while for a damaged one to be fetched again.
+pub async fn load(api: &Api, id: MessageId) -> Result<Option<Loaded>> {
+    let (end, mut arrivals) = (Instant::now() + HEALING, api.office.signals.inbox.subscribe());
+    let mut has_waited = false;
+    loop {
+        let Some(row) = api.office.reader().in_inbox(id)? else { return Ok(None) };
+        if !(has_waited && row.message.damaged) {
+            let memory = api.downloads.reserve(row.message.body_len as usize).await?;
+            match api.office.bodies(&[row]).await.remove(0) {
+                Err(store::Error::Damaged(_)) => has_waited = true,
+                content => {
+                    let body = content?.map(|content| download::Part { bytes: content.body, body_of: Some(id) });
+                    return Ok(body.map(|body| Loaded { parts: [body].into(), memory }));
+                }
+            }
+        }
+        if timeout_at(end, arrivals.changed()).await.is_err() {
+            return Err(damaged(id));
+        }
+    }
+}
+
+pub async fn load_present(api: &Api, id: MessageId) -> Result<Loaded> {
+    load(api, id).await?.ok_or_else(|| absent(id))
+}
+
+pub fn absent(id: MessageId) -> Error {
+    Error::new(Code::UnknownMessage, format!("{id} is not in the inbox: it may have been collected"))
+}
+
+pub fn damaged(id: MessageId) -> Error {
+    let advice = "It is being fetched again from its sender, so try later. To collect it now would lose it";
+    Error::new(Code::Corrupt, format!("{id} is damaged on this office's disk. {advice}"))
+}
+
+pub async fn bytes(api: App, access: Access, Id(id): Id) -> Result<impl IntoResponse> {
+    opened(&api, &access, id)?.ok_or_else(|| absent(id))?;
+    let mut loaded = load_present(&api, id).await?;
+    let length = loaded.parts[0].bytes.len();
+    let body = if length <= CHUNK {
+        Body::from(std::mem::take(&mut loaded.parts[0].bytes))
+    } else {
+        download::respond(|mut download| async move {
+            download.send(loaded, &api).await?;
+            download.flush().await
+        })
+    };
+    Ok((AS_ATTACHMENT, [(header::CONTENT_LENGTH, length)], body))
+}
+
+/// A message in the inbox, provided that the token opens its channel.
+pub fn opened(api: &Api, access: &Access, id: MessageId) -> Result<Option<InboxRow>> {
+    let Some(row) = api.office.reader().in_inbox(id)? else { return Ok(None) };
+    access.require_channel(row.channel.as_deref())?;
+    Ok(Some(row))
+}
+
+pub fn check_addressed_here(api: &Api, id: MessageId) -> Result<()> {
+    let elsewhere = || Error::new(Code::UnknownMessage, format!("{id} is addressed to another office: ask there"));
+    (id.to == api.office.id).then_some(()).ok_or_else(elsewhere)
+}
+
+pub async fn collect(api: App, access: Access, Id(id): Id) -> Result<StatusCode> {
+    collect_all(&api, &access, vec![id]).await
+}
+
+pub async fn collect_many(api: App, access: Access, body: Body) -> Result<StatusCode> {
+    collect_all(&api, &access, params::ids(&api, body).await?).await
+}
+
+pub async fn collect_all(api: &Api, access: &Access, mut ids: Vec<MessageId>) -> Result<StatusCode> {
+    ids.iter().try_for_each(|id| check_addressed_here(api, *id))?;
+    if access.channels().is_some() {
+        // Ids can be guessed, and one that is absent now may arrive on another channel before the commit.
+        let rows = ids.iter().map(|&id| opened(api, access, id)).collect::<Result<Vec<_>>>()?;
+        ids = rows.into_iter().flatten().map(|row| row.message.id).collect();
+    }
+    api.office.collect(ids).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
+
+    Ok(StatusCode::NO_CONTENT)
+}

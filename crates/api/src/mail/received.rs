@@ -1,0 +1,162 @@
+//! Puts messages of the inbox together into the items that a person sent.
+
+use super::letter::File;
+use super::view::{Attachment, Item};
+use crate::Piece;
+use crate::error::Result;
+use crate::inbox::is_sender_revoked;
+use splitmesh_node::runtime::Handle;
+use splitmesh_protocol::MessageId;
+use splitmesh_sharing::{Envelope, Priority};
+use splitmesh_store::{self as store, InboxRow, wait_for};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Longer text is offered as a file.
+pub const LONGEST_TEXT: u32 = 512 << 10;
+const TEXTS_AT_ONCE: u32 = 2 * LONGEST_TEXT;
+
+pub struct Received {
+    pub row: InboxRow,
+    pub envelope: Envelope,
+    piece: Option<Piece>,
+    pub is_damaged: bool,
+}
+
+impl Received {
+    /// Leaves out those that have just been collected. It blocks while other members answer, as `visit_texts` does.
+    pub fn read_all(office: &Handle, rows: Vec<InboxRow>) -> Result<Vec<Self>> {
+        let mut messages = Vec::new();
+        for (envelope, row) in wait_for(office.envelopes(&rows)).into_iter().zip(rows) {
+            let (envelope, is_damaged) = match envelope {
+                Err(store::Error::Damaged(_)) => (Some(Envelope::default()), true),
+                envelope => (envelope?, row.message.damaged),
+            };
+            messages.extend(envelope.map(|envelope| {
+                let piece = Piece::of(envelope.content_type.as_deref(), row.message.body_len);
+                Self { row, envelope, piece, is_damaged }
+            }));
+        }
+        Ok(messages)
+    }
+
+    /// The sender and the channel are part of it, so that nobody can add to another's letter.
+    pub fn item_id(&self) -> String {
+        let group = match (self.envelope.part, &self.piece) {
+            (Some(part), _) => format!("letter {}", part.letter),
+            (None, Some(piece)) => {
+                format!("file {} {}{}", piece.file, piece.size, piece.sha256.map(hex::encode).unwrap_or_default())
+            }
+            (None, None) => return self.row.message.id.to_string(),
+        };
+        let all = format!("{} {group} {:?}", self.row.message.id.from.0, self.row.channel);
+        format!("in-{}", &blake3::hash(all.as_bytes()).to_hex()[..32])
+    }
+
+    pub fn part_index(&self) -> u16 {
+        self.envelope.part.map_or(0, |part| part.index)
+    }
+
+    /// What each says, if it is short text. Several are fetched in one round trip.
+    pub fn visit_texts(
+        office: &Handle,
+        mut messages: &mut [Self],
+        mut visit: impl FnMut(&Self, Option<String>) -> Result<()>,
+    ) -> Result<()> {
+        while !messages.is_empty() {
+            let mut bytes = 0;
+            let fits = |message: &&Self| {
+                bytes += if message.may_be_text() { message.row.message.body_len } else { 0 };
+                bytes <= TEXTS_AT_ONCE
+            };
+            let batch;
+            (batch, messages) = messages.split_at_mut(messages.iter().take_while(fits).count());
+            let rows: Vec<_> = batch.iter().filter(|it| it.may_be_text()).map(|it| it.row.clone()).collect();
+            let mut contents = wait_for(office.bodies(&rows)).into_iter();
+            for message in batch {
+                let content = match message.may_be_text().then(|| contents.next()).flatten() {
+                    Some(Err(store::Error::Damaged(_))) => {
+                        message.is_damaged = true;
+                        None
+                    }
+                    content => content.transpose()?.flatten(),
+                };
+                let text = content.and_then(|content| String::from_utf8(content.body.into()).ok());
+                visit(message, text.filter(|text| !text.contains('\0')))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A letter's files stay files.
+    fn may_be_text(&self) -> bool {
+        let Envelope { filename, content_type, part, .. } = &self.envelope;
+        let is_typed_text = content_type.as_ref().is_some_and(|name| name.starts_with("text/")) && part.is_none();
+        self.piece.is_none() && self.row.message.body_len <= LONGEST_TEXT && (filename.is_none() || is_typed_text)
+    }
+
+    fn attachment(&self) -> Attachment {
+        let Self { row, envelope, piece, .. } = self;
+        let content_type = piece.as_ref().map_or(&envelope.content_type, |piece| &piece.content_type).clone();
+        let bytes = piece.as_ref().map_or(row.message.body_len.into(), |piece| piece.size);
+        let file = File { id: row.message.id.to_string(), name: envelope.filename.clone(), content_type, bytes };
+        let check = piece.as_ref().and_then(|piece| piece.sha256).map(|_| format!("files/{}?check_only=true", file.id));
+        Attachment { file, whole: false, bytes_here: 0, pieces: Vec::new(), check }
+    }
+}
+
+/// `None` if all of them have been collected.
+pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
+    let rows = ids.iter().filter_map(|id| office.reader().in_inbox(*id).transpose());
+    let mut messages = Received::read_all(office, rows.collect::<store::Result<_>>()?)?;
+    messages.sort_by_key(|each| (each.part_index(), each.piece.as_ref().map(|piece| piece.index)));
+    let (Some(first), mut text) = (messages.get_mut(..1), None) else { return Ok(None) };
+    Received::visit_texts(office, first, |_, said| {
+        text = said;
+        Ok(())
+    })?;
+    let only_text = usize::from(text.is_some() && first[0].envelope.filename.is_none());
+    let (first, files) = (&messages[0], attachments(&messages[only_text..]));
+    let parts = first.envelope.part.map_or(1, |part| part.count.into());
+    let begun = BTreeSet::from_iter(messages.iter().map(Received::part_index)).len();
+    let parts_here = begun.saturating_sub(files.iter().filter(|file| !file.whole).count());
+    let from = first.row.message.id.from;
+    Ok(Some(Item {
+        offices: vec![office.office_name(from)],
+        office_ids: [(office.office_name(from), from)].into(),
+        subject: first.envelope.subject.clone().unwrap_or_default(),
+        text: text.unwrap_or_default(),
+        bytes: messages.iter().map(|each| u64::from(each.row.message.body_len)).sum(),
+        channel: first.row.channel.clone(),
+        urgent: first.envelope.priority == Priority::Urgent,
+        at_ms: messages.iter().filter_map(|each| each.row.message.received_at_ms).max(),
+        sent_at_ms: first.row.latest_sent_at_ms(),
+        incomplete: parts_here < parts.max(begun),
+        parts,
+        parts_here,
+        damaged: messages.iter().any(|each| each.is_damaged),
+        maybe_repeated: first.row.message.in_doubt,
+        sender_revoked: messages.iter().any(|each| is_sender_revoked(office, &each.row)),
+        files,
+        ..Item::default()
+    }))
+}
+
+/// The pieces of each file come in order.
+fn attachments(messages: &[Received]) -> Vec<Attachment> {
+    let (mut files, mut places, mut seen) = (Vec::<Attachment>::new(), BTreeMap::new(), BTreeSet::new());
+    for message in messages {
+        let place = match &message.piece {
+            Some(piece) if !seen.insert((piece.file_key(), piece.index)) => continue,
+            Some(piece) => *places.entry(piece.file_key()).or_insert(files.len()),
+            None => files.len(),
+        };
+        if place == files.len() {
+            files.push(message.attachment());
+        }
+        let attachment = &mut files[place];
+        attachment.bytes_here += u64::from(message.row.message.body_len);
+        attachment.whole = attachment.bytes_here == attachment.file.bytes;
+        attachment.pieces.push(format!("inbox/{}", message.row.message.id));
+    }
+    files
+}

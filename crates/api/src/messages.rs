@@ -1,0 +1,267 @@
+//! The state of messages that this office has accepted.
+
+use crate::access::Access;
+use crate::bundles::Bundle;
+use crate::error::{Error, Result};
+use crate::listing::{self, Order, Page, Source};
+use crate::long_poll::LongPoll;
+use crate::outbox_room::useless_spares;
+use crate::params::{self, Channel, Id, Query, Seconds};
+use crate::types::{Code, ExposureView, Message, Messages, OperatorShares, State};
+use crate::{Api, App, files, send};
+use axum::Json;
+use axum::response::{IntoResponse, Response};
+use futures_util::future::{select_all, try_join_all};
+use serde::Deserialize;
+use splitmesh_flow::Exposure;
+use splitmesh_protocol::store::{Command, Progress};
+use splitmesh_protocol::{Activity, MessageId};
+use splitmesh_roster::Roster;
+use splitmesh_sharing::Envelope;
+use splitmesh_store::{Filter, SentRow, Stage};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+fn stage(state: State) -> Stage {
+    match state {
+        State::Waiting | State::Sending | State::Held => Stage::Pending,
+        State::Overdue => Stage::Overdue,
+        State::Delivered => Stage::Delivered,
+        State::Collected => Stage::Collected,
+        State::Failed => Stage::Failed,
+    }
+}
+
+fn exposure_view(exposure: &Exposure, roster: &Roster) -> ExposureView {
+    let by_operator = (exposure.by_operator.iter())
+        .map(|&(id, shares)| OperatorShares { operator: super::roster::operator_name(roster, id), shares })
+        .collect();
+    ExposureView { z: exposure.z, k: exposure.k, worst_coalition: exposure.worst_coalition, by_operator }
+}
+
+type StateAndReason = (State, Option<&'static str>);
+
+/// Durable states come from the rows. Only the protocol knows whether a pending message is moving.
+async fn states(api: &Api, rows: &[SentRow]) -> Result<Vec<StateAndReason>> {
+    let pending = rows.iter().filter(|row| row.progress == Progress::Pending && !row.is_held);
+    let pending: Vec<_> = pending.map(|row| (row.id, row.priority)).collect();
+    let mut activities = Vec::new();
+    let barred = (api.is_revoked().then_some("sender_revoked")).or(api.is_standing_down().then_some("standing_down"));
+    if !pending.is_empty() && barred.is_none() {
+        activities = super::peers::activities(api, pending).await?;
+    }
+    super::peers::vouch(api).await?;
+    let mut activities = activities.into_iter();
+    let state = |row: &SentRow| match row.progress {
+        Progress::Pending if row.is_held && api.is_revoked() => (State::Waiting, barred),
+        Progress::Pending if row.is_held => (State::Held, None),
+        Progress::Pending => match activities.next() {
+            Some(Activity::Waiting(reason)) => (State::Waiting, Some(reason.code())),
+            Some(Activity::Sending) => (State::Sending, None),
+            None => (State::Waiting, barred),
+        },
+        Progress::Overdue(reason) | Progress::Withheld(reason) => (State::Overdue, Some(reason.code())),
+        Progress::Delivered => (State::Delivered, None),
+        Progress::DeliveredAndForgotten => (State::Delivered, Some("unconfirmed")),
+        Progress::DeliveredButLost => (State::Delivered, Some("lost_by_recipient")),
+        Progress::Collected => (State::Collected, None),
+        Progress::Failed { reason, .. } => (State::Failed, Some(reason.code())),
+    };
+    Ok(rows.iter().map(state).collect())
+}
+
+fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: Option<Envelope>) -> Message {
+    let Envelope { filename, content_type, subject, .. } = envelope.unwrap_or_default();
+    Message {
+        id: row.id.to_string(),
+        to: api.office.office_name(row.id.to),
+        state,
+        reason: reason.map(str::to_owned),
+        maybe_delivered: matches!(row.progress, Progress::Failed { maybe_delivered: true, .. }),
+        copy_erased: false,
+        exposure: row.exposure.as_ref().map(|exposure| exposure_view(exposure, &api.office.roster())),
+        bytes: row.bytes(),
+        filename,
+        content_type,
+        subject,
+        channel: params::channel_name(&row.channel),
+        priority: row.priority,
+        accepted_at: row.accepted_at,
+        cursor: row.order.to_string(),
+        pieces: None,
+        sent_again_as: None,
+    }
+}
+
+pub async fn views(api: &Api, rows: &[SentRow]) -> Result<Vec<Message>> {
+    let each = rows.iter().zip(states(api, rows).await?).zip(api.office.sent_envelopes(rows).await);
+    Ok(each.map(|((row, state), envelope)| message(api, row, state, envelope)).collect())
+}
+
+pub async fn view(api: &Api, id: MessageId) -> Result<Message> {
+    Ok(views(api, &[row(api, id)?]).await?.remove(0))
+}
+
+pub fn row(api: &Api, id: MessageId) -> Result<SentRow> {
+    let unknown = || format!("this office has no record of sending {id}");
+    api.office.reader().sent(id)?.ok_or_else(|| Error::new(Code::UnknownMessage, unknown()))
+}
+
+/// A sent message, provided that the token opens its channel.
+pub fn opened(api: &Api, access: &Access, id: MessageId) -> Result<SentRow> {
+    let row = row(api, id)?;
+    if row.is_parcel() {
+        return Err(Error::new(
+            Code::UnknownMessage,
+            format!("{id} is a parcel of sealed mail, and no client's message"),
+        ));
+    }
+    access.require_channel(row.channel.as_deref())?;
+    Ok(row)
+}
+
+fn is_undecided(row: &SentRow) -> bool {
+    matches!(row.progress, Progress::Pending | Progress::Overdue(_) | Progress::Withheld(_))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShowQuery {
+    #[serde(default)]
+    wait_s: Seconds,
+}
+
+/// A message, or all the pieces of the file that goes by its id.
+struct Subject {
+    id: MessageId,
+    pieces: Option<Bundle>,
+}
+
+impl Subject {
+    fn open(api: &Api, access: &Access, id: MessageId) -> Result<Self> {
+        opened(api, access, id)?;
+        Ok(Self { id, pieces: Bundle::load(api, &id.to_string())? })
+    }
+
+    fn ids(&self) -> &[MessageId] {
+        self.pieces.as_ref().map_or(std::slice::from_ref(&self.id), |pieces| &pieces.messages)
+    }
+
+    /// A file of which the history has forgotten a piece has no known state.
+    fn rows(&self, api: &Api) -> Result<Vec<SentRow>> {
+        let rows = self.ids().iter().map(|id| row(api, *id)).collect::<Result<_>>()?;
+        if self.pieces.is_some() { files::with_best_tries(api, self.id, rows) } else { Ok(rows) }
+    }
+
+    async fn view(&self, api: &Api) -> Result<Message> {
+        let mut views = views(api, &self.rows(api)?).await?;
+        if self.pieces.is_none() {
+            return Ok(views.remove(0));
+        }
+        Ok(Message { sent_again_as: files::sent_again_as(api, self.id)?, ..files::view_of_all(self.id, views) })
+    }
+}
+
+pub async fn show(api: App, access: Access, Id(id): Id, Query(query): Query<ShowQuery>) -> Result<Json<Message>> {
+    let (subject, mut poll) = (Subject::open(&api, &access, id)?, LongPoll::new(query.wait_s));
+    let mut watches: Vec<_> = subject.ids().iter().map(|id| api.office.signals.watch(*id)).collect();
+    let has_failed = |row: &SentRow| matches!(row.progress, Progress::Failed { .. });
+    let is_open = |rows: Vec<SentRow>| rows.iter().any(is_undecided) && !rows.iter().any(has_failed);
+    while !poll.is_last_look() && is_open(subject.rows(&api)?) {
+        poll.wait(&api, select_all(watches.iter_mut().map(|watch| Box::pin(watch.changed())))).await?;
+    }
+    subject.view(&api).await.map(Json)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CancelQuery {
+    #[serde(default)]
+    erase_spare: bool,
+}
+
+pub async fn cancel(api: App, access: Access, Id(id): Id, Query(query): Query<CancelQuery>) -> Result<Json<Message>> {
+    let subject = Subject::open(&api, &access, id)?;
+    cancel_all(&api, &subject.rows(&api)?).await?;
+    if query.erase_spare {
+        let release = Command::Release { ids: subject.ids().to_vec(), forgets: false };
+        api.office.apply(release).await?.map_err(|failure| Error::refused(failure, &api.office))?;
+    }
+    let view = subject.view(&api).await?;
+    if view.has_arrived() { Err(Error::new(Code::TooLate, format!("{id} has been delivered"))) } else { Ok(Json(view)) }
+}
+
+/// The latest go first, since the earliest are moving.
+pub async fn cancel_all(api: &Api, rows: &[SentRow]) -> Result<()> {
+    let pending = rows.iter().rev().filter(|row| row.progress == Progress::Pending);
+    for outcome in try_join_all(pending.map(|row| api.office.cancel(row.id))).await? {
+        outcome.map_err(|failure| Error::refused(failure, &api.office))?;
+    }
+    useless_spares::release(api, &rows.iter().map(|row| row.id).collect::<Vec<_>>()).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListQuery {
+    key: Option<String>,
+    state: Option<State>,
+    to: Option<String>,
+    channel: Option<String>,
+    after: Option<String>,
+    limit: Option<NonZeroUsize>,
+    #[serde(default)]
+    order: Order,
+}
+
+pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<Response> {
+    if let Some(key) = &query.key {
+        let ListQuery { state: None, to: None, channel: None, after: None, .. } = query else {
+            return Err(Error::bad_request("`key` names one message, and takes no other filter"));
+        };
+        let row = send::sent_under(&api, &access, key.as_bytes()).await?.map(|id| opened(&api, &access, id));
+        let row = row.transpose()?;
+        let copy_erased = row.as_ref().is_some_and(|row| !row.has_content());
+        let mut messages = views(&api, row.as_slice()).await?;
+        messages.iter_mut().for_each(|message| message.copy_erased = copy_erased);
+        return Ok(Json(Messages { messages }).into_response());
+    }
+    let channels = params::channels(&access, query.channel)?;
+    let to = query.to.map(|name| params::office(&api, &name)).transpose()?;
+    let after = query.after.map(|after| order_of(&api, &after)).transpose()?;
+    let filter = Filter {
+        stage: query.state.map(stage),
+        to,
+        after,
+        newest_first: query.order == Order::Newest,
+        ..Filter::default()
+    };
+    listing::respond("messages", Sent { api: api.0, filter, channels, state: query.state }, after, query.limit).await
+}
+
+/// `after` is a message's cursor or its id.
+pub fn order_of(api: &Api, after: &str) -> Result<u64> {
+    match (after.parse(), after.parse()) {
+        (Ok(order), _) => Ok(order),
+        (_, Ok(id)) => Ok(row(api, id)?.order),
+        _ => Err(Error::bad_request("`after` must be a message's `cursor` or `id`")),
+    }
+}
+
+struct Sent {
+    api: Arc<Api>,
+    filter: Filter<'static>,
+    channels: Option<Vec<Channel>>,
+    state: Option<State>,
+}
+
+impl Source for Sent {
+    type Item = Message;
+
+    async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<Message>> {
+        let filter = Filter { after, channels: self.channels.as_deref(), ..self.filter };
+        let rows = self.api.office.reader().list_sent(filter, asked)?;
+        let mut items = views(&self.api, &rows).await?;
+        items.retain(|message| self.state.is_none_or(|wanted| wanted == message.state));
+        Ok(Page { items, resume_after: listing::resume_after(&rows, asked, |row| row.order) })
+    }
+}

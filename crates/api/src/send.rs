@@ -1,0 +1,356 @@
+//! Accepting messages, one or many.
+
+use crate::access::{Access, key_of};
+use crate::error::{Error, Result};
+use crate::multipart::{Multipart, disposition};
+use crate::params::{self, Query, Seconds};
+use crate::piece::Piece;
+use crate::types::{Code, Messages, Priority, Receipt, State, parse_name};
+use crate::upload::Upload;
+use crate::{Api, App};
+use crate::{encoding, messages, peers};
+use axum::Json;
+use axum::body::Body;
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use futures_util::stream;
+use serde::Deserialize;
+use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::{Admission, Content, Draft, RetryKey};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::{Envelope, MAX_BODY};
+use splitmesh_store::{among, retry_key};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::sync::OwnedSemaphorePermit;
+
+pub const DEFAULT_DEADLINE: Duration = Duration::from_secs(7 * 24 * 3600);
+const LONGEST_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+const MAX_KEY_LEN: usize = 1024;
+const MAX_BATCH_BYTES: usize = 64 << 20;
+const MAX_BATCH_PARTS: usize = 10_000;
+const IDEMPOTENCY_KEY: &str = "idempotency-key";
+const RIVAL_KEY: &str = "rival-key";
+const RESENT_PIECE: &str = "resent-piece";
+const RECIPIENT_ID: &str = "recipient-id";
+
+#[derive(Clone, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Options {
+    pub to: Option<String>,
+    /// For a bulletin, in place of `to`.
+    pub site: Option<String>,
+    pub deadline_s: Option<Seconds>,
+    pub filename: Option<String>,
+    /// In place of the header, for clients that cannot choose theirs.
+    pub content_type: Option<String>,
+    pub subject: Option<String>,
+    pub channel: Option<String>,
+    pub priority: Option<Priority>,
+}
+
+impl Options {
+    pub fn with_type_from(self, headers: &HeaderMap) -> Result<Self> {
+        Ok(Self { content_type: self.content_type.or(text(headers, header::CONTENT_TYPE.as_str())?), ..self })
+    }
+}
+
+pub async fn one(
+    api: App,
+    access: Access,
+    Query(options): Query<Options>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<impl IntoResponse> {
+    let key = idempotency_key(&headers)?.map(|key| message_key(&api, &access, key)).transpose()?;
+    let name = options.to.clone().unwrap_or_default();
+    let to = match text(&headers, RECIPIENT_ID)? {
+        Some(id) => recipient_by_id(&api, &id)?,
+        None => or_earlier_recipient(&api, &access, recipient(&api, &options), &name, key.as_deref()).await?,
+    };
+    let blank = blank_draft_for(to, &access, options.with_type_from(&headers)?)?;
+    check_not_overloaded(&api)?;
+    check_rival(&api, &access, &headers, key.as_deref()).await?;
+    let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
+    let mut draft = addressed_as(&name, fill(blank, key.as_deref(), body));
+    draft.payer.rest_has_room = headers.contains_key(RESENT_PIECE);
+    let mut receipts = accept(&api, vec![draft], memory).await?;
+    Ok((StatusCode::ACCEPTED, Json(receipts.pop())))
+}
+
+pub async fn batch(
+    api: App,
+    access: Access,
+    Query(defaults): Query<Options>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<impl IntoResponse> {
+    let boundary = boundary(&headers)?;
+    let batch_key = idempotency_key(&headers)?;
+    check_not_overloaded(&api)?;
+    let (mut upload, chunks) = Upload::begin(&api.uploads, body, MAX_BATCH_BYTES).await?;
+    let mut parts = Multipart::new(Box::pin(chunks), &boundary);
+    let mut count = 0;
+    while let Some(part) = upload.wait_for(parts.next_part()).await?? {
+        if count == MAX_BATCH_PARTS {
+            return Err(Error::new(Code::TooLarge, format!("a batch has at most {MAX_BATCH_PARTS} parts")));
+        }
+        // Its headers wait with the bodies, so that a slow client holds no memory for them.
+        upload.add_part(stream::iter([Ok(packed(&part))]), 0, MAX_BODY).await?;
+        upload.add_part(parts.body(), 0, MAX_BODY).await.map_err(|error| error.in_part(count))?;
+        count += 1;
+    }
+    if count == 0 {
+        return Err(Error::bad_request("a batch needs at least one part"));
+    }
+    drop(parts);
+    let (parts, memory) = upload.finish().await?;
+    let _labels = api.uploads.reserve_labels(count).await?;
+    // Finding a name in any spelling takes longer than the rest of a small part.
+    let (mut parts, mut drafts, mut recipients) = (parts.into_iter(), Vec::with_capacity(count), BTreeMap::new());
+    while let Some((part, body)) = parts.next().map(|part| unpacked(&part)).zip(parts.next()) {
+        let index = drafts.len();
+        let in_part = |error: Error| error.in_part(index);
+        let options = part_options(&part, defaults.clone()).map_err(in_part)?;
+        let key = part_key(&part, batch_key, index).map_err(in_part)?;
+        let key = key.map(|key| message_key(&api, &access, &key)).transpose()?;
+        let named = recipients.get(&options.to).copied().map_or_else(|| recipient(&api, &options), Ok);
+        named.iter().for_each(|to| _ = recipients.insert(options.to.clone(), *to));
+        let name = options.to.clone().unwrap_or_default();
+        let to = or_earlier_recipient(&api, &access, named, &name, key.as_deref()).await.map_err(in_part)?;
+        let mut draft = fill(blank_draft_for(to, &access, options).map_err(in_part)?, key.as_deref(), body);
+        draft.retry = draft.retry.map(|key| if batch_key.is_some() { among(key, count) } else { key });
+        drafts.push(addressed_as(&name, draft));
+    }
+    Ok((StatusCode::ACCEPTED, Json(Messages { messages: accept(&api, drafts, memory).await? })))
+}
+
+fn packed(headers: &HeaderMap) -> Bytes {
+    let pairs: Vec<_> = headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())).collect();
+    postcard::to_stdvec(&pairs).expect("plain data always encodes").into()
+}
+
+fn unpacked(bytes: &[u8]) -> HeaderMap {
+    let pairs: Vec<(&str, &[u8])> = postcard::from_bytes(bytes).expect("it was packed here");
+    pairs.into_iter().filter_map(|(name, value)| name.parse::<HeaderName>().ok().zip(value.try_into().ok())).collect()
+}
+
+/// The message that was accepted under a key, if that is in force. A member may have yet to hear of it.
+async fn accepted_under(api: &Api, key: &[u8]) -> Result<Option<MessageId>> {
+    peers::catch_up(api).await?;
+    Ok(api.office.reader().accepted_under(retry_key(key, &[]))?)
+}
+
+/// The same, for a key as its client gave it.
+pub async fn sent_under(api: &Api, access: &Access, key: &[u8]) -> Result<Option<MessageId>> {
+    accepted_under(api, &message_key(api, access, key)?).await
+}
+
+/// Has the draft's key remember the name that its recipient was given.
+fn addressed_as(name: &str, draft: Draft) -> Draft {
+    Draft { retry: draft.retry.map(|retry| with_name(retry, name)), ..draft }
+}
+
+/// Puts a hash of the name into the end of the fingerprint, which a repeat need not match.
+fn with_name(mut retry: RetryKey, name: &str) -> RetryKey {
+    let mut hash = blake3::Hasher::new().update(&retry.key).update(name.as_bytes()).finalize_xof();
+    hash.fill(&mut retry.fingerprint[RetryKey::CONTENT_LEN..]);
+    retry
+}
+
+/// A repeat goes where its first try went under the same name, though that office has been renamed since, and another
+/// may have taken the name.
+async fn or_earlier_recipient(
+    api: &Api,
+    access: &Access,
+    named: Result<OfficeId>,
+    name: &str,
+    key: Option<&[u8]>,
+) -> Result<OfficeId> {
+    let Some(key) = key else { return named };
+    match &named {
+        Ok(_) => {}
+        Err(unknown) if matches!(unknown.error, Code::UnknownRecipient | Code::AmbiguousRecipient) => {
+            peers::catch_up(api).await?;
+        }
+        Err(_) => return named,
+    }
+    let first_use = api.office.reader().first_use(retry_key(key, &[]))?;
+    match (first_use, named) {
+        (Some((id, first)), _) if with_name(first, name) == first => Ok(id.to),
+        (Some((id, _)), Err(unknown)) => {
+            let sent = match access.allows(messages::row(api, id)?.channel.as_deref()) {
+                true => format!("{id} to {}", api.office.office_name(id.to)),
+                false => "other mail".into(),
+            };
+            Err(Error::new(Code::IdempotencyConflict, format!("{unknown}. The idempotency key has sent {sent}")))
+        }
+        (_, named) => named,
+    }
+}
+
+/// For a client that sends one thing under either of two keys, as `splitmesh send` does by a file's size.
+async fn check_rival(api: &Api, access: &Access, headers: &HeaderMap, key: Option<&[u8]>) -> Result<()> {
+    let Some((rival, key)) = headers.get(RIVAL_KEY).zip(key) else { return Ok(()) };
+    let is_taken = sent_under(api, access, rival.as_bytes()).await?.is_some();
+    if is_taken && accepted_under(api, key).await?.is_none() {
+        return Err(Error::new(Code::IdempotencyConflict, "the idempotency key was used for other bytes"));
+    }
+    Ok(())
+}
+
+fn part_options(part: &HeaderMap, defaults: Options) -> Result<Options> {
+    encoding::check_part(part)?;
+    let header = |name| text(part, name);
+    let priority = |name: String| parse_name(&name).map_err(|error| Error::bad_request(format!("`Priority`: {error}")));
+    Ok(Options {
+        to: header("to")?.or(defaults.to).or_else(|| disposition(part, "name")),
+        site: defaults.site,
+        deadline_s: header("deadline-s")?.map(|text| seconds(&text)).transpose()?.or(defaults.deadline_s),
+        filename: disposition(part, "filename").or(defaults.filename),
+        content_type: defaults.content_type.or(header("content-type")?),
+        subject: header("subject")?.or(defaults.subject),
+        channel: header("channel")?.or(defaults.channel),
+        priority: header("priority")?.map(priority).transpose()?.or(defaults.priority),
+    })
+}
+
+fn part_key(headers: &HeaderMap, batch_key: Option<&[u8]>, index: usize) -> Result<Option<Vec<u8>>> {
+    match (idempotency_key(headers)?, batch_key) {
+        (Some(_), Some(_)) => Err(Error::bad_request("put `Idempotency-Key` on the batch or its parts, not both")),
+        // A header cannot hold a zero byte, so this is no client's own key.
+        (None, Some(key)) => Ok(Some([key, &[0], &index.to_be_bytes()].concat())),
+        (own, None) => Ok(own.map(<[u8]>::to_vec)),
+    }
+}
+
+fn recipient(api: &Api, options: &Options) -> Result<OfficeId> {
+    let name = options.to.as_ref().ok_or_else(|| Error::bad_request("name the recipient, as in `?to=NAME`"))?;
+    params::office(api, name)
+}
+
+fn recipient_by_id(api: &Api, text: &str) -> Result<OfficeId> {
+    let id = text.parse().map(OfficeId).map_err(|_| Error::bad_request("`Recipient-Id` must be an office's number"))?;
+    let unknown = || Error::new(Code::UnknownRecipient, format!("no office has the id {}", id.0));
+    api.office.roster().office(id).map(|_| id).ok_or_else(unknown)
+}
+
+/// All that can be checked before the body is read.
+pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Result<Draft> {
+    if options.site.is_some() {
+        return Err(Error::bad_request("only a bulletin goes to a `site`: see /v1/bulletins"));
+    }
+    let channel = options.channel.map(params::channel).transpose()?.flatten();
+    access.require_channel(channel.as_deref())?;
+    let deadline = options.deadline_s.map_or(DEFAULT_DEADLINE, |seconds| seconds.0);
+    if deadline.is_zero() || deadline > LONGEST_DEADLINE {
+        return Err(Error::bad_request("`deadline_s` must be over 0, and at most 10 years"));
+    }
+    let envelope = Envelope {
+        filename: options.filename.filter(|name| !name.is_empty()),
+        content_type: options.content_type,
+        subject: options.subject.filter(|subject| !subject.is_empty()),
+        channel,
+        priority: options.priority.unwrap_or_default(),
+        ..Envelope::default()
+    };
+    envelope.validate().map_err(|error| Error::bad_request(error.to_string()))?;
+    Ok(Draft {
+        to,
+        content: Content { envelope, body: Default::default() },
+        deadline,
+        retry: None,
+        payer: Default::default(),
+    })
+}
+
+/// `key` comes from [`filed_key`].
+pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
+    let Envelope { channel, content_type, .. } = &draft.content.envelope;
+    // The same bytes on another channel, or as a piece of another file, are another message.
+    let piece = content_type.as_ref().filter(|text| text.parse::<Piece>().is_ok());
+    let bind = |retry: RetryKey, detail: &String| RetryKey {
+        fingerprint: retry_key(&retry.fingerprint, detail.as_bytes()).fingerprint,
+        ..retry
+    };
+    draft.retry = key.map(|key| channel.iter().chain(piece).fold(retry_key(key, &body), bind));
+    draft.content.envelope.piece = Piece::of(content_type.as_deref(), body.len() as u32).map(|piece| piece.place());
+    draft.content.body = body.into();
+    draft
+}
+
+/// Before the body is read, so that a refusal costs the office nothing.
+pub fn check_not_overloaded(api: &Api) -> Result<()> {
+    if api.office.would_wait() { Err(super::budget::overloaded()) } else { Ok(()) }
+}
+
+pub fn check_can_send(api: &Api) -> Result<()> {
+    if api.is_revoked() {
+        return Err(Error::new(Code::Revoked, "this office's key has been revoked, so no relay carries its mail"));
+    }
+    if api.is_standing_down() {
+        return Err(Error::new(Code::StandingDown, "another copy of this office is running: stop one of the two"));
+    }
+    Ok(())
+}
+
+pub async fn accept(api: &Api, drafts: Vec<Draft>, memory: OwnedSemaphorePermit) -> Result<Vec<Receipt>> {
+    check_can_send(api)?;
+    let admissions =
+        api.office.accept(drafts, None, memory).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
+    let mut receipts = Vec::with_capacity(admissions.len());
+    for admission in admissions {
+        let (id, state) = match admission {
+            Admission::New(outgoing, _) => (outgoing.id, State::Waiting),
+            Admission::Repeat(id) => (id, messages::view(api, id).await?.state),
+        };
+        receipts.push(Receipt { id: id.to_string(), state });
+    }
+    Ok(receipts)
+}
+
+fn text(headers: &HeaderMap, name: &str) -> Result<Option<String>> {
+    let value = headers.get(name).map(|value| String::from_utf8(value.as_bytes().to_vec()));
+    value.transpose().map_err(|_| Error::bad_request(format!("the header `{name}` is not UTF-8")))
+}
+
+fn seconds(text: &str) -> Result<Seconds> {
+    let seconds = text.parse::<f64>().ok().and_then(|seconds| Seconds::try_from(seconds).ok());
+    seconds.ok_or_else(|| Error::bad_request("`Deadline-S` must be a number of seconds"))
+}
+
+pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<&[u8]>> {
+    match headers.get(IDEMPOTENCY_KEY).map(|key| key.as_bytes()) {
+        Some(key) if key.is_empty() || key.len() > MAX_KEY_LEN => {
+            Err(Error::bad_request(format!("`Idempotency-Key` must have 1 to {MAX_KEY_LEN} bytes")))
+        }
+        key => Ok(key),
+    }
+}
+
+/// A key belongs to its token's name, so that a repeat outlasts a change of token. Version 0.4 filed keys under the
+/// token's owner, and those count while they are in use.
+pub fn filed_key(api: &Api, access: &Access, key: &[u8], is_in_use: impl Fn(&[u8]) -> Result<bool>) -> Result<Vec<u8>> {
+    let unreadable = |error| Error::new(Code::Busy, format!("cannot read this token's predecessor: {error:#}"));
+    let former = access.name().map(|name| api.tokens.first_revoked(name)).transpose().map_err(unreadable)?.flatten();
+    for owner in access.owner().into_iter().chain(former.as_ref().map(|token| &*token.owner)) {
+        let by_owner = key_of(Some(owner), key);
+        if is_in_use(&by_owner)? {
+            return Ok(by_owner);
+        }
+    }
+    Ok(key_of(access.name(), key))
+}
+
+fn message_key(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
+    filed_key(api, access, key, |key| Ok(api.office.reader().accepted_under(retry_key(key, &[]))?.is_some()))
+}
+
+fn boundary(headers: &HeaderMap) -> Result<String> {
+    text(headers, header::CONTENT_TYPE.as_str())?
+        .and_then(|text| text.parse::<mime::Mime>().ok())
+        .filter(|media_type| media_type.type_() == mime::MULTIPART)
+        .and_then(|media_type| Some(media_type.get_param(mime::BOUNDARY)?.to_string()))
+        .ok_or_else(|| Error::bad_request("a batch needs `Content-Type: multipart/form-data; boundary=...`"))
+}

@@ -1,0 +1,93 @@
+//! The API's thread and its connections.
+
+use crate::budget::Budget;
+use crate::claim::Index;
+use crate::office::Office;
+use crate::parts::Listener;
+use crate::routes::router;
+use crate::state::Api;
+use crate::tls::Certificate;
+use crate::tokens::Tokens;
+use crate::{bundles, health, outbox_room};
+use anyhow::{Context, Result};
+use futures_util::future::OptionFuture;
+use splitmesh_node::folder::Folder;
+use splitmesh_node::http::Connections;
+use splitmesh_node::http::listener::{accept, listen};
+use splitmesh_node::runtime::Handle;
+use splitmesh_node::settings::OfficeSettings;
+use splitmesh_node::traffic::Traffic;
+use splitmesh_protocol::store::Amount;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use tokio::sync::{Semaphore, oneshot};
+
+const MAX_CONNECTIONS: u64 = 4096;
+/// Room for the largest message and many small ones beside it.
+const LEAST_BUDGET: usize = 12 << 20;
+
+pub struct Server {
+    address: SocketAddr,
+    stop: oneshot::Sender<()>,
+    thread: JoinHandle<()>,
+}
+
+impl Server {
+    pub fn start(office: Handle, traffic: Arc<Traffic>, folder: &Folder, settings: &OfficeSettings) -> Result<Self> {
+        let certificate = Certificate::load(folder, settings)?.map(Arc::new);
+        let tls = certificate.clone().map(Certificate::acceptor).transpose()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listener = runtime
+            .block_on(async { listen(settings.api) })
+            .with_context(|| format!("cannot listen on {}; check `api` in the settings", settings.api))?;
+        let address = listener.local_addr()?;
+        let budget = ((settings.memory_mb as usize) << 20).div_ceil(8).max(LEAST_BUDGET);
+        let _tasks_go_here = runtime.enter();
+        let outbox = Amount { messages: settings.outbox_messages, bytes: settings.outbox_mb.saturating_mul(1 << 20) };
+        let uploads = Budget::new(budget, folder.data_path()).shedding_load(office.group().is_some());
+        let api = Arc::new(Api {
+            claims: Index::new(office.incarnation, office.group().is_some()).into(),
+            tokens: Arc::new(Tokens::open(folder, &office)?),
+            office: Office::new(office, outbox, settings.spares_give_way),
+            traffic,
+            folder: folder.clone(),
+            founding: Default::default(),
+            keyed_bulletin: Default::default(),
+            uploads,
+            downloads: Budget::new(budget, folder.data_path()),
+            saved_reports: Default::default(),
+            listener: Listener { address, has_tls: tls.is_some() },
+            turns: Default::default(),
+            started: std::time::Instant::now(),
+            backups: Arc::new(Semaphore::new(1)),
+        });
+        runtime.spawn(OptionFuture::from(certificate.map(Certificate::warn_before_expiry)));
+        runtime.spawn(health::keep(api.clone()));
+        runtime.spawn(health::report(api.clone()));
+        runtime.spawn(outbox_room::watch(api.clone()));
+        runtime.spawn(bundles::sweep(api.clone()));
+        runtime.spawn(Index::forget_when_cut_off(api.clone()));
+        runtime.spawn(super::roster::fellows::keep_level(api.clone()));
+        let router = router(api.clone());
+        runtime.spawn(super::peers::answer_questions(api, router.clone()));
+        // The links and the store need files too.
+        let (most_files, _) = rlimit::Resource::NOFILE.get()?;
+        let connections = Connections::new(MAX_CONNECTIONS.min(most_files / 2) as usize);
+        let (stop, stopped) = oneshot::channel();
+        let thread = thread::Builder::new().name("api".into()).spawn(move || {
+            runtime.spawn(accept(listener, tls, router, connections));
+            let _ = runtime.block_on(stopped);
+        })?;
+        Ok(Self { address, stop, thread })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn stop(self) {
+        drop(self.stop);
+        let _ = self.thread.join();
+    }
+}

@@ -1,0 +1,51 @@
+//! What all requests share.
+
+use crate::budget::Budget;
+use crate::group::GroupStatus;
+use crate::office::Office;
+use crate::tokens::Tokens;
+use splitmesh_node::traffic::Traffic;
+use splitmesh_protocol::wire::Health;
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use tokio::sync::{Mutex, Semaphore};
+
+pub struct Api {
+    pub office: Office,
+    pub folder: splitmesh_node::folder::Folder,
+    pub traffic: Arc<Traffic>,
+    pub tokens: Arc<Tokens>,
+    pub founding: tokio::sync::Mutex<()>,
+    /// Held from looking a bulletin's key up until the bulletin is recorded under it.
+    pub keyed_bulletin: Mutex<()>,
+    pub uploads: Budget,
+    pub downloads: Budget,
+    pub claims: parking_lot::Mutex<super::claim::Index>,
+    pub listener: super::parts::Listener,
+    pub turns: super::turn::Turns,
+    pub started: std::time::Instant,
+    /// The fleet's reports as the store has them, once they have been read.
+    pub saved_reports: Mutex<Option<Reports>>,
+    /// One at a time, since each takes a thread and keeps settled messages from being erased.
+    pub backups: Arc<Semaphore>,
+}
+
+pub type Reports = BTreeMap<OfficeId, Health>;
+
+pub type App = axum::extract::State<Arc<Api>>;
+
+impl Api {
+    pub fn group(&self) -> Option<GroupStatus> {
+        self.office.group().map(|group| group.status().borrow().clone().into())
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.office.signals.is_revoked.load(Relaxed)
+    }
+
+    pub fn is_standing_down(&self) -> bool {
+        self.office.signals.is_standing_down.load(Relaxed)
+    }
+}

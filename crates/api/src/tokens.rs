@@ -1,0 +1,246 @@
+//! The office's tokens. A scoped one reads `NAME.ID.SECRET`, and only a record of its digest and scope is kept.
+//!
+//! Records are read at each use, so a token works, and stops working, at once.
+
+mod files;
+pub mod manage;
+
+pub use files::TokenFiles;
+
+use crate::types::{Right, check_channel};
+use anyhow::{Context, Result, anyhow, ensure};
+use aws_lc_rs::{constant_time, digest};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use splitmesh_node::folder::Folder;
+use splitmesh_node::runtime::{Handle, Precondition};
+use splitmesh_store::Reader;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::sync::{Arc, Weak};
+
+const DOCUMENT_PREFIX: &str = "token/";
+/// See [`Tokens::first_revoked`].
+const REVOKED_PREFIX: &str = "revoked-token/";
+const LONGEST_NAME: usize = 64;
+
+/// A token's SHA-256.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Digest(#[serde(with = "hex")] pub(crate) [u8; 32]);
+
+impl Digest {
+    pub fn of(token: &str) -> Self {
+        Self(digest::digest(&digest::SHA256, token.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes"))
+    }
+
+    fn matches(&self, other: &Self) -> bool {
+        constant_time::verify_slices_are_equal(&self.0, &other.0).is_ok()
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Scope {
+    pub can: BTreeSet<Right>,
+    /// `None` for all.
+    pub channels: Option<BTreeSet<String>>,
+    /// `None` for half of the outbox.
+    pub outbox_mb: Option<u64>,
+}
+
+/// An unknown key is refused, since a misspelt `channels` would open them all.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Record {
+    /// `None` after a restore, until the token is made again.
+    sha256: Option<Digest>,
+    /// Random. A token of version 0.3 has none, and owns what is filed under its bare name.
+    id: Option<String>,
+    can: BTreeSet<Right>,
+    channels: Option<BTreeSet<String>>,
+    outbox_mb: Option<u64>,
+}
+
+impl Record {
+    /// A new token's secret, and what is kept of it. `former` is the record that has this name, if any has.
+    fn mint(name: &str, Scope { can, channels, outbox_mb }: Scope, former: Option<Self>) -> Result<(String, Self)> {
+        check_name(name)?;
+        channels.iter().flatten().try_for_each(|channel| check_channel(channel)).map_err(anyhow::Error::msg)?;
+        ensure!(outbox_mb != Some(0), "a token's part of the outbox is 1 MiB or more");
+        let is_taken = former.as_ref().is_some_and(|former| former.sha256.is_some());
+        ensure!(!is_taken, "there is a token named {name} already: revoke it first, or choose another name");
+        let mut random = [0; 40];
+        getrandom::fill(&mut random).map_err(|error| anyhow!("the system's random source failed: {error}"))?;
+        let id = former.map_or_else(|| Some(hex::encode(&random[32..])), |former| former.id);
+        let secret = format!("{}.{}", owner_of(name, id.as_deref()), hex::encode(&random[..32]));
+        let record = Self { sha256: Some(Digest::of(&secret)), id, can, channels, outbox_mb };
+        Ok((secret, record))
+    }
+}
+
+pub struct Token {
+    pub name: String,
+    /// Its name and its id.
+    pub owner: String,
+    pub scope: Scope,
+    digest: Option<Digest>,
+    /// Its record as it was stored.
+    stored: Vec<u8>,
+}
+
+impl Token {
+    fn new(name: &str, Record { sha256, id, can, channels, outbox_mb }: Record, stored: Vec<u8>) -> Self {
+        let owner = owner_of(name, id.as_deref());
+        Self { name: name.to_owned(), owner, scope: Scope { can, channels, outbox_mb }, digest: sha256, stored }
+    }
+}
+
+fn owner_of(name: &str, id: Option<&str>) -> String {
+    id.map_or_else(|| name.to_owned(), |id| format!("{name}.{id}"))
+}
+
+fn name_of(owner: &str) -> &str {
+    owner.split_once('.').map_or(owner, |(name, _)| name)
+}
+
+fn document_of(name: &str) -> String {
+    format!("{DOCUMENT_PREFIX}{name}")
+}
+
+pub fn check_name(name: &str) -> Result<()> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+    let fits = (1..=LONGEST_NAME).contains(&name.len());
+    ensure!(is_plain && fits, "a token's name has 1 to {LONGEST_NAME} of A-Z, a-z, 0-9, - and _");
+    Ok(())
+}
+
+/// Makes a write take effect before its token's revocation returns, or not at all.
+pub enum Permit {
+    Unconditional,
+    /// A shared lock on the token's file, which revoking waits for.
+    Lock {
+        _file: Arc<File>,
+    },
+    /// The log puts the write and the revocation in order.
+    Provided(Precondition),
+}
+
+impl Permit {
+    pub fn precondition(&self) -> Option<Precondition> {
+        if let Self::Provided(precondition) = self { Some(precondition.clone()) } else { None }
+    }
+}
+
+/// Where the records lie.
+enum Home {
+    /// A plain office's are outside `data`, so that an old copy of that never brings a revoked token back.
+    Files(TokenFiles),
+    /// A member's are documents, so that the log makes or revokes one on every member.
+    Replica(Arc<Mutex<Reader>>),
+}
+
+/// All that the API knows of tokens, it asks here.
+pub struct Tokens {
+    /// Of the file `token`.
+    own: Digest,
+    home: Home,
+    /// By owner. A token's writes share one open file.
+    locks: Mutex<BTreeMap<String, Weak<File>>>,
+}
+
+impl Tokens {
+    pub(crate) fn open(folder: &Folder, office: &Handle) -> Result<Self> {
+        let files = TokenFiles::of(folder);
+        let home = match office.group() {
+            None => Home::Files(files),
+            Some(_) => files.remove_all().map(|()| Home::Replica(office.shared_reader()))?,
+        };
+        Ok(Self { own: Digest::of(&folder.token()?), home, locks: Mutex::default() })
+    }
+
+    pub fn is_own(&self, secret: &str) -> bool {
+        Digest::of(secret).matches(&self.own)
+    }
+
+    /// The scoped token that `secret` is. This and the next three fail if the disk does, which proves no revocation.
+    pub fn find(&self, secret: &str) -> Result<Option<Token>> {
+        let (digest, Some((name, _))) = (Digest::of(secret), secret.split_once('.')) else { return Ok(None) };
+        Ok(self.named_unless_damaged(name)?.filter(|token| token.digest.is_some_and(|own| own.matches(&digest))))
+    }
+
+    pub fn still_has(&self, token: &Token) -> Result<bool> {
+        Ok(self.stored(&token.name)?.as_ref() == Some(&token.stored))
+    }
+
+    /// `None` if it has been revoked.
+    pub fn permit(&self, token: &Token) -> Result<Option<Permit>> {
+        let permit = match &self.home {
+            Home::Files(files) => {
+                let mut locks = self.locks.lock();
+                locks.retain(|_, lock| lock.strong_count() > 0);
+                let lock = match locks.get(&token.owner).and_then(Weak::upgrade) {
+                    None => files.hold(&token.name)?.map(Arc::new),
+                    held => held,
+                };
+                let Some(lock) = lock else { return Ok(None) };
+                locks.insert(token.owner.clone(), Arc::downgrade(&lock));
+                Permit::Lock { _file: lock }
+            }
+            Home::Replica(_) => Permit::Provided(Precondition::new(document_of(&token.name), Some(&token.stored))),
+        };
+        Ok(self.still_has(token)?.then_some(permit))
+    }
+
+    /// What proves the office to the holder of a token, who gives its [`Token::owner`]. Nobody can guess that, and
+    /// any other text gets a key of its own, so a stranger's answers never change. A token of version 0.3 is asked
+    /// for by its bare name, so that keeps its key after the revocation.
+    pub fn proof_key(&self, owner: Option<&str>) -> Result<Digest> {
+        let Some(owner) = owner else { return Ok(self.own) };
+        let decoy = Digest(blake3::keyed_hash(&self.own.0, owner.as_bytes()).into());
+        let token = self.named_unless_damaged(name_of(owner))?.filter(|token| token.owner == owner);
+        let token = token.or(self.first_revoked(owner)?.filter(|token| token.owner == owner));
+        Ok(token.and_then(|token| token.digest).unwrap_or(decoy))
+    }
+
+    /// The first token of a name that has been revoked since the upgrade to 0.5. Only that one can be older, and so
+    /// have no id, or idempotency keys that are filed under its id.
+    pub fn first_revoked(&self, name: &str) -> Result<Option<Token>> {
+        let stored = match &self.home {
+            Home::Files(files) => files.revoked(name)?,
+            Home::Replica(reader) => reader.lock().document(&format!("{REVOKED_PREFIX}{name}"))?,
+        };
+        Ok(stored.and_then(|stored| self.parse(name, stored).ok()))
+    }
+
+    /// Whether the token of this [`Token::owner`] has been revoked. One that cannot be read has not.
+    pub fn is_revoked(&self, owner: &str) -> bool {
+        self.named(name_of(owner)).is_ok_and(|token| token.is_none_or(|token| token.owner != owner))
+    }
+
+    /// A stranger must not learn from a lasting error that the name exists.
+    fn named_unless_damaged(&self, name: &str) -> Result<Option<Token>> {
+        let token = self.stored(name)?.map(|stored| self.parse(name, stored)).transpose();
+        Ok(token
+            .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "cannot check a token"))
+            .unwrap_or(None))
+    }
+
+    fn named(&self, name: &str) -> Result<Option<Token>> {
+        self.stored(name)?.map(|stored| self.parse(name, stored)).transpose()
+    }
+
+    fn parse(&self, name: &str, stored: Vec<u8>) -> Result<Token> {
+        let record = match &self.home {
+            Home::Files(files) => files.parse(name, &stored)?,
+            Home::Replica(_) => serde_json::from_slice(&stored)
+                .with_context(|| format!("the record of {name} is damaged: revoke that token"))?,
+        };
+        Ok(Token::new(name, record, stored))
+    }
+
+    fn stored(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        match &self.home {
+            Home::Files(files) => files.stored(name),
+            Home::Replica(reader) => Ok(reader.lock().document(&document_of(name))?),
+        }
+    }
+}

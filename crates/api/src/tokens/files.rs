@@ -1,0 +1,145 @@
+//! A plain office's token records: a file `token-NAME.toml` for each. They can be changed while it is stopped.
+
+use super::{DOCUMENT_PREFIX, Record, Scope, Token, check_name};
+use anyhow::{Context, Result, anyhow};
+use splitmesh_durable::Access;
+use splitmesh_node::folder::Folder;
+use splitmesh_store::Restored;
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+/// The extension of the file that the first revoked token of a name leaves.
+const REVOKED: &str = "revoked";
+
+pub struct TokenFiles {
+    dir: PathBuf,
+}
+
+impl TokenFiles {
+    pub fn of(folder: &Folder) -> Self {
+        Self { dir: folder.path().to_owned() }
+    }
+
+    /// Returns the token, which is stored nowhere. Hold [`Self::lock`].
+    pub fn create(&self, name: &str, scope: Scope) -> Result<String> {
+        let (secret, record) = Record::mint(name, scope, self.record(name)?.map(|(former, _)| former))?;
+        self.write(name, &record).map(|()| secret)
+    }
+
+    /// Keeps the names and ids of a backup's tokens, so that they can be made again. No secret opens them, since any
+    /// may have been revoked after the backup.
+    pub fn reserve_those_of(&self, restored: &Restored) -> Result<()> {
+        for (name, stored) in restored.members_notes(DOCUMENT_PREFIX)? {
+            if let (Ok(record), None) = (serde_json::from_slice(&stored), self.stored(&name)?) {
+                self.write(&name, &Record { sha256: None, can: BTreeSet::new(), ..record })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&self, name: &str, record: &Record) -> Result<()> {
+        let path = self.path(name)?;
+        splitmesh_durable::replace(&path, Access::Private, toml::to_string(record)?.as_bytes())
+            .with_context(|| format!("cannot create {}", path.display()))
+    }
+
+    /// Returns once the token's writes that are under way have ended.
+    pub fn revoke(&self, name: &str) -> Result<()> {
+        let path = self.path(name)?;
+        // One that cannot be opened has no writes, and must still be revocable.
+        let record = File::open(&path).ok();
+        let is_first = matches!(self.record(name), Ok(Some(_))) && !path.with_extension(REVOKED).exists();
+        // A disk that is too full for the new name must not stop the revocation.
+        let is_kept = is_first && std::fs::rename(&path, path.with_extension(REVOKED)).is_ok();
+        match if is_kept { Ok(()) } else { std::fs::remove_file(path) } {
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(anyhow!("there is no token named {name}")),
+            removed => removed
+                .and_then(|()| File::open(&self.dir)?.sync_all())
+                .and_then(|()| record.iter().try_for_each(File::lock))
+                .with_context(|| format!("cannot revoke {name}")),
+        }
+    }
+
+    /// Keeps [`Self::revoke`] from returning, unless that has removed the record already.
+    pub(super) fn hold(&self, name: &str) -> Result<Option<File>> {
+        match File::open(self.path(name)?) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            record => Ok(Some(record?).filter(|record| record.try_lock_shared().is_ok())),
+        }
+    }
+
+    /// Held while the files are changed, and by an office from when it takes them into its store until it is a member.
+    pub fn lock(&self) -> Result<File> {
+        let path = Folder::at(&self.dir).token_path();
+        let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
+        Ok(file)
+    }
+
+    /// By name.
+    pub fn list(&self) -> Result<Vec<(String, Scope)>> {
+        let tokens = self.names()?.into_iter().filter_map(|name| self.named(&name).transpose());
+        tokens.map(|token| token.map(|token| (token.name, token.scope))).collect()
+    }
+
+    pub(super) fn remove_all(&self) -> Result<()> {
+        self.names()?.iter().try_for_each(|name| self.revoke(name))
+    }
+
+    pub(super) fn named(&self, name: &str) -> Result<Option<Token>> {
+        Ok(self.record(name)?.map(|(record, stored)| Token::new(name, record, stored)))
+    }
+
+    /// With the file's bytes.
+    pub(super) fn record(&self, name: &str) -> Result<Option<(Record, Vec<u8>)>> {
+        let Some(stored) = self.stored(name)? else { return Ok(None) };
+        Ok(Some((self.parse(name, &stored)?, stored)))
+    }
+
+    pub(super) fn parse(&self, name: &str, stored: &[u8]) -> Result<Record> {
+        let damaged = || format!("token-{name}.toml in {} is damaged: revoke that token", self.dir.display());
+        toml::from_slice(stored).with_context(damaged)
+    }
+
+    pub(super) fn stored(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        self.path(name).map_or(Ok(None), |path| read(&path))
+    }
+
+    pub(super) fn revoked(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        self.path(name).map_or(Ok(None), |path| read(&path.with_extension(REVOKED)))
+    }
+
+    /// The first token of each name that has been revoked. One that cannot be read is passed over, as it is by a send.
+    pub(super) fn first_revoked(&self) -> Result<Vec<(String, Record)>> {
+        let record = |name: String| Some((name.clone(), self.parse(&name, &self.revoked(&name).ok()??).ok()?));
+        Ok(self.names_ending(REVOKED)?.into_iter().filter_map(record).collect())
+    }
+
+    pub(super) fn names(&self) -> Result<BTreeSet<String>> {
+        self.names_ending("toml")
+    }
+
+    fn names_ending(&self, extension: &str) -> Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        for entry in std::fs::read_dir(&self.dir).with_context(|| format!("cannot read {}", self.dir.display()))? {
+            let file = entry?.file_name();
+            let name =
+                file.to_str().and_then(|file| file.strip_prefix("token-")?.strip_suffix(extension)?.strip_suffix('.'));
+            names.extend(name.filter(|name| check_name(name).is_ok()).map(str::to_owned));
+        }
+        Ok(names)
+    }
+
+    fn path(&self, name: &str) -> Result<PathBuf> {
+        check_name(name).map(|()| self.dir.join(format!("token-{name}.toml")))
+    }
+}
+
+fn read(path: &Path) -> Result<Option<Vec<u8>>> {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => bytes.map(Some).with_context(|| format!("cannot read {}", path.display())),
+    }
+}

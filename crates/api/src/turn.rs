@@ -1,0 +1,120 @@
+//! Lets readers that list the inbox and collect from it take turns, at whichever member each of them reads.
+//!
+//! A turn lasts while its answer stays open. Among members it is a lease in the log too, which its member renews.
+
+use crate::access::Access;
+use crate::error::{Error, Result};
+use crate::leases::{self, new_lease};
+use crate::params::Named;
+use crate::params::{Query, Seconds};
+use crate::types::Code;
+use crate::{Api, App};
+use axum::body::Body;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use futures_util::stream;
+use serde::Deserialize;
+use splitmesh_protocol::store::{Lease, LeaseEdit, LeaseKey};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::sync::{Mutex, mpsc};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+/// How long the other readers wait for one whose member has died.
+const LEASE: Duration = Duration::from_secs(8);
+const RENEW_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Turns {
+    /// Held by the one reader at this member that has the turn, or waits for the other members.
+    at_this_member: Arc<Mutex<()>>,
+    /// The number of the turn that is held here, or zero.
+    current: AtomicU64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TurnQuery {
+    #[serde(default)]
+    wait_s: Seconds,
+}
+
+/// Answers with the turn's number on a line, and then with an empty line each second.
+pub async fn take(api: App, access: Access, Query(query): Query<TurnQuery>) -> Result<impl IntoResponse> {
+    access.require_all_channels()?;
+    let (lines, mut received) = mpsc::channel(1);
+    // In a task of its own, so that a lease is given back whenever the client leaves.
+    tokio::spawn(async move {
+        if let Err(error) = hold(&api, query.wait_s.end_of_wait(), &lines).await {
+            let _ = lines.try_send(Err(error));
+        }
+    });
+    let mut first = Some(received.recv().await.unwrap_or_else(|| Err(taken()))?);
+    let lines = stream::poll_fn(move |context| {
+        first.take().map_or_else(|| received.poll_recv(context), |line| Some(Ok(line)).into())
+    });
+    Ok(([(header::CONTENT_TYPE, "text/plain")], Body::from_stream(lines)))
+}
+
+async fn hold(api: &Api, end_of_wait: Instant, lines: &mpsc::Sender<Result<String>>) -> Result<()> {
+    let _only_one_here = timeout_at(end_of_wait, api.turns.at_this_member.lock()).await.map_err(|_| taken())?;
+    let number = leases::random()? | 1;
+    let outcome = async {
+        while !lines.is_closed() && !set_lease(api, number, Some(LEASE)).await? {
+            (Instant::now() < end_of_wait).then_some(()).ok_or_else(taken)?;
+            sleep(LOOK_EVERY).await;
+        }
+        api.turns.current.store(number, Relaxed);
+        let _ = lines.try_send(Ok(format!("{number}\n")));
+        while timeout(RENEW_EVERY, lines.closed()).await.is_err() {
+            // A failover fails a renewal or two, and the lease outlasts that.
+            let _ = set_lease(api, number, Some(LEASE)).await;
+            is_held(api, number)?.then_some(()).ok_or_else(lost)?;
+            let _ = lines.try_send(Ok("\n".into()));
+        }
+        Ok(())
+    }
+    .await;
+    let _ = set_lease(api, number, None).await;
+    api.turns.current.store(0, Relaxed);
+    outcome
+}
+
+/// Takes or renews the lease if it may, or with `None` gives it back. Says whether it did.
+async fn set_lease(api: &Api, number: u64, duration: Option<Duration>) -> Result<bool> {
+    if api.office.group().is_none() {
+        return Ok(true);
+    }
+    let (stored, now) = (api.office.reader().lease(&LeaseKey::Turn)?, leases::now(api));
+    let is_own = stored.as_ref().is_some_and(|lease| lease.last == number);
+    // A turn that another has had meanwhile is not taken up again.
+    let is_new = duration.is_some() && api.turns.current.load(Relaxed) != number;
+    if !(is_own || is_new && stored.as_ref().is_none_or(|lease| !leases::is_running(api, lease, now))) {
+        return Ok(false);
+    }
+    let until = duration.map(|duration| now + duration);
+    let lease = Some(Lease { until, last: number, ..new_lease(api, None)? });
+    let edit = LeaseEdit { key: LeaseKey::Turn, expected: stored.map(|lease| lease.version), lease };
+    Ok(leases::commit(api, &[edit]).await?[0])
+}
+
+fn is_held(api: &Api, number: u64) -> Result<bool> {
+    let is_own = |lease: Lease| lease.last == number && leases::is_running(api, &lease, leases::now(api));
+    let has_lease = api.office.group().is_none() || api.office.reader().lease(&LeaseKey::Turn)?.is_some_and(is_own);
+    Ok(number != 0 && api.turns.current.load(Relaxed) == number && has_lease)
+}
+
+/// For a reader that is about to do what it cannot undo.
+pub async fn confirm(api: App, Named(number): Named<String>) -> Result<StatusCode> {
+    is_held(&api, number.parse().unwrap_or(0))?.then_some(StatusCode::NO_CONTENT).ok_or_else(lost)
+}
+
+fn taken() -> Error {
+    Error::new(Code::Busy, "another reader has the turn: try again")
+}
+
+fn lost() -> Error {
+    Error::new(Code::Busy, "that turn has ended: take another")
+}

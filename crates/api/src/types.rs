@@ -1,0 +1,407 @@
+//! The JSON that the API reads and writes. The node, the command and the lab all use these types.
+
+use crate::group::{GroupStatus, Phase, Role};
+use crate::piece::Piece;
+use serde::{Deserialize, Serialize};
+use splitmesh_flow::Ledger;
+use splitmesh_protocol::OfficeStatus;
+pub use splitmesh_sharing::Priority;
+use splitmesh_sharing::Shape;
+use std::collections::BTreeMap;
+
+/// The channel of a message that names none.
+pub const DEFAULT_CHANNEL: &str = "default";
+const LONGEST_CHANNEL: usize = 64;
+
+pub fn check_channel(name: &str) -> Result<(), String> {
+    let is_sound =
+        (1..=LONGEST_CHANNEL).contains(&name.len()) && name.trim() == name && !name.contains(char::is_control);
+    let rule =
+        || format!("a channel's name has 1 to {LONGEST_CHANNEL} bytes, no control character, and no space at an end");
+    is_sound.then_some(()).ok_or_else(rule)
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Messages<T> {
+    pub messages: Vec<T>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Waiting,
+    Sending,
+    Held,
+    Overdue,
+    Delivered,
+    Collected,
+    Failed,
+}
+
+/// The answer to a send.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub id: String,
+    pub state: State,
+}
+
+/// A message that this office has accepted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub id: String,
+    pub to: String,
+    pub state: State,
+    pub reason: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub maybe_delivered: bool,
+    /// Only in the answer for a key: this office no longer has its bytes. If it is overdue, it never left.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub copy_erased: bool,
+    pub exposure: Option<ExposureView>,
+    pub bytes: u32,
+    /// These three are erased with the body.
+    pub filename: Option<String>,
+    pub content_type: Option<String>,
+    pub subject: Option<String>,
+    pub channel: String,
+    pub priority: Priority,
+    /// Unix seconds.
+    pub accepted_at: u64,
+    pub cursor: String,
+    /// If the id stands for a whole file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pieces: Option<PieceCounts>,
+    /// The id of the latest file that has been made with some of this one's pieces.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sent_again_as: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PieceCounts {
+    pub count: u32,
+    /// Those that are delivered or collected.
+    pub arrived: u32,
+}
+
+impl Message {
+    /// `None` once it has settled, since its content type is then erased.
+    pub fn piece(&self) -> Option<Piece> {
+        Piece::of(self.content_type.as_deref(), self.bytes)
+    }
+
+    pub fn has_arrived(&self) -> bool {
+        matches!(self.state, State::Delivered | State::Collected)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.state == State::Failed
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExposureView {
+    pub z: u16,
+    pub k: u16,
+    pub worst_coalition: u16,
+    pub by_operator: Vec<OperatorShares>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OperatorShares {
+    pub operator: String,
+    pub shares: u16,
+}
+
+/// The answer to `POST /v1/bulletins`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BulletinReceipt {
+    pub id: String,
+    pub recipients: usize,
+    /// The offices that it is not sent to, because the outbox holds all that it may for them.
+    pub left_out: Vec<String>,
+}
+
+/// Who has a bulletin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BulletinReport {
+    pub id: String,
+    pub bytes: u32,
+    pub counts: BTreeMap<State, usize>,
+    pub recipients: Vec<BulletinRecipient>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BulletinRecipient {
+    pub to: String,
+    pub id: String,
+    pub state: State,
+    pub reason: Option<String>,
+    pub maybe_delivered: bool,
+}
+
+/// A message that has been delivered here, and not collected.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InboxEntry {
+    pub id: String,
+    pub from: String,
+    pub bytes: u32,
+    pub filename: Option<String>,
+    pub content_type: Option<String>,
+    pub subject: Option<String>,
+    pub channel: String,
+    pub priority: Priority,
+    /// RFC 3339. Both are `None` for mail that an earlier version stored.
+    pub sent_at: Option<String>,
+    pub received_at: Option<String>,
+    pub sender_revoked: bool,
+    /// It is being fetched again, and until then may lack its file name, content type and subject.
+    pub damaged: bool,
+    pub cursor: String,
+    pub redelivered: bool,
+    /// Only in the answer to a claim: how often it has been claimed, this time included.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attempts: Option<u32>,
+    /// Only there too: the claim's id, for its release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claim: Option<String>,
+}
+
+/// The answer to `GET /v1/parts`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parts {
+    pub parts: Vec<PartHome>,
+}
+
+/// Where some parts of the inbox are read most cheaply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartHome {
+    /// A value for the parameter `part`.
+    pub part: String,
+    /// `None` for a plain office.
+    pub member: Option<u16>,
+    /// A base URL.
+    pub address: String,
+}
+
+/// The body of a request that names messages.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ids {
+    pub ids: Vec<String>,
+}
+
+/// The body of `POST /v1/files`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FilePieces {
+    pub ids: Vec<String>,
+    /// Earlier tries that may arrive all the same, each after the one of `ids` that took its place.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced: Vec<[String; 2]>,
+}
+
+/// `sharing`, `shape` and `ledger` are null if the stored ledger fails its checksum.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AuditEntry {
+    pub id: String,
+    pub to: String,
+    pub state: State,
+    pub cursor: String,
+    pub accepted_at: u64,
+    /// The latest Unix time at which it can have been keyed, if the office knows the network's time.
+    pub keyed_by: Option<u64>,
+    pub exposure: ExposureView,
+    pub sharing: Option<String>,
+    pub shape: Option<Shape>,
+    pub ledger: Option<Ledger>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct AuditCoverage {
+    /// The office has the ledger of all that it keyed since this Unix time. `None` until it has reached its relays.
+    pub whole_from: Option<u64>,
+    /// It may lack ledgers that it would not yet have forgotten, as its store or key was replaced or restored.
+    pub lost_ledgers: bool,
+}
+
+/// The body of `POST /v1/tokens`, and an item of `GET /v1/tokens`. A misspelt `channels` would open them all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NamedToken {
+    pub name: String,
+    pub can: std::collections::BTreeSet<Right>,
+    pub channels: Option<std::collections::BTreeSet<String>>,
+    /// `None` for half of the outbox.
+    pub outbox_mb: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NewToken {
+    pub token: String,
+}
+
+/// The answer to `GET /v1/status`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub name: String,
+    pub version: String,
+    #[serde(flatten)]
+    pub office: OfficeStatus,
+    pub store: StoreStatus,
+    /// `None` for a plain office.
+    pub group: Option<GroupStatus>,
+    pub traffic: splitmesh_node::traffic::TrafficStatus,
+    /// Why changes to the roster are in force but not on disk.
+    pub roster_error: Option<String>,
+    pub warnings: Vec<WarningCount>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreStatus {
+    pub outbox_messages: u64,
+    pub outbox_bytes: u64,
+    pub inbox_messages: u64,
+    pub inbox_bytes: u64,
+    pub commits: u64,
+    pub history_bytes: u64,
+    pub history_limit_bytes: u64,
+    pub history_forgotten_early: u64,
+    pub disk_free_bytes: u64,
+    pub disk_full: bool,
+    /// Incoming mail may have to wait at its senders.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_room_for_inbox: bool,
+    /// Why keys, receipts or deliveries are not being stored, or why a message's write has failed in the last minute.
+    pub write_error: Option<String>,
+    /// Why a message was refused in the last minute, unless one has been accepted since.
+    pub disk_refusal: Option<String>,
+    /// It is at a limit, and has no spares left to give way.
+    pub outbox_full: bool,
+    /// Why a send was refused for a limit of the outbox in the last minute, unless its token has had one accepted since.
+    pub outbox_refusal: Option<String>,
+}
+
+/// One kind of warning since the start, such as a rollback, with the latest of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WarningCount {
+    pub kind: String,
+    pub message: String,
+    pub count: u64,
+}
+
+/// The answer to `GET /v1/fleet`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fleet {
+    pub offices: Vec<FleetOffice>,
+}
+
+/// An office as it last reported itself. All after `revoked` is null if it never has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FleetOffice {
+    pub name: String,
+    pub site: String,
+    pub revoked: bool,
+    pub last_contact: Option<String>,
+    pub version: Option<String>,
+    pub undelivered: Option<u64>,
+    pub oldest_waiting_s: Option<u32>,
+    pub uncollected: Option<u64>,
+    pub safe_plan: Option<bool>,
+    pub disk_free_bytes: Option<u64>,
+    pub disk_full: Option<bool>,
+    pub disk_failing: Option<bool>,
+    pub budget_spent: Option<bool>,
+    /// Since its last report, by the relays' clocks.
+    pub silent_s: Option<u64>,
+    pub trouble: Option<Trouble>,
+}
+
+/// The worst that is known of an office.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trouble {
+    NeverHeard,
+    Silent,
+    DiskFull,
+    DiskFailing,
+    NoSafePlan,
+    BudgetSpent,
+}
+
+/// What a token may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Right {
+    Send,
+    Read,
+    Metrics,
+    Admin,
+}
+
+/// The answer to `GET /v1/token`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TokenInfo {
+    /// `None` for the file `token`.
+    pub name: Option<String>,
+    pub can: Vec<Right>,
+    /// `None` for all.
+    pub channels: Option<Vec<String>>,
+    pub office: String,
+    pub can_send: bool,
+    pub why_not: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ErrorBody {
+    pub error: Code,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    BadRequest,
+    Unauthorized,
+    Forbidden,
+    Revoked,
+    NotFound,
+    UnknownRecipient,
+    UnknownMessage,
+    MethodNotAllowed,
+    Timeout,
+    AmbiguousRecipient,
+    IdempotencyConflict,
+    DraftConflict,
+    TooLate,
+    Incomplete,
+    TooLarge,
+    UnsupportedEncoding,
+    WrongDigest,
+    RosterRefused,
+    Corrupt,
+    Internal,
+    Busy,
+    StandingDown,
+    OutcomeUnknown,
+    DiskError,
+    OutboxFull,
+    DiskFull,
+}
+
+/// Gives enums the spelling that they have in JSON.
+macro_rules! display_as_in_json {
+    ($($name:ty),*) => {$(
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.serialize(f)
+            }
+        }
+    )*};
+}
+display_as_in_json!(State, Right, Phase, Role);
+
+/// Reads an enum by the spelling that it has in JSON.
+pub fn parse_name<T: serde::de::DeserializeOwned>(name: &str) -> Result<T, serde::de::value::Error> {
+    T::deserialize(serde::de::value::StrDeserializer::new(name))
+}

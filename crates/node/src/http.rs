@@ -1,0 +1,6 @@
+//! Serves HTTP, for an office's API and a relay's metrics.
+
+mod connections;
+pub mod listener;
+
+pub use connections::{Connection, Connections, Holder};

@@ -1,0 +1,4 @@
+//! Links on real sockets.
+
+mod links;
+mod sleeping;

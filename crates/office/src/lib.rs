@@ -1,0 +1,307 @@
+//! The office process: the protocol's [`Office`] with a disk, links and an HTTP API around it.
+
+use anyhow::{Context, Result, anyhow, bail};
+use parking_lot::Mutex;
+use splitmesh_api::{self as api, TokenFiles};
+use splitmesh_group::Seat;
+use splitmesh_node::folder::Folder;
+use splitmesh_node::member::{self, Member};
+use splitmesh_node::net::{Clock, LinkThreads, Links, Notices, Proxy, Tcp, Transport};
+use splitmesh_node::restart;
+use splitmesh_node::runtime::{
+    Committer, Driver, Handle, Loader, Mailbox, Request, ScratchFile, ShareFiles, Signals, StoreAccess, Workers,
+    fit_heap_to,
+};
+use splitmesh_node::settings::OfficeSettings;
+use splitmesh_node::traffic::{Accountant, Traffic};
+use splitmesh_protocol::{Incarnation, Office, OfficeConfig};
+use splitmesh_roster::{Identity, OfficeId, PublicKey, Roster};
+use splitmesh_sharing::MAX_BODY;
+use splitmesh_store::{self as store, DiskKey, Error, Limits, Owner, Reader, Restored, Store};
+use std::cell::Cell;
+use std::io::{self, Read};
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+/// Saves about 4% of all nodes' CPU, for under a millisecond of wait.
+const BURST_PERIOD: Duration = Duration::from_micros(500);
+
+/// One alone would only add a hand-over to every frame.
+const FEWEST_LINK_THREADS: u16 = 2;
+
+/// Before a member whose disk has failed starts again.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Runs the office in `dir` until SIGINT or SIGTERM.
+pub fn run(dir: &Path) -> Result<()> {
+    run_with(dir, Tcp::for_process(None)?)
+}
+
+/// Runs the office in `dir` until the transport's waker is told to stop.
+pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
+    let folder = Folder::at(dir);
+    folder.check_access()?;
+    let _lock = folder.lock_patiently()?;
+    folder.erase_abandoned_drafts();
+    restart::take_over()?;
+    let (identity, roster) = (folder.identity()?, folder.roster()?);
+    let settings: OfficeSettings = folder.settings()?;
+    let proxy = Proxy::choose(settings.proxy.as_deref())?;
+    let id = office_id(identity.public(), &roster)?;
+    fit_heap_to(config(&settings).memory_bytes);
+    // A limit on file size is then one more way for a disk to be full, and not fatal.
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
+
+    let (seat, signals) = (folder.seat()?, Arc::new(Signals::new(roster.clone())));
+    let process =
+        Process { folder, identity, roster, settings, proxy, id, signals, has_started: restart::is_restarted().into() };
+    match seat {
+        None => process.run_alone(transport)?,
+        Some(seat) => process.run_as_member(seat, transport).or_else(|error| process.outlast(error))?,
+    }
+    if process.signals.restart.lock().is_some() { restart::start_again(&process.identity) } else { Ok(()) }
+}
+
+struct Process {
+    folder: Folder,
+    identity: Identity,
+    roster: Roster,
+    settings: OfficeSettings,
+    proxy: Proxy,
+    id: OfficeId,
+    signals: Arc<Signals>,
+    /// Until then somebody is watching, and an error is for them to see.
+    has_started: Cell<bool>,
+}
+
+impl Process {
+    /// A member that has run starts again after a disk error, for as long as that lasts. Only a start makes sure again
+    /// of what a failed sync may have dropped.
+    fn outlast(&self, error: anyhow::Error) -> Result<()> {
+        let is_of_store = matches!(error.downcast_ref(), Some(Error::Database(_) | Error::InDoubt(_)));
+        if !self.has_started.get() || !(is_of_store || error.chain().any(|cause| cause.is::<io::Error>())) {
+            return Err(error);
+        }
+        tracing::error!(error = format!("{error:#}"), "this member cannot go on, and tries a new start");
+        std::thread::sleep(RETRY_AFTER);
+        self.signals.restart(None);
+        Ok(())
+    }
+
+    fn run_alone(&self, transport: impl Transport) -> Result<()> {
+        let Self { folder, identity, roster, settings, id, signals, .. } = self;
+        let incarnation = Incarnation(u64::from_le_bytes(store::random()?));
+        let (data, key) = (folder.data_path(), DiskKey::of(identity));
+        let owner = Owner { network: roster.network(), office: *id };
+        member::refuse_if_outdated(&data, false)?;
+        let (store, stored) =
+            Store::open(&data, owner, &key, incarnation, limits(settings)).map_err(|error| explain(error, &data))?;
+        store.add_writers(settings.threads / 2)?;
+        let clock = store.clock();
+        let office = Office::new(identity, roster.clone(), config(settings), incarnation, stored, clock.now())?;
+        let [_, life] = config(settings).tuning.office.abandoned_after;
+        let share_log =
+            ShareFiles::open(&data, &key, life).with_context(|| format!("cannot use {}", data.display()))?;
+        let names = share_log.names();
+        let office = office.with_scratch(ScratchFile::new(data.clone())).with_share_log(share_log, names);
+        let access = StoreAccess { reader: store.reader()?, backups: store.backups(), peers: None };
+        let start_store = |_, driver, requests| Ok(Committer::start(store, requests, driver, signals.clone())?);
+        self.serve((office, incarnation, clock), transport, access, start_store, |committed| {
+            committed.map_err(|error| explain(error, &data))
+        })?;
+        if *signals.is_outdated_lone_member.borrow() {
+            return member::mark_outdated(&data, false);
+        }
+        let founding = signals.restart.lock().clone().flatten();
+        if let Some(Err(error)) = founding.map(|seat| member::found(folder, identity, seat, clock.now())) {
+            tracing::error!(error = format!("{error:#}"), "cannot become a member, so this office goes on alone");
+        }
+        Ok(())
+    }
+
+    fn run_as_member(&self, seat: Seat, mut transport: impl Transport) -> Result<()> {
+        let Self { folder, identity, roster, settings, id, .. } = self;
+        let (data, key) = (folder.data_path(), DiskKey::of(identity));
+        let owner = Owner { network: roster.network(), office: *id };
+        let explain = |error: Error| {
+            if !matches!(error, Error::Damaged(_) | Error::Unreadable(_)) {
+                return explain(error, &data);
+            }
+            let advice = "unless the disk is at fault, move all but `bodies` out of that folder, and keep it: the \
+                          member then gets a database from the others. If there are none, restore a backup";
+            anyhow::Error::new(error).context(format!("cannot use the store in {} ({advice})", data.display()))
+        };
+        let own_id = seat.member;
+        member::refuse_if_outdated(&data, true)?;
+        let store = Store::open_replica(&data, owner, &key, own_id, limits(settings)).map_err(explain)?;
+        ShareFiles::erase_all(&data).with_context(|| format!("cannot use {}", data.display()))?;
+        let mut member =
+            Member::start(folder, identity, seat, (store, limits(settings)), settings.spares_give_way, &transport)?;
+        let serve = || {
+            let Some(stored) = member.wait_to_serve(&mut transport)? else { return Ok(()) };
+            let (living, clock) = (
+                stored.header.start.context("the log has started no incarnation")?,
+                Clock::starting_at(Duration::ZERO),
+            );
+            let post = (living, own_id, u64::from_le_bytes(store::random()?));
+            let office = Office::new_member(identity, roster.clone(), config(settings), post, &stored, clock.now())?;
+            let office = office.with_scratch(ScratchFile::new(data.clone())).with_no_other_member(member.is_alone());
+            drop(stored);
+            let access = member.access()?;
+            self.serve(
+                (office, living.incarnation, clock),
+                transport,
+                access,
+                |reader, driver, requests| {
+                    member.attach(living.incarnation, self.signals.clone(), reader, driver, requests)
+                },
+                Ok,
+            )
+        };
+        let mut served = serve();
+        if *self.signals.is_outdated_lone_member.borrow() {
+            served = member::mark_outdated(&data, true);
+        }
+        let is_restarting = self.signals.restart.lock().is_some();
+        member.stop(is_restarting)?.map_err(explain).and(served)
+    }
+
+    /// `start_store` starts the thread that takes requests, and `judge` has what that ends with.
+    fn serve<T>(
+        &self,
+        (office, incarnation, clock): (Office, Incarnation, Clock),
+        transport: impl Transport,
+        access: StoreAccess,
+        start_store: impl FnOnce(Arc<Mutex<Reader>>, Mailbox, mpsc::Receiver<Vec<Request>>) -> Result<JoinHandle<T>>,
+        judge: impl FnOnce(T) -> Result<()>,
+    ) -> Result<()> {
+        let Self { folder, identity, roster, settings, proxy, id, signals, has_started } = self;
+        let traffic = Arc::new(Traffic::open(&folder.data_path(), settings.monthly_budget()));
+        let (transport, accountant) = (traffic.meter.around(transport), Accountant::start(traffic.clone())?);
+        let notices = Notices::new(folder.roster_file()?, roster.clone())?;
+        let (to_store, requests) = mpsc::channel();
+        let (to_driver, events) = Mailbox::new(transport.waker());
+        let handle = Handle::new(*id, incarnation, access, signals.clone(), to_store.clone(), to_driver.clone());
+        let (name, header) = (handle.office_name(*id), handle.reader().totals()?.header);
+        let loader = handle.peers.is_none().then(|| handle.reader().another()).transpose()?;
+        let loader = loader.map(|reader| Loader::start(reader, to_driver.clone())).transpose()?;
+        let workers = Workers::start(settings.threads, &to_driver)?;
+        let mut driver = Driver::new(office, notices, accountant, to_store.clone(), loader, workers, signals.clone());
+        // The office's first command must come before any client's.
+        driver.hand_out_tasks(clock.now());
+        let reader = handle.shared_reader();
+        let server = api::Server::start(handle, traffic, folder, settings)?;
+        let store = start_store(reader, to_driver, requests)?;
+        let (outbox, inbox) = (header.outbox_messages, header.inbox_messages);
+        tracing::info!(name, api = %server.address(), outbox, inbox, "office started");
+        has_started.set(true);
+
+        let driven = if settings.threads < FEWEST_LINK_THREADS {
+            Links::new(identity, transport, clock).and_then(|mut links| {
+                links.gather_bursts(BURST_PERIOD);
+                links.use_proxy(proxy.clone());
+                driver.run(&mut links, &events)
+            })
+        } else {
+            LinkThreads::start(identity, transport, clock, settings.threads, BURST_PERIOD, proxy, &driver.tag_checker())
+                .and_then(|mut links| driver.run(&mut links, &events).and(links.stop()))
+        };
+        // A store that has gone already reports why.
+        let _ = to_store.send(vec![Request::Stop { is_clean: driven.is_ok() }]);
+        let stored = store.join().map_err(|_| anyhow!("the store's thread panicked"))?;
+        server.stop();
+        judge(stored).and(driven)
+    }
+}
+
+/// Fills the stopped office's empty data folder, and makes it a plain office. A backup that was made under another
+/// key needs that one's `recovery_key`.
+pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey>) -> Result<()> {
+    let advice = "if this office is the successor of the one that made the backup, give `--recovery-key`";
+    change_data(folder, advice, |dir, owner, key| {
+        let restored = Restored::from(backup, dir, owner, key, recovery_key)?;
+        TokenFiles::of(folder).reserve_those_of(&restored)?;
+        // As a member, it would take the backup's records of tokens for the living ones.
+        if folder.seat()?.is_some() {
+            folder.remove_seat()?;
+        }
+        Ok(restored.put_in_place()?)
+    })
+}
+
+/// Takes over the data folder of a former key.
+pub fn adopt(folder: &Folder, recovery_key: &DiskKey) -> Result<()> {
+    change_data(folder, "the recovery key is not this data's", |dir, owner, key| {
+        store::rekey(dir, owner, key, recovery_key)?;
+        Ok(ShareFiles::erase_all(dir)?)
+    })
+}
+
+fn change_data(
+    folder: &Folder,
+    advice_on_wrong_key: &'static str,
+    change: impl FnOnce(&Path, Owner, &DiskKey) -> Result<()>,
+) -> Result<()> {
+    let _lock = folder.lock().context("stop the office first")?;
+    let (identity, roster) = (folder.identity()?, folder.roster()?);
+    let owner = Owner { network: roster.network(), office: office_id(identity.public(), &roster)? };
+    let changed = change(&folder.data_path(), owner, &DiskKey::of(&identity));
+    match changed.and(folder.give_data_to_owner()) {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::WrongKey)) => Err(error.context(advice_on_wrong_key)),
+        changed => changed,
+    }
+}
+
+/// An office that is revoked or has a successor still starts, so that its status can say so and its mail can be read.
+fn office_id(key: PublicKey, roster: &Roster) -> Result<OfficeId> {
+    match roster.office_ever_with(key) {
+        Some((id, _)) => Ok(id),
+        None if roster.member(&key).is_some() => bail!("this folder is a relay's: start it with `splitmesh relay`"),
+        None => bail!("this office's key is not in its roster: have it enrolled first"),
+    }
+}
+
+fn explain(error: Error, dir: &Path) -> anyhow::Error {
+    let advice = match error {
+        Error::Damaged(_) => " (nothing was deleted; restore a backup, or move that folder aside to start empty)",
+        Error::Unreadable(_) => " (nothing was deleted; if the disk is sound and this recurs, restore a backup)",
+        Error::WrongKey => " (a successor takes it over with `splitmesh key adopt`)",
+        _ if error.is_lack_of_room() => {
+            " (nothing was deleted; an upgrade needs as much free disk as that folder takes)"
+        }
+        _ => "",
+    };
+    anyhow::Error::new(error).context(format!("cannot use the store in {}{advice}", dir.display()))
+}
+
+fn config(settings: &OfficeSettings) -> OfficeConfig {
+    OfficeConfig {
+        links: settings.links,
+        uplink_kbit_s: settings.uplink_kbit_s,
+        downlink_kbit_s: settings.downlink_kbit_s,
+        memory_bytes: (settings.memory_mb as usize) << 20,
+        mailbox: settings.mailbox.clone(),
+        mailbox_quota_bytes: settings.mailbox_mb_per_office.saturating_mul(1 << 20),
+        key_ahead: settings.key_ahead,
+        ..OfficeConfig::default()
+    }
+}
+
+/// Unless the settings say otherwise, a recipient that is away can fill only a quarter of the outbox.
+fn limits(settings: &OfficeSettings) -> Limits {
+    let bytes = |mb: u64| mb.saturating_mul(1 << 20);
+    let quarter = (bytes(settings.outbox_mb) / 4).max(MAX_BODY as u64);
+    let outbox = splitmesh_protocol::store::Limits {
+        messages: settings.outbox_messages,
+        bytes: bytes(settings.outbox_mb),
+        messages_per_recipient: settings.outbox_messages_per_recipient.unwrap_or(settings.outbox_messages.div_ceil(4)),
+        bytes_per_recipient: settings.outbox_mb_per_recipient.map_or(quarter, bytes),
+    };
+    Limits {
+        outbox,
+        retention: Duration::from_secs(u64::from(settings.ledger_retention_days) * 24 * 3600),
+        history_bytes: bytes(settings.history_mb),
+    }
+}

@@ -1,0 +1,21 @@
+//! The HTTP API of real offices.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+#[path = "../released/mod.rs"]
+mod released;
+
+mod accepting;
+mod ageing;
+mod bulletins;
+mod channels;
+mod crowding;
+mod delivering;
+mod keeping;
+mod outbox;
+mod page;
+mod revoking;
+mod scopes;
+mod surface;
+mod upgrade;
+mod workers;

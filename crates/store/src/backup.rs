@@ -1,0 +1,174 @@
+//! A backup is one stream: the history, the other rows of a single snapshot, the content that they name, and a digest.
+//! Rows and content stay encrypted as they are. Taking one needs no free disk and holds up no commit.
+
+mod history;
+mod salvage;
+mod stream;
+mod unpacking;
+
+pub use stream::Lacks;
+pub use unpacking::unpack;
+
+use crate::Result;
+use crate::bodies::{self, Pins};
+use crate::cipher::{Cipher, DiskKey};
+use crate::database::{self, Database};
+use crate::history::{Table, Watchers};
+use crate::placed::{Copies, Gathering, Peers, Sealer};
+use crate::recover::read_live_rows;
+use salvage::Salvage;
+use splitmesh_placement::MemberId;
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufReader, Read, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use stream::{Column, Entry, EntryWriter, read_entries, read_format};
+
+/// Takes backups of a running store, from any thread.
+#[derive(Clone)]
+pub struct Backups {
+    dir: PathBuf,
+    key: DiskKey,
+    cipher: Arc<Cipher>,
+    pins: Pins,
+    watchers: Watchers,
+    /// For a member.
+    peers: Option<(MemberId, Arc<dyn Peers>)>,
+}
+
+impl Backups {
+    pub(crate) fn new(dir: PathBuf, key: DiskKey, cipher: Arc<Cipher>, pins: Pins, watchers: Watchers) -> Self {
+        Self { dir, key, cipher, pins, watchers, peers: None }
+    }
+
+    /// From here on its readers and backups have all that the members hold.
+    pub fn for_member(self, member: MemberId, peers: Arc<dyn Peers>) -> Self {
+        Self { peers: Some((member, peers)), ..self }
+    }
+
+    /// Goes over to the store that `fresh` backs up.
+    pub fn replace_with(&mut self, fresh: Self) {
+        *self = Self { peers: self.peers.take(), ..fresh };
+    }
+
+    /// Opens its snapshots, and those of the other members.
+    pub fn key(&self) -> &DiskKey {
+        &self.key
+    }
+
+    pub fn sealer(&self) -> Sealer {
+        Sealer(self.cipher.clone())
+    }
+
+    /// Whether only a holder of the office's key can have made it. Formats 1 and 2 were not encrypted.
+    pub fn is_authentic(mut backup: impl Read) -> Result<bool> {
+        Ok(read_format(&mut backup)? >= 3)
+    }
+
+    pub fn reader(&self, history_limit: u64) -> Result<super::Reader> {
+        let reader = super::Reader::open(&self.dir, self.cipher.clone(), history_limit)?;
+        let Some((member, peers)) = self.peers.clone() else { return Ok(reader) };
+        reader.for_member(member, peers)
+    }
+
+    /// A member gathers the content from all, and its backup is that of a member which holds everything.
+    pub fn write(&self, out: impl Write) -> Result<()> {
+        self.write_with(out, self.reader(0)?.copies(), &mut Salvage::allowed(), true)
+    }
+
+    /// For another member. It leaves the catalog as it is, and what that lists with its holders.
+    pub fn write_snapshot(&self, out: impl Write) -> Result<()> {
+        self.write_with(out, None, &mut Salvage::forbidden(), true)
+    }
+
+    /// For mending the database where it is.
+    pub(crate) fn write_rows(&self, out: impl Write) -> Result<()> {
+        self.write_with(out, None, &mut Salvage::cautious(), false)
+    }
+
+    fn write_with(
+        &self,
+        out: impl Write,
+        gather_from: Option<&Copies>,
+        salvage: &mut Salvage,
+        has_content: bool,
+    ) -> Result<()> {
+        let db = Database::open(&self.dir, self.cipher.clone())?;
+        let (watcher, mut stream) = (self.watchers.watch(), EntryWriter::new(out));
+        history::send_ahead(&db, &watcher, &mut stream, salvage)?;
+        // Pinned before the snapshot begins, so all that the snapshot names stays where it is.
+        let _pins = gather_from.and(self.peers.as_ref()).map(|(_, peers)| peers.pin()).transpose()?;
+        let _pin = self.pins.read();
+        history::begin_and_catch_up(&db, &watcher, &mut stream)?;
+        drop(watcher);
+        read_live_rows(&db, &db.totals()?, drop)?;
+        let (mut pieces, mut lacks) = (Vec::new(), Lacks::default());
+        if has_content {
+            db.visit_pieces(|_, piece| pieces.push(piece))?;
+        }
+        let mut gathering = Gathering::after(pieces.iter().map(|piece| piece.bytes().end).max().unwrap_or(0), &db)?;
+        for (table, name) in database::SCHEMA.tables.iter().enumerate().filter(|(_, name)| Table::named(name).is_none())
+        {
+            match gather_from.filter(|_| *name == "copies") {
+                Some(copies) => db.visit_blobs(|blob| {
+                    let blob = gathering.add(blob, copies)?;
+                    lacks.content += u64::from(blob.copies.is_empty());
+                    let (address, row) = (blob.address as i64, db.cipher.seal(&blob));
+                    Ok(stream.send_entry(&Entry::Row {
+                        table,
+                        columns: vec![Column::Integer(address), Column::Blob(&row)],
+                    })?)
+                })?,
+                None if ["runs", "forgotten_early"].contains(name) => {
+                    stream.send_table(&db, table, name, |_| Ok(())).or_else(|error| salvage.pass_over(name, error))?
+                }
+                // The others have been checked already.
+                None if ["sent", "ledgers"].contains(name) => {
+                    stream.send_table(&db, table, name, |row| salvage.check_row(&db, name, row))?
+                }
+                None => stream.send_table(&db, table, name, |_| Ok(()))?,
+            }
+        }
+        drop(db);
+
+        // What is damaged goes as it is, and fails its checksum after a restore as it does now.
+        let (file, mut damaged) = (fs::File::open(self.dir.join(bodies::FILE))?, BTreeSet::new());
+        for piece in pieces {
+            let (start, (sealed, opened)) = (piece.bytes().start, piece.read(&file, &self.cipher));
+            damaged.extend(opened.is_none().then_some(start));
+            stream.send_content(start, &sealed)?;
+        }
+        if let Some(copies) = gather_from {
+            gathering.read(copies, |start, sealed| Ok(stream.send_content(start, sealed)?))?;
+        }
+        lacks.history = salvage.stretches_lost();
+        lacks.content += damaged.len() as u64;
+        if !damaged.is_empty() {
+            self.name_in_log(&damaged)?;
+        }
+        Ok(stream.finish(lacks)?)
+    }
+
+    /// The stream must not name them, since that part of it is not encrypted.
+    fn name_in_log(&self, offsets: &BTreeSet<u64>) -> Result<()> {
+        Database::open(&self.dir, self.cipher.clone())?.visit_pieces(|subject, piece| {
+            if offsets.contains(&piece.bytes().start) {
+                tracing::warn!("{subject} is damaged or cannot be read, so the copy that is being made lacks it");
+            }
+        })
+    }
+}
+
+/// Checks that a backup is whole and unaltered, and gives what its maker could not read.
+pub fn verify_backup(backup: impl Read) -> Result<Lacks> {
+    let (mut backup, mut lacks) = (BufReader::new(backup), Lacks::default());
+    let format = read_format(&mut backup)?;
+    read_entries(backup, format, |entry| {
+        if let Entry::Lacks(found) = entry {
+            lacks = found;
+        }
+        Ok(())
+    })?;
+    Ok(lacks)
+}

@@ -1,0 +1,258 @@
+//! Any number of commands that become durable together, or not at all.
+
+use crate::bodies::{blocks, space};
+use crate::history::RowKey;
+use crate::placed::Staged;
+use crate::repeated_bodies::RepeatedBodies;
+use crate::rows::{Record, RecordKey, Totals};
+use crate::{Error, Result, Role, Store, database};
+use rusqlite::Params;
+use splitmesh_placement::{Event, Members};
+use splitmesh_protocol::store::{self, Backlog, Change, Command, Context, Cursor, OutboxUsage};
+use splitmesh_protocol::{Incarnation, MessageId, QueueId, Time};
+use splitmesh_roster::OfficeId;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::ops::Range;
+use std::time::SystemTime;
+
+/// Dropping it undoes it, and after an error it must be dropped.
+pub struct Commit<'a> {
+    pub(crate) store: &'a mut Store,
+    pub(crate) totals: Totals,
+    pub(crate) now: Time,
+    /// For a member: who holds copies, what it has changed in the catalog, and the content of the entry in hand.
+    pub(crate) members: Members,
+    pub(crate) events: Vec<Event>,
+    pub(crate) staged: Staged,
+    /// Why it takes no new messages or documents, if it takes none.
+    pub(crate) stall: Option<String>,
+    /// Bytes of the file of bodies.
+    pub(crate) written: Vec<Range<u64>>,
+    pub(crate) freed: Vec<Range<u64>>,
+    pub(crate) backlogs: BTreeMap<OfficeId, Backlog>,
+    /// `None` until it is first used.
+    pub(crate) usage: Option<OutboxUsage>,
+    /// Written at the end, since each delivery moves one.
+    pub(crate) cursors: BTreeMap<QueueId, Option<Cursor>>,
+    /// Those in which a message has settled.
+    pub(crate) spans: BTreeSet<u64>,
+    pub(crate) history_changes: Vec<RowKey>,
+    pub(crate) progressed: Vec<MessageId>,
+    pub(crate) repeated_bodies: RepeatedBodies,
+    /// The counts that it has changed.
+    pub(crate) sharers: BTreeMap<u64, u64>,
+    pub(crate) effects: blake3::Hasher,
+    changes_before: u64,
+    is_forced: bool,
+}
+
+/// A commit that reported failure and may be in the log all the same, where a start would replay it.
+pub(crate) struct Doubt {
+    cause: String,
+    /// Neither erased nor reused, since the commit names them.
+    written: Vec<Range<u64>>,
+}
+
+impl Store {
+    /// While the last commit is in doubt, a new one can read but not finish.
+    pub fn begin(&mut self) -> Result<Commit<'_>> {
+        self.resolve_doubt();
+        self.begin_as_is()
+    }
+
+    /// Says why the last commit's outcome is still unknown, if it is.
+    ///
+    /// SQLite writes the next commit where the failed one lies, so an empty one that succeeds undoes it for good.
+    pub fn resolve_doubt(&mut self) -> Option<&str> {
+        let doubt = self.doubt.take()?;
+        let overwritten = self.begin_as_is().and_then(|mut commit| {
+            commit.keep_time();
+            commit.finish()
+        });
+        match overwritten {
+            Ok(_) => self.release(doubt.written),
+            Err(_) => self.doubt = Some(doubt),
+        }
+        self.doubt.as_ref().map(|doubt| &*doubt.cause)
+    }
+
+    /// Call only once no durable row names the bytes. A member's holder sees to that by itself.
+    fn release(&mut self, freed: Vec<Range<u64>>) {
+        match &mut self.role {
+            Role::Plain { bodies, .. } => freed.into_iter().for_each(|bytes| bodies.release(bytes)),
+            Role::Replica { placements, .. } => placements.freed.extend(freed.into_iter().map(blocks)),
+        }
+    }
+
+    pub(crate) fn begin_as_is(&mut self) -> Result<Commit<'_>> {
+        if !self.db.is_autocommit() {
+            self.db.change("ROLLBACK", [])?;
+        }
+        self.db.change("BEGIN", [])?;
+        Ok(Commit {
+            totals: self.totals,
+            now: self.now(),
+            members: self.members.clone(),
+            events: Vec::new(),
+            staged: Staged::default(),
+            changes_before: self.db.total_changes(),
+            store: self,
+            stall: None,
+            written: Vec::new(),
+            freed: Vec::new(),
+            backlogs: BTreeMap::new(),
+            usage: None,
+            cursors: BTreeMap::new(),
+            spans: BTreeSet::new(),
+            history_changes: Vec::new(),
+            progressed: Vec::new(),
+            repeated_bodies: RepeatedBodies::default(),
+            sharers: BTreeMap::new(),
+            effects: blake3::Hasher::new(),
+            is_forced: false,
+        })
+    }
+}
+
+impl Commit<'_> {
+    pub fn apply(&mut self, command: &Command) -> Result<Vec<Change>> {
+        if matches!(command, Command::Start { .. }) {
+            self.put_record(RecordKey::Replication, None)?;
+            self.put_record(RecordKey::Members, None)?;
+        }
+        self.apply_in(self.context(), command)
+    }
+
+    pub(crate) fn apply_in(&mut self, context: Context, command: &Command) -> Result<Vec<Change>> {
+        self.repeated_bodies =
+            if self.store.is_replica() { RepeatedBodies::default() } else { RepeatedBodies::of(command) };
+        store::apply(self, &context, command).inspect(|changes| self.note_answers(changes))
+    }
+
+    pub(crate) fn context(&self) -> Context {
+        let logged = self.totals.header.start.map_or(Incarnation(0), |start| start.incarnation);
+        Context {
+            office: self.totals.owner.office,
+            incarnation: if let Role::Plain { incarnation, .. } = self.store.role { incarnation } else { logged },
+            now: self.now,
+            wall_clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            limits: self.store.limits.outbox,
+        }
+    }
+
+    /// From here on it refuses new messages and documents, for this reason. Repeats are still answered.
+    pub fn stall(&mut self, reason: Option<&str>) {
+        self.stall = reason.map(str::to_owned);
+    }
+
+    /// Stores the running time even if nothing else has changed.
+    pub(crate) fn keep_time(&mut self) {
+        self.is_forced = true;
+    }
+
+    /// Lists the sent messages whose rows it changed.
+    pub fn finish(mut self) -> Result<Vec<MessageId>> {
+        for (queue, cursor) in mem::take(&mut self.cursors) {
+            self.put_record(RecordKey::Cursor(queue), cursor.map(|cursor| Record::Cursor(queue, cursor)))?;
+        }
+        let has_changed_rows = self.store.db.total_changes() != self.changes_before;
+        if !(has_changed_rows || self.is_forced || self.totals.header != self.store.totals.header) {
+            return Ok(Vec::new());
+        }
+        if let Some(doubt) = &self.store.doubt {
+            return Err(std::io::Error::other(doubt.cause.clone()).into());
+        }
+        for span in mem::take(&mut self.spans) {
+            if self.is_complete(span)? {
+                self.store.packing.add_complete(span);
+            }
+        }
+        if let Role::Replica { member, .. } = self.store.role {
+            self.settle_placements(member)?;
+        }
+        self.make_durable()?;
+
+        self.written.clear();
+        match &mut self.store.role {
+            Role::Plain { .. } => self.store.commit_count.note(self.totals.commits),
+            // It may lose its last commits in a power cut, and then takes them from the log again.
+            Role::Replica { placements, .. } => placements.events.append(&mut self.events),
+        }
+        self.store.members = mem::take(&mut self.members);
+        self.store.totals = self.totals;
+        self.store.backlogs.extend(mem::take(&mut self.backlogs));
+        if let Some(usage) = self.usage.take() {
+            self.store.usage = usage;
+        }
+        for (offset, sharers) in mem::take(&mut self.sharers) {
+            if sharers == 0 {
+                self.store.sharers.remove(&offset)
+            } else {
+                self.store.sharers.insert(offset, sharers)
+            };
+        }
+        self.store.release(mem::take(&mut self.freed));
+        Ok(mem::take(&mut self.progressed))
+    }
+
+    fn make_durable(&mut self) -> Result<()> {
+        // Content first, so that no durable row ever names bytes that are not.
+        if let Some(bodies) = self.store.bodies().filter(|_| !self.written.is_empty()) {
+            bodies.sync()?;
+        }
+        if self.store.is_log_in_doubt && !self.store.is_replica() {
+            database::write_log_again(&self.store.dir)?;
+            self.store.is_log_in_doubt = false;
+        }
+        self.totals.commits += 1;
+        self.totals.space = self.totals.space + space(&self.written) - space(&self.freed);
+        self.totals.running_time = self.now;
+        self.execute("UPDATE totals SET row = ?", [self.store.db.cipher.seal(&self.totals)])?;
+        let _watchers = self.store.history_watchers.before_commit(&self.history_changes);
+        match self.execute("COMMIT", []) {
+            Ok(_) => Ok(()),
+            Err(error) if error.is_lack_of_room() && self.store.db.void_failed_commit(&self.store.dir).is_ok() => {
+                Err(error)
+            }
+            Err(error) => {
+                self.store.is_log_in_doubt = true;
+                let (cause, written) = (error.to_string(), mem::take(&mut self.written));
+                self.store.doubt = Some(Doubt { cause: cause.clone(), written });
+                Err(Error::InDoubt(cause))
+            }
+        }
+    }
+
+    pub(crate) fn execute(&self, sql: &str, params: impl Params) -> Result<usize> {
+        self.store.db.change(sql, params)
+    }
+
+    /// `None` deletes.
+    pub(crate) fn put_record(&mut self, key: RecordKey, record: Option<Record>) -> Result<()> {
+        let db = &self.store.db;
+        let column = db.cipher.record_column(&key);
+        let Some(record) = record else {
+            self.totals.records -= db.change("DELETE FROM records WHERE key = ?", [column])? as u64;
+            return Ok(());
+        };
+        if db.change("UPDATE records SET row = ? WHERE key = ?", (db.cipher.seal(&record), column))? == 0 {
+            db.insert(&record)?;
+            self.totals.records += 1;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Commit<'_> {
+    fn drop(&mut self) {
+        if !self.store.db.is_autocommit() {
+            // If this fails, the next commit tries again.
+            let _ = self.execute("ROLLBACK", []);
+        }
+        if let Some(bodies) = self.store.bodies().filter(|_| !self.written.is_empty()) {
+            bodies.abandon_writes();
+        }
+        self.store.release(mem::take(&mut self.written));
+    }
+}

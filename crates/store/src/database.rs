@@ -1,0 +1,393 @@
+//! Creating and opening the SQLite file.
+
+use crate::cipher::{Cipher, DiskKey};
+use crate::error::is_lack_of_room;
+use crate::{Error, Result};
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, OpenFlags, Params, Row};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io;
+use std::ops::Deref;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+pub const FILE: &str = "store.db";
+pub const LOG_INDEX_FILE: &str = "store.db-shm";
+pub const LOG_FILE: &str = "store.db-wal";
+const LOG_COPY_FILE: &str = "store.db-wal.new";
+pub const FORMAT: u32 = 5;
+
+pub struct Schema {
+    pub format: u32,
+    /// A backup names a table by its place here.
+    pub tables: &'static [&'static str],
+    pub sql: &'static [&'static str],
+}
+
+/// `row` is the truth, encrypted. The other columns only find it, and those that would name anyone are blinded.
+pub const SCHEMA: Schema = Schema {
+    format: FORMAT,
+    tables: &[
+        "keyring",
+        "totals",
+        "sent",
+        "ledgers",
+        "inbox",
+        "records",
+        "documents",
+        "keys",
+        "history",
+        "history_index",
+        "runs",
+        "expiries",
+        "forgotten_early",
+        "copies",
+    ],
+    sql: &[LIVE_TABLES, HISTORY_TABLES, CATALOG_TABLE, SECOND_INDEX_OF_KEYS, SECOND_INDEX_OF_HISTORY],
+};
+
+const LIVE_TABLES: &str = "
+    CREATE TABLE keyring (row BLOB NOT NULL);
+    CREATE TABLE totals (row BLOB NOT NULL);
+    CREATE TABLE sent (ord INTEGER PRIMARY KEY, conversation INTEGER, seq INTEGER, recipient INTEGER, stage INTEGER,
+                       queue INTEGER, position INTEGER, deadline INTEGER, row BLOB, UNIQUE (conversation, seq));
+    CREATE INDEX sent_by_queue ON sent (queue, position) WHERE queue IS NOT NULL;
+    CREATE INDEX sent_by_deadline ON sent (deadline) WHERE deadline IS NOT NULL;
+    CREATE TABLE ledgers (number INTEGER PRIMARY KEY, users INTEGER, row BLOB);
+    CREATE TABLE inbox (ord INTEGER PRIMARY KEY, conversation INTEGER, seq INTEGER, channel INTEGER, sender INTEGER,
+                        row BLOB, UNIQUE (conversation, seq));
+    CREATE INDEX inbox_by_channel ON inbox (channel);
+    CREATE INDEX inbox_by_channel_and_sender ON inbox (channel, sender);
+    CREATE TABLE records (key INTEGER PRIMARY KEY, row BLOB);
+    CREATE TABLE documents (name INTEGER PRIMARY KEY, row BLOB);
+";
+
+/// Empty but for a member's store.
+pub const CATALOG_TABLE: &str = "CREATE TABLE IF NOT EXISTS copies (address INTEGER PRIMARY KEY, row BLOB);";
+
+/// An index has no checksum, and a key that it misses seems free. One flipped bit cannot hide a key from two.
+pub const SECOND_INDEX_OF_KEYS: &str = "CREATE INDEX IF NOT EXISTS keys_by_prefix_again ON keys (prefix);";
+
+/// The same for the history. They are tables, since SQLite will not delete a row that one of its indexes misses.
+pub const SECOND_INDEX_OF_HISTORY: &str = "
+    CREATE TABLE IF NOT EXISTS history_index_again (recipient INTEGER, ord INTEGER, seq INTEGER,
+                                                    PRIMARY KEY (recipient, ord)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS runs_again (run INTEGER PRIMARY KEY, first INTEGER, last INTEGER);
+    CREATE TRIGGER IF NOT EXISTS index_again BEFORE INSERT ON history_index BEGIN
+        REPLACE INTO history_index_again VALUES (new.recipient, new.ord, new.seq);
+    END;
+    CREATE TRIGGER IF NOT EXISTS unindex_again AFTER DELETE ON history_index BEGIN
+        DELETE FROM history_index_again WHERE recipient = old.recipient AND ord = old.ord;
+    END;
+    CREATE TRIGGER IF NOT EXISTS run_again BEFORE INSERT ON runs BEGIN
+        INSERT INTO runs_again VALUES (new.run, new.first, new.last)
+        ON CONFLICT DO UPDATE SET first = min(first, new.first), last = max(last, new.last);
+    END;
+";
+
+/// As in format 2.
+pub const HISTORY_TABLES: &str = "
+    CREATE TABLE keys (ord INTEGER PRIMARY KEY, prefix INTEGER, row BLOB);
+    CREATE INDEX keys_by_prefix ON keys (prefix);
+    CREATE TABLE history (span INTEGER PRIMARY KEY, uncollected INTEGER, row BLOB);
+    CREATE INDEX history_uncollected ON history (span) WHERE uncollected;
+    CREATE TABLE history_index (recipient INTEGER, ord INTEGER, seq INTEGER, PRIMARY KEY (recipient, ord)) WITHOUT ROWID;
+    CREATE TABLE runs (run INTEGER PRIMARY KEY, first INTEGER, last INTEGER);
+    CREATE TABLE expiries (what INTEGER, hour INTEGER, span INTEGER, PRIMARY KEY (what, hour, span)) WITHOUT ROWID;
+    CREATE TABLE forgotten_early (only INTEGER PRIMARY KEY, messages INTEGER);
+";
+
+/// Room for the pages that each commit touches. The kernel caches the rest, and gives that memory back when it is short.
+const CACHE_KIB: i32 = 384;
+
+/// A commit changes a few bytes in each page that it touches.
+const PAGE_BYTES: u32 = 1024;
+
+/// Of SQLite's log, and of each page in it.
+const LOG_HEADER_BYTES: u64 = 32;
+const FRAME_HEADER_BYTES: u64 = 24;
+
+/// A member's commits wait for no sync, so another thread copies its log as it grows, and it is emptied less often.
+const MEMBERS_LOG_PAGES: u32 = 64 << 10;
+const MEMBERS_CACHE_KIB: i32 = 16 << 10;
+
+/// A connection, and the cipher of its rows.
+pub struct Database {
+    connection: Connection,
+    pub cipher: Arc<Cipher>,
+}
+
+impl Deref for Database {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.connection
+    }
+}
+
+impl Database {
+    pub fn open(dir: &Path, cipher: Arc<Cipher>) -> Result<Self> {
+        Ok(Self { connection: connect(dir)?, cipher })
+    }
+
+    pub fn unlock(connection: Connection, key: &DiskKey) -> Result<Self> {
+        let keyring: Vec<u8> = connection.query_row("SELECT row FROM keyring", [], |row| row.get(0))?;
+        Ok(Self { connection, cipher: Arc::new(Cipher::from_keyring(&keyring, key)?) })
+    }
+
+    /// Gives a new database a key of its own.
+    pub fn lock(connection: Connection, key: &DiskKey) -> Result<Self> {
+        let cipher = Arc::new(Cipher::generate()?);
+        connection.execute("INSERT INTO keyring VALUES (?)", [cipher.keyring(key)])?;
+        Ok(Self { connection, cipher })
+    }
+
+    /// The group's log can bring back what a power cut takes from it.
+    pub fn commit_without_syncing(&self) -> Result<()> {
+        self.pragma_update(None, "synchronous", "NORMAL")?;
+        self.pragma_update(None, "cache_size", -MEMBERS_CACHE_KIB)?;
+        self.pragma_update(None, "wal_autocheckpoint", MEMBERS_LOG_PAGES)?;
+        Ok(self.pragma_update(None, "journal_size_limit", MEMBERS_LOG_PAGES * PAGE_BYTES * 5 / 4)?)
+    }
+
+    pub fn into_connection(self) -> Connection {
+        self.connection
+    }
+
+    /// Says how many rows it changed.
+    pub fn change(&self, sql: &str, params: impl Params) -> Result<usize> {
+        Ok(self.prepare_cached(sql)?.execute(params)?)
+    }
+
+    /// Runs a query whose first column is a sealed row.
+    pub fn all<T: DeserializeOwned>(&self, sql: &str, params: impl Params, what: &str) -> Result<Vec<T>> {
+        let mut found = Vec::new();
+        for_each(self, sql, params, |columns| self.cipher.unseal(blob(columns, 0)?, what).map(|row| found.push(row)))?;
+        Ok(found)
+    }
+
+    /// A damaged index can lead to sound rows that are the wrong ones, so each has to agree.
+    pub fn find_all<T: DeserializeOwned>(
+        &self,
+        sql: &str,
+        params: impl Params,
+        what: &str,
+        is_wanted: impl Fn(&T) -> bool,
+    ) -> Result<Vec<T>> {
+        let rows = self.all(sql, params, what)?;
+        if rows.iter().all(is_wanted) { Ok(rows) } else { Err(misfiled(what)) }
+    }
+
+    pub fn find<T: DeserializeOwned>(
+        &self,
+        sql: &str,
+        params: impl Params,
+        what: &str,
+        is_wanted: impl Fn(&T) -> bool,
+    ) -> Result<Option<T>> {
+        Ok(self.find_all(sql, params, what, is_wanted)?.pop())
+    }
+
+    /// Leaves out the pages that wait to be reused.
+    pub fn bytes_in_use(&self) -> Result<u64> {
+        let pragma = |name| self.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
+        Ok(pragma("page_count")?.saturating_sub(pragma("freelist_count")?) * pragma("page_size")?)
+    }
+}
+
+impl super::Store {
+    /// A member's cache would otherwise fill with pages of history, which are written once and seldom read.
+    pub fn empty_cache(&self) {
+        let _ = self.db.release_memory();
+    }
+}
+
+pub fn misfiled(what: &str) -> Error {
+    Error::damaged(format!("{what} is filed in the wrong place"))
+}
+
+pub fn for_each(
+    db: &Connection,
+    sql: &str,
+    params: impl Params,
+    mut visit: impl FnMut(&Row) -> Result<()>,
+) -> Result<()> {
+    let mut statement = db.prepare_cached(sql)?;
+    let mut rows = statement.query(params)?;
+    while let Some(row) = rows.next()? {
+        visit(row)?;
+    }
+    Ok(())
+}
+
+/// A value of another type reads as empty, and so fails its checksum.
+pub fn blob<'a>(columns: &'a Row, at: usize) -> Result<&'a [u8]> {
+    Ok(columns.get_ref(at)?.as_blob().unwrap_or_default())
+}
+
+/// Checks a table's pages and indexes. Damage to those, if it were met later, would pass for a read to try again.
+pub fn check_structure(db: &Connection, table: &str) -> Result<()> {
+    let verdict: String = db.query_row(&format!("PRAGMA integrity_check({table})"), [], |row| row.get(0))?;
+    if verdict != "ok" {
+        return Err(Error::Unreadable(format!("in the table `{table}`: {}", verdict.replace('\n', " "))));
+    }
+    Ok(())
+}
+
+/// Checks a table's structure, and that `visit` counts as many rows as expected. `row` is its first column.
+pub fn scan(db: &Connection, table: &str, expected: u64, mut visit: impl FnMut(&Row) -> Result<bool>) -> Result<()> {
+    check_structure(db, table)?;
+    let (sql, mut found) = (format!("SELECT row, * FROM {table} ORDER BY 2"), 0);
+    for_each(db, &sql, [], |columns| visit(columns).map(|counts| found += u64::from(counts)))?;
+    if found != expected {
+        return Err(Error::damaged(format!("the table `{table}` has {found} rows of {expected}")));
+    }
+    Ok(())
+}
+
+/// Copying a file changes this, and moving it within its file system does not.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileId {
+    inode: u64,
+    born: Option<SystemTime>,
+}
+
+pub fn file_id(dir: &Path) -> io::Result<FileId> {
+    let file = dir.join(FILE).metadata()?;
+    Ok(FileId { inode: file.ino(), born: file.created().ok().filter(|born| *born >= SystemTime::UNIX_EPOCH) })
+}
+
+pub fn open_private(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+pub fn connect(dir: &Path) -> Result<Connection> {
+    // This VFS keeps the log's index in memory, so opening needs no free disk.
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX | OpenFlags::SQLITE_OPEN_URI;
+    // A power cut can tear a block. With `psow=0`, no write shares one with an earlier commit that it could not mend.
+    let uri =
+        format!("file:{}?psow=0", percent_encode(dir.join(FILE).as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC));
+    let db = Connection::open_with_flags_and_vfs(uri, flags, "unix-excl")?;
+    // A store that is refused must stay as it was found.
+    db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    // Otherwise a statement with a bound LIMIT is compiled afresh for each use.
+    db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
+    check_format(format(&db)?)?;
+    db.pragma_update(None, "cache_size", -CACHE_KIB)?;
+    db.pragma_update(None, "synchronous", "FULL")?;
+    // The store makes its own, and so hears when one fails.
+    db.pragma_update(None, "wal_autocheckpoint", 0)?;
+    db.pragma_update(None, "journal_size_limit", 8 << 20)?;
+    db.set_prepared_statement_cache_capacity(64);
+    Ok(db)
+}
+
+impl Database {
+    /// The last incarnation may have left a commit whose sync never came or failed, and this one is about to act on it.
+    /// After a failed sync Linux keeps the pages but takes them for written, so only writing them again gets them to the
+    /// disk. They go to a new file, since a power cut could tear what is written over.
+    pub fn with_durable_log(self, dir: &Path) -> Result<Self> {
+        let (cipher, path, copy) = (self.cipher.clone(), dir.join(LOG_FILE), dir.join(LOG_COPY_FILE));
+        drop(self);
+        let log = open_private(&path)?;
+        let copied =
+            open_private(&copy).and_then(|copy| write_again(&log, &copy)).and_then(|()| fs::rename(&copy, path));
+        match copied.inspect_err(|_| drop(fs::remove_file(copy))) {
+            // An office must start on a full disk, or nobody could collect the mail that fills it.
+            Err(error) if is_lack_of_room(&error) => write_log_again(dir)?,
+            copied => copied?,
+        }
+        sync_folder(dir)?;
+        Self::open(dir, cipher)
+    }
+
+    /// A commit that ran out of room in its padding is whole in the log. This writes one that changes nothing in its
+    /// place. If that has no room either, it may not have written a byte, so the log is cut after its last good commit.
+    pub fn void_failed_commit(&self, dir: &Path) -> Result<()> {
+        if !self.is_autocommit() {
+            self.execute_batch("ROLLBACK")?;
+        }
+        match self.pragma_update(None, "user_version", FORMAT).map_err(Error::from) {
+            Err(error) if error.is_lack_of_room() => {
+                let frames: u64 = self.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
+                let page_bytes: u64 = self.pragma_query_value(None, "page_size", |row| row.get(0))?;
+                let log = open_private(&dir.join(LOG_FILE))?;
+                log.set_len(log.metadata()?.len().min(LOG_HEADER_BYTES + frames * (FRAME_HEADER_BYTES + page_bytes)))?;
+                Ok(log.sync_all()?)
+            }
+            written => written,
+        }
+    }
+}
+
+/// In place, and as far as a full disk allows.
+pub fn write_log_again(dir: &Path) -> io::Result<()> {
+    let log = open_private(&dir.join(LOG_FILE))?;
+    write_again(&log, &log).or_else(|error| if is_lack_of_room(&error) { log.sync_all() } else { Err(error) })
+}
+
+fn write_again(from: &File, to: &File) -> io::Result<()> {
+    let (len, mut chunk) = (from.metadata()?.len(), vec![0; 64 << 10]);
+    for offset in (0..len).step_by(chunk.len()) {
+        chunk.truncate((len - offset) as usize);
+        from.read_exact_at(&mut chunk, offset)?;
+        to.write_all_at(&chunk, offset)?;
+    }
+    to.set_len(len).and_then(|()| to.sync_all())
+}
+
+pub fn sync_folder(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
+pub fn format(db: &Connection) -> Result<u32> {
+    Ok(db.pragma_query_value(None, "user_version", |row| row.get(0))?)
+}
+
+pub fn check_format(found: u32) -> Result<()> {
+    match found {
+        0 => Err(Error::damaged(format!("{FILE} has no format number"))),
+        1..=FORMAT => Ok(()),
+        _ => Err(Error::Newer { found, known: FORMAT }),
+    }
+}
+
+/// A database being filled under another name, so that a crash never leaves half of one.
+pub struct NewDatabase {
+    dir: PathBuf,
+}
+
+impl NewDatabase {
+    pub const FILE: &str = "store.db.new";
+
+    pub fn begin(dir: &Path, schema: &Schema) -> Result<(Self, Connection)> {
+        splitmesh_durable::create_folder(dir)?;
+        let path = dir.join(Self::FILE);
+        open_private(&path)?.set_len(0)?;
+        let db = Connection::open(path)?;
+        db.pragma_update(None, "page_size", PAGE_BYTES)?;
+        db.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN")?;
+        schema.sql.iter().try_for_each(|sql| db.execute_batch(sql))?;
+        db.pragma_update(None, "user_version", schema.format)?;
+        Ok((Self { dir: dir.to_owned() }, db))
+    }
+
+    pub fn finish(self, db: Connection) -> Result<()> {
+        db.execute_batch("COMMIT")?;
+        // This pragma commits after it has given its row, so a failure shows only to one who asks for the next.
+        db.pragma(None, "journal_mode", "WAL", |_| Ok(()))?;
+        db.close().map_err(|(_, error)| error)?;
+        let path = self.dir.join(Self::FILE);
+        File::open(&path)?.sync_all()?;
+        // Once it has its name, whether `bodies` lies beside it decides whether the store's own is replaced.
+        sync_folder(&self.dir)?;
+        fs::rename(path, self.dir.join(FILE))?;
+        sync_folder(&self.dir)?;
+        Ok(sync_folder(&self.dir.join(".."))?)
+    }
+}

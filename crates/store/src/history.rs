@@ -1,0 +1,166 @@
+//! Settled messages, packed. Each *span* of consecutive acceptances has one [`Block`] in the table `history`.
+//!
+//! To find an id, `runs` gives the orders that its incarnation used, and `history_index` has each recipient's first message
+//! in each block and incarnation. Within one, a recipient's numbers rise with the order, so the two allow a binary search.
+//! Neither has checksums, so each is kept twice, and a miss is believed only of both.
+
+mod bad_pages;
+mod block;
+mod changes;
+mod pack;
+mod reindex;
+
+pub use block::{Block, Settled};
+pub use changes::{RowKey, Table, Watcher, Watchers};
+pub use pack::index_rows;
+pub use reindex::reindex;
+
+use crate::database::{Database, misfiled};
+use crate::mend::suspect;
+use crate::prune::forgotten_until;
+use crate::rows::{SentRow, Stage};
+use crate::{Error, Filter, Result};
+use rusqlite::{OptionalExtension, params};
+use splitmesh_protocol::MessageId;
+use std::ops::RangeInclusive;
+
+/// More would pack little better, hold up commits for longer, and lose more to one flipped bit.
+pub const SPAN: u64 = 128;
+const WHAT: &str = "a block of settled messages";
+const INDEXES: [(&str, &str); 2] = [("runs", "history_index"), ("runs_again", "history_index_again")];
+
+pub fn orders(span: u64) -> RangeInclusive<u64> {
+    span * SPAN..=(span + 1) * SPAN - 1
+}
+
+fn block(db: &Database, span: u64) -> Result<Option<Block>> {
+    let (sql, params) = ("SELECT row FROM history WHERE span = ?", [span]);
+    db.find(sql, params, WHAT, |block: &Block| block.span == span).inspect_err(|error| suspect(db, error))
+}
+
+fn decode<T>(db: &Database, span: u64, decode: impl Fn(&Block) -> Option<Vec<T>>) -> Result<Vec<T>> {
+    let Some(block) = block(db, span)? else { return Ok(Vec::new()) };
+    decode(&block).ok_or_else(|| Error::damaged(format!("{WHAT} is malformed")))
+}
+
+pub fn rows(db: &Database, span: u64) -> Result<Vec<SentRow>> {
+    decode(db, span, Block::rows)
+}
+
+pub fn messages(db: &Database, span: u64) -> Result<Vec<Settled>> {
+    decode(db, span, Block::unpack)
+}
+
+pub fn by_order(db: &Database, order: u64) -> Result<Option<SentRow>> {
+    Ok(rows(db, order / SPAN)?.into_iter().find(|row| row.order == order))
+}
+
+pub fn by_id(db: &Database, id: MessageId) -> Result<Option<SentRow>> {
+    let (mut miss, mut searched) = (Ok(None), None);
+    for tables in INDEXES {
+        let span = match span_of(db, tables, id).inspect_err(|error| suspect(db, error)) {
+            Err(error) if bad_pages::is_bad_page(db, &error) => {
+                miss = miss.and(Err(error));
+                continue;
+            }
+            span => span?,
+        };
+        let Some(span) = span.filter(|span| searched.replace(*span) != Some(*span)) else { continue };
+        match indexed_rows(db, span).map(|rows| rows.into_iter().find(|row| row.id == id)) {
+            Ok(None) => {}
+            Err(error @ Error::Damaged(_)) => miss = Err(error),
+            Err(error) if bad_pages::is_bad_page(db, &error) => {
+                miss = Err(Error::damaged(format!("{WHAT} has a bad page")))
+            }
+            found => return found,
+        }
+    }
+    miss
+}
+
+/// Of a span that an index has led to. Only a damaged block leaves its index behind when it expires.
+fn indexed_rows(db: &Database, span: u64) -> Result<Vec<SentRow>> {
+    let rows = rows(db, span)?;
+    let has_older = || db.prepare_cached("SELECT 1 FROM history WHERE span < ?")?.exists([span]);
+    if rows.is_empty() && (forgotten_until(db)?.is_none() || has_older()?) {
+        return Err(misfiled(WHAT));
+    }
+    Ok(rows)
+}
+
+/// The one span that can have the message.
+fn span_of(db: &Database, (runs, index): (&str, &str), id: MessageId) -> Result<Option<u64>> {
+    let pair = |row: &rusqlite::Row| Ok((row.get::<_, u64>(0)?, row.get::<_, u64>(1)?));
+    let mut run = db.prepare_cached(&format!("SELECT first, last FROM {runs} WHERE run = ?"))?;
+    let Some((mut low, mut high)) = run.query_row([id.incarnation.0 as i64], pair).optional()? else { return Ok(None) };
+    let sql = format!("SELECT ord, seq FROM {index} WHERE recipient = ? AND ord BETWEEN ? AND ? ORDER BY ord LIMIT 1");
+    let (mut probe, recipient, mut span) = (db.prepare_cached(&sql)?, db.cipher.recipient_column(id.to), None);
+    while low <= high {
+        let middle = low.midpoint(high);
+        match probe.query_row(params![recipient, middle, high], pair).optional()? {
+            Some((order, seq)) if seq <= id.seq => (span, low) = (Some(order / SPAN), order.max(middle) + 1),
+            _ if middle == low => break,
+            _ => high = middle - 1,
+        }
+    }
+    Ok(span)
+}
+
+/// The first `limit` that pass the filter, among the orders `within`.
+pub fn list(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usize) -> Result<Vec<SentRow>> {
+    match search(db, filter, within.clone(), limit).inspect_err(|error| suspect(db, error)) {
+        Err(error) if !filter.needs_all && bad_pages::is_bad_page(db, &error) => {
+            bad_pages::list_around(db, filter, within, limit)
+        }
+        found => found,
+    }
+}
+
+fn search(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usize) -> Result<Vec<SentRow>> {
+    let is_wanted = |row: &SentRow| within.contains(&row.order) && filter.passes(row);
+    let mut found = Vec::new();
+    if matches!(filter.stage, Some(Stage::Pending | Stage::Overdue)) {
+        return Ok(found);
+    }
+    let mut statement = db.prepare_cached(&spans_to_list(filter))?;
+    let values =
+        params![filter.to.map(|to| db.cipher.recipient_column(to)), within.start() / SPAN, within.end() / SPAN];
+    let (mut spans, mut last) = (statement.query_map(values, |row| row.get(0))?, None);
+    while found.len() < limit
+        && let Some(span) = spans.next().transpose()?
+    {
+        if last.is_none_or(|last| if filter.newest_first { span < last } else { span > last }) {
+            last = Some(span);
+            let mut rows = match indexed_rows(db, span) {
+                Err(error @ Error::Damaged(_)) if !filter.needs_all => {
+                    tracing::warn!(%error, cursors = ?orders(span), "a list leaves out some settled messages");
+                    continue;
+                }
+                rows => rows?,
+            };
+            if filter.newest_first {
+                rows.reverse();
+            }
+            found.extend(rows.into_iter().filter(is_wanted).take(limit - found.len()));
+        }
+    }
+    Ok(found)
+}
+
+/// Takes the recipient and the lowest and highest span.
+fn spans_to_list(filter: Filter) -> String {
+    let direction = if filter.newest_first { "DESC" } else { "ASC" };
+    let blocks = if filter.stage.is_some_and(|stage| stage != Stage::Collected) { "uncollected" } else { "1" };
+    match filter.to {
+        None => format!("SELECT span FROM history WHERE {blocks} AND span BETWEEN ?2 AND ?3 ORDER BY span {direction}"),
+        Some(_) => {
+            let [first, second] = INDEXES.map(|(_, index)| {
+                format!(
+                    "SELECT span, ord FROM {index} CROSS JOIN history ON span = ord / {SPAN} WHERE {blocks}
+                     AND recipient = ?1 AND ord BETWEEN ?2 * {SPAN} AND ?3 * {SPAN} + ({SPAN} - 1)"
+                )
+            });
+            format!("{first} UNION ALL {second} ORDER BY ord {direction}")
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Settled messages packed together, with nothing lost that the API shows.
+
+use crate::cipher::encode;
+use crate::rows::{LedgerRow, SentRow};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use splitmesh_flow::{Lane, Ledger, OperatorId, Slot};
+use splitmesh_protocol::{Incarnation, Time};
+use splitmesh_sharing::Shape;
+
+/// What is kept of a settled message.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settled {
+    pub row: SentRow,
+    pub ledger: Option<LedgerRow>,
+}
+
+impl Settled {
+    /// Leaves out what only the outbox needed, and rounds the time of settling up to a second.
+    pub fn new(row: SentRow, ledger: Option<LedgerRow>) -> Self {
+        let changed = Time::from_secs(row.changed.as_secs() + u64::from(row.changed.subsec_nanos() > 0));
+        Self { row: SentRow { changed, content: None, ..row }, ledger }
+    }
+}
+
+/// Each column is compressed alone, so that finding and listing messages need only the first.
+#[derive(Serialize, Deserialize)]
+pub struct Block {
+    pub span: u64,
+    rows: Compressed,
+    keyings: Compressed,
+    ledgers: Ledgers,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Keying {
+    sharing: Incarnation,
+    shape: Shape,
+    /// Otherwise it has the ledger of the last keyed message.
+    has_next_ledger: bool,
+}
+
+impl Block {
+    /// `messages` are in order.
+    pub fn pack(span: u64, messages: &[Settled]) -> Self {
+        let rows: Vec<_> = messages.iter().map(|message| &message.row).collect();
+        let mut ledgers = Vec::new();
+        let keyings = messages.iter().map(|message| {
+            let LedgerRow { sharing, shape, ledger, .. } = message.ledger.as_ref()?;
+            let has_next_ledger = ledgers.last() != Some(&ledger);
+            ledgers.extend(has_next_ledger.then_some(ledger));
+            Some(Keying { sharing: *sharing, shape: *shape, has_next_ledger })
+        });
+        let keyings = Compressed::new(&keyings.collect::<Vec<_>>());
+        Self { span, rows: Compressed::new(&rows), keyings, ledgers: Ledgers::new(&ledgers) }
+    }
+
+    /// In order.
+    pub fn rows(&self) -> Option<Vec<SentRow>> {
+        self.rows.open()
+    }
+
+    /// In order.
+    pub fn unpack(&self) -> Option<Vec<Settled>> {
+        let (mut ledgers, mut last) = (self.ledgers.open()?.into_iter(), None);
+        let unpack = |(row, keying): (SentRow, _)| {
+            let Some(Keying { sharing, shape, has_next_ledger }) = keying else {
+                return Some(Settled { row, ledger: None });
+            };
+            if has_next_ledger {
+                last = ledgers.next();
+            }
+            Some(Settled { ledger: Some(LedgerRow { id: row.id, sharing, shape, ledger: last.clone()? }), row })
+        };
+        self.rows()?.into_iter().zip(self.keyings.open()?).map(unpack).collect()
+    }
+}
+
+/// One for each train. Their lanes are most of a block, so each part of a lane has a column.
+#[derive(Serialize, Deserialize)]
+struct Ledgers {
+    heads: Compressed,
+    operators: Compressed,
+    indexes: Compressed,
+    second_slots: Compressed,
+}
+
+/// `n`, `z`, `k` and the first wave, and each operator's slots.
+type Head = ([u16; 4], Vec<(OperatorId, u16)>);
+
+impl Ledgers {
+    fn new(ledgers: &[&Ledger]) -> Self {
+        let head = |of: &&Ledger| ([of.n(), of.z(), of.k(), of.first_wave()], of.slot_counts().to_vec());
+        let lanes = ledgers.iter().flat_map(|ledger| ledger.lanes());
+        let (operators, indexes, second_slots): (Vec<_>, Vec<_>, Vec<_>) =
+            lanes.map(|lane| (lane.first.operator, lane.first.index, lane.second)).collect();
+        Self {
+            heads: Compressed::new::<Head>(&ledgers.iter().map(head).collect::<Vec<_>>()),
+            operators: Compressed::new(&operators),
+            indexes: Compressed::new(&indexes),
+            second_slots: Compressed::new(&second_slots),
+        }
+    }
+
+    fn open(&self) -> Option<Vec<Ledger>> {
+        let firsts = self.operators.open()?.into_iter().zip(self.indexes.open()?);
+        let mut lanes = firsts
+            .zip(self.second_slots.open()?)
+            .map(|((operator, index), second)| Lane { first: Slot { operator, index }, second });
+        let ledger = |([n, z, k, first_wave], slot_counts): Head| {
+            let slots_of = |operator| slot_counts.iter().find(|each| each.0 == operator).map_or(0, |each| each.1);
+            Ledger::propose(z, k, first_wave, lanes.by_ref().take(n.into()).collect(), slots_of)
+        };
+        Some(self.heads.open()?.into_iter().map(ledger).collect())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Compressed(#[serde(with = "serde_bytes")] Vec<u8>);
+
+impl Compressed {
+    fn new<T: Serialize>(column: &[T]) -> Self {
+        Self(zstd::bulk::compress(&encode(&column), 1).expect("any bytes can be compressed"))
+    }
+
+    fn open<T: DeserializeOwned>(&self) -> Option<Vec<T>> {
+        postcard::from_bytes(&zstd::decode_all(&self.0[..]).ok()?).ok()
+    }
+}

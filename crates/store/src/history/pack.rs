@@ -1,0 +1,158 @@
+//! Moving messages from the tables `sent` and `ledgers` into their span's block.
+
+use super::{Block, INDEXES, SPAN, Settled, Table, orders};
+use crate::database::{Database, blob, for_each};
+use crate::error::unless_damaged;
+use crate::rows::{Filed, LastLedger, LedgerRow, OutboxRow, SentRow, Stage, StoredKeying};
+use crate::{Commit, Result};
+use rusqlite::params;
+use splitmesh_protocol::Time;
+use splitmesh_roster::OfficeId;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Well short of the life of an idempotency key, since only a packed message's key expires.
+const LONGEST_UNPACKED: Duration = Duration::from_secs(12 * 3600);
+
+impl Commit<'_> {
+    /// Whether all of a span's messages have been accepted and have settled.
+    pub(crate) fn is_complete(&self, span: u64) -> Result<bool> {
+        let (first, last) = orders(span).into_inner();
+        let sql = "SELECT 1 FROM sent WHERE ord BETWEEN ? AND ? AND +queue IS NOT NULL";
+        Ok(self.totals.header.accepted >= last && !self.store.db.prepare_cached(sql)?.exists([first, last])?)
+    }
+
+    fn unsettled(&self, span: u64) -> Result<u64> {
+        let (first, last) = orders(span).into_inner();
+        let mut count = self
+            .store
+            .db
+            .prepare_cached("SELECT count(*) FROM sent WHERE ord BETWEEN ? AND ? AND +queue IS NOT NULL")?;
+        Ok(count.query_row([first, last], |row| row.get::<_, u64>(0))?
+            + last.saturating_sub(self.totals.header.accepted))
+    }
+
+    /// Packing rewrites the whole block, so it waits until half of what is left has settled. Says if it packed.
+    pub(crate) fn pack_if_due(&mut self, span: u64, now: Time) -> Result<bool> {
+        let rows = self.unpacked(span)?;
+        let has_waited = rows.iter().any(|row| row.changed + LONGEST_UNPACKED < now);
+        if rows.is_empty() || !(has_waited || rows.len() as u64 >= self.unsettled(span)?) {
+            return Ok(false);
+        }
+        // A damaged block stays for someone to see, and later messages of its span stay beside it.
+        let Some(mut messages) = unless_damaged(super::messages(&self.store.db, span))? else { return Ok(false) };
+        let indexed = index(&messages);
+        let (mut added, mut ledger_users, mut last_ledger) = (Vec::new(), BTreeMap::new(), LastLedger::default());
+        for row in rows {
+            let mut stored = None;
+            if let Some(StoredKeying { sharing, shape, ledger, .. }) = row.keying {
+                *ledger_users.entry(ledger).or_insert(0) += 1;
+                let (id, ledger) = (row.message.id, unless_damaged(last_ledger.get(&self.store.db, ledger))?);
+                stored = ledger.map(|ledger| LedgerRow { id, sharing, shape, ledger: (*ledger).clone() });
+            }
+            self.execute("DELETE FROM sent WHERE ord = ?", [row.message.order])?;
+            added.push(Settled::new(row.into(), stored));
+        }
+        for gone in ledger_users {
+            if self.execute("DELETE FROM ledgers WHERE number = ? AND users <= ?", gone)? == 0 {
+                self.execute("UPDATE ledgers SET users = users - ?2 WHERE number = ?1", gone)?;
+            }
+        }
+        self.schedule_expiry(span, added.iter().map(|message| message.row.changed))?;
+        messages.append(&mut added);
+        messages.sort_by_key(|message| message.row.order);
+        self.store.db.note_runs(messages.iter().map(|message| &message.row))?;
+        self.replace_block(span, &indexed, &messages)?;
+        Ok(true)
+    }
+
+    /// Takes out those that settled by `cutoff`, and says how many they were.
+    pub(crate) fn forget(&mut self, span: u64, cutoff: Time) -> Result<u64> {
+        let Some(rows) = unless_damaged(super::rows(&self.store.db, span))? else {
+            let sql = "DELETE FROM keys WHERE ord BETWEEN ?1 AND ?2
+                       AND ord NOT IN (SELECT ord FROM sent WHERE ord BETWEEN ?1 AND ?2)";
+            self.execute(sql, <[u64; 2]>::from(orders(span).into_inner()))?;
+            orders(span).for_each(|order| self.note_history_row(Table::Keys, &[order as i64]));
+            return self.replace_block(span, &Index::new(), &[]).map(|()| 0);
+        };
+        let mut kept = Vec::new();
+        if rows.iter().any(|row| row.changed > cutoff) {
+            kept = super::messages(&self.store.db, span)?;
+            kept.retain(|message| message.row.changed > cutoff);
+        }
+        self.replace_block(span, &index_rows(&rows), &kept)?;
+        for (runs, _) in INDEXES {
+            let sql =
+                format!("DELETE FROM {runs} WHERE last < coalesce((SELECT min(span) FROM history) * ?, last + 1)");
+            self.execute(&sql, [SPAN])?;
+        }
+        Ok((rows.len() - kept.len()) as u64)
+    }
+
+    /// A damaged row stays for someone to see, and holds up no others.
+    fn unpacked(&self, span: u64) -> Result<Vec<OutboxRow>> {
+        let (db, mut sound) = (&self.store.db, Vec::new());
+        let sql = "SELECT row, ord FROM sent WHERE ord BETWEEN ? AND ? AND queue IS NULL";
+        for_each(db, sql, orders(span).into_inner(), |columns| {
+            let (order, row) = (columns.get::<_, u64>(1)?, db.cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT));
+            sound.extend(
+                row.ok().filter(|OutboxRow { message, .. }| message.order == order && message.progress.is_settled()),
+            );
+            Ok(())
+        })?;
+        Ok(sound)
+    }
+
+    fn replace_block(&mut self, span: u64, indexed: &Index, messages: &[Settled]) -> Result<()> {
+        let wanted = index(messages);
+        let cipher = self.store.db.cipher.clone();
+        for &(to, order, _) in indexed.difference(&wanted) {
+            self.delete_history_row(Table::Index, &[cipher.recipient_column(to), order as i64])?;
+        }
+        for &(to, order, seq) in wanted.difference(indexed) {
+            self.note_history_row(Table::Index, &[cipher.recipient_column(to), order as i64]);
+            self.store.db.index_block(to, order, seq)?;
+        }
+        self.delete_history_row(Table::Blocks, &[span as i64])?;
+        if !messages.is_empty() {
+            let uncollected = messages.iter().any(|message| Stage::from(message.row.progress) != Stage::Collected);
+            let block = cipher.seal(&Block::pack(span, messages));
+            self.note_history_row(Table::Blocks, &[span as i64]);
+            self.execute("INSERT INTO history VALUES (?, ?, ?)", params![span, uncollected, block])?;
+        }
+        Ok(())
+    }
+}
+
+/// A block's rows in `history_index`: recipient, order and number.
+type Index = BTreeSet<(OfficeId, u64, u64)>;
+
+impl Database {
+    /// `rows` are in their order.
+    pub(super) fn note_runs<'a>(&self, rows: impl Iterator<Item = &'a SentRow>) -> Result<()> {
+        let sql = "INSERT INTO runs VALUES (?1, ?2, ?3)
+                   ON CONFLICT DO UPDATE SET first = min(first, ?2), last = max(last, ?3)";
+        for run in Vec::from_iter(rows).chunk_by(|a, b| a.id.incarnation == b.id.incarnation) {
+            let (first, last) = (run[0], run[run.len() - 1]);
+            self.change(sql, params![first.id.incarnation.0 as i64, first.order, last.order])?;
+        }
+        Ok(())
+    }
+
+    pub fn index_block(&self, to: OfficeId, order: u64, seq: u64) -> Result<()> {
+        let values = (self.cipher.recipient_column(to), order, seq);
+        self.change("INSERT OR REPLACE INTO history_index VALUES (?, ?, ?)", values).map(drop)
+    }
+}
+
+fn index(messages: &[Settled]) -> Index {
+    index_rows(messages.iter().map(|message| &message.row))
+}
+
+pub fn index_rows<'a>(rows: impl IntoIterator<Item = &'a SentRow>) -> Index {
+    let mut firsts = BTreeMap::new();
+    for SentRow { id, order, .. } in rows {
+        firsts.entry((id.to, id.incarnation)).or_insert((id.to, *order, id.seq));
+    }
+    firsts.into_values().collect()
+}

@@ -1,0 +1,249 @@
+//! An office's durable state: the protocol's tables, on disk and encrypted.
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | `store.db` | SQLite: outbox, inbox, ledgers and conversations, and no content |
+//! | `bodies` | Bodies, envelopes, keys and documents, overwritten with zeros once they are done with |
+//! | `commits` | The number of the last commit, which exposes a database that has lost its end |
+//! | `ballast` | Nothing. A plain office gives its room up when the disk is full |
+//!
+//! One thread owns the [`Store`] and changes it a [`Commit`] at a time. Others look through a [`Reader`].
+
+mod backup;
+mod bad_sectors;
+mod ballast;
+mod bodies;
+mod body_disk;
+mod cipher;
+mod clock;
+mod commit;
+mod commit_count;
+mod database;
+mod disk;
+mod documents;
+mod effects;
+mod error;
+mod filter;
+mod gained;
+pub mod group_log;
+mod history;
+mod integrity;
+mod keys;
+mod leases;
+mod mend;
+mod outbox_reading;
+mod pieces;
+mod placed;
+mod prune;
+mod reader;
+mod rebuild;
+mod recover;
+mod rekey;
+mod repeated_bodies;
+mod replica;
+mod restore;
+mod rows;
+mod shared_bodies;
+mod snapshot;
+mod spares;
+mod syncer;
+mod tables;
+mod upgrade;
+mod upkeep;
+mod write_behind;
+
+#[cfg(test)]
+mod tests;
+
+pub use backup::{Backups, Lacks, verify_backup};
+pub use bodies::Pins;
+pub use body_disk::BodyDisk;
+pub use cipher::DiskKey;
+pub use cipher::{ValueKey, random};
+pub use clock::Clock;
+pub use commit::Commit;
+pub use disk::{Disk, Gauge};
+pub use documents::DocumentEdit;
+pub use error::{Error, Result};
+pub use filter::Filter;
+pub use keys::{among, retry_key};
+pub use mend::SUSPECT_MARK;
+pub use placed::{
+    Adoption, Copies, Item, Locator, Opened, Page, Part, Peers, Placements, Sealer, Slot, Staged, Staging, Survey,
+    stand_in_for, stand_ins, wait_for,
+};
+pub use reader::{HistoryUse, InboxFilter, Reader};
+pub use recover::FIRST_STORE_MARK;
+pub use rekey::rekey;
+pub use restore::Restored;
+pub use rows::Owner;
+pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};
+pub use snapshot::Snapshot;
+pub use syncer::Syncer;
+pub use upkeep::Upkeep;
+
+use bodies::{Bodies, BodyFile};
+use commit_count::CommitCount;
+use database::Database;
+use splitmesh_placement::{MemberId, Members};
+use splitmesh_protocol::Incarnation;
+use splitmesh_protocol::store::{self, Backlog, KeySize, Load, Loaded, OutboxUsage};
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
+const COMMITS_TO_CHECKPOINT: u64 = 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub outbox: store::Limits,
+    /// How long a settled message and its ledger are kept, in running time.
+    pub retention: Duration,
+    /// Past this size of the database, they are kept for less.
+    pub history_bytes: u64,
+}
+
+enum Role {
+    Plain {
+        incarnation: Incarnation,
+        bodies: Box<Bodies>,
+    },
+    /// Its incarnation and running time come from the log, and other threads write its file of bodies.
+    Replica {
+        member: MemberId,
+        placements: Placements,
+    },
+}
+
+pub struct Store {
+    dir: PathBuf,
+    key: DiskKey,
+    role: Role,
+    limits: Limits,
+    clock: Clock,
+    db: Database,
+    file: BodyFile,
+    pins: Pins,
+    history_watchers: history::Watchers,
+    /// Empty for a plain office.
+    members: Members,
+    commit_count: CommitCount,
+    totals: Totals,
+    backlogs: BTreeMap<OfficeId, Backlog>,
+    usage: OutboxUsage,
+    /// For each body that messages share, by its offset, how many they are.
+    sharers: BTreeMap<u64, u64>,
+    packing: prune::Packing,
+    /// The number of the last commit before the latest checkpoint.
+    checkpointed: u64,
+    doubt: Option<commit::Doubt>,
+    /// The padding of a commit is written after its sync, and later commits count only if it is on the disk. So after a
+    /// sync that may have failed and dropped it, the log is written again before the next commit.
+    is_log_in_doubt: bool,
+    /// `None` until it has looked.
+    has_ballast: Option<bool>,
+    key_size: KeySize,
+}
+
+impl Store {
+    pub fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.clock = clock;
+    }
+
+    pub fn set_key_size(&mut self, key_size: KeySize) {
+        self.key_size = key_size;
+    }
+
+    /// The bytes of queued mail that has no key yet.
+    pub fn to_key(&self) -> u64 {
+        self.usage.to_key()
+    }
+
+    /// The rows of the outbox whose content has been released.
+    pub fn released_rows(&self) -> u64 {
+        self.totals.header.outbox_messages - self.usage.messages()
+    }
+
+    /// Running time.
+    pub fn now(&self) -> Duration {
+        if self.is_replica() { self.totals.running_time } else { self.clock.now() }
+    }
+
+    fn is_replica(&self) -> bool {
+        matches!(self.role, Role::Replica { .. })
+    }
+
+    /// `None` for a member's.
+    fn bodies(&mut self) -> Option<&mut Bodies> {
+        if let Role::Plain { bodies, .. } = &mut self.role { Some(bodies) } else { None }
+    }
+
+    pub fn owner(&self) -> OfficeId {
+        self.totals.owner.office
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    pub fn disk(&self) -> Result<Disk> {
+        Ok(self.file.disk(self.totals.space)?)
+    }
+
+    pub fn gauge(&self) -> Gauge {
+        Gauge { bodies: self.file_of_bodies(), in_use: self.totals.space }
+    }
+
+    /// One thread encrypts and writes large commits' content, until more are added.
+    pub fn add_writers(&self, count: u16) -> Result<()> {
+        let Role::Plain { bodies, .. } = &self.role else { return Ok(()) };
+        Ok((0..count).try_for_each(|_| bodies.add_writer())?)
+    }
+
+    pub fn reader(&self) -> Result<Reader> {
+        Reader::open(&self.dir, self.db.cipher.clone(), self.limits.history_bytes)
+    }
+
+    pub fn backups(&self) -> Backups {
+        Backups::new(
+            self.dir.clone(),
+            self.key.clone(),
+            self.db.cipher.clone(),
+            self.pins.clone(),
+            self.history_watchers.clone(),
+        )
+    }
+
+    pub fn load(&self, request: &Load) -> Result<Loaded> {
+        outbox_reading::load(&self.db, &self.file, request)
+    }
+
+    /// A member leaves this to its syncer and lets the log grow long, unless its disk is short.
+    pub fn is_checkpoint_due(&self) -> bool {
+        let has_long_log = matches!(self.role, Role::Replica { member, .. } if !self.members.is_full(member));
+        !has_long_log && self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT
+    }
+
+    /// Copies the log into the database, so that the next commit starts it afresh.
+    pub fn checkpoint(&mut self) {
+        self.checkpointed = self.totals.commits;
+        // If this fails the log only grows, and a commit that then has no room reports it.
+        let copied = self.db.execute_batch("PRAGMA wal_checkpoint(PASSIVE)").map_err(Error::from);
+        self.is_log_in_doubt |= copied.is_err_and(|error| !error.is_lack_of_room());
+    }
+
+    pub fn has_bytes_to_erase(&self) -> bool {
+        matches!(&self.role, Role::Plain { bodies, .. } if bodies.has_bytes_to_erase())
+    }
+
+    /// Zeroes some of the space that has lain unused since the last call, and says if more is due at once.
+    pub fn erase(&mut self) -> Result<bool> {
+        Ok(self.bodies().map_or(Ok(false), Bodies::erase)?)
+    }
+}

@@ -1,0 +1,55 @@
+//! Reads queued messages back, through any connection.
+
+use crate::bodies::BodyFile;
+use crate::database::Database;
+use crate::error::unless_damaged;
+use crate::rows::{LastLedger, OutboxRow, StoredKeying};
+use crate::{Error, Result};
+use splitmesh_protocol::QueueId;
+use splitmesh_protocol::store::{self, Content, Keying, Load, Loaded, Outbox};
+use splitmesh_sharing::Key;
+use std::ops::Range;
+
+pub fn load(db: &Database, bodies: &BodyFile, request: &Load) -> Result<Loaded> {
+    let mut suspects = Vec::new();
+    loop {
+        let loaded = store::load(&mut Reading { db, bodies, last_ledger: LastLedger::default() }, request)?;
+        // A message that settles during the read looks damaged, since its space is reused. The next look leaves it out.
+        if loaded.damaged.iter().all(|damaged| suspects.contains(damaged)) {
+            return Ok(loaded);
+        }
+        suspects = loaded.damaged;
+    }
+}
+
+struct Reading<'a> {
+    db: &'a Database,
+    bodies: &'a BodyFile,
+    last_ledger: LastLedger,
+}
+
+impl Reading<'_> {
+    fn message(&mut self, row: &OutboxRow) -> Result<(Content, Option<Keying>)> {
+        let (id, content) = (row.message.id, row.read_content(self.bodies)?);
+        let Some(StoredKeying { sharing, shape, key, ledger, .. }) = row.keying else { return Ok((content, None)) };
+        let key = Key::from_bytes(self.bodies.read(key, format_args!("the key of message {id}"))?);
+        Ok((content, Some(Keying { sharing, shape, ledger: self.last_ledger.get(self.db, ledger)?, key })))
+    }
+}
+
+impl Outbox for Reading<'_> {
+    type Error = Error;
+    type Row = OutboxRow;
+
+    fn rows(&mut self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<OutboxRow>> {
+        self.db.queued(queue, positions, limit)
+    }
+
+    fn stored_len(&self, row: &OutboxRow) -> usize {
+        row.message.body_len as usize + row.keying.as_ref().map_or(0, |keying| keying.key.len as usize)
+    }
+
+    fn read(&mut self, row: &OutboxRow) -> Result<Option<(Content, Option<Keying>)>> {
+        unless_damaged(self.message(row))
+    }
+}

@@ -1,0 +1,187 @@
+//! Takes the content out of an entry before it is proposed, and gives the entry stand-ins for it when it is applied.
+//!
+//! A command is applied by code that knows nothing of members. It hands the tables the bodies and keys that it was
+//! given, and from a stand-in they can tell which of the entry's blobs it stands for.
+
+use super::label::Label;
+use crate::bodies::{Extent, seal};
+use crate::cipher::{Cipher, random};
+use crate::documents::LONGEST_IN_ROW;
+use crate::repeated_bodies::{RepeatedBodies, address};
+use crate::{DocumentEdit, Error, Result};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use splitmesh_placement::{MemberId, Write, Written};
+use splitmesh_protocol::store::{Command, Content, Secret, with_secrets};
+use splitmesh_sharing::{Envelope, Key, MAX_BODY};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, LazyLock};
+
+/// More than any entry has.
+const MOST_SLOTS: usize = 1 << 22;
+
+/// A body's stand-in is the slice of this that begins at the number of its slot. Nothing reads it, so it takes no memory.
+static BLANKS: LazyLock<&[u8]> = LazyLock::new(|| vec![0; MOST_SLOTS + 2 * MAX_BODY].leak());
+
+/// Where one body, key or document of an entry went. Blobs go by their place in the entry's manifest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Slot {
+    Blob(usize),
+    /// A draft whose body others of its command have too.
+    Shared {
+        body: usize,
+        envelope: usize,
+    },
+    /// A document that is short enough to lie in its row.
+    Inline(Vec<u8>),
+}
+
+/// Seals content under a store's key, on any thread.
+pub struct Sealer(pub(crate) Arc<Cipher>);
+
+impl Sealer {
+    pub fn staging(&self) -> Staging<'_> {
+        Staging::new(&self.0)
+    }
+}
+
+/// The content of one entry, sealed.
+pub struct Staging<'a> {
+    cipher: &'a Cipher,
+    pub slots: Vec<Slot>,
+    pub writes: Vec<Write>,
+}
+
+impl<'a> Staging<'a> {
+    pub(super) fn new(cipher: &'a Cipher) -> Self {
+        Self { cipher, slots: Vec::new(), writes: Vec::new() }
+    }
+
+    /// `readers` has the member that will read each of the command's bodies. Gives each slot's content, if it is a body's.
+    pub fn add_command(
+        &mut self,
+        command: &mut Command,
+        mut readers: impl Iterator<Item = Option<MemberId>>,
+    ) -> io::Result<Vec<Option<Content>>> {
+        let mut shared: BTreeMap<_, _> = RepeatedBodies::of(command).written.into_keys().map(|at| (at, None)).collect();
+        let (mut contents, mut outcome) = (Vec::new(), Ok(()));
+        command.visit_content(|secret| {
+            let (slot, content) = match secret {
+                Secret::Key(key) => (self.add_bytes(key.as_bytes()).map(Slot::Blob), None),
+                Secret::Content(content) => {
+                    let slot =
+                        self.add_content(content, shared.get_mut(&address(&content.body)), readers.next().flatten());
+                    (slot, Some(content.clone()))
+                }
+            };
+            contents.push(content);
+            match slot {
+                Ok(slot) => self.slots.push(slot),
+                Err(error) => outcome = Err(error),
+            }
+        });
+        outcome.map(|()| contents)
+    }
+
+    pub fn add_documents(&mut self, edits: &[DocumentEdit]) -> io::Result<()> {
+        for bytes in edits.iter().filter_map(|(_, bytes)| bytes.as_ref()) {
+            let is_short = bytes.len() <= LONGEST_IN_ROW;
+            let slot = if is_short { Slot::Inline(bytes.clone()) } else { Slot::Blob(self.add_bytes(bytes)?) };
+            self.slots.push(slot);
+        }
+        Ok(())
+    }
+
+    /// With `shared`, other slots have the same body, and it is the blob that holds it if one has been made.
+    pub(super) fn add_content(
+        &mut self,
+        Content { envelope, body }: &Content,
+        shared: Option<&mut Option<usize>>,
+        reader: Option<MemberId>,
+    ) -> io::Result<Slot> {
+        let Some(shared) = shared else { return self.add(body, Some(envelope), reader).map(Slot::Blob) };
+        let body = *shared.insert(shared.map_or_else(|| self.add_bytes(body), Ok)?);
+        Ok(Slot::Shared { body, envelope: self.add(&[], Some(envelope), reader)? })
+    }
+
+    pub(super) fn add_bytes(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.add(bytes, None, None)
+    }
+
+    fn add(&mut self, body: &[u8], envelope: Option<&Envelope>, reader: Option<MemberId>) -> io::Result<usize> {
+        let has_secrets = |envelope: &&Envelope| with_secrets(Envelope::default(), envelope) != Envelope::default();
+        let secrets = envelope.filter(has_secrets).map(Envelope::encode).transpose().map_err(io::Error::other)?;
+        let envelope_len = secrets.as_ref().map_or(0, Vec::len) as u16;
+        let label = Label { salt: random()?, body_len: body.len() as u32, envelope_len, routing: Vec::new() };
+        let bytes = seal(self.cipher, label.salt, body, secrets.as_deref()).into();
+        self.writes.push(Write { bytes, label: label.encode(), reader, ..Write::default() });
+        Ok(self.writes.len() - 1)
+    }
+}
+
+/// Gives stand-ins to commands that were read from an entry, and to its edits of documents.
+pub fn stand_ins(slots: &[Slot], commands: &mut [Command], edits: &mut [DocumentEdit]) -> Option<()> {
+    let (mut numbers, mut fits) = (0..slots.len().min(MOST_SLOTS), true);
+    let for_bytes = |number: usize| [&number.to_le_bytes()[..], &[0; LONGEST_IN_ROW]].concat();
+    for command in commands {
+        command.visit_content(|secret| match (secret, numbers.next()) {
+            (Secret::Content(Content { body, .. }), Some(at)) => {
+                *body = Bytes::from_static(&BLANKS[at..][..body.len()])
+            }
+            (Secret::Key(key), Some(number)) => *key = Key::from_bytes(for_bytes(number)),
+            (_, None) => fits = false,
+        });
+    }
+    for bytes in edits.iter_mut().filter_map(|(_, bytes)| bytes.as_mut()) {
+        let number = numbers.next()?;
+        *bytes = if let Slot::Inline(inline) = &slots[number] { inline.clone() } else { for_bytes(number) };
+    }
+    fits.then_some(())
+}
+
+/// The number of the slot that a body stands in for.
+pub fn stand_in_for(body: &Bytes) -> usize {
+    body.as_ptr().addr().wrapping_sub(BLANKS.as_ptr().addr())
+}
+
+/// The content of the entry that is being applied, as it lies with its holders.
+#[derive(Default)]
+pub struct Staged {
+    slots: Vec<Slot>,
+    blobs: Vec<Written>,
+    /// The shared bodies that have been put into the catalog.
+    pub(super) shared: BTreeMap<usize, Extent>,
+}
+
+impl Staged {
+    pub fn new(slots: Vec<Slot>, blobs: Vec<Written>) -> Self {
+        Self { slots, blobs, shared: BTreeMap::new() }
+    }
+
+    /// The blobs of a slot: its own, and a body that it shares.
+    pub(super) fn slot(&self, number: usize) -> Result<(usize, Option<usize>)> {
+        match self.slots.get(number) {
+            Some(&Slot::Blob(own)) => Ok((own, None)),
+            Some(&Slot::Shared { body, envelope }) => Ok((envelope, Some(body))),
+            Some(Slot::Inline(_)) | None => Err(not_staged()),
+        }
+    }
+
+    pub(super) fn slot_of_bytes(stand_in: &[u8]) -> Result<usize> {
+        stand_in.first_chunk().map(|number| usize::from_le_bytes(*number)).ok_or_else(not_staged)
+    }
+
+    /// Whether each blob has so many, but for those that stand for lost content.
+    pub(super) fn has_copies(&self, copies: usize) -> bool {
+        self.blobs.iter().all(|blob| blob.len == 0 || blob.receipts.len() >= copies)
+    }
+
+    pub(super) fn blob(&self, number: usize) -> Result<Written> {
+        self.blobs.get(number).cloned().ok_or_else(not_staged)
+    }
+}
+
+fn not_staged() -> Error {
+    Error::damaged("an entry of the log names content that was not written ahead of it")
+}

@@ -1,0 +1,325 @@
+//! A second connection, which sees each commit once it is durable and never waits for one.
+
+use crate::bodies::{BodyFile, StoredContent};
+use crate::cipher::Cipher;
+use crate::database::{Database, blob, for_each};
+use crate::disk::Disk;
+use crate::documents::Document;
+use crate::history::{self, SPAN, Settled};
+use crate::rows::{Filed, InboxRow, LedgerRow, OutboxRow, SentRow, Totals, as_column};
+use crate::{Copies, Error, Filter, Locator, Peers, Result, outbox_reading};
+use rusqlite::{OptionalExtension, params};
+use splitmesh_placement::MemberId;
+use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::{Content, Load, Loaded};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Envelope;
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+pub struct Reader {
+    dir: PathBuf,
+    pub(crate) db: Database,
+    pub(crate) bodies: BodyFile,
+    history_limit: u64,
+    /// An audit reads ledgers in order, and a block is unpacked whole.
+    last_unpacked: RefCell<Vec<Settled>>,
+    on_damage: Box<dyn Fn(MessageId) + Send>,
+}
+
+/// How the database stands against its limit.
+pub struct HistoryUse {
+    pub bytes: u64,
+    pub limit_bytes: u64,
+    /// Messages that the limit has cut short, in the life of the store.
+    pub forgotten_early: u64,
+}
+
+/// Which messages of the inbox to list.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct InboxFilter<'a> {
+    pub channels: Option<&'a [Option<String>]>,
+    pub from: Option<OfficeId>,
+    /// The `order` of the last one seen.
+    pub after: Option<u64>,
+    pub newest_first: bool,
+}
+
+/// A comparison and a direction in SQL, and the order to go on from.
+fn paging(after: Option<u64>, newest_first: bool) -> (&'static str, &'static str, i64) {
+    let (beyond, direction, start) = if newest_first { ("<", "DESC", i64::MAX) } else { (">", "ASC", 0) };
+    (beyond, direction, after.map_or(start, as_column))
+}
+
+fn first_page<T>(mut rows: Vec<T>, order: impl Fn(&T) -> u64, newest_first: bool, limit: usize) -> Vec<T> {
+    rows.sort_by_key(|row| if newest_first { !order(row) } else { order(row) });
+    rows.dedup_by_key(|row| order(row));
+    rows.truncate(limit);
+    rows
+}
+
+impl Reader {
+    pub(crate) fn open(dir: &Path, cipher: Arc<Cipher>, history_limit: u64) -> Result<Self> {
+        let (db, bodies) = (Database::open(dir, cipher.clone())?, BodyFile::open(dir, cipher)?);
+        Ok(Self {
+            dir: dir.to_owned(),
+            db,
+            bodies,
+            history_limit,
+            last_unpacked: RefCell::default(),
+            on_damage: Box::new(drop),
+        })
+    }
+
+    /// `on_damage` hears of each inbox message whose content proves damaged.
+    pub fn reporting_to(self, on_damage: impl Fn(MessageId) + Send + 'static) -> Self {
+        Self { on_damage: Box::new(on_damage), ..self }
+    }
+
+    /// From here on it reads content wherever the members hold it.
+    pub(crate) fn for_member(self, member: MemberId, peers: Arc<dyn Peers>) -> Result<Self> {
+        Ok(Self { bodies: self.bodies.for_member(&self.dir, member, Some(peers))?, ..self })
+    }
+
+    /// `None` for a plain office.
+    pub fn copies(&self) -> Option<&Copies> {
+        self.bodies.copies()
+    }
+
+    /// Goes over to the store that `fresh` reads.
+    pub fn replace_with(&mut self, fresh: Self) {
+        (self.db, self.bodies, self.last_unpacked) = (fresh.db, fresh.bodies, fresh.last_unpacked);
+    }
+
+    /// Has a connection of its own.
+    pub fn another(&self) -> Result<Self> {
+        let reader = Self::open(&self.dir, self.db.cipher.clone(), self.history_limit)?;
+        match self.copies().and_then(|copies| Some((copies.member(), copies.peers.clone()?))) {
+            Some((member, peers)) => reader.for_member(member, peers),
+            None => Ok(reader),
+        }
+    }
+
+    pub fn load(&self, request: &Load) -> Result<Loaded> {
+        outbox_reading::load(&self.db, &self.bodies, request)
+    }
+
+    pub fn totals(&self) -> Result<Totals> {
+        self.db.totals()
+    }
+
+    pub fn disk(&self) -> Result<Disk> {
+        Ok(self.bodies.disk(self.totals()?.space)?)
+    }
+
+    pub fn history_use(&self) -> Result<HistoryUse> {
+        let sql = "SELECT coalesce(sum(messages), 0) FROM forgotten_early";
+        let forgotten_early = self.db.prepare_cached(sql)?.query_row([], |row| row.get(0))?;
+        Ok(HistoryUse { bytes: self.db.bytes_in_use()?, limit_bytes: self.history_limit, forgotten_early })
+    }
+
+    /// Every message that settled after this running time is still known. `None` if all are.
+    pub fn forgotten_until(&self) -> Result<Option<splitmesh_protocol::Time>> {
+        super::prune::forgotten_until(&self.db)
+    }
+
+    pub fn sent(&self, id: MessageId) -> Result<Option<SentRow>> {
+        if let Some(row) = self.db.sent(id)? {
+            return Ok(Some(row.into()));
+        }
+        let _snapshot = self.db.unchecked_transaction()?;
+        history::by_id(&self.db, id)
+    }
+
+    pub fn list_sent(&self, filter: Filter, limit: usize) -> Result<Vec<SentRow>> {
+        let _snapshot = self.db.unchecked_transaction()?;
+        let mut rows = self.list_unpacked(filter, limit)?;
+        // A full page of those already ends the search.
+        let end = rows.last().filter(|_| rows.len() == limit).map(|row| row.order);
+        let highest = i64::MAX as u64;
+        let within = match (filter.after.map(|after| after.min(highest)), filter.newest_first) {
+            (after, false) => after.map_or(0, |after| after + 1)..=end.unwrap_or(highest),
+            (after, true) => end.unwrap_or(0)..=after.map_or(highest, |after| after.saturating_sub(1)),
+        };
+        rows.extend(history::list(&self.db, filter, within, limit)?);
+        Ok(first_page(rows, |row| row.order, filter.newest_first, limit))
+    }
+
+    fn list_unpacked(&self, filter: Filter, limit: usize) -> Result<Vec<SentRow>> {
+        let (beyond, direction, after) = paging(filter.after, filter.newest_first);
+        let sql = format!(
+            "SELECT row FROM sent WHERE ord {beyond} ?1 AND (?2 IS NULL OR stage = ?2) AND (?3 IS NULL OR recipient = ?3)
+             ORDER BY ord {direction}"
+        );
+        let (cipher, mut found) = (&self.db.cipher, Vec::new());
+        let mut statement = self.db.prepare_cached(&sql)?;
+        let (stage, to) = (filter.stage.map(|stage| stage as u8), filter.to.map(|to| cipher.recipient_column(to)));
+        let mut rows = statement.query((after, stage, to))?;
+        while found.len() < limit
+            && let Some(columns) = rows.next()?
+        {
+            let row = SentRow::from(cipher.unseal::<OutboxRow>(blob(columns, 0)?, OutboxRow::WHAT)?);
+            found.extend(filter.passes(&row).then_some(row));
+        }
+        Ok(found)
+    }
+
+    /// What a message was sent with, until that is erased with the body.
+    pub fn sent_envelope(&self, row: &SentRow) -> Option<Envelope> {
+        self.bodies.read_envelope(row.id, row.content?).ok()
+    }
+
+    pub fn filename(&self, row: &SentRow) -> Option<String> {
+        self.sent_envelope(row)?.filename
+    }
+
+    pub fn ledger(&self, of: &SentRow) -> Result<Option<LedgerRow>> {
+        let _snapshot = self.db.unchecked_transaction()?;
+        if let Some(row) = self.db.sent_by_order(of.order)? {
+            return self.db.ledger_of(&row);
+        }
+        let mut unpacked = self.last_unpacked.borrow_mut();
+        if unpacked.iter().all(|message| message.row.id != of.id) {
+            *unpacked = history::messages(&self.db, of.order / SPAN)?;
+        }
+        Ok(unpacked.iter().find(|message| message.row.id == of.id).and_then(|message| message.ledger.clone()))
+    }
+
+    pub fn list_inbox(&self, filter: InboxFilter, limit: usize) -> Result<Vec<InboxRow>> {
+        let (beyond, direction, after) = paging(filter.after, filter.newest_first);
+        let channel = if filter.channels.is_some() { "AND channel = ?2" } else { "" };
+        let sender = if filter.from.is_some() { "AND sender = ?3" } else { "" };
+        let sql =
+            format!("SELECT row FROM inbox WHERE ord {beyond} ?1 {channel} {sender} ORDER BY ord {direction} LIMIT ?4");
+        let (cipher, mut rows) = (&self.db.cipher, Vec::<InboxRow>::new());
+        let sender = filter.from.map(|from| cipher.sender_column(from));
+        // One snapshot for all channels, or a cursor could pass a message that arrives between two of them.
+        let _snapshot = filter.channels.map(|_| self.db.unchecked_transaction()).transpose()?;
+        for channel in filter.channels.unwrap_or(&[None]) {
+            let values = params![after, cipher.channel_column(channel), sender, as_column(limit as u64)];
+            rows.extend(self.db.all(&sql, values, InboxRow::WHAT)?);
+        }
+        Ok(first_page(rows, |row| row.message.order, filter.newest_first, limit))
+    }
+
+    /// The oldest message of each sender in each channel, oldest first. It takes no longer for the messages behind those.
+    pub fn inbox_heads(&self, channels: Option<&[Option<String>]>) -> Result<Vec<InboxRow>> {
+        let _snapshot = self.db.unchecked_transaction()?;
+        let columns = match channels {
+            Some(channels) => channels.iter().map(|channel| self.db.cipher.channel_column(channel)).collect(),
+            None => self.channel_columns()?,
+        };
+        let sql = "SELECT row FROM inbox WHERE channel = ? AND sender >= ? ORDER BY sender, ord LIMIT 1";
+        let mut heads = Vec::new();
+        for channel in columns {
+            let mut sender = Some(i64::MIN);
+            while let Some(from) = sender
+                && let Some(head) = self.db.all::<InboxRow>(sql, [channel, from], InboxRow::WHAT)?.pop()
+            {
+                sender = self.db.cipher.sender_column(head.message.id.from).max(from).checked_add(1);
+                heads.push(head);
+            }
+        }
+        Ok(first_page(heads, |row| row.message.order, false, usize::MAX))
+    }
+
+    fn channel_columns(&self) -> Result<Vec<i64>> {
+        let mut next =
+            self.db.prepare_cached("SELECT channel FROM inbox WHERE channel >= ? ORDER BY channel LIMIT 1")?;
+        let mut columns: Vec<i64> = Vec::new();
+        while let Some(from) = columns.last().map_or(Some(i64::MIN), |last| last.checked_add(1))
+            && let Some(column) = next.query_row([from], |row| row.get::<_, i64>(0)).optional()?
+        {
+            columns.push(column.max(from));
+        }
+        Ok(columns)
+    }
+
+    pub fn in_inbox(&self, id: MessageId) -> Result<Option<InboxRow>> {
+        self.db.in_inbox(id)
+    }
+
+    /// `None` if the message has been collected since `row` was read.
+    pub fn envelope(&self, row: &InboxRow) -> Result<Option<Envelope>> {
+        self.read_inbox(row, &|content| self.bodies.read_envelope(row.message.id, content))
+    }
+
+    /// `None` if the message has been collected since `row` was read.
+    pub fn body(&self, row: &InboxRow) -> Result<Option<Vec<u8>>> {
+        Ok(self.content(row)?.map(|content| content.body.into()))
+    }
+
+    /// `None` if the message has been collected since `row` was read.
+    pub fn content(&self, row: &InboxRow) -> Result<Option<Content>> {
+        self.read_inbox(row, &|content| self.bodies.read_content(row.message.id, content))
+    }
+
+    /// `None` unless the members hold its content.
+    pub fn locate(&self, row: &InboxRow) -> Option<Locator> {
+        self.locate_content(row.content)
+    }
+
+    /// `None` unless the members hold its content.
+    pub fn locate_sent(&self, row: &SentRow) -> Option<Locator> {
+        self.locate_content(row.content?)
+    }
+
+    /// `None` unless the members hold it.
+    pub fn locate_document(&self, name: &str) -> Option<Locator> {
+        let bytes = self.db.document(name).ok()??.stored_bytes().filter(super::bodies::is_placed)?;
+        self.db.locate(bytes.start).ok()
+    }
+
+    fn locate_content(&self, content: StoredContent) -> Option<Locator> {
+        content.body().is_placed().then(|| self.db.locate(content.bytes().start).ok())?
+    }
+
+    fn read_inbox<T>(&self, row: &InboxRow, read: &dyn Fn(StoredContent) -> Result<T>) -> Result<Option<T>> {
+        read(row.content)
+            .map(Some)
+            .or_else(|error| self.after_failed_read(row, error, |row| self.read_inbox(row, read)))
+    }
+
+    /// Freed space is reused at once, which looks like damage to a read that raced with collecting or healing.
+    pub fn after_failed_read<T>(
+        &self,
+        row: &InboxRow,
+        error: Error,
+        read_again: impl FnOnce(&InboxRow) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        if !matches!(error, Error::Damaged(_) | Error::Unavailable(_)) {
+            return Err(error);
+        }
+        let Some(current) = self.in_inbox(row.message.id)? else { return Ok(None) };
+        if current.content != row.content {
+            return read_again(&current);
+        }
+        if matches!(error, Error::Damaged(_)) && !current.message.damaged {
+            (self.on_damage)(row.message.id);
+        }
+        Err(error)
+    }
+
+    pub fn document(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let Some(document) = self.db.document(name)? else { return Ok(None) };
+        match document.read(&self.bodies) {
+            Err(Error::Damaged(_) | Error::Unavailable(_)) if self.db.document(name)?.as_ref() != Some(&document) => {
+                self.document(name)
+            }
+            read => read.map(Some),
+        }
+    }
+
+    /// Sorted. Names are encrypted, so this reads them all.
+    pub fn document_names(&self, prefix: &str) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        for_each(&self.db, "SELECT row FROM documents", [], |columns| {
+            let Document { name, .. } = self.db.cipher.unseal(blob(columns, 0)?, Document::WHAT)?;
+            names.extend(name.starts_with(prefix).then_some(name));
+            Ok(())
+        })?;
+        names.sort_unstable();
+        Ok(names)
+    }
+}

@@ -1,0 +1,160 @@
+//! Replaces a store by a copy under a new key.
+//!
+//! The copy is built in a folder beside the old files. Once its database has its name the change has happened, and the
+//! old files are overwritten with zeros and replaced. A crash before that leaves the old store as it was. The old database
+//! gives up its name just before, so that no earlier version goes on with a store that is about to be replaced.
+
+use crate::bodies::{self, Bodies, Extent, StoredContent, space};
+use crate::cipher::DiskKey;
+use crate::database::{self, Database, NewDatabase, for_each, sync_folder};
+use crate::error::unless_damaged;
+use crate::rows::Totals;
+use crate::{Result, commit_count};
+use rangemap::RangeSet;
+use rusqlite::types::Value;
+use rusqlite::{Connection, params_from_iter};
+use splitmesh_protocol::store::Content;
+use std::fs::{self, DirEntry, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+pub const FOLDER: &str = "rebuilt";
+const REPLACED_DATABASE: &str = "store.db.replaced";
+
+pub struct NewStore {
+    pub db: Database,
+    pub totals: Totals,
+    bodies: Bodies,
+}
+
+/// `fill` must close the old database before it returns.
+pub fn rebuild(
+    dir: &Path,
+    key: &DiskKey,
+    totals: Totals,
+    fill: impl FnOnce(&mut NewStore) -> Result<()>,
+) -> Result<()> {
+    let build = |folder: &Path| {
+        let (new, db) = NewDatabase::begin(folder, &database::SCHEMA)?;
+        let db = Database::lock(db, key)?;
+        let bodies = Bodies::open(folder, db.cipher.clone(), &RangeSet::new())?;
+        let mut store = NewStore { db, totals: Totals { file: None, space: 0, ..totals }, bodies };
+        fill(&mut store)?;
+        store.db.change("INSERT INTO totals VALUES (?)", [store.db.cipher.seal(&store.totals)])?;
+        store.bodies.sync()?;
+        fs::rename(dir.join(database::FILE), dir.join(REPLACED_DATABASE))?;
+        sync_folder(dir)?;
+        new.finish(store.db.into_connection())
+    };
+    let built = build(&dir.join(FOLDER));
+    // After a failure, this gives back the disk that the attempt took.
+    let resumed = resume(dir);
+    built.and(resumed)
+}
+
+impl NewStore {
+    /// What is damaged in the old store stays damaged in the new, here and in the next.
+    pub fn copy_bytes(&mut self, read: Result<Vec<u8>>) -> Result<Extent> {
+        let bytes = unless_damaged(read)?.map(bytes::Bytes::from);
+        let stored = self.bodies.write(&bytes.clone().unwrap_or_default())?;
+        self.totals.space += space(&[stored.bytes()]);
+        Ok(if bytes.is_some() { stored } else { stored.spoilt() })
+    }
+
+    pub fn copy_content(&mut self, read: Result<Content>) -> Result<StoredContent> {
+        let (content, nothing) =
+            (unless_damaged(read)?, Content { envelope: Default::default(), body: Default::default() });
+        let stored = self.bodies.write_content(content.as_ref().unwrap_or(&nothing))?;
+        self.totals.space += space(&[stored.bytes()]);
+        Ok(if content.is_some() { stored } else { stored.spoilt() })
+    }
+
+    /// Copies the tables that hold nothing secret.
+    pub fn copy_plain_tables(&self, old: &Connection) -> Result<()> {
+        for (table, width) in [("runs", 3), ("expiries", 3), ("forgotten_early", 2)] {
+            let insert = format!("INSERT INTO {table} VALUES ({})", vec!["?"; width].join(", "));
+            for_each(old, &format!("SELECT * FROM {table}"), [], |columns| {
+                let values = (0..width).map(|at| columns.get::<_, Value>(at)).collect::<rusqlite::Result<Vec<_>>>()?;
+                self.db.change(&insert, params_from_iter(values)).map(drop)
+            })?;
+        }
+        Ok(())
+    }
+}
+
+/// Finishes a change that has happened, and clears away one that has not.
+pub fn resume(dir: &Path) -> Result<()> {
+    let (new, replaced) = (dir.join(FOLDER), dir.join(REPLACED_DATABASE));
+    if new.join(database::FILE).try_exists()? {
+        sync_folder(&new)?;
+        sync_folder(dir)?;
+        shred(&replaced)?;
+        shred(&dir.join(database::LOG_FILE))?;
+        shred(&dir.join(commit_count::FILE))?;
+        // A reader of the old database may still have its index mapped, so the new one must get another.
+        shred(&dir.join(database::LOG_INDEX_FILE))?;
+        for file in [bodies::FILE, database::FILE] {
+            if new.join(file).try_exists()? {
+                replace(&dir.join(file), &new.join(file))?;
+            }
+            sync_folder(dir)?;
+            sync_folder(&new)?;
+        }
+    } else if replaced.try_exists()? {
+        fs::rename(replaced, dir.join(database::FILE))?;
+        sync_folder(dir)?;
+    }
+    Ok(abandon(dir)?)
+}
+
+fn replace(old: &Path, new: &Path) -> io::Result<()> {
+    // A power cut in the middle of a rename can leave the file with both names.
+    if old.try_exists()? && old.metadata()?.ino() == new.metadata()?.ino() {
+        return fs::remove_file(new);
+    }
+    shred(old).and_then(|()| fs::rename(new, old))
+}
+
+/// Clears away a copy of which nothing is in use, even one whose database has its name.
+pub fn abandon(dir: &Path) -> io::Result<()> {
+    let new = dir.join(FOLDER);
+    if !new.try_exists()? {
+        return Ok(());
+    }
+    if new.join(database::FILE).try_exists()? {
+        fs::remove_file(new.join(database::FILE))?;
+        sync_folder(&new)?;
+    }
+    fs::remove_dir_all(new)
+}
+
+/// None if the folder is absent. A file system's own `lost+found` is root's, and no part of the store.
+pub fn entries(dir: &Path) -> io::Result<Vec<DirEntry>> {
+    let mut entries: Vec<_> =
+        if dir.try_exists()? { fs::read_dir(dir)?.collect::<io::Result<_>>()? } else { Vec::new() };
+    entries.retain(|entry| entry.file_name() != "lost+found");
+    Ok(entries)
+}
+
+/// Overwrites and removes all that a folder holds. It goes on past an error, and gives the first.
+pub fn destroy(dir: &Path) -> io::Result<()> {
+    let mut entries = entries(dir)?;
+    // The database has the key to the rest.
+    entries.sort_by_key(|entry| entry.file_name() != database::FILE);
+    let destroy_one = |entry: DirEntry| match entry.file_type()? {
+        kind if kind.is_dir() => destroy(&entry.path()).and_then(|()| fs::remove_dir(entry.path())),
+        kind if kind.is_file() => shred(&entry.path()),
+        _ => fs::remove_file(entry.path()),
+    };
+    entries.into_iter().map(destroy_one).reduce(io::Result::and).unwrap_or(Ok(()))
+}
+
+/// Overwrites a file with zeros and removes it, if it is there.
+pub fn shred(path: &Path) -> io::Result<()> {
+    if !path.try_exists()? {
+        return Ok(());
+    }
+    splitmesh_durable::erase(&File::options().write(true).open(path)?)?;
+    fs::remove_file(path)
+}

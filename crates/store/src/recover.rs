@@ -1,0 +1,241 @@
+//! Starting from what is on disk. Nothing is changed until all of it has been checked.
+
+use crate::Clock;
+use crate::Owner;
+use crate::bodies::{self, Bodies, BodyFile, Extent};
+use crate::cipher::DiskKey;
+use crate::commit_count::{self, CommitCount};
+use crate::database::{self, Database, NewDatabase, blob, misfiled};
+use crate::documents::Document;
+use crate::mend::{SUSPECT_MARK, mend};
+use crate::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
+use crate::{Error, Limits, Result, Role, Store, Survey, group_log, rebuild, rekey, restore, upgrade};
+use rangemap::RangeSet;
+use rusqlite::Row;
+use rusqlite::types::ValueRef;
+use splitmesh_placement::MemberId;
+use splitmesh_protocol::Incarnation;
+use splitmesh_protocol::store::{EpochState, Stored};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+
+/// A file that waits in the folder of an office whose key is new, until its first store is made.
+pub const FIRST_STORE_MARK: &str = "first";
+
+impl Store {
+    /// Opens the store in `dir`, or creates one. An existing store opens on a full disk, unless it needs upgrading.
+    pub fn open(
+        dir: &Path,
+        owner: Owner,
+        key: &DiskKey,
+        incarnation: Incarnation,
+        limits: Limits,
+    ) -> Result<(Self, Stored)> {
+        let mut db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
+        if !db.has_blobs()? && CommitCount::open(dir, db.totals()?.commits).map(|_| mend(&db, dir, key, false))? {
+            drop(db);
+            db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
+        }
+        if db.has_blobs()? {
+            drop(db);
+            rekey(dir, owner, key, key)?;
+            db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
+        }
+        let plain = |db: &Database, used: RangeSet<u64>, _| {
+            Ok(Role::Plain { incarnation, bodies: Bodies::open(dir, db.cipher.clone(), &used)?.into() })
+        };
+        let opened = Self::recover(dir, key, db, limits, plain)?;
+        group_log::erase(dir).map(|()| opened)
+    }
+
+    pub fn open_replica(
+        dir: &Path,
+        owner: Owner,
+        key: &DiskKey,
+        member: MemberId,
+        limits: Limits,
+    ) -> Result<(Self, Survey)> {
+        let mut survey = Survey::default();
+        let replica = |db: &Database, used, placed| {
+            survey = Survey::take(db, member, used, placed)?;
+            Ok(Role::Replica { member, placements: Default::default() })
+        };
+        // Its copies may be the last of some mail, and the catalog that comes with a snapshot lists them.
+        if rebuild::entries(dir)?.iter().all(|it| it.file_name() == bodies::FILE || it.file_name() == NewDatabase::FILE)
+        {
+            create_database(dir, owner, key)?;
+        }
+        let db = Self::connect(dir, owner, key, group_log::refuse_upgrade_if_behind)?;
+        let (mut store, _) = Self::recover(dir, key, db, limits, replica)?;
+        // A snapshot has the figure of the member that gave it.
+        let in_use = survey.named.listed.iter().chain(survey.named.unadopted.iter());
+        store.totals.space = in_use.map(|blocks| blocks.end - blocks.start).sum();
+        store.members = store.db.members()?.unwrap_or_default().1;
+        store.db.commit_without_syncing()?;
+        rebuild::shred(&dir.join(SUSPECT_MARK))?;
+        Ok((store, survey))
+    }
+
+    fn connect(
+        dir: &Path,
+        owner: Owner,
+        key: &DiskKey,
+        check_log: fn(&Database, &Path, &DiskKey) -> Result<()>,
+    ) -> Result<Database> {
+        restore::refuse_if_unfinished(dir)?;
+        rebuild::resume(dir)?;
+        ensure_database(dir, owner, key)?;
+        let db = Database::unlock(upgrade::connect(dir, owner, key, EpochState::First)?, key)?;
+        check_log(&db, dir, key)?;
+        upgrade::format_3::upgrade(&db, Some(dir))?;
+        if db.totals()?.owner == owner { Ok(db) } else { Err(Error::Foreign) }
+    }
+
+    /// `role` is given the blocks that rows name in the file, and how many blobs they name in the catalog.
+    fn recover(
+        dir: &Path,
+        key: &DiskKey,
+        db: Database,
+        limits: Limits,
+        role: impl FnOnce(&Database, RangeSet<u64>, u64) -> Result<Role>,
+    ) -> Result<(Self, Stored)> {
+        let mut totals = db.totals()?;
+        let mut commit_count = CommitCount::open(dir, totals.commits)?;
+        let (mut used, mut placed) = (RangeSet::new(), 0);
+        let in_use = |bytes| if bodies::is_placed(&bytes) { placed += 1 } else { used.insert(bodies::blocks(bytes)) };
+        let (mut stored, sharers) = read_live_rows(&db, &totals, in_use)?;
+        let role = role(&db, used, placed)?;
+        let file = database::file_id(dir)?;
+        // Deleting the count is how an operator goes on without lost commits. It comes back once a commit has said so.
+        let may_be_behind =
+            totals.file.replace(file).is_some_and(|written_in| written_in != file || commit_count.is_missing);
+        if !may_be_behind {
+            commit_count.file()?;
+        }
+        // A member's store may be behind the others', so one that goes on alone is old too.
+        if matches!(role, Role::Plain { .. }) && (may_be_behind || db.replication()?.is_some()) {
+            stored.is_copy = totals.header.epoch_state.is_held() && db.replication()?.is_none();
+            totals.header.epoch_state = EpochState::Old;
+            stored.header.epoch_state = EpochState::Old;
+        }
+        rebuild::shred(&dir.join(FIRST_STORE_MARK))?;
+        let db = db.with_durable_log(dir)?;
+        upgrade::from_format_4(&db, &mut totals, &mut stored)?;
+        let (file, pins) = match &role {
+            Role::Plain { bodies, .. } => (bodies.file(db.cipher.clone()), bodies.pins()),
+            Role::Replica { .. } => (BodyFile::open(dir, db.cipher.clone())?, Default::default()),
+        };
+        let store = Self {
+            dir: dir.to_owned(),
+            key: key.clone(),
+            pins,
+            history_watchers: Default::default(),
+            role,
+            members: Default::default(),
+            limits,
+            clock: Clock::starting_at(totals.running_time),
+            file,
+            db,
+            commit_count,
+            totals,
+            backlogs: std::mem::take(&mut stored.backlogs),
+            usage: std::mem::take(&mut stored.usage),
+            sharers,
+            packing: Default::default(),
+            checkpointed: totals.commits,
+            doubt: None,
+            is_log_in_doubt: false,
+            has_ballast: None,
+            key_size: Default::default(),
+        };
+        Ok((store, stored))
+    }
+}
+
+/// SQLite would take an emptied file for a new one, and delete the log beside it.
+fn ensure_database(dir: &Path, owner: Owner, key: &DiskKey) -> Result<()> {
+    let len = |file: &str| match dir.join(file).metadata() {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        found => found.map(|file| Some(file.len())),
+    };
+    match len(database::FILE)? {
+        Some(4096..) => return Ok(()),
+        Some(_) => return Err(Error::damaged(format!("{} has been cut short", database::FILE))),
+        None => {}
+    }
+    for file in [database::LOG_FILE, bodies::FILE, commit_count::FILE] {
+        if len(file)? > Some(0) {
+            return Err(Error::damaged(format!("{} is missing, though `{file}` is there", database::FILE)));
+        }
+    }
+    create_database(dir, owner, key)
+}
+
+fn create_database(dir: &Path, owner: Owner, key: &DiskKey) -> Result<()> {
+    let (new, db) = NewDatabase::begin(dir, &database::SCHEMA)?;
+    let db = Database::lock(db, key)?;
+    let mut totals = Totals::new(owner);
+    totals.header.stream_key = db.cipher.stream_key();
+    totals.header.epoch_state =
+        if dir.join(FIRST_STORE_MARK).try_exists()? { EpochState::First } else { EpochState::New };
+    db.change("INSERT INTO totals VALUES (?)", [db.cipher.seal(&totals)])?;
+    new.finish(db.into_connection())
+}
+
+/// Checks everything that delivery and order rest on, and tells `in_use` of the content that it names.
+/// It counts the sharers of each shared body too. History is checked when it is read.
+pub(crate) fn read_live_rows(
+    db: &Database,
+    totals: &Totals,
+    mut in_use: impl FnMut(Range<u64>),
+) -> Result<(Stored, BTreeMap<u64, u64>)> {
+    let mut sharers = BTreeMap::new();
+    let mut stored = Stored { header: totals.header, ..Stored::default() };
+    database::check_structure(db, "ledgers")?;
+    database::scan(db, OutboxRow::TABLE, totals.header.outbox_messages, |columns| {
+        let is_queued = columns.get_ref("queue")? != ValueRef::Null;
+        if is_queued {
+            let row: OutboxRow = checked(db, columns)?;
+            row.stored_bytes().for_each(&mut in_use);
+            if let Some(body) = row.shared_body.map(Extent::bytes)
+                && *sharers.entry(body.start).and_modify(|sharers| *sharers += 1).or_insert(1) == 1
+            {
+                in_use(body);
+            }
+            stored.add_outgoing(&row.message);
+        }
+        Ok(is_queued)
+    })?;
+    scan(db, totals.header.inbox_messages, |row: InboxRow| {
+        in_use(row.content.bytes());
+        stored.add_incoming(&row.message);
+        Ok(())
+    })?;
+    scan(db, totals.documents, |document: Document| {
+        document.stored_bytes().into_iter().for_each(&mut in_use);
+        Ok(())
+    })?;
+    scan(db, totals.records, |record: Record| {
+        record.add_to(&mut stored);
+        Ok(())
+    })?;
+    stored.cursors.sort_unstable_by_key(|(queue, _)| *queue);
+    stored.contacts.sort_unstable_by_key(|(peer, _)| *peer);
+    stored.starts.sort_unstable_by_key(|start| start.number);
+    Ok((stored, sharers))
+}
+
+pub(crate) fn scan<T: Filed>(db: &Database, expected: u64, mut visit: impl FnMut(T) -> Result<()>) -> Result<()> {
+    database::scan(db, T::TABLE, expected, |columns| checked(db, columns).and_then(&mut visit).map(|()| true))
+}
+
+fn checked<T: Filed>(db: &Database, columns: &Row) -> Result<T> {
+    let row: T = db.cipher.unseal(blob(columns, 0)?, T::WHAT)?;
+    for (at, expected) in (1..).zip(row.columns(&db.cipher)) {
+        if columns.get_ref(at)? != ValueRef::from(&expected) {
+            return Err(misfiled(T::WHAT));
+        }
+    }
+    Ok(row)
+}

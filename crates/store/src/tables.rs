@@ -1,0 +1,248 @@
+//! The protocol's [`Tables`], over the database and the file of bodies.
+
+use crate::bodies::{Extent, StoredContent, space};
+use crate::history::{SPAN, Table};
+use crate::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, deadline_column};
+use crate::{Commit, Error, Result, keys};
+use bytes::Bytes;
+use rusqlite::params;
+use splitmesh_flow::Exposure;
+use splitmesh_protocol::store::{
+    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, KeyReturn, Keying, Lease, LeaseKey,
+    OutboxUsage, Outgoing, Start, Tables, Watermark,
+};
+use splitmesh_protocol::{MessageId, QueueId, Time};
+use splitmesh_roster::OfficeId;
+use std::ops::{Range, RangeInclusive};
+
+impl Commit<'_> {
+    /// A member is given a stand-in here and in the next, for what has been written ahead of the entry.
+    fn write_content(&mut self, content: &Content) -> Result<StoredContent> {
+        let Some(bodies) = self.store.bodies() else { return Ok(self.place_stand_in(content, false)?.0) };
+        let stored = bodies.write_content(content)?;
+        self.written.push(stored.bytes());
+        Ok(stored)
+    }
+
+    pub(crate) fn write_bytes(&mut self, bytes: Bytes) -> Result<Extent> {
+        let Some(bodies) = self.store.bodies() else { return self.place_bytes(&bytes) };
+        let stored = bodies.write(&bytes)?;
+        self.written.push(stored.bytes());
+        Ok(stored)
+    }
+
+    /// Gives the draft's own content, and its body if other drafts have the same.
+    fn write_draft(&mut self, content: &Content) -> Result<(StoredContent, Option<Extent>)> {
+        if self.store.is_replica() {
+            return self.place_stand_in(content, true);
+        }
+        let (shared_body, mut own) = (self.share_body(&content.body)?, content.clone());
+        if shared_body.is_some() {
+            own.body.clear();
+        }
+        Ok((self.write_content(&own)?, shared_body))
+    }
+
+    /// For a change that none of its columns shows.
+    pub(crate) fn rewrite(&mut self, row: &OutboxRow) -> Result<()> {
+        self.execute("UPDATE sent SET row = ? WHERE ord = ?", (self.store.db.cipher.seal(row), row.message.order))
+            .map(drop)
+    }
+}
+
+impl Tables for Commit<'_> {
+    type Error = Error;
+    type OutboxRow = OutboxRow;
+    type InboxRow = InboxRow;
+
+    fn header(&mut self) -> &mut Header {
+        &mut self.totals.header
+    }
+
+    fn backlog(&mut self, to: OfficeId) -> &mut Backlog {
+        self.backlogs.entry(to).or_insert_with(|| self.store.backlogs.get(&to).cloned().unwrap_or_default())
+    }
+
+    fn usage(&mut self) -> &mut OutboxUsage {
+        self.usage.get_or_insert_with(|| self.store.usage.clone())
+    }
+
+    fn lacks_room(&mut self, bytes: u64) -> Result<Option<String>> {
+        // A member's own disk must not decide, or the members would differ.
+        if self.stall.is_some() || self.store.is_replica() {
+            return Ok(self.stall.clone());
+        }
+        let disk = self.store.file.disk(self.totals.space + space(&self.written))?;
+        let set_aside = self.store.key_size.room_for(self.usage().to_key());
+        Ok((!disk.can_accept(bytes + set_aside)).then(|| match disk.can_accept(0) {
+            true => format!("{}, and queued mail and its keys need them", disk.describe_lack()),
+            false => disk.describe_lack(),
+        }))
+    }
+
+    fn room_for_keys(&self, bytes: u64) -> u64 {
+        self.store.key_size.room_for(bytes)
+    }
+
+    fn room_to_send(&mut self) -> Result<u64> {
+        if self.stall.is_some() || self.store.is_replica() {
+            return Ok(if self.stall.is_some() { 0 } else { u64::MAX });
+        }
+        Ok(self.store.file.disk(self.totals.space + space(&self.written))?.room_to_send())
+    }
+
+    fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {
+        keys::first_use(&self.store.db, key, self.now)
+    }
+
+    fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft) -> Result<()> {
+        self.note_outgoing(message);
+        let ((content, shared_body), channel) =
+            (self.write_draft(&draft.content)?, draft.content.envelope.channel.clone());
+        self.store.db.insert(&OutboxRow {
+            message: *message,
+            channel,
+            content,
+            shared_body,
+            keying: None,
+            changed: self.now,
+        })?;
+        let Some(retry) = draft.retry else { return Ok(()) };
+        self.note_history_row(Table::Keys, &[message.order as i64]);
+        keys::insert(&self.store.db, message.order, retry)
+    }
+
+    fn outgoing(&mut self, id: MessageId) -> Result<Option<OutboxRow>> {
+        Ok(self.store.db.sent(id)?.filter(|row| !row.message.progress.is_settled()))
+    }
+
+    fn queued(&mut self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<OutboxRow>> {
+        self.store.db.queued(queue, positions, limit)
+    }
+
+    fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<OutboxRow>> {
+        let sql = "SELECT row FROM sent WHERE deadline BETWEEN ? AND ? ORDER BY deadline, ord LIMIT ?";
+        let values = (deadline_column(*deadlines.start()), deadline_column(*deadlines.end()), limit);
+        self.store.db.find_all(sql, values, OutboxRow::WHAT, |OutboxRow { message, .. }| {
+            message.progress.awaits_deadline() && deadlines.contains(&message.deadline)
+        })
+    }
+
+    fn pending_after(&mut self, order: u64, limit: usize) -> Result<Vec<OutboxRow>> {
+        let sql = "SELECT row FROM sent WHERE ord > ? AND deadline IS NOT NULL ORDER BY ord LIMIT ?";
+        self.store.db.find_all(sql, (order, limit), OutboxRow::WHAT, |OutboxRow { message, .. }| {
+            message.progress.awaits_deadline() && message.order > order
+        })
+    }
+
+    fn update_outgoing(&mut self, mut row: OutboxRow) -> Result<()> {
+        self.note_outgoing(&row.message);
+        let Outgoing { id, order, progress, .. } = row.message;
+        if !row.message.has_content() {
+            self.freed.extend(row.stored_bytes());
+            row.shared_body.into_iter().for_each(|body| self.unshare_body(body));
+            row.drop_content();
+        }
+        // Setting a column rewrites its index entry, so `queue` is set only when it changes.
+        let sql = if progress.is_settled() {
+            self.spans.insert(order / SPAN);
+            "UPDATE sent SET stage = ?, deadline = ?, row = ?, queue = NULL WHERE ord = ?"
+        } else {
+            "UPDATE sent SET stage = ?, deadline = ?, row = ? WHERE ord = ?"
+        };
+        row.changed = self.now;
+        self.progressed.push(id);
+        let sealed = self.store.db.cipher.seal(&row);
+        self.execute(sql, params![row.stage() as u8, row.deadline_column(), sealed, order]).map(drop)
+    }
+
+    fn insert_keyings(&mut self, keyed: Vec<(OutboxRow, &Keying)>, exposure: &Exposure) -> Result<()> {
+        let Some((first, keying)) = keyed.first() else { return Ok(()) };
+        let ledger = first.message.order;
+        self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
+        for (mut row, Keying { sharing, shape, key, .. }) in keyed {
+            self.note_outgoing(&row.message);
+            let kept = row.message.has_content().then(|| self.write_bytes(Bytes::from_owner(key.clone())));
+            let key = kept.transpose()?.unwrap_or_default();
+            row.keying =
+                Some(StoredKeying { sharing: *sharing, shape: *shape, exposure: exposure.clone(), key, ledger });
+            self.rewrite(&row)?;
+        }
+        Ok(())
+    }
+
+    fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {
+        self.note_effect(message);
+        let (channel, sent_at_ms) = (content.envelope.channel.clone(), content.envelope.sent_at_ms);
+        let content = self.write_content(content)?;
+        self.store.db.insert(&InboxRow { message: *message, channel, sent_at_ms, content })
+    }
+
+    fn incoming(&mut self, id: MessageId) -> Result<Option<InboxRow>> {
+        self.store.db.in_inbox(id)
+    }
+
+    fn update_incoming(&mut self, mut row: InboxRow, content: Option<&Content>) -> Result<()> {
+        self.note_effect(&row.message);
+        if let Some(content) = content {
+            self.freed.push(row.content.bytes());
+            row.content = self.write_content(content)?;
+        }
+        let sealed = self.store.db.cipher.seal(&row);
+        self.execute("UPDATE inbox SET row = ? WHERE ord = ?", (sealed, row.message.order)).map(drop)
+    }
+
+    fn remove_incoming(&mut self, row: InboxRow) -> Result<()> {
+        self.note_effect(&row.message.id);
+        self.freed.push(row.content.bytes());
+        self.execute("DELETE FROM inbox WHERE ord = ?", [row.message.order]).map(drop)
+    }
+
+    fn cursor(&mut self, queue: QueueId) -> Result<Option<Cursor>> {
+        if let Some(cursor) = self.cursors.get(&queue) {
+            return Ok(cursor.clone());
+        }
+        let Some(Record::Cursor(_, cursor)) = self.store.db.record(RecordKey::Cursor(queue))? else { return Ok(None) };
+        Ok(Some(cursor))
+    }
+
+    fn put_cursor(&mut self, queue: QueueId, cursor: Option<Cursor>) -> Result<()> {
+        self.note_effect(&(queue, &cursor));
+        self.cursors.insert(queue, cursor);
+        Ok(())
+    }
+
+    fn lease(&mut self, key: &LeaseKey) -> Result<Option<Lease>> {
+        self.store.db.lease(key)
+    }
+
+    fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<()> {
+        self.note_effect(&(key, lease));
+        self.put_record(RecordKey::Lease(key.clone()), lease.map(|lease| Record::Lease(key.clone(), lease.clone())))
+    }
+
+    fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<()> {
+        self.put_record(RecordKey::Watermark(peer), Some(Record::Watermark(peer, watermark.clone())))
+    }
+
+    fn put_unsigned_until(&mut self, until: Time) -> Result<()> {
+        self.put_record(RecordKey::UnsignedUntil, Some(Record::UnsignedUntil(until)))
+    }
+
+    fn put_key_return(&mut self, key_return: KeyReturn) -> Result<()> {
+        self.put_record(RecordKey::KeyReturn, Some(Record::KeyReturn(key_return)))
+    }
+
+    fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<()> {
+        self.put_record(RecordKey::Contact(peer), Some(Record::Contact(peer, contact.clone())))
+    }
+
+    fn start(&mut self, number: u64) -> Result<Option<Start>> {
+        let Some(Record::Start(start)) = self.store.db.record(RecordKey::Start(number))? else { return Ok(None) };
+        Ok(Some(start))
+    }
+
+    fn put_start(&mut self, number: u64, start: Option<Start>) -> Result<()> {
+        self.put_record(RecordKey::Start(number), start.map(Record::Start))
+    }
+}

@@ -1,0 +1,393 @@
+//! Stores and backups of the released versions, against what those versions' API said of them. See `tests/released`.
+
+use super::*;
+use serde_json::Value;
+
+const FILES: [&str; 4] = [database::FILE, database::LOG_FILE, bodies::FILE, commit_count::FILE];
+
+/// A line of a released version's audit.
+#[derive(serde::Deserialize)]
+struct AuditEntry {
+    id: String,
+    cursor: String,
+    accepted_at: u64,
+    exposure: Value,
+    sharing: Option<String>,
+    shape: Option<splitmesh_sharing::Shape>,
+    ledger: Option<splitmesh_flow::Ledger>,
+}
+
+struct Fixture {
+    folder: &'static str,
+    /// What each body starts with. The message's number follows.
+    body: &'static str,
+    sent: usize,
+    unsettled: &'static [usize],
+    uncollected: &'static [usize],
+    /// Incarnations that accepted mail.
+    starts: usize,
+    /// Those that were sent on a channel.
+    on_channel: &'static [usize],
+}
+
+const SENDER: Fixture = Fixture {
+    folder: "format-2/sender",
+    body: "secret body",
+    sent: 146,
+    unsettled: &[135, 140, 141, 142, 143, 144, 145],
+    uncollected: &[],
+    starts: 3,
+    on_channel: &[],
+};
+const RECIPIENT: Fixture =
+    Fixture { folder: "format-2/recipient", sent: 0, unsettled: &[], uncollected: &[135, 140], starts: 0, ..SENDER };
+const ENCRYPTED: [Fixture; 4] = [
+    Fixture { folder: "format-3/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
+    Fixture { folder: "format-3/recipient", ..RECIPIENT },
+    Fixture { folder: "format-4/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
+    Fixture { folder: "format-4/recipient", ..RECIPIENT },
+];
+
+/// Those that were not encrypted.
+const FIXTURES: [Fixture; 3] = [
+    Fixture {
+        folder: "format-1",
+        body: "body",
+        sent: 141,
+        unsettled: &[135, 140],
+        uncollected: &[1000],
+        starts: 1,
+        ..SENDER
+    },
+    SENDER,
+    RECIPIENT,
+];
+
+impl Fixture {
+    fn file(&self, name: &str) -> Vec<u8> {
+        let path = format!("{}/tests/released/{}/{name}.zst", env!("CARGO_MANIFEST_DIR"), self.folder);
+        zstd::decode_all(fs::File::open(path).unwrap()).unwrap()
+    }
+
+    fn listed(&self, name: &str, field: &str) -> Vec<Value> {
+        serde_json::from_slice::<Value>(&self.file(name)).unwrap()[field].as_array().unwrap().clone()
+    }
+
+    fn store(&self) -> TempDir {
+        let dir = tempfile::tempdir().unwrap();
+        FILES.iter().for_each(|file| fs::write(dir.path().join(file), self.file(file)).unwrap());
+        dir
+    }
+
+    fn is_encrypted(&self) -> bool {
+        ENCRYPTED.iter().any(|fixture| fixture.folder == self.folder)
+    }
+
+    fn key(&self) -> DiskKey {
+        if !self.is_encrypted() {
+            return KEY;
+        }
+        let text = String::from_utf8(self.file("recovery-key")).unwrap();
+        let digits = text.trim().strip_prefix("recovery1-").unwrap().replace('-', "");
+        DiskKey(hex::decode(&digits[..64]).unwrap().try_into().unwrap())
+    }
+
+    fn owner(&self) -> Owner {
+        let dir = self.store();
+        if self.is_encrypted() {
+            let db = Database::unlock(database::connect(dir.path()).unwrap(), &self.key()).unwrap();
+            crate::upgrade::format_3::upgrade(&db, None).unwrap();
+            return db.totals().unwrap().owner;
+        }
+        let row: Vec<u8> =
+            database::connect(dir.path()).unwrap().query_row("SELECT row FROM totals", [], |row| row.get(0)).unwrap();
+        cipher::unchecksummed(&row, "totals").unwrap()
+    }
+
+    fn open(&self, dir: &TempDir) -> Result<(Store, Stored)> {
+        Store::open(dir.path(), self.owner(), &self.key(), Incarnation(2), LIMITS)
+    }
+
+    fn body(&self, n: usize) -> Vec<u8> {
+        format!("{} {n}", self.body).into_bytes()
+    }
+
+    fn assert_is_whole(&self, store: &mut Store, stored: &Stored) {
+        let (kept, reader) = (everything(store), store.reader().unwrap());
+        assert_eq!((kept.len(), unsettled(stored).len()), (self.sent, self.unsettled.len()));
+        if self.sent > 0 {
+            self.assert_history_is_whole(store, &kept);
+        }
+        for &n in self.unsettled {
+            let store::Message { content, keying, .. } = load(store, kept[n].row.id).unwrap();
+            let mut added = Envelope { filename: None, content_type: None, ..content.envelope };
+            assert_eq!(added.channel.take().is_some(), self.on_channel.contains(&n));
+            if self.is_encrypted() {
+                (added.position, added.sent_at_ms) = (None, None);
+            }
+            if self.folder.starts_with("format-4") {
+                assert_eq!(added.stream.take().is_some(), self.on_channel.contains(&n));
+            }
+            assert!(content.body == self.body(n) && added == Envelope::default(), "its shares would change");
+            assert_eq!(
+                keying.map(|keying| (*keying.ledger).clone()),
+                kept[n].ledger.clone().map(|stored| stored.ledger)
+            );
+        }
+        let starts: Vec<_> = stored.starts.iter().chain(&stored.header.start).filter(|start| start.had_mail).collect();
+        let mut runs: Vec<_> = kept.iter().map(|message| message.row.id.incarnation).collect();
+        runs.dedup();
+        assert!(starts.len() == self.starts && starts.iter().map(|start| start.incarnation).eq(runs));
+
+        let inbox = reader.list_inbox(InboxFilter::default(), 9).unwrap();
+        assert_eq!(inbox.len(), self.uncollected.len());
+        for ((row, &n), rank) in inbox.iter().zip(self.uncollected).zip(1..) {
+            assert_eq!(reader.body(row).unwrap().unwrap(), self.body(n));
+            let channel = Stream::by_name(&reader.envelope(row).unwrap().unwrap());
+            assert!(row.message.stream == channel || self.folder.starts_with("format-4"));
+            let (_, cursor) = stored.cursors.iter().find(|(queue, _)| *queue == row.message.queue()).unwrap();
+            assert!(cursor.next > row.message.position && cursor.rank >= rank && cursor.channel == Some(channel));
+        }
+    }
+
+    fn assert_history_is_whole(&self, store: &mut Store, kept: &[crate::history::Settled]) {
+        let (listed, reader) = (self.listed("messages.json", "messages"), store.reader().unwrap());
+        let audit =
+            self.listed("audit.json", "ledgers").into_iter().map(|entry| serde_json::from_value(entry).unwrap());
+        let audit: Vec<AuditEntry> = audit.collect();
+        assert_eq!(audit.len(), kept.iter().filter(|message| message.ledger.is_some()).count());
+        for (n, (message, listed)) in kept.iter().zip(listed).enumerate() {
+            let row = &message.row;
+            let state = format!("{:?}", Stage::from(row.progress)).to_lowercase().replace("pending", "waiting");
+            assert!(row.id.to_string() == listed["id"] && state == listed["state"] && row.bytes() == listed["bytes"]);
+            let found = reader.sent(row.id).unwrap().unwrap();
+            assert_eq!((found.order, reader.filename(&found).as_deref()), (row.order, listed["filename"].as_str()));
+            let mut retry = retry_key(format!("key {n}").as_bytes(), &self.body(n));
+            if self.on_channel.contains(&n) {
+                // The API binds the channel to the key.
+                retry.fingerprint = keys::first_use(&store.db, retry.key, store.now()).unwrap().unwrap().1;
+            }
+            let retry = Some(retry);
+            let again = accept(store, &[Draft { to: row.id.to, retry, ..draft(0) }]).unwrap();
+            assert!(matches!(again[..], [Admission::Repeat(id)] if id == row.id));
+        }
+        for (message, audited) in kept.iter().zip(audit) {
+            let (row, stored) = (&message.row, message.ledger.clone().unwrap());
+            assert_eq!(
+                (row.id.to_string(), row.order.to_string(), row.accepted_at),
+                (audited.id, audited.cursor, audited.accepted_at)
+            );
+            let exposure = row.exposure.as_ref().unwrap();
+            assert_eq!(exposure.worst_coalition, audited.exposure["worst_coalition"]);
+            let shares = audited.exposure["by_operator"].as_array().unwrap().iter().map(|each| each["shares"].clone());
+            assert!(shares.eq(exposure.by_operator.iter().map(|each| each.1)));
+            assert_eq!(Some(format!("{:016x}", stored.sharing.0)), audited.sharing);
+            assert_eq!((Some(stored.shape), Some(stored.ledger)), (audited.shape, audited.ledger));
+        }
+    }
+}
+
+#[test]
+fn a_released_store_opens_whole_is_packed_and_expires() {
+    for fixture in FIXTURES.into_iter().chain(ENCRYPTED) {
+        let dir = fixture.store();
+        let (mut store, stored) = fixture.open(&dir).unwrap();
+        assert_eq!(database::format(&store.db).unwrap(), database::FORMAT);
+        // Format 3 can tell that it has been copied.
+        assert_eq!(stored.header.epoch_state, if fixture.is_encrypted() { EpochState::Old } else { EpochState::First });
+        fixture.assert_is_whole(&mut store, &stored);
+        pass(&mut store, 13 * HOUR);
+        assert_eq!(count(&store, UNPACKED), 0);
+        fixture.assert_is_whole(&mut store, &stored);
+        pass(&mut store, 3 * DAY);
+        assert_eq!([everything(&store).len(), count(&store, "keys") as usize], [fixture.unsettled.len(); 2]);
+    }
+}
+
+#[test]
+fn an_upgrade_overwrites_every_old_file() {
+    for fixture in FIXTURES {
+        let dir = fixture.store();
+        // These still reach the old files' blocks after their names are gone.
+        let old = FILES.map(|file| fs::File::open(dir.path().join(file)).unwrap());
+        drop(fixture.open(&dir).unwrap());
+        for file in old {
+            let left = std::io::read_to_string(file).unwrap();
+            assert!(!left.is_empty() && left.bytes().all(|byte| byte == 0));
+        }
+        let files = fs::read_dir(dir.path()).unwrap().map(|file| fs::read(file.unwrap().path()).unwrap());
+        assert!(
+            files.into_iter().all(|file| position(&file, b"body 1").is_none() && position(&file, b"name-1").is_none())
+        );
+    }
+}
+
+#[test]
+fn a_released_backup_restores_and_so_does_one_of_its_upgraded_store() {
+    for fixture in FIXTURES.into_iter().chain(ENCRYPTED) {
+        let mut backup = fixture.file("backup");
+        for _ in 0..2 {
+            let dir = tempfile::tempdir().unwrap();
+            verify_backup(&backup[..]).unwrap();
+            restore(&backup[..], dir.path(), fixture.owner(), &fixture.key(), None).unwrap();
+            assert!(position(&fs::read(dir.path().join(bodies::FILE)).unwrap(), b"body 1").is_none());
+            let (mut store, stored) = fixture.open(&dir).unwrap();
+            assert_eq!(stored.header.epoch_state, EpochState::Old);
+            fixture.assert_is_whole(&mut store, &stored);
+            pass(&mut store, Duration::ZERO);
+            backup.clear();
+            store.backups().write(&mut backup).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_damaged_body_stays_damaged_and_a_foreign_or_cut_store_is_left_as_it_was() {
+    let damaged = |fixture: &Fixture| {
+        let (dir, mut bodies) = (fixture.store(), fixture.file(bodies::FILE));
+        let at = position(&bodies, &fixture.body(140)).unwrap();
+        bodies[at] ^= 1;
+        fs::write(dir.path().join(bodies::FILE), bodies).unwrap();
+        (fixture.open(&dir).unwrap(), dir)
+    };
+    let ((mut sender, _), _dir) = damaged(&FIXTURES[1]);
+    let kept = everything(&sender);
+    assert!(load(&mut sender, kept[140].row.id).is_none() && load(&mut sender, kept[141].row.id).is_some());
+    let ((_, stored), _dir) = damaged(&FIXTURES[2]);
+    assert_eq!(stored.inbox.values().map(|queue| queue.damaged.count()).sum::<u64>(), 1);
+
+    let (fixture, dir) = (&FIXTURES[1], FIXTURES[1].store());
+    assert!(matches!(open(dir.path(), 2), Err(Error::Foreign)));
+    fs::write(dir.path().join(database::LOG_FILE), &fixture.file(database::LOG_FILE)[..2000]).unwrap();
+    assert!(fixture.open(&dir).is_err());
+    assert!(
+        [database::FILE, bodies::FILE]
+            .iter()
+            .all(|file| fs::read(dir.path().join(file)).unwrap() == fixture.file(file))
+    );
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), FILES.len());
+}
+
+#[test]
+fn a_successor_takes_over_an_encrypted_store_or_backup() {
+    for fixture in ENCRYPTED {
+        let (owner, adopted, restored) = (fixture.owner(), fixture.store(), tempfile::tempdir().unwrap());
+        rekey(adopted.path(), owner, &KEY, &fixture.key()).unwrap();
+        restore(&fixture.file("backup")[..], restored.path(), owner, &KEY, Some(&fixture.key())).unwrap();
+        let stream_keys = [adopted, restored].map(|dir| {
+            let (mut store, stored) = Store::open(dir.path(), owner, &KEY, Incarnation(2), LIMITS).unwrap();
+            fixture.assert_is_whole(&mut store, &stored);
+            stored.header.stream_key
+        });
+        assert!(stream_keys[0] == stream_keys[1] && stream_keys[0] != Default::default());
+    }
+}
+
+#[test]
+fn a_channel_keeps_its_old_number_only_until_its_mail_has_settled() {
+    let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
+    let (mut store, stored) = fixture.open(&dir).unwrap();
+    let to = stored.outbox.keys().next().unwrap().peer;
+    for (n, (name, is_kept)) in (0..).zip([("cases", true), ("stores", false)]) {
+        let envelope = Envelope { channel: Some(name.into()), ..Envelope::default() };
+        let (by_name, content) = (Stream::by_name(&envelope), Content { envelope, ..content(n) });
+        let sent = accept_all(&mut store, vec![Draft { to, content, ..draft(n) }])[0];
+        assert_eq!(sent.stream == by_name, is_kept);
+        assert_eq!(Stream::of(&load(&mut store, sent.id).unwrap().content.envelope), sent.stream);
+    }
+    let unsettled = store.stored_for(&|_| true).unwrap().outbox.into_iter();
+    apply(
+        &mut store,
+        unsettled.map(|(queue, it)| Command::Settle { queue, positions: it.unsettled, verdict: Verdict::Collected }),
+    );
+    let envelope = Envelope { channel: Some("cases".into()), ..Envelope::default() };
+    let (by_name, content) = (Stream::by_name(&envelope), Content { envelope, ..content(2) });
+    assert_ne!(accept_all(&mut store, vec![Draft { to, content, ..draft(2) }])[0].stream, by_name);
+}
+
+/// An open bug. Control frames hold the number, and a stolen key opens those.
+#[test]
+#[should_panic(expected = "confirms a guess of its name")]
+fn new_mail_hides_the_name_of_a_channel_that_had_mail_at_the_upgrade() {
+    let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
+    let (mut store, stored) = fixture.open(&dir).unwrap();
+    let to = stored.outbox.keys().next().unwrap().peer;
+    let envelope = Envelope { channel: Some("cases".into()), ..Envelope::default() };
+    let (guessed, content) = (Stream::by_name(&envelope), Content { envelope, ..content(0) });
+    let sent = accept_all(&mut store, vec![Draft { to, content, ..draft(0) }])[0];
+    assert_ne!(sent.stream, guessed, "the channel's number confirms a guess of its name");
+}
+
+/// An open bug. Only members whose stores already differed could give such a key another body.
+#[test]
+#[should_panic(expected = "serves another body")]
+fn a_key_that_version_0_3_stored_serves_only_its_own_message() {
+    let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
+    let (mut store, _) = fixture.open(&dir).unwrap();
+    let kept = everything(&store);
+    let keyed = fixture.unsettled.iter().find(|&&n| kept[n].ledger.is_some()).unwrap();
+    let store::Message { content, keying, .. } = load(&mut store, kept[*keyed].row.id).unwrap();
+    let keying = keying.unwrap();
+    let split = |body: &[u8]| splitmesh_sharing::split(&keying.shape, &keying.key, &content.envelope, body);
+    split(&content.body).unwrap();
+    assert!(split(&content.body.to_ascii_uppercase()).is_err(), "the key serves another body");
+}
+
+/// An upgrade in place writes only to the log, so a crash leaves some first part of that.
+#[test]
+fn a_crash_at_any_point_of_an_upgrade_in_place_loses_nothing() {
+    let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
+    let db = Database::unlock(database::connect(dir.path()).unwrap(), &fixture.key()).unwrap();
+    db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    let before = FILES.map(|file| fs::read(dir.path().join(file)).unwrap());
+    crate::upgrade::format_3::upgrade(&db, Some(dir.path())).unwrap();
+    let log = fs::read(dir.path().join(database::LOG_FILE)).unwrap();
+
+    let mut formats = Vec::new();
+    for cut in (0..log.len()).step_by(log.len() / 4).chain([log.len() - 1, log.len()]) {
+        let crashed = tempfile::tempdir().unwrap();
+        FILES.iter().zip(&before).for_each(|(file, bytes)| fs::write(crashed.path().join(file), bytes).unwrap());
+        fs::write(crashed.path().join(database::LOG_FILE), &log[..cut]).unwrap();
+        formats.push(database::format(&database::connect(crashed.path()).unwrap()).unwrap());
+        let (mut store, stored) = fixture.open(&crashed).unwrap();
+        fixture.assert_is_whole(&mut store, &stored);
+    }
+    formats.dedup();
+    assert_eq!(formats, [3, 4]);
+}
+
+/// Packing writes only to the log, so a crash leaves some first part of that.
+#[test]
+fn a_crash_at_any_point_of_packing_loses_nothing() {
+    let (fixture, dir) = (&FIXTURES[0], FIXTURES[0].store());
+    let read = |file| fs::read(dir.path().join(file)).unwrap();
+    let mut store = fixture.open(&dir).unwrap().0;
+    store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    let before = FILES.map(read);
+    pass(&mut store, 13 * HOUR);
+    assert!(read(database::FILE) == before[0]);
+    let log = read(database::LOG_FILE);
+
+    let mut stages = Vec::new();
+    for cut in (0..log.len()).step_by(6000).chain([log.len()]) {
+        let crashed = tempfile::tempdir().unwrap();
+        FILES.iter().zip(&before).for_each(|(file, bytes)| fs::write(crashed.path().join(file), bytes).unwrap());
+        fs::write(crashed.path().join(database::LOG_FILE), &log[..cut]).unwrap();
+        let (mut store, stored) = fixture.open(&crashed).unwrap();
+        stages.push(count(&store, UNPACKED));
+        fixture.assert_is_whole(&mut store, &stored);
+        pass(&mut store, 13 * HOUR);
+        assert_eq!((count(&store, UNPACKED), everything(&store).len()), (0, 141));
+    }
+    stages.dedup();
+    assert_eq!(stages, [139, 12, 0]);
+}
+
+/// If this fails, stored blocks may no longer decode: the coder or its library has changed.
+#[test]
+fn the_coding_of_a_block_is_fixed() {
+    let dir = FIXTURES[0].store();
+    let messages = everything(&FIXTURES[0].open(&dir).unwrap().0);
+    let block = cipher::encode(&crate::history::Block::pack(0, &messages[..127]));
+    assert_eq!((block.len(), &blake3::hash(&block).to_hex()[..16]), (6990, "377f1718300cb7aa"));
+}

@@ -1,0 +1,115 @@
+//! What the store's thread does between commits: erasing, pruning, checkpoints, and watching the disk's free space.
+//! It goes by the store's clock alone, so the simulator runs it too.
+
+use crate::{Disk, Store};
+use splitmesh_protocol::{RoomReporter, Time};
+use std::time::{Duration, Instant};
+
+/// Freed space is zeroed within two of these.
+const ERASE_ROUND: Duration = Duration::from_millis(250);
+/// The most running time that a crash can add to a deadline.
+const PRUNE_WITH_OUTBOX: Duration = Duration::from_secs(60);
+/// Between steps of packing and forgetting, so that they leave most of the thread to messages.
+const PRUNE_PAUSE: Duration = Duration::from_millis(8);
+const PRUNE_IDLE: Duration = Duration::from_secs(3600);
+/// While senders may be waiting for room, which another program can free.
+const MEASURE_ROOM_EVERY: Duration = Duration::from_secs(2);
+
+pub struct Upkeep {
+    erase_at: Option<Time>,
+    pruned_at: Time,
+    has_more_to_prune: bool,
+    inbox_room: RoomReporter,
+}
+
+impl Upkeep {
+    pub fn new(store: &Store) -> Self {
+        let has_more_to_prune = store.totals().header.accepted > 0;
+        Self { erase_at: None, pruned_at: store.clock.now(), has_more_to_prune, inbox_room: RoomReporter::default() }
+    }
+
+    pub fn due_at(&mut self, store: &Store) -> Instant {
+        Instant::now() + self.due_in(store)
+    }
+
+    /// How long it has nothing to do.
+    pub fn due_in(&mut self, store: &Store) -> Duration {
+        if self.erase_at.is_none() && store.has_bytes_to_erase() {
+            self.erase_at = Some(store.clock.now() + ERASE_ROUND);
+        }
+        let is_room_short = self.inbox_room.is_short(&store.totals().header);
+        let measure_at = is_room_short.then(|| store.clock.now() + MEASURE_ROOM_EVERY);
+        [self.erase_at, measure_at]
+            .into_iter()
+            .flatten()
+            .fold(self.prune_at(store), Time::min)
+            .saturating_sub(store.clock.now())
+    }
+
+    pub fn do_what_is_due(&mut self, store: &mut Store) {
+        if self.erase_at.is_some_and(|at| at <= store.clock.now()) {
+            self.erase(store);
+        }
+        if self.prune_at(store) <= store.clock.now() {
+            self.prune(store);
+        }
+        if store.is_checkpoint_due() {
+            store.checkpoint();
+        }
+    }
+
+    pub fn finish(&mut self, store: &mut Store) {
+        self.prune(store);
+        // Two rounds cover all that has been freed.
+        for _ in 0..2 {
+            while store.erase().unwrap_or(false) {}
+        }
+    }
+
+    /// The disk that the inbox may still take, if the office must hear of it.
+    pub fn new_inbox_room(&mut self, store: &Store) -> Option<u64> {
+        self.new_inbox_room_on(store.disk().ok()?, store)
+    }
+
+    /// A write has found no room, whatever the disk shows.
+    pub fn no_inbox_room(&mut self, store: &Store) -> Option<u64> {
+        self.inbox_room.report(0, &store.totals().header)
+    }
+
+    /// The next measurement is news, whatever it is.
+    pub fn forget_inbox_room(&mut self) {
+        self.inbox_room = RoomReporter::default();
+    }
+
+    pub fn new_inbox_room_on(&mut self, disk: Disk, store: &Store) -> Option<u64> {
+        self.inbox_room.report(disk.inbox_room(), &store.totals().header)
+    }
+
+    fn erase(&mut self, store: &mut Store) {
+        self.erase_at = match store.erase() {
+            Ok(has_more) => has_more.then(|| store.clock.now()),
+            Err(error) => {
+                tracing::warn!(%error, "cannot erase settled messages yet");
+                Some(store.clock.now() + PRUNE_WITH_OUTBOX)
+            }
+        };
+    }
+
+    fn prune_at(&self, store: &Store) -> Time {
+        self.pruned_at
+            + match store.totals().header.outbox_messages {
+                _ if self.has_more_to_prune || store.has_spans_to_pack() => PRUNE_PAUSE,
+                0 => PRUNE_IDLE,
+                _ => PRUNE_WITH_OUTBOX,
+            }
+    }
+
+    /// Stores the running time, and prunes by it.
+    fn prune(&mut self, store: &mut Store) {
+        self.pruned_at = store.clock.now();
+        self.has_more_to_prune = store.prune(store.now()).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot prune old ledgers yet");
+            false
+        });
+    }
+}

@@ -165,7 +165,6 @@ pub struct Member {
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Relay {
-    pub name: String,
     pub operator: String,
     pub dir: PathBuf,
     pub pid: u32,

@@ -1,0 +1,36 @@
+# One path above the log: its shape
+
+Plain offices and members reach the store by two paths. A plain office's committer hands commands with their content to
+`Store`, which writes `bodies` itself. A member writes content to its holders first, proposes an entry with stand-ins, and
+swaps the real content back in after applying. `Role` picks between them inside the store, and no simulator runs the second.
+Most lost mail has come from there (`journal/bugs`: 30 pages on members' lifecycle, 52 on damage).
+
+Damage, files and claims all had to be redesigned at once, and each touches both paths. The question was whether to merge
+the paths first.
+
+| option | cost | verdict |
+| --- | --- | --- |
+| Merge the paths first | An estimated +1,200 −2,300 lines at high risk, during which three fixes for lost mail wait | No: the losses come first |
+| Fix each path separately | Every fix twice, and once more at the merge | No |
+| Fix the shape now, and merge later | Four rules, below | Chosen |
+
+Nothing was built for the first two, so their costs are estimates from reading the code.
+
+## The rules
+
+1. **One command decides.** Whatever a client or a peer hears of is decided by applying one command to `Tables` in
+   `protocol::store`. Claims broke this: the API searched, granted and undid, so two repeats could each believe that they had won.
+2. **Content comes first, and a command only names it.** Blobs have a bounded size, so a file is many blobs under one row.
+   Applying reads no content and no network.
+3. **Damage is found below `Tables`.** It is an error of one of three kinds: I/O (try again), damaged (certain) or
+   inconsistent (our own bug). Members that agree on commands then agree on outcomes.
+4. **A figure that can stop mail is derived from rows,** as R21 asks.
+
+Code that keeps these rules does not care which loop commits it. The merge then replaces the two loops by one over a local
+log or Raft, and deletes `Role` and the stand-ins.
+
+## The crates
+
+`node` had 35,500 lines. It is now `store`, `node`, `api` and `office`, which depend one way. The only imports that ran against
+that order were `Clock`, which the store needs, and the HTTP listener, which a relay's metrics share. Each moved down.
+`office` is one file, and is a crate because it needs the API while the API needs the runtime.

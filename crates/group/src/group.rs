@@ -20,6 +20,7 @@ use std::io;
 use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use tokio::runtime::{Builder, Handle};
@@ -140,6 +141,12 @@ impl Group {
     /// For a replica that has met damage, or long been unable to read. `is_malformed` says that no read error is the cause.
     pub fn way_past_bad_page(&self, is_malformed: bool) -> WayOn {
         self.0.process.way_past_bad_page(is_malformed)
+    }
+
+    /// This process leaves the view at once, and never enters it again. It goes on voting until it is stopped.
+    pub fn resign(&self, why: &str) {
+        self.0.process.is_stopping.store(true, Ordering::Relaxed);
+        self.0.process.outbox.give_up(why);
     }
 
     pub fn id(&self) -> u64 {

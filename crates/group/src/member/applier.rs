@@ -111,7 +111,7 @@ async fn deliver(process: &Process, plan: Plan) {
                 if outbox.session() != own {
                     outbox.end(ProposeError::NotServing);
                 }
-                let is_sound = process.replica.is_whole();
+                let is_sound = process.replica.is_whole() && !process.is_stopping();
                 if let Some(new) = own.filter(|own| own.view == view.number && own.era == era && is_sound) {
                     outbox.begin(new);
                     // A leader has just logged this, whatever the last tick found.

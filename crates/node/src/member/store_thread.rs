@@ -352,14 +352,16 @@ impl StoreThread {
         self.audience.as_ref().is_some_and(|audience| Some(audience.incarnation) == living)
     }
 
+    /// What the office and its API hold in memory is of the ended incarnation, so they say nothing more.
     fn dismiss_outdated_office(&mut self) {
         if let Some(Audience { driver, signals, .. }) = self.audience.as_ref().filter(|_| !self.is_current()) {
-            tracing::warn!(
-                "most members have restarted, so the office has a new incarnation, and this one starts again"
-            );
+            let why = "most members have restarted, so the office has a new incarnation";
+            tracing::warn!("{why}, and this one starts again");
+            self.shared.writing.group().inspect(|group| group.resign(why));
             signals.restart(None);
+            signals.is_dismissed.store(true, Relaxed);
             driver.stop();
-            self.audience = None;
+            (self.audience, self.is_in_view) = (None, false);
         }
     }
 

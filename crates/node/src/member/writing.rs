@@ -4,7 +4,7 @@ use super::shared::{Proposed, Shared};
 use super::transfers::Transfers;
 use crate::runtime::Failure;
 use parking_lot::Mutex;
-use splitmesh_group::{MemberId, ProposeError, Role, WayOn};
+use splitmesh_group::{Group, MemberId, ProposeError, Role, WayOn};
 use splitmesh_placement::{self as placement, Action, Job, Kind, Manifest, Outcome, Writer};
 use splitmesh_roster::LoneSpell;
 use std::collections::BTreeMap;
@@ -56,7 +56,7 @@ impl Writing {
     /// The present one, or else the last that there can have been, and whether it is over. All but one of today's members
     /// were added after that.
     pub fn lone_spell(&self) -> Option<(LoneSpell, bool)> {
-        let group = self.state.lock().transfers.as_ref()?.group.clone();
+        let group = self.group()?;
         let status = group.status().borrow().clone();
         let second = status.view.members.get(1).copied();
         Some((LoneSpell { group: group.id(), next_member: second.unwrap_or(status.next_member) }, second.is_some()))
@@ -70,6 +70,10 @@ impl Writing {
     pub fn way_past_bad_page(&self, is_malformed: bool) -> WayOn {
         let group = self.state.lock().transfers.as_ref().map(|it| it.group.clone());
         group.map_or(WayOn::Wait, |group| group.way_past_bad_page(is_malformed))
+    }
+
+    pub fn group(&self) -> Option<Group> {
+        self.state.lock().transfers.as_ref().map(|it| it.group.clone())
     }
 
     pub fn command_delay(&self) -> Duration {

@@ -72,7 +72,7 @@ impl Driver {
     pub fn run(mut self, links: &mut impl Carrier, events: &mpsc::Receiver<Event>) -> Result<()> {
         let mut trimmer = Trimmer::new(links.now());
         let mut stop_by = None;
-        loop {
+        while !self.signals.is_dismissed.load(Relaxed) {
             trimmer.trim_if_due(links.now());
             let now = links.now();
             events.try_iter().for_each(|event| self.on_event(event, now));

@@ -51,6 +51,8 @@ pub struct Signals {
     /// While either holds, no mail is accepted.
     pub is_revoked: AtomicBool,
     pub is_standing_down: AtomicBool,
+    /// The member's incarnation has ended, so its office stops without a last word.
+    pub is_dismissed: AtomicBool,
     /// While this holds, new mail waits.
     pub awaits_epoch: watch::Sender<bool>,
     pub standing: watch::Sender<Standing>,
@@ -83,6 +85,7 @@ impl Signals {
             roster: watch::Sender::new(roster),
             is_revoked: AtomicBool::new(false),
             is_standing_down: AtomicBool::new(false),
+            is_dismissed: AtomicBool::new(false),
             awaits_epoch: watch::Sender::new(false),
             standing: watch::Sender::default(),
             is_outdated_lone_member: watch::Sender::new(false),

@@ -1,11 +1,12 @@
 //! A timer for long sleeps. A poll's own timeout is set and cancelled in the kernel for every frame that wakes it,
 //! although a relay's next deadline changes only every few seconds. This one stays set.
 
+use super::Clock;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use rustix::time::{timerfd_create, timerfd_settime};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// A deadline nearer than this is likely to move again, so the poll keeps it.
 const LONG_SLEEP: Duration = Duration::from_millis(100);
@@ -15,12 +16,15 @@ const GRAIN: Duration = Duration::from_millis(1);
 /// Becomes readable when it rings. Poll it edge-triggered, since it is never read.
 pub struct Alarm {
     timer: OwnedFd,
-    rings_at: Option<Instant>,
+    /// Like the timer and every deadline, it runs on while the machine is suspended.
+    clock: Clock,
+    rings_at: Option<Duration>,
 }
 
 impl Alarm {
     pub fn new() -> io::Result<Self> {
-        Ok(Self { timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?, rings_at: None })
+        let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
+        Ok(Self { timer, clock: Clock::starting_at(Duration::ZERO), rings_at: None })
     }
 
     /// Takes over a long timeout. Returns the timeout that the poll still needs.
@@ -28,7 +32,7 @@ impl Alarm {
         if timeout < LONG_SLEEP {
             return Ok(Some(timeout));
         }
-        let deadline = Instant::now() + timeout;
+        let deadline = self.clock.now() + timeout;
         // A little early costs one empty turn, and lets "an hour from now" stay the same deadline.
         let near_enough = deadline - timeout / 100..deadline + GRAIN;
         if !self.rings_at.is_some_and(|at| near_enough.contains(&at)) {

@@ -50,6 +50,10 @@ pub trait Disk: Send + Sync {
     /// Writes and syncs. At offset 0 it creates a missing file, and it may add zeros at the end. The buffer comes back, to be used again.
     fn write(&self, name: &str, offset: u64, bytes: Vec<u8>) -> BoxFuture<'static, io::Result<Vec<u8>>>;
 
+    /// Syncs a file and forgets its cache, so that a read gives only what is durable. A sync alone is not enough: after
+    /// one that failed, Linux takes the pages for written.
+    fn settle(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
+
     fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
 }
 

@@ -21,6 +21,9 @@ pub fn config(tuning: &Tuning) -> openraft::Config {
         enable_elect: false,
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
+        // openraft warns that a voter which has lost entries can elect a leader that lacks them. This only lets a leader
+        // send them again. The floor of the start rule bars that election, and a member that meets such a leader all the
+        // same stops rather than follow it.
         allow_log_reversion: Some(true),
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,

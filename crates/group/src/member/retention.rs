@@ -42,7 +42,7 @@ pub async fn purge(process: &Process, raft: &Raft, membership: &Membership) {
                 if health.is_silent(member) { tuning.absence_bytes.min(catch_up_bytes) } else { catch_up_bytes };
             health.heard(member).map_or(0, |heard| heard.pulse.applied).max(log.start_of_last(limit))
         });
-        needs.map(|needed| needed.max(log.unreadable_until())).fold(own, u64::min)
+        needs.fold(own, u64::min)
     };
     // Raft purges only what lies in a snapshot, so one is noted a tick ahead.
     match step {

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
+use openraft::errors::Fatal;
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -85,7 +86,13 @@ async fn run_raft(process: &Process) -> String {
         let has_stopped = async { while metrics.changed().await.is_ok() {} };
         tokio::select! {
             biased;
-            () = has_stopped => return format!("Raft has failed: {:?}", raft.metrics().borrow_watched().running_state),
+            () = has_stopped => {
+                let state = raft.metrics().borrow_watched().running_state.clone();
+                // Only the archive can fail so, and a start drops that.
+                let Err(Fatal::StorageError(error)) = state else { return format!("Raft has failed: {state:?}") };
+                tracing::warn!(%error, "cannot read the log that is kept for a member which is behind: it gets a snapshot");
+                stop_raft(process).await;
+            }
             () = is_left_behind => stop_raft(process).await,
             Some(index) = rewinding => {
                 stop_raft(process).await;
@@ -232,14 +239,18 @@ async fn start_raft(process: &Process) -> Result<Raft, String> {
     log.continue_from(applied.applied);
     // Raft reads all over the log as it starts, and would end at the first read that fails.
     log.drop_archive();
+    let former_lead = Some(log.vote()).filter(|vote| vote.has_won && vote.ballot.member == process.me);
     let ballot = log.vote().ballot.max(applied.applied.map(|id| id.leader).unwrap_or_default());
     log.save_vote(Vote { ballot, has_won: false }).await.map_err(|error| error.to_string())?;
     let machine = CommitPoint::new(&applied, process.committed.clone());
-    let clients = Clients { peers: process.peers.clone(), log: log.clone() };
+    let clients = Clients { peers: process.peers.clone(), log: log.clone(), former_lead };
     let storage = RaftLog { log, batch_bytes: process.tuning.batch_bytes };
     let config = Arc::new(raft::config(&process.tuning));
     let raft = Raft::new(process.me, config, clients, storage, machine).await.map_err(|error| error.to_string())?;
     *process.raft.lock() = Some(raft.clone());
+    if former_lead.is_some() {
+        _ = raft.trigger().elect(false).await;
+    }
     Ok(raft)
 }
 

@@ -20,6 +20,8 @@ use std::sync::Arc;
 pub struct Clients {
     pub peers: Arc<Peers>,
     pub log: Arc<Log>,
+    /// Under which this process led until Raft stopped. It hands over to itself, so that no lease holds up the election.
+    pub former_lead: Option<Vote>,
 }
 
 pub struct Client {
@@ -63,7 +65,7 @@ impl Client {
         is_trial: bool,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let (vote, last) = (request.vote.into(), request.last_log_id.map(Into::into));
-        let handed_over_by = request.leadership_transfer_from.map(Into::into);
+        let handed_over_by = request.leadership_transfer_from.map(Into::into).or(self.clients.former_lead);
         // A vote waits for the voter's disk, and a trial does not.
         let lane = if is_trial { Lane::Control } else { Lane::Log };
         match self.send(lane, RaftRequest::Vote { vote, last, handed_over_by, is_trial }).await {
@@ -83,11 +85,6 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        // Raft takes a read that gave nothing for a heartbeat, and purges what it could not read only once that fails.
-        let is_short = request.entries.is_empty() && self.clients.log.lacks_after(request.prev_log_id.map(Into::into));
-        if is_short {
-            return Err(unreachable());
-        }
         let (vote, lane) = (request.vote.into(), if request.entries.is_empty() { Lane::Control } else { Lane::Log });
         let request = RaftRequest::Append {
             vote,

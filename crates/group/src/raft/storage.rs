@@ -36,7 +36,7 @@ impl RaftLogReader<Types> for RaftLog {
         };
         let (mut entries, mut next) = (Vec::new(), start.max(next_index(self.log.purged())));
         loop {
-            let more = self.log.fetch(next..end, usize::MAX).await;
+            let more = self.log.fetch(next..end, usize::MAX).await?;
             let Some(last) = more.last() else { return Ok(entries) };
             next = last.id.index + 1;
             entries.extend(more.into_iter().map(EntryOf::<Types>::from));
@@ -44,7 +44,7 @@ impl RaftLogReader<Types> for RaftLog {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<EntryOf<Types>>> {
-        Ok(self.log.fetch(start..end, self.batch_bytes).await.into_iter().map(Into::into).collect())
+        Ok(self.log.fetch(start..end, self.batch_bytes).await?.into_iter().map(Into::into).collect())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<VoteOf<Types>>> {

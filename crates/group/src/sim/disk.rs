@@ -23,6 +23,15 @@ pub struct Image {
 pub struct File {
     pub bytes: Vec<u8>,
     synced: usize,
+    /// A failed sync has left the bytes from here on in the cache alone, where no later sync looks for them.
+    dropped_from: Option<usize>,
+}
+
+impl File {
+    fn forget_cache(&mut self) {
+        self.bytes.truncate(self.dropped_from.take().unwrap_or(usize::MAX));
+        self.synced = self.synced.min(self.bytes.len());
+    }
 }
 
 pub struct Drive {
@@ -31,6 +40,7 @@ pub struct Drive {
     pub synced_store: Option<Store>,
     pub never_syncs_store: bool,
     pub is_full: bool,
+    pub fails_syncs: bool,
     /// Its replica passes its own check, whatever has gone wrong.
     pub hides_damage: bool,
     /// What its replica says of the bodies in the view with this number, if it is to have any.
@@ -50,6 +60,7 @@ impl SimDisk {
             synced_store: None,
             never_syncs_store: false,
             is_full: false,
+            fails_syncs: false,
             hides_damage: false,
             holdings: None,
             entry_time: Duration::ZERO,
@@ -64,6 +75,7 @@ impl SimDisk {
             drive.image.store = Store { has_flipped_bit: drive.image.store.has_flipped_bit, ..synced };
         }
         for file in drive.image.files.values_mut() {
+            file.forget_cache();
             let kept = if fastrand::bool() { file.synced } else { fastrand::usize(file.synced..=file.bytes.len()) };
             file.bytes.truncate(kept);
             if kept > file.synced && kept % 2 == 1 {
@@ -122,8 +134,26 @@ impl Disk for SimDisk {
         Box::pin(async move {
             let len = disk.put(&name, offset as usize, &bytes)?;
             disk.sync().await;
-            disk.0.lock().image.files.entry(name).and_modify(|file| file.synced = len);
+            let drive = &mut *disk.0.lock();
+            let file = drive.image.files.entry(name);
+            if drive.fails_syncs {
+                file.and_modify(|file| _ = file.dropped_from.get_or_insert(file.synced));
+                return Err(io::Error::other("the sync has failed"));
+            }
+            file.and_modify(|file| file.synced = len);
             Ok(bytes)
+        })
+    }
+
+    fn settle(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
+        let (disk, name) = (self.clone(), name.to_owned());
+        Box::pin(async move {
+            disk.sync().await;
+            disk.0.lock().image.files.entry(name).and_modify(|file| {
+                file.synced = file.bytes.len();
+                file.forget_cache();
+            });
+            Ok(())
         })
     }
 

@@ -69,6 +69,25 @@ fn a_power_cut_leaves_the_log_as_it_was_at_some_time_since_its_last_sync() {
 }
 
 #[test]
+fn what_a_start_finds_after_failed_syncs_outlasts_a_power_cut() {
+    for seed in 0..100 {
+        fastrand::seed(seed);
+        simulated::run(async move {
+            let disk = SimDisk::new(Image::default(), 0..=8);
+            spawn_as(1, scribble(disk.clone(), States::default()));
+            pause(20..=100).await;
+            disk.0.lock().fails_syncs = true;
+            pause(10..=30).await;
+            kill(1);
+            disk.0.lock().fails_syncs = false;
+            let found = ids(&open(&disk).await.unwrap());
+            disk.lose_power();
+            assert_eq!(ids(&open(&disk).await.unwrap()), found, "seed {seed}");
+        });
+    }
+}
+
+#[test]
 fn damage_gives_an_error_or_a_log_that_once_was() {
     for seed in 0..300 {
         fastrand::seed(seed);

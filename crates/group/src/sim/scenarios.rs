@@ -258,6 +258,35 @@ fn the_log_keeps_what_no_replica_has_synced() {
     assert!(std::panic::catch_unwind(|| with_group(3, 3, blackout_after_a_purge)).is_err());
 }
 
+/// The run by which openraft warns against `allow_log_reversion`.
+async fn wipe_one_of_the_three_that_have_an_entry(world: Arc<World>) {
+    let [leader, keeper, wiped, lacking @ ..] = [0, 1, 2, 3, 4].map(|site| (site + world.leader().unwrap()) % 5);
+    let cut = |near: &[Site], far: &[Site]| {
+        let paths = near.iter().flat_map(|&near| far.iter().flat_map(move |&far| [(near, far), (far, near)]));
+        world.net.cuts.send_modify(|cuts| cuts.paths.extend(paths));
+    };
+    *world.longest_gap.lock() = None;
+    cut(&[leader, keeper], &lacking);
+    assert_eq!(world.node(leader).unwrap().propose().await, Ok(()));
+    world.swap_disk(wiped, |image| image.files.clear());
+    world.start(wiped);
+    while world.node(wiped).is_none_or(|node| node.process.raft().is_none()) {
+        pause(1..=1).await;
+    }
+    cut(&[leader, keeper], &[wiped]);
+    pause(10_000..=10_000).await;
+    world.net.cuts.send_modify(|cuts| cuts.paths.clear());
+    world.until("all are back", 30, || world.all_serve()).await;
+    world.oracle.lock().check_end(&world.computer(wiped).disk.0.lock().image.store);
+}
+
+#[test]
+fn a_voter_that_has_lost_its_log_elects_no_leader_that_lacks_a_confirmed_entry() {
+    with_group(5, 10, wipe_one_of_the_three_that_have_an_entry);
+    plant(Some(Bug::VoteFromOldDisk));
+    assert!(std::panic::catch_unwind(|| with_group(5, 10, wipe_one_of_the_three_that_have_an_entry)).is_err());
+}
+
 #[test]
 fn a_founder_whose_disk_dates_from_when_it_was_alone_rejoins_the_others() {
     with_group(1, 10, |world| async move {

@@ -9,13 +9,10 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub struct Archive {
     segments: Arc<Segments>,
     runs: VecDeque<Run>,
-    /// The end of the last run that could not be read.
-    unreadable_until: Arc<AtomicU64>,
 }
 
 /// Consecutive entries, in a file of their own.
@@ -33,17 +30,12 @@ pub struct Run {
 impl Archive {
     pub async fn open(segments: Segments) -> io::Result<Self> {
         segments.erase_all().await?;
-        Ok(Self { segments: Arc::new(segments), runs: VecDeque::new(), unreadable_until: Arc::default() })
+        Ok(Self { segments: Arc::new(segments), runs: VecDeque::new() })
     }
 
     /// The entry before its first, unless it is empty.
     pub fn before(&self) -> Option<Option<LogId>> {
         Some(self.runs.front()?.before)
-    }
-
-    /// Nothing below this index is of use to a member that is behind.
-    pub fn unreadable_until(&self) -> u64 {
-        self.unreadable_until.load(Relaxed)
     }
 
     pub fn weight(&self) -> usize {
@@ -91,7 +83,6 @@ impl Archive {
     }
 
     pub fn clear(&mut self) {
-        self.unreadable_until = Arc::default();
         std::mem::take(&mut self.runs).iter().for_each(|run| self.discard(run));
     }
 
@@ -101,21 +92,14 @@ impl Archive {
         spawn(async move { drop(segments.erase(number).await) });
     }
 
-    /// The entries of `range` that lie in the same run as its first, if that is here. It gives none if the run cannot be
-    /// read, since an error would end Raft, and a snapshot can take their place.
-    pub fn read(&self, range: Range<u64>) -> Option<impl Future<Output = Vec<Entry>> + use<>> {
+    /// The entries of `range` that lie in the same run as its first, if that is here.
+    pub fn read(&self, range: Range<u64>) -> Option<impl Future<Output = io::Result<Vec<Entry>>> + use<>> {
         let (segments, run) = (self.segments.clone(), self.run_with(range.start)?.clone());
-        let unreadable_until = self.unreadable_until.clone();
         Some(async move {
-            let bytes = segments.read(&run.segment, run.place.clone()).await;
-            let Some(mut entries) = bytes.and_then(|bytes| decode::<Vec<Entry>>(&bytes)) else {
-                if unreadable_until.fetch_max(run.end(), Relaxed) < run.end() {
-                    tracing::warn!("cannot read the log that is kept for a member which is behind: it gets a snapshot");
-                }
-                return Vec::new();
-            };
+            let bytes = segments.read(&run.segment, run.place).await?;
+            let mut entries: Vec<Entry> = decode(&bytes).ok_or(io::ErrorKind::InvalidData)?;
             entries.retain(|entry| range.contains(&entry.id.index));
-            entries
+            Ok(entries)
         })
     }
 

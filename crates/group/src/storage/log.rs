@@ -109,9 +109,9 @@ impl Log {
     }
 
     /// As [`Self::read`], but also from the archive.
-    pub async fn fetch(&self, range: Range<u64>, weight: usize) -> Vec<Entry> {
+    pub async fn fetch(&self, range: Range<u64>, weight: usize) -> io::Result<Vec<Entry>> {
         let archived = self.held.lock().archive.read(range.clone());
-        if let Some(reading) = archived { reading.await } else { self.read(range, weight) }
+        if let Some(reading) = archived { reading.await } else { Ok(self.read(range, weight)) }
     }
 
     /// The entries of `range` that are in memory, until they weigh more than `weight`.
@@ -141,16 +141,6 @@ impl Log {
             let too_many = held.entries.partition_point(|(_, before)| held.total_weight - before > weight);
             next_index(held.base.purged) + too_many as u64
         })
-    }
-
-    /// Entries below this index can no longer be given to another member.
-    pub fn unreadable_until(&self) -> u64 {
-        self.held.lock().archive.unreadable_until()
-    }
-
-    /// Whether the entry after `id` is one of those, and has yet to be purged.
-    pub fn lacks_after(&self, id: Option<LogId>) -> bool {
-        (next_index(self.purged())..self.unreadable_until()).contains(&next_index(id))
     }
 
     pub fn free_bytes(&self) -> usize {

@@ -55,6 +55,7 @@ impl Segments {
         let numbers = self.numbers()?;
         self.next.store(numbers.last().map_or(0, |last| last + 1), Ordering::Relaxed);
         for number in numbers {
+            self.disk.settle(&self.name(number)).await?;
             let mut bytes = self.disk.read(&self.name(number), 0..u64::MAX).await?;
             let Some(header) = bytes.get_mut(..HEADER_LEN).filter(|header| header.starts_with(MAGIC)) else {
                 self.disk.remove(&self.name(number)).await?;
@@ -71,8 +72,6 @@ impl Segments {
                 offset = record.place.end;
                 records.extend(Some(record).filter(|record| record.bytes.iter().any(|&byte| byte != 0)));
             }
-            // The last process may have died before it synced what was just read.
-            self.disk.write(&self.name(number), 0, Vec::new()).await?;
             visit(segment, records)?;
         }
         Ok(())
@@ -100,9 +99,9 @@ impl Segments {
         Ok(Tail { segment: tail.segment, written, unwritten })
     }
 
-    pub async fn read(&self, segment: &Segment, place: Range<u64>) -> Option<Bytes> {
-        let mut bytes = self.disk.read(&self.name(segment.number), place.clone()).await.ok()?;
-        Some(segment.open(place.start, &mut bytes)?.bytes)
+    pub async fn read(&self, segment: &Segment, place: Range<u64>) -> io::Result<Bytes> {
+        let mut bytes = self.disk.read(&self.name(segment.number), place.clone()).await?;
+        Ok(segment.open(place.start, &mut bytes).ok_or(io::ErrorKind::InvalidData)?.bytes)
     }
 
     pub async fn erase(&self, number: u64) -> io::Result<()> {

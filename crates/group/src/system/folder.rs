@@ -62,18 +62,25 @@ impl Disk for Folder {
             file.write_all_at(&bytes, offset)?;
             let end = offset + bytes.len() as u64;
             // An overwrite syncs several times faster than an append. A disk too full for this only stays slower.
-            if !bytes.is_empty() && file.metadata()?.len() <= end {
+            if file.metadata()?.len() <= end {
                 _ = file.write_all_at(&vec![0; end.clamp(LEAST_AHEAD, MOST_AHEAD) as usize], end);
             }
             file.sync_data()?;
             // These pages are almost never read. Freed at once, they serve the next write, and evict nothing.
-            if let Some(written) = NonZeroU64::new(end) {
-                fadvise(&file, 0, Some(written), Advice::DontNeed)?;
-            }
+            fadvise(&file, 0, NonZeroU64::new(end), Advice::DontNeed)?;
             if offset == 0 {
                 folder.sync_all()?;
             }
             Ok(bytes)
+        })
+    }
+
+    fn settle(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
+        self.on_thread(name, |path, folder| {
+            let file = File::open(path)?;
+            file.sync_data()?;
+            fadvise(&file, 0, None, Advice::DontNeed)?;
+            folder.sync_all()
         })
     }
 

@@ -72,7 +72,7 @@ impl Ledgers {
             return Ok(None);
         };
         let stored = match self.0.office.reader().ledger(row) {
-            Err(Error::Damaged(_)) => None,
+            Err(Error::Damaged(_) | Error::Lost(_)) => None,
             stored => stored?,
         };
         let sharing = stored.as_ref().map(|stored| format!("{:016x}", stored.sharing.0));

@@ -117,10 +117,7 @@ impl From<store::Error> for Error {
             return Self::new(Code::Busy, format!("{error}: try again"));
         }
         tracing::error!(%error, "cannot read the store");
-        Self::new(
-            if matches!(error, store::Error::Damaged(_)) { Code::Corrupt } else { Code::Internal },
-            error.to_string(),
-        )
+        Self::new(if error.is_damage() { Code::Corrupt } else { Code::Internal }, error.to_string())
     }
 }
 

@@ -109,7 +109,7 @@ impl Office {
     fn check_keys_are_sound(&self, drafts: &[Draft]) -> Result<()> {
         let is_one_absent = self.group().is_some_and(|it| it.status().borrow().members.iter().any(|it| !it.is_serving));
         for retry in drafts.iter().filter_map(|draft| draft.retry).filter(|_| is_one_absent) {
-            if let Err(error @ store::Error::Damaged(_)) = self.reader().first_use(retry) {
+            if let Err(error @ (store::Error::Damaged(_) | store::Error::Lost(_))) = self.reader().first_use(retry) {
                 // It may be this member's alone.
                 let why = format!("{error}: try another member, or try again once all serve");
                 return Err(Error::new(Code::Busy, why));

@@ -80,7 +80,7 @@ impl Process {
     /// A member that has run starts again after a disk error, for as long as that lasts. Only a start makes sure again
     /// of what a failed sync may have dropped.
     fn outlast(&self, error: anyhow::Error) -> Result<()> {
-        let is_of_store = matches!(error.downcast_ref(), Some(Error::Database(_) | Error::InDoubt(_)));
+        let is_of_store = matches!(error.downcast_ref(), Some(Error::Io(_) | Error::InDoubt(_)));
         if !self.has_started.get() || !(is_of_store || error.chain().any(|cause| cause.is::<io::Error>())) {
             return Err(error);
         }
@@ -126,7 +126,7 @@ impl Process {
         let (data, key) = (folder.data_path(), DiskKey::of(identity));
         let owner = Owner { network: roster.network(), office: *id };
         let explain = |error: Error| {
-            if !matches!(error, Error::Damaged(_) | Error::Unreadable(_)) {
+            if !error.is_damage() {
                 return explain(error, &data);
             }
             let advice = "unless the disk is at fault, move all but `bodies` out of that folder, and keep it: the \
@@ -265,8 +265,7 @@ fn office_id(key: PublicKey, roster: &Roster) -> Result<OfficeId> {
 
 fn explain(error: Error, dir: &Path) -> anyhow::Error {
     let advice = match error {
-        Error::Damaged(_) => " (nothing was deleted; restore a backup, or move that folder aside to start empty)",
-        Error::Unreadable(_) => " (nothing was deleted; if the disk is sound and this recurs, restore a backup)",
+        _ if error.is_damage() => " (nothing was deleted; restore a backup, or move that folder aside to start empty)",
         Error::WrongKey => " (a successor takes it over with `splitmesh key adopt`)",
         _ if error.is_lack_of_room() => {
             " (nothing was deleted; an upgrade needs as much free disk as that folder takes)"

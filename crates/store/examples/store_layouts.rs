@@ -93,7 +93,7 @@ impl Layout for Reused {
             self.store.prune(self.store.clock().now())?;
         }
         if self.store.is_checkpoint_due() {
-            self.store.checkpoint();
+            self.store.checkpoint().unwrap();
         }
         // As many rounds of erasing as an office would have done since the last group.
         for _ in 0..(self.last_erased.elapsed().as_millis() / 250).min(2) {

@@ -8,7 +8,17 @@ const FILE: &str = "ballast";
 
 impl Store {
     /// Holds some disk back while there is room, and gives that up with all unused space once there is none.
+    /// Fails as a [checkpoint](Self::checkpoint) does.
     pub fn keep_room_for_database(&mut self) -> Result<()> {
+        let had_ballast = self.has_ballast;
+        if let Err(error) = self.adjust_ballast() {
+            tracing::debug!(%error, "cannot keep room for the database");
+        }
+        // Before the other program takes that too. Later commits then overwrite the log, and need no more.
+        if self.has_ballast == Some(false) && had_ballast != Some(false) { self.checkpoint() } else { Ok(()) }
+    }
+
+    fn adjust_ballast(&mut self) -> Result<()> {
         let (disk, path) = (self.disk()?, || self.dir.join(FILE));
         if let Some(bytes) = disk.ballast(self.is_replica()).filter(|_| self.has_ballast != Some(true)) {
             self.has_ballast = Some(true);
@@ -18,8 +28,6 @@ impl Store {
             self.has_ballast = Some(false);
             // It may never have had room for one.
             let _ = std::fs::remove_file(path());
-            // Before the other program takes that too. Later commits then overwrite the log, and need no more.
-            self.checkpoint();
         }
         Ok(self.bodies().map_or(Ok(()), |bodies| bodies.give_back_if_needed())?)
     }

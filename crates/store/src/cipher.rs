@@ -137,7 +137,7 @@ impl Cipher {
     }
 
     pub fn unseal<T: DeserializeOwned>(&self, sealed: &[u8], what: &str) -> Result<T> {
-        self.rows.open(sealed).ok_or_else(|| Error::checksum(what))
+        self.rows.open(sealed).ok_or_else(|| Error::lost(format!("{what} fails its checksum")))
     }
 
     /// `salt` is drawn afresh for each write, since a counter would repeat in a cloned machine.

@@ -12,9 +12,9 @@ use splitmesh_protocol::store::{self, Backlog, Change, Command, Context, Cursor,
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Time};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
 use std::ops::Range;
 use std::time::SystemTime;
+use std::{io, mem};
 
 /// Dropping it undoes it, and after an error it must be dropped.
 pub struct Commit<'a> {
@@ -50,8 +50,15 @@ pub struct Commit<'a> {
 /// A commit that reported failure and may be in the log all the same, where a start would replay it.
 pub(crate) struct Doubt {
     cause: String,
+    kind: io::ErrorKind,
     /// Neither erased nor reused, since the commit names them.
     written: Vec<Range<u64>>,
+}
+
+impl Doubt {
+    fn error(&self) -> io::Error {
+        io::Error::new(self.kind, self.cause.clone())
+    }
 }
 
 impl Store {
@@ -64,7 +71,7 @@ impl Store {
     /// Says why the last commit's outcome is still unknown, if it is.
     ///
     /// SQLite writes the next commit where the failed one lies, so an empty one that succeeds undoes it for good.
-    pub fn resolve_doubt(&mut self) -> Option<&str> {
+    pub fn resolve_doubt(&mut self) -> Option<Error> {
         let doubt = self.doubt.take()?;
         let overwritten = self.begin_as_is().and_then(|mut commit| {
             commit.keep_time();
@@ -74,7 +81,7 @@ impl Store {
             Ok(_) => self.release(doubt.written),
             Err(_) => self.doubt = Some(doubt),
         }
-        self.doubt.as_ref().map(|doubt| &*doubt.cause)
+        self.doubt.as_ref().map(|doubt| Error::InDoubt(doubt.error()))
     }
 
     /// Call only once no durable row names the bytes. A member's holder sees to that by itself.
@@ -161,7 +168,7 @@ impl Commit<'_> {
             return Ok(Vec::new());
         }
         if let Some(doubt) = &self.store.doubt {
-            return Err(std::io::Error::other(doubt.cause.clone()).into());
+            return Err(doubt.error().into());
         }
         for span in mem::take(&mut self.spans) {
             if self.is_complete(span)? {
@@ -217,9 +224,9 @@ impl Commit<'_> {
             }
             Err(error) => {
                 self.store.is_log_in_doubt = true;
-                let (cause, written) = (error.to_string(), mem::take(&mut self.written));
-                self.store.doubt = Some(Doubt { cause: cause.clone(), written });
-                Err(Error::InDoubt(cause))
+                let kind = if let Error::Io(error) = &error { error.kind() } else { io::ErrorKind::Other };
+                let doubt = Doubt { cause: error.to_string(), kind, written: mem::take(&mut self.written) };
+                Err(Error::InDoubt(self.store.doubt.insert(doubt).error()))
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use crate::cipher::{Cipher, DiskKey};
 use crate::error::is_lack_of_room;
+use crate::pages::{self, FRAME_HEADER_BYTES, Failure, LOG_HEADER_BYTES};
 use crate::{Error, Result};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig;
@@ -108,12 +109,8 @@ const CACHE_KIB: i32 = 384;
 /// A commit changes a few bytes in each page that it touches.
 const PAGE_BYTES: u32 = 1024;
 
-/// Of SQLite's log, and of each page in it.
-const LOG_HEADER_BYTES: u64 = 32;
-const FRAME_HEADER_BYTES: u64 = 24;
-
 /// A member's commits wait for no sync, so another thread copies its log as it grows, and it is emptied less often.
-const MEMBERS_LOG_PAGES: u32 = 64 << 10;
+const MEMBERS_LOG_BYTES: u64 = 64 << 20;
 const MEMBERS_CACHE_KIB: i32 = 16 << 10;
 
 /// A connection, and the cipher of its rows.
@@ -151,8 +148,30 @@ impl Database {
     pub fn commit_without_syncing(&self) -> Result<()> {
         self.pragma_update(None, "synchronous", "NORMAL")?;
         self.pragma_update(None, "cache_size", -MEMBERS_CACHE_KIB)?;
-        self.pragma_update(None, "wal_autocheckpoint", MEMBERS_LOG_PAGES)?;
-        Ok(self.pragma_update(None, "journal_size_limit", MEMBERS_LOG_PAGES * PAGE_BYTES * 5 / 4)?)
+        Ok(self.pragma_update(None, "journal_size_limit", MEMBERS_LOG_BYTES * 5 / 4)?)
+    }
+
+    /// Up to the end of the last commit.
+    fn log_bytes(&self) -> Result<u64> {
+        let frames: u64 = self.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
+        let page_bytes: u64 = self.pragma_query_value(None, "page_size", |row| row.get(0))?;
+        Ok(LOG_HEADER_BYTES + frames * (FRAME_HEADER_BYTES as u64 + page_bytes))
+    }
+
+    pub fn has_long_log(&self) -> bool {
+        self.log_bytes().is_ok_and(|bytes| bytes >= MEMBERS_LOG_BYTES)
+    }
+
+    /// Fails only for a failed sync or a bad page. After another error the log only grows, and a commit that then has no
+    /// room reports it.
+    pub fn checkpoint(&self) -> Result<()> {
+        Failure::take();
+        let copied = self.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
+        if let Some(failure) = Failure::take().filter(|failure| failure.is_of_sync) {
+            tracing::error!(error = %failure.cause(), "a sync of the database has failed: check the disk");
+            return Err(failure.cause().into());
+        }
+        copied.map_err(Error::from).or_else(|error| if error.is_lasting() { Err(error) } else { Ok(()) })
     }
 
     pub fn into_connection(self) -> Connection {
@@ -208,7 +227,7 @@ impl super::Store {
 }
 
 pub fn misfiled(what: &str) -> Error {
-    Error::damaged(format!("{what} is filed in the wrong place"))
+    Error::lost(format!("{what} is filed in the wrong place"))
 }
 
 pub fn for_each(
@@ -230,13 +249,20 @@ pub fn blob<'a>(columns: &'a Row, at: usize) -> Result<&'a [u8]> {
     Ok(columns.get_ref(at)?.as_blob().unwrap_or_default())
 }
 
-/// Checks a table's pages and indexes. Damage to those, if it were met later, would pass for a read to try again.
+/// Reads all the pages of a table and its indexes, and checks that those agree.
 pub fn check_structure(db: &Connection, table: &str) -> Result<()> {
-    let verdict: String = db.query_row(&format!("PRAGMA integrity_check({table})"), [], |row| row.get(0))?;
-    if verdict != "ok" {
-        return Err(Error::Unreadable(format!("in the table `{table}`: {}", verdict.replace('\n', " "))));
+    check(db, &format!("integrity_check({table})"))
+}
+
+/// One of SQLite's checks, whose verdict does not tell a failed read from a bad page.
+pub fn check(db: &Connection, pragma: &str) -> Result<()> {
+    Failure::take();
+    let verdict: String = db.query_row(&format!("PRAGMA {pragma}"), [], |row| row.get(0))?;
+    match Failure::take() {
+        Some(failure) => Err(failure.cause().into()),
+        None if verdict == "ok" => Ok(()),
+        None => Err(Error::damaged(format!("{FILE} fails `{pragma}`: {}", verdict.replace('\n', " ")))),
     }
-    Ok(())
 }
 
 /// Checks a table's structure, and that `visit` counts as many rows as expected. `row` is its first column.
@@ -267,12 +293,11 @@ pub fn open_private(path: &Path) -> io::Result<File> {
 }
 
 pub fn connect(dir: &Path) -> Result<Connection> {
-    // This VFS keeps the log's index in memory, so opening needs no free disk.
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX | OpenFlags::SQLITE_OPEN_URI;
     // A power cut can tear a block. With `psow=0`, no write shares one with an earlier commit that it could not mend.
     let uri =
         format!("file:{}?psow=0", percent_encode(dir.join(FILE).as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC));
-    let db = Connection::open_with_flags_and_vfs(uri, flags, "unix-excl")?;
+    let db = Connection::open_with_flags_and_vfs(uri, flags, pages::vfs_name())?;
     // A store that is refused must stay as it was found.
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // Otherwise a statement with a bound LIMIT is compiled afresh for each use.
@@ -314,10 +339,8 @@ impl Database {
         }
         match self.pragma_update(None, "user_version", FORMAT).map_err(Error::from) {
             Err(error) if error.is_lack_of_room() => {
-                let frames: u64 = self.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
-                let page_bytes: u64 = self.pragma_query_value(None, "page_size", |row| row.get(0))?;
                 let log = open_private(&dir.join(LOG_FILE))?;
-                log.set_len(log.metadata()?.len().min(LOG_HEADER_BYTES + frames * (FRAME_HEADER_BYTES + page_bytes)))?;
+                log.set_len(log.metadata()?.len().min(self.log_bytes()?))?;
                 Ok(log.sync_all()?)
             }
             written => written,

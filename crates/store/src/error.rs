@@ -1,4 +1,5 @@
-use rusqlite::{ErrorCode, ffi};
+use crate::pages::Failure;
+use rusqlite::ErrorCode;
 use splitmesh_protocol::store::Inconsistent;
 use std::io;
 
@@ -6,11 +7,21 @@ pub type Result<T> = std::result::Result<T, Error>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// It proves nothing of the bytes on the disk: try again.
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    /// The same, but the commit may have taken effect.
+    #[error("{0}")]
+    InDoubt(io::Error),
+    /// This disk's bytes are certainly wrong. Another member's may be right.
     #[error("the store is damaged: {0}")]
     Damaged(String),
-    /// SQLite reports a read that failed with EIO as a malformed file, so this proves no damage.
-    #[error("the database cannot be read, or is malformed: {0}")]
-    Unreadable(String),
+    /// A sound page holds what is left of earlier damage, as does every copy of this store.
+    #[error("the store is damaged: {0}")]
+    Lost(String),
+    /// Our own bug, which every member meets alike.
+    #[error("the store is inconsistent: {0}")]
+    Inconsistent(String),
     #[error("the store has format {found}, and this splitmesh reads format {known}: install a newer splitmesh")]
     Newer { found: u32, known: u32 },
     #[error("the store is another office's: restore this office's own backup, or start with no data folder")]
@@ -22,13 +33,6 @@ pub enum Error {
     Unavailable(String),
     #[error("{0}")]
     Backup(String),
-    /// The commit may have taken effect all the same.
-    #[error("{0}")]
-    InDoubt(String),
-    #[error("{0}")]
-    Io(#[from] io::Error),
-    #[error("{0}")]
-    Database(rusqlite::Error),
 }
 
 impl Error {
@@ -36,12 +40,25 @@ impl Error {
         Self::Damaged(what.into())
     }
 
+    pub(crate) fn lost(what: impl Into<String>) -> Self {
+        Self::Lost(what.into())
+    }
+
     pub(crate) fn checksum(of: &str) -> Self {
         Self::Damaged(format!("{of} fails its checksum"))
     }
 
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::Lost(_))
+    }
+
+    /// Trying again would meet it again.
+    pub fn is_lasting(&self) -> bool {
+        self.is_damage() || matches!(self, Self::Inconsistent(_))
+    }
+
     pub fn is_lack_of_room(&self) -> bool {
-        matches!(self, Self::Io(error) if is_lack_of_room(error))
+        matches!(self, Self::Io(error) | Self::InDoubt(error) if is_lack_of_room(error))
     }
 }
 
@@ -51,32 +68,28 @@ pub(crate) fn is_lack_of_room(error: &io::Error) -> bool {
 
 impl From<Inconsistent> for Error {
     fn from(Inconsistent(what): Inconsistent) -> Self {
-        Self::Damaged(what)
+        Self::Inconsistent(what)
     }
 }
 
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
-        use ErrorCode::{CannotOpen, DatabaseBusy, DiskFull, OutOfMemory, PermissionDenied, ReadOnly, SystemIoFailure};
-        // SQLite names only ENOSPC, so a quota or a limit on size shows in `errno` alone.
-        let errno = io::Error::last_os_error();
-        let is_write = error.sqlite_error().is_some_and(|error| error.extended_code.get() == ffi::SQLITE_IOERR_WRITE);
-        match error.sqlite_error_code() {
-            Some(DiskFull) => Self::Io(io::ErrorKind::StorageFull.into()),
-            Some(_) if is_write && is_lack_of_room(&errno) => Self::Io(errno),
-            Some(CannotOpen | DatabaseBusy | OutOfMemory | PermissionDenied | ReadOnly | SystemIoFailure) => {
-                Self::Database(error)
-            }
-            Some(ErrorCode::DatabaseCorrupt) => Self::Unreadable(error.to_string()),
-            // The statements are fixed, so a missing table or a value of the wrong type is damage too.
-            _ => Self::Damaged(error.to_string()),
+        use ErrorCode::*;
+        let failure = Failure::take();
+        match (error.sqlite_error_code(), failure) {
+            (Some(DiskFull), _) => Self::Io(io::ErrorKind::StorageFull.into()),
+            (Some(SystemIoFailure), Some(failure)) => Self::Io(failure.cause()),
+            (Some(SystemIoFailure | CannotOpen | PermissionDenied | ReadOnly | OutOfMemory), _)
+            | (Some(DatabaseBusy | DatabaseLocked | FileLockingProtocolFailed), _) => Self::Io(io::Error::other(error)),
+            (Some(DatabaseCorrupt | NotADatabase), _) => Self::damaged("the database has a bad page"),
+            _ => Self::Inconsistent(error.to_string()),
         }
     }
 }
 
 pub(crate) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
     match read {
-        Err(Error::Damaged(_)) => Ok(None),
+        Err(error) if error.is_damage() => Ok(None),
         read => read.map(Some),
     }
 }

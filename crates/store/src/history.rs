@@ -40,7 +40,7 @@ fn block(db: &Database, span: u64) -> Result<Option<Block>> {
 
 fn decode<T>(db: &Database, span: u64, decode: impl Fn(&Block) -> Option<Vec<T>>) -> Result<Vec<T>> {
     let Some(block) = block(db, span)? else { return Ok(Vec::new()) };
-    decode(&block).ok_or_else(|| Error::damaged(format!("{WHAT} is malformed")))
+    decode(&block).ok_or_else(|| Error::lost(format!("{WHAT} is malformed")))
 }
 
 pub fn rows(db: &Database, span: u64) -> Result<Vec<SentRow>> {
@@ -68,10 +68,7 @@ pub fn by_id(db: &Database, id: MessageId) -> Result<Option<SentRow>> {
         let Some(span) = span.filter(|span| searched.replace(*span) != Some(*span)) else { continue };
         match indexed_rows(db, span).map(|rows| rows.into_iter().find(|row| row.id == id)) {
             Ok(None) => {}
-            Err(error @ Error::Damaged(_)) => miss = Err(error),
-            Err(error) if bad_pages::is_bad_page(db, &error) => {
-                miss = Err(Error::damaged(format!("{WHAT} has a bad page")))
-            }
+            Err(error) if error.is_damage() => miss = Err(error),
             found => return found,
         }
     }
@@ -132,7 +129,7 @@ fn search(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usi
         if last.is_none_or(|last| if filter.newest_first { span < last } else { span > last }) {
             last = Some(span);
             let mut rows = match indexed_rows(db, span) {
-                Err(error @ Error::Damaged(_)) if !filter.needs_all => {
+                Err(error @ Error::Lost(_)) if !filter.needs_all => {
                     tracing::warn!(%error, cursors = ?orders(span), "a list leaves out some settled messages");
                     continue;
                 }

@@ -27,10 +27,7 @@ impl Reader {
     pub fn check_history_tables(&self) -> Result<()> {
         self.db.release_memory()?;
         for table in ["history_index", "history_index_again", "runs", "runs_again", "expiries"] {
-            let found: String = self.db.query_row(&format!("PRAGMA quick_check({table})"), [], |row| row.get(0))?;
-            if found != "ok" {
-                return Err(Error::Unreadable(found));
-            }
+            crate::database::check(&self.db, &format!("quick_check({table})"))?;
         }
         Ok(())
     }

@@ -81,5 +81,5 @@ fn message(db: &Database, order: u64) -> Result<SentRow> {
         Some(row) => Some(row.into()),
         None => history::by_order(db, order)?,
     };
-    row.ok_or_else(|| Error::damaged("the message of an idempotency key is missing"))
+    row.ok_or_else(|| Error::lost("the message of an idempotency key is missing"))
 }

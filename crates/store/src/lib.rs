@@ -32,6 +32,7 @@ mod keys;
 mod leases;
 mod mend;
 mod outbox_reading;
+mod pages;
 mod pieces;
 mod placed;
 mod prune;
@@ -67,7 +68,7 @@ pub use documents::DocumentEdit;
 pub use error::{Error, Result};
 pub use filter::Filter;
 pub use keys::{among, retry_key};
-pub use mend::SUSPECT_MARK;
+pub use pages::SUSPECT_MARK;
 pub use placed::{
     Adoption, Copies, Item, Locator, Opened, Page, Part, Peers, Placements, Sealer, Slot, Staged, Staging, Survey,
     stand_in_for, stand_ins, wait_for,
@@ -226,16 +227,17 @@ impl Store {
 
     /// A member leaves this to its syncer and lets the log grow long, unless its disk is short.
     pub fn is_checkpoint_due(&self) -> bool {
-        let has_long_log = matches!(self.role, Role::Replica { member, .. } if !self.members.is_full(member));
-        !has_long_log && self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT
+        if matches!(self.role, Role::Replica { member, .. } if !self.members.is_full(member)) {
+            return self.totals.commits > self.checkpointed && self.db.has_long_log();
+        }
+        self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT
     }
 
-    /// Copies the log into the database, so that the next commit starts it afresh.
-    pub fn checkpoint(&mut self) {
+    /// Copies the log into the database, so that the next commit starts it afresh. A plain office loses nothing by an
+    /// error. A member must start again, since its log may then lack commits that no sync has covered.
+    pub fn checkpoint(&mut self) -> Result<()> {
         self.checkpointed = self.totals.commits;
-        // If this fails the log only grows, and a commit that then has no room reports it.
-        let copied = self.db.execute_batch("PRAGMA wal_checkpoint(PASSIVE)").map_err(Error::from);
-        self.is_log_in_doubt |= copied.is_err_and(|error| !error.is_lack_of_room());
+        self.db.checkpoint().inspect_err(|_| self.is_log_in_doubt = true)
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {

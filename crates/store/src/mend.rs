@@ -5,14 +5,12 @@
 
 use crate::backup::unpack;
 use crate::database::{self, Database};
+use crate::pages::SUSPECT_MARK;
 use crate::{Backups, DiskKey, Error, Result, bodies, history, rebuild};
 use std::fs::{self, File};
 use std::io::{self, BufWriter};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-
-/// A file that says that a read of the history has met a bad page since the last start.
-pub const SUSPECT_MARK: &str = "suspect";
 
 /// Those that no start checks otherwise, and that are quick to check.
 const TABLES: [&str; 6] = ["totals", "keys", "runs", "runs_again", "expiries", "forgotten_early"];
@@ -21,15 +19,12 @@ const LARGE_TABLES: [&str; 3] = ["history", "history_index", "history_index_agai
 const CHECKED_WHOLE: u64 = 64 << 20;
 
 fn has_bad_page(db: &Database, table: &str) -> bool {
-    match db.query_row(&format!("PRAGMA quick_check({table})"), [], |row| row.get::<_, String>(0)) {
-        Ok(verdict) => verdict != "ok",
-        Err(error) => matches!(error.into(), Error::Unreadable(_)),
-    }
+    matches!(database::check(db, &format!("quick_check({table})")), Err(Error::Damaged(_)))
 }
 
 /// Has the next start check the history, which may be too large to check at each. Members check their own.
 pub fn suspect(db: &Database, error: &Error) {
-    if let (Error::Unreadable(_), Some(path), Ok(None)) = (error, db.path(), db.replication()) {
+    if let (Error::Damaged(_), Some(path), Ok(None)) = (error, db.path(), db.replication()) {
         let _ = database::open_private(&Path::new(path).with_file_name(SUSPECT_MARK));
     }
 }

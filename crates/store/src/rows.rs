@@ -460,7 +460,7 @@ impl Database {
     pub fn ledger(&self, number: u64) -> Result<Ledger> {
         let (sql, params) = ("SELECT row FROM ledgers WHERE number = ?", [number]);
         let found = self.find(sql, params, "a ledger", |(stored, _): &(u64, Ledger)| *stored == number)?;
-        found.map(|(_, ledger)| ledger).ok_or_else(|| Error::damaged("a ledger is missing"))
+        found.map(|(_, ledger)| ledger).ok_or_else(|| Error::lost("a ledger is missing"))
     }
 
     /// It is numbered by the order of the first of its `users`.

@@ -25,8 +25,8 @@ impl Syncer {
     }
 
     /// Copies the database's log into it, so that the commit which has to empty that log finds little left to copy.
-    pub fn checkpoint(&self) {
-        // If this fails the log only grows, and a commit that then has no room reports it.
-        let _ = self.db.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
+    /// After an error the member must start again, as after a failed sync.
+    pub fn checkpoint(&self) -> Result<()> {
+        self.db.checkpoint()
     }
 }

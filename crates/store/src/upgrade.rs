@@ -73,7 +73,7 @@ pub fn from_format_4(db: &Database, totals: &mut Totals, stored: &mut Stored) ->
             let fill = format!("INSERT OR IGNORE INTO {table}_again SELECT * FROM {table}");
             match db.change(&fill, []) {
                 // A bad page of the history keeps no office from starting, and mending it fills both.
-                Err(error @ Error::Unreadable(_)) => suspect(db, &error),
+                Err(error @ Error::Damaged(_)) => suspect(db, &error),
                 filled => filled.map(drop)?,
             }
         }

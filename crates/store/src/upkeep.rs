@@ -1,7 +1,7 @@
 //! What the store's thread does between commits: erasing, pruning, checkpoints, and watching the disk's free space.
 //! It goes by the store's clock alone, so the simulator runs it too.
 
-use crate::{Disk, Store};
+use crate::{Disk, Result, Store};
 use splitmesh_protocol::{RoomReporter, Time};
 use std::time::{Duration, Instant};
 
@@ -46,16 +46,15 @@ impl Upkeep {
             .saturating_sub(store.clock.now())
     }
 
-    pub fn do_what_is_due(&mut self, store: &mut Store) {
+    /// Fails as a [checkpoint](Store::checkpoint) does.
+    pub fn do_what_is_due(&mut self, store: &mut Store) -> Result<()> {
         if self.erase_at.is_some_and(|at| at <= store.clock.now()) {
             self.erase(store);
         }
         if self.prune_at(store) <= store.clock.now() {
             self.prune(store);
         }
-        if store.is_checkpoint_due() {
-            store.checkpoint();
-        }
+        if store.is_checkpoint_due() { store.checkpoint() } else { Ok(()) }
     }
 
     pub fn finish(&mut self, store: &mut Store) {

@@ -146,3 +146,9 @@ def filled_for_a_while(node, leave_mib):
     yield
     for filler in set(node.data.glob("filler-*")) - before:
         filler.unlink()
+
+
+def lossy_sync(node):
+    """The environment to start the node in, and the file that makes one sync of `store.db` fail and lose its writes."""
+    flag = Path(f"{node.dir}.fail")
+    return {"LD_PRELOAD": library("lossy_sync.c"), "FAIL_IF": str(flag)}, flag

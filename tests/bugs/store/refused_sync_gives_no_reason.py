@@ -1,4 +1,3 @@
-# Expected to fail: its sender reads ('waiting', 'recipient_unreachable')
 """A recipient's disk refuses writes and syncs for lack of room, and it then hears that mail of its own was collected.
 A sender must read `recipient_full` (P27). --control: it has no mail out.
 """

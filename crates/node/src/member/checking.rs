@@ -58,9 +58,9 @@ impl Watch {
     }
 
     async fn judge(&mut self, began_in: Session, checked: store::Result<()>) {
-        let is_unreadable = matches!(checked, Err(Error::Unreadable(_)));
+        let is_unreadable = matches!(checked, Err(Error::Inconsistent(_)));
         self.unreadable_looks = if is_unreadable { self.unreadable_looks + 1 } else { 0 };
-        if let Err(error @ (Error::Damaged(_) | Error::Unreadable(_))) = checked {
+        if let Err(error @ (Error::Damaged(_) | Error::Lost(_) | Error::Inconsistent(_))) = checked {
             if self.session_if_spare() != Some(began_in) || is_unreadable && self.unreadable_looks < UNREADABLE_LOOKS {
                 return;
             }

@@ -50,8 +50,8 @@ pub struct Replica<'a> {
 impl Replica<'_> {
     fn damage_in(&self, error: &Error) -> Option<String> {
         match error {
-            Error::Damaged(what) => Some(what.clone()),
-            Error::Unreadable(what) if self.has_given_up_reading => Some(what.clone()),
+            Error::Lost(what) | Error::Inconsistent(what) => Some(what.clone()),
+            Error::Damaged(what) if self.has_given_up_reading => Some(what.clone()),
             _ => None,
         }
     }
@@ -143,7 +143,8 @@ impl Effects {
         body: &[u8],
         damage: &mut Damage,
     ) -> Result<()> {
-        let (manifest, mut proposal) = Proposal::decode(body).map_err(|error| Error::Damaged(error.to_string()))?;
+        let (manifest, mut proposal) =
+            Proposal::decode(body).map_err(|error| Error::Inconsistent(error.to_string()))?;
         let slots = proposal.as_mut().map(|proposal| std::mem::take(&mut proposal.slots)).unwrap_or_default();
         let is_admitted = commit.admit(&manifest, Staged::new(slots, manifest.blobs.clone()));
         if let Some(proposal) = proposal.filter(|_| is_admitted) {

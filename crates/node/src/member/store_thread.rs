@@ -105,7 +105,7 @@ impl StoreThread {
             if self.applier.rest(self.resting.peers()) {
                 self.announce(Effects::default())?;
             }
-            self.keep_room();
+            self.keep_room()?;
             let look_at = self.upkeep.due_at(&self.store).min(Instant::now() + RETRY_AFTER);
             let wake_at = self.lacks_room_until.into_iter().fold(look_at, Instant::min);
             match work.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
@@ -127,17 +127,15 @@ impl StoreThread {
                 Ok(Work::Stop) | Err(RecvTimeoutError::Disconnected) => break,
                 Err(RecvTimeoutError::Timeout) => {}
             }
-            self.upkeep.do_what_is_due(&mut self.store);
+            self.upkeep.do_what_is_due(&mut self.store)?;
         }
         self.upkeep.finish(&mut self.store);
         Ok(())
     }
 
     /// Call with no work too, since none comes while the log cannot be written.
-    fn keep_room(&mut self) {
-        if let Err(error) = self.store.keep_room_for_database() {
-            tracing::debug!(%error, "cannot keep room for the database");
-        }
+    fn keep_room(&mut self) -> Result<()> {
+        self.store.keep_room_for_database()
     }
 
     fn post(&self, events: impl IntoIterator<Item = Event>) {
@@ -155,9 +153,10 @@ impl StoreThread {
         let (mut way_on, mut reads_through, mut read_through_at) = (WayOn::Wait, false, patient_until);
         loop {
             let outcome = attempt(self, way_on == WayOn::Refuse);
-            let is_unreadable = matches!(outcome, Err(Error::Unreadable(_))) && Instant::now() > patient_until;
+            let is_unreadable = matches!(outcome, Err(Error::Damaged(_))) && Instant::now() > patient_until;
             way_on = if is_unreadable { self.shared.writing.way_past_bad_page(reads_through) } else { WayOn::Wait };
-            let can_pass = |error: &Error| !matches!(error, Error::Damaged(_)) && way_on != WayOn::Copy;
+            let can_pass =
+                |error: &Error| !matches!(error, Error::Lost(_) | Error::Inconsistent(_)) && way_on != WayOn::Copy;
             let stall = match outcome {
                 Err(error) if can_pass(&error) && !self.process.is_stopped() => Stall::from(error),
                 outcome => {
@@ -170,9 +169,9 @@ impl StoreThread {
                 read_through_at = Instant::now() + LONGEST_READ_ERROR;
             }
             self.set_stall(Some(stall));
-            self.keep_room();
+            self.keep_room()?;
             // The database's log may be what has no room to grow.
-            self.store.checkpoint();
+            self.store.checkpoint()?;
             std::thread::sleep(RETRY_AFTER);
         }
     }
@@ -200,7 +199,7 @@ impl StoreThread {
             match self.apply(batch, progress) {
                 Ok(Some(digests)) => return Ok(digests),
                 Ok(None) => tracing::error!("this member's database is damaged, and another has gone on"),
-                Err(error @ Error::Unreadable(_)) if !self.process.is_stopped() => {
+                Err(error @ Error::Damaged(_)) if !self.process.is_stopped() => {
                     tracing::error!(%error, "this member's database stays unreadable, and another has gone on");
                 }
                 Err(error) => return Err(error),

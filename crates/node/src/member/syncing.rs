@@ -37,7 +37,7 @@ fn sync(syncer: &Syncer, shared: &Shared) -> io::Result<()> {
     if applied != shared.checkpoints.lock().durable || shared.holding.awaits_sync() {
         shared.holding.around_sync(|| syncer.sync())?;
         shared.checkpoints.lock().durable = applied;
-        syncer.checkpoint();
+        syncer.checkpoint().map_err(io::Error::other)?;
     }
     Ok(())
 }

@@ -91,13 +91,12 @@ impl Committer {
             if let Some(is_clean) = self.receive(requests) {
                 break is_clean;
             }
-            if let Err(error) = self.store.keep_room_for_database() {
-                tracing::debug!(%error, "cannot keep room for the database");
-            }
+            // Here and below: the log keeps all that a failed checkpoint was to copy, and the next one copies it again.
+            let _ = self.store.keep_room_for_database();
             if !self.clients.is_empty() || self.commit_at.is_some_and(|at| at <= Instant::now()) {
                 self.commit_next()?;
             }
-            self.upkeep.do_what_is_due(&mut self.store);
+            let _ = self.upkeep.do_what_is_due(&mut self.store);
             if self.lacks_room_until.take_if(|until| *until <= Instant::now()).is_some() {
                 self.publish_stall();
             }
@@ -160,7 +159,7 @@ impl Committer {
             Ok(()) => None,
             Err(_) => self.commit_one_by_one(clients)?,
         };
-        let stall = stall.or(self.resolve_doubt().map(|cause| Stall { cause, is_lack_of_room: false }));
+        let stall = stall.or(self.resolve_doubt().map(Stall::from));
         let pause = if stall.is_some() { RETRY_AFTER } else { Duration::ZERO };
         self.commit_at = (!self.commands.is_empty() || stall.is_some()).then(|| Instant::now() + pause);
         self.stall = stall;
@@ -171,12 +170,12 @@ impl Committer {
     /// Finds out what still fits, and says why the rest does not. Collecting and cancelling go on during a stall.
     fn commit_one_by_one(&mut self, clients: Vec<Client>) -> Result<Option<Stall>> {
         // The log may be what has no room to grow.
-        self.store.checkpoint();
+        let _ = self.store.checkpoint();
         let mut stall = self.commit(0, &mut Vec::new(), None).err().map(Stall::from);
         while stall.is_none() && !self.commands.is_empty() {
             match self.commit_or_refuse_first() {
                 Ok(()) => {}
-                Err(error @ Error::Damaged(_)) => return Err(error),
+                Err(error) if error.is_lasting() => return Err(error),
                 Err(error) => stall = Some(error.into()),
             }
         }
@@ -201,7 +200,7 @@ impl Committer {
         let (is_accept, mut alone) = (client.operation.is_accept(), vec![client]);
         let Err(error) = self.commit(0, &mut alone, stall) else { return };
         let failure = match error {
-            Error::Damaged(what) => Failure::Damaged(what),
+            Error::Damaged(what) | Error::Lost(what) | Error::Inconsistent(what) => Failure::Damaged(what),
             // It may repeat a message that was accepted. With a stall, a commit only looks that up.
             error if is_accept => match self.commit(0, &mut alone, Some(&error.into())) {
                 Ok(()) => return,
@@ -277,15 +276,15 @@ impl Committer {
         if answer.is_err()
             && let Some(cause) = self.resolve_doubt().filter(|_| self.is_client_in_doubt)
         {
-            answer = Err(Failure::OutcomeUnknown(cause));
+            answer = Err(Failure::OutcomeUnknown(cause.to_string()));
         }
         if let Some(reply) = client.reply.take() {
             let _ = reply.send(answer);
         }
     }
 
-    fn resolve_doubt(&mut self) -> Option<String> {
-        let doubt = self.store.resolve_doubt().map(str::to_owned);
+    fn resolve_doubt(&mut self) -> Option<Error> {
+        let doubt = self.store.resolve_doubt();
         self.is_client_in_doubt &= doubt.is_some();
         doubt
     }

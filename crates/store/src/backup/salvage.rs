@@ -54,7 +54,7 @@ impl Salvage {
 }
 
 fn is_bad_page(error: &Error) -> bool {
-    matches!(error, Error::Unreadable(_) | Error::Damaged(_))
+    error.is_lasting() || matches!(error, Error::Io(error) if error.raw_os_error() == Some(libc::EIO))
 }
 
 /// For a further look at a stretch that has been passed over. Says whether that met no bad page.

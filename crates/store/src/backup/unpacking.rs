@@ -99,7 +99,7 @@ fn change(db: &Connection, sql: Option<&String>, values: impl IntoIterator<Item 
     let changed =
         db.prepare_cached(sql.ok_or_else(damaged_backup)?).and_then(|mut it| it.execute(params_from_iter(values)));
     match changed.map_err(Error::from) {
-        Err(Error::Damaged(_)) => Err(damaged_backup()),
+        Err(Error::Inconsistent(_)) => Err(damaged_backup()),
         changed => changed.map(drop),
     }
 }

@@ -4,35 +4,14 @@ use super::{SPAN, orders, rows, search};
 use crate::database::Database;
 use crate::rows::SentRow;
 use crate::{Error, Filter, Result};
-use rusqlite::ffi;
-use std::ffi::c_int;
 use std::ops::RangeInclusive;
 
 /// Each block that no index leads to is read whole, so a list that met more would hold up other readers.
 const MOST_READ_ALONE: u32 = 4096;
 
-/// SQLite takes a read that fails for a bad page, and no sound mail may be left out for an error that passes. Nor at a
-/// member, which gets the page from another.
+/// No mail may be left out at a member, which gets the page from another.
 pub fn is_bad_page(db: &Database, error: &Error) -> bool {
-    matches!(error, Error::Unreadable(_)) && !has_met_disk_error(db) && matches!(db.replication(), Ok(None))
-}
-
-/// Whether a call on the database or its log has failed since this connection was opened.
-#[allow(unsafe_code)]
-fn has_met_disk_error(db: &Database) -> bool {
-    let has_failed = |which_file| {
-        let (mut file, mut errno): (*mut ffi::sqlite3_file, c_int) = (std::ptr::null_mut(), -1);
-        // SAFETY: the connection is borrowed, and one thread's. Its files stay open meanwhile, and each call writes one
-        // value of the type that it is given.
-        unsafe {
-            ffi::sqlite3_file_control(db.handle(), c"main".as_ptr(), which_file, (&raw mut file).cast());
-            if let Some(control) = file.as_ref().and_then(|file| file.pMethods.as_ref()?.xFileControl) {
-                control(file, ffi::SQLITE_FCNTL_LAST_ERRNO, (&raw mut errno).cast());
-            }
-        }
-        errno != 0
-    };
-    has_failed(ffi::SQLITE_FCNTL_FILE_POINTER) || has_failed(ffi::SQLITE_FCNTL_JOURNAL_POINTER)
+    matches!(error, Error::Damaged(_)) && matches!(db.replication(), Ok(None))
 }
 
 /// No scan gets past such a page, so this takes ever fewer spans at once as it comes near, and ever more beyond it.
@@ -65,7 +44,7 @@ pub fn list_around(db: &Database, filter: Filter, within: RangeInclusive<u64>, l
 /// If only an index has the bad page, nothing is left out.
 fn without_index(db: &Database, span: u64, newest_first: bool) -> Result<Vec<SentRow>> {
     match rows(db, span) {
-        Err(error) if is_bad_page(db, &error) || matches!(error, Error::Damaged(_)) => {
+        Err(error) if is_bad_page(db, &error) || matches!(error, Error::Lost(_)) => {
             tracing::warn!(%error, cursors = ?orders(span), "a list leaves out some settled messages");
             Ok(Vec::new())
         }

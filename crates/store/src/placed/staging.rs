@@ -183,5 +183,5 @@ impl Staged {
 }
 
 fn not_staged() -> Error {
-    Error::damaged("an entry of the log names content that was not written ahead of it")
+    Error::Inconsistent("an entry of the log names content that was not written ahead of it".into())
 }

@@ -82,9 +82,7 @@ fn a_cut_database_or_log_is_refused() {
         let padding = if file == database::LOG_FILE { 4096 + 1048 } else { 0 };
         for keep in [0, 1, 100, 4096, len / 2, len - 4096.max(padding + 1)] {
             let error = reopen(&files, &sent, file, |bytes| bytes.truncate(keep)).unwrap_err();
-            // SQLite gives one error for a short database and for a read that failed.
-            let may_be_a_failed_read = file == database::FILE && matches!(error, Error::Unreadable(_));
-            assert!(matches!(error, Error::Damaged(_)) || may_be_a_failed_read, "{file} cut to {keep}: {error}");
+            assert!(matches!(error, Error::Damaged(_)), "{file} cut to {keep}: {error}");
         }
         for cut in (1..=padding).step_by(256) {
             let opened = reopen(&files, &sent, file, |bytes| bytes.truncate(len - cut));
@@ -126,7 +124,7 @@ fn first_child(bytes: &[u8], page: usize) -> usize {
 /// How many repeats are refused as damaged. Each of the others must be known for a repeat.
 fn refused_repeats(store: &mut Store, sent: &[MessageId]) -> usize {
     let is_refused = |id: &&MessageId| match store.begin().unwrap().apply(&Command::Accept(vec![draft(id.seq)])) {
-        Err(Error::Damaged(_)) => true,
+        Err(Error::Lost(_)) => true,
         answer => {
             assert!(matches!(&answer.unwrap()[..], [Change::Accepted(it)] if matches!(it[..], [Admission::Repeat(_)])));
             false
@@ -203,7 +201,7 @@ fn a_bad_page_of_history_is_mended_and_what_it_held_reads_as_damaged_until_it_ex
         let (reader, is_lost) = (store.reader().unwrap(), trees.contains(&"history"));
         for &id in &sent {
             let found = reader.sent(id);
-            assert!(if is_lost { matches!(found, Err(Error::Damaged(_))) } else { found.unwrap().is_some() });
+            assert!(if is_lost { matches!(found, Err(Error::Lost(_))) } else { found.unwrap().is_some() });
         }
         let list = |needs_all| reader.list_sent(Filter { needs_all, ..Filter::default() }, 999);
         assert_eq!((list(false).unwrap().len(), list(true).is_err()), (if is_lost { 0 } else { 300 }, is_lost));
@@ -222,7 +220,7 @@ fn a_successor_takes_over_a_history_with_a_bad_page_and_fails_its_audit() {
     let mut store = open(dir.path(), 2).unwrap().0;
     assert!(is_intact(&mut store, sent[299]));
     let audit = store.reader().unwrap().list_sent(Filter { needs_all: true, ..Filter::default() }, 999);
-    assert!(matches!(audit, Err(Error::Damaged(_))));
+    assert!(matches!(audit, Err(Error::Lost(_))));
 }
 
 #[test]
@@ -246,7 +244,7 @@ fn a_damaged_block_of_history_is_left_out_of_lists_but_fails_an_audit() {
     store.db.change("UPDATE history SET row = x'00' WHERE span = 1", []).unwrap();
     let list = |needs_all| store.reader().unwrap().list_sent(Filter { needs_all, ..Filter::default() }, 999);
     assert_eq!(list(false).unwrap().len(), 300 - 128);
-    assert!(matches!(list(true), Err(Error::Damaged(_))));
+    assert!(matches!(list(true), Err(Error::Lost(_))));
 }
 
 #[test]
@@ -302,7 +300,7 @@ fn a_block_of_history_under_the_wrong_number_reads_as_damaged() {
     apply(&mut store, sent.iter().map(|&id| settle(id)));
     pass(&mut store, 13 * HOUR);
     store.db.change("UPDATE history SET span = 5 WHERE span = 1", []).unwrap();
-    assert!(matches!(store.reader().unwrap().sent(sent[200]), Err(Error::Damaged(_))));
+    assert!(matches!(store.reader().unwrap().sent(sent[200]), Err(Error::Lost(_))));
 }
 
 #[test]

@@ -241,11 +241,11 @@ fn a_damaged_block_or_key_is_reported_holds_up_no_others_and_expires() {
     let spoil = "UPDATE history SET row = CAST(row || x'00' AS BLOB) WHERE span = 0;
                  UPDATE keys SET row = (SELECT row FROM keys WHERE ord = 201) WHERE ord = 200";
     store.db.execute_batch(spoil).unwrap();
-    assert!(matches!(store.reader().unwrap().sent(sent[3]), Err(Error::Damaged(_))));
+    assert!(matches!(store.reader().unwrap().sent(sent[3]), Err(Error::Lost(_))));
     assert!(is_known(&store, sent[200]));
     for n in [3, 199] {
         let again = Draft { to: sent[n].to, ..draft(n as u64) };
-        assert!(matches!(store.begin().unwrap().apply(&Command::Accept(vec![again])), Err(Error::Damaged(_))));
+        assert!(matches!(store.begin().unwrap().apply(&Command::Accept(vec![again])), Err(Error::Lost(_))));
     }
     pass(&mut store, 4 * DAY);
     assert!(count(&store, "history") == 0 && count(&store, "keys") == 0 && !is_known(&store, sent[3]));

@@ -146,7 +146,7 @@ fn checkpoints_keep_the_log_short() {
     for seq in 0..400 {
         apply(&mut store, [deliver(seq)]);
         if store.is_checkpoint_due() {
-            store.checkpoint();
+            store.checkpoint().unwrap();
         }
     }
     let log = dir.path().join(database::LOG_FILE).metadata().unwrap().len();

@@ -94,7 +94,7 @@ impl RealStore {
     /// Does what is due. Returns how long until it must be called again, if that is sooner than it will be.
     pub fn keep_up(&mut self, now: Time) -> Option<Duration> {
         let (store, upkeep) = self.at(now)?;
-        upkeep.do_what_is_due(store);
+        upkeep.do_what_is_due(store).expect("the simulated disk does not fail");
         let due_in = upkeep.due_in(store);
         (self.wakes_at <= now || now + due_in < self.wakes_at).then(|| {
             self.wakes_at = now + due_in;

@@ -16,5 +16,5 @@ Mail that the office has kept in touch with its relays for two minutes needs no 
 
 **Rejected.** The tester proposed to seal the mail again after a step. The first parcel lies ahead at the mailbox, so the recipient would still skip the message.
 
-**What is left.** One relay's answer is enough, so a jammer that guesses the length of the pause can still have such mail fail early. It is reported.
-The simulator's `jammers_that_guess_a_pause_shorten_no_sealed_deadline` is expected to fail.
+**What was left.** One relay's answer was enough, so a jammer that guessed the length of the pause could still have such mail fail early. [Stamps](../deadlines.md) replaced this fix.
+The simulator's `jammers_that_guess_a_pause_shorten_no_sealed_deadline` shows that.

@@ -1,6 +1,6 @@
 # A resumed office that restarts before it hears the time fails its new mail
 
-**Status:** open.
+**Status:** fixed by [stamps](../deadlines.md), which take the way that is set aside below.
 
 **Found by.** An independent tester (a model), on real processes.
 
@@ -14,4 +14,4 @@ time at the next start. The first must go, and the second must expire.
 
 **Set aside.** Dating such mail in running time. That swaps an early failure, which is reported, for a late delivery, which is not.
 
-**Test.** `tests/bugs/store/resumed_then_restarted_expires_new_mail.py` is expected to fail.
+**Test.** `tests/bugs/store/resumed_then_restarted_expires_new_mail.py`.

@@ -7,7 +7,7 @@ use crate::send::DEFAULT_DEADLINE;
 use crate::tenure::Tenure;
 use crate::types::Code;
 use splitmesh_node::runtime::{Failure, Handle, Operation, Precondition};
-use splitmesh_protocol::store::{Admission, Amount, Command, Content, Draft, Payer};
+use splitmesh_protocol::store::{Admission, Amount, Command, Content, Deadline, Draft, Payer};
 use splitmesh_protocol::{MessageId, Warning};
 use splitmesh_store::{self as store, DocumentEdit, InboxRow};
 use std::ops::Deref;
@@ -76,8 +76,22 @@ impl Office {
                 continue;
             }
             self.outbox_room.note_outcome(self, payer.account, &outcome).await;
+            self.wait_for_stamp(&drafts, outcome.as_deref().unwrap_or_default()).await;
             return Ok(outcome);
         }
+    }
+
+    /// So that a short deadline counts time switched off, though the power goes just after the answer.
+    async fn wait_for_stamp(&self, drafts: &[Draft], admissions: &[Admission]) {
+        let last_short = drafts.iter().zip(admissions).rev().find_map(|(draft, admission)| match admission {
+            Admission::New(message, _) if draft.deadline < Deadline::SHORT => Some(message.order),
+            _ => None,
+        });
+        let Some(order) = last_short else { return };
+        let mut standing = self.signals.standing.subscribe();
+        let is_stamped = standing.wait_for(|it| it.awaits_stamp_after.is_none_or(|stamped| stamped >= order));
+        // The mail is accepted either way.
+        let _ = tokio::time::timeout(WAIT_FOR_STANDING, is_stamped).await;
     }
 
     pub fn check_serves(&self) -> Result<()> {

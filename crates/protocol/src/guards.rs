@@ -32,7 +32,7 @@ pub(crate) struct Origin {
 }
 
 pub(crate) struct Guards {
-    clock: NetworkTime,
+    pub clock: NetworkTime,
     twins: Twins,
     floods: Floods,
     blame: Blame,
@@ -90,11 +90,6 @@ impl Guards {
         self.twins.news.is_untold()
     }
 
-    /// When the last ping left whose pong agreed with network time.
-    pub fn time_checked_at(&self) -> Time {
-        self.clock.checked_at
-    }
-
     pub fn witnesses_of_missed_start(&self) -> usize {
         self.twins.saw_missed_start.len()
     }
@@ -149,7 +144,12 @@ impl Guards {
                 let (fresh_for, jammers) = (links.tuning().clock_life, links.jammers());
                 let is_prompt = pinged_at.is_some_and(|at| now < at + OfficeTuning::LONGEST_ROUND_TRIP);
                 clock_ms.iter().filter(|_| is_prompt).for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));
-                clock_ms.zip(pinged_at).into_iter().for_each(|(ms, pinged_at)| clock.check(now, pinged_at, ms));
+                // A ping that a cut has held up would make deadlines late by as much.
+                if let Some((ms, pinged_at)) = clock_ms.zip(pinged_at)
+                    && now < pinged_at + links.link_tuning().timeout
+                {
+                    clock.on_answer(now, slot, pinged_at, ms, jammers);
+                }
                 twins.on_heard(now, links, || clock.read(now));
             }
             Frame::Deliver { body, .. } => floods.on_arrival(now, cost_on_link(body.len()) as u64),

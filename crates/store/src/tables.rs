@@ -128,10 +128,12 @@ impl Tables for Commit<'_> {
         })
     }
 
-    fn pending_after(&mut self, order: u64, limit: usize) -> Result<Vec<OutboxRow>> {
-        let sql = "SELECT row FROM sent WHERE ord > ? AND deadline IS NOT NULL ORDER BY ord LIMIT ?";
-        self.store.db.find_all(sql, (order, limit), OutboxRow::WHAT, |OutboxRow { message, .. }| {
-            message.progress.awaits_deadline() && message.order > order
+    fn unstamped(&mut self, up_to: u64, limit: usize) -> Result<Vec<OutboxRow>> {
+        // The sign keeps SQLite from searching by order, which would read all the older mail.
+        let sql = "SELECT row FROM sent WHERE deadline < 0 AND +ord <= ? ORDER BY deadline, ord LIMIT ?";
+        self.store.db.find_all(sql, (up_to, limit), OutboxRow::WHAT, |OutboxRow { message, .. }| {
+            let is_running = matches!(message.deadline, Deadline::Running(_));
+            message.progress.awaits_deadline() && is_running && message.order <= up_to
         })
     }
 

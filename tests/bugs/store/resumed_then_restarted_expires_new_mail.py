@@ -1,4 +1,3 @@
-# Expected to fail: reads ('failed', 'deadline')
 """An office's virtual machine is resumed after 8 days, and has no link yet. It accepts mail with the default deadline,
 and is stopped cleanly. At its next start, seconds later and with a link, that mail must leave (P26).
 

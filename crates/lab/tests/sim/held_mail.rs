@@ -343,9 +343,7 @@ fn mail_that_a_sender_takes_as_it_is_resumed_is_sealed_with_its_whole_deadline()
     assert_eq!(rows_read(&sim), [earlier, row]);
 }
 
-/// An open bug. One relay's answer bears out the old time, and each that is asked can be a jammer.
 #[test]
-#[should_panic(expected = "was dropped before its deadline")]
 fn jammers_that_guess_a_pause_shorten_no_sealed_deadline() {
     let (mut sim, days) = (recipient_away(&workload()), |count: i64| count * 24 * 3_600_000);
     let earlier = sim.send_within(SENDER, RECIPIENT, 100, minutes(30 * 24 * 60));

@@ -196,7 +196,11 @@ impl Driver {
         if self.office.is_outdated_lone_member() {
             self.signals.is_outdated_lone_member.send_replace(true);
         }
-        let standing = Standing { lacks_epoch: self.office.lacks_epoch(), lacks_time: !self.office.knows_time() };
+        let standing = Standing {
+            lacks_epoch: self.office.lacks_epoch(),
+            lacks_time: !self.office.knows_time(),
+            awaits_stamp_after: self.office.awaits_stamp_after(),
+        };
         self.signals.standing.send_if_modified(|was| std::mem::replace(was, standing) != standing);
         let awaits_epoch = self.office.awaits_epoch();
         self.signals.awaits_epoch.send_if_modified(|did| std::mem::replace(did, awaits_epoch) != awaits_epoch);

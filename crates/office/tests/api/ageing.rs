@@ -29,7 +29,7 @@ fn a_bulletins_record_goes_once_the_history_has_forgotten_its_messages() {
     office.with_store(&network, |store| {
         store.set_clock(Clock::stopped_at(store.now() + Duration::from_hours(7 * 24)));
         let mut commit = store.begin().unwrap();
-        commit.apply(&Command::Expire { revoked: Vec::new() }).unwrap();
+        commit.apply(&Command::Expire { revoked: Vec::new(), stamp: None }).unwrap();
         commit.finish().unwrap();
         store.set_clock(Clock::stopped_at(store.now() + Duration::from_hours(50)));
         while store.prune(store.now()).unwrap() {}

@@ -55,8 +55,8 @@ pub(crate) struct Headroom {
     pub may_seal: bool,
     /// The office is fetching from its mailbox.
     pub is_fetching: bool,
-    /// The deadlines of messages up to this order are sure to be in the network's present time.
-    pub dated_up_to: u64,
+    /// The deadlines of messages up to this order are in network time.
+    pub stamped_up_to: u64,
     /// It is about to stop, so receipts wait for no more news.
     pub is_stopping: bool,
 }
@@ -140,8 +140,8 @@ pub(crate) enum Event {
     /// So many well-tagged bytes came by this lane, reversed, beyond what the peer has earned.
     Excess(Lane, usize, Excess),
     Log(LogEdit),
-    /// It waits for [`Headroom::dated_up_to`] to rise.
-    AwaitsTime,
+    /// It waits for [`Headroom::stamped_up_to`] to rise.
+    AwaitsStamp,
     Repaired,
     Evicted,
     Links(LinkHint),

@@ -64,13 +64,12 @@ impl Conversation {
             Some((Opened::Mail(header, content), their_key)) => {
                 let (incarnation, sender_key) = (header.incarnation, short_hash(&their_key.0));
                 let may_wait = parcel.stream == Stream::of_parcels_from(cx.peer, header.stream.priority());
-                let (mailbox, held_at_ms) = (parcel.id.from, parcel.received_at_ms);
+                let mailbox = parcel.id.from;
                 let mail = SealedMail {
                     header,
                     content,
                     mailbox,
                     sender_key,
-                    held_at_ms,
                     may_wait,
                     disowned: self.sender.losses().theirs,
                 };

@@ -255,7 +255,8 @@ impl Conversation {
             Change::NoRoomToDeposit(_, original) => self.sender.on_no_room_to_deposit(cx, *original),
             Change::ReceiptOwed(_, owed) => self.receiver.take_over_receipt(cx, owed.clone()),
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
-            Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } | Change::Deadlines(_) => {}
+            Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } => {}
+            Change::Deadlines(_) | Change::Stamped(_) => {}
             Change::Leased(..) | Change::ForCarrier { .. } | Change::Received(..) | Change::Keyed(_) => {}
         }
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A relay's clock agrees if it is this near.
-const AGREEMENT: Duration = Duration::from_secs(5);
+const AGREEMENT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -16,12 +16,19 @@ struct Reading {
 }
 
 #[derive(Default)]
-pub(super) struct NetworkTime {
+pub(crate) struct NetworkTime {
     readings: BTreeMap<Slot, Reading>,
     /// The median offset, and until when enough of its readings are fresh.
     median: Option<(i64, Time)>,
-    /// When the last ping left whose pong agreed with it. No suspend before then has put it behind.
-    pub checked_at: Time,
+    inquiry: Option<Inquiry>,
+}
+
+/// How late it can have been at `since`. Only a ping that left after that moment can show it.
+struct Inquiry {
+    since: Time,
+    /// Each relay's clock, less the time from `since` until its ping left.
+    answers: BTreeMap<Slot, Duration>,
+    latest: Option<Duration>,
 }
 
 impl NetworkTime {
@@ -41,10 +48,35 @@ impl NetworkTime {
         });
     }
 
-    pub fn check(&mut self, now: Time, pinged_at: Time, clock_ms: u64) {
-        if self.read(now).is_some_and(|time| time.abs_diff(Duration::from_millis(clock_ms)) <= AGREEMENT) {
-            self.checked_at = self.checked_at.max(pinged_at);
+    pub fn begin_inquiry(&mut self, since: Time) {
+        self.inquiry = Some(Inquiry { since, answers: BTreeMap::new(), latest: None });
+    }
+
+    pub fn on_answer(&mut self, now: Time, relay: Slot, pinged_at: Time, clock_ms: u64, jammers: usize) {
+        let time = self.read(now);
+        let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.latest.is_none() && pinged_at >= it.since) else {
+            return;
+        };
+        // A relay's clock is cut to milliseconds.
+        let clock = Duration::from_millis(clock_ms.saturating_add(1));
+        inquiry.answers.insert(relay, clock.saturating_sub(pinged_at - inquiry.since));
+        let mut answers: Vec<Duration> = inquiry.answers.values().copied().collect();
+        answers.sort_unstable();
+        // An honest answer is no later than this one. Jammers can have raised it, unless they are outnumbered.
+        let Some(&answer) = answers.get(jammers) else { return };
+        let expected = time.map(|time| time.saturating_sub(now - inquiry.since));
+        if answers.len() > 2 * jammers || expected.is_some_and(|expected| answer <= expected + AGREEMENT) {
+            // Deadlines pass by the standing median, so a date must not be behind that.
+            inquiry.latest = Some(answer).max(expected);
         }
+    }
+
+    pub fn latest_time_of_inquiry(&self) -> Option<Duration> {
+        self.inquiry.as_ref()?.latest
+    }
+
+    pub fn has_answered(&self, relay: Slot) -> bool {
+        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.answers.contains_key(&relay))
     }
 
     /// Since the Unix epoch.
@@ -77,6 +109,23 @@ mod tests {
             assert_eq!(time.read(Time::ZERO), None);
             note(&mut time, Time::ZERO, 12..13, TRUE);
             assert_eq!(time.read(HOUR / 2), Some(TRUE + HOUR / 2));
+        }
+    }
+
+    #[test]
+    fn six_jammers_move_no_stamp_either_way_though_the_machine_was_paused() {
+        let slot = |index| Slot { operator: OperatorId(0), index };
+        for (pause, lie) in [(HOUR, TRUE), (HOUR, TRUE * 2), (Time::ZERO, Duration::ZERO), (Time::ZERO, TRUE * 2)] {
+            let mut time = NetworkTime::default();
+            note(&mut time, Time::ZERO, 0..30, TRUE);
+            time.begin_inquiry(MINUTE);
+            // Their pings left before the pause.
+            (6..30).for_each(|relay| time.on_answer(MINUTE, slot(relay), Time::ZERO, TRUE.as_millis() as u64, 6));
+            (0..6).for_each(|relay| time.on_answer(MINUTE, slot(relay), MINUTE, (lie + MINUTE).as_millis() as u64, 6));
+            assert_eq!(time.latest_time_of_inquiry(), None);
+            let then = TRUE + MINUTE + pause;
+            (6..13).for_each(|relay| time.on_answer(MINUTE, slot(relay), MINUTE, then.as_millis() as u64, 6));
+            assert_eq!(time.latest_time_of_inquiry(), Some(then + Duration::from_millis(1)));
         }
     }
 

@@ -195,15 +195,21 @@ impl LinkManager {
         self.guards.has_untold_deliveries()
     }
 
-    /// When the last ping left whose pong agreed with network time.
-    pub fn time_checked_at(&self) -> Time {
-        self.guards.time_checked_at()
+    /// Begins to learn how late it is now, at most. Any pong may count.
+    pub fn begin_time_inquiry(&mut self, now: Time) {
+        self.guards.clock.begin_inquiry(now);
     }
 
-    pub fn check_time(&mut self, now: Time) {
-        for end in self.rng.choose_multiple(self.table.ends().to_vec(), self.tuning.office.few_lanes.into()) {
-            self.ping(now, end.slot);
-        }
+    pub fn latest_time_of_inquiry(&self) -> Option<Duration> {
+        self.guards.clock.latest_time_of_inquiry()
+    }
+
+    /// Asks enough relays to end the inquiry, and one to spare.
+    pub fn ask_the_time(&mut self, now: Time) {
+        let is_unasked =
+            |slot: &Slot| !self.guards.clock.has_answered(*slot) && self.detector.pinged_at(*slot).is_none();
+        let unasked: Vec<Slot> = self.table.ends().iter().map(|end| end.slot).filter(is_unasked).collect();
+        self.rng.choose_multiple(unasked, self.jammers() + 2).into_iter().for_each(|slot| self.ping(now, slot));
     }
 
     pub fn set_assignment(&mut self, now: Time, incarnation: Incarnation, assignment: Assignment) {

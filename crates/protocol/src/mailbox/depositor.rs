@@ -63,8 +63,8 @@ pub(crate) struct Depositor {
     paces: [Pace; 3],
     tombstones: Pace,
     paused_until: Time,
-    /// The order of the newest message that the next batch's queue had when its turn came.
-    newest: Option<u64>,
+    /// How far mail was stamped when the last load began, unless all that it brought was.
+    lacks_stamp_after: Option<u64>,
     /// Rounds that the recipient has caused since its last news.
     fruitless_rounds: u32,
     inquire_at: Time,
@@ -140,14 +140,12 @@ impl Depositor {
         let (notes, queue) = (self.notes(cx, outbox), self.next_to_deposit(cx.now, outbox));
         match queue {
             None if notes.is_empty() => {
-                self.newest = None;
                 let paces = self.paces.iter().chain([&self.tombstones]);
                 let pauses = paces.map(|pace| pace.paused_until).filter(|until| cx.now < *until);
                 return (pauses.fold(self.inquire_at, Time::min), SealingTurn::Unwanted);
             }
-            // No step of the clock can move a deadline that has been sealed, and the machine may just have been resumed.
-            Some(queue) if notes.is_empty() && *self.newest.get_or_insert(queue.order()) > cx.room.dated_up_to => {
-                cx.emit(Event::AwaitsTime);
+            Some(_) if notes.is_empty() && self.lacks_stamp_after == Some(cx.room.stamped_up_to) => {
+                cx.emit(Event::AwaitsStamp);
                 return (cx.now + cx.tuning.stall, SealingTurn::Unwanted);
             }
             _ if !cx.room.may_seal => return (Time::MAX, SealingTurn::Wanted),
@@ -155,7 +153,7 @@ impl Depositor {
                 let (ticket, (positions, _)) = (cx.ticket(), queue.to_deposit().excerpt(0, &mut { LOAD_RANGES }));
                 let bytes = self.paces[queue.id.stream.priority() as usize].batch_bytes(cx);
                 cx.emit(Event::Task(Task::Load(Load { ticket, queue: queue.id, positions, bytes })));
-                (self.stage, self.newest) = (Stage::Loading(ticket), None);
+                (self.stage, self.lacks_stamp_after) = (Stage::Loading(ticket), Some(cx.room.stamped_up_to));
             }
             _ => {
                 let empty = Content { envelope: Envelope::default(), body: Bytes::new() };
@@ -212,6 +210,7 @@ impl Depositor {
         loaded: Option<Loaded>,
     ) {
         self.stage = Stage::Idle;
+        let stamped_up_to = self.lacks_stamp_after.take();
         let at = outbox.queues().iter().position(|queue| queue.id == id);
         match loaded.zip(at) {
             None => self.paused_until = cx.now + cx.tuning.retry_pause,
@@ -226,14 +225,17 @@ impl Depositor {
                 }
                 let queue = &outbox.queues()[at];
                 let owed = loaded.messages.into_iter().filter(|message| queue.is_offered(message.position));
-                let mail = owed.filter_map(|message| {
+                // Its recipient can go only by network time.
+                let stamped = owed.map_while(|message| match message.deadline {
+                    _ if queue.is_delivered(message.position) => Some((message, None)),
+                    Deadline::Network(at) => Some((message, Some(SealedDeadline { at_s: at.as_secs() }))),
+                    Deadline::Running(_) => {
+                        self.lacks_stamp_after = stamped_up_to;
+                        None
+                    }
+                });
+                let mail = stamped.filter_map(|(message, deadline)| {
                     let item = Item::Message { seq: message.seq, in_doubt: message.position < queue.doubt_below };
-                    let deadline = match (message.deadline, cx.links.network_time(cx.now)) {
-                        (Deadline::Network(at), Some(now)) if !queue.is_delivered(message.position) => {
-                            Some(SealedDeadline { at_s: at.as_secs(), left_s: at.saturating_sub(now).as_secs() })
-                        }
-                        _ => None,
-                    };
                     let header = SealedHeader { deadline, ..outbox.header(cx, at, message.position, item)? };
                     Some((header, message.content, Some((id, message.position))))
                 });

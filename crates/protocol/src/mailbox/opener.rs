@@ -18,8 +18,6 @@ pub(crate) struct SealedMail {
     pub mailbox: OfficeId,
     /// [`Era::key_hash`] of the key that sealed it.
     pub sender_key: u64,
-    /// When the mailbox says that it took it.
-    pub held_at_ms: Option<u64>,
     /// It can stay at the mailbox, and hold up no other sender's mail.
     pub may_wait: bool,
     /// The last of its sender's incarnations that that one's store did not know.
@@ -247,7 +245,7 @@ fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64,
     let place = (header.stream, header.incarnation, position);
     let id = MessageId { from: cx.peer, to: cx.lineage.office, incarnation: header.incarnation, seq };
     let deadline =
-        header.deadline.map(|deadline| deadline.at(mail.held_at_ms).saturating_add(cx.tuning.deadline_grace));
+        header.deadline.map(|deadline| Time::from_secs(deadline.at_s).saturating_add(cx.tuning.deadline_grace));
     let is_late = deadline.zip(cx.links.network_time(cx.now)).is_some_and(|(deadline, now)| now > deadline);
     match cursors.judge(cx, header, seq, &content.envelope, *sender_key) {
         Release::Due if is_late || header.reopens.is_none() && cursors.is_written_off(place) => {

@@ -7,7 +7,7 @@
 
 use crate::store::{Content, Era};
 use crate::wire::{Author, AuthorsKey, Control, QueueAck, cbor};
-use crate::{Incarnation, StoreId, Stream, Time};
+use crate::{Incarnation, StoreId, Stream};
 use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Decoder, Encode};
@@ -89,18 +89,6 @@ pub struct SealedDeadline {
     /// In network time.
     #[n(0)]
     pub at_s: u64,
-    /// From when it was sealed.
-    #[n(1)]
-    pub left_s: u64,
-}
-
-impl SealedDeadline {
-    /// A sender that has just been resumed may be days behind network time. That shows if its mailbox got it too late,
-    /// since a sender that knew the time would have withdrawn it by then.
-    pub(crate) fn at(self, held_at_ms: Option<u64>) -> Time {
-        let (at, held_at) = (Time::from_secs(self.at_s), Time::from_millis(held_at_ms.unwrap_or(0)));
-        if held_at > at { held_at.saturating_add(Time::from_secs(self.left_s)) } else { at }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

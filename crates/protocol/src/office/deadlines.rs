@@ -1,30 +1,27 @@
-//! Keeps the store's clock on network time, and has it give up on messages when their deadlines pass.
+//! Has the store give up on messages when their deadlines pass, and never before.
+//!
+//! Every clock that it goes by can only be behind: running time, and network time as it was last heard. Every date of
+//! an acceptance can only be late.
 
-use super::clock_steps::ClockSteps;
+use super::stamps::Stamps;
 use crate::conversation::Events;
 use crate::link_manager::LinkManager;
-use crate::store::{Command, Deadline, Header};
+use crate::store::{Command, Deadline, Header, Outgoing};
 use crate::{Office, OfficeTuning, Time};
 
 pub(super) struct Deadlines {
-    /// Network time less running time, as it is stored, and whether this incarnation has heard it.
+    pub stamps: Stamps,
+    /// Network time less running time, as it is stored, and whether this process stored it.
     offset: Option<(Time, bool)>,
-    next_clock_check: Time,
     /// The earliest of each kind that the store is known to hold.
     running: Option<Time>,
     network: Option<Time>,
-    /// `Expire` commands that have yet to report.
-    expiring: usize,
+    /// An `Expire` has yet to report.
+    is_expiring: bool,
     /// Mail may have expired while the office was off, and the store is still working through it.
     is_catching_up: bool,
     /// For a member, a reading of its own clock, and one of the store's that it heard at that moment.
     clocks: Option<(Time, Time)>,
-    /// Until the store's clock reads this, it may yet take a member's last `SetClock`.
-    unsettled_until: Option<Time>,
-    /// Those that came too late while the store had no fresh offset. Each doubles the time that the next is given.
-    late_settings: u32,
-    /// Since when a member's network time has been behind the store's, by its own clock.
-    behind_since: Option<Time>,
 }
 
 impl Office {
@@ -33,9 +30,9 @@ impl Office {
         self.deadlines.offset.is_some_and(|(_, is_fresh)| is_fresh) || self.links.network_time(self.now).is_some()
     }
 
-    /// A member's store passes over a `SetClock` that comes late, and only the offset in its header shows that.
-    pub fn on_stored_offset(&mut self, store_time: Time, offset: Option<(Time, bool)>) {
-        self.deadlines.on_stored_offset(store_time, offset);
+    /// The mail after this order has yet to be stamped, and soon can be. Time switched off counts only once it is.
+    pub fn awaits_stamp_after(&self) -> Option<u64> {
+        self.links.is_usable().then(|| self.deadlines.stamps.stamped_up_to())
     }
 }
 
@@ -43,35 +40,32 @@ impl Deadlines {
     pub fn new(header: &Header) -> Self {
         let has_mail = header.outbox_messages > 0;
         Self {
+            stamps: Stamps::new(header),
             offset: header.clock_offset.map(|(offset, _)| (offset, false)),
-            next_clock_check: Time::ZERO,
             running: has_mail.then_some(Time::ZERO),
             network: None,
-            expiring: 0,
+            is_expiring: false,
             is_catching_up: has_mail,
             clocks: None,
-            unsettled_until: None,
-            late_settings: 0,
-            behind_since: None,
         }
     }
 
     /// A member's conversations have changed, and its last commands may never be applied.
     pub fn look_again(&mut self, header: &Header) {
-        *self = Self { offset: header.clock_offset, clocks: self.clocks, ..Self::new(header) };
+        let before = std::mem::replace(self, Self::new(header));
+        (self.stamps, self.offset, self.clocks) = (before.stamps, header.clock_offset, before.clocks);
+        self.stamps.on_accepted(header.accepted);
     }
 
-    pub fn set_store_time(&mut self, now: Time, store_time: Time) {
+    pub fn set_store_time(&mut self, now: Time, store_time: Time, tuning: &OfficeTuning) {
+        // A stamp is late by as much as the reading that its inquiry began with.
+        if store_time >= self.store_time(now) + tuning.clock_step {
+            self.stamps.drop_inquiry();
+        }
         self.clocks = Some((now, store_time));
     }
 
-    fn on_stored_offset(&mut self, store_time: Time, offset: Option<(Time, bool)>) {
-        if self.unsettled_until.take_if(|until| *until < store_time).is_some() {
-            self.offset = offset;
-            self.late_settings = if offset.is_some_and(|(_, is_fresh)| is_fresh) { 0 } else { self.late_settings + 1 };
-        }
-    }
-
+    /// A member hears it late, so the store's own reading is no less.
     fn store_time(&self, now: Time) -> Time {
         self.clocks.map_or(now, |(own, store)| store + now.saturating_sub(own))
     }
@@ -85,6 +79,14 @@ impl Deadlines {
         self.is_catching_up
     }
 
+    /// For every member's mail.
+    pub fn on_accepted(&mut self, now: Time, message: &Outgoing) {
+        self.stamps.on_accepted(message.order);
+        if message.deadline < Deadline::Running(self.store_time(now) + Deadline::SHORT) {
+            self.stamps.hurry();
+        }
+    }
+
     pub fn note(&mut self, deadline: Deadline) {
         let (earliest, at) = match deadline {
             Deadline::Running(at) => (&mut self.running, at),
@@ -95,57 +97,43 @@ impl Deadlines {
 
     pub fn on_expired(&mut self, now: Time, earliest: Vec<Deadline>) {
         earliest.into_iter().for_each(|deadline| self.note(deadline));
-        self.expiring = self.expiring.saturating_sub(1);
-        self.is_catching_up &= self.expiring > 0 || self.due() <= self.store_time(now);
+        self.is_expiring = false;
+        self.is_catching_up &= self.due() <= self.store_time(now);
     }
 
-    /// In running time. Once network time is known, deadlines of the other kind are due to be converted.
+    /// In running time.
     fn due(&self) -> Time {
-        let running =
-            self.running.map(|at| if self.offset.is_some_and(|(_, is_fresh)| is_fresh) { Time::ZERO } else { at });
         let network = self.network.zip(self.offset).map(|(at, (offset, _))| at.saturating_sub(offset));
-        running.into_iter().chain(network).min().unwrap_or(Time::MAX)
+        self.running.into_iter().chain(network).min().unwrap_or(Time::MAX)
     }
 
     /// Returns when to be called again.
     pub fn advance(
         &mut self,
         own_now: Time,
-        links: &LinkManager,
-        steps: &mut ClockSteps,
+        links: &mut LinkManager,
         events: &mut Events,
         tuning: &OfficeTuning,
     ) -> Time {
         let now = self.store_time(own_now);
-        let stored = self.offset.and_then(|(offset, is_fresh)| is_fresh.then_some(offset));
-        if (stored.is_none() || now >= self.next_clock_check)
-            && let Some(offset) = links.network_time(own_now).map(|time| time.saturating_sub(now))
-        {
-            self.next_clock_check = now + tuning.clock_step;
-            // A member that has been suspended is behind, so a relay must first bear it out.
-            let is_behind = self.clocks.is_some() && stored.is_some_and(|stored| stored >= offset + tuning.clock_step);
-            self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(own_now));
-            if stored.is_none_or(|stored| stored.abs_diff(offset) >= tuning.clock_step)
-                && self.behind_since.is_none_or(|since| links.time_checked_at() >= since)
-            {
+        let ask_at = self.stamps.advance(own_now, now, links, tuning);
+        let is_due = |it: &Self| !it.is_expiring && (it.due() <= now || it.stamps.found().is_some());
+        if let Some(network_time) = links.network_time(own_now) {
+            let offset = network_time.saturating_sub(now);
+            let is_true = |(stored, is_fresh): (Time, bool)| is_fresh && stored.abs_diff(offset) < tuning.clock_step;
+            let has_stepped = !self.offset.is_some_and(is_true);
+            // The store's clock lags if that command came late.
+            if has_stepped || is_due(self) {
                 self.offset = Some((offset, true));
-                let patience = tuning.clock_step.saturating_mul(2u32.saturating_pow(self.late_settings));
-                self.unsettled_until = self.clocks.map(|_| now + patience);
-                // A member that has just started sees no step, and another may have set the store's clock back.
-                if self.clocks.is_some() {
-                    steps.move_deadlines(now + offset, events);
-                }
-                events.apply(Command::SetClock { offset, until: self.unsettled_until });
-                if self.expiring > 0 || self.network.is_some() && self.due() <= now {
-                    self.is_catching_up = true;
-                }
+                events.apply(Command::SetClock { network_time });
+                self.is_catching_up |= has_stepped && (self.is_expiring || self.network.is_some() && self.due() <= now);
             }
         }
-        if self.expiring == 0 && self.due() <= now {
+        if is_due(self) {
             let revoked = links.roster().offices().filter(|(_, office)| office.revoked).map(|(id, _)| id).collect();
-            events.apply(Command::Expire { revoked });
-            (self.running, self.network, self.expiring) = (None, None, 1);
+            events.apply(Command::Expire { revoked, stamp: self.stamps.found() });
+            (self.running, self.network, self.is_expiring) = (None, None, true);
         }
-        if self.expiring > 0 { Time::MAX } else { own_now.saturating_add(self.due().saturating_sub(now)) }
+        ask_at.min(if self.is_expiring { Time::MAX } else { own_now.saturating_add(self.due().saturating_sub(now)) })
     }
 }

@@ -26,7 +26,7 @@ impl Office {
             Change::Accepted(admissions) => {
                 for admission in admissions {
                     let Admission::New(row, content) = admission else { continue };
-                    self.clock_steps.on_accepted(row.order);
+                    self.deadlines.on_accepted(now, &row);
                     self.note_untold(&row);
                     if !self.owned.holds(row.id.to) {
                         continue;
@@ -45,6 +45,7 @@ impl Office {
                 }
                 return;
             }
+            Change::Stamped(up_to) => return self.deadlines.stamps.on_stamped(up_to),
             Change::Received(epoch, count) => return self.links.on_progress(|start| start.received = (epoch, count)),
             Change::Keyed(order) => {
                 self.tell_of_accepted();

@@ -14,16 +14,18 @@ impl Office {
     pub fn begin_stop(&mut self) {
         self.is_stopping = true;
         self.tell_of_accepted();
+        self.deadlines.stamps.hurry();
         self.links.begin_stop();
         self.agenda.wake_all(self.conversations.peers_where(|_, it| it.has_notes_to_leave(self.tasks.durable())));
     }
 
-    /// Whether a stop now would keep a receipt or a tombstone from its mailbox until the next start, or word of its last
-    /// deliveries from the relays.
+    /// Whether a stop now would keep a receipt or a tombstone from its mailbox until the next start, word of its last
+    /// deliveries from the relays, or a stamp from its last mail.
     pub fn has_notes_to_leave(&self) -> bool {
         let has_notes = || self.conversations.all().any(|it| it.has_notes_to_leave(self.tasks.durable()));
+        let awaits_stamp = self.deadlines.stamps.is_awaited() && !self.owned.is_empty();
         self.links.is_usable()
-            && (self.links.has_untold_deliveries() || self.may_be_needed_for_receipt() || has_notes())
+            && (self.links.has_untold_deliveries() || awaits_stamp || self.may_be_needed_for_receipt() || has_notes())
     }
 
     /// Another member may owe one, and needs a majority to store it, and perhaps this one to send it.

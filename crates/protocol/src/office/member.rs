@@ -41,7 +41,7 @@ impl Office {
 
     /// A member's store runs on its log's clock, which read `store_time` at `now`.
     pub fn on_store_time(&mut self, now: Time, store_time: Time) {
-        self.deadlines.set_store_time(now, store_time);
+        self.deadlines.set_store_time(now, store_time, &self.tuning.office);
     }
 
     /// How long copies of mail queue on their way to or from this member, or its commands on their way through the log.

@@ -3,7 +3,6 @@
 mod agenda;
 mod arrivals;
 mod card;
-mod clock_steps;
 mod conversations;
 mod deadlines;
 mod epoch;
@@ -23,6 +22,7 @@ mod refusals;
 mod resuming;
 mod schedule;
 mod send_memory;
+mod stamps;
 mod state;
 mod status;
 mod stock_memory;
@@ -58,7 +58,6 @@ pub struct Office {
     claims: epoch::Claims,
     health: HealthReports,
     mailroom: Mailroom,
-    clock_steps: clock_steps::ClockSteps,
     deadlines: deadlines::Deadlines,
     conversations: conversations::Conversations,
     agenda: agenda::Agenda,

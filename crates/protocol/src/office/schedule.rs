@@ -40,8 +40,7 @@ impl Office {
                 self.events.apply(Command::SetKeyReturn(key_return));
             }
             self.mailroom.date_upgrade(now, &self.links, &mut self.events, &self.tuning.office);
-            self.clock_steps.advance(now, &self.links, &mut self.events, &self.tuning.office);
-            self.deadlines.advance(now, &self.links, &mut self.clock_steps, &mut self.events, &self.tuning.office)
+            self.deadlines.advance(now, &mut self.links, &mut self.events, &self.tuning.office)
         };
         let deadline = deadline.min(self.relays_awaited_until().unwrap_or(Time::MAX)).min(self.untold_due());
         self.handle_events(self.id());

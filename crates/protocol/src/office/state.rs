@@ -3,7 +3,6 @@
 use super::Office;
 use super::agenda::Agenda;
 use super::arrivals::Inbound;
-use super::clock_steps::ClockSteps;
 use super::conversations::Conversations;
 use super::deadlines::Deadlines;
 use super::epoch::Claims;
@@ -100,7 +99,6 @@ impl Office {
             health: HealthReports::new(identity, id, seed),
             mailroom: Mailroom::new(identity, &config, stored.unsigned_until),
             deadlines: Deadlines::new(&stored.header),
-            clock_steps: ClockSteps::new(now, stored.header.accepted),
             conversations: Conversations::new(now, rng),
             agenda: Agenda::default(),
             inbound: Inbound::new(memory_bytes - sending - stock.iter().sum::<usize>(), has_predecessor),
@@ -172,7 +170,7 @@ impl Office {
                 && self.links.rules_are_confirmed(self.now)
                 && (self.lineage.highest_epoch.is_some() || is_planted(Bug::RulesNeedNoWitness)),
             may_seal: self.mailroom.may_seal(peer),
-            dated_up_to: self.clock_steps.dated_up_to(self.tasks.durable()),
+            stamped_up_to: self.deadlines.stamps.stamped_up_to(),
             is_stopping: self.is_stopping,
             is_fetching: self.mailroom.is_fetching(self.now),
             may_probe: self.outbound.probes().may_probe(self.now, peer, allowance),
@@ -264,7 +262,7 @@ impl Office {
             Event::Buffered(bytes) => self.inbound.on_buffered(peer, bytes),
             Event::Excess(back, bytes, excess) => self.links.note_excess(now, peer, back, bytes, excess),
             Event::Log(edit) => self.resuming.edit(edit),
-            Event::AwaitsTime => self.clock_steps.check(now, &mut self.links, &self.tuning.office),
+            Event::AwaitsStamp => self.deadlines.stamps.hurry(),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,
             Event::Links(LinkHint::Suspect(slots)) => self.links.probe(now, slots),

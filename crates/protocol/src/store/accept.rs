@@ -230,10 +230,7 @@ pub fn admit<T: Tables>(
         position,
         body_len,
         sent_at_ms: network_time.unwrap_or(context.wall_clock).as_millis() as u64,
-        deadline: match network_time {
-            Some(time) => Deadline::Network(time.saturating_add(draft.deadline)),
-            None => Deadline::Running(context.now.saturating_add(draft.deadline)),
-        },
+        deadline: Deadline::Running(context.now.saturating_add(draft.deadline)),
         keyed: false,
         progress: Progress::Pending,
         carriage,

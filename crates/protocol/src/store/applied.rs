@@ -10,8 +10,8 @@ pub struct Applied {
     adds_to_inbox: bool,
     /// Set by another member.
     epoch_state: Option<EpochState>,
-    /// The clock of a member's log, and its offset as the header has it.
-    store_clock: Option<(Time, Option<(Time, bool)>)>,
+    /// The clock of a member's log.
+    store_clock: Option<Time>,
     rest: AfterChanges,
 }
 
@@ -39,8 +39,8 @@ impl Applied {
         self.rest.durable_commands = Some(commands);
     }
 
-    pub(super) fn note_store_clock(&mut self, store_time: Time, offset: Option<(Time, bool)>) {
-        self.store_clock = Some((store_time, offset));
+    pub(super) fn note_store_clock(&mut self, store_time: Time) {
+        self.store_clock = Some(store_time);
     }
 
     pub(super) fn note_shards(&mut self, owned: OwnedShards, stored: Stored) {
@@ -63,10 +63,7 @@ impl Applied {
     /// The office hears of the changes, then of its shards, and only then that its commands are durable: one that came
     /// after its conversation had moved took no effect, and that conversation must be gone before it could act on it.
     pub fn tell(self, office: &mut Office, now: Time) -> AfterChanges {
-        if let Some((store_time, offset)) = self.store_clock {
-            office.on_store_time(now, store_time);
-            office.on_stored_offset(store_time, offset);
-        }
+        self.store_clock.into_iter().for_each(|store_time| office.on_store_time(now, store_time));
         self.epoch_state.into_iter().for_each(|epoch_state| office.on_epoch_state(epoch_state));
         self.changes.into_iter().for_each(|change| office.on_change(now, change));
         self.rest

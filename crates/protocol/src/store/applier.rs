@@ -106,7 +106,7 @@ impl Applier {
         let mut applied = Some(self.end_batch()).filter(|_| member.is_some()).unwrap_or_default();
         let owned = member.map(|member| self.shard_map.owned_by(member).without(self.resting.clone()));
         let owned = owned.unwrap_or_default();
-        applied.note_store_clock(store_time, header.clock_offset);
+        applied.note_store_clock(store_time);
         if self.told.as_ref() != Some(&owned) {
             let before = self.told.replace(owned.clone()).unwrap_or_default();
             let is_gained = |peer| owned.holds(peer) && owned.term_of(peer) != before.term_of(peer);

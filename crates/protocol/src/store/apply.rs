@@ -17,7 +17,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         }
         Command::Cancel(id) => return outbox::cancel(tables, context, *id),
         Command::CancelAtOnce(id) => return outbox::cancel_at_once(tables, context, *id),
-        Command::Expire { revoked } => return outbox::expire(tables, context, revoked),
+        Command::Expire { revoked, stamp } => return outbox::expire(tables, context, revoked, *stamp),
         Command::Withdraw { queue, positions, reason } => {
             return outbox::withdraw(tables, context, *queue, positions, *reason);
         }
@@ -49,9 +49,11 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Start { key } => start(tables, context, *key)?,
         Command::Stop => tables.header().start.iter_mut().for_each(|start| start.stopped_cleanly = true),
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
-        Command::SetClock { until: Some(until), .. } if context.now > *until => {}
-        Command::SetClock { offset, .. } => tables.header().clock_offset = Some((*offset, true)),
-        Command::StepClock { network_time, after } => outbox::step_clock(tables, context, *network_time, *after)?,
+        Command::SetClock { network_time } => {
+            let (header, now) = (tables.header(), context.now);
+            let latest = header.network_time(now).unwrap_or_default().max(*network_time);
+            header.clock_offset = Some((latest.saturating_sub(now), true));
+        }
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         Command::Deliver { id, content, in_doubt, rank, era } => {
             inbox::deliver(tables, context, *id, content, *in_doubt, *rank, *era)?;

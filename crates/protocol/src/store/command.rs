@@ -34,15 +34,14 @@ pub enum Command {
     /// An incarnation's last command, once the office has been dropped and all that it issued is applied.
     Stop,
     SetEpochState(EpochState),
-    /// Network time, less running time.
-    /// A member may have read the store's clock late, so its word counts only `until` that clock has moved on.
+    /// It was heard a moment ago, or by a member that is behind. So it only moves the incarnation's clock forward.
     SetClock {
-        offset: Time,
-        until: Option<Time>,
+        network_time: Time,
     },
-    /// Gives up on some of the messages that are past their deadlines.
+    /// Stamps some of the messages that await it, and gives up on some of those that are past their deadlines.
     Expire {
         revoked: Vec<OfficeId>,
+        stamp: Option<Stamp>,
     },
     /// The messages of one train. One that has settled or been withheld meanwhile is left out, and all are if their keys have no room.
     Key {
@@ -111,12 +110,6 @@ pub enum Command {
         carrier: OfficeId,
         word: ParcelWord,
     },
-    /// Network time has stepped forward to this. The deadlines of messages with an order above `after`, and of the
-    /// last minute's, move with it.
-    StepClock {
-        network_time: Time,
-        after: u64,
-    },
     /// From a client: all of the drafts, or none.
     Accept(Vec<Draft>),
     /// From whoever has read, whole, an inbox message that was marked damaged.
@@ -144,6 +137,14 @@ pub enum Command {
         positions: Ranges,
         verdict: Verdict,
     },
+}
+
+/// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stamp {
+    pub up_to: u64,
+    pub as_of: Time,
+    pub network_time: Time,
 }
 
 /// What became of a parcel for this office.
@@ -206,7 +207,6 @@ impl Command {
             Self::SetWatermark(..)
             | Self::TellCarrier { .. }
             | Self::HandOnReceipt(..)
-            | Self::StepClock { .. }
             | Self::MarkSound(_)
             | Self::CancelAtOnce(_)
             | Self::WithdrawAtOnce(..)
@@ -251,7 +251,7 @@ impl Command {
             Self::AcceptOverSpares(_) | Self::AcceptPieces(..) | Self::MarkSound(_) | Self::CancelAtOnce(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetUnsignedUntil(_) | Self::SetKeyReturn(_) => None,
-            Self::Lease(_) | Self::Release { .. } | Self::StepClock { .. } | Self::HandOnReceipt(..) => None,
+            Self::Lease(_) | Self::Release { .. } | Self::HandOnReceipt(..) => None,
             Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {
                 None
             }
@@ -322,6 +322,8 @@ pub enum Change {
     ReceiptOwed(OfficeId, OwedReceipt),
     /// After `Expire`: the earliest deadline of each kind that is left.
     Deadlines(Vec<Deadline>),
+    /// No message up to this order awaits a stamp.
+    Stamped(u64),
     /// `None` if the lease has been deleted.
     Leased(LeaseKey, Option<Lease>),
 }

@@ -148,9 +148,9 @@ impl Tables for MemoryTables {
         Ok(due.take(limit).map(|(_, id)| self.sent[id].message).collect())
     }
 
-    fn pending_after(&mut self, order: u64, limit: usize) -> Result<Vec<Outgoing>> {
-        let later: BTreeMap<_, _> = self.by_deadline.iter().map(|((_, order), id)| (*order, id)).collect();
-        Ok(later.range(order + 1..).take(limit).map(|(_, id)| self.sent[id].message).collect())
+    fn unstamped(&mut self, up_to: u64, limit: usize) -> Result<Vec<Outgoing>> {
+        let running = self.by_deadline.range(..(Deadline::Network(crate::Time::ZERO), 0));
+        Ok(running.filter(|((_, order), _)| *order <= up_to).take(limit).map(|(_, id)| self.sent[id].message).collect())
     }
 
     fn update_outgoing(&mut self, row: Outgoing) -> Result<()> {

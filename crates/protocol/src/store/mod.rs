@@ -28,7 +28,7 @@ pub use applier::{Applier, Issuer};
 pub use apply::apply;
 pub use command::{
     Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, ParcelWord, Refusal, RetryKey, Secret,
-    Verdict,
+    Stamp, Verdict,
 };
 pub use leases::{InboxQueue, Lease, LeaseEdit, LeaseKey};
 pub use load::{Load, Loaded, Message, Outbox, load};
@@ -36,7 +36,6 @@ pub use memory::{MemoryTables, Received, Sent};
 pub use outline::with_secrets;
 pub use parcels::room_to_key;
 
-pub(crate) use outbox::HEARD_WITHIN;
 pub(crate) use rows::inbox_disk_for;
 pub use rows::{
     Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, Incoming, KeyReturn, Keying,

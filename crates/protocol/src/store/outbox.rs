@@ -1,15 +1,14 @@
 //! What becomes of an accepted message: it is keyed, given up on, or settled by the recipient's word.
 
 use super::{
-    Carriage, Change, Charge, Context, Deadline, Inconsistent, Keying, Outgoing, Progress, Reason, Tables, Verdict,
+    Carriage, Change, Charge, Context, Deadline, Inconsistent, Keying, Outgoing, Progress, Reason, Stamp, Tables,
+    Verdict,
 };
 use crate::{MessageId, QueueId, Ranges, Time};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
 use std::borrow::{Borrow, BorrowMut};
 
-/// An office that has been in touch with its relays for so long has heard the time from most of them.
-pub(crate) const HEARD_WITHIN: Time = Time::from_secs(60);
 /// Rows in memory at once, and deadlines handled by one command.
 const BATCH: usize = 1024;
 /// So long after its deadline, no recipient delivers a sealed copy.
@@ -177,55 +176,36 @@ fn announce<T: Tables>(tables: &mut T, row: T::OutboxRow, progress: Progress) ->
     Ok([withdrawn].into_iter().chain(set_progress(tables, row, progress)?).collect())
 }
 
-pub fn step_clock<T: Tables>(
-    tables: &mut T,
-    context: &Context,
-    network_time: Time,
-    dated_rightly: u64,
-) -> Result<(), T::Error> {
-    let Some(before) = tables.header().network_time(context.now).filter(|it| *it < network_time) else { return Ok(()) };
-    tables.header().clock_offset = Some((network_time - context.now, true));
-    // A member that has just started cannot tell which of the mail before its start is that new.
-    let is_fresh = |row: &T::OutboxRow| {
-        before.checked_sub(Time::from_millis(row.borrow().sent_at_ms)).is_some_and(|age| age < HEARD_WITHIN)
-    };
-    let (mut after, mut stride) = (dated_rightly, 1);
-    while after > 0 && tables.pending_after(after - 1, 1)?.first().is_none_or(is_fresh) {
-        (after, stride) = (after.saturating_sub(stride), stride.saturating_mul(2));
+/// Moves the deadlines of a batch from running time to network time, which also counts time switched off.
+fn stamp_batch<T: Tables>(tables: &mut T, stamp: Stamp) -> Result<Option<Change>, T::Error> {
+    // The relays' clocks may have been set back, and this mail must not expire by what they read before.
+    if let Some((offset, _)) = &mut tables.header().clock_offset {
+        *offset = stamp.network_time.saturating_sub(stamp.as_of).min(*offset);
     }
-    loop {
-        let rows = tables.pending_after(after, BATCH)?;
-        let Some(last) = rows.last() else { return Ok(()) };
-        after = last.borrow().order;
-        for mut row in rows {
-            // A parcel's deadline cannot move, and was borne out by a relay's clock before it was sealed.
-            if !row.borrow().carriage.was_sealed()
-                && (row.borrow().order > dated_rightly || is_fresh(&row))
-                && let Deadline::Network(at) = &mut row.borrow_mut().deadline
-            {
-                *at = at.saturating_add(network_time - before);
-                tables.update_outgoing(row)?;
-            }
+    let rows = tables.unstamped(stamp.up_to, BATCH)?;
+    let is_last = rows.len() < BATCH;
+    for mut row in rows {
+        let deadline = &mut row.borrow_mut().deadline;
+        if let Deadline::Running(at) = *deadline {
+            *deadline = Deadline::Network(stamp.network_time.saturating_add(at).saturating_sub(stamp.as_of));
         }
+        tables.update_outgoing(row)?;
     }
+    Ok(is_last.then_some(Change::Stamped(stamp.up_to)))
 }
 
-pub fn expire<T: Tables>(tables: &mut T, context: &Context, revoked: &[OfficeId]) -> Result<Vec<Change>, T::Error> {
-    let (now, header) = (context.now, *tables.header());
+pub fn expire<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    revoked: &[OfficeId],
+    stamp: Option<Stamp>,
+) -> Result<Vec<Change>, T::Error> {
+    let now = context.now;
     let running = |until| Deadline::Running(Time::ZERO)..=Deadline::Running(until);
     let network = |until| Deadline::Network(Time::ZERO)..=Deadline::Network(until);
-    if let Some(network_time) = header.network_time(now) {
-        for mut row in tables.due(running(Time::MAX), BATCH)? {
-            let deadline = &mut row.borrow_mut().deadline;
-            if let Deadline::Running(at) = *deadline {
-                *deadline = Deadline::Network(network_time.saturating_add(at.saturating_sub(now)));
-            }
-            tables.update_outgoing(row)?;
-        }
-    }
+    let mut changes = Vec::from_iter(stamp.map(|stamp| stamp_batch(tables, stamp)).transpose()?.flatten());
     // An offset from an earlier incarnation leaves out the time since, so it can make a deadline late but never early.
-    let least_network_time = header.clock_offset.map(|(offset, _)| now + offset);
-    let mut changes = Vec::new();
+    let least_network_time = tables.header().clock_offset.map(|(offset, _)| now + offset);
     for due in std::iter::once(running(now)).chain(least_network_time.map(network)) {
         for row in tables.due(due, BATCH)? {
             let reason =

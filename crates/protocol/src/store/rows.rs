@@ -163,9 +163,14 @@ impl Outgoing {
 /// All of the first kind sort before all of the second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Deadline {
-    /// In running time, until network time is known.
+    /// In running time, until the message has been [stamped](super::Stamp).
     Running(Time),
     Network(Time),
+}
+
+impl Deadline {
+    /// Mail with less time than this is stamped at once. The default of 7 days is a little more.
+    pub const SHORT: Time = Time::from_secs(7 * 24 * 3600 - 60);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -49,8 +49,8 @@ pub trait Tables {
     ) -> Result<Vec<Self::OutboxRow>, Self::Error>;
     /// The first `limit` of those that await their deadlines, by deadline and then by order.
     fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<Self::OutboxRow>, Self::Error>;
-    /// The first `limit` of those that await their deadlines and have a higher order, by order.
-    fn pending_after(&mut self, order: u64, limit: usize) -> Result<Vec<Self::OutboxRow>, Self::Error>;
+    /// The same for those up to this order whose deadlines are in running time.
+    fn unstamped(&mut self, up_to: u64, limit: usize) -> Result<Vec<Self::OutboxRow>, Self::Error>;
     /// A row that is now settled becomes history. One that no longer `has_content` has its content and key erased.
     fn update_outgoing(&mut self, row: Self::OutboxRow) -> Result<(), Self::Error>;
     /// Updates the rows too. They have one ledger between them.

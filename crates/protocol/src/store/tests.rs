@@ -23,6 +23,34 @@ fn a_start_without_mail_is_remembered_for_256_more_and_one_with_mail_for_good() 
     assert_eq!(kept, Vec::from_iter([3].into_iter().chain(44..299)));
 }
 
+fn stamp(up_to: u64, network_time: Time) -> Command {
+    Command::Expire { revoked: Vec::new(), stamp: Some(Stamp { up_to, as_of: Time::ZERO, network_time }) }
+}
+
+#[test]
+fn a_stamp_dates_a_long_backlog_in_batches_and_none_of_the_mail_after_it() {
+    let limits = Limits { messages: 9999, bytes: 8, messages_per_recipient: 9999, bytes_per_recipient: 8 };
+    let context =
+        Context { office: OfficeId(0), incarnation: Incarnation(1), now: Time::ZERO, wall_clock: Time::ZERO, limits };
+    let mut tables = MemoryTables::default();
+    let mut run = |command| apply(&mut tables, &context, &command).unwrap();
+    for (count, seconds) in [(1500, 9), (1500, 5)] {
+        let (content, deadline) =
+            (Content { envelope: Envelope::default(), body: Default::default() }, Time::from_secs(seconds));
+        run(Command::Accept(vec![
+            Draft { to: OfficeId(1), content, deadline, retry: None, payer: Payer::default() };
+            count
+        ]));
+    }
+    let today = Time::from_secs(1000);
+    assert!(matches!(run(stamp(1500, today))[..], [Change::Deadlines(_)]));
+    let [Change::Stamped(1500), Change::Deadlines(earliest)] = &run(stamp(1500, today))[..] else { panic!() };
+    assert_eq!(earliest, &[Deadline::Running(Time::from_secs(5)), Deadline::Network(Time::from_secs(1009))]);
+    run(Command::SetClock { network_time: today * 2 });
+    let expired = [(); 3].map(|()| run(Command::Expire { revoked: Vec::new(), stamp: None }).len() - 1);
+    assert_eq!(expired, [1024, 476, 0]);
+}
+
 #[test]
 fn overdue_mail_gives_up_on_a_silent_recipient_only_90_days_after_its_deadline() {
     let limits = Limits { messages: 8, bytes: 8, messages_per_recipient: 8, bytes_per_recipient: 8 };
@@ -34,9 +62,10 @@ fn overdue_mail_gives_up_on_a_silent_recipient_only_90_days_after_its_deadline()
     };
     let content = Content { envelope: Envelope::default(), body: Default::default() };
     let draft = Draft { to: OfficeId(1), content, deadline: days(7), retry: None, payer: Payer::default() };
-    on_day(0, 1, Command::SetClock { offset: days(20_000), until: None });
+    on_day(0, 1, Command::SetClock { network_time: days(20_000) });
     let [Change::Accepted(admissions)] = &on_day(0, 1, Command::Accept(vec![draft]))[..] else { panic!() };
     let [Admission::New(message, _)] = admissions[..] else { panic!() };
+    on_day(0, 1, stamp(1, days(20_000)));
     on_day(1, 2, Command::Cancel(message.id));
     let unanswered = Command::Settle { queue: message.queue(), positions: (0..1).into(), verdict: Verdict::Unanswered };
     assert!(on_day(96, 2, unanswered.clone()).is_empty());
@@ -60,7 +89,7 @@ fn the_90_days_count_time_switched_off_though_the_mail_became_overdue_before_the
     in_start(2, Command::Cancel(message.id));
     let unanswered = Command::Settle { queue: message.queue(), positions: (0..1).into(), verdict: Verdict::Unanswered };
     let fails_on = [0, 96, 97].map(|day| {
-        in_start(3 + day, Command::SetClock { offset: days(20_000 + day), until: None });
+        in_start(3 + day, Command::SetClock { network_time: days(20_000 + day) });
         !in_start(3 + day, unanswered.clone()).is_empty()
     });
     assert_eq!(fails_on, [false, false, true]);
@@ -77,8 +106,8 @@ fn cancelled_mail_that_never_left_is_erased_at_once_and_fails_at_its_deadline() 
     };
     let content = Content { envelope: Envelope::default(), body: Default::default() };
     let draft = Draft { to: OfficeId(1), content, deadline: Time::from_secs(9), retry: None, payer: Payer::default() };
-    let (accept, expire) = (Command::Accept(vec![draft]), Command::Expire { revoked: Vec::new() });
-    at(0, 1, Command::SetClock { offset: Time::from_secs(1000), until: None });
+    let (accept, expire) = (Command::Accept(vec![draft]), Command::Expire { revoked: Vec::new(), stamp: None });
+    at(0, 1, Command::SetClock { network_time: Time::from_secs(1000) });
     let [Change::Accepted(admissions)] = &at(0, 1, accept.clone())[..] else { panic!() };
     let [Change::Withdrawn(message)] = at(1, 1, Command::Cancel(admissions[0].id()))[..] else { panic!() };
     assert!(message.progress == Progress::Withheld(Reason::Cancelled) && !message.has_content());

@@ -289,7 +289,7 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         settled_below: draw.maybe(Draw::number),
         withdraws_in: draw.maybe(|draw| draw.number() as u32),
         needs_vouching: draw.any(),
-        deadline: draw.maybe(|draw| SealedDeadline { at_s: draw.number(), left_s: draw.number() }),
+        deadline: draw.maybe(|draw| SealedDeadline { at_s: draw.number() }),
         key_returns: draw.maybe(|draw| draw.number() as u8),
         ..carrier.header(item)
     };

@@ -52,10 +52,12 @@ fn command(seed: u64, step: u64, model: &mut MemoryTables) -> Command {
             let envelope = Envelope { position: Some(next), ..content.envelope };
             delivery(MessageId { from: peer, ..incoming(step) }, Content { envelope, ..content })
         }
-        (11, ..) if draw[3] < 64 => {
-            Command::SetClock { offset: Time::from_secs(1_800_000_000 + step * 60), until: None }
+        (11, ..) if draw[3] < 64 => Command::SetClock { network_time: Time::from_secs(1_800_000_000 + step * 60) },
+        (11, ..) => {
+            let network_time = Time::from_secs(1_800_000_000 + step * 60);
+            let stamp = splitmesh_protocol::store::Stamp { up_to: step / 8, as_of: Time::ZERO, network_time };
+            Command::Expire { revoked: Vec::new(), stamp: Some(stamp).filter(|_| step.is_multiple_of(2)) }
         }
-        (11, ..) => Command::Expire { revoked: Vec::new() },
         (12, ..) => Command::SetContact(
             peer,
             Contact { incarnation: Some(Incarnation(step)), offered_by: step, ..Contact::default() },

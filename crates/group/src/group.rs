@@ -2,6 +2,7 @@
 
 use crate::config::{Config, MemberId};
 use crate::error::{Error, NotServing, ProposeError, Result};
+use crate::host::Disk;
 use crate::member::{self, Parts, Process, WayOn};
 use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
@@ -14,6 +15,7 @@ use crate::storage::{
 };
 use crate::system::{Folder, Server, Sockets, ThisMachine};
 use crate::tuning::Tuning;
+use crate::upgrade::Upgrade;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::io;
@@ -40,7 +42,7 @@ pub fn standing(dir: &Path, disk_key: &[u8; 32], checkpoint: &[u8]) -> io::Resul
 }
 
 /// On a thread of its own, since the caller may be on a runtime.
-fn run_aside<T: Send>(work: impl Future<Output = io::Result<T>> + Send) -> io::Result<T> {
+pub(crate) fn run_aside<T: Send>(work: impl Future<Output = io::Result<T>> + Send) -> io::Result<T> {
     let run = || Builder::new_current_thread().build()?.block_on(work);
     thread::scope(|scope| scope.spawn(run).join()).expect("work on the log does not panic")
 }
@@ -60,8 +62,15 @@ struct Running {
 impl Group {
     /// Returns once the member has read its disk and is listening. The replica is called on the group's own threads.
     pub fn start(config: Config, replica: Arc<impl Replica>) -> Result<Self> {
-        let Config { seat, dir, connector, disk_key, wrap } = config;
-        let disk = Arc::new(Folder::open(&dir)?);
+        Self::start_on(Arc::new(Folder::open(&config.dir)?), config, replica, None)
+    }
+
+    pub(crate) fn start_on(
+        disk: Arc<dyn Disk>,
+        Config { seat, connector, disk_key, wrap, .. }: Config,
+        replica: Arc<impl Replica>,
+        upgrade: Option<Arc<Upgrade>>,
+    ) -> Result<Self> {
         let address = seat.listen.map_or(seat.address.clone(), |listen| listen.to_string());
         let listener =
             TcpListener::bind(&address).and_then(|listener| listener.set_nonblocking(true).map(|()| listener));
@@ -69,7 +78,7 @@ impl Group {
         let tuning = Arc::new(Tuning::default());
         let sockets = Sockets { connector, wrap, tuning: tuning.clone() };
         let (replica, machine, network) = (Arc::new(Boxing(replica)), Arc::new(ThisMachine), Arc::new(sockets.clone()));
-        let parts = Parts { seat, disk_key, tuning, replica, machine, network, disk };
+        let parts = Parts { seat, disk_key, tuning, replica, machine, network, disk, upgrade };
 
         // One thread: a proposal passes through a dozen tasks, and waking another thread for each cost more than the work.
         let runtime = Builder::new_current_thread().thread_name("group-disk").enable_all().build()?;

@@ -20,6 +20,7 @@ mod storage;
 mod system;
 mod task;
 mod tuning;
+mod upgrade;
 
 pub use config::{Config, Connector, Dial, MemberId, PeerCheck, Seat, Socket, Wrap};
 pub use error::{Error, NotServing, ProposeError, Result};
@@ -28,3 +29,4 @@ pub use member::WayOn;
 pub use replica::{Delivery, Digest, Holdings, Progress, Replica, Transfer, View};
 pub use status::{Member, OUTDATED, Phase, Role, Status};
 pub use storage::unapplied::Standing;
+pub use upgrade::{Agreement, agree_to_upgrade};

@@ -29,4 +29,4 @@ mod without_room;
 mod writing;
 
 pub use outdated::{mark_outdated, refuse_if_outdated};
-pub use running::{Member, found};
+pub use running::{Member, await_upgrade, found};

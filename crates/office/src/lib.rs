@@ -135,6 +135,11 @@ impl Process {
         };
         let own_id = seat.member;
         member::refuse_if_outdated(&data, true)?;
+        if let Some(earlier) = Store::awaits_upgrade(&data, &key).map_err(explain)?
+            && !member::await_upgrade(folder, identity, seat.clone(), earlier, &mut transport)?
+        {
+            return Ok(());
+        }
         let store = Store::open_replica(&data, owner, &key, own_id, limits(settings)).map_err(explain)?;
         ShareFiles::erase_all(&data).with_context(|| format!("cannot use {}", data.display()))?;
         let mut member =

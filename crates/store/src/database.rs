@@ -21,7 +21,7 @@ pub const FILE: &str = "store.db";
 pub const LOG_INDEX_FILE: &str = "store.db-shm";
 pub const LOG_FILE: &str = "store.db-wal";
 const LOG_COPY_FILE: &str = "store.db-wal.new";
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
 
 pub struct Schema {
     pub format: u32,
@@ -69,13 +69,13 @@ const LIVE_TABLES: &str = "
 ";
 
 /// Empty but for a member's store.
-pub const CATALOG_TABLE: &str = "CREATE TABLE IF NOT EXISTS copies (address INTEGER PRIMARY KEY, row BLOB);";
+const CATALOG_TABLE: &str = "CREATE TABLE IF NOT EXISTS copies (address INTEGER PRIMARY KEY, row BLOB);";
 
 /// An index has no checksum, and a key that it misses seems free. One flipped bit cannot hide a key from two.
-pub const SECOND_INDEX_OF_KEYS: &str = "CREATE INDEX IF NOT EXISTS keys_by_prefix_again ON keys (prefix);";
+const SECOND_INDEX_OF_KEYS: &str = "CREATE INDEX IF NOT EXISTS keys_by_prefix_again ON keys (prefix);";
 
 /// The same for the history. They are tables, since SQLite will not delete a row that one of its indexes misses.
-pub const SECOND_INDEX_OF_HISTORY: &str = "
+const SECOND_INDEX_OF_HISTORY: &str = "
     CREATE TABLE IF NOT EXISTS history_index_again (recipient INTEGER, ord INTEGER, seq INTEGER,
                                                     PRIMARY KEY (recipient, ord)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS runs_again (run INTEGER PRIMARY KEY, first INTEGER, last INTEGER);
@@ -91,8 +91,7 @@ pub const SECOND_INDEX_OF_HISTORY: &str = "
     END;
 ";
 
-/// As in format 2.
-pub const HISTORY_TABLES: &str = "
+const HISTORY_TABLES: &str = "
     CREATE TABLE keys (ord INTEGER PRIMARY KEY, prefix INTEGER, row BLOB);
     CREATE INDEX keys_by_prefix ON keys (prefix);
     CREATE TABLE history (span INTEGER PRIMARY KEY, uncollected INTEGER, row BLOB);

@@ -1,7 +1,7 @@
 //! The members' log, which lies in the store's folder. A store that goes on without it must lack nothing that it has.
 
 use crate::database::{self, Database};
-use crate::{DiskKey, Error, Result, rebuild};
+use crate::{DiskKey, Error, Result, Store, rebuild, upgrade};
 use splitmesh_group::Standing;
 use std::path::{Path, PathBuf};
 
@@ -16,8 +16,8 @@ pub fn key(key: &DiskKey) -> [u8; 32] {
 /// `None` unless the store is a member's, and has its log beside it.
 fn standing(db: &Database, dir: &Path, disk_key: &DiskKey) -> Result<Option<Standing>> {
     let log = folder(dir);
-    let Some(replication) = db.replication()? else { return Ok(None) };
-    let read = || splitmesh_group::standing(&log, &key(disk_key), &replication.checkpoint);
+    let Some(checkpoint) = upgrade::checkpoint(db)? else { return Ok(None) };
+    let read = || splitmesh_group::standing(&log, &key(disk_key), &checkpoint);
     Ok(log.try_exists()?.then(read).transpose()?)
 }
 
@@ -39,19 +39,24 @@ pub(crate) fn refuse_if_behind(db: &Database, dir: &Path, key: &DiskKey) -> Resu
     )))
 }
 
-/// For a member's store of version 0.3, whose log no later version can apply.
-pub(crate) fn refuse_upgrade_if_behind(db: &Database, dir: &Path, key: &DiskKey) -> Result<()> {
-    if database::format(db)? != 3 {
-        return Ok(());
-    }
-    match standing(db, dir, key)?.map(|standing| standing.unapplied) {
-        None | Some(0) => Ok(()),
-        Some(unapplied) => Err(Error::Backup(format!(
-            "this member was stopped with {unapplied} entries of its log unapplied, which only version 0.3 can apply. \
-             They may be the last copy of accepted mail. If every member still has its disk, another has that mail: move \
-             `data/group` aside here, and start again. If a disk is lost, keep `data/group`, and see \"Upgrading\" in \
-             docs/members.md"
-        ))),
+/// A member's store that an earlier version wrote.
+pub struct EarlierReplica {
+    /// `None` if it has applied nothing.
+    pub checkpoint: Option<Vec<u8>>,
+}
+
+impl Store {
+    /// Looks at the store in `dir`, and leaves it as it is.
+    pub fn awaits_upgrade(dir: &Path, key: &DiskKey) -> Result<Option<EarlierReplica>> {
+        rebuild::resume(dir)?;
+        if !crate::recover::has_database(dir)? {
+            return Ok(None);
+        }
+        let db = database::connect(dir)?;
+        if !(upgrade::FIRST_ENCRYPTED..database::FORMAT).contains(&database::format(&db)?) {
+            return Ok(None);
+        }
+        Ok(Some(EarlierReplica { checkpoint: upgrade::checkpoint(&Database::unlock(db, key)?)? }))
     }
 }
 

@@ -6,13 +6,13 @@
 
 use crate::bodies::{self, Bodies, Extent, StoredContent, space};
 use crate::cipher::DiskKey;
-use crate::database::{self, Database, NewDatabase, for_each, sync_folder};
+use crate::database::{self, Database, NewDatabase, Schema, for_each, sync_folder};
 use crate::error::unless_damaged;
-use crate::rows::Totals;
 use crate::{Result, commit_count};
 use rangemap::RangeSet;
 use rusqlite::types::Value;
 use rusqlite::{Connection, params_from_iter};
+use serde::Serialize;
 use splitmesh_protocol::store::Content;
 use std::fs::{self, DirEntry, File};
 use std::io;
@@ -24,24 +24,25 @@ const REPLACED_DATABASE: &str = "store.db.replaced";
 
 pub struct NewStore {
     pub db: Database,
-    pub totals: Totals,
+    /// Bytes in use in its file of bodies.
+    pub space: u64,
     bodies: Bodies,
 }
 
-/// `fill` must close the old database before it returns.
-pub fn rebuild(
+/// `fill` gives the row of totals, and must close the old database before it returns.
+pub fn rebuild<T: Serialize>(
     dir: &Path,
     key: &DiskKey,
-    totals: Totals,
-    fill: impl FnOnce(&mut NewStore) -> Result<()>,
+    schema: &Schema,
+    fill: impl FnOnce(&mut NewStore) -> Result<T>,
 ) -> Result<()> {
     let build = |folder: &Path| {
-        let (new, db) = NewDatabase::begin(folder, &database::SCHEMA)?;
+        let (new, db) = NewDatabase::begin(folder, schema)?;
         let db = Database::lock(db, key)?;
         let bodies = Bodies::open(folder, db.cipher.clone(), &RangeSet::new())?;
-        let mut store = NewStore { db, totals: Totals { file: None, space: 0, ..totals }, bodies };
-        fill(&mut store)?;
-        store.db.change("INSERT INTO totals VALUES (?)", [store.db.cipher.seal(&store.totals)])?;
+        let mut store = NewStore { db, space: 0, bodies };
+        let totals = fill(&mut store)?;
+        store.db.change("INSERT INTO totals VALUES (?)", [store.db.cipher.seal(&totals)])?;
         store.bodies.sync()?;
         fs::rename(dir.join(database::FILE), dir.join(REPLACED_DATABASE))?;
         sync_folder(dir)?;
@@ -58,7 +59,7 @@ impl NewStore {
     pub fn copy_bytes(&mut self, read: Result<Vec<u8>>) -> Result<Extent> {
         let bytes = unless_damaged(read)?.map(bytes::Bytes::from);
         let stored = self.bodies.write(&bytes.clone().unwrap_or_default())?;
-        self.totals.space += space(&[stored.bytes()]);
+        self.space += space(&[stored.bytes()]);
         Ok(if bytes.is_some() { stored } else { stored.spoilt() })
     }
 
@@ -66,7 +67,7 @@ impl NewStore {
         let (content, nothing) =
             (unless_damaged(read)?, Content { envelope: Default::default(), body: Default::default() });
         let stored = self.bodies.write_content(content.as_ref().unwrap_or(&nothing))?;
-        self.totals.space += space(&[stored.bytes()]);
+        self.space += space(&[stored.bytes()]);
         Ok(if content.is_some() { stored } else { stored.spoilt() })
     }
 

@@ -50,6 +50,7 @@ impl Store {
         group_log::erase(dir).map(|()| opened)
     }
 
+    /// Upgrading an earlier version's store gives up its log, so see [`Self::awaits_upgrade`] first.
     pub fn open_replica(
         dir: &Path,
         owner: Owner,
@@ -67,7 +68,7 @@ impl Store {
         {
             create_database(dir, owner, key)?;
         }
-        let db = Self::connect(dir, owner, key, group_log::refuse_upgrade_if_behind)?;
+        let db = Self::connect(dir, owner, key, |_, _, _| Ok(()))?;
         let (mut store, _) = Self::recover(dir, key, db, limits, replica)?;
         // A snapshot has the figure of the member that gave it.
         let in_use = survey.named.listed.iter().chain(survey.named.unadopted.iter());
@@ -89,8 +90,7 @@ impl Store {
         ensure_database(dir, owner, key)?;
         let db = Database::unlock(upgrade::connect(dir, owner, key, EpochState::First)?, key)?;
         check_log(&db, dir, key)?;
-        upgrade::format_3::upgrade(&db, Some(dir))?;
-        if db.totals()?.owner == owner { Ok(db) } else { Err(Error::Foreign) }
+        upgrade::in_place(&db, dir, owner).map(|()| db)
     }
 
     /// `role` is given the blocks that rows name in the file, and how many blobs they name in the catalog.
@@ -122,7 +122,6 @@ impl Store {
         }
         rebuild::shred(&dir.join(FIRST_STORE_MARK))?;
         let db = db.with_durable_log(dir)?;
-        upgrade::from_format_4(&db, &mut totals, &mut stored)?;
         let (file, pins) = match &role {
             Role::Plain { bodies, .. } => (bodies.file(db.cipher.clone()), bodies.pins()),
             Role::Replica { .. } => (BodyFile::open(dir, db.cipher.clone())?, Default::default()),
@@ -154,19 +153,27 @@ impl Store {
     }
 }
 
-/// SQLite would take an emptied file for a new one, and delete the log beside it.
-fn ensure_database(dir: &Path, owner: Owner, key: &DiskKey) -> Result<()> {
-    let len = |file: &str| match dir.join(file).metadata() {
+fn len_of(dir: &Path, file: &str) -> std::io::Result<Option<u64>> {
+    match dir.join(file).metadata() {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
         found => found.map(|file| Some(file.len())),
-    };
-    match len(database::FILE)? {
-        Some(4096..) => return Ok(()),
-        Some(_) => return Err(Error::damaged(format!("{} has been cut short", database::FILE))),
-        None => {}
+    }
+}
+
+/// SQLite would take an emptied file for a new one, and delete the log beside it.
+pub(crate) fn has_database(dir: &Path) -> Result<bool> {
+    match len_of(dir, database::FILE)? {
+        Some(..4096) => Err(Error::damaged(format!("{} has been cut short", database::FILE))),
+        len => Ok(len.is_some()),
+    }
+}
+
+fn ensure_database(dir: &Path, owner: Owner, key: &DiskKey) -> Result<()> {
+    if has_database(dir)? {
+        return Ok(());
     }
     for file in [database::LOG_FILE, bodies::FILE, commit_count::FILE] {
-        if len(file)? > Some(0) {
+        if len_of(dir, file)? > Some(0) {
             return Err(Error::damaged(format!("{} is missing, though `{file}` is there", database::FILE)));
         }
     }

@@ -4,14 +4,13 @@ use crate::Owner;
 use crate::bad_sectors::insist;
 use crate::bodies::BodyFile;
 use crate::cipher::DiskKey;
-use crate::commit_count::CommitCount;
 use crate::database::{self, Database, blob, for_each};
 use crate::documents::{Document, Place};
 use crate::history::{self, Block};
 use crate::mend::mend;
 use crate::rebuild::{self, NewStore};
 use crate::recover::{read_live_rows, scan};
-use crate::rows::{Filed, InboxRow, OutboxRow, Record};
+use crate::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
 use crate::{Error, Result, group_log, keys, upgrade};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::store::{EpochState, RetryKey};
@@ -26,12 +25,8 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
     let connect = || rebuild::resume(dir).and_then(|()| Database::unlock(database::connect(dir)?, recovery_key));
     let mut old = connect()?;
     group_log::refuse_if_behind(&old, dir, recovery_key)?;
-    upgrade::format_3::upgrade(&old, Some(dir))?;
+    upgrade::in_place(&old, dir, owner)?;
     let mut totals = old.totals()?;
-    if totals.owner != owner {
-        return Err(Error::Foreign);
-    }
-    CommitCount::open(dir, totals.commits)?;
     read_live_rows(&old, &totals, drop)?;
     if old.replication()?.is_none() && mend(&old, dir, recovery_key, true) {
         drop(old);
@@ -45,7 +40,7 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
     let bodies = BodyFile::open(dir, old.cipher.clone())?.for_member(dir, member, None)?;
     // Nothing says that this disk is the latest.
     totals.header.epoch_state = EpochState::Old;
-    rebuild::rebuild(dir, key, totals, move |new| {
+    rebuild::rebuild(dir, key, &database::SCHEMA, move |new| {
         copy_sent(&old, &bodies, new)?;
         scan(&old, totals.header.inbox_messages, |row: InboxRow| {
             let content =
@@ -59,7 +54,8 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
             new.db.insert(&document)
         })?;
         scan(&old, totals.records, |record: Record| new.db.insert(&record))?;
-        copy_history(&old, new)
+        copy_history(&old, new)?;
+        Ok(Totals { file: None, space: new.space, ..totals })
     })?;
     group_log::erase(dir)
 }

@@ -68,18 +68,19 @@ fn build(backup: impl Read, dir: &Path, owner: Owner, key: &DiskKey, recovery_ke
     let (new, db, mut packing) = unpack(backup, dir)?;
     if database::format(&db)? < upgrade::FIRST_ENCRYPTED {
         new.finish(db)?;
-        return upgrade::connect(dir, owner, key, EpochState::Old).map(drop);
+        let db = Database::unlock(upgrade::connect(dir, owner, key, EpochState::Old)?, key)?;
+        upgrade::in_place(&db, dir, owner)?;
+        // Only the database and the bodies are put in place.
+        return Ok(db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?);
     }
     let db = Database::unlock(db, recovery_key.unwrap_or(key))?;
-    upgrade::format_3::upgrade(&db, None)?;
-    let mut totals = db.totals()?;
-    if totals.owner != owner {
+    if upgrade::owner_and_commits(&db)?.0 != owner {
         return Err(Error::Foreign);
     }
+    upgrade::to_latest(&db, || packing.correct_rows(&db).and_then(|()| packing.correct_catalog(&db)))?;
+    let mut totals = db.totals()?;
     totals.header.epoch_state = EpochState::Old;
     db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
-    packing.correct_rows(&db)?;
-    packing.correct_catalog(&db)?;
     history::reindex(&db, packing.lacks_history)?;
     let needs_rebuilding = recovery_key.is_some() || db.has_blobs()?;
     new.finish(db.into_connection())?;

@@ -293,7 +293,6 @@ pub enum Record {
     Watermark(OfficeId, Watermark),
     /// With the member whose store this is.
     Members(MemberId, Members),
-    UnsignedUntil(Time),
     KeyReturn(KeyReturn),
 }
 
@@ -319,7 +318,6 @@ pub enum RecordKey {
     Lease(LeaseKey),
     Watermark(OfficeId),
     Members,
-    UnsignedUntil,
     KeyReturn,
 }
 
@@ -333,7 +331,6 @@ impl Record {
             Self::Replication(_) => RecordKey::Replication,
             Self::Members(..) => RecordKey::Members,
             Self::KeyReturn(_) => RecordKey::KeyReturn,
-            Self::UnsignedUntil(_) => RecordKey::UnsignedUntil,
             Self::Watermark(peer, _) => RecordKey::Watermark(*peer),
             Self::Lease(key, _) => RecordKey::Lease(key.clone()),
         }
@@ -345,7 +342,6 @@ impl Record {
             Self::Contact(peer, contact) => stored.contacts.push((peer, contact)),
             Self::Watermark(peer, watermark) => drop(stored.watermarks.insert(peer, watermark)),
             Self::KeyReturn(key_return) => stored.key_return = Some(key_return),
-            Self::UnsignedUntil(until) => stored.unsigned_until = until,
             Self::Start(start) => stored.starts.push(start),
             Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,
             Self::Replication(_) | Self::Members(..) | Self::Lease(..) => {}

@@ -11,7 +11,7 @@ use splitmesh_protocol::store::{
     Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, KeyReturn, Keying, Lease, LeaseKey,
     OutboxUsage, Outgoing, Start, Tables, Watermark,
 };
-use splitmesh_protocol::{MessageId, QueueId, Time};
+use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::OfficeId;
 use std::ops::{Range, RangeInclusive};
 
@@ -225,10 +225,6 @@ impl Tables for Commit<'_> {
 
     fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<()> {
         self.put_record(RecordKey::Watermark(peer), Some(Record::Watermark(peer, watermark.clone())))
-    }
-
-    fn put_unsigned_until(&mut self, until: Time) -> Result<()> {
-        self.put_record(RecordKey::UnsignedUntil, Some(Record::UnsignedUntil(until)))
     }
 
     fn put_key_return(&mut self, key_return: KeyReturn) -> Result<()> {

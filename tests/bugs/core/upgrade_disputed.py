@@ -9,10 +9,10 @@ import signal
 import sys
 import time
 
-from rig.group import go_on_without_old_logs
+from rig.group import upgrade
 from rig.network import Network
-from rig.program import PROGRAM, release
-from rig.verdict import CONTROL, need, run, until, within
+from rig.program import release
+from rig.verdict import CONTROL, need, run, until
 
 
 def test():
@@ -46,9 +46,7 @@ def test():
     for _ in range(2):
         for m in hub:
             m.kill()
-            m.program = PROGRAM
-            m.launch()
-        if within(lambda: go_on_without_old_logs(hub), 25):
+        if upgrade(hub, release("0.3"), 25):
             return print("outvoted:", [m.name for m in hub if "differs from the majority" in m.logged()])
     print(hub[2].cli("member list").out)
     need(any("no majority agrees" in m.logged() for m in hub), "it stopped for another reason")

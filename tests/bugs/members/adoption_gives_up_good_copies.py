@@ -13,10 +13,10 @@ import signal
 import threading
 import time
 
-from rig.group import Group, go_on_without_old_logs
+from rig.group import Group, upgrade
 from rig.office import digest
 from rig.program import release
-from rig.verdict import CONTROL, run, say, until
+from rig.verdict import CONTROL, need, run, say, until
 
 
 def test():
@@ -35,11 +35,9 @@ def test():
         while not stop.wait(0.003):
             first.try_send("office-2", os.urandom(100), "&channel=notes")
 
-    for member in net.members:
-        member.launch()
     for _ in range(2):
         threading.Thread(target=trickle, daemon=True).start()
-    until(lambda: go_on_without_old_logs(net.members), 60, "the upgraded members do not serve")
+    need(upgrade(net.members, release("0.3"), 60), "the upgraded members do not serve")
     third.kill()
     size = (third.data / "bodies").stat().st_size
     os.truncate(third.data / "bodies", 0)

@@ -12,10 +12,10 @@ import os
 import threading
 import time
 
-from rig.group import Group, go_on_without_old_logs
+from rig.group import Group, upgrade
 from rig.office import digest
 from rig.program import release
-from rig.verdict import CONTROL, SetUpFailed, run, say, until
+from rig.verdict import CONTROL, SetUpFailed, need, run, say
 
 
 def test():
@@ -34,11 +34,9 @@ def test():
         while not stop.wait(0.003):
             third.try_send("office-2", os.urandom(100), "&channel=notes")
 
-    for member in net.members:
-        member.launch()
     for _ in range(2):
         threading.Thread(target=trickle, daemon=True).start()
-    until(lambda: go_on_without_old_logs(net.members), 60, "the upgraded members do not serve")
+    need(upgrade(net.members, release("0.3"), 60), "the upgraded members do not serve")
     net.healthy()
     third.kill()
     if not CONTROL:

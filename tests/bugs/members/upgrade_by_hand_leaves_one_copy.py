@@ -1,6 +1,5 @@
-# Expected to fail at times: a disk lost just after the upgrade
-"""Members of 0.3 are stopped under load. Each has its disk, so the operator moves a refused log aside, as the guide
-says. The furthest member's disk is then lost before the others have copied it. --control: it is not.
+"""Members of 0.3 are stopped under load, and upgraded as the guide says. The furthest member's disk is lost before the
+others have copied it. --control: it is not.
 """
 
 import os
@@ -8,9 +7,9 @@ import shutil
 import threading
 import time
 
-from rig.group import Group, go_on_without_old_logs
+from rig.group import Group, upgrade
 from rig.program import release
-from rig.verdict import CONTROL, run, until
+from rig.verdict import CONTROL, need, run
 
 
 def test():
@@ -40,9 +39,7 @@ def attempt():
         it.join()
     if not CONTROL:
         shutil.rmtree(third.data)
-    for member in net.members:
-        member.launch()
-    until(lambda: go_on_without_old_logs(net.members), 90, "the members do not serve")
+    need(upgrade(net.members, release("0.3")), "the members do not serve")
     if unknown := [id for id in accepted if first.call("GET", f"/v1/messages/{id}")[0] == 404]:
         return f"a disk lost just after the upgrade had the only copy of {len(unknown)} accepted messages"
     net.down()

@@ -11,10 +11,10 @@ import os
 import threading
 import time
 
-from rig.group import Group, go_on_without_old_logs
+from rig.group import Group, upgrade
 from rig.office import digest
 from rig.program import release
-from rig.verdict import CONTROL, run, say, until
+from rig.verdict import CONTROL, need, run, say
 
 
 def test():
@@ -40,9 +40,7 @@ def test():
         file.seek(1_050_000)
         file.write(os.urandom(512))
     before = [member.said("taking a snapshot") for member in net.members]
-    for member in net.members:
-        member.launch()
-    until(lambda: go_on_without_old_logs(net.members), 90, "the members do not serve")
+    need(upgrade(net.members, release("0.3")), "the members do not serve")
     say("upgraded; failures_to_spare:", net.healthy()["failures_to_spare"])
     say(
         "took a snapshot:",

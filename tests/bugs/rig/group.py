@@ -8,20 +8,35 @@ from collections import Counter
 from .network import Network
 from .office import digest
 from .program import PROGRAM, must
-from .verdict import until
+from .verdict import say, until, within
 
 
-def go_on_without_old_logs(members):
-    """After an upgrade from 0.3, follows the advice of those that refuse to start. Says whether all serve."""
-    for member in members:
-        if (
-            member.is_dead()
-            and "only version 0.3 can apply" in member.last_words()
-            and (member.data / "group").exists()
-        ):
-            (member.data / "group").rename(member.dir / "group.aside")
-            member.launch()
-    return all(member.serves() for member in members)
+def upgrade(members, old, seconds=90):
+    """Upgrades stopped members as docs/members.md says, and says whether all then serve."""
+
+    def have_refused():
+        return any(member.is_dead() and "only that version can apply" in member.last_words() for member in members)
+
+    def serve():
+        return all(member.serves() for member in members)
+
+    for _ in range(3):
+        for member in members:
+            member.launch(PROGRAM)
+        if not within(lambda: have_refused() or serve(), seconds) or not have_refused():
+            break
+        say("the upgrade was refused, so the earlier version runs once more")
+        for member in members:
+            member.stop()
+        # One that came with an empty folder has made a store of this version.
+        for member in filter(lambda it: not it.said("is an earlier version's"), members):
+            shutil.rmtree(member.data)
+        for member in members:
+            member.launch(old)
+        until(serve, seconds, "the earlier version does not serve after a refusal")
+        for member in members:
+            member.stop()
+    return serve()
 
 
 class Group(Network):

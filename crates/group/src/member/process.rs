@@ -20,6 +20,7 @@ use crate::storage::log::Log;
 use crate::storage::segment::Segments;
 use crate::storage::wal::{Base, Change, Wal};
 use crate::tuning::Tuning;
+use crate::upgrade::Upgrade;
 
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
@@ -42,6 +43,7 @@ pub struct Parts {
     pub machine: Arc<dyn Machine>,
     pub network: Arc<dyn Network>,
     pub disk: Arc<dyn Disk>,
+    pub upgrade: Option<Arc<Upgrade>>,
 }
 
 pub struct Process {
@@ -52,6 +54,7 @@ pub struct Process {
     pub tuning: Arc<Tuning>,
     pub replica: Arc<dyn AnyReplica>,
     pub machine: Arc<dyn Machine>,
+    pub upgrade: Option<Arc<Upgrade>>,
     pub dialler: Dialler,
     pub peers: Arc<Peers>,
     pub log: Arc<Log>,
@@ -146,7 +149,7 @@ pub fn stored_checkpoint(replica: &dyn AnyReplica, group: u64) -> io::Result<Opt
 
 impl Process {
     pub async fn open(parts: Parts) -> io::Result<(Arc<Self>, Inboxes)> {
-        let Parts { seat, disk_key, tuning, replica, machine, network, disk } = parts;
+        let Parts { seat, disk_key, tuning, replica, machine, network, disk, upgrade } = parts;
         let segments = |suffix| Segments::new(disk.clone(), machine.clone(), &disk_key, suffix);
         let log = Arc::new(Log::open(segments(LOG), segments(ARCHIVE), tuning.tick).await?);
         let founding = log.founding().filter(|founding| founding.group == seat.group);
@@ -190,6 +193,7 @@ impl Process {
             tuning,
             replica,
             machine,
+            upgrade,
             dialler,
             log,
             applied,

@@ -13,6 +13,7 @@ use crate::raft::network::Clients;
 use crate::raft::storage::{CommitPoint, RaftLog};
 use crate::raft::{self, Raft};
 use crate::status::Phase;
+use crate::upgrade;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -42,6 +43,10 @@ pub async fn run(process: &Arc<Process>) {
             return process.end_as_diverged();
         }
         let floor = verdict.floor;
+        if let Some(upgrade) = &process.upgrade {
+            upgrade.is_safe.get_or_init(|| upgrade::is_safe(&answers, floor));
+            return;
+        }
         adopt(process, verdict, &answers);
         // Whoever set the floor may restart and lose it. Starting over is the one safe way to lower it.
         let floor_is_lost = async {
@@ -212,6 +217,8 @@ fn own_answer(process: &Process) -> Answer {
         applied_membership: applied.membership.clone(),
         logged_memberships,
         eras,
+        awaits_upgrade: process.upgrade.is_some(),
+        unapplied: process.upgrade.as_ref().and_then(|upgrade| upgrade.unapplied),
         is_fresh: !standing.has_caught_up,
         declared_dead: standing.declared_dead.clone(),
         witnesses: if *era == ballot.term.era { witnesses.clone() } else { Vec::new() },

@@ -266,6 +266,12 @@ pub struct Answer {
     /// The last few that its history has been through, oldest first.
     #[cbor(n(9), default)]
     pub eras: Vec<Era>,
+    /// Its folder is still an earlier version's.
+    #[n(20)]
+    pub awaits_upgrade: bool,
+    /// See [`Upgrade::unapplied`](crate::upgrade::Upgrade::unapplied).
+    #[n(21)]
+    pub unapplied: Option<LogId>,
 }
 
 #[cfg(test)]

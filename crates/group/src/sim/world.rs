@@ -212,6 +212,7 @@ impl World {
             machine: self.machine.clone(),
             network: Arc::new(Port { net: self.net.clone(), site }),
             disk: Arc::new(disk),
+            upgrade: None,
         };
         spawn_as(owner, async move {
             let process = member::launch(parts, accepted).await.unwrap();

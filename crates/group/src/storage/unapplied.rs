@@ -3,21 +3,23 @@
 use super::segment::Segments;
 use crate::checkpoint::Checkpoint;
 use crate::codec::decode;
-use crate::entry::{LogId, next_index};
+use crate::entry::{LogId, ProposalId, Session, next_index};
 use minicbor::Decode;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 
-/// As much of [`super::wal::Change`] and its entries as tells a proposal. Every other variant decodes as `None`.
+/// As much of [`super::wal::Change`] and its entries as tells a proposal or a change of members. Every other variant decodes as `None`.
 #[derive(Decode)]
 enum Change {
     #[n(0)]
     Base,
     #[n(1)]
-    OldAppend(#[n(0)] Entry),
+    FirstAppend(#[n(0)] Entry),
     #[n(2)]
     Truncate(#[n(0)] u64),
     #[n(3)]
+    SecondAppend(#[n(0)] Entry),
+    #[n(4)]
     Append(#[n(0)] Entry),
 }
 
@@ -26,6 +28,8 @@ struct Entry(#[n(0)] LogId, #[n(1)] Option<Payload>);
 
 #[derive(Decode)]
 enum Payload {
+    #[n(1)]
+    Membership,
     #[n(2)]
     Command(#[n(0)] Stamped),
 }
@@ -36,7 +40,7 @@ struct Stamped(#[n(1)] Option<Command>);
 #[derive(Decode)]
 enum Command {
     #[n(0)]
-    Propose,
+    Propose(#[n(0)] ProposalId),
 }
 
 /// How a stopped member's replica stands.
@@ -48,23 +52,50 @@ pub struct Standing {
 }
 
 pub async fn standing(segments: &Segments, checkpoint: &[u8]) -> io::Result<Standing> {
-    let unknown = || io::Error::other("a later version wrote this log");
-    let (checkpoint, mut proposals) = (decode::<Checkpoint>(checkpoint).ok_or_else(unknown)?, BTreeSet::new());
+    let checkpoint = decode::<Checkpoint>(checkpoint).ok_or_else(unknown)?;
+    let unapplied = beyond(segments, &checkpoint).await?.iter().filter(|(_, session)| session.is_some()).count();
+    Ok(Standing { members: checkpoint.membership.addresses.len(), unapplied })
+}
+
+/// The last proposal or change of members that the replica lacks, and that could take effect.
+pub async fn last_that_matters(segments: &Segments, checkpoint: Option<&[u8]>) -> io::Result<Option<LogId>> {
+    let checkpoint = checkpoint.map_or(Some(Checkpoint::default()), decode).ok_or_else(unknown)?;
+    let has_ended = |session: Session| {
+        session.era == checkpoint.era()
+            && session.view <= checkpoint.view
+            && checkpoint.next_sequence(session).is_none()
+    };
+    let entries = beyond(segments, &checkpoint).await?;
+    Ok(entries.into_iter().rfind(|(_, session)| !session.is_some_and(has_ended)).map(|(id, _)| id))
+}
+
+fn unknown() -> io::Error {
+    io::Error::other("a later version wrote this log")
+}
+
+/// The proposals, each with its session, and the changes of members.
+async fn beyond(segments: &Segments, checkpoint: &Checkpoint) -> io::Result<Vec<(LogId, Option<Session>)>> {
+    let mut entries = BTreeMap::new();
     let loading = segments.load(|_, records| {
         for record in records {
             match decode(&record.bytes).ok_or_else(unknown)? {
                 Change::Base => {}
-                Change::Truncate(index) => drop(proposals.split_off(&index)),
-                Change::OldAppend(Entry(id, payload)) | Change::Append(Entry(id, payload)) => {
-                    proposals.split_off(&id.index);
-                    let is_proposal = matches!(payload, Some(Payload::Command(Stamped(Some(Command::Propose)))));
-                    proposals.extend(is_proposal.then_some(id.index));
+                Change::Truncate(index) => drop(entries.split_off(&index)),
+                Change::FirstAppend(Entry(id, payload))
+                | Change::SecondAppend(Entry(id, payload))
+                | Change::Append(Entry(id, payload)) => {
+                    entries.split_off(&id.index);
+                    let session = match payload {
+                        Some(Payload::Command(Stamped(Some(Command::Propose(first))))) => Some(first.session),
+                        Some(Payload::Membership) => None,
+                        _ => continue,
+                    };
+                    entries.insert(id.index, (id, session));
                 }
             }
         }
         Ok(())
     });
     loading.await?;
-    let unapplied = proposals.range(next_index(checkpoint.applied)..).count();
-    Ok(Standing { members: checkpoint.membership.addresses.len(), unapplied })
+    Ok(entries.split_off(&next_index(checkpoint.applied)).into_values().collect())
 }

@@ -29,12 +29,13 @@ pub struct Base {
 pub enum Change {
     #[n(0)]
     Base(#[n(0)] Base),
-    /// An entry of version 0.3, which is dropped. That version confirmed only what a replica had synced, so the start
-    /// rule finds all of it in the replica that is furthest, and the others copy that one.
+    /// Entries of 0.3, and of 0.4 and 0.5. They are dropped, once the members have [agreed](crate::agree_to_upgrade) to that.
     #[n(1)]
-    OldAppend,
-    /// With the entry before it, so that a lost record cannot splice two histories.
+    FirstAppend,
     #[n(3)]
+    SecondAppend,
+    /// With the entry before it, so that a lost record cannot splice two histories.
+    #[n(4)]
     Append(#[n(0)] Entry, #[n(1)] Option<LogId>),
     /// Drops the entries from this index on.
     #[n(2)]
@@ -68,7 +69,7 @@ impl Wal {
             for record in records {
                 match decode(&record.bytes).ok_or(io::Error::other("a later version wrote this log"))? {
                     Change::Base(new) => base = new,
-                    Change::OldAppend => {}
+                    Change::FirstAppend | Change::SecondAppend => {}
                     Change::Truncate(index) => truncate(&mut entries, index),
                     Change::Append(entry, previous) => {
                         truncate(&mut entries, entry.id.index);
@@ -124,7 +125,7 @@ impl Wal {
             match change {
                 Change::Base(new) => base = new.clone(),
                 Change::Append(entry, _) => end = end.max(entry.id.index + 1),
-                Change::Truncate(_) | Change::OldAppend => {}
+                Change::Truncate(_) | Change::FirstAppend | Change::SecondAppend => {}
             }
         }
         // A purge closes the segment, so that the next one can erase it.

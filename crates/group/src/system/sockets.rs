@@ -24,9 +24,9 @@ const FRAMES_AHEAD: usize = 64;
 /// Bounds what strangers can make a member hold.
 const HANDSHAKES: usize = 256;
 /// The byte before TLS, by which a connection goes to its threads. It changes with the meaning of the log's entries, so
-/// that members which would apply them differently do not hear each other. Version 0.4 sent capitals, and 0.3 none.
-const FOR_THE_LOG: u8 = b'l';
-const FOR_CONTENT: u8 = b'c';
+/// that members which would apply them differently do not hear each other. Earlier versions sent `l`, `c`, capitals or none.
+const FOR_THE_LOG: u8 = b'm';
+const FOR_CONTENT: u8 = b'd';
 
 #[derive(Clone)]
 pub struct Sockets {

@@ -185,14 +185,12 @@ impl Effects {
         let lacks_room =
             matches!(proposal.action, Action::CommandsWithoutRoom { .. } | Action::Client { has_room: false, .. });
         commit.stall(lacks_room.then_some(NO_ROOM));
-        let (mut answer, may_wait) = (Ok(Vec::new()), !matches!(proposal.action, Action::CommandsAtOnce { .. }));
+        let mut answer = Ok(Vec::new());
         match proposal.action {
             Action::Readiness(readiness) => self.applier.on_readiness(from, readiness),
             Action::Report(report) => commit.take_report(manifest, &report)?,
             Action::Adopt(items) => commit.adopt(&items)?,
-            Action::Commands { map_version, commands }
-            | Action::CommandsWithoutRoom { map_version, commands }
-            | Action::CommandsAtOnce { map_version, commands } => {
+            Action::Commands { map_version, commands } | Action::CommandsWithoutRoom { map_version, commands } => {
                 let issuer = Issuer::Member { member: from, map_version, is_own };
                 for (place, command) in commands.iter().enumerate() {
                     let position = (self.replication.position, place);
@@ -203,8 +201,7 @@ impl Effects {
                         self.failed.insert(peer);
                         continue;
                     }
-                    let must_wait = may_wait
-                        && matches!(command, Command::Deposit(_, parcels)
+                    let must_wait = matches!(command, Command::Deposit(_, parcels)
                         if parcels.first().is_some_and(|(parcel, _)| commit.must_key_parcels_first(parcel.to)));
                     commit.stall((lacks_room || must_wait).then_some(NO_ROOM));
                     let applied = self.applier.apply(issuer, command, |shard_map| apply(commit, command, shard_map));

@@ -17,14 +17,8 @@ pub struct Proposal {
     pub slots: Vec<Slot>,
 }
 
-/// Stored by position, so new variants go at the end.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Action {
-    /// Only in logs of version 0.4. As `Commands`, but no parcel waits for another's key.
-    CommandsAtOnce {
-        map_version: u32,
-        commands: Vec<Command>,
-    },
     /// Without room its content has not been written, and only a repeat is answered.
     Client {
         operation: Operation,
@@ -74,9 +68,7 @@ impl Proposal {
         }
         let mut proposal: Self = postcard::from_bytes(rest).map_err(|_| Unreadable)?;
         let (commands, edits): (&mut [_], &mut [_]) = match &mut proposal.action {
-            Action::Commands { commands, .. }
-            | Action::CommandsWithoutRoom { commands, .. }
-            | Action::CommandsAtOnce { commands, .. } => (commands, &mut []),
+            Action::Commands { commands, .. } | Action::CommandsWithoutRoom { commands, .. } => (commands, &mut []),
             Action::Client { operation: Operation::Apply(command), has_room: true, .. } => {
                 (std::slice::from_mut(command), &mut [])
             }

@@ -16,10 +16,11 @@ use crate::net::{Transport, member_connector};
 use crate::runtime::{Loader, Mailbox, Peers, Request, Signals, StoreAccess};
 use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
-use splitmesh_group::{Config, Group, OUTDATED, Phase, Seat, Status};
+use splitmesh_group::{Agreement, Config, Group, OUTDATED, Phase, Seat, Status};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Era, Stored};
 use splitmesh_roster::Identity;
+use splitmesh_store::group_log::EarlierReplica;
 use splitmesh_store::{self as store, DiskKey, Limits, Reader, Store, Survey};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
@@ -54,6 +55,25 @@ pub fn found(folder: &Folder, identity: &Identity, seat: Seat, running_time: Dur
     }
     splitmesh_group::found(&config, running_time)?;
     folder.create_seat(&config.seat)
+}
+
+/// Waits until the members agree to upgrade their stores. `false` if this one is stopped first.
+pub fn await_upgrade(
+    folder: &Folder,
+    identity: &Identity,
+    seat: Seat,
+    EarlierReplica { checkpoint }: EarlierReplica,
+    transport: &mut impl Transport,
+) -> Result<bool> {
+    tracing::info!("the store is an earlier version's, and is upgraded once every member runs this one");
+    let config = Config { wrap: transport.wrap_member_sockets(), ..config(folder, identity, seat)? };
+    let wait = || transport.wait(LOOK_EVERY, &mut Vec::new()).map(|_| !transport.waker().is_stopped());
+    match splitmesh_group::agree_to_upgrade(config, checkpoint, wait)? {
+        Agreement::Reached => Ok(true),
+        Agreement::CalledOff => Ok(false),
+        Agreement::Refused(reason) if reason == OUTDATED => mark_outdated(&folder.data_path(), true).map(|()| false),
+        Agreement::Refused(reason) => bail!(reason),
+    }
 }
 
 /// Notes the other members outside `data`, so that a member still knows of them when that is lost or old.

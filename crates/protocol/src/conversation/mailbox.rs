@@ -44,16 +44,8 @@ impl Conversation {
     }
 
     /// For the conversation with the office that the parcel says it is from.
-    pub fn open_parcel(
-        &mut self,
-        cx: &mut Context,
-        own: &KemKey,
-        parcel: Incoming,
-        bytes: &[u8],
-        takes_unsigned: bool,
-    ) -> ParcelWord {
-        let keys = self.keys.as_ref().filter(|_| takes_unsigned || !Address::is_of_unsigned(bytes));
-        match keys.and_then(|keys| Some((keys.for_parcels().open(own, bytes)?, keys.theirs))) {
+    pub fn open_parcel(&mut self, cx: &mut Context, own: &KemKey, parcel: Incoming, bytes: &[u8]) -> ParcelWord {
+        match self.keys.as_ref().and_then(|keys| Some((keys.for_parcels().open(own, bytes)?, keys.theirs))) {
             // What an ended key sealed may be a thief's, and no receipt can go back to it.
             None if Address::is_of_mail(bytes) => cx.warn_about_peer(Warning::HeldMailDropped),
             None => {}

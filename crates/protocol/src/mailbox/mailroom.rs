@@ -1,9 +1,7 @@
 //! An office's part in mailboxes: it names its own, says what becomes of each parcel, and gives conversations their turns to seal.
 
 use super::{Address, SealingTurn};
-use crate::conversation::Events;
 use crate::link_manager::LinkManager;
-use crate::store::Command;
 use crate::{MailboxStatus, OfficeConfig, OfficeName, OfficeTuning, Time};
 use splitmesh_roster::{Identity, NamedMailbox, OfficeId, Roster, Update};
 use splitmesh_sharing::KemKey;
@@ -28,12 +26,10 @@ pub(crate) struct Mailroom {
     /// The conversation whose turn it is to seal, and those that wait.
     sealing: Option<OfficeId>,
     line: VecDeque<OfficeId>,
-    /// See [`Stored::unsigned_until`](crate::store::Stored::unsigned_until).
-    unsigned_until: Time,
 }
 
 impl Mailroom {
-    pub fn new(identity: &Identity, config: &OfficeConfig, unsigned_until: Time) -> Self {
+    pub fn new(identity: &Identity, config: &OfficeConfig) -> Self {
         let (checked_digest, fetching_until, news_at, sealing, line) = Default::default();
         let (name, quota_bytes) = (config.mailbox.clone(), config.mailbox_quota_bytes);
         Self {
@@ -45,27 +41,7 @@ impl Mailroom {
             news_at,
             sealing,
             line,
-            unsigned_until,
         }
-    }
-
-    /// An upgraded store's first word of network time starts the time in which a mailbox may still hold parcels of 0.4.
-    pub fn date_upgrade(&mut self, now: Time, links: &LinkManager, events: &mut Events, tuning: &OfficeTuning) {
-        if self.unsigned_until == Time::MAX
-            && let Some(time) = links.network_time(now)
-        {
-            self.unsigned_until = time.saturating_add(tuning.parcel_life);
-            events.apply(Command::SetUnsignedUntil(self.unsigned_until));
-        }
-    }
-
-    /// This office's stolen key can make an unsigned parcel. An honest mailbox takes one only from its sender.
-    pub fn takes_unsigned(&self, time: Option<Time>, parcel: &[u8], roster: &Roster, carrier: OfficeId) -> bool {
-        let Some(Address { from, to }) = Address::of(parcel) else { return false };
-        let serves = |office| roster.mailbox(office).is_some_and(|named| named.office() == carrier);
-        let is_in_time = time.unwrap_or_default() < self.unsigned_until;
-        // A receipt for an office with no mailbox goes by its maker's, and straight to an office that is that mailbox.
-        is_in_time && (serves(to) || !Address::is_of_mail(parcel) && (serves(from) || carrier == from))
     }
 
     pub fn key(&self) -> &KemKey {

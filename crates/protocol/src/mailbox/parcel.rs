@@ -17,9 +17,6 @@ use splitmesh_sharing::{
     CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, SIGNATURE_LEN, TAG_LEN, TagKey, encapsulate,
 };
 
-/// As version 0.4 sealed them. A mailbox may hold those over the upgrade.
-const UNSIGNED_MAIL: u8 = 0;
-const UNSIGNED_RECEIPT: u8 = 1;
 const MAIL: u8 = 2;
 const RECEIPT: u8 = 3;
 const ADDRESS_LEN: usize = 2 * size_of::<u32>();
@@ -148,11 +145,7 @@ impl Address {
     }
 
     pub(crate) fn is_of_mail(parcel: &[u8]) -> bool {
-        matches!(parcel.get(ADDRESS_LEN), Some(&(MAIL | UNSIGNED_MAIL)))
-    }
-
-    pub(crate) fn is_of_unsigned(parcel: &[u8]) -> bool {
-        matches!(parcel.get(ADDRESS_LEN), Some(&(UNSIGNED_MAIL | UNSIGNED_RECEIPT)))
+        parcel.get(ADDRESS_LEN) == Some(&MAIL)
     }
 
     fn begin(self, kind: u8) -> Vec<u8> {
@@ -218,11 +211,11 @@ impl PairSecret {
     /// `None` unless the other office of this pair made it, for this one, and within the limits.
     pub fn open(&self, own: &KemKey, parcel: &[u8]) -> Option<Opened> {
         match *parcel.get(ADDRESS_LEN)? {
-            MAIL | UNSIGNED_MAIL => {
+            MAIL => {
                 let (head, sealed) = parcel.split_at_checked(ADDRESS_LEN + 1 + CAPSULE_LEN)?;
                 read_mail(self.unseal(head, &own.decapsulate(head.last_chunk()?), sealed)?)
             }
-            RECEIPT | UNSIGNED_RECEIPT => {
+            RECEIPT => {
                 let (head, sealed) = parcel.split_at(ADDRESS_LEN + 1);
                 let plain = self.unseal(head, &[], sealed).filter(|plain| plain.len() <= crate::MAX_FRAME)?;
                 let receipt: Receipt = minicbor::decode(&plain).ok()?;
@@ -233,12 +226,9 @@ impl PairSecret {
         }
     }
 
-    /// Decrypts it, and checks and takes off the signature if its kind has one.
+    /// Decrypts it, and checks and takes off the signature.
     fn unseal(&self, head: &[u8], encapsulated: &[u8], sealed: &[u8]) -> Option<Bytes> {
         let plain = Bytes::from(self.key(head, encapsulated).open(&[], sealed)?);
-        if Address::is_of_unsigned(head) {
-            return Some(plain);
-        }
         let (signed, signature) = plain.split_last_chunk()?;
         let author = AuthorsKey { key: self.theirs, network: self.network, address: Address::of(head)? };
         let hash = blake3::Hasher::new().update(head).update(signed).finalize();

@@ -70,11 +70,6 @@ impl Deadlines {
         self.clocks.map_or(now, |(own, store)| store + now.saturating_sub(own))
     }
 
-    /// By the stored offset. One from an earlier incarnation leaves out the time since.
-    pub fn least_network_time(&self, now: Time) -> Option<Time> {
-        self.offset.map(|(offset, _)| self.store_time(now) + offset)
-    }
-
     pub fn is_catching_up(&self) -> bool {
         self.is_catching_up
     }

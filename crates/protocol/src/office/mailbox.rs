@@ -108,10 +108,7 @@ impl Office {
         self.mailroom.note_news(self.now);
         if self.owned.holds(from) && self.may_open_parcels() {
             let key = self.mailroom.key().clone();
-            // Fewer relays confirm a store than tell the time.
-            let time = self.links.network_time(self.now).or(self.deadlines.least_network_time(self.now));
-            let takes_unsigned = self.mailroom.takes_unsigned(time, bytes, self.roster(), parcel.id.from);
-            let word = self.wake(from, |it, cx| it.open_parcel(cx, &key, parcel, bytes, takes_unsigned));
+            let word = self.wake(from, |it, cx| it.open_parcel(cx, &key, parcel, bytes));
             self.tell_carrier(from, parcel.id.from, word);
         }
     }

@@ -39,7 +39,6 @@ impl Office {
             if let Some(key_return) = self.lineage.take_key_return() {
                 self.events.apply(Command::SetKeyReturn(key_return));
             }
-            self.mailroom.date_upgrade(now, &self.links, &mut self.events, &self.tuning.office);
             self.deadlines.advance(now, &mut self.links, &mut self.events, &self.tuning.office)
         };
         let deadline = deadline.min(self.relays_awaited_until().unwrap_or(Time::MAX)).min(self.untold_due());

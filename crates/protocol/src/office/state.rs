@@ -97,7 +97,7 @@ impl Office {
             claims: Claims::new(now, stored, living.era.epoch, rng.u64(..)),
             card: Default::default(),
             health: HealthReports::new(identity, id, seed),
-            mailroom: Mailroom::new(identity, &config, stored.unsigned_until),
+            mailroom: Mailroom::new(identity, &config),
             deadlines: Deadlines::new(&stored.header),
             conversations: Conversations::new(now, rng),
             agenda: Agenda::default(),

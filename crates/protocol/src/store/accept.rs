@@ -60,7 +60,7 @@ pub fn accept<T: Tables>(
     }
     let mut admissions: Vec<Admission> = Vec::with_capacity(drafts.len());
     let mut first_orders = BTreeMap::new();
-    let context = &Context { wall_clock: best_clock(tables.header(), context, spares), ..*context };
+    let context = &Context { wall_clock: best_clock(tables.header(), context), ..*context };
     for (index, original) in originals.into_iter().enumerate() {
         admissions.push(match original {
             Ok(id) => Admission::Repeat(id),
@@ -81,10 +81,9 @@ pub fn accept<T: Tables>(
     Ok(changes)
 }
 
-/// No time has passed backwards since the network's was last heard. But members must replay 0.4's command as 0.4 did.
-fn best_clock(header: &Header, context: &Context, spares: Spares) -> Time {
-    let last_heard = header.clock_offset.filter(|_| spares != Spares::GiveWay);
-    last_heard.map_or(context.wall_clock, |(offset, _)| context.wall_clock.max(context.now + offset))
+/// No time has passed backwards since the network's was last heard.
+fn best_clock(header: &Header, context: &Context) -> Time {
+    header.clock_offset.map_or(context.wall_clock, |(offset, _)| context.wall_clock.max(context.now + offset))
 }
 
 /// `new` is not empty, and has each draft with the number of its body. `giving_way` gets the queues that must go to make room.

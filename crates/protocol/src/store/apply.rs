@@ -1,7 +1,6 @@
 //! Carries out one command.
 
 use super::accept::Spares;
-use super::outbox::Deadlines;
 use super::{Change, Command, Context, EpochState, Era, Start, Tables, accept, inbox, leases, outbox, parcels};
 
 /// A start that accepted no mail is remembered for this many more, to vouch for its clean stop.
@@ -16,19 +15,12 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             return accept::accept(tables, context, drafts, Spares::StayUntilWhole(*rest));
         }
         Command::Cancel(id) => return outbox::cancel(tables, context, *id),
-        Command::CancelAtOnce(id) => return outbox::cancel_at_once(tables, context, *id),
         Command::Expire { revoked, stamp } => return outbox::expire(tables, context, revoked, *stamp),
         Command::Withdraw { queue, positions, reason } => {
             return outbox::withdraw(tables, context, *queue, positions, *reason);
         }
-        Command::WithdrawAtOnce(queue, positions, reason) => {
-            return outbox::withdraw_at_once(tables, context, *queue, positions, *reason);
-        }
         Command::Settle { queue, positions, verdict } => {
-            return outbox::settle(tables, context, *queue, positions, *verdict, Deadlines::Count);
-        }
-        Command::SettleAtOnce(queue, positions, verdict) => {
-            return outbox::settle(tables, context, *queue, positions, *verdict, Deadlines::DoNotCount);
+            return outbox::settle(tables, context, *queue, positions, *verdict);
         }
         Command::Key { keyings, exposure } => return outbox::key(tables, keyings, exposure),
         Command::Deposit(peer, parcels) => return parcels::deposit(tables, context, *peer, parcels),
@@ -66,7 +58,6 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::WriteOff(queue, positions) => {
             inbox::change_cursor(tables, *queue, |cursor| cursor.write_off(positions.clone()))?;
         }
-        Command::SetUnsignedUntil(until) => tables.put_unsigned_until(*until)?,
         Command::SetKeyReturn(key_return) => tables.put_key_return(*key_return)?,
         Command::SetWatermark(peer, watermark) => tables.put_watermark(*peer, watermark)?,
         Command::ForgetCursor(queue) => tables.put_cursor(*queue, None)?,

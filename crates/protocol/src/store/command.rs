@@ -14,14 +14,12 @@ use splitmesh_sharing::Key;
 /// For one recipient and priority, with unsettled mail at once.
 pub const MAX_CHANNELS: usize = 100;
 
-/// It is serialized without its content, and by position, so new variants go at the end.
+/// It is serialized without its content, and by position. No member replays another version's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// As `Accept`, for an office whose spares give way: they take none of a recipient's part, and a channel that has
     /// nothing else is forgotten to make room for another.
     AcceptOverSpares(Vec<Draft>),
-    /// Only in logs of version 0.4. As `Cancel`, but a message that has not left fails at once.
-    CancelAtOnce(MessageId),
     /// From a client.
     Collect(Vec<MessageId>),
     /// From whoever read an inbox message and found its checksum wrong.
@@ -49,10 +47,6 @@ pub enum Command {
         keyings: Vec<(MessageId, Keying)>,
         exposure: Exposure,
     },
-    /// Only in logs of version 0.4. As `Withdraw`, but a message that has not left fails at once.
-    WithdrawAtOnce(QueueId, Ranges, Reason),
-    /// Only in logs of version 0.4. As `Settle`, but no deadline bears on the outcome.
-    SettleAtOnce(QueueId, Ranges, Verdict),
     SetContact(OfficeId, Contact),
 
     /// Puts the message at its queue's cursor into the inbox, and moves the cursor on.
@@ -122,8 +116,6 @@ pub enum Command {
     HandOnReceipt(OfficeId, OwedReceipt),
     /// From a client. It changes only a pending message.
     Cancel(MessageId),
-    /// See [`Stored::unsigned_until`](super::Stored::unsigned_until).
-    SetUnsignedUntil(Time),
     SetKeyReturn(super::KeyReturn),
     /// Gives up on those of the messages that are pending.
     Withdraw {
@@ -163,8 +155,6 @@ pub enum ParcelWord {
 pub enum Handling {
     /// It was for this office, and the commands before this one have acted on it.
     Opened,
-    /// Only in logs of version 0.4. It does what `PassParcel` does, and takes the parcel at once.
-    HandOver(OfficeId, #[serde(with = "outline::content")] Content),
     Refuse,
     /// It goes into the outbox, if the parcels for its recipient then stay within so many bytes.
     Forward(Box<Draft>, u64),
@@ -198,7 +188,6 @@ impl Command {
             Self::TakeParcel { handling: Handling::Forward(draft, _), .. } => {
                 visit(Secret::Content(&mut draft.content))
             }
-            Self::TakeParcel { handling: Handling::HandOver(_, content), .. } => visit(Secret::Content(content)),
             Self::PassParcel { content, .. } => visit(Secret::Content(content)),
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Lease(_) | Self::Release { .. } => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -208,10 +197,6 @@ impl Command {
             | Self::TellCarrier { .. }
             | Self::HandOnReceipt(..)
             | Self::MarkSound(_)
-            | Self::CancelAtOnce(_)
-            | Self::WithdrawAtOnce(..)
-            | Self::SettleAtOnce(..)
-            | Self::SetUnsignedUntil(_)
             | Self::SetKeyReturn(_)
             | Self::WriteOff(..) => {}
         }
@@ -224,9 +209,7 @@ impl Command {
             Self::Deliver { content, .. } | Self::Heal { content, .. } => content.body.len(),
             Self::PassParcel { content, .. } => content.body.len(),
             Self::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.content.body.len()).sum(),
-            Self::TakeParcel { parcel, handling: Handling::Forward(..) | Handling::HandOver(..), .. } => {
-                parcel.body_len as usize
-            }
+            Self::TakeParcel { parcel, handling: Handling::Forward(..), .. } => parcel.body_len as usize,
             _ => 0,
         }
     }
@@ -242,15 +225,13 @@ impl Command {
             Self::Withdraw { queue, .. } | Self::Settle { queue, .. } => Some(queue.peer),
             Self::Skip(queue, _) | Self::WriteOff(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
             Self::SetContact(peer, _) | Self::SetWatermark(peer, _) | Self::Deposit(peer, _) => Some(*peer),
-            Self::Recall(queue, _) | Self::WithdrawAtOnce(queue, ..) | Self::SettleAtOnce(queue, ..) => {
-                Some(queue.peer)
-            }
+            Self::Recall(queue, _) => Some(queue.peer),
             Self::TakeParcel { parcel, .. } | Self::PassParcel { parcel, .. } => Some(parcel.id.from),
             Self::TellCarrier { from, .. } => Some(*from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
-            Self::AcceptOverSpares(_) | Self::AcceptPieces(..) | Self::MarkSound(_) | Self::CancelAtOnce(_) => None,
+            Self::AcceptOverSpares(_) | Self::AcceptPieces(..) | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
-            Self::SetUnsignedUntil(_) | Self::SetKeyReturn(_) => None,
+            Self::SetKeyReturn(_) => None,
             Self::Lease(_) | Self::Release { .. } | Self::HandOnReceipt(..) => None,
             Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {
                 None

@@ -4,7 +4,7 @@ use super::{
     Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, KeyReturn, Keying, Lease,
     LeaseKey, Outbox, OutboxUsage, Outgoing, Start, Stored, Tables, Watermark,
 };
-use crate::{MessageId, QueueId, Time};
+use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
@@ -38,7 +38,6 @@ pub struct MemoryTables {
     pub is_full: bool,
     /// What the outbox may take with its keys and parcels.
     pub most_outbox_bytes: Option<u64>,
-    pub unsigned_until: Time,
     key_return: Option<KeyReturn>,
     by_position: BTreeMap<(QueueId, u64), MessageId>,
     by_deadline: BTreeMap<(Deadline, u64), MessageId>,
@@ -70,7 +69,6 @@ impl MemoryTables {
             contacts: self.contacts.clone().into_iter().collect(),
             cursors: self.cursors.clone().into_iter().collect(),
             watermarks: self.watermarks.clone(),
-            unsigned_until: self.unsigned_until,
             key_return: self.key_return,
             ..Stored::default()
         };
@@ -213,11 +211,6 @@ impl Tables for MemoryTables {
 
     fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<()> {
         self.watermarks.insert(peer, watermark.clone());
-        Ok(())
-    }
-
-    fn put_unsigned_until(&mut self, until: Time) -> Result<()> {
-        self.unsigned_until = until;
         Ok(())
     }
 

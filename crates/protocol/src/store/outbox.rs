@@ -95,11 +95,6 @@ pub fn cancel<T: Tables>(tables: &mut T, context: &Context, id: MessageId) -> Re
     give_up(tables, context, row, Reason::Cancelled)
 }
 
-pub fn cancel_at_once<T: Tables>(tables: &mut T, context: &Context, id: MessageId) -> Result<Vec<Change>, T::Error> {
-    let Some(row) = tables.outgoing(id)? else { return Ok(Vec::new()) };
-    give_up_for_good(tables, context, row, Reason::Cancelled)
-}
-
 pub fn withdraw<T: Tables>(
     tables: &mut T,
     context: &Context,
@@ -110,20 +105,6 @@ pub fn withdraw<T: Tables>(
     let mut changes = Vec::new();
     for_each(tables, queue, positions, |tables, row| {
         give_up(tables, context, row, reason).map(|change| changes.extend(change))
-    })?;
-    Ok(changes)
-}
-
-pub fn withdraw_at_once<T: Tables>(
-    tables: &mut T,
-    context: &Context,
-    queue: QueueId,
-    positions: &Ranges,
-    reason: Reason,
-) -> Result<Vec<Change>, T::Error> {
-    let mut changes = Vec::new();
-    for_each(tables, queue, positions, |tables, row| {
-        give_up_for_good(tables, context, row, reason).map(|change| changes.extend(change))
     })?;
     Ok(changes)
 }
@@ -223,23 +204,15 @@ pub fn expire<T: Tables>(
     Ok(changes)
 }
 
-/// Whether they bear on what a verdict comes to.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Deadlines {
-    Count,
-    DoNotCount,
-}
-
 pub fn settle<T: Tables>(
     tables: &mut T,
     context: &Context,
     queue: QueueId,
     positions: &Ranges,
     verdict: Verdict,
-    deadlines: Deadlines,
 ) -> Result<Vec<Change>, T::Error> {
-    let (mut changes, do_count) = (Vec::new(), deadlines == Deadlines::Count);
-    let network_time = tables.header().network_time(context.now).filter(|_| do_count);
+    let mut changes = Vec::new();
+    let network_time = tables.header().network_time(context.now);
     for_each(tables, queue, positions, |tables, mut row| {
         let before: Outgoing = *row.borrow();
         // No expiry looks at an overdue message, and its wait must count time switched off too.
@@ -256,8 +229,7 @@ pub fn settle<T: Tables>(
             Deadline::Network(_) => is_late_by(OVERDUE_LIFE),
         };
         // A deadline in running time was in no parcel's header, so waiting for it would stop nothing.
-        let may_yet_arrive = do_count
-            && before.carriage.was_sealed()
+        let may_yet_arrive = before.carriage.was_sealed()
             && matches!(before.deadline, Deadline::Network(_))
             && !is_late_by(COPY_OUTLIVES_DEADLINE);
         let failed = |reason, maybe_delivered| Progress::Failed { reason, maybe_delivered };

@@ -116,9 +116,6 @@ pub fn take<T: Tables>(
         }
         changes.push(Change::Accepted(vec![admit(tables, context, draft, carriage, None)?]));
     }
-    if let Handling::HandOver(from, content) = handling {
-        changes.push(Change::Parcel { from: *from, parcel: *parcel, content: content.clone() });
-    }
     let is_refused = changes.is_empty() && !matches!(handling, Handling::Opened);
     if is_refused {
         cursor.lose(parcel.position);

@@ -4,7 +4,7 @@ use super::{
     Backlog, Carriage, Contact, Cursor, Header, Incoming, KeyReturn, OutboxUsage, Outgoing, Progress, Start, Watermark,
 };
 use crate::order::SeqBounds;
-use crate::{Incarnation, QueueId, Ranges, Time};
+use crate::{Incarnation, QueueId, Ranges};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 
@@ -19,8 +19,6 @@ pub struct Stored {
     pub contacts: Vec<(OfficeId, Contact)>,
     pub cursors: Vec<(QueueId, Cursor)>,
     pub watermarks: BTreeMap<OfficeId, Watermark>,
-    /// In network time: until when it takes the unsigned parcels of 0.4. An upgrade makes it `Time::MAX`, for the office to date.
-    pub unsigned_until: Time,
     pub key_return: Option<KeyReturn>,
     pub outbox: BTreeMap<QueueId, StoredQueue>,
     /// Of the unsettled messages: each incarnation's lowest order, and the orders of those with no ledger.

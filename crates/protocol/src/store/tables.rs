@@ -4,7 +4,7 @@ use super::{
     Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, KeyReturn, Keying, Lease, LeaseKey,
     OutboxUsage, Outgoing, Start, Watermark,
 };
-use crate::{MessageId, QueueId, Time};
+use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
 use std::borrow::BorrowMut;
@@ -74,7 +74,6 @@ pub trait Tables {
     /// `None` deletes.
     fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<(), Self::Error>;
     fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<(), Self::Error>;
-    fn put_unsigned_until(&mut self, until: Time) -> Result<(), Self::Error>;
     fn put_key_return(&mut self, key_return: KeyReturn) -> Result<(), Self::Error>;
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<(), Self::Error>;
     /// An incarnation that has ended, by its number.

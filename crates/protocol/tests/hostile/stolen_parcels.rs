@@ -147,24 +147,15 @@ fn name_store(world: &mut World, store: StoreId) {
     }
 }
 
-const PARCEL_LIFE: Time = Time::from_secs(20);
 const TODAY: Time = Time::from_secs(1_800_000_000);
 
 /// A parcel in the friend's name, as version 0.4 sealed them, and made with the victim's key alone.
-fn takes_unsigned_parcel(carrier_is_its_mailbox: bool, since_upgrade: Option<Time>) -> bool {
+fn takes_unsigned_parcel(carrier_is_its_mailbox: bool) -> bool {
     let mut network = NETWORK.clone();
     let mailbox = carrier_is_its_mailbox.then(|| network.roster.office(STOLEN).unwrap().name.clone());
     network.allow_all_mailboxes().unwrap();
-    let (mut config, mut store) = (OfficeConfig { mailbox, ..OfficeConfig::default() }, MemoryTables::default());
-    std::sync::Arc::make_mut(&mut config.tuning).office.parcel_life = PARCEL_LIFE;
-    store.unsigned_until = since_upgrade.map_or(Time::ZERO, |_| Time::MAX);
-    let mut world = World::with_store(&network, config, store, Some(TODAY));
-    world.run_for(since_upgrade.unwrap_or_default());
-    assert!(world.victim.tables.unsigned_until < TODAY + PARCEL_LIFE * 2, "a restart would begin the time again");
-    is_unsigned_parcel_taken(world, &network)
-}
-
-fn is_unsigned_parcel_taken(mut world: World, network: &Founded) -> bool {
+    let (config, network) = (OfficeConfig { mailbox, ..OfficeConfig::default() }, &network);
+    let mut world = World::with_store(network, config, MemoryTables::default(), Some(TODAY));
     let victim = &network.offices[VICTIM.0 as usize];
     world.introduce_thief();
     let mut carrier = Carrier::new(&mut world, network);
@@ -179,55 +170,31 @@ fn is_unsigned_parcel_taken(mut world: World, network: &Founded) -> bool {
     !world.victim.inbox.is_empty()
 }
 
-/// A receipt comes by its maker's mailbox if its reader has none, or straight from its maker.
 #[test]
-fn an_unsigned_receipt_needs_no_mailbox_of_its_readers_but_only_an_upgraded_store_takes_it() {
-    for (unsigned_until, progress) in [(Time::MAX, Progress::Delivered), (Time::ZERO, Progress::Pending)] {
-        let mut tables = MemoryTables::default();
-        tables.unsigned_until = unsigned_until;
-        let mut world = World::with_store(&NETWORK, OfficeConfig::default(), tables, Some(TODAY));
-        let store = StoreId::in_roster(&NETWORK.roster, STOLEN).unwrap();
-        name_store(&mut world, store);
-        let id = world.send(VICTIM, STOLEN, 100);
-        world.run_for(Time::from_secs(2));
-        let mut carrier = Carrier::new(&mut world, &NETWORK);
-        let mut parcel = [&STOLEN.0.to_le_bytes()[..], &VICTIM.0.to_le_bytes(), &[1]].concat();
-        let context = [b"parcel", &NETWORK.roster.network().0[..], &parcel].concat();
-        let (start, queues) = (parcel.len(), vec![QueueAck { ended: Some(id.incarnation), ..holding(1) }]);
-        parcel.extend(minicbor::to_vec(Receipt { store, queues, refused: vec![], vouches: None }).unwrap());
-        TagKey::derive(&carrier.secret.secret, &context).seal(&[], &mut parcel, start);
-        carrier.carry(&mut world, parcel.into());
-        assert_eq!(world.victim.sent(id).message.progress, progress);
-    }
-}
-
-#[test]
-fn an_unsigned_parcel_that_comes_before_network_time_is_judged_by_the_time_last_heard() {
-    let mut network = NETWORK.clone();
-    network.allow_all_mailboxes().unwrap();
-    for (last_heard, is_taken) in [(TODAY, true), (TODAY + PARCEL_LIFE, false)] {
-        let (mailbox, mut store) = (Some(network.roster.office(STOLEN).unwrap().name.clone()), MemoryTables::default());
-        (store.unsigned_until, store.header.clock_offset) = (TODAY + PARCEL_LIFE, Some((last_heard, true)));
-        let world = World::with_store(&network, OfficeConfig { mailbox, ..OfficeConfig::default() }, store, None);
-        assert_eq!(is_unsigned_parcel_taken(world, &network), is_taken);
-    }
+fn an_unsigned_receipt_is_not_taken() {
+    let mut world = World::with_store(&NETWORK, OfficeConfig::default(), MemoryTables::default(), Some(TODAY));
+    let store = StoreId::in_roster(&NETWORK.roster, STOLEN).unwrap();
+    name_store(&mut world, store);
+    let id = world.send(VICTIM, STOLEN, 100);
+    world.run_for(Time::from_secs(2));
+    let mut carrier = Carrier::new(&mut world, &NETWORK);
+    let mut parcel = [&STOLEN.0.to_le_bytes()[..], &VICTIM.0.to_le_bytes(), &[1]].concat();
+    let context = [b"parcel", &NETWORK.roster.network().0[..], &parcel].concat();
+    let (start, queues) = (parcel.len(), vec![QueueAck { ended: Some(id.incarnation), ..holding(1) }]);
+    parcel.extend(minicbor::to_vec(Receipt { store, queues, refused: vec![], vouches: None }).unwrap());
+    TagKey::derive(&carrier.secret.secret, &context).seal(&[], &mut parcel, start);
+    carrier.carry(&mut world, parcel.into());
+    assert_eq!(world.victim.sent(id).message.progress, Progress::Pending);
 }
 
 #[test]
 fn an_unsigned_parcel_is_not_taken_from_just_any_office() {
-    assert!(!takes_unsigned_parcel(false, Some(Time::ZERO)));
+    assert!(!takes_unsigned_parcel(false));
 }
 
 #[test]
 fn an_offices_own_key_and_its_mailbox_forge_no_mail_to_it() {
-    assert_eq!([None, Some(PARCEL_LIFE)].map(|since_upgrade| takes_unsigned_parcel(true, since_upgrade)), [false; 2]);
-}
-
-/// An open bug: the price of opening what a mailbox held over the upgrade.
-#[test]
-#[should_panic(expected = "took forged mail from its mailbox")]
-fn an_offices_own_key_and_its_mailbox_forge_no_mail_to_it_just_after_the_upgrade() {
-    assert!(!takes_unsigned_parcel(true, Some(PARCEL_LIFE / 2)), "it took forged mail from its mailbox");
+    assert!(!takes_unsigned_parcel(true));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use super::*;
 use serde_json::Value;
+use splitmesh_protocol::store::Deadline;
 
 const FILES: [&str; 4] = [database::FILE, database::LOG_FILE, bodies::FILE, commit_count::FILE];
 
@@ -41,11 +42,13 @@ const SENDER: Fixture = Fixture {
 };
 const RECIPIENT: Fixture =
     Fixture { folder: "format-2/recipient", sent: 0, unsettled: &[], uncollected: &[135, 140], starts: 0, ..SENDER };
-const ENCRYPTED: [Fixture; 4] = [
+const ENCRYPTED: [Fixture; 6] = [
     Fixture { folder: "format-3/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
     Fixture { folder: "format-3/recipient", ..RECIPIENT },
     Fixture { folder: "format-4/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
     Fixture { folder: "format-4/recipient", ..RECIPIENT },
+    Fixture { folder: "format-5/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
+    Fixture { folder: "format-5/recipient", ..RECIPIENT },
 ];
 
 /// Those that were not encrypted.
@@ -80,7 +83,7 @@ impl Fixture {
     }
 
     fn is_encrypted(&self) -> bool {
-        ENCRYPTED.iter().any(|fixture| fixture.folder == self.folder)
+        self.folder >= "format-3"
     }
 
     fn key(&self) -> DiskKey {
@@ -96,8 +99,7 @@ impl Fixture {
         let dir = self.store();
         if self.is_encrypted() {
             let db = Database::unlock(database::connect(dir.path()).unwrap(), &self.key()).unwrap();
-            crate::upgrade::format_3::upgrade(&db, None).unwrap();
-            return db.totals().unwrap().owner;
+            return crate::upgrade::owner_and_commits(&db).unwrap().0;
         }
         let row: Vec<u8> =
             database::connect(dir.path()).unwrap().query_row("SELECT row FROM totals", [], |row| row.get(0)).unwrap();
@@ -125,7 +127,7 @@ impl Fixture {
             if self.is_encrypted() {
                 (added.position, added.sent_at_ms) = (None, None);
             }
-            if self.folder.starts_with("format-4") {
+            if self.folder >= "format-4" {
                 assert_eq!(added.stream.take().is_some(), self.on_channel.contains(&n));
             }
             assert!(content.body == self.body(n) && added == Envelope::default(), "its shares would change");
@@ -144,7 +146,7 @@ impl Fixture {
         for ((row, &n), rank) in inbox.iter().zip(self.uncollected).zip(1..) {
             assert_eq!(reader.body(row).unwrap().unwrap(), self.body(n));
             let channel = Stream::by_name(&reader.envelope(row).unwrap().unwrap());
-            assert!(row.message.stream == channel || self.folder.starts_with("format-4"));
+            assert!(row.message.stream == channel || self.folder >= "format-4");
             let (_, cursor) = stored.cursors.iter().find(|(queue, _)| *queue == row.message.queue()).unwrap();
             assert!(cursor.next > row.message.position && cursor.rank >= rank && cursor.channel == Some(channel));
         }
@@ -201,6 +203,42 @@ fn a_released_store_opens_whole_is_packed_and_expires() {
         fixture.assert_is_whole(&mut store, &stored);
         pass(&mut store, 3 * DAY);
         assert_eq!([everything(&store).len(), count(&store, "keys") as usize], [fixture.unsettled.len(); 2]);
+    }
+}
+
+/// `make_pair.py` says what it has.
+const WORKER: Fixture = Fixture { folder: "format-5/worker", ..SENDER };
+
+#[test]
+fn deadlines_and_half_a_file_outlast_the_upgrade() {
+    let (opened, restored) = (WORKER.store(), tempfile::tempdir().unwrap());
+    restore(&WORKER.file("backup")[..], restored.path(), WORKER.owner(), &WORKER.key(), None).unwrap();
+    for dir in [opened, restored] {
+        let (mut store, _) = WORKER.open(&dir).unwrap();
+        let reader = store.reader().unwrap();
+        let inbox = reader.list_inbox(InboxFilter::default(), 9).unwrap();
+        let bodies = Vec::from_iter(inbox.iter().map(|row| reader.body(row).unwrap().unwrap().to_vec()));
+        assert_eq!(bodies, [&b"job 0"[..], b"job 1", b"job 2", &[b'x'; 1000]]);
+
+        let sent = Vec::from_iter(everything(&store).into_iter().map(|message| message.row.id));
+        let queued = Vec::from_iter(sent[2..].iter().map(|&id| load(&mut store, id).unwrap()));
+        let bodies = Vec::from_iter(queued.iter().map(|message| &message.content.body[..]));
+        assert_eq!(bodies, [&[b'x'; 1000][..], b"within an hour", b"accepted with no link"]);
+        assert_eq!(Vec::from_iter(queued.iter().map(|message| message.keying.is_some())), [true, false, false]);
+        let deadline = |id| store.db.sent(id).unwrap().unwrap().message.deadline;
+        assert!(matches!([deadline(sent[3]), deadline(sent[4])], [Deadline::Network(_), Deadline::Running(_)]));
+    }
+}
+
+#[test]
+fn an_upgraded_store_has_the_tables_and_indexes_of_a_new_one() {
+    let names = |store: Store| {
+        let mut names = store.db.prepare("SELECT type || name || tbl_name FROM sqlite_schema ORDER BY 1").unwrap();
+        Vec::from_iter(names.query_map([], |row| row.get::<_, String>(0)).unwrap().map(|name| name.unwrap()))
+    };
+    let new = names(open(tempfile::tempdir().unwrap().path(), 1).unwrap().0);
+    for fixture in FIXTURES.into_iter().chain(ENCRYPTED) {
+        assert_eq!(names(fixture.open(&fixture.store()).unwrap().0), new, "{}", fixture.folder);
     }
 }
 
@@ -340,11 +378,11 @@ fn a_crash_at_any_point_of_an_upgrade_in_place_loses_nothing() {
     let db = Database::unlock(database::connect(dir.path()).unwrap(), &fixture.key()).unwrap();
     db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
     let before = FILES.map(|file| fs::read(dir.path().join(file)).unwrap());
-    crate::upgrade::format_3::upgrade(&db, Some(dir.path())).unwrap();
+    crate::upgrade::in_place(&db, dir.path(), fixture.owner()).unwrap();
     let log = fs::read(dir.path().join(database::LOG_FILE)).unwrap();
 
     let mut formats = Vec::new();
-    for cut in (0..log.len()).step_by(log.len() / 4).chain([log.len() - 1, log.len()]) {
+    for cut in (0..log.len()).step_by(log.len() / 8).chain([log.len() - 1, log.len()]) {
         let crashed = tempfile::tempdir().unwrap();
         FILES.iter().zip(&before).for_each(|(file, bytes)| fs::write(crashed.path().join(file), bytes).unwrap());
         fs::write(crashed.path().join(database::LOG_FILE), &log[..cut]).unwrap();
@@ -353,7 +391,10 @@ fn a_crash_at_any_point_of_an_upgrade_in_place_loses_nothing() {
         fixture.assert_is_whole(&mut store, &stored);
     }
     formats.dedup();
-    assert_eq!(formats, [3, 4]);
+    assert!(
+        formats.is_sorted() && formats.len() > 2 && [formats[0], formats[formats.len() - 1]] == [3, 6],
+        "{formats:?}"
+    );
 }
 
 /// Packing writes only to the log, so a crash leaves some first part of that.

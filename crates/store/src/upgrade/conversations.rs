@@ -1,10 +1,9 @@
 //! The released formats' records of conversations, as cursors, contacts and starts.
 
-use crate::rows::Record;
+use super::format_5::{self, Contact, Cursor, Era, Record, Start};
 use crate::{Error, Result};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use splitmesh_protocol::store::{Contact, Cursor, Era, Start};
 use splitmesh_protocol::{Incarnation, QueueId, Ranges, Stream};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeSet;
@@ -73,7 +72,7 @@ impl Conversations {
         }
     }
 
-    pub fn convert(&mut self, key: RecordKey, value: &[u8]) -> Result<Option<Record>> {
+    pub fn convert(&mut self, key: RecordKey, value: &[u8]) -> Result<Option<(format_5::RecordKey, Record)>> {
         Ok(match key {
             STARTS => {
                 if let StartsRecord::First(starts) = decode(value)? {
@@ -85,16 +84,14 @@ impl Conversations {
                 let NotesRecord::First { their_run, doubts, recent_runs } = decode(value)?;
                 self.in_notes.extend(recent_runs);
                 let doubts = doubts.into_iter().map(|(run, below)| (Stream::DEFAULT, run, below)).collect();
-                Some(Record::Contact(
-                    peer,
-                    Contact { incarnation: their_run, offered_by: u64::MAX, doubts, ..Contact::default() },
-                ))
+                let contact = Contact { incarnation: their_run, offered_by: u64::MAX, doubts, ..Contact::default() };
+                Some((format_5::RecordKey::Contact(peer), Record::Contact(peer, contact)))
             }
             (peer, Some(incarnation)) => {
                 let (PlaceRecord::First(place) | PlaceRecord::Second(place)) = decode(value)?;
                 // One with no rank only marked mail as overtaken, which the ranks of the others now show.
                 let queue = QueueId { peer, stream: Stream::DEFAULT, incarnation };
-                (place.rank > 0).then(|| Record::Cursor(queue, place.into()))
+                (place.rank > 0).then(|| (format_5::RecordKey::Cursor(queue), Record::Cursor(queue, place.into())))
             }
         })
     }

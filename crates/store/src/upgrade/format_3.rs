@@ -1,22 +1,20 @@
 //! From format 3, which was encrypted as this one is. Its rows are rewritten in place, in one transaction.
 //!
-//! The types here are that format's, and must not change. Those that they borrow may only gain variants at their ends.
+//! The types here are that format's, and must not change.
 
-use super::released::Counts;
-use crate::Owner;
-use crate::bodies::{Extent, StoredContent};
-use crate::commit_count::CommitCount;
-use crate::database::{self, Database, FileId, blob, for_each};
-use crate::rows::{self, Filed, Record, StoredKeying};
-use crate::{Error, Result};
-use serde::Deserialize;
-use splitmesh_protocol::store::{
-    self, Carriage, Charge, Deadline, EpochState, Era, Floor, OutboxUsage, Progress, Round, Route, Start, Watermark,
+use super::format_5::{
+    self, Carriage, Charge, Deadline, EpochState, Era, Floor, Header, Progress, Record, RecordKey, Round, Route, Start,
+    StoredKeying, Watermark,
 };
+use super::released::Counts;
+use crate::bodies::{Extent, StoredContent};
+use crate::database::{self, Database, FileId, blob, for_each};
+use crate::{Owner, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, Time};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
-use std::path::Path;
 
 /// Rows in memory at once.
 const PAGE: usize = 4096;
@@ -24,13 +22,13 @@ const PAGE: usize = 4096;
 const FULL_TABLE: usize = 1024;
 
 #[derive(Deserialize)]
-struct Totals {
+pub struct Totals {
     counts: Counts,
     start: Option<Start>,
     epoch_state: EpochState,
     clock_offset: Option<(Time, bool)>,
-    commits: u64,
-    owner: Owner,
+    pub commits: u64,
+    pub owner: Owner,
     file: Option<FileId>,
     running_time: Time,
     records: u64,
@@ -85,60 +83,46 @@ struct Contact {
     round: Option<(u32, Route)>,
 }
 
-impl From<Contact> for store::Contact {
+impl From<Contact> for format_5::Contact {
     fn from(Contact { incarnation, offered_by, doubts, store, round }: Contact) -> Self {
         let round = round.map(|(number, route)| Box::new(Round { number, route, held_since: None, has_moved: false }));
         Self { incarnation, offered_by, doubts, store, round, ..Self::default() }
     }
 }
 
-/// To format 4, and does nothing to a later one. With `dir`, a database that has lost its end is refused first.
-pub fn upgrade(db: &Database, dir: Option<&Path>) -> Result<()> {
+/// To format 4, and does nothing to a later one.
+pub fn upgrade(db: &Database) -> Result<()> {
     if database::format(db)? != 3 {
         return Ok(());
     }
-    let old = db.all::<Totals>("SELECT row FROM totals", [], "the row of totals")?.pop();
-    let old = old.ok_or_else(|| Error::damaged("the row of totals is missing"))?;
-    dir.map(|dir| CommitCount::open(dir, old.commits)).transpose()?;
-    tracing::info!(format = database::FORMAT, "upgrading the store");
+    let old: Totals = super::totals(db)?;
     // After a failure the caller drops the connection, which undoes this.
     db.execute_batch("SAVEPOINT upgrade")?;
-    let (outbox_bytes, watermarks) = (rewrite_outbox(db)?, rewrite_records(db)?);
-    let Totals {
-        counts,
-        start,
-        epoch_state,
-        clock_offset,
-        commits,
-        owner,
-        file,
-        running_time,
-        records,
-        documents,
-        space,
-    } = old;
-    let header = store::Header { outbox_bytes, start, clock_offset, ..counts.header(epoch_state, &db.cipher) };
-    let totals =
-        rows::Totals { header, commits, owner, file, running_time, records: records + watermarks, documents, space };
+    rewrite_outbox(db)?;
+    let records = old.records + rewrite_records(db)?;
+    let Totals { start, clock_offset, commits, owner, file, running_time, documents, space, .. } = old;
+    let header = Header { start, clock_offset, ..old.counts.header(old.epoch_state, &db.cipher) };
+    let totals = format_5::Totals { header, commits, owner, file, running_time, records, documents, space };
     db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
-    db.execute_batch(database::CATALOG_TABLE)?;
+    db.execute_batch(format_5::CATALOG_TABLE)?;
     db.pragma_update(None, "user_version", 4)?;
     Ok(db.execute_batch("RELEASE upgrade")?)
 }
 
 /// Replaces each row that decodes as `Old`, in the order of its key. A damaged row stays as it is, for a start to find.
-fn rewrite<Old: serde::de::DeserializeOwned, New: Filed>(
+fn rewrite<Old: DeserializeOwned, New: Serialize>(
     db: &Database,
+    table: &str,
     mut convert: impl FnMut(Old) -> New,
 ) -> Result<()> {
-    let read = format!("SELECT row, rowid FROM {} WHERE rowid >= ? ORDER BY rowid LIMIT {PAGE}", New::TABLE);
-    let (write, mut from) = (format!("UPDATE {} SET row = ? WHERE rowid = ?", New::TABLE), Some(i64::MIN));
+    let read = format!("SELECT row, rowid FROM {table} WHERE rowid >= ? ORDER BY rowid LIMIT {PAGE}");
+    let (write, mut from) = (format!("UPDATE {table} SET row = ? WHERE rowid = ?"), Some(i64::MIN));
     while let Some(first) = from.take() {
         let mut page = Vec::new();
         for_each(db, &read, [first], |columns| {
             let key: i64 = columns.get(1)?;
             from = key.checked_add(1);
-            page.extend(db.cipher.unseal(blob(columns, 0)?, New::WHAT).ok().map(|old: Old| (key, old)));
+            page.extend(db.cipher.unseal(blob(columns, 0)?, table).ok().map(|old: Old| (key, old)));
             Ok(())
         })?;
         page.into_iter()
@@ -147,12 +131,11 @@ fn rewrite<Old: serde::de::DeserializeOwned, New: Filed>(
     Ok(())
 }
 
-/// Returns the disk that the unsettled messages take.
-fn rewrite_outbox(db: &Database) -> Result<u64> {
-    let (mut usage, mut first_sharers) = (OutboxUsage::default(), BTreeMap::new());
+fn rewrite_outbox(db: &Database) -> Result<()> {
+    let mut first_sharers = BTreeMap::new();
     // Whether a bulletin's messages share their body differs from member to member, and what they are charged must not.
-    let is_plain = db.replication()?.is_none();
-    rewrite(db, |old: OutboxRow| {
+    let is_plain = format_5::checkpoint(db)?.is_none();
+    rewrite(db, "sent", |old: OutboxRow| {
         let OutboxRow {
             id, order, stream, position, body_len, sent_at_ms, deadline, keyed, progress, carriage, ..
         } = old;
@@ -163,7 +146,7 @@ fn rewrite_outbox(db: &Database) -> Result<u64> {
             key_len: keying.as_ref().map_or(0, |keying| keying.key.len),
             ..Charge::default()
         };
-        let message = store::Outgoing {
+        format_5::OutboxRow {
             id,
             order,
             stream,
@@ -175,19 +158,19 @@ fn rewrite_outbox(db: &Database) -> Result<u64> {
             progress,
             carriage,
             charge,
-        };
-        if !progress.is_settled() {
-            usage.add(&message);
+            channel,
+            content,
+            shared_body,
+            keying,
+            changed,
         }
-        rows::OutboxRow { message, channel, content, shared_body, keying, changed }
-    })?;
-    Ok(usage.bytes())
+    })
 }
 
 /// Returns how many watermarks it added.
 fn rewrite_records(db: &Database) -> Result<u64> {
     let mut tables = BTreeMap::<OfficeId, (usize, Option<Floor>)>::new();
-    rewrite(db, |old| {
+    rewrite(db, "records", |old| {
         let (queue, Cursor { next, skipped, lost, known_from, rank, era, last_seq }) = match old {
             ChangedRecord::Cursor(queue, cursor) => (queue, cursor),
             ChangedRecord::Contact(peer, contact) => return Record::Contact(peer, contact.into()),
@@ -198,11 +181,12 @@ fn rewrite_records(db: &Database) -> Result<u64> {
             *oldest = Some(Floor { incarnation: queue.incarnation, seq: last_seq, era, rank });
         }
         let channel = (rank > 0).then_some(queue.stream);
-        Record::Cursor(queue, store::Cursor { next, skipped, lost, known_from, rank, era, last_seq, channel })
+        Record::Cursor(queue, format_5::Cursor { next, skipped, lost, known_from, rank, era, last_seq, channel })
     })?;
     tables.retain(|_, (len, _)| *len >= FULL_TABLE);
     for (peer, (_, floor)) in &tables {
-        db.insert(&Record::Watermark(*peer, Watermark { floor: *floor, ..Watermark::default() }))?;
+        let watermark = Watermark { floor: *floor, ..Watermark::default() };
+        Record::Watermark(*peer, watermark).insert(db, RecordKey::Watermark(*peer))?;
     }
     Ok(tables.len() as u64)
 }

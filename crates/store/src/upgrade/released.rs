@@ -1,15 +1,15 @@
 //! The tables and rows of formats 1 and 2. Each row is under a plain checksum.
 
+use super::format_5::{EpochState, HISTORY_TABLES, Header, Progress, SCHEMA};
 use crate::Owner;
 use crate::bodies::read_at;
 use crate::cipher::Cipher;
 use crate::cipher::{TAG_LEN, encode};
-use crate::database::{HISTORY_TABLES, SCHEMA, Schema};
+use crate::database::Schema;
 use crate::{Error, Result};
 use serde::Deserialize;
 use splitmesh_flow::Exposure;
-use splitmesh_protocol::store::{Content, Progress, RetryKey};
-use splitmesh_protocol::store::{EpochState, Header};
+use splitmesh_protocol::store::{Content, RetryKey};
 use splitmesh_protocol::{Incarnation, MessageId, Time};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, Priority};
@@ -50,8 +50,7 @@ pub fn schema(format: u32) -> Option<Schema> {
             ],
             sql: &[COMMON_TABLES, HISTORY_TABLES],
         }),
-        // It has the first of the present tables.
-        3 => Some(Schema { format, ..SCHEMA }),
+        3..=5 => Some(Schema { format, ..SCHEMA }),
         _ => None,
     }
 }

@@ -2,6 +2,7 @@
 """Makes VERSION.tar.gz with the binary of that version: make.py SPLITMESH SCRATCH VERSION.
 
 Member 3 is stopped early and so is behind. The others are killed. Each body is its file name, repeated.
+From 0.5 on, a worker holds a lease.
 """
 
 import json
@@ -43,6 +44,9 @@ os.kill(hub["members"][2]["pid"], signal.SIGTERM)
 time.sleep(3)
 exchange(1)
 post(hub, "/v1/bulletins?", "bulletin")
+if sys.argv[3] >= "0.5":
+    claiming = {"Authorization": f"Bearer {hub['token']}", "Idempotency-Key": "claim"}
+    urllib.request.urlopen(urllib.request.Request(f"{hub['api']}/v1/inbox/claim?limit=1&lease_s=3600", b"", claiming))
 token = subprocess.check_output([binary, "token", "create", "reader", "--can", "read", "--dir", hub["dir"]])
 (scratch / "reader.token").write_bytes(token.strip())
 time.sleep(3)

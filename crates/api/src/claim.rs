@@ -1,37 +1,37 @@
 //! Deals the inbox out to workers, so that each message goes to one, and each sender's channel stays in order.
 //!
-//! Any member answers any claim. It picks queues from its own index, and the log grants their leases.
+//! Any member answers any claim. It names queues from its own index, the log decides, and the answer is whatever the
+//! claim's leases then hold.
 
-mod grant;
 mod index;
 mod queues;
+mod release;
 
 pub use index::Index;
+pub use release::release;
 
 use crate::access::{Access, key_of};
 use crate::error::{Error, Result};
 use crate::guard::RECHECK_EVERY;
 use crate::inbox::{self, Selection};
 use crate::long_poll::LongPoll;
-use crate::params::{self, Query, Seconds};
+use crate::params::{Query, Seconds};
 use crate::parts::Part;
 use crate::send::idempotency_key;
 use crate::types::{InboxEntry, Messages};
-use crate::{Api, App, leases};
+use crate::{Api, App, leases, peers};
 use axum::Json;
-use axum::body::Body;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::HeaderMap;
 use futures_util::future::select;
-use grant::{Change, Grant};
-use queues::{Candidate, Queues, Ready};
+use index::Reservation;
+use queues::{Free, Ready};
 use serde::Deserialize;
-use splitmesh_protocol::store::{InboxQueue, Incoming, Lease};
+use splitmesh_protocol::store::{Candidate, Claim, Command, InboxQueue, Incoming, Lease, LeaseKey};
 use splitmesh_protocol::{OfficeName, Warning};
 use splitmesh_store::InboxRow;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::num::NonZeroUsize;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -54,29 +54,29 @@ pub struct ClaimQuery {
     lease_s: Option<Seconds>,
 }
 
-struct Claim<'a> {
+/// One try of a claim.
+struct Request<'a> {
+    api: &'a Api,
     selection: Selection,
     limit: usize,
-    holder: Option<&'a str>,
-    /// Of its idempotency key. The versions of its leases begin with it, so that a repeat finds them at any member.
-    tag: Option<u64>,
+    /// It names no queues yet.
+    claim: Claim,
 }
 
-/// The bits of such a version that stay random.
-const UNTAGGED_BITS: u32 = 20;
-/// The lowest bits of a version. Each repeat of its claim changes these alone, so that the claim's id stays.
-const TRIES: u64 = 0xf;
-
-fn tag_of(holder: Option<&str>, key: &[u8]) -> u64 {
-    let hash = blake3::hash(&key_of(holder, key));
-    u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])) >> UNTAGGED_BITS
-}
-
-/// The first messages of one queue, and the lease that holds them.
+/// The first messages of a queue that seems free.
 struct Take {
-    change: Change,
+    queue: InboxQueue,
+    /// Never empty.
     rows: Vec<InboxRow>,
-    has_lapsed: bool,
+    /// The queue's last lease.
+    earlier: Option<Lease>,
+}
+
+impl Take {
+    fn candidate(&self) -> Candidate {
+        let (first, last) = (&self.rows[0].message, &self.rows[self.rows.len() - 1].message);
+        Candidate { queue: self.queue.clone(), head: first.id, last: last.order }
+    }
 }
 
 pub async fn claim(
@@ -85,202 +85,159 @@ pub async fn claim(
     headers: HeaderMap,
     Query(query): Query<ClaimQuery>,
 ) -> Result<Json<Messages<InboxEntry>>> {
-    let selection = Selection::new(&api, &access, query.channel, query.from, query.part)?;
-    let limit = query.limit.map_or(DEFAULT_LIMIT, NonZeroUsize::get).min(LARGEST_LIMIT);
-    let lease = query.lease_s.map_or(DEFAULT_LEASE, |seconds| seconds.0);
-    if lease.is_zero() || lease > LONGEST_LEASE {
-        return Err(Error::bad_request("`lease_s` must be over 0, and at most a day"));
-    }
-    let tag = idempotency_key(&headers)?.map(|key| tag_of(access.owner(), key));
-    let (claim, mut poll) = (Claim { selection, limit, holder: access.owner(), tag }, LongPoll::new(query.wait_s));
+    let mut poll = LongPoll::new(query.wait_s);
+    let request = Request::new(&api, &access, idempotency_key(&headers)?, query)?;
     let (mut arrivals, mut freed) = (api.office.signals.inbox.subscribe(), api.office.signals.queue_freed.subscribe());
-    loop {
-        let Some((takes, look_again_in)) = claim.choose(&api, poll.is_last_look())? else {
-            _ = timeout(HEAD_START, freed.changed()).await;
-            continue;
-        };
+    let messages = loop {
+        release::those_of_revoked_tokens(&api).await?;
+        if request.is_granted()? {
+            break request.propose(&[]).await?;
+        }
+        let (takes, look_again_in) = request.choose(poll.is_last_look())?;
         if takes.is_empty() {
             let news = (pin!(arrivals.changed()), pin!(freed.changed()));
-            if !poll.wait(&api, timeout(look_again_in, select(news.0, news.1))).await? {
-                return Ok(Json(Messages { messages: Vec::new() }));
+            if poll.wait(&api, timeout(look_again_in, select(news.0, news.1))).await? {
+                continue;
             }
-        } else if let messages = hand_out(&api, takes, lease).await?
-            && !messages.is_empty()
-        {
-            // A repeat may be waiting, since the queues were reserved when it looked.
-            api.office.signals.queue_freed.send_if_modified(|()| tag.is_some());
-            return Ok(Json(Messages { messages }));
+            // Another try may be under way, and must not take mail once this one has said that there is none.
+            break if request.claim.is_keyed { request.propose(&[]).await? } else { Vec::new() };
         }
-    }
+        let messages = request.propose(&takes).await?;
+        if !messages.is_empty() {
+            break messages;
+        }
+        if request.is_decided()? {
+            break request.answer(&[], Vec::new()).await?;
+        }
+    };
+    Ok(Json(Messages { messages }))
 }
 
-impl Claim<'_> {
-    fn is_own(&self, version: u64) -> bool {
-        Some(version >> UNTAGGED_BITS) == self.tag
+impl<'a> Request<'a> {
+    fn new(api: &'a Api, access: &Access, key: Option<&[u8]>, query: ClaimQuery) -> Result<Self> {
+        let selection = Selection::new(api, access, query.channel, query.from, query.part)?;
+        let limit = query.limit.map_or(DEFAULT_LIMIT, NonZeroUsize::get).min(LARGEST_LIMIT);
+        let lease = query.lease_s.map_or(DEFAULT_LEASE, |seconds| seconds.0);
+        if lease.is_zero() || lease > LONGEST_LEASE {
+            return Err(Error::bad_request("`lease_s` must be over 0, and at most a day"));
+        }
+        let hash =
+            key.map(|key| *blake3::hash(&key_of(access.owner(), key)).as_bytes().first_chunk().expect("8 of 32"));
+        let claim = Claim {
+            id: hash.map_or_else(leases::random, |hash| Ok(u64::from_le_bytes(hash)))?,
+            is_keyed: key.is_some(),
+            holder: access.owner().map(str::to_owned),
+            member: peers::own_id(api),
+            lease,
+            candidates: Vec::new(),
+            finished: Vec::new(),
+        };
+        Ok(Self { api, selection, limit, claim })
     }
 
-    /// Whether an earlier try is under way here, or another request is about to change what one holds.
-    fn is_unsettled(&self, Index { queues, versions_under_way, .. }: &Index) -> bool {
-        self.tag.is_some()
-            && (versions_under_way.iter().any(|version| self.is_own(*version))
-                || queues.held().any(|(queue, lease)| self.is_own(lease.version) && queues.is_reserved(queue)))
+    /// Whether another try has leases that still run.
+    fn is_granted(&self) -> Result<bool> {
+        Ok(Index::current(self.api)?.queues.held_by(self.claim.id).next().is_some())
+    }
+
+    fn is_decided(&self) -> Result<bool> {
+        Ok(self.claim.is_keyed && self.api.office.reader().is_claim_decided(self.claim.id)?)
     }
 
     /// Takes all that it can from one queue before the next, which leaves the most queues to other workers.
-    /// With nothing to take, says when that may change with no news. `None` until it can tell what its earlier tries hold.
-    fn choose(&self, api: &Api, is_last_look: bool) -> Result<Option<(Vec<Take>, Duration)>> {
-        let (mut index, now) = (api.claims.lock(), leases::now(api));
-        index.refresh(api)?;
-        if self.is_unsettled(&index) {
-            return Ok(None);
-        }
-        if let takes = self.take_again(api, &index.queues)?
-            && !takes.is_empty()
-        {
-            return Ok(Some((takes, Duration::ZERO)));
-        }
-        let is_anothers = index.left_to_others(api, &self.selection);
-        let mut takes = self.take_from(api, index.queues.ready(&self.selection, |it| !is_anothers(it.from)))?;
+    /// With nothing to take, says when that may change with no news.
+    fn choose(&self, is_last_look: bool) -> Result<(Vec<Take>, Duration)> {
+        let (mut index, now) = (self.api.claims.lock(), leases::now(self.api));
+        let is_anothers = index.left_to_others(self.api, &self.selection);
+        let mut takes = self.take_from(index.queues.ready(&self.selection, |it| !is_anothers(it.from)))?;
         let mut look_again_in = index.queues.next_expiry().map_or(Duration::MAX, |until| until.saturating_sub(now));
         if takes.is_empty() && index.queues.ready(&self.selection, |_| true).next().is_some() {
             let is_left_over = |ready: &Ready| is_last_look || now >= ready.since + HEAD_START;
-            takes = self.take_from(api, index.queues.ready(&self.selection, is_left_over))?;
+            takes = self.take_from(index.queues.ready(&self.selection, is_left_over))?;
             look_again_in = look_again_in.min(HEAD_START);
         }
         if index.queues.holders().next().is_some() {
             look_again_in = look_again_in.min(RECHECK_EVERY);
         }
-        Ok(Some((takes, look_again_in)))
+        Ok((takes, look_again_in))
     }
 
-    fn new_lease(&self, api: &Api) -> Result<Lease> {
-        let lease = leases::new_lease(api, self.holder)?;
-        let tagged = |tag| tag << UNTAGGED_BITS | lease.version >> (u64::BITS - UNTAGGED_BITS);
-        Ok(Lease { version: self.tag.map_or(lease.version, tagged), ..lease })
-    }
-
-    /// What a claim under the same key holds, whose answer may have been lost. Each lease gets a new version, so that the
-    /// first request cannot take it back as it ends.
-    fn take_again(&self, api: &Api, queues: &Queues) -> Result<Vec<Take>> {
-        if self.tag.is_none() {
-            return Ok(Vec::new());
-        }
-        let (mut takes, blank) = (Vec::new(), self.new_lease(api)?);
-        for (queue, earlier) in queues.held().filter(|(_, lease)| self.is_own(lease.version)) {
-            let mut rows = index::first_of(api, queue, self.limit)?;
-            rows.retain(|row| row.message.order <= earlier.last && self.selection.has(queue.from, &queue.channel));
-            let version = earlier.version & !TRIES | earlier.version.wrapping_add(1) & TRIES;
-            let lease = Lease { version, member: blank.member, ..earlier.clone() };
-            let change = Change::new(queue, Some(earlier), lease);
-            takes.extend((!rows.is_empty()).then_some(Take { change, rows, has_lapsed: false }));
-        }
-        Ok(takes)
-    }
-
-    fn take_from<'a>(&self, api: &Api, candidates: impl Iterator<Item = Candidate<'a>>) -> Result<Vec<Take>> {
-        let (mut takes, mut room, blank) = (Vec::new(), self.limit, self.new_lease(api)?);
-        for Candidate { queue, head, lease: earlier } in candidates {
-            let lapsed_through = earlier.map_or(0, |lease| queues::lapsed_through(lease, api.office.incarnation));
-            // It may be what killed a worker, and must not take other mail down with it again.
-            let has_lapsed = head <= lapsed_through;
-            if has_lapsed && !takes.is_empty() {
+    fn take_from<'q>(&self, queues: impl Iterator<Item = Free<'q>>) -> Result<Vec<Take>> {
+        let (mut takes, mut room) = (Vec::new(), self.limit);
+        for Free { queue, head, lease } in queues {
+            // The log would grant no more, so no more is read.
+            let goes_alone = lease.is_some_and(|lease| head <= lease.lapsed_once_over(self.api.office.incarnation));
+            if goes_alone && !takes.is_empty() {
                 continue;
             }
-            let rows = index::first_of(api, queue, if has_lapsed { 1 } else { room })?;
-            let Some((first, last)) = rows.first().zip(rows.last()) else { continue };
-            // The index may have yet to hear that its head has been collected.
-            let (head, last) = (first.message.order, last.message.order);
-            let has_lapsed = head <= lapsed_through;
-            let attempts = queues::count_attempt(earlier.map_or(&[], |lease| &lease.attempts), head..=last);
-            let lease = Lease { last, lapsed_through, attempts, ..blank.clone() };
-            room = if has_lapsed { 0 } else { room - rows.len() };
-            takes.push(Take { change: Change::new(queue, earlier, lease), rows, has_lapsed });
+            let rows = index::first_of(self.api, queue, if goes_alone { 1 } else { room })?;
+            if !rows.is_empty() {
+                room = if goes_alone { 0 } else { room - rows.len() };
+                takes.push(Take { queue: queue.clone(), rows, earlier: lease.cloned() });
+            }
             if room == 0 {
                 break;
             }
         }
         Ok(takes)
     }
-}
 
-/// The entries of those whose leases this member wins. If the request ends first, the leases are taken back.
-///
-/// Reading the entries can take long, so that comes first. A lease that lapsed meanwhile would count as an attempt.
-async fn hand_out(api: &Arc<Api>, takes: Vec<Take>, lease: Duration) -> Result<Vec<InboxEntry>> {
-    let mut grant = Grant::begin(api, takes.iter().map(|take| take.change.clone()).collect());
-    let mut rows: Vec<InboxRow> = takes.iter().flat_map(|take| take.rows.iter().cloned()).collect();
-    rows.sort_by_key(|row| row.message.order);
-    let mut entries = inbox::entries(api, &rows).await?;
-    grant.run_for(lease);
-    let (mut attempts, mut warning) = (HashMap::new(), None);
-    for (take, _) in takes.into_iter().zip(grant.commit().await?).filter(|(_, is_won)| *is_won) {
-        for InboxRow { message: Incoming { id, order, .. }, .. } in take.rows {
-            let attempt = queues::attempts_of(&take.change.after.attempts, order);
-            let from = || OfficeName::of(&api.office.roster(), id.from);
-            warning = warning.or(take.has_lapsed.then(|| Warning::LeaseLapsed { id, from: from(), attempt }));
-            attempts.insert(id.to_string(), (attempt, claim_id(&take.change.after)));
+    /// Reading the entries can take long, so that comes first. A lease that lapsed meanwhile would count as an attempt.
+    async fn propose(&self, takes: &[Take]) -> Result<Vec<InboxEntry>> {
+        let _reserved = Reservation::of(self.api, takes.iter().map(|take| take.queue.clone()).collect());
+        let entries = inbox::entries(self.api, &Vec::from_iter(takes.iter().flat_map(|it| it.rows.clone()))).await?;
+        let (candidates, finished) =
+            (takes.iter().map(Take::candidate).collect(), self.api.claims.lock().queues.take_finished());
+        leases::apply(self.api, Command::Claim(Claim { candidates, finished, ..self.claim.clone() })).await?;
+        self.answer(takes, entries).await
+    }
+
+    /// The messages that the claim holds, in order, whichever of its tries was granted them.
+    fn holdings(&self, takes: &[Take]) -> Result<BTreeMap<u64, (InboxRow, u32, bool)>> {
+        let (mut index, mut holdings) = (Index::current(self.api)?, BTreeMap::new());
+        let takes = BTreeMap::from_iter(takes.iter().map(|take| (&take.queue, take)));
+        // A short lease may have lapsed in its own commit. Its worker gets it all the same, unless another has it.
+        let queues = BTreeSet::from_iter(index.queues.held_by(self.claim.id).chain(takes.keys().copied()).cloned());
+        for queue in queues {
+            let (stored, take) = (self.api.office.reader().lease(&LeaseKey::Queue(queue.clone()))?, takes.get(&queue));
+            index.queues.set_lease(&queue, stored.clone());
+            let is_own = |it: &Lease| it.claim == self.claim.id && it.holder == self.claim.holder && it.until.is_some();
+            let is_new = |it: &Lease| take.is_none_or(|take| take.earlier.as_ref() != Some(it));
+            let Some(lease) = stored.filter(|it| is_own(it) && is_new(it)) else { continue };
+            let rows = match take.filter(|take| lease.last <= take.candidate().last) {
+                Some(take) => take.rows.clone(),
+                None if self.selection.has(queue.from, &queue.channel) => {
+                    index::first_of(self.api, &queue, self.limit)?
+                }
+                None => continue,
+            };
+            for row in rows.into_iter().filter(|row| row.message.order <= lease.last) {
+                let order = row.message.order;
+                holdings
+                    .insert(order, (row, lease.attempts_of(order), take.is_some() && order <= lease.lapsed_through));
+            }
         }
+        Ok(holdings)
     }
-    entries.retain_mut(|entry| {
-        (entry.attempts, entry.claim) = attempts.remove(&entry.id).unzip();
-        entry.redelivered |= entry.attempts > Some(1);
-        entry.attempts.is_some()
-    });
-    if let Some(warning) = warning {
-        api.office.warn(warning).await;
-    }
-    grant.keep();
-    Ok(entries)
-}
 
-/// All the leases of one claim have one, also after a repeat.
-fn claim_id(lease: &Lease) -> String {
-    format!("{:016x}", lease.version & !TRIES)
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ReleaseQuery {
-    claim: Option<String>,
-}
-
-impl ReleaseQuery {
-    /// A worker whose lease has lapsed, or ended with a restart, must not end the next worker's.
-    fn is_from_holder(&self, api: &Api, access: &Access, lease: &Lease, first: &Incoming) -> bool {
-        let had_no_late_worker = first.order > lease.lapsed_through && first.stored_by == api.office.incarnation;
-        access.owner().is_none_or(|owner| lease.holder.as_deref() == Some(owner))
-            && self.claim.as_ref().map_or(had_no_late_worker, |id| *id == claim_id(lease))
-    }
-}
-
-/// Ends the caller's lease on each of the messages, if it has one. Its other messages are free again too.
-pub async fn release(api: App, access: Access, Query(query): Query<ReleaseQuery>, body: Body) -> Result<StatusCode> {
-    let mut first_named = BTreeMap::new();
-    for id in params::ids(&api, body).await? {
-        inbox::check_addressed_here(&api, id)?;
-        if let Some(InboxRow { message, channel, .. }) = inbox::opened(&api, &access, id)? {
-            let first = first_named.entry(InboxQueue { from: id.from, channel }).or_insert(message);
-            *first = std::cmp::min_by_key(message, *first, |message| message.order);
+    /// `entries` are those that have been read already.
+    async fn answer(&self, takes: &[Take], entries: Vec<InboxEntry>) -> Result<Vec<InboxEntry>> {
+        let by_id = |entry: InboxEntry| (entry.id.clone(), entry);
+        let (holdings, mut entries) =
+            (self.holdings(takes)?, HashMap::<_, _>::from_iter(entries.into_iter().map(by_id)));
+        let rows = holdings.values().map(|(row, ..)| row);
+        let unread = Vec::from_iter(rows.filter(|row| !entries.contains_key(&row.message.id.to_string())).cloned());
+        entries.extend(inbox::entries(self.api, &unread).await?.into_iter().map(by_id));
+        let mut answer = Vec::new();
+        for (InboxRow { message: Incoming { id, .. }, .. }, attempt, has_lapsed) in holdings.into_values() {
+            let Some(entry) = entries.remove(&id.to_string()) else { continue };
+            let (claim, redelivered) = (Some(format!("{:016x}", self.claim.id)), entry.redelivered || attempt > 1);
+            answer.push(InboxEntry { attempts: Some(attempt), claim, redelivered, ..entry });
+            if has_lapsed {
+                let from = OfficeName::of(&self.api.office.roster(), id.from);
+                self.api.office.warn(Warning::LeaseLapsed { id, from, attempt }).await;
+            }
         }
-    }
-    let find_changes = || -> Result<Vec<Change>> {
-        let (mut index, now, version) = (api.claims.lock(), leases::now(&api), leases::random()?);
-        index.refresh(&api)?;
-        let end = |(queue, first): (&InboxQueue, &Incoming)| {
-            let lease =
-                index.queues.lease(queue).filter(|it| first.order <= it.last && leases::is_running(&api, it, now))?;
-            query.is_from_holder(&api, &access, lease, first).then_some(())?;
-            Some(Change::new(queue, Some(lease), Lease { version, until: None, holder: None, ..lease.clone() }))
-        };
-        Ok(first_named.iter().filter_map(end).collect())
-    };
-    loop {
-        let mut grant = Grant::begin(&api, find_changes()?);
-        let outcome = grant.commit().await;
-        grant.keep();
-        // A repeat of the claim may have come first at another member. Without the claim's id, it may be another's.
-        if !outcome?.contains(&false) || query.claim.is_none() {
-            return Ok(StatusCode::NO_CONTENT);
-        }
+        Ok(answer)
     }
 }

@@ -18,6 +18,7 @@ use splitmesh_node::runtime::Handle;
 use splitmesh_node::settings::OfficeSettings;
 use splitmesh_node::traffic::Traffic;
 use splitmesh_protocol::store::Amount;
+use splitmesh_store::Clock;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -34,7 +35,13 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(office: Handle, traffic: Arc<Traffic>, folder: &Folder, settings: &OfficeSettings) -> Result<Self> {
+    pub fn start(
+        office: Handle,
+        clock: Clock,
+        traffic: Arc<Traffic>,
+        folder: &Folder,
+        settings: &OfficeSettings,
+    ) -> Result<Self> {
         let certificate = Certificate::load(folder, settings)?.map(Arc::new);
         let tls = certificate.clone().map(Certificate::acceptor).transpose()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -47,7 +54,7 @@ impl Server {
         let outbox = Amount { messages: settings.outbox_messages, bytes: settings.outbox_mb.saturating_mul(1 << 20) };
         let uploads = Budget::new(budget, folder.data_path()).shedding_load(office.group().is_some());
         let api = Arc::new(Api {
-            claims: Index::new(office.incarnation, office.group().is_some()).into(),
+            claims: Index::new(office.incarnation).into(),
             tokens: Arc::new(Tokens::open(folder, &office)?),
             office: Office::new(office, outbox, settings.spares_give_way),
             traffic,
@@ -59,7 +66,7 @@ impl Server {
             saved_reports: Default::default(),
             listener: Listener { address, has_tls: tls.is_some() },
             turns: Default::default(),
-            started: std::time::Instant::now(),
+            clock,
             backups: Arc::new(Semaphore::new(1)),
         });
         runtime.spawn(OptionFuture::from(certificate.map(Certificate::warn_before_expiry)));

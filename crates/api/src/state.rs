@@ -25,7 +25,8 @@ pub struct Api {
     pub claims: parking_lot::Mutex<super::claim::Index>,
     pub listener: super::parts::Listener,
     pub turns: super::turn::Turns,
-    pub started: std::time::Instant,
+    /// A plain office's running time.
+    pub clock: splitmesh_store::Clock,
     /// The fleet's reports as the store has them, once they have been read.
     pub saved_reports: Mutex<Option<Reports>>,
     /// One at a time, since each takes a thread and keeps settled messages from being erased.

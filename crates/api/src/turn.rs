@@ -4,17 +4,16 @@
 
 use crate::access::Access;
 use crate::error::{Error, Result};
-use crate::leases::{self, new_lease};
 use crate::params::Named;
 use crate::params::{Query, Seconds};
 use crate::types::Code;
-use crate::{Api, App};
+use crate::{Api, App, leases};
 use axum::body::Body;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::stream;
 use serde::Deserialize;
-use splitmesh_protocol::store::{Lease, LeaseEdit, LeaseKey};
+use splitmesh_protocol::store::{Command, Lease, LeaseKey, TurnStep};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -62,7 +61,7 @@ async fn hold(api: &Api, end_of_wait: Instant, lines: &mpsc::Sender<Result<Strin
     let _only_one_here = timeout_at(end_of_wait, api.turns.at_this_member.lock()).await.map_err(|_| taken())?;
     let number = leases::random()? | 1;
     let outcome = async {
-        while !lines.is_closed() && !set_lease(api, number, Some(LEASE)).await? {
+        while !lines.is_closed() && !step(api, number, TurnStep::Take(LEASE)).await? {
             (Instant::now() < end_of_wait).then_some(()).ok_or_else(taken)?;
             sleep(LOOK_EVERY).await;
         }
@@ -70,40 +69,38 @@ async fn hold(api: &Api, end_of_wait: Instant, lines: &mpsc::Sender<Result<Strin
         let _ = lines.try_send(Ok(format!("{number}\n")));
         while timeout(RENEW_EVERY, lines.closed()).await.is_err() {
             // A failover fails a renewal or two, and the lease outlasts that.
-            let _ = set_lease(api, number, Some(LEASE)).await;
+            let _ = step(api, number, TurnStep::Renew(LEASE)).await;
             is_held(api, number)?.then_some(()).ok_or_else(lost)?;
             let _ = lines.try_send(Ok("\n".into()));
         }
         Ok(())
     }
     .await;
-    let _ = set_lease(api, number, None).await;
+    let _ = step(api, number, TurnStep::GiveBack).await;
     api.turns.current.store(0, Relaxed);
     outcome
 }
 
-/// Takes or renews the lease if it may, or with `None` gives it back. Says whether it did.
-async fn set_lease(api: &Api, number: u64, duration: Option<Duration>) -> Result<bool> {
-    if api.office.group().is_none() {
-        return Ok(true);
+/// Says whether the reader then has the lease.
+async fn step(api: &Api, number: u64, step: TurnStep) -> Result<bool> {
+    // A reader that waits for another's turn looks often, and spares the log that.
+    if api.office.group().is_some() && holder(api)?.is_none_or(|holder| holder == number) {
+        leases::apply(api, Command::Turn(number, step)).await?;
     }
-    let (stored, now) = (api.office.reader().lease(&LeaseKey::Turn)?, leases::now(api));
-    let is_own = stored.as_ref().is_some_and(|lease| lease.last == number);
-    // A turn that another has had meanwhile is not taken up again.
-    let is_new = duration.is_some() && api.turns.current.load(Relaxed) != number;
-    if !(is_own || is_new && stored.as_ref().is_none_or(|lease| !leases::is_running(api, lease, now))) {
-        return Ok(false);
-    }
-    let until = duration.map(|duration| now + duration);
-    let lease = Some(Lease { until, last: number, ..new_lease(api, None)? });
-    let edit = LeaseEdit { key: LeaseKey::Turn, expected: stored.map(|lease| lease.version), lease };
-    Ok(leases::commit(api, &[edit]).await?[0])
+    has_lease(api, number)
+}
+
+fn holder(api: &Api) -> Result<Option<u64>> {
+    let is_running = |lease: &Lease| lease.is_running(api.office.incarnation, leases::now(api));
+    Ok(api.office.reader().lease(&LeaseKey::Turn)?.filter(is_running).map(|lease| lease.claim))
+}
+
+fn has_lease(api: &Api, number: u64) -> Result<bool> {
+    Ok(api.office.group().is_none() || holder(api)? == Some(number))
 }
 
 fn is_held(api: &Api, number: u64) -> Result<bool> {
-    let is_own = |lease: Lease| lease.last == number && leases::is_running(api, &lease, leases::now(api));
-    let has_lease = api.office.group().is_none() || api.office.reader().lease(&LeaseKey::Turn)?.is_some_and(is_own);
-    Ok(number != 0 && api.turns.current.load(Relaxed) == number && has_lease)
+    Ok(number != 0 && api.turns.current.load(Relaxed) == number && has_lease(api, number)?)
 }
 
 /// For a reader that is about to do what it cannot undo.

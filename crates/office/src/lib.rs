@@ -197,7 +197,7 @@ impl Process {
         // The office's first command must come before any client's.
         driver.hand_out_tasks(clock.now());
         let reader = handle.shared_reader();
-        let server = api::Server::start(handle, traffic, folder, settings)?;
+        let server = api::Server::start(handle, clock, traffic, folder, settings)?;
         let store = start_store(reader, to_driver, requests)?;
         let (outbox, inbox) = (header.outbox_messages, header.inbox_messages);
         tracing::info!(name, api = %server.address(), outbox, inbox, "office started");

@@ -1,18 +1,30 @@
-//! Reads the leases that members have logged.
+//! Reads leases, and the keys of claims.
 
 use crate::database::Database;
 use crate::rows::{Record, RecordKey};
 use crate::{Reader, Result};
-use splitmesh_protocol::store::{Lease, LeaseKey};
+use splitmesh_protocol::store::{DecidedClaims, Lease, LeaseKey};
 
 impl Database {
     pub(crate) fn lease(&self, key: &LeaseKey) -> Result<Option<Lease>> {
         let Some(Record::Lease(_, lease)) = self.record(RecordKey::Lease(key.clone()))? else { return Ok(None) };
         Ok(Some(lease))
     }
+
+    pub(crate) fn decided_claims(&self, row: u16) -> Result<DecidedClaims> {
+        Ok(match self.record(RecordKey::DecidedClaims(row))? {
+            Some(Record::DecidedClaims(_, claims)) => claims,
+            _ => DecidedClaims::default(),
+        })
+    }
 }
 
 impl Reader {
+    /// Ask after applying that claim, which forgets the keys that have expired.
+    pub fn is_claim_decided(&self, claim: u64) -> Result<bool> {
+        Ok(self.db.decided_claims(DecidedClaims::row_of(claim))?.has(claim))
+    }
+
     pub fn lease(&self, key: &LeaseKey) -> Result<Option<Lease>> {
         self.db.lease(key)
     }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{
-    Carriage, Contact, Content, Cursor, Deadline, Header, Incoming, KeyReturn, Lease, LeaseKey, Numbering, Outgoing,
-    Progress, Start, Stored, Watermark,
+    Carriage, Contact, Content, Cursor, Deadline, DecidedClaims, Header, Incoming, KeyReturn, Lease, LeaseKey,
+    Numbering, Outgoing, Progress, Start, Stored, Watermark,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, ShardMap, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -294,6 +294,7 @@ pub enum Record {
     /// With the member whose store this is.
     Members(MemberId, Members),
     KeyReturn(KeyReturn),
+    DecidedClaims(u16, DecidedClaims),
 }
 
 /// Where a member's store stands in its office's log.
@@ -319,6 +320,7 @@ pub enum RecordKey {
     Watermark(OfficeId),
     Members,
     KeyReturn,
+    DecidedClaims(u16),
 }
 
 impl Record {
@@ -333,6 +335,7 @@ impl Record {
             Self::KeyReturn(_) => RecordKey::KeyReturn,
             Self::Watermark(peer, _) => RecordKey::Watermark(*peer),
             Self::Lease(key, _) => RecordKey::Lease(key.clone()),
+            Self::DecidedClaims(row, _) => RecordKey::DecidedClaims(*row),
         }
     }
 
@@ -344,7 +347,7 @@ impl Record {
             Self::KeyReturn(key_return) => stored.key_return = Some(key_return),
             Self::Start(start) => stored.starts.push(start),
             Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,
-            Self::Replication(_) | Self::Members(..) | Self::Lease(..) => {}
+            Self::Replication(_) | Self::Members(..) | Self::Lease(..) | Self::DecidedClaims(..) => {}
         }
     }
 }

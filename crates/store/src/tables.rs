@@ -8,8 +8,8 @@ use bytes::Bytes;
 use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
-    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, KeyReturn, Keying, Lease, LeaseKey,
-    OutboxUsage, Outgoing, Start, Tables, Watermark,
+    Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, Header, Incoming, KeyReturn, Keying, Lease,
+    LeaseKey, OutboxUsage, Outgoing, Start, Tables, Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::OfficeId;
@@ -221,6 +221,15 @@ impl Tables for Commit<'_> {
     fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<()> {
         self.note_effect(&(key, lease));
         self.put_record(RecordKey::Lease(key.clone()), lease.map(|lease| Record::Lease(key.clone(), lease.clone())))
+    }
+
+    fn decided_claims(&mut self, row: u16) -> Result<DecidedClaims> {
+        self.store.db.decided_claims(row)
+    }
+
+    fn put_decided_claims(&mut self, row: u16, claims: DecidedClaims) -> Result<()> {
+        self.note_effect(&(row, &claims));
+        self.put_record(RecordKey::DecidedClaims(row), Some(Record::DecidedClaims(row, claims)))
     }
 
     fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<()> {

@@ -1,4 +1,3 @@
-# Expected to fail at times: the repeat got other mail
 """A keyed claim takes long at one member, since it waits for a damaged message to heal. The worker repeats it at
 another with the first connection still open, and older mail has become free. --control: it repeats at the same one.
 """

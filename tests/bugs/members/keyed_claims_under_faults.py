@@ -1,4 +1,3 @@
-# Expected to fail at times: a keyed claim's repeat missed its lease
 """Five workers claim under keys at three members, which are killed and paused in turn. A worker hangs up on some tries,
 and repeats each until it has an answer. A further repeat must give the same, and no mail may wait out a lease of 900 s.
 Control: no member fails.

@@ -1,12 +1,13 @@
 //! Keeps the table of queues in step with the store, at a cost that depends only on what has changed.
 //!
-//! Among members it is only a guide: a lease that was chosen from a stale table fails in the log.
+//! It is only a guide: the log grants no queue that is held, whatever a stale table says.
 
 use super::queues::Queues;
 use crate::error::Result;
 use crate::inbox::Selection;
 use crate::parts::{SHARDS, shard_of};
 use crate::{Api, leases, peers};
+use parking_lot::MutexGuard;
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Change, InboxQueue, LeaseKey};
 use splitmesh_roster::OfficeId;
@@ -23,8 +24,6 @@ const CLAIMING_FOR: Duration = Duration::from_secs(1);
 
 pub struct Index {
     pub(super) queues: Queues,
-    /// A lease's version for each grant that this member has yet to finish or undo.
-    pub(super) versions_under_way: Vec<u64>,
     /// `None` until the first claim, and when the table must be read afresh.
     events: Option<Receiver<Vec<Change>>>,
     /// The order of the last arrival that the table has.
@@ -36,15 +35,14 @@ pub struct Index {
 }
 
 impl Index {
-    pub fn new(incarnation: Incarnation, is_logged: bool) -> Self {
-        Self {
-            queues: Queues::new(incarnation, is_logged),
-            versions_under_way: Vec::new(),
-            events: None,
-            arrived: 0,
-            grants: BTreeMap::new(),
-            left: None,
-        }
+    pub fn new(incarnation: Incarnation) -> Self {
+        Self { queues: Queues::new(incarnation), events: None, arrived: 0, grants: BTreeMap::new(), left: None }
+    }
+
+    /// It has every commit that has been answered.
+    pub(super) fn current(api: &Api) -> Result<MutexGuard<'_, Self>> {
+        let mut index = api.claims.lock();
+        index.refresh(api).map(|()| index)
     }
 
     /// While a member does not serve, a snapshot may replace its store, with no event.
@@ -74,7 +72,7 @@ impl Index {
         move |sender| is_left[shard_of(sender)]
     }
 
-    pub(super) fn refresh(&mut self, api: &Api) -> Result<()> {
+    fn refresh(&mut self, api: &Api) -> Result<()> {
         self.queues.advance(leases::now(api));
         // After an error, the next claim reads the table afresh.
         let events = match self.events.take().map(|events| self.follow(api, events)).transpose()?.flatten() {
@@ -83,8 +81,6 @@ impl Index {
         };
         self.events = Some(events);
         self.grants.retain(|_, at| at.elapsed() < CLAIMING_FOR);
-        let revoked: Vec<_> = self.queues.holders().filter(|holder| api.tokens.is_revoked(holder)).cloned().collect();
-        revoked.iter().for_each(|holder| self.queues.end_leases_of(holder));
         Ok(())
     }
 
@@ -100,7 +96,7 @@ impl Index {
             for event in commit {
                 match event {
                     Change::Collected(row) => lost_their_heads.extend(self.queues.headed_by(row.order).cloned()),
-                    Change::Leased(LeaseKey::Queue(queue), lease) => {
+                    Change::Leased(queue, lease) => {
                         if let Some(member) = lease.as_ref().map(|it| it.member).filter(|it| *it != peers::own_id(api))
                         {
                             self.grants.insert(member, Instant::now());
@@ -129,12 +125,29 @@ impl Index {
         self.arrived = reader.totals()?.header.received;
         let heads = reader.inbox_heads(None)?.into_iter().map(|row| (row.message.order, queue_of(row)));
         let of_queue = |(key, lease)| if let LeaseKey::Queue(queue) = key { Some((queue, lease)) } else { None };
-        let logged = api.office.group().map(|_| reader.leases()).transpose()?;
-        self.queues.replace(
-            heads.map(|(order, queue)| (queue, order)).collect(),
-            logged.map(|leases| leases.into_iter().filter_map(of_queue).collect()),
-        );
+        let leases = reader.leases()?.into_iter().filter_map(of_queue).collect();
+        self.queues.replace(heads.map(|(order, queue)| (queue, order)).collect(), leases);
         Ok(events)
+    }
+}
+
+/// While it lives, no other claim at this member names its queues, which would only waste a commit.
+pub struct Reservation<'a>(&'a Api, Vec<InboxQueue>);
+
+impl<'a> Reservation<'a> {
+    pub fn of(api: &'a Api, queues: Vec<InboxQueue>) -> Self {
+        let mut index = api.claims.lock();
+        queues.iter().for_each(|queue| index.queues.reserve(queue));
+        Self(api, queues)
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        let (Self(api, queues), mut is_any_ready) = (self, false);
+        let mut index = api.claims.lock();
+        queues.iter().for_each(|queue| is_any_ready |= index.queues.unreserve(queue));
+        api.office.signals.queue_freed.send_if_modified(|()| is_any_ready);
     }
 }
 

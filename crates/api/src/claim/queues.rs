@@ -2,20 +2,17 @@
 
 use crate::inbox::Selection;
 use crate::params::Channel;
-use splitmesh_protocol::store::{InboxQueue, Lease, LeaseEdit, LeaseKey};
+use splitmesh_protocol::store::{InboxQueue, Lease};
 use splitmesh_protocol::{Incarnation, Time};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
-/// The logged leases of empty queues are left for the next claim to overwrite, until there are so many.
+/// The leases of empty queues are left for the next claim to overwrite, until there are so many.
 const FINISHED_KEPT: usize = 8192;
 const DELETED_AT_ONCE: usize = 256;
 
 pub struct Queues {
     incarnation: Incarnation,
-    /// Otherwise this table is all that there is of the leases.
-    is_logged: bool,
     now: Time,
     all: BTreeMap<InboxQueue, State>,
     /// The rest is derived from `all`, and names a queue by the order of its head.
@@ -23,6 +20,7 @@ pub struct Queues {
     ready: BTreeMap<u64, Ready>,
     ready_by_channel: BTreeMap<(Channel, u64), Ready>,
     held_until: BTreeSet<(Time, u64)>,
+    held_by_claim: BTreeSet<(u64, u64)>,
     /// How many queues each scoped token holds.
     holders: BTreeMap<String, usize>,
     finished: BTreeSet<InboxQueue>,
@@ -33,7 +31,7 @@ struct State {
     /// The order of its oldest message.
     head: Option<u64>,
     lease: Option<Lease>,
-    /// The changes to its lease that this member has under way.
+    /// The claims for it that this member has under way.
     reservations: u32,
 }
 
@@ -45,7 +43,7 @@ pub struct Ready {
     pub since: Time,
 }
 
-pub struct Candidate<'a> {
+pub struct Free<'a> {
     pub queue: &'a InboxQueue,
     /// Its last, which holds nothing any more.
     pub lease: Option<&'a Lease>,
@@ -53,9 +51,10 @@ pub struct Candidate<'a> {
 }
 
 impl Queues {
-    pub fn new(incarnation: Incarnation, is_logged: bool) -> Self {
-        let (now, all, heads, ready, ready_by_channel, held_until, holders, finished) = Default::default();
-        Self { incarnation, is_logged, now, all, heads, ready, ready_by_channel, held_until, holders, finished }
+    pub fn new(incarnation: Incarnation) -> Self {
+        let (now, all, heads, ready, ready_by_channel, held_until, held_by_claim, holders, finished) =
+            Default::default();
+        Self { incarnation, now, all, heads, ready, ready_by_channel, held_until, held_by_claim, holders, finished }
     }
 
     /// Ends the leases that have run out by `now`.
@@ -82,15 +81,15 @@ impl Queues {
         })
     }
 
-    pub fn is_reserved(&self, queue: &InboxQueue) -> bool {
-        self.all.get(queue).is_some_and(|state| state.reservations > 0)
+    pub fn held_by(&self, claim: u64) -> impl Iterator<Item = &InboxQueue> {
+        self.held_by_claim.range((claim, 0)..=(claim, u64::MAX)).map(|(_, head)| &self.heads[head])
     }
 
     pub fn headed_by(&self, order: u64) -> Option<&InboxQueue> {
         self.heads.get(&order)
     }
 
-    pub fn lease(&self, queue: &InboxQueue) -> Option<&Lease> {
+    fn lease(&self, queue: &InboxQueue) -> Option<&Lease> {
         self.all.get(queue)?.lease.as_ref()
     }
 
@@ -99,7 +98,7 @@ impl Queues {
         &'a self,
         selection: &'a Selection,
         is_wanted: impl Fn(&Ready) -> bool,
-    ) -> impl Iterator<Item = Candidate<'a>> {
+    ) -> impl Iterator<Item = Free<'a>> {
         let ready: Box<dyn Iterator<Item = &Ready>> = match (selection.from, selection.channels.as_deref()) {
             (Some(from), _) => {
                 let queues = self.all.range(InboxQueue { from, channel: None }..).take_while(|(it, _)| it.from == from);
@@ -113,7 +112,7 @@ impl Queues {
         };
         ready.filter(move |ready| is_wanted(ready) && selection.has_sender(ready.from)).filter_map(|ready| {
             let queue = Some(&self.heads[&ready.head]).filter(|queue| selection.has(queue.from, &queue.channel))?;
-            Some(Candidate { queue, head: ready.head, lease: self.lease(queue) })
+            Some(Free { queue, head: ready.head, lease: self.lease(queue) })
         })
     }
 
@@ -141,36 +140,20 @@ impl Queues {
         self.all.get(queue).and_then(|state| state.head).is_some_and(|head| self.ready.contains_key(&head))
     }
 
-    /// As if they had been released. Each keeps its version, which the next claim must name.
-    pub fn end_leases_of(&mut self, holder: &str) {
-        let is_its = |queue: &&InboxQueue| self.lease(queue).is_some_and(|it| it.holder.as_deref() == Some(holder));
-        for queue in self.heads.values().filter(is_its).cloned().collect::<Vec<_>>() {
-            self.change(&queue, |state| state.lease.iter_mut().for_each(|lease| lease.until = None));
+    pub fn replace(&mut self, heads: Vec<(InboxQueue, u64)>, leases: Vec<(InboxQueue, Lease)>) {
+        let blank = Self { now: self.now, ..Self::new(self.incarnation) };
+        for (queue, old) in std::mem::replace(self, blank).all {
+            self.change(&queue, |state| state.reservations = old.reservations);
         }
-    }
-
-    /// With no `leases`, those of the table stay.
-    pub fn replace(&mut self, heads: Vec<(InboxQueue, u64)>, leases: Option<Vec<(InboxQueue, Lease)>>) {
-        let blank = Self { now: self.now, ..Self::new(self.incarnation, self.is_logged) };
-        let old = std::mem::replace(self, blank);
         heads.iter().for_each(|(queue, head)| self.set_head(queue, Some(*head)));
-        for (queue, State { lease, reservations, .. }) in old.all {
-            let lease = lease.filter(|_| leases.is_none());
-            self.change(&queue, |state| (state.lease, state.reservations) = (lease, reservations));
-        }
-        leases.into_iter().flatten().for_each(|(queue, lease)| self.set_lease(&queue, Some(lease)));
+        leases.into_iter().for_each(|(queue, lease)| self.set_lease(&queue, Some(lease)));
     }
 
-    /// Edits that delete the leases of some empty queues, if there are too many.
-    pub fn take_finished(&mut self) -> Vec<LeaseEdit> {
+    /// Some empty queues with the `last` of their leases, if there are too many.
+    pub fn take_finished(&mut self) -> Vec<(InboxQueue, u64)> {
         let count = if self.finished.len() > FINISHED_KEPT { DELETED_AT_ONCE } else { 0 };
         let queues: Vec<_> = (0..count).filter_map(|_| self.finished.pop_first()).collect();
-        let delete = |queue| LeaseEdit {
-            expected: self.lease(&queue).map(|it| it.version),
-            key: LeaseKey::Queue(queue),
-            lease: None,
-        };
-        queues.into_iter().map(delete).collect()
+        queues.into_iter().filter_map(|queue| self.lease(&queue).map(|lease| (queue, lease.last))).collect()
     }
 
     /// The one way to change a queue, which keeps all that is derived from it true.
@@ -178,9 +161,6 @@ impl Queues {
         let (queue, mut state) = self.all.remove_entry(queue).unwrap_or_else(|| (queue.clone(), State::default()));
         let ready_since = self.unfile(&queue, &state);
         change(&mut state);
-        if state.head.is_none() && !self.is_logged {
-            state.lease = None;
-        }
         self.file(&queue, &state, ready_since.unwrap_or(self.now));
         if state.head.is_some() || state.lease.is_some() || state.reservations > 0 {
             self.all.insert(queue, state);
@@ -191,8 +171,9 @@ impl Queues {
     fn unfile(&mut self, queue: &InboxQueue, state: &State) -> Option<Time> {
         let Some(head) = state.head else { return self.finished.take(queue).and(None) };
         self.heads.remove(&head);
-        if let Some(Lease { until: Some(until), holder, .. }) = &state.lease
+        if let Some(Lease { claim, until: Some(until), holder, .. }) = &state.lease
             && self.held_until.remove(&(*until, head))
+            && self.held_by_claim.remove(&(*claim, head))
             && let Some((holder, count)) = holder.as_ref().and_then(|holder| self.holders.remove_entry(holder))
         {
             self.holders.extend((count > 1).then(|| (holder, count - 1)));
@@ -204,9 +185,10 @@ impl Queues {
     fn file(&mut self, queue: &InboxQueue, state: &State, ready_since: Time) {
         let Some(head) = state.head else { return self.finished.extend(state.lease.as_ref().map(|_| queue.clone())) };
         self.heads.insert(head, queue.clone());
-        let holding = state.lease.as_ref().filter(|lease| lease.incarnation == self.incarnation && head <= lease.last);
-        if let Some(Lease { until: Some(until), holder, .. }) = holding.filter(|lease| lease.until > Some(self.now)) {
+        let holding = state.lease.as_ref().filter(|lease| lease.holds(head, self.incarnation, self.now));
+        if let Some(Lease { claim, until: Some(until), holder, .. }) = holding {
             self.held_until.insert((*until, head));
+            self.held_by_claim.insert((*claim, head));
             holder.iter().for_each(|holder| *self.holders.entry(holder.clone()).or_default() += 1);
         } else if state.reservations == 0 {
             let ready = Ready { head, from: queue.from, since: ready_since };
@@ -216,54 +198,21 @@ impl Queues {
     }
 }
 
-/// For a lease that holds nothing any more. One that was released, or ended with its office, has not lapsed.
-pub fn lapsed_through(lease: &Lease, living: Incarnation) -> u64 {
-    let has_run_out = lease.until.is_some() && lease.incarnation == living;
-    lease.lapsed_through.max(if has_run_out { lease.last } else { 0 })
-}
-
-/// `attempts` is as in a [`Lease`].
-pub fn attempts_of(attempts: &[(u64, u32)], order: u64) -> u32 {
-    attempts.iter().find(|(last, _)| order <= *last).map_or(0, |(_, count)| *count)
-}
-
-/// `attempts` with one more for the messages of `claimed`, which begins at the head of their queue.
-pub fn count_attempt(attempts: &[(u64, u32)], claimed: RangeInclusive<u64>) -> Vec<(u64, u32)> {
-    let (head, last) = claimed.into_inner();
-    let within = attempts.iter().filter(|(order, _)| (head..last).contains(order)).copied();
-    let counted = within.chain([(last, attempts_of(attempts, last))]).map(|(order, n)| (order, n.saturating_add(1)));
-    counted.chain(attempts.iter().filter(|(order, _)| *order > last).copied()).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn attempts_are_those_of_each_message_however_claims_overlap() {
-        let (mut attempts, mut counts, mut head) = (Vec::new(), [0; 400], 1);
-        for round in 0..300u64 {
-            let random = blake3::hash(&round.to_le_bytes()).as_bytes().map(u64::from);
-            head += random[0] % 2;
-            let claimed = head..=head + random[1] % 20;
-            claimed.clone().for_each(|order| counts[order as usize] += 1);
-            attempts = count_attempt(&attempts, claimed);
-            assert!((head..400).all(|order| attempts_of(&attempts, order) == counts[order as usize]));
-            assert!(attempts.len() <= 20);
-        }
-    }
-
-    #[test]
     fn finished_leases_are_deleted_only_past_their_limit() {
-        let (incarnation, mut queues) = (Incarnation(1), Queues::new(Incarnation(1), true));
-        let (until, holder, member, last, lapsed_through, attempts) = Default::default();
-        let lease = Lease { version: 7, incarnation, until, holder, member, last, lapsed_through, attempts };
+        let (incarnation, mut queues) = (Incarnation(1), Queues::new(Incarnation(1)));
+        let (until, holder, member, claim, lapsed_through, attempts) = Default::default();
+        let lease = Lease { claim, incarnation, until, holder, member, last: 7, lapsed_through, attempts };
         for sender in 0..=FINISHED_KEPT as u32 {
             assert!(queues.take_finished().is_empty());
             queues.set_lease(&InboxQueue { from: OfficeId(sender), channel: None }, Some(lease.clone()));
         }
-        let edits = queues.take_finished();
-        assert!(edits.len() == DELETED_AT_ONCE && edits.iter().all(|it| it.expected == Some(7) && it.lease.is_none()));
+        let finished = queues.take_finished();
+        assert!(finished.len() == DELETED_AT_ONCE && finished.iter().all(|(_, last)| *last == 7));
         assert!(queues.take_finished().is_empty());
     }
 }

@@ -266,3 +266,23 @@ fn a_repeat_that_waits_is_woken_by_the_grant_of_its_first_try() {
     let answers = std::thread::scope(|scope| [(); 2].map(|()| scope.spawn(ask)).map(|each| each.join().unwrap()));
     assert!(answers.iter().all(|answer| answer["messages"][0]["attempts"] == 1) && start.elapsed().as_secs() < 80);
 }
+
+#[test]
+fn a_try_that_comes_after_its_claim_is_over_takes_nothing_and_attempts_outlast_a_restart() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, mut recipient) = (network.office(0), network.office(1));
+    let under = |office: &Office, key| {
+        let answer = office.post("/v1/inbox/claim?lease_s=600&limit=1", &[("Idempotency-Key", key)], b"").json(200);
+        ids(answer["messages"].as_array().unwrap())
+    };
+    assert!(under(&recipient, "early").is_empty());
+    let sent = send_all(&sender, vec![vec![]; 2]);
+    recipient.await_inbox(2);
+    assert_eq!(under(&recipient, "done"), sent[..1]);
+    recipient.delete(&format!("/v1/inbox/{}", sent[0])).bytes(204);
+    assert!(under(&recipient, "early").is_empty() && under(&recipient, "done").is_empty());
+    assert_eq!(claim(&recipient, "")[0]["attempts"], 1);
+    recipient.restart();
+    assert_eq!(claim(&recipient, "lease_s=0.000001")[0]["attempts"], 2, "a lease may lapse in its own commit");
+    recipient.post("/v1/inbox/release?claim=mine", &[], br#"{"ids": []}"#).error(400, "bad_request");
+}

@@ -1,7 +1,7 @@
 //! Carries out one command.
 
 use super::accept::Spares;
-use super::{Change, Command, Context, EpochState, Era, Start, Tables, accept, inbox, leases, outbox, parcels};
+use super::{Change, Command, Context, EpochState, Era, Start, Tables, accept, claims, inbox, leases, outbox, parcels};
 
 /// A start that accepted no mail is remembered for this many more, to vouch for its clean stop.
 const IDLE_STARTS_KEPT: u64 = 256;
@@ -34,7 +34,9 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         &Command::TellCarrier { from, carrier, word } => return Ok(vec![Change::ForCarrier { from, carrier, word }]),
         Command::HandOnReceipt(peer, owed) => return Ok(vec![Change::ReceiptOwed(*peer, owed.clone())]),
         Command::Collect(ids) => return inbox::collect(tables, ids),
-        Command::Lease(edits) => return leases::edit(tables, edits),
+        Command::Claim(claim) => return claims::claim(tables, context, claim),
+        Command::EndLeases(ends) => return claims::end(tables, context, ends),
+        Command::Turn(number, step) => leases::turn(tables, context, *number, *step)?,
         Command::Release { ids, forgets } => return outbox::release(tables, ids, *forgets),
         Command::MarkDamaged(id) => return inbox::mark_damaged(tables, *id),
 

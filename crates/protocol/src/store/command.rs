@@ -1,8 +1,7 @@
 //! What can be asked of a store, and what it answers.
 
 use super::{
-    Contact, Content, Deadline, EpochState, Era, Incoming, Keying, Lease, LeaseEdit, LeaseKey, Outgoing, Payer, Reason,
-    Watermark, outline,
+    Contact, Content, Deadline, EpochState, Era, Incoming, Keying, Lease, Outgoing, Payer, Reason, Watermark, outline,
 };
 use crate::mailbox::OwedReceipt;
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream, Time};
@@ -82,8 +81,12 @@ pub enum Command {
         handling: Handling,
     },
 
-    /// From a client. Each edit takes effect or not by itself.
-    Lease(Vec<LeaseEdit>),
+    /// From a client. It is granted those of its queues that are free, unless its key has been decided.
+    Claim(super::Claim),
+    /// From a client.
+    EndLeases(Vec<super::LeaseEnd>),
+    /// From the reader whose turn has this number.
+    Turn(u64, super::TurnStep),
     /// From a client that needs room: erases the content of those that are spares. With `forgets`, it settles them too.
     Release {
         ids: Vec<MessageId>,
@@ -189,7 +192,8 @@ impl Command {
                 visit(Secret::Content(&mut draft.content))
             }
             Self::PassParcel { content, .. } => visit(Secret::Content(content)),
-            Self::TakeParcel { .. } | Self::Recall(..) | Self::Lease(_) | Self::Release { .. } => {}
+            Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
+            Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
             Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
@@ -231,8 +235,8 @@ impl Command {
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
             Self::AcceptOverSpares(_) | Self::AcceptPieces(..) | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
-            Self::SetKeyReturn(_) => None,
-            Self::Lease(_) | Self::Release { .. } | Self::HandOnReceipt(..) => None,
+            Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
+            Self::Release { .. } | Self::HandOnReceipt(..) => None,
             Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {
                 None
             }
@@ -306,7 +310,7 @@ pub enum Change {
     /// No message up to this order awaits a stamp.
     Stamped(u64),
     /// `None` if the lease has been deleted.
-    Leased(LeaseKey, Option<Lease>),
+    Leased(super::InboxQueue, Option<Lease>),
 }
 
 impl Change {

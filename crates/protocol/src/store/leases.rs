@@ -1,9 +1,10 @@
-//! Leases on the inbox. Any member may propose one, and the order of the log decides who gets it.
+//! Leases on the inbox: on its queues, and on the turn to read it.
 
-use super::{Change, Tables};
+use super::{Context, Tables};
 use crate::{Incarnation, Time};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
+use std::ops::RangeInclusive;
 
 /// One sender's channel in the inbox: the unit that a claim holds. `None` is the default channel.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,8 +22,8 @@ pub enum LeaseKey {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
-    /// Random, and new with each change.
-    pub version: u64,
+    /// The id of the claim that took it, or the number of the turn.
+    pub claim: u64,
     /// The lease ends with this incarnation.
     pub incarnation: Incarnation,
     /// In running time. `None` once it has been released.
@@ -39,22 +40,80 @@ pub struct Lease {
     pub attempts: Vec<(u64, u32)>,
 }
 
-/// Takes effect only if the stored lease still has the version `expected`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LeaseEdit {
-    pub key: LeaseKey,
-    pub expected: Option<u64>,
-    /// `None` deletes.
-    pub lease: Option<Lease>,
+impl Lease {
+    pub fn is_running(&self, living: Incarnation, now: Time) -> bool {
+        self.incarnation == living && self.until.is_some_and(|until| now < until)
+    }
+
+    /// Whether it holds the message of this order in its queue.
+    pub fn holds(&self, order: u64, living: Incarnation, now: Time) -> bool {
+        order <= self.last && self.is_running(living, now)
+    }
+
+    /// The next lease's `lapsed_through`. One that was released, or ended with its office, has not lapsed.
+    pub fn lapsed_once_over(&self, living: Incarnation) -> u64 {
+        let has_run_out = self.until.is_some() && self.incarnation == living;
+        self.lapsed_through.max(if has_run_out { self.last } else { 0 })
+    }
+
+    pub fn attempts_of(&self, order: u64) -> u32 {
+        attempts_of(&self.attempts, order)
+    }
 }
 
-pub fn edit<T: Tables>(tables: &mut T, edits: &[LeaseEdit]) -> Result<Vec<Change>, T::Error> {
-    let mut changes = Vec::new();
-    for LeaseEdit { key, expected, lease } in edits {
-        if tables.lease(key)?.map(|stored| stored.version) == *expected {
-            tables.put_lease(key, lease.as_ref())?;
-            changes.push(Change::Leased(key.clone(), lease.clone()));
+fn attempts_of(attempts: &[(u64, u32)], order: u64) -> u32 {
+    attempts.iter().find(|(last, _)| order <= *last).map_or(0, |(_, count)| *count)
+}
+
+/// `attempts` with one more for the messages of `claimed`, which begins at the head of their queue.
+pub fn count_attempt(attempts: &[(u64, u32)], claimed: RangeInclusive<u64>) -> Vec<(u64, u32)> {
+    let (head, last) = claimed.into_inner();
+    let within = attempts.iter().filter(|(order, _)| (head..last).contains(order)).copied();
+    let counted = within.chain([(last, attempts_of(attempts, last))]).map(|(order, n)| (order, n.saturating_add(1)));
+    counted.chain(attempts.iter().filter(|(order, _)| *order > last).copied()).collect()
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum TurnStep {
+    /// If it is free.
+    Take(Time),
+    /// Unless another has had it meanwhile.
+    Renew(Time),
+    GiveBack,
+}
+
+pub fn turn<T: Tables>(tables: &mut T, context: &Context, number: u64, step: TurnStep) -> Result<(), T::Error> {
+    let (stored, incarnation) = (tables.lease(&LeaseKey::Turn)?, context.incarnation);
+    let is_own = stored.as_ref().is_some_and(|lease| lease.claim == number);
+    let until = match step {
+        TurnStep::Take(time) if is_own || stored.is_none_or(|it| !it.is_running(incarnation, context.now)) => {
+            Some(time)
+        }
+        TurnStep::Renew(time) if is_own => Some(time),
+        TurnStep::GiveBack if is_own => None,
+        _ => return Ok(()),
+    };
+    let (until, (holder, member, last, lapsed_through, attempts)) =
+        (until.map(|it| context.now + it), Default::default());
+    let lease = Lease { claim: number, incarnation, until, holder, member, last, lapsed_through, attempts };
+    tables.put_lease(&LeaseKey::Turn, Some(&lease))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn attempts_are_those_of_each_message_however_claims_overlap() {
+        let (mut attempts, mut counts, mut head) = (Vec::new(), [0; 400], 1);
+        for round in 0..300u64 {
+            let random = blake3::hash(&round.to_le_bytes()).as_bytes().map(u64::from);
+            head += random[0] % 2;
+            let claimed = head..=head + random[1] % 20;
+            claimed.clone().for_each(|order| counts[order as usize] += 1);
+            attempts = count_attempt(&attempts, claimed);
+            assert!((head..400).all(|order| attempts_of(&attempts, order) == counts[order as usize]));
+            assert!(attempts.len() <= 20);
         }
     }
-    Ok(changes)
 }

@@ -1,8 +1,8 @@
 //! Tables in memory, for simulations and tests. A clone is a snapshot of the disk.
 
 use super::{
-    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, KeyReturn, Keying, Lease,
-    LeaseKey, Outbox, OutboxUsage, Outgoing, Start, Stored, Tables, Watermark,
+    Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, Header, Incoming, Inconsistent, KeyReturn,
+    Keying, Lease, LeaseKey, Outbox, OutboxUsage, Outgoing, Start, Stored, Tables, Watermark,
 };
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
@@ -46,6 +46,7 @@ pub struct MemoryTables {
     backlogs: BTreeMap<OfficeId, Backlog>,
     usage: OutboxUsage,
     leases: BTreeMap<LeaseKey, Lease>,
+    decided_claims: BTreeMap<u16, DecidedClaims>,
     cursors: BTreeMap<QueueId, Cursor>,
     watermarks: BTreeMap<OfficeId, Watermark>,
     contacts: BTreeMap<OfficeId, Contact>,
@@ -206,6 +207,15 @@ impl Tables for MemoryTables {
 
     fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<()> {
         put(&mut self.leases, key.clone(), lease.cloned());
+        Ok(())
+    }
+
+    fn decided_claims(&mut self, row: u16) -> Result<DecidedClaims> {
+        Ok(self.decided_claims.get(&row).cloned().unwrap_or_default())
+    }
+
+    fn put_decided_claims(&mut self, row: u16, claims: DecidedClaims) -> Result<()> {
+        self.decided_claims.insert(row, claims);
         Ok(())
     }
 

@@ -7,6 +7,7 @@ mod accept;
 mod applied;
 mod applier;
 mod apply;
+mod claims;
 mod command;
 mod inbox;
 mod leases;
@@ -26,11 +27,12 @@ mod watermark;
 pub use applied::{AfterChanges, Applied};
 pub use applier::{Applier, Issuer};
 pub use apply::apply;
+pub use claims::{Candidate, Claim, DecidedClaims, LeaseEnd};
 pub use command::{
     Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, ParcelWord, Refusal, RetryKey, Secret,
     Stamp, Verdict,
 };
-pub use leases::{InboxQueue, Lease, LeaseEdit, LeaseKey};
+pub use leases::{InboxQueue, Lease, LeaseKey, TurnStep};
 pub use load::{Load, Loaded, Message, Outbox, load};
 pub use memory::{MemoryTables, Received, Sent};
 pub use outline::with_secrets;

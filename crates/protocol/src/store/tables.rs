@@ -1,8 +1,8 @@
 //! The rows beneath the commands. Tables only store and find: they decide nothing.
 
 use super::{
-    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, KeyReturn, Keying, Lease, LeaseKey,
-    OutboxUsage, Outgoing, Start, Watermark,
+    Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, Header, Incoming, KeyReturn, Keying, Lease,
+    LeaseKey, OutboxUsage, Outgoing, Start, Watermark,
 };
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
@@ -73,6 +73,8 @@ pub trait Tables {
     fn lease(&mut self, key: &LeaseKey) -> Result<Option<Lease>, Self::Error>;
     /// `None` deletes.
     fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<(), Self::Error>;
+    fn decided_claims(&mut self, row: u16) -> Result<DecidedClaims, Self::Error>;
+    fn put_decided_claims(&mut self, row: u16, claims: DecidedClaims) -> Result<(), Self::Error>;
     fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<(), Self::Error>;
     fn put_key_return(&mut self, key_return: KeyReturn) -> Result<(), Self::Error>;
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<(), Self::Error>;

@@ -1,0 +1,159 @@
+//! Grants and ends the leases on the inbox's queues. Nothing here is ever undone.
+//!
+//! A proposer only searches for queues, so a stale view can cost it a try, and never gives two claims one queue.
+
+use super::leases::count_attempt;
+use super::{Change, Context, InboxQueue, Incoming, Lease, LeaseKey, Tables};
+use crate::{Incarnation, MessageId, Time};
+use serde::{Deserialize, Serialize};
+use std::borrow::Borrow;
+
+/// Keys are filed in so many rows of so many each, so they need no sweep and take bounded room.
+const KEY_ROWS: u64 = 16_384;
+const KEYS_IN_A_ROW: usize = 16;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    /// A hash of its idempotency key, or random if it has none.
+    pub id: u64,
+    pub is_keyed: bool,
+    pub holder: Option<String>,
+    pub member: u16,
+    pub lease: Time,
+    /// A keyed claim that names none has come to nothing, and so do all its other tries.
+    pub candidates: Vec<Candidate>,
+    /// Queues that were empty, each with the `last` of the lease that it had then. Those leases are deleted.
+    pub finished: Vec<(InboxQueue, u64)>,
+}
+
+/// The first messages of a queue that seemed free.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Candidate {
+    pub queue: InboxQueue,
+    pub head: MessageId,
+    /// The order of the last one that is wanted.
+    pub last: u64,
+}
+
+/// Ends the lease that holds a message, if it is the caller's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaseEnd {
+    pub queue: InboxQueue,
+    pub message: MessageId,
+    pub claim: Option<u64>,
+    /// `None` may end any holder's.
+    pub holder: Option<String>,
+}
+
+/// One row of the keyed claims that have been decided. Each is kept for as long as it asked its leases to run, even if it
+/// holds nothing, so that a try that comes late takes no mail for a worker that has gone on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DecidedClaims(Vec<(u64, Incarnation, Time)>);
+
+impl DecidedClaims {
+    pub fn row_of(claim: u64) -> u16 {
+        (claim % KEY_ROWS) as u16
+    }
+
+    pub fn has(&self, claim: u64) -> bool {
+        self.0.iter().any(|(id, ..)| *id == claim)
+    }
+}
+
+pub fn claim<T: Tables>(tables: &mut T, context: &Context, claim: &Claim) -> Result<Vec<Change>, T::Error> {
+    let mut changes = delete_finished(tables, &claim.finished)?;
+    if !claim.is_keyed {
+        changes.extend(grant(tables, context, claim)?);
+        return Ok(changes);
+    }
+    let row = DecidedClaims::row_of(claim.id);
+    let stored = tables.decided_claims(row)?;
+    let mut decided = stored.clone();
+    decided.0.retain(|(_, incarnation, until)| *incarnation == context.incarnation && context.now < *until);
+    if !decided.has(claim.id) {
+        let granted = grant(tables, context, claim)?;
+        // One that has lost every queue stays open, and looks again.
+        if !granted.is_empty() || claim.candidates.is_empty() {
+            decided.0.drain(..decided.0.len().saturating_sub(KEYS_IN_A_ROW - 1));
+            decided.0.push((claim.id, context.incarnation, context.now + claim.lease));
+        }
+        changes.extend(granted);
+    }
+    if decided != stored {
+        tables.put_decided_claims(row, decided)?;
+    }
+    Ok(changes)
+}
+
+fn grant<T: Tables>(tables: &mut T, context: &Context, claim: &Claim) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
+    for Candidate { queue, head, last } in &claim.candidates {
+        let Some(Incoming { order: head, .. }) = incoming(tables, *head)? else { continue };
+        let earlier = tables.lease(&LeaseKey::Queue(queue.clone()))?;
+        if earlier.as_ref().is_some_and(|lease| lease.holds(head, context.incarnation, context.now)) {
+            continue;
+        }
+        let lapsed_through = earlier.as_ref().map_or(0, |lease| lease.lapsed_once_over(context.incarnation));
+        // It may be what killed a worker, and must not take other mail down with it again.
+        let goes_alone = head <= lapsed_through;
+        if goes_alone && !changes.is_empty() {
+            continue;
+        }
+        let last = if goes_alone { head } else { *last };
+        let lease = Lease {
+            claim: claim.id,
+            incarnation: context.incarnation,
+            until: Some(context.now + claim.lease),
+            holder: claim.holder.clone(),
+            member: claim.member,
+            last,
+            lapsed_through,
+            attempts: count_attempt(earlier.as_ref().map_or(&[], |lease| &lease.attempts), head..=last),
+        };
+        changes.push(put(tables, queue, Some(lease))?);
+        if goes_alone {
+            break;
+        }
+    }
+    Ok(changes)
+}
+
+fn delete_finished<T: Tables>(tables: &mut T, finished: &[(InboxQueue, u64)]) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
+    for (queue, last) in finished {
+        if tables.lease(&LeaseKey::Queue(queue.clone()))?.is_some_and(|lease| lease.last <= *last) {
+            changes.push(put(tables, queue, None)?);
+        }
+    }
+    Ok(changes)
+}
+
+pub fn end<T: Tables>(tables: &mut T, context: &Context, ends: &[LeaseEnd]) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
+    for LeaseEnd { queue, message, claim, holder } in ends {
+        let Some((message, lease)) = incoming(tables, *message)?.zip(tables.lease(&LeaseKey::Queue(queue.clone()))?)
+        else {
+            continue;
+        };
+        // A worker whose lease has lapsed, or ended with a restart, must not end the next worker's.
+        let had_no_late_worker = message.order > lease.lapsed_through && message.stored_by == context.incarnation;
+        let is_callers = (holder.is_none() || *holder == lease.holder)
+            && claim.map_or(had_no_late_worker, |claim| claim == lease.claim);
+        if is_callers && lease.holds(message.order, context.incarnation, context.now) {
+            changes.push(put(tables, queue, Some(Lease { until: None, holder: None, ..lease }))?);
+        }
+    }
+    Ok(changes)
+}
+
+fn incoming<T: Tables>(tables: &mut T, id: MessageId) -> Result<Option<Incoming>, T::Error> {
+    Ok(tables.incoming(id)?.map(|row| *row.borrow()))
+}
+
+fn put<T: Tables>(tables: &mut T, queue: &InboxQueue, lease: Option<Lease>) -> Result<Change, T::Error> {
+    tables.put_lease(&LeaseKey::Queue(queue.clone()), lease.as_ref())?;
+    Ok(Change::Leased(queue.clone(), lease))
+}
+
+#[cfg(test)]
+mod tests;

@@ -13,7 +13,7 @@ not yet in the log, and took other mail (`claim_repeat_passes_its_first_try`). T
 
 A member names candidates: a queue, its first message and the last one wanted. Applying `Command::Claim` decides the rest: whether the key has been
 decided, whether each queue is free by the log's own clock and incarnation, whether a message goes alone, and its attempts. The answer is then read from the
-leases that carry the claim's id, so a first try and a repeat run the same code. Releasing and the turn of `recv` are decided in the applying too.
+store, which lists a key's queues, so a first try and a repeat run the same code. Releasing and the turn of `recv` are decided in the applying too.
 
 A stale proposer cannot harm: a head that it has seen was the head, and applying checks that this message is still there, at one row's read for each queue.
 
@@ -24,9 +24,9 @@ A stale proposer cannot harm: a head that it has seen was the head, and applying
 | Only the leases carry the key | A try that a paused member proposes late, after its repeat's mail has been collected, takes fresh mail that nobody hears of. Only the undoing had covered that. |
 | A row for each key, with its queues, deleted by the last collect | The same fault, and a lookup in every collect. |
 | A row for each key until it expires | Right, but rows grow with the rate times `lease_s`, which may be a day. It needs a sweep, an index and a limit. |
-| **16,384 rows of up to 16 keys, chosen by the key's hash** | Writing a row drops its expired keys, and then its oldest. No sweep and no new table, and 262,144 keys at most. The queues are found by the index. |
+| **16,384 rows of up to 16 keys, chosen by the key's hash** | Writing a row drops its expired keys, and then its oldest. No sweep and no new table, and 262,144 keys at most. |
 
-Forgetting early is safe: a late try can then take mail that waits out a lease, and never mail that another holds.
+Forgetting early is safe: a late try is then a new claim, so mail may wait out a lease, and is never held twice.
 
 An empty answer is a decision too. Otherwise a repeat says "nothing", the worker moves on, and its first try is granted a moment later. So a keyed claim that
 finds nothing costs one commit, and a key that is used again within its `lease_s` gets nothing. A claim that only loses its races stays undecided, and looks again.
@@ -42,10 +42,13 @@ finds nothing costs one commit, and a key that is used again within its `lease_s
 ## Later
 
 A release with a delay sets `until` and clears `claim`, and `lapsed_once_over` must then pass over a lease with no claim. Extending is a command like
-`EndLeases` over `Queues::held_by`, which also moves the key's expiry.
+`EndLeases` over the queues that the index has under that claim, which also moves the key's expiry.
 
 ## Wrong guesses
 
+- At first a key's row did not list its queues, and a repeat found them in the index. One run of `keyed_claims_under_faults` passed, and two of ten failed: a
+  repeat got part of its mail, or none. By reading, the index misses the batches that a member applies between its API's start and its office's, and those outside the view, which a timer
+  had covered. So a guide had become a witness. The answer now comes from the store alone, and the index reads afresh at each change of view, with no timer.
 - We first answered a repeat from the index alone when its leases were there. That is sound, but it is a second path, and `claim_repeat_takes_other_mail`
   rightly assumes that a repeat waits for the log. Every try now goes through it.
 - Answering only with leases that still run would loop for ever on a `lease_s` shorter than a commit. A try is given what it has just been granted, unless another has it.

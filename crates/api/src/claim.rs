@@ -1,7 +1,7 @@
 //! Deals the inbox out to workers, so that each message goes to one, and each sender's channel stays in order.
 //!
-//! Any member answers any claim. It names queues from its own index, the log decides, and the answer is whatever the
-//! claim's leases then hold.
+//! Any member answers any claim. It names queues from its own index, the log decides, and the answer is what the store
+//! then says that the claim holds.
 
 mod index;
 mod queues;
@@ -26,7 +26,7 @@ use futures_util::future::select;
 use index::Reservation;
 use queues::{Free, Ready};
 use serde::Deserialize;
-use splitmesh_protocol::store::{Candidate, Claim, Command, InboxQueue, Incoming, Lease, LeaseKey};
+use splitmesh_protocol::store::{Candidate, Claim, Command, Decision, InboxQueue, Incoming, Lease, LeaseKey};
 use splitmesh_protocol::{OfficeName, Warning};
 use splitmesh_store::InboxRow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -68,8 +68,6 @@ struct Take {
     queue: InboxQueue,
     /// Never empty.
     rows: Vec<InboxRow>,
-    /// The queue's last lease.
-    earlier: Option<Lease>,
 }
 
 impl Take {
@@ -77,6 +75,12 @@ impl Take {
         let (first, last) = (&self.rows[0].message, &self.rows[self.rows.len() - 1].message);
         Candidate { queue: self.queue.clone(), head: first.id, last: last.order }
     }
+}
+
+struct Holding {
+    row: InboxRow,
+    attempt: u32,
+    has_lapsed: bool,
 }
 
 pub async fn claim(
@@ -88,29 +92,23 @@ pub async fn claim(
     let mut poll = LongPoll::new(query.wait_s);
     let request = Request::new(&api, &access, idempotency_key(&headers)?, query)?;
     let (mut arrivals, mut freed) = (api.office.signals.inbox.subscribe(), api.office.signals.queue_freed.subscribe());
-    let messages = loop {
+    loop {
         release::those_of_revoked_tokens(&api).await?;
-        if request.is_granted()? {
-            break request.propose(&[]).await?;
+        let is_repeat = request.decision()?.is_some_and(|it| it.stands(api.office.incarnation, leases::now(&api)));
+        let (takes, look_again_in) =
+            if is_repeat { Default::default() } else { request.choose(poll.is_last_look())? };
+        let news = (pin!(arrivals.changed()), pin!(freed.changed()));
+        if takes.is_empty() && !is_repeat && poll.wait(&api, timeout(look_again_in, select(news.0, news.1))).await? {
+            continue;
         }
-        let (takes, look_again_in) = request.choose(poll.is_last_look())?;
-        if takes.is_empty() {
-            let news = (pin!(arrivals.changed()), pin!(freed.changed()));
-            if poll.wait(&api, timeout(look_again_in, select(news.0, news.1))).await? {
-                continue;
-            }
-            // Another try may be under way, and must not take mail once this one has said that there is none.
-            break if request.claim.is_keyed { request.propose(&[]).await? } else { Vec::new() };
+        // A keyed claim's "nothing" is logged too, since another of its tries may be under way.
+        if takes.is_empty() && !request.claim.is_keyed {
+            return Ok(Json(Messages { messages: Vec::new() }));
         }
-        let messages = request.propose(&takes).await?;
-        if !messages.is_empty() {
-            break messages;
+        if let Some(messages) = request.propose(&takes).await? {
+            return Ok(Json(Messages { messages }));
         }
-        if request.is_decided()? {
-            break request.answer(&[], Vec::new()).await?;
-        }
-    };
-    Ok(Json(Messages { messages }))
+    }
 }
 
 impl<'a> Request<'a> {
@@ -135,19 +133,14 @@ impl<'a> Request<'a> {
         Ok(Self { api, selection, limit, claim })
     }
 
-    /// Whether another try has leases that still run.
-    fn is_granted(&self) -> Result<bool> {
-        Ok(Index::current(self.api)?.queues.held_by(self.claim.id).next().is_some())
-    }
-
-    fn is_decided(&self) -> Result<bool> {
-        Ok(self.claim.is_keyed && self.api.office.reader().is_claim_decided(self.claim.id)?)
+    fn decision(&self) -> Result<Option<Decision>> {
+        Ok(if self.claim.is_keyed { self.api.office.reader().decision(self.claim.id)? } else { None })
     }
 
     /// Takes all that it can from one queue before the next, which leaves the most queues to other workers.
     /// With nothing to take, says when that may change with no news.
     fn choose(&self, is_last_look: bool) -> Result<(Vec<Take>, Duration)> {
-        let (mut index, now) = (self.api.claims.lock(), leases::now(self.api));
+        let (mut index, now) = (Index::current(self.api)?, leases::now(self.api));
         let is_anothers = index.left_to_others(self.api, &self.selection);
         let mut takes = self.take_from(index.queues.ready(&self.selection, |it| !is_anothers(it.from)))?;
         let mut look_again_in = index.queues.next_expiry().map_or(Duration::MAX, |until| until.saturating_sub(now));
@@ -173,7 +166,7 @@ impl<'a> Request<'a> {
             let rows = index::first_of(self.api, queue, if goes_alone { 1 } else { room })?;
             if !rows.is_empty() {
                 room = if goes_alone { 0 } else { room - rows.len() };
-                takes.push(Take { queue: queue.clone(), rows, earlier: lease.cloned() });
+                takes.push(Take { queue: queue.clone(), rows });
             }
             if room == 0 {
                 break;
@@ -183,53 +176,54 @@ impl<'a> Request<'a> {
     }
 
     /// Reading the entries can take long, so that comes first. A lease that lapsed meanwhile would count as an attempt.
-    async fn propose(&self, takes: &[Take]) -> Result<Vec<InboxEntry>> {
+    /// `None` if it has lost every queue, and is to look again.
+    async fn propose(&self, takes: &[Take]) -> Result<Option<Vec<InboxEntry>>> {
         let _reserved = Reservation::of(self.api, takes.iter().map(|take| take.queue.clone()).collect());
         let entries = inbox::entries(self.api, &Vec::from_iter(takes.iter().flat_map(|it| it.rows.clone()))).await?;
         let (candidates, finished) =
             (takes.iter().map(Take::candidate).collect(), self.api.claims.lock().queues.take_finished());
         leases::apply(self.api, Command::Claim(Claim { candidates, finished, ..self.claim.clone() })).await?;
-        self.answer(takes, entries).await
-    }
-
-    /// The messages that the claim holds, in order, whichever of its tries was granted them.
-    fn holdings(&self, takes: &[Take]) -> Result<BTreeMap<u64, (InboxRow, u32, bool)>> {
-        let (mut index, mut holdings) = (Index::current(self.api)?, BTreeMap::new());
+        let (decided, mut holdings) = (self.decision()?, Vec::new());
         let takes = BTreeMap::from_iter(takes.iter().map(|take| (&take.queue, take)));
-        // A short lease may have lapsed in its own commit. Its worker gets it all the same, unless another has it.
-        let queues = BTreeSet::from_iter(index.queues.held_by(self.claim.id).chain(takes.keys().copied()).cloned());
-        for queue in queues {
-            let (stored, take) = (self.api.office.reader().lease(&LeaseKey::Queue(queue.clone()))?, takes.get(&queue));
-            index.queues.set_lease(&queue, stored.clone());
-            let is_own = |it: &Lease| it.claim == self.claim.id && it.holder == self.claim.holder && it.until.is_some();
-            let is_new = |it: &Lease| take.is_none_or(|take| take.earlier.as_ref() != Some(it));
-            let Some(lease) = stored.filter(|it| is_own(it) && is_new(it)) else { continue };
-            let rows = match take.filter(|take| lease.last <= take.candidate().last) {
-                Some(take) => take.rows.clone(),
-                None if self.selection.has(queue.from, &queue.channel) => {
-                    index::first_of(self.api, &queue, self.limit)?
-                }
-                None => continue,
-            };
-            for row in rows.into_iter().filter(|row| row.message.order <= lease.last) {
-                let order = row.message.order;
-                holdings
-                    .insert(order, (row, lease.attempts_of(order), take.is_some() && order <= lease.lapsed_through));
+        let granted = decided.iter().flat_map(|decision| &decision.queues).collect::<BTreeSet<_>>();
+        for queue in granted.iter().chain(takes.keys()).copied().collect::<BTreeSet<_>>() {
+            let stored = self.api.office.reader().lease(&LeaseKey::Queue(queue.clone()))?;
+            // An index that had this wrong would name the queue for ever.
+            self.api.claims.lock().queues.set_lease(queue, stored.clone());
+            if let Some(lease) = stored.filter(|_| !self.claim.is_keyed || granted.contains(queue)) {
+                holdings.extend(self.held(queue, &lease, takes.get(queue).copied())?);
             }
         }
-        Ok(holdings)
+        let answer = self.answer(holdings, entries).await?;
+        Ok((!answer.is_empty() || decided.is_some() || takes.is_empty()).then_some(answer))
+    }
+
+    /// A short lease may have lapsed in its own commit. Its worker gets the mail all the same, unless another has it.
+    fn held(&self, queue: &InboxQueue, lease: &Lease, take: Option<&Take>) -> Result<Vec<Holding>> {
+        let is_own = lease.claim == self.claim.id && lease.holder == self.claim.holder && lease.until.is_some();
+        let rows = match take {
+            _ if !is_own || !self.selection.has(queue.from, &queue.channel) => Vec::new(),
+            Some(take) if lease.last <= take.candidate().last => take.rows.clone(),
+            // Another try was granted it.
+            _ => index::first_of(self.api, queue, self.limit)?,
+        };
+        let holding = |row: InboxRow| Holding {
+            attempt: lease.attempts_of(row.message.order),
+            has_lapsed: row.message.order <= lease.lapsed_through,
+            row,
+        };
+        Ok(rows.into_iter().filter(|row| row.message.order <= lease.last).map(holding).collect())
     }
 
     /// `entries` are those that have been read already.
-    async fn answer(&self, takes: &[Take], entries: Vec<InboxEntry>) -> Result<Vec<InboxEntry>> {
+    async fn answer(&self, mut holdings: Vec<Holding>, entries: Vec<InboxEntry>) -> Result<Vec<InboxEntry>> {
+        holdings.sort_by_key(|holding| holding.row.message.order);
         let by_id = |entry: InboxEntry| (entry.id.clone(), entry);
-        let (holdings, mut entries) =
-            (self.holdings(takes)?, HashMap::<_, _>::from_iter(entries.into_iter().map(by_id)));
-        let rows = holdings.values().map(|(row, ..)| row);
-        let unread = Vec::from_iter(rows.filter(|row| !entries.contains_key(&row.message.id.to_string())).cloned());
-        entries.extend(inbox::entries(self.api, &unread).await?.into_iter().map(by_id));
+        let mut entries: HashMap<_, _> = entries.into_iter().map(by_id).collect();
+        let unread = holdings.iter().map(|it| &it.row).filter(|row| !entries.contains_key(&row.message.id.to_string()));
+        entries.extend(inbox::entries(self.api, &Vec::from_iter(unread.cloned())).await?.into_iter().map(by_id));
         let mut answer = Vec::new();
-        for (InboxRow { message: Incoming { id, .. }, .. }, attempt, has_lapsed) in holdings.into_values() {
+        for Holding { row: InboxRow { message: Incoming { id, .. }, .. }, attempt, has_lapsed } in holdings {
             let Some(entry) = entries.remove(&id.to_string()) else { continue };
             let (claim, redelivered) = (Some(format!("{:016x}", self.claim.id)), entry.redelivered || attempt > 1);
             answer.push(InboxEntry { attempts: Some(attempt), claim, redelivered, ..entry });

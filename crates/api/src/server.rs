@@ -54,7 +54,7 @@ impl Server {
         let outbox = Amount { messages: settings.outbox_messages, bytes: settings.outbox_mb.saturating_mul(1 << 20) };
         let uploads = Budget::new(budget, folder.data_path()).shedding_load(office.group().is_some());
         let api = Arc::new(Api {
-            claims: Index::new(office.incarnation).into(),
+            claims: Index::new(&office).into(),
             tokens: Arc::new(Tokens::open(folder, &office)?),
             office: Office::new(office, outbox, settings.spares_give_way),
             traffic,
@@ -74,7 +74,6 @@ impl Server {
         runtime.spawn(health::report(api.clone()));
         runtime.spawn(outbox_room::watch(api.clone()));
         runtime.spawn(bundles::sweep(api.clone()));
-        runtime.spawn(Index::forget_when_cut_off(api.clone()));
         runtime.spawn(super::roster::fellows::keep_level(api.clone()));
         let router = router(api.clone());
         runtime.spawn(super::peers::answer_questions(api, router.clone()));

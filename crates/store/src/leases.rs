@@ -3,7 +3,7 @@
 use crate::database::Database;
 use crate::rows::{Record, RecordKey};
 use crate::{Reader, Result};
-use splitmesh_protocol::store::{DecidedClaims, Lease, LeaseKey};
+use splitmesh_protocol::store::{DecidedClaims, Decision, Lease, LeaseKey};
 
 impl Database {
     pub(crate) fn lease(&self, key: &LeaseKey) -> Result<Option<Lease>> {
@@ -20,9 +20,9 @@ impl Database {
 }
 
 impl Reader {
-    /// Ask after applying that claim, which forgets the keys that have expired.
-    pub fn is_claim_decided(&self, claim: u64) -> Result<bool> {
-        Ok(self.db.decided_claims(DecidedClaims::row_of(claim))?.has(claim))
+    /// It may no longer stand, unless that claim has just been applied.
+    pub fn decision(&self, claim: u64) -> Result<Option<Decision>> {
+        Ok(self.db.decided_claims(DecidedClaims::row_of(claim))?.of(claim).cloned())
     }
 
     pub fn lease(&self, key: &LeaseKey) -> Result<Option<Lease>> {

@@ -8,14 +8,14 @@ use crate::inbox::Selection;
 use crate::parts::{SHARDS, shard_of};
 use crate::{Api, leases, peers};
 use parking_lot::MutexGuard;
-use splitmesh_protocol::Incarnation;
+use splitmesh_node::runtime::{Handle, ViewState};
 use splitmesh_protocol::store::{Change, InboxQueue, LeaseKey};
 use splitmesh_roster::OfficeId;
 use splitmesh_store::{InboxFilter, InboxRow};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
+use tokio::sync::watch;
 
 /// Past so many arrivals, it is quicker to look up the head of each queue afresh.
 const MOST_ARRIVALS: usize = 16_384;
@@ -26,6 +26,8 @@ pub struct Index {
     pub(super) queues: Queues,
     /// `None` until the first claim, and when the table must be read afresh.
     events: Option<Receiver<Vec<Change>>>,
+    /// A member's store changes with no events before its office starts, and while it is outside the view.
+    view: Option<watch::Receiver<ViewState>>,
     /// The order of the last arrival that the table has.
     arrived: u64,
     /// When each other member last granted a lease.
@@ -35,23 +37,14 @@ pub struct Index {
 }
 
 impl Index {
-    pub fn new(incarnation: Incarnation) -> Self {
-        Self { queues: Queues::new(incarnation), events: None, arrived: 0, grants: BTreeMap::new(), left: None }
+    pub fn new(office: &Handle) -> Self {
+        let (queues, view) = (Queues::new(office.incarnation), office.peers.as_ref().map(|it| it.view_state.clone()));
+        Self { queues, events: None, view, arrived: 0, grants: BTreeMap::new(), left: None }
     }
 
-    /// It has every commit that has been answered.
     pub(super) fn current(api: &Api) -> Result<MutexGuard<'_, Self>> {
         let mut index = api.claims.lock();
         index.refresh(api).map(|()| index)
-    }
-
-    /// While a member does not serve, a snapshot may replace its store, with no event.
-    pub async fn forget_when_cut_off(api: Arc<Api>) {
-        loop {
-            peers::stops_serving(&api).await;
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            api.claims.lock().events = None;
-        }
     }
 
     /// Says which senders a claim should leave to the workers at the members that store their mail, so that members
@@ -74,6 +67,9 @@ impl Index {
 
     fn refresh(&mut self, api: &Api) -> Result<()> {
         self.queues.advance(leases::now(api));
+        if self.view.as_mut().is_some_and(|view| view.borrow_and_update().has_changed()) {
+            self.events = None;
+        }
         // After an error, the next claim reads the table afresh.
         let events = match self.events.take().map(|events| self.follow(api, events)).transpose()?.flatten() {
             Some(events) => events,

@@ -20,7 +20,6 @@ pub struct Queues {
     ready: BTreeMap<u64, Ready>,
     ready_by_channel: BTreeMap<(Channel, u64), Ready>,
     held_until: BTreeSet<(Time, u64)>,
-    held_by_claim: BTreeSet<(u64, u64)>,
     /// How many queues each scoped token holds.
     holders: BTreeMap<String, usize>,
     finished: BTreeSet<InboxQueue>,
@@ -52,9 +51,8 @@ pub struct Free<'a> {
 
 impl Queues {
     pub fn new(incarnation: Incarnation) -> Self {
-        let (now, all, heads, ready, ready_by_channel, held_until, held_by_claim, holders, finished) =
-            Default::default();
-        Self { incarnation, now, all, heads, ready, ready_by_channel, held_until, held_by_claim, holders, finished }
+        let (now, all, heads, ready, ready_by_channel, held_until, holders, finished) = Default::default();
+        Self { incarnation, now, all, heads, ready, ready_by_channel, held_until, holders, finished }
     }
 
     /// Ends the leases that have run out by `now`.
@@ -79,10 +77,6 @@ impl Queues {
             let (queue, state) = self.all.get_key_value(&self.heads[head])?;
             Some((queue, state.lease.as_ref()?))
         })
-    }
-
-    pub fn held_by(&self, claim: u64) -> impl Iterator<Item = &InboxQueue> {
-        self.held_by_claim.range((claim, 0)..=(claim, u64::MAX)).map(|(_, head)| &self.heads[head])
     }
 
     pub fn headed_by(&self, order: u64) -> Option<&InboxQueue> {
@@ -171,9 +165,8 @@ impl Queues {
     fn unfile(&mut self, queue: &InboxQueue, state: &State) -> Option<Time> {
         let Some(head) = state.head else { return self.finished.take(queue).and(None) };
         self.heads.remove(&head);
-        if let Some(Lease { claim, until: Some(until), holder, .. }) = &state.lease
+        if let Some(Lease { until: Some(until), holder, .. }) = &state.lease
             && self.held_until.remove(&(*until, head))
-            && self.held_by_claim.remove(&(*claim, head))
             && let Some((holder, count)) = holder.as_ref().and_then(|holder| self.holders.remove_entry(holder))
         {
             self.holders.extend((count > 1).then(|| (holder, count - 1)));
@@ -186,9 +179,8 @@ impl Queues {
         let Some(head) = state.head else { return self.finished.extend(state.lease.as_ref().map(|_| queue.clone())) };
         self.heads.insert(head, queue.clone());
         let holding = state.lease.as_ref().filter(|lease| lease.holds(head, self.incarnation, self.now));
-        if let Some(Lease { claim, until: Some(until), holder, .. }) = holding {
+        if let Some(Lease { until: Some(until), holder, .. }) = holding {
             self.held_until.insert((*until, head));
-            self.held_by_claim.insert((*claim, head));
             holder.iter().for_each(|holder| *self.holders.entry(holder.clone()).or_default() += 1);
         } else if state.reservations == 0 {
             let ready = Ready { head, from: queue.from, since: ready_since };

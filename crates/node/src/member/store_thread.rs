@@ -120,6 +120,8 @@ impl StoreThread {
                 }
                 Ok(Work::Describe(reply)) => drop(reply.send(self.persist(|it, _| it.store.stored_for_start())?)),
                 Ok(Work::Attach(audience)) => {
+                    // Its API may have read the store, and has heard of no batch since.
+                    self.shared.view_state.send_modify(|_| {});
                     (self.audience, self.upkeep) = (Some(audience), Upkeep::new(&self.store));
                     self.announce(Effects::default())?;
                 }

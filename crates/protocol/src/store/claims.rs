@@ -45,48 +45,59 @@ pub struct LeaseEnd {
     pub holder: Option<String>,
 }
 
-/// One row of the keyed claims that have been decided. Each is kept for as long as it asked its leases to run, even if it
-/// holds nothing, so that a try that comes late takes no mail for a worker that has gone on.
+/// What a keyed claim has come to. It stands for as long as it asked its leases to run, even if they hold nothing any
+/// more, so that a try that comes late takes no mail for a worker that has gone on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decision {
+    claim: u64,
+    incarnation: Incarnation,
+    until: Time,
+    pub queues: Vec<InboxQueue>,
+}
+
+impl Decision {
+    pub fn stands(&self, living: Incarnation, now: Time) -> bool {
+        self.incarnation == living && now < self.until
+    }
+}
+
+/// One row of decisions, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DecidedClaims(Vec<(u64, Incarnation, Time)>);
+pub struct DecidedClaims(Vec<Decision>);
 
 impl DecidedClaims {
     pub fn row_of(claim: u64) -> u16 {
         (claim % KEY_ROWS) as u16
     }
 
-    pub fn has(&self, claim: u64) -> bool {
-        self.0.iter().any(|(id, ..)| *id == claim)
+    pub fn of(&self, claim: u64) -> Option<&Decision> {
+        self.0.iter().find(|decision| decision.claim == claim)
     }
 }
 
 pub fn claim<T: Tables>(tables: &mut T, context: &Context, claim: &Claim) -> Result<Vec<Change>, T::Error> {
-    let mut changes = delete_finished(tables, &claim.finished)?;
-    if !claim.is_keyed {
-        changes.extend(grant(tables, context, claim)?);
-        return Ok(changes);
-    }
-    let row = DecidedClaims::row_of(claim.id);
-    let stored = tables.decided_claims(row)?;
-    let mut decided = stored.clone();
-    decided.0.retain(|(_, incarnation, until)| *incarnation == context.incarnation && context.now < *until);
-    if !decided.has(claim.id) {
+    let (mut changes, row) = (delete_finished(tables, &claim.finished)?, DecidedClaims::row_of(claim.id));
+    let mut decided = if claim.is_keyed { tables.decided_claims(row)? } else { DecidedClaims::default() };
+    let mut is_changed = decided.0.extract_if(.., |it| !it.stands(context.incarnation, context.now)).count() > 0;
+    if decided.of(claim.id).is_none() {
         let granted = grant(tables, context, claim)?;
         // One that has lost every queue stays open, and looks again.
-        if !granted.is_empty() || claim.candidates.is_empty() {
+        if claim.is_keyed && (!granted.is_empty() || claim.candidates.is_empty()) {
+            let (until, queues) = (context.now + claim.lease, granted.iter().map(|(queue, _)| queue.clone()).collect());
             decided.0.drain(..decided.0.len().saturating_sub(KEYS_IN_A_ROW - 1));
-            decided.0.push((claim.id, context.incarnation, context.now + claim.lease));
+            decided.0.push(Decision { claim: claim.id, incarnation: context.incarnation, until, queues });
+            is_changed = true;
         }
-        changes.extend(granted);
+        changes.extend(granted.into_iter().map(|(queue, lease)| Change::Leased(queue, Some(lease))));
     }
-    if decided != stored {
+    if is_changed {
         tables.put_decided_claims(row, decided)?;
     }
     Ok(changes)
 }
 
-fn grant<T: Tables>(tables: &mut T, context: &Context, claim: &Claim) -> Result<Vec<Change>, T::Error> {
-    let mut changes = Vec::new();
+fn grant<T: Tables>(tables: &mut T, context: &Context, claim: &Claim) -> Result<Vec<(InboxQueue, Lease)>, T::Error> {
+    let mut granted = Vec::new();
     for Candidate { queue, head, last } in &claim.candidates {
         let Some(Incoming { order: head, .. }) = incoming(tables, *head)? else { continue };
         let earlier = tables.lease(&LeaseKey::Queue(queue.clone()))?;
@@ -96,7 +107,7 @@ fn grant<T: Tables>(tables: &mut T, context: &Context, claim: &Claim) -> Result<
         let lapsed_through = earlier.as_ref().map_or(0, |lease| lease.lapsed_once_over(context.incarnation));
         // It may be what killed a worker, and must not take other mail down with it again.
         let goes_alone = head <= lapsed_through;
-        if goes_alone && !changes.is_empty() {
+        if goes_alone && !granted.is_empty() {
             continue;
         }
         let last = if goes_alone { head } else { *last };
@@ -110,12 +121,13 @@ fn grant<T: Tables>(tables: &mut T, context: &Context, claim: &Claim) -> Result<
             lapsed_through,
             attempts: count_attempt(earlier.as_ref().map_or(&[], |lease| &lease.attempts), head..=last),
         };
-        changes.push(put(tables, queue, Some(lease))?);
+        tables.put_lease(&LeaseKey::Queue(queue.clone()), Some(&lease))?;
+        granted.push((queue.clone(), lease));
         if goes_alone {
             break;
         }
     }
-    Ok(changes)
+    Ok(granted)
 }
 
 fn delete_finished<T: Tables>(tables: &mut T, finished: &[(InboxQueue, u64)]) -> Result<Vec<Change>, T::Error> {

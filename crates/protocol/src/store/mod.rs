@@ -27,7 +27,7 @@ mod watermark;
 pub use applied::{AfterChanges, Applied};
 pub use applier::{Applier, Issuer};
 pub use apply::apply;
-pub use claims::{Candidate, Claim, DecidedClaims, LeaseEnd};
+pub use claims::{Candidate, Claim, DecidedClaims, Decision, LeaseEnd};
 pub use command::{
     Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, ParcelWord, Refusal, RetryKey, Secret,
     Stamp, Verdict,

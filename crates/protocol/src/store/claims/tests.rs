@@ -85,7 +85,7 @@ fn a_full_row_forgets_its_oldest_key() {
     let (mut office, count) = (Office::new(), KEYS_IN_A_ROW as u64 + 1);
     (0..count).for_each(|number| _ = office.claim(number * KEY_ROWS, &[]));
     let decided = office.tables.decided_claims(0).unwrap();
-    assert!((0..count).all(|number| decided.has(number * KEY_ROWS) == (number > 0)));
+    assert!((0..count).all(|number| decided.of(number * KEY_ROWS).is_some() == (number > 0)));
 }
 
 /// Proposals are held back, reordered and repeated, as they are by members that stall.

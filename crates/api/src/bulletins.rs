@@ -6,7 +6,7 @@ use crate::error::{Error, Result};
 use crate::params::{Named, NoQuery, Query};
 use crate::send::{self, Options};
 use crate::types::{BulletinReceipt, BulletinRecipient, BulletinReport, Code};
-use crate::{Api, App, Piece, guard, leases, messages, peers};
+use crate::{Api, App, guard, leases, messages, peers};
 use axum::Json;
 use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode};
@@ -17,7 +17,7 @@ use splitmesh_protocol::store::{Admission, Content, Draft, Progress, Reason, Ref
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::names::spelling;
-use splitmesh_sharing::{Envelope, MAX_BODY};
+use splitmesh_sharing::MAX_BODY;
 use splitmesh_store::{Filter, SentRow, retry_key};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -151,8 +151,7 @@ async fn accept(
         let (key, blank) = (key.map(|key| key_for(key, to)), Draft { to, ..audience.blank.clone() });
         // The digest stands in for the body, which would otherwise be hashed for each recipient.
         let draft = send::fill(blank, key.as_deref(), digest.as_bytes().to_vec());
-        let piece = Piece::of(draft.content.envelope.content_type.as_deref(), body.len() as u32);
-        let envelope = Envelope { piece: piece.map(|piece| piece.place()), ..draft.content.envelope };
+        let envelope = draft.content.envelope;
         Draft { content: Content { body: body.clone(), envelope }, ..draft }
     };
     let (mut drafts, memory) = (Vec::from_iter(audience.offices.iter().map(fill)), Arc::new(memory));

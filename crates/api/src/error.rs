@@ -88,6 +88,16 @@ impl Error {
             Failure::Refused(Refusal::NoRoom(cause)) => {
                 Self::new(Code::DiskFull, format!("this office cannot write to its disk ({cause}): free some space"))
             }
+            Failure::Refused(Refusal::NoSuchUpload) => {
+                Self::new(Code::UnknownMessage, "that upload has expired or been ended")
+            }
+            Failure::Refused(Refusal::WrongOffset) => {
+                Self::new(Code::IdempotencyConflict, "another request has added to that upload")
+            }
+            Failure::Refused(Refusal::TooLarge) => Self::new(Code::TooLarge, "the file is too large"),
+            Failure::Refused(Refusal::TooManyUploads) => {
+                Self::new(Code::OutboxFull, "this token has too many unfinished uploads")
+            }
             Failure::Outdated => Self::new(Code::IdempotencyConflict, "another request changed it at the same moment"),
             Failure::Disk(cause) => {
                 Self::new(Code::DiskError, format!("this office's disk failed ({cause}), and nothing was changed"))

@@ -127,7 +127,7 @@ pub fn view_of_all(id: MessageId, mut pieces: Vec<Message>) -> Message {
         State::Waiting => (3, false),
         State::Held => (4, false),
         State::Delivered => (5, piece.reason.is_none()),
-        State::Collected => (6, false),
+        State::Collected | State::Rejected => (6, false),
     };
     pieces.sort_by_key(rank);
     let arrived = pieces.iter().filter(|piece| piece.has_arrived()).count() as u32;

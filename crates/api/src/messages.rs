@@ -5,7 +5,7 @@ use crate::bundles::Bundle;
 use crate::error::{Error, Result};
 use crate::listing::{self, Order, Page, Source};
 use crate::long_poll::LongPoll;
-use crate::outbox_room::useless_spares;
+use crate::outbox_room;
 use crate::params::{self, Channel, Id, Query, Seconds};
 use crate::types::{Code, ExposureView, Message, Messages, OperatorShares, State};
 use crate::{Api, App, files, send};
@@ -28,6 +28,7 @@ fn stage(state: State) -> Stage {
         State::Overdue => Stage::Overdue,
         State::Delivered => Stage::Delivered,
         State::Collected => Stage::Collected,
+        State::Rejected => Stage::Rejected,
         State::Failed => Stage::Failed,
     }
 }
@@ -65,6 +66,7 @@ async fn states(api: &Api, rows: &[SentRow]) -> Result<Vec<StateAndReason>> {
         Progress::DeliveredAndForgotten => (State::Delivered, Some("unconfirmed")),
         Progress::DeliveredButLost => (State::Delivered, Some("lost_by_recipient")),
         Progress::Collected => (State::Collected, None),
+        Progress::Rejected => (State::Rejected, None),
         Progress::Failed { reason, .. } => (State::Failed, Some(reason.code())),
     };
     Ok(rows.iter().map(state).collect())
@@ -197,7 +199,7 @@ pub async fn cancel_all(api: &Api, rows: &[SentRow]) -> Result<()> {
     for outcome in try_join_all(pending.map(|row| api.office.cancel(row.id))).await? {
         outcome.map_err(|failure| Error::refused(failure, &api.office))?;
     }
-    useless_spares::release(api, &rows.iter().map(|row| row.id).collect::<Vec<_>>()).await
+    outbox_room::release_if_revoked(&api.office, &rows.iter().map(|row| row.id).collect::<Vec<_>>()).await
 }
 
 #[derive(Deserialize)]

@@ -2,7 +2,7 @@
 
 use crate::error::{Error, Result};
 use crate::guard::{caller, permit};
-use crate::outbox_room::OutboxRoom;
+use crate::outbox_room::{self, OutboxRoom};
 use crate::send::DEFAULT_DEADLINE;
 use crate::tenure::Tenure;
 use crate::types::Code;
@@ -59,7 +59,7 @@ impl Office {
         for draft in &mut drafts {
             let body = Some((draft.content.body.as_ptr().addr(), draft.content.body.len())).filter(|(_, len)| *len > 0);
             let repeats_body = body.is_some() && body == last_body;
-            draft.payer = Payer { repeats_body, rest_has_room: draft.payer.rest_has_room, ..payer };
+            draft.payer = Payer { repeats_body, ..payer };
             last_body = body;
         }
         loop {
@@ -71,7 +71,7 @@ impl Office {
                 )
                 .await?;
             if let Err(Failure::Refused(refusal)) = &outcome
-                && self.outbox_room.make_room_for(self, &drafts, refusal).await?
+                && self.outbox_room.make_room_for(self, payer, outbox_room::amount_of(&drafts), refusal).await?
             {
                 continue;
             }

@@ -2,16 +2,13 @@
 //!
 //! A spare is the copy of a message that its recipient has, and has yet to collect.
 
-pub mod useless_spares;
-
 use crate::Api;
 use crate::error::{Error, Result};
 use crate::office::Office;
-use crate::piece::Piece;
 use parking_lot::Mutex;
 use splitmesh_node::runtime::Failure;
 use splitmesh_protocol::store::{
-    Account, Admission, Amount, Command, Draft, Header, OutboxUsage, Outgoing, Refusal, is_disk_short,
+    Account, Admission, Amount, Command, Draft, Header, OutboxUsage, Outgoing, Payer, Refusal, is_disk_short,
 };
 use splitmesh_protocol::{MessageId, Warning};
 use splitmesh_sharing::MAX_BODY;
@@ -83,18 +80,23 @@ impl OutboxRoom {
     }
 
     pub fn accept(&self, drafts: Vec<Draft>) -> Command {
-        match rest_of_files(&drafts) {
-            _ if self.spares_give_way.load(Relaxed) => Command::AcceptOverSpares(drafts),
-            Some(rest) => Command::AcceptPieces(drafts, rest),
-            None => Command::Accept(drafts),
-        }
+        if self.spares_give_way() { Command::AcceptOverSpares(drafts) } else { Command::Accept(drafts) }
     }
 
-    /// Whether any spare has given way, so that the drafts are worth another try.
-    pub async fn make_room_for(&self, office: &Office, drafts: &[Draft], refusal: &Refusal) -> Result<bool> {
-        let (header, limits, payer) = (office.reader().totals()?.header, self.limits(office), drafts[0].payer);
-        let own_bodies = drafts.iter().filter(|draft| !draft.payer.repeats_body);
-        let (messages, bytes) = (drafts.len() as u64, own_bodies.map(|draft| draft.content.body.len() as u64).sum());
+    pub fn spares_give_way(&self) -> bool {
+        self.spares_give_way.load(Relaxed)
+    }
+
+    /// Whether any spare has given way, so that the refused command is worth another try.
+    pub async fn make_room_for(
+        &self,
+        office: &Office,
+        payer: Payer,
+        wanted: Amount,
+        refusal: &Refusal,
+    ) -> Result<bool> {
+        let (header, limits, Amount { messages, bytes }) =
+            (office.reader().totals()?.header, self.limits(office), wanted);
         let most_rows = OutboxUsage::most_rows(limits.messages);
         let (takes_from_others, lack, limit) = match *refusal {
             Refusal::OutboxFull if header.outbox_messages + messages > most_rows => (true, Lack::Rows, most_rows),
@@ -105,7 +107,7 @@ impl OutboxRoom {
                 (false, Lack::Bytes, payer.limit_bytes.unwrap_or(limits.bytes / 2))
             }
             Refusal::AccountFull { by_bytes: false } => (false, Lack::Messages, limits.messages.div_ceil(2)),
-            Refusal::KeyConflict(_) | Refusal::RecipientFull(_) | Refusal::TooManyChannels(_) => return Ok(false),
+            _ => return Ok(false),
         };
         let search = Search { account: payer.account, takes_from_others, lack };
         let needed = if lack == Lack::Bytes { bytes } else { messages };
@@ -152,8 +154,12 @@ impl OutboxRoom {
                 self.refusals.lock().remove(&account);
                 *self.last_to_send.lock() = account;
             }
-            Err(Failure::Refused(Refusal::KeyConflict(_) | Refusal::NoRoom(_))) => {}
-            Err(Failure::Refused(refusal)) => {
+            Err(Failure::Refused(
+                refusal @ (Refusal::OutboxFull
+                | Refusal::AccountFull { .. }
+                | Refusal::RecipientFull(_)
+                | Refusal::TooManyChannels(_)),
+            )) => {
                 let cause = Error::refused(Failure::Refused(refusal.clone()), office).message;
                 let messages = office.reader().totals().map_or(0, |totals| counted_messages(office, &totals.header));
                 let refused = Refused { at: Instant::now(), refusal: refusal.clone(), cause: cause.clone(), messages };
@@ -217,30 +223,32 @@ fn counted_messages(office: &Office, header: &Header) -> u64 {
     header.outbox_messages.saturating_sub(office.signals.released_rows.load(Relaxed))
 }
 
-/// What the files of which these are pieces have beyond them. `None` if none is a piece.
-fn rest_of_files(drafts: &[Draft]) -> Option<Amount> {
-    let mut rests = BTreeMap::new();
-    for Draft { content, payer, .. } in drafts {
-        if let Some(piece) = Piece::of(content.envelope.content_type.as_deref(), content.body.len() as u32) {
-            let rest = piece.size.saturating_sub(u64::from(piece.index + 1) * Piece::LEN);
-            let rest = if payer.rest_has_room { 0 } else { rest };
-            rests.entry(piece.file_key()).and_modify(|least: &mut u64| *least = rest.min(*least)).or_insert(rest);
-        }
+/// A cancel is too late for what has been delivered, but it frees the spares that a revoked office cannot collect.
+pub async fn release_if_revoked(office: &Office, cancelled: &[MessageId]) -> Result<()> {
+    let is_revoked = |id: &MessageId| office.roster().office(id.to).is_none_or(|to| to.revoked);
+    let ids: Vec<_> = cancelled.iter().copied().filter(is_revoked).collect();
+    if ids.is_empty() {
+        return Ok(());
     }
-    let amounts = rests.values().map(|&bytes| Amount { messages: bytes.div_ceil(Piece::LEN), bytes });
-    (!rests.is_empty()).then(|| amounts.sum())
+    office.apply(Command::Release { ids, forgets: false }).await?.map_err(|failure| Error::refused(failure, office))
 }
 
-/// Keys, deliveries and a mailbox's parcels need room too, and no client asks for that.
+/// What drafts ask of the outbox.
+pub fn amount_of(drafts: &[Draft]) -> Amount {
+    let own_bodies = drafts.iter().filter(|draft| !draft.payer.repeats_body);
+    Amount { messages: drafts.len() as u64, bytes: own_bodies.map(|draft| draft.content.body.len() as u64).sum() }
+}
+
+/// Frees the room that no client asks for: that of expired uploads, and what keys, deliveries and a mailbox's parcels need.
 pub async fn watch(api: Arc<Api>) {
-    let give_way = || api.office.outbox_room.spares_give_way.load(Relaxed);
-    // Members have yet to ask each other.
-    if !give_way() && api.office.peers.is_none() {
-        return;
-    }
+    let office = &api.office;
     loop {
         sleep(WATCH_EVERY).await;
-        while give_way() && relieve(&api.office).await.unwrap_or(false) {}
+        if office.keeper_term().is_some() && office.reader().totals().is_ok_and(|it| it.header.uploads > 0) {
+            // The next round tries again.
+            let _ = office.apply(Command::ExpireUploads).await;
+        }
+        while office.outbox_room.spares_give_way() && relieve(office).await.unwrap_or(false) {}
     }
 }
 
@@ -284,7 +292,7 @@ impl Choice {
         if self.ids.len() == MOST_IN_A_COMMIT || self.freed >= wanted.max(1) && !shares_last_body {
             return ControlFlow::Break(());
         }
-        let body_len = if shares_last_body { 0 } else { spare.body_len };
+        let body_len = if shares_last_body { 0 } else { spare.piece.map_or(spare.body_len, |last| last.file_len) };
         self.freed += if by_bytes { u64::from(body_len) + u64::from(spare.charge.key_len) } else { 1 };
         self.last_shared_body = spare.charge.shared_body;
         self.ids.push(spare.id);

@@ -47,7 +47,7 @@ impl FileDigest {
 impl Piece {
     /// Of all but a file's last piece.
     pub const LEN: u64 = 4 << 20;
-    pub const LARGEST_FILE: u64 = splitmesh_sharing::Piece::LARGEST_FILE;
+    pub const LARGEST_FILE: u64 = splitmesh_sharing::Piece::LARGEST_FILE as u64;
 
     /// How many pieces the file has.
     pub fn count(&self) -> u32 {
@@ -63,12 +63,6 @@ impl Piece {
         let (index, size) = ((Self::LARGEST_FILE / Self::LEN) as u32 - 1, Self::LARGEST_FILE);
         let longest = Self { file: 0, index, size, sha256: Some([0; 32]), content_type: Some(content_type.into()) };
         longest.to_string().parse() == Ok(longest)
-    }
-
-    /// What the two offices go by, when they ask whether the rest of its file has room.
-    pub fn place(&self) -> splitmesh_sharing::Piece {
-        let offset = u64::from(self.index) * Self::LEN;
-        splitmesh_sharing::Piece { file: self.file as u64, offset, file_len: self.size }
     }
 
     pub fn file_key(&self) -> FileKey {

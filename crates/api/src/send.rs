@@ -32,7 +32,6 @@ const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_BATCH_PARTS: usize = 10_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 const RIVAL_KEY: &str = "rival-key";
-const RESENT_PIECE: &str = "resent-piece";
 const RECIPIENT_ID: &str = "recipient-id";
 
 #[derive(Clone, Default, Deserialize)]
@@ -73,8 +72,7 @@ pub async fn one(
     check_not_overloaded(&api)?;
     check_rival(&api, &access, &headers, key.as_deref()).await?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
-    let mut draft = addressed_as(&name, fill(blank, key.as_deref(), body));
-    draft.payer.rest_has_room = headers.contains_key(RESENT_PIECE);
+    let draft = addressed_as(&name, fill(blank, key.as_deref(), body));
     let mut receipts = accept(&api, vec![draft], memory).await?;
     Ok((StatusCode::ACCEPTED, Json(receipts.pop())))
 }
@@ -275,7 +273,6 @@ pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
         ..retry
     };
     draft.retry = key.map(|key| channel.iter().chain(piece).fold(retry_key(key, &body), bind));
-    draft.content.envelope.piece = Piece::of(content_type.as_deref(), body.len() as u32).map(|piece| piece.place());
     draft.content.body = body.into();
     draft
 }

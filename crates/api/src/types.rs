@@ -35,6 +35,7 @@ pub enum State {
     Overdue,
     Delivered,
     Collected,
+    Rejected,
     Failed,
 }
 

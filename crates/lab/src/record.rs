@@ -70,7 +70,7 @@ impl From<api::State> for State {
             api::State::Held => Self::Held,
             api::State::Overdue => Self::Overdue,
             api::State::Delivered => Self::Delivered,
-            api::State::Collected => Self::Collected,
+            api::State::Collected | api::State::Rejected => Self::Collected,
             api::State::Failed => Self::Failed,
         }
     }

@@ -12,7 +12,7 @@ mod lineage;
 mod past;
 mod seq_bounds;
 
-pub(crate) use cursors::{Cursors, Due, Release};
+pub(crate) use cursors::{Cursors, Due, Need, Release};
 pub(crate) use lineage::Lineage;
 pub(crate) use past::Past;
 pub use seq_bounds::SeqBounds;

@@ -2,7 +2,7 @@
 //!
 //! A reader skips the kinds that it does not know. A field that has its default is left out.
 
-use crate::Error;
+use crate::{Error, Piece};
 use serde::{Deserialize, Serialize};
 
 /// The channel of the messages that carry sealed mail to a mailbox and on from it. No client can name it.
@@ -17,8 +17,9 @@ const PRIORITY: u8 = 5;
 const POSITION: u8 = 6;
 const SENT_AT: u8 = 7;
 const PART: u8 = 8;
-const PIECE: u8 = 9;
+const OLD_PIECE: u8 = 9;
 const STREAM: u8 = 12;
+const PIECE: u8 = 14;
 
 /// Orders turns on a link. The most pressing sorts first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,6 +53,8 @@ pub struct Envelope {
     pub sent_at_ms: Option<u64>,
     pub part: Option<Part>,
     pub piece: Option<Piece>,
+    /// Version 0.5 marked its pieces so. It decides nothing, but a keyed message must keep its bytes.
+    pub old_piece: Option<[u64; 3]>,
 }
 
 /// Marks one of several messages that a person wrote as one letter: its text, or one of its files.
@@ -61,19 +64,6 @@ pub struct Part {
     pub letter: u64,
     pub index: u16,
     pub count: u16,
-}
-
-/// Marks a body as a stretch of a file that is too large for one message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
-    /// The same for all of the file's pieces.
-    pub file: u64,
-    pub offset: u64,
-    pub file_len: u64,
-}
-
-impl Piece {
-    pub const LARGEST_FILE: u64 = 2 << 30;
 }
 
 impl Envelope {
@@ -111,6 +101,7 @@ impl Envelope {
             number.iter().for_each(|number| visit(kind, name, &number.to_le_bytes()));
         }
         self.part.iter().for_each(|part| visit(PART, "part", &to_varints(part)));
+        self.old_piece.iter().for_each(|piece| visit(OLD_PIECE, "piece", &to_varints(piece)));
         self.piece.iter().for_each(|piece| visit(PIECE, "piece", &to_varints(piece)));
     }
 
@@ -149,6 +140,7 @@ impl Envelope {
                 (STREAM, _) => envelope.stream = Some(number()?),
                 (SENT_AT, _) => envelope.sent_at_ms = Some(number()?),
                 (PART, _) => envelope.part = Some(postcard::from_bytes(value).ok()?),
+                (OLD_PIECE, _) => envelope.old_piece = Some(postcard::from_bytes(value).ok()?),
                 (PIECE, _) => envelope.piece = Some(postcard::from_bytes(value).ok()?),
                 _ => continue,
             }

@@ -125,11 +125,12 @@ impl Reader {
     }
 
     pub fn sent(&self, id: MessageId) -> Result<Option<SentRow>> {
-        if let Some(row) = self.db.sent(id)? {
-            return Ok(Some(row.into()));
-        }
         let _snapshot = self.db.unchecked_transaction()?;
-        history::by_id(&self.db, id)
+        let row = match self.db.sent(id)? {
+            Some(row) => Some(self.db.view_of(row)?),
+            None => history::by_id(&self.db, id)?,
+        };
+        Ok(row.filter(|row| !row.is_inner_piece()))
     }
 
     pub fn list_sent(&self, filter: Filter, limit: usize) -> Result<Vec<SentRow>> {
@@ -159,7 +160,7 @@ impl Reader {
         while found.len() < limit
             && let Some(columns) = rows.next()?
         {
-            let row = SentRow::from(cipher.unseal::<OutboxRow>(blob(columns, 0)?, OutboxRow::WHAT)?);
+            let row = self.db.view_of(cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT)?)?;
             found.extend(filter.passes(&row).then_some(row));
         }
         Ok(found)
@@ -188,7 +189,7 @@ impl Reader {
 
     pub fn list_inbox(&self, filter: InboxFilter, limit: usize) -> Result<Vec<InboxRow>> {
         let (beyond, direction, after) = paging(filter.after, filter.newest_first);
-        let channel = if filter.channels.is_some() { "AND channel = ?2" } else { "" };
+        let channel = if filter.channels.is_some() { "AND channel = ?2" } else { "AND +channel IS NOT NULL" };
         let sender = if filter.from.is_some() { "AND sender = ?3" } else { "" };
         let sql =
             format!("SELECT row FROM inbox WHERE ord {beyond} ?1 {channel} {sender} ORDER BY ord {direction} LIMIT ?4");
@@ -237,7 +238,7 @@ impl Reader {
     }
 
     pub fn in_inbox(&self, id: MessageId) -> Result<Option<InboxRow>> {
-        self.db.in_inbox(id)
+        Ok(self.db.in_inbox(id)?.filter(|row| !row.message.is_inner_piece()))
     }
 
     /// `None` if the message has been collected since `row` was read.
@@ -291,7 +292,7 @@ impl Reader {
         if !matches!(error, Error::Damaged(_) | Error::Unavailable(_)) {
             return Err(error);
         }
-        let Some(current) = self.in_inbox(row.message.id)? else { return Ok(None) };
+        let Some(current) = self.db.in_inbox(row.message.id)? else { return Ok(None) };
         if current.content != row.content {
             return read_again(&current);
         }

@@ -10,11 +10,11 @@ use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{
     Carriage, Contact, Content, Cursor, Deadline, DecidedClaims, Header, Incoming, KeyReturn, Lease, LeaseKey,
-    Numbering, Outgoing, Progress, Start, Stored, Watermark,
+    Numbering, Outgoing, Progress, Start, Stored, Upload, UploadId, Watermark,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, ShardMap, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
-use splitmesh_sharing::{PARCELS, Priority, Shape};
+use splitmesh_sharing::{PARCELS, Piece, Priority, Shape};
 use std::borrow::{Borrow, BorrowMut};
 use std::ops::Range;
 use std::sync::Arc;
@@ -76,6 +76,7 @@ pub struct OutboxRow {
     pub(crate) shared_body: Option<Extent>,
     pub(crate) keying: Option<StoredKeying>,
     pub(crate) changed: Time,
+    pub(crate) rejection: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +94,12 @@ impl OutboxRow {
     pub(crate) fn stored_bytes(&self) -> impl Iterator<Item = Range<u64>> {
         let all = std::iter::once(self.content.bytes()).chain(self.keying.as_ref().map(|keying| keying.key.bytes()));
         all.filter(|_| self.content != StoredContent::default())
+    }
+
+    /// Some of its content lies in this member's own file, where no other can read it.
+    pub(crate) fn is_unadopted(&self) -> bool {
+        self.message.has_content()
+            && self.shared_body.into_iter().chain([self.content.body()]).any(|it| !it.is_placed())
     }
 
     /// Once its bytes have been freed.
@@ -153,6 +160,15 @@ pub struct SentRow {
     /// It is pending, and its recipient's mailbox holds a sealed copy.
     #[serde(skip)]
     pub is_held: bool,
+    /// The history keeps these two beside its rows, since few have them.
+    #[serde(skip)]
+    pub(crate) piece: Option<Piece>,
+    /// The words of a recipient that has rejected it.
+    #[serde(skip)]
+    pub rejection: Option<String>,
+    /// For a file that has yet to be delivered or to fail: how much of it its recipient has.
+    #[serde(skip)]
+    pub bytes_arrived: Option<u32>,
 }
 
 impl SentRow {
@@ -164,8 +180,20 @@ impl SentRow {
         self.content.is_some()
     }
 
+    /// No client knows of it, since only a file's last piece stands for the file.
+    pub fn is_inner_piece(&self) -> bool {
+        self.piece.is_some_and(|piece| !piece.is_last())
+    }
+
     pub fn bytes(&self) -> u32 {
-        self.bytes
+        self.piece.filter(|piece| piece.is_last()).map_or(self.bytes, |piece| piece.file_len)
+    }
+
+    /// The message to ask the office about: for a file, its first piece that has yet to arrive.
+    pub fn moving(&self) -> MessageId {
+        let behind =
+            self.piece.zip(self.bytes_arrived).map_or(0, |(last, bytes)| u32::from(last.index) - bytes / Piece::LEN);
+        MessageId { seq: self.id.seq - u64::from(behind), ..self.id }
     }
 
     /// In running time.
@@ -175,7 +203,7 @@ impl SentRow {
 }
 
 impl From<OutboxRow> for SentRow {
-    fn from(OutboxRow { message, channel, content, keying, changed, .. }: OutboxRow) -> Self {
+    fn from(OutboxRow { message, channel, content, keying, changed, rejection, .. }: OutboxRow) -> Self {
         Self {
             id: message.id,
             order: message.order,
@@ -188,6 +216,9 @@ impl From<OutboxRow> for SentRow {
             changed,
             content: message.has_content().then_some(content),
             is_held: (message.progress, message.carriage) == (Progress::Pending, Carriage::Held),
+            piece: message.piece,
+            rejection,
+            bytes_arrived: None,
         }
     }
 }
@@ -200,6 +231,7 @@ pub enum Stage {
     Delivered,
     Collected,
     Failed,
+    Rejected,
 }
 
 impl From<Progress> for Stage {
@@ -209,6 +241,7 @@ impl From<Progress> for Stage {
             Progress::Overdue(_) | Progress::Withheld(_) => Self::Overdue,
             Progress::Delivered | Progress::DeliveredButLost | Progress::DeliveredAndForgotten => Self::Delivered,
             Progress::Collected => Self::Collected,
+            Progress::Rejected => Self::Rejected,
             Progress::Failed { .. } => Self::Failed,
         }
     }
@@ -244,6 +277,21 @@ pub struct InboxRow {
 }
 
 impl InboxRow {
+    /// Its bytes lie in several rows, which [`Reader::pieces`](crate::Reader::pieces) lists.
+    pub fn is_file(&self) -> bool {
+        self.message.piece.is_some_and(|piece| piece.of.is_last())
+    }
+
+    pub fn bytes(&self) -> u32 {
+        self.message.piece.filter(|_| self.is_file()).map_or(self.message.body_len, |piece| piece.of.file_len)
+    }
+
+    /// Its channel's and its sender's. An inner piece has none, which keeps it out of every list.
+    pub(crate) fn listing_columns(&self, cipher: &Cipher) -> [Option<i64>; 2] {
+        let columns = [cipher.channel_column(&self.channel), cipher.sender_column(self.message.id.from)];
+        columns.map(|column| (!self.message.is_inner_piece()).then_some(column))
+    }
+
     /// By its sender's word, though no mail was sent after it arrived.
     pub fn latest_sent_at_ms(&self) -> Option<u64> {
         self.sent_at_ms.map(|said| said.min(self.message.received_at_ms.unwrap_or(said)))
@@ -258,8 +306,8 @@ impl Filed for InboxRow {
     fn columns(&self, cipher: &Cipher) -> Vec<Value> {
         let Incoming { id, order, .. } = self.message;
         let [conversation, seq] = cipher.id_columns(id);
-        let (channel, sender) = (cipher.channel_column(&self.channel), cipher.sender_column(id.from));
-        [order as i64, conversation, seq, channel, sender].map(Value::from).into()
+        let found_by = [order as i64, conversation, seq].map(Value::from);
+        found_by.into_iter().chain(self.listing_columns(cipher).map(Value::from)).collect()
     }
 }
 
@@ -295,6 +343,7 @@ pub enum Record {
     Members(MemberId, Members),
     KeyReturn(KeyReturn),
     DecidedClaims(u16, DecidedClaims),
+    Upload(UploadId, Upload),
 }
 
 /// Where a member's store stands in its office's log.
@@ -321,6 +370,7 @@ pub enum RecordKey {
     Members,
     KeyReturn,
     DecidedClaims(u16),
+    Upload(UploadId),
 }
 
 impl Record {
@@ -332,6 +382,7 @@ impl Record {
             Self::Numbering(to, _) => RecordKey::Numbering(*to),
             Self::Replication(_) => RecordKey::Replication,
             Self::Members(..) => RecordKey::Members,
+            Self::Upload(id, _) => RecordKey::Upload(*id),
             Self::KeyReturn(_) => RecordKey::KeyReturn,
             Self::Watermark(peer, _) => RecordKey::Watermark(*peer),
             Self::Lease(key, _) => RecordKey::Lease(key.clone()),
@@ -344,6 +395,7 @@ impl Record {
             Self::Cursor(queue, cursor) => stored.cursors.push((queue, cursor)),
             Self::Contact(peer, contact) => stored.contacts.push((peer, contact)),
             Self::Watermark(peer, watermark) => drop(stored.watermarks.insert(peer, watermark)),
+            Self::Upload(id, upload) => stored.usage.set_upload(id, Some(&upload)),
             Self::KeyReturn(key_return) => stored.key_return = Some(key_return),
             Self::Start(start) => stored.starts.push(start),
             Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,

@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 const PAGE: usize = 1024;
 
 impl Reader {
-    /// Oldest first.
+    /// Oldest first. A file is one spare, and none until it is whole.
     pub fn visit_spares(&self, mut visit: impl FnMut(&Outgoing) -> ControlFlow<()>) -> Result<()> {
         let sql = "SELECT row FROM sent WHERE ord > ? AND stage = ? AND queue IS NOT NULL ORDER BY ord LIMIT ?";
         let (mut statement, mut after) = (self.db.prepare_cached(sql)?, Some(0));
@@ -18,7 +18,7 @@ impl Reader {
             let mut rows = statement.query((order, Stage::Delivered as u8, PAGE))?;
             while let Some(columns) = rows.next()? {
                 let OutboxRow { message, .. } = self.db.cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT)?;
-                if message.is_spare() && visit(&message).is_break() {
+                if message.is_spare() && !message.is_inner_piece() && visit(&message).is_break() {
                     return Ok(());
                 }
                 after = Some(message.order);

@@ -3,13 +3,13 @@
 use crate::bodies::{Extent, StoredContent, space};
 use crate::history::{SPAN, Table};
 use crate::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, deadline_column};
-use crate::{Commit, Error, Result, keys};
+use crate::{Commit, Error, Result, keys, staged_name};
 use bytes::Bytes;
 use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
     Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, Header, Incoming, KeyReturn, Keying, Lease,
-    LeaseKey, OutboxUsage, Outgoing, Start, Tables, Watermark,
+    LeaseKey, OutboxUsage, Outgoing, Staged, Start, Tables, Upload, UploadId, Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::OfficeId;
@@ -95,10 +95,30 @@ impl Tables for Commit<'_> {
         keys::first_use(&self.store.db, key, self.now)
     }
 
-    fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft) -> Result<()> {
+    fn upload(&mut self, id: UploadId) -> Result<Option<Upload>> {
+        self.store.db.upload(id)
+    }
+
+    fn put_upload(&mut self, id: UploadId, upload: Option<&Upload>) -> Result<()> {
+        self.note_effect(&(id, upload));
+        self.put_record(RecordKey::Upload(id), upload.map(|upload| Record::Upload(id, upload.clone())))
+    }
+
+    fn put_staged(&mut self, id: UploadId, which: Staged, content: Option<&Content>) -> Result<()> {
+        self.replace_staged(&staged_name(id, which), content)
+    }
+
+    fn note_rejection(&mut self, row: &mut OutboxRow, words: &str) {
+        self.note_effect(&words);
+        row.rejection = Some(words.into());
+    }
+
+    fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft, staged: Option<(UploadId, Staged)>) -> Result<()> {
         self.note_outgoing(message);
         let ((content, shared_body), channel) =
             (self.write_draft(&draft.content)?, draft.content.envelope.channel.clone());
+        let shared_body =
+            staged.map(|(id, which)| self.share_staged(&staged_name(id, which))).transpose()?.or(shared_body);
         self.store.db.insert(&OutboxRow {
             message: *message,
             channel,
@@ -106,6 +126,7 @@ impl Tables for Commit<'_> {
             shared_body,
             keying: None,
             changed: self.now,
+            rejection: None,
         })?;
         let Some(retry) = draft.retry else { return Ok(()) };
         self.note_history_row(Table::Keys, &[message.order as i64]);
@@ -190,8 +211,9 @@ impl Tables for Commit<'_> {
             self.freed.push(row.content.bytes());
             row.content = self.write_content(content)?;
         }
-        let sealed = self.store.db.cipher.seal(&row);
-        self.execute("UPDATE inbox SET row = ? WHERE ord = ?", (sealed, row.message.order)).map(drop)
+        let (sealed, [channel, sender]) = (self.store.db.cipher.seal(&row), row.listing_columns(&self.store.db.cipher));
+        let sql = "UPDATE inbox SET channel = ?, sender = ?, row = ? WHERE ord = ?";
+        self.execute(sql, (channel, sender, sealed, row.message.order)).map(drop)
     }
 
     fn remove_incoming(&mut self, row: InboxRow) -> Result<()> {

@@ -9,7 +9,7 @@ use super::view::{Kind, Marked};
 use super::{sending, sent, sweep};
 use crate::access::Access;
 use crate::error::{Error, Result};
-use crate::outbox_room::useless_spares;
+use crate::outbox_room;
 use crate::params::Named;
 use crate::types::Code;
 use axum::Json;
@@ -184,7 +184,7 @@ async fn stop(mail: Arc<Mail>, access: Access, id: String) -> Result<StatusCode>
     for answer in try_join_all(messages.iter().map(|id| office.cancel(*id))).await? {
         answer.map_err(|refusal| Error::refused(refusal, office))?;
     }
-    useless_spares::release(&mail.api, &messages).await?;
+    outbox_room::release_if_revoked(&mail.api.office, &messages).await?;
     for id in messages {
         if office.reader().sent(id)?.is_some_and(|row| {
             matches!(row.progress, Progress::Overdue(_) | Progress::Withheld(_) | Progress::Failed { .. })

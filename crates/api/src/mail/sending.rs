@@ -190,7 +190,6 @@ impl<'a> Plan<'a> {
             blank.content.body = self.body(mail, slice)?;
             if let Some((piece, file)) = slice.piece.clone().zip(slice.file) {
                 let sha256 = dispatch.digests.get(&file.id).copied();
-                blank.content.envelope.piece = Some(piece.place());
                 blank.content.envelope.content_type = Some(Piece { sha256, ..piece }.to_string());
             }
             drafts.extend(recipients.iter().map(|&to| Draft {

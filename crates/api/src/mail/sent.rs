@@ -186,7 +186,7 @@ fn rank(message: &Message) -> u8 {
         _ if is_lost(message) => 6,
         State::Delivered if message.reason.is_some() => 7,
         State::Delivered => 8,
-        State::Collected => 9,
+        State::Collected | State::Rejected => 9,
     }
 }
 

@@ -179,7 +179,7 @@ impl Sim {
             Some(Progress::Delivered | Progress::DeliveredButLost | Progress::DeliveredAndForgotten) => {
                 State::Delivered
             }
-            Some(Progress::Collected) => State::Collected,
+            Some(Progress::Collected | Progress::Rejected) => State::Collected,
             Some(Progress::Failed { .. }) => State::Failed,
         };
         let maybe_delivered = matches!(self.progress(row), Some(Progress::Failed { maybe_delivered: true, .. }));

@@ -102,6 +102,7 @@ fn endless_offer(ended: std::ops::Range<u64>) -> Offer {
             delivered_below,
             after: None,
             reopen_below: Some(end),
+            settled_below: None,
         }
     };
     let queues = ended.map(Incarnation).map(Some).chain([None]).map(claim).collect();

@@ -5,7 +5,8 @@ use super::shared::{Proposed, Shared};
 use super::without_room::WithoutRoom;
 use crate::runtime::{Client, Failure, Loader, Operation, Request, Signals};
 use splitmesh_placement::{Job, Kind};
-use splitmesh_protocol::store::{Command, Content, Handling, Limits, Verdict, to_key};
+use splitmesh_protocol::store::{Command, Content, Handling, Limits, to_key};
+use splitmesh_sharing::Piece;
 use splitmesh_store::{Sealer, Staging};
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -78,7 +79,7 @@ impl Proposer {
     /// A body is best held by the member that holds the conversation in which it goes on.
     fn stage(&self, staging: &mut Staging, command: &mut Command) -> io::Result<Vec<Option<Content>>> {
         let peers = match &*command {
-            Command::Accept(drafts) | Command::AcceptOverSpares(drafts) | Command::AcceptPieces(drafts, _) => {
+            Command::Accept(drafts) | Command::AcceptOverSpares(drafts) | Command::AcceptUpload { drafts, .. } => {
                 drafts.iter().map(|draft| draft.to).collect()
             }
             Command::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.to).collect(),
@@ -108,7 +109,7 @@ impl Proposer {
             let commands = commands.clone();
             Proposal::new(self.limits(), Action::CommandsWithoutRoom { map_version, commands }, slots).encode()
         });
-        let frees_disk = |command: &&Command| matches!(command, Command::Settle { verdict: Verdict::Collected, .. });
+        let frees_disk = |command: &&Command| command.frees_spares().is_some();
         let settlements: Vec<_> = commands.iter().filter(frees_disk).cloned().collect();
         let entry = Proposal::new(self.limits(), Action::Commands { map_version, commands }, staging.slots).encode();
         let ticket = self.shared.ticket(Some(Proposed::Office { commands: chain.count, contents }));
@@ -131,8 +132,7 @@ impl Proposer {
         sealer: &Sealer,
         signals: &Signals,
     ) {
-        let (mut staging, keys) = (sealer.staging(), signals.room_for_keys(to_key_in(&operation)));
-        let keys = keys + rest_of_file(&operation).unwrap_or(0);
+        let (mut staging, keys) = (sealer.staging(), room_to_leave(&operation, signals));
         let contents = match &mut operation {
             Operation::Apply(command) => self.stage(&mut staging, command),
             Operation::EditDocuments(edits) => staging.add_documents(edits).map(|()| Vec::new()),
@@ -157,18 +157,18 @@ impl Proposer {
     }
 }
 
-/// The bytes that have yet to come of the file, if these are pieces that wait for it.
-fn rest_of_file(operation: &Operation) -> Option<u64> {
-    let Operation::Apply(command) = operation else { return None };
-    if let Command::AcceptPieces(_, rest) = &**command { Some(rest.bytes) } else { None }
-}
-
-/// As a store of its own would count it.
-fn to_key_in(operation: &Operation) -> u64 {
-    let drafts = if let Operation::Apply(command) = operation { command.drafts().unwrap_or_default() } else { &[] };
-    let rest = rest_of_file(operation);
-    let recipients = std::collections::BTreeSet::from_iter(drafts.iter().map(|draft| draft.to)).len() as u64;
-    let keyed =
-        drafts.iter().filter(|it| !it.payer.repeats_body || rest.is_some() && it.content.envelope.piece.is_some());
-    keyed.map(|draft| to_key(draft.content.body.len())).sum::<u64>() + rest.unwrap_or(0) * recipients
+/// For keys, and for the announced bytes of an upload, as a store of its own would count them.
+fn room_to_leave(operation: &Operation, signals: &Signals) -> u64 {
+    let Operation::Apply(command) = operation else { return signals.room_for_keys(0) };
+    let (announced, unkeyed) = match &**command {
+        Command::BeginUpload { len: Some(len), to, .. } => (*len, u64::from(*len) * to.len() as u64),
+        Command::AcceptUpload { len, drafts, .. } => {
+            (0, u64::from(*len) * drafts.len() as u64 / u64::from(Piece::count_for(*len)))
+        }
+        _ => {
+            let own_bodies = command.drafts().unwrap_or_default().iter().filter(|draft| !draft.payer.repeats_body);
+            (0, own_bodies.map(|draft| to_key(draft.content.body.len())).sum())
+        }
+    };
+    u64::from(announced) + signals.room_for_keys(unkeyed)
 }

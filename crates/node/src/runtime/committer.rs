@@ -217,8 +217,7 @@ impl Committer {
         let mut commit = self.store.begin()?;
         for command in &self.commands {
             // The office must hear of what a parcel's settling does, so that waits for its turn.
-            if matches!(command, Command::Settle { queue, verdict: Verdict::Collected, .. } if !queue.stream.is_of_parcels())
-            {
+            if command.frees_spares().is_some_and(|queue| !queue.stream.is_of_parcels()) {
                 commit.apply(command)?;
             }
         }

@@ -64,8 +64,6 @@ pub(crate) struct Headroom {
 /// What the office can spare for mail that is arriving.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReceiveRoom {
-    /// Some sender's uncollected mail may include pieces of a file.
-    pub has_pieces: bool,
     /// What arriving shares have taken of the inbox's room, and will give back.
     pub lent_disk: u64,
     pub has_room_for_shares: bool,

@@ -254,6 +254,7 @@ impl Conversation {
             Change::NoRoomToKey(queue, position) => self.sender.on_no_room_to_key(cx, *queue, *position),
             Change::NoRoomToDeposit(_, original) => self.sender.on_no_room_to_deposit(cx, *original),
             Change::ReceiptOwed(_, owed) => self.receiver.take_over_receipt(cx, owed.clone()),
+            Change::Rejected(row, words) => self.receiver.on_rejected(row, words),
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } => {}
             Change::Deadlines(_) | Change::Stamped(_) => {}

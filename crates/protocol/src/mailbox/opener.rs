@@ -2,8 +2,8 @@
 
 use super::{Item, Receipt, SealedHeader};
 use crate::conversation::Context;
-use crate::order::{Cursors, Due, Place, QueueKey, Release};
-use crate::store::{Content, Era, Incoming, inbox_disk_for};
+use crate::order::{Cursors, Due, Need, Place, QueueKey, Release};
+use crate::store::{Content, Era, Incoming};
 use crate::wire::{Control, QueueAck};
 use crate::{Incarnation, MessageId, Stream, Time, Warning};
 use serde::{Deserialize, Serialize};
@@ -35,8 +35,8 @@ pub(crate) struct Opener {
     pub last_command: u64,
     /// What that told of, until the command is durable. It takes no effect if the conversation has moved.
     last: Option<OwedReceipt>,
-    /// The disk that mail waits for at a mailbox, by mailbox and priority.
-    pub held_up: BTreeMap<(OfficeId, Priority), u64>,
+    /// What mail waits for at a mailbox, by mailbox and priority. `None` if it may need no room after all.
+    pub held_up: BTreeMap<(OfficeId, Priority), Option<Need>>,
 }
 
 struct NextReceipt {
@@ -64,8 +64,7 @@ pub struct OwedReceipt {
 pub(crate) enum Outcome {
     /// With the message's number.
     Delivered(Place, u64),
-    /// It needs so much disk.
-    Waits(u64),
+    Waits(Need),
     Refused,
     Noted,
 }
@@ -77,7 +76,7 @@ impl Opener {
 
     /// What waits can no longer be opened, so it needs no room.
     pub fn on_new_key(&mut self) {
-        *self = Self { held_up: self.held_up.keys().map(|way| (*way, 0)).collect(), ..Self::default() };
+        *self = Self { held_up: self.held_up.keys().map(|way| (*way, None)).collect(), ..Self::default() };
     }
 
     pub fn on_mail(&mut self, cx: &mut Context, cursors: &mut Cursors, mail: SealedMail) -> Outcome {
@@ -101,13 +100,15 @@ impl Opener {
                 self.tombstones.retain(|kept| name(kept) != name(header));
                 self.tombstones.truncate(cx.tuning.tombstones - 1);
                 self.tombstones.push(header.clone());
+                // It may withdraw what waits.
+                self.held_up.values_mut().for_each(|need| *need = None);
                 Outcome::Noted
             }
         };
         let outcome = match outcome {
             // The copy that heals a damaged message would lie behind it, and the reader may be waiting for that.
-            Outcome::Waits(disk) if mail.may_wait && !cursors.has_damage() => {
-                self.held_up.insert((mail.mailbox, header.stream.priority()), disk);
+            Outcome::Waits(need) if mail.may_wait && !cursors.has_damage() => {
+                self.held_up.insert((mail.mailbox, header.stream.priority()), Some(need));
                 return outcome;
             }
             Outcome::Waits(..) => Outcome::Refused,
@@ -263,16 +264,19 @@ fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64,
             return Outcome::Noted;
         }
     }
-    let disk = inbox_disk_for(content.body.len());
-    if cursors.uncollected_bytes(header.stream.priority()) + disk > cx.room.inbox {
+    let need = cursors.need_of(cx, place, seq, &content.envelope, content.body.len());
+    if let Some(need) = need.filter(|need| !cursors.has_room(cx, header.stream.priority(), *need)) {
         cx.warn_about_peer(Warning::InboxFull);
-        return Outcome::Waits(disk);
+        return Outcome::Waits(need);
     }
     if cursors.skip_for(cx, header, position).is_none() {
         return Outcome::Refused;
     }
-    cx.room.inbox -= disk;
+    cx.room.inbox -= need.map_or(0, |need| need.disk);
     cursors.deliver(cx, Due { place, in_doubt }, id, content.clone(), Era { key: *sender_key, epoch: header.epoch });
+    if need.is_none() {
+        return Outcome::Noted;
+    }
     cursors.on_released(cx, header, *sender_key, mail.disowned);
     Outcome::Delivered(place, seq)
 }

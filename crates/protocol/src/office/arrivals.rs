@@ -48,7 +48,6 @@ pub(super) struct Inbound {
     inbox_room: InboxRoom,
     /// Since the senders with idle transfers were last woken for that.
     was_measured_short: bool,
-    senders_of_pieces: Pool,
     disk_for_shares: Pool,
     grant_queue: GrantQueue,
     downlink: Downlink,
@@ -59,13 +58,12 @@ pub(super) struct Inbound {
 impl Inbound {
     pub fn new(memory_bytes: usize, has_predecessor: bool) -> Self {
         let (memory, inbox_room) = (ReceiveMemory::new(memory_bytes), InboxRoom::unmeasured());
-        let (scratch, senders_of_pieces, disk_for_shares, grant_queue, downlink) = Default::default();
+        let (scratch, disk_for_shares, grant_queue, downlink) = Default::default();
         Self {
             memory,
             scratch,
             inbox_room,
             was_measured_short: false,
-            senders_of_pieces,
             disk_for_shares,
             grant_queue,
             downlink,
@@ -92,7 +90,6 @@ impl Inbound {
 
     pub fn book(&mut self, now: Time, peer: OfficeId, arriving: ArrivingUse, downlink: DownlinkUse) {
         self.memory.book(now, peer, arriving);
-        self.senders_of_pieces.book(now, peer, Claim { held: arriving.has_pieces.into(), wanted: None });
         self.disk_for_shares.book(now, peer, Claim { held: arriving.most_disk, wanted: None });
         self.grant_queue.book(peer, downlink);
     }
@@ -119,7 +116,7 @@ impl Inbound {
 
     pub fn trim(&mut self) {
         self.memory.trim();
-        [&mut self.senders_of_pieces, &mut self.disk_for_shares].into_iter().for_each(Pool::trim);
+        self.disk_for_shares.trim();
         self.grant_queue.trim();
     }
 
@@ -185,7 +182,6 @@ impl Inbound {
         let (spare_kbit_s, senders) = self.grant_queue.spare(self.downlink.capacity);
         let is_crowded = self.is_behind() || self.downlink.delay > tuning.queue_target * 4;
         ReceiveRoom {
-            has_pieces: self.senders_of_pieces.used() > 0,
             lent_disk: self.inbox_room.lent(),
             has_room_for_shares: memory.has_room_for_shares(),
             for_jobs: memory.for_jobs(peer),

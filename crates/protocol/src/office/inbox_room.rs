@@ -60,9 +60,7 @@ impl RoomReporter {
     /// Whether a sender may be waiting for room. Another program can free some, so the store must then keep measuring.
     pub fn is_short(&self, header: &Header) -> bool {
         let most_uncollected = header.inbox_bytes + header.inbox_messages * inbox_disk_for(0);
-        // A file waits for room for all of it, but only behind a piece that is here.
-        let next = if header.inbox_bytes >= MAX_BODY as u64 / 2 { Piece::LARGEST_FILE } else { MAX_BODY as u64 };
-        self.reported < Some(2 * (most_uncollected + next))
+        self.reported < Some(2 * (most_uncollected + MAX_BODY as u64) + u64::from(Piece::LARGEST_FILE) * 9 / 8)
     }
 
     /// Call after each commit. While room is plentiful, a change of under a sixteenth is not worth waking the office.

@@ -71,7 +71,7 @@ impl Office {
                 self.mailroom.note_news(now);
                 row.id.from
             }
-            Change::Damaged(row) => row.id.from,
+            Change::Damaged(row) | Change::Rejected(row, _) => row.id.from,
         };
         if self.owned.holds(peer) {
             self.agenda.wake(peer);

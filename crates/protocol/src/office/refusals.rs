@@ -6,7 +6,8 @@ use crate::store::Refusal;
 impl Office {
     pub(super) fn on_refusal(&mut self, refusal: &Refusal) {
         let peers = match *refusal {
-            Refusal::KeyConflict(_) => return,
+            Refusal::KeyConflict(_) | Refusal::NoSuchUpload | Refusal::WrongOffset => return,
+            Refusal::TooLarge | Refusal::TooManyUploads => return,
             Refusal::RecipientFull(to) | Refusal::TooManyChannels(to) => {
                 Vec::from_iter(self.conversations.get(to).map(|_| to))
             }

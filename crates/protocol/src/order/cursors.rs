@@ -1,19 +1,22 @@
 //! The recipient's durable place in each of a sender's queues. It alone decides what is delivered, and in what order.
 
 mod acks;
+mod files;
 mod forgetting;
 mod release;
 mod reopening;
+mod room;
 
 pub(crate) use release::{Due, Release};
+pub(crate) use room::Need;
 
 use super::{Place, QueueKey};
 use crate::conversation::Context;
-use crate::store::{Command, Content, Cursor, Era, Handling, Incoming, StoredInbox, Watermark, inbox_disk_for};
+use crate::store::{Command, Content, Cursor, Era, Fit, Handling, Incoming, StoredInbox, Watermark, inbox_disk_for};
 use crate::wire::Latest;
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
 use splitmesh_sharing::Priority;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 #[derive(Default)]
@@ -43,8 +46,8 @@ pub(crate) struct Cursors {
     /// The disk that uncollected mail takes: the urgent, and all.
     urgent_bytes: u64,
     all_bytes: u64,
-    /// Some queue may have an uncollected piece of a file.
-    may_hold_pieces: bool,
+    /// The queues that have begun a file.
+    unfinished: BTreeSet<QueueKey>,
     /// Positions that the sender has yet to be told of.
     news: BTreeMap<QueueKey, Ranges>,
     /// No ack may be sent before this command is durable.
@@ -63,7 +66,7 @@ impl Cursors {
                 Some(Box::new(Latest { incarnation: id.incarnation, seq: cursor.last_seq, era: cursor.era }));
         }
         self.rebook(key, |bytes| bytes + inbox.bytes);
-        self.may_hold_pieces |= inbox.may_hold_pieces;
+        self.unfinished.extend(cursor.unfinished.is_some().then_some(key));
         self.queues.insert(key, Box::new(Queue { cursor, inbox, ..Queue::default() }));
     }
 
@@ -98,19 +101,6 @@ impl Cursors {
         if key.0.priority() == Priority::Urgent {
             self.urgent_bytes = change(self.urgent_bytes);
         }
-    }
-
-    /// The disk that counts against mail of this priority. Other mail cannot use up urgent mail's share.
-    pub fn uncollected_bytes(&self, priority: Priority) -> u64 {
-        if priority == Priority::Urgent { self.urgent_bytes } else { self.all_bytes }
-    }
-
-    pub fn uncollected_bytes_in(&self, stream: Stream) -> u64 {
-        self.in_stream(stream).map(|queue| queue.inbox.bytes).sum()
-    }
-
-    pub fn may_hold_pieces(&self) -> bool {
-        self.may_hold_pieces
     }
 
     pub fn last_received(&self) -> Option<Latest> {
@@ -184,9 +174,11 @@ impl Cursors {
         });
         let key = (message.stream, message.id.incarnation);
         self.rebook(key, |bytes| bytes.saturating_sub(inbox_disk_for(message.body_len as usize)));
-        if self.queues.get_mut(&key).is_some_and(|queue| queue.inbox.count_out(message.body_len as usize)) {
-            self.may_hold_pieces = self.queues.values().any(|queue| queue.inbox.may_hold_pieces);
-        }
+    }
+
+    pub fn on_rejected(&mut self, message: &Incoming, words: &str) {
+        let place = (message.stream, message.id.incarnation, message.position);
+        self.change(place, |queue, _| queue.cursor.reject(message.position, words));
     }
 
     pub fn on_damaged(&mut self, message: &Incoming) {
@@ -201,12 +193,18 @@ impl Cursors {
     }
 
     pub fn deliver(&mut self, cx: &mut Context, due: Due, id: MessageId, content: Content, era: Era) {
-        let channel = self.known_channel(due.place.0).unwrap_or_else(|| Stream::by_name(&content.envelope));
-        let rank = self.pass(due.place, channel, Latest { incarnation: id.incarnation, seq: id.seq, era });
-        self.rebook((due.place.0, due.place.1), |bytes| bytes + inbox_disk_for(content.body.len()));
-        if let Some(queue) = self.queues.get_mut(&(due.place.0, due.place.1)) {
-            queue.inbox.count_in(content.body.len(), content.envelope.piece.is_some());
-            self.may_hold_pieces |= queue.inbox.may_hold_pieces;
+        let (key, position) = ((due.place.0, due.place.1), due.place.2);
+        let mut rank = 0;
+        if self.make_way(cx, due.place, id.seq, &content.envelope, content.body.len()) == Fit::Stray {
+            self.change(due.place, |queue, _| {
+                queue.cursor.pass_stray(position);
+                queue.skipped_below_seq = None;
+            });
+        } else {
+            let channel = self.known_channel(key.0).unwrap_or_else(|| Stream::by_name(&content.envelope));
+            rank = self.pass(due.place, channel, Latest { incarnation: id.incarnation, seq: id.seq, era });
+            self.rebook(key, |bytes| bytes + inbox_disk_for(content.body.len()));
+            self.note_piece(cx, due.place, id.seq, &content);
         }
         self.last_command = cx.apply(Command::Deliver { id, content, in_doubt: due.in_doubt, rank, era });
     }
@@ -242,6 +240,7 @@ impl Cursors {
     /// `None` if it must wait for the disk.
     fn skip(&mut self, cx: &mut Context, key: QueueKey, position: u64) -> Option<()> {
         (!self.awaits_disk(cx)).then_some(())?;
+        self.drop_unfinished(cx, key);
         self.unsynced_skips = if self.last_command <= cx.durable { 1 } else { self.unsynced_skips + 1 };
         let queue = self.queues.entry(key).or_default();
         self.news.entry(key).or_default().insert(queue.cursor.next..position);

@@ -4,7 +4,7 @@ use super::{
     Account, Admission, Amount, Backlog, Carriage, Change, Charge, Context, Deadline, Draft, Header, MAX_CHANNELS,
     Numbering, OutboxUsage, Outgoing, Payer, Progress, Refusal, RetryKey, Tables, outbox, to_key,
 };
-use crate::{Incarnation, MessageId, QueueId, Stream, Time};
+use crate::{Incarnation, MessageId, QueueId, Stream};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,11 +12,23 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Spares {
     Stay,
-    /// They stay, and the drafts are pieces of a file of which each recipient has this much yet to get. Only a whole file is
-    /// collected, so a piece is taken only while all the rest fits too. Whichever file came last can then always finish.
-    StayUntilWhole(Amount),
     GiveWay,
 }
+
+/// What new mail asks of the outbox.
+pub struct Demand {
+    pub payer: Payer,
+    pub is_urgent: bool,
+    pub spares: Spares,
+    /// To be stored, with each shared body once.
+    pub bytes: u64,
+    /// Whose keys must have room at once.
+    pub to_key: u64,
+    pub by_recipient: BTreeMap<OfficeId, (Amount, BTreeSet<Stream>)>,
+}
+
+/// The stored message that a draft repeats, or else the first draft of its batch with its key.
+pub type Original = Result<MessageId, usize>;
 
 pub fn accept<T: Tables>(
     tables: &mut T,
@@ -24,7 +36,42 @@ pub fn accept<T: Tables>(
     drafts: &[Draft],
     spares: Spares,
 ) -> Result<Vec<Change>, T::Error> {
-    // For each draft: the stored message that it repeats, or else the first draft of this batch with its key.
+    let originals = match originals(tables, drafts)? {
+        Ok(originals) => originals,
+        Err(refusal) => return Ok(vec![Change::Refused(refusal)]),
+    };
+    // Drafts in a row with one body have the index of the first of them.
+    let mut bodies = Vec::with_capacity(drafts.len());
+    for (index, draft) in drafts.iter().enumerate() {
+        bodies.push(bodies.last().copied().filter(|_| draft.payer.repeats_body).unwrap_or(index));
+    }
+    let new: Vec<(&Draft, usize)> = (0..drafts.len())
+        .filter(|index| originals[*index] == Err(*index))
+        .map(|index| (&drafts[index], bodies[index]))
+        .collect();
+    let giving_way = match Demand::of(tables, &new, spares).judge(tables, context)? {
+        Ok(giving_way) => giving_way,
+        Err(refusal) => return Ok(vec![Change::Refused(refusal)]),
+    };
+    let mut admissions: Vec<Admission> = Vec::with_capacity(drafts.len());
+    let mut first_orders = BTreeMap::new();
+    let context = &with_best_clock(tables.header(), context);
+    for (index, original) in originals.into_iter().enumerate() {
+        admissions.push(match original {
+            Ok(id) => Admission::Repeat(id),
+            Err(first) if first < index => Admission::Repeat(admissions[first].id()),
+            Err(_) => {
+                let is_shared = bodies[index] != index || bodies.get(index + 1) == Some(&index);
+                let order = tables.header().accepted + 1;
+                let shared_body = is_shared.then(|| *first_orders.entry(bodies[index]).or_insert(order));
+                admit(tables, context, drafts[index].clone(), Carriage::Direct, shared_body)?
+            }
+        });
+    }
+    announce(tables, admissions, giving_way)
+}
+
+pub fn originals<T: Tables>(tables: &mut T, drafts: &[Draft]) -> Result<Result<Vec<Original>, Refusal>, T::Error> {
     let (mut originals, mut in_batch) = (Vec::with_capacity(drafts.len()), BTreeMap::new());
     for (index, draft) in drafts.iter().enumerate() {
         let Some(retry) = draft.retry else {
@@ -39,41 +86,18 @@ pub fn accept<T: Tables>(
             None => drafts[first].to == draft.to && drafts[first].retry.is_some_and(|it| has_content(it.fingerprint)),
         };
         if !is_same {
-            return Ok(vec![Change::Refused(Refusal::KeyConflict(index))]);
+            return Ok(Err(Refusal::KeyConflict(index)));
         }
         originals.push(stored.map(|(id, _)| id).ok_or(first));
     }
-    // Drafts in a row with one body have the index of the first of them.
-    let mut bodies = Vec::with_capacity(drafts.len());
-    for (index, draft) in drafts.iter().enumerate() {
-        bodies.push(bodies.last().copied().filter(|_| draft.payer.repeats_body).unwrap_or(index));
-    }
-    let new: Vec<(&Draft, usize)> = (0..drafts.len())
-        .filter(|index| originals[*index] == Err(*index))
-        .map(|index| (&drafts[index], bodies[index]))
-        .collect();
-    let mut giving_way = Vec::new();
-    if !new.is_empty()
-        && let Some(refusal) = refusal(tables, context, &new, spares, &mut giving_way)?
-    {
-        return Ok(vec![Change::Refused(refusal)]);
-    }
-    let mut admissions: Vec<Admission> = Vec::with_capacity(drafts.len());
-    let mut first_orders = BTreeMap::new();
-    let context = &Context { wall_clock: best_clock(tables.header(), context), ..*context };
-    for (index, original) in originals.into_iter().enumerate() {
-        admissions.push(match original {
-            Ok(id) => Admission::Repeat(id),
-            Err(first) if first < index => Admission::Repeat(admissions[first].id()),
-            Err(_) => {
-                let is_shared = bodies[index] != index || bodies.get(index + 1) == Some(&index);
-                let order = tables.header().accepted + 1;
-                let flag = if is_held_until_whole(&drafts[index], spares) { Charge::ALL_KEYS_STAY } else { 0 };
-                let shared_body = is_shared.then(|| *first_orders.entry(bodies[index]).or_insert(order) | flag);
-                admit(tables, context, drafts[index].clone(), Carriage::Direct, shared_body)?
-            }
-        });
-    }
+    Ok(Ok(originals))
+}
+
+pub fn announce<T: Tables>(
+    tables: &mut T,
+    admissions: Vec<Admission>,
+    giving_way: Vec<QueueId>,
+) -> Result<Vec<Change>, T::Error> {
     let mut changes = vec![Change::Accepted(admissions)];
     for queue in giving_way {
         changes.extend(outbox::forget_spares(tables, queue)?);
@@ -82,84 +106,84 @@ pub fn accept<T: Tables>(
 }
 
 /// No time has passed backwards since the network's was last heard.
-fn best_clock(header: &Header, context: &Context) -> Time {
-    header.clock_offset.map_or(context.wall_clock, |(offset, _)| context.wall_clock.max(context.now + offset))
+pub fn with_best_clock(header: &Header, context: &Context) -> Context {
+    let last_heard = header.clock_offset.map(|(offset, _)| context.now + offset);
+    Context { wall_clock: context.wall_clock.max(last_heard.unwrap_or_default()), ..*context }
 }
 
-/// `new` is not empty, and has each draft with the number of its body. `giving_way` gets the queues that must go to make room.
-fn refusal<T: Tables>(
-    tables: &mut T,
-    context: &Context,
-    new: &[(&Draft, usize)],
-    spares: Spares,
-    giving_way: &mut Vec<QueueId>,
-) -> Result<Option<Refusal>, T::Error> {
-    let is_urgent = new.iter().all(|(draft, _)| draft.content.envelope.priority == Priority::Urgent);
-    let exceeds = |used: u64, limit: u64| used > limit.saturating_add(if is_urgent { limit.div_ceil(8) } else { 0 });
-    let mut by_recipient = BTreeMap::<OfficeId, (u64, u64, BTreeSet<Stream>)>::new();
-    for (draft, _) in new {
-        let (messages, bytes, streams) = by_recipient.entry(draft.to).or_default();
-        (*messages, *bytes) = (*messages + 1, *bytes + draft.content.body.len() as u64);
-        streams.insert(stream_of(tables, draft));
-    }
-    let (header, limits) = (*tables.header(), context.limits);
-    let all_bytes: u64 = new.chunk_by(|a, b| a.1 == b.1).map(|sharers| sharers[0].0.content.body.len() as u64).sum();
-    let Payer { account, limit_bytes, .. } = new[0].0.payer;
-    let rest = if let Spares::StayUntilWhole(rest) = spares { Some(rest) } else { None };
-    // A file's own keys must not stop it halfway.
-    let [own_keys, all_keys] = [Some(account), None].map(|of| rest.map_or(0, |_| tables.usage().key_bytes(of)));
-    let (rest, recipients) = (rest.unwrap_or_default(), by_recipient.len() as u64);
-    let (all_messages, all_bytes) = (new.len() as u64 + rest.messages * recipients, all_bytes + rest.bytes);
-    if account != Account::OFFICE {
-        let used = tables.usage().of(account);
-        let by_bytes = exceeds(used.bytes - own_keys + all_bytes, limit_bytes.unwrap_or(limits.bytes / 2));
-        if by_bytes || exceeds(used.messages + all_messages, limits.messages.div_ceil(2)) {
-            return Ok(Some(Refusal::AccountFull { by_bytes }));
+impl Demand {
+    /// `new` has each draft with the number of its body.
+    fn of<T: Tables>(tables: &mut T, new: &[(&Draft, usize)], spares: Spares) -> Self {
+        let mut by_recipient = BTreeMap::<OfficeId, (Amount, BTreeSet<Stream>)>::new();
+        for (draft, _) in new {
+            let (amount, streams) = by_recipient.entry(draft.to).or_default();
+            *amount = Amount { messages: amount.messages + 1, bytes: amount.bytes + draft.content.body.len() as u64 };
+            streams.insert(stream_of(tables, draft));
+        }
+        let bodies = || new.chunk_by(|a, b| a.1 == b.1).map(|sharers| sharers[0].0.content.body.len());
+        Self {
+            payer: new.first().map(|(draft, _)| draft.payer).unwrap_or_default(),
+            is_urgent: new.iter().all(|(draft, _)| draft.content.envelope.priority == Priority::Urgent),
+            spares,
+            bytes: bodies().sum::<usize>() as u64,
+            to_key: bodies().map(to_key).sum(),
+            by_recipient,
         }
     }
-    if exceeds(tables.usage().messages() + all_messages, limits.messages)
-        || exceeds(header.outbox_messages + all_messages, OutboxUsage::most_rows(limits.messages))
-        || exceeds(header.outbox_bytes - all_keys + all_bytes, limits.bytes)
-    {
-        return Ok(Some(Refusal::OutboxFull));
-    }
-    for (to, (messages, bytes, streams)) in by_recipient {
-        let backlog = tables.backlog(to);
-        let overflows = |used: Amount, part: fn(u64) -> u64| {
-            exceeds(used.messages + messages + rest.messages, part(limits.messages_per_recipient))
-                || exceeds(used.bytes + bytes + rest.bytes, part(limits.bytes_per_recipient))
-        };
-        // Most offices write to one recipient, so a token that filled that one's part would shut out all the others.
-        let counted = || backlog.undelivered.iter().chain(backlog.spares.iter().filter(|_| spares != Spares::GiveWay));
-        let own: Amount = counted().filter(|(of, _)| **of == account).map(|(_, amount)| *amount).sum();
-        if overflows(counted().map(|(_, amount)| *amount).sum(), |limit| limit)
-            || account != Account::OFFICE
-                && own.messages + rest.messages > 0
-                && overflows(own, |limit| limit - limit / 8)
+
+    /// Gives the queues that must go to make room.
+    pub fn judge<T: Tables>(
+        self,
+        tables: &mut T,
+        context: &Context,
+    ) -> Result<Result<Vec<QueueId>, Refusal>, T::Error> {
+        let Self { payer: Payer { account, limit_bytes, .. }, is_urgent, spares, bytes, to_key, by_recipient } = self;
+        let (header, limits, mut giving_way) = (*tables.header(), context.limits, Vec::new());
+        // A repeat is answered however full the outbox is.
+        if by_recipient.is_empty() {
+            return Ok(Ok(giving_way));
+        }
+        let exceeds =
+            |used: u64, limit: u64| used > limit.saturating_add(if is_urgent { limit.div_ceil(8) } else { 0 });
+        let messages: u64 = by_recipient.values().map(|(amount, _)| amount.messages).sum();
+        if account != Account::OFFICE {
+            let used = tables.usage().of(account);
+            let by_bytes = exceeds(used.bytes + bytes, limit_bytes.unwrap_or(limits.bytes / 2));
+            if by_bytes || exceeds(used.messages + messages, limits.messages.div_ceil(2)) {
+                return Ok(Err(Refusal::AccountFull { by_bytes }));
+            }
+        }
+        if exceeds(tables.usage().messages() + messages, limits.messages)
+            || exceeds(header.outbox_messages + messages, OutboxUsage::most_rows(limits.messages))
+            || exceeds(header.outbox_bytes + bytes, limits.bytes)
         {
-            return Ok(Some(Refusal::RecipientFull(to)));
+            return Ok(Err(Refusal::OutboxFull));
         }
-        let idle = channels_to_forget(backlog, &streams).filter(|idle| idle.is_empty() || spares == Spares::GiveWay);
-        let Some(idle) = idle else { return Ok(Some(Refusal::TooManyChannels(to))) };
-        for stream in idle {
-            giving_way.extend(backlog.queues_of(stream).map(|(incarnation, _)| QueueId {
-                peer: to,
-                stream,
-                incarnation,
-            }));
+        for (to, (new, streams)) in by_recipient {
+            let backlog = tables.backlog(to);
+            let overflows = |used: Amount, part: fn(u64) -> u64| {
+                exceeds(used.messages + new.messages, part(limits.messages_per_recipient))
+                    || exceeds(used.bytes + new.bytes, part(limits.bytes_per_recipient))
+            };
+            // Most offices write to one recipient, so a token that filled that one's part would shut out all the others.
+            let counted = || backlog.undelivered.iter().chain(backlog.spares.iter().filter(|_| spares == Spares::Stay));
+            let own: Amount = counted().filter(|(of, _)| **of == account).map(|(_, amount)| *amount).sum();
+            if overflows(counted().map(|(_, amount)| *amount).sum(), |limit| limit)
+                || account != Account::OFFICE && own.messages > 0 && overflows(own, |limit| limit - limit / 8)
+            {
+                return Ok(Err(Refusal::RecipientFull(to)));
+            }
+            let idle =
+                channels_to_forget(backlog, &streams).filter(|idle| idle.is_empty() || spares == Spares::GiveWay);
+            let Some(idle) = idle else { return Ok(Err(Refusal::TooManyChannels(to))) };
+            for stream in idle {
+                let queues = backlog.queues_of(stream);
+                giving_way.extend(queues.map(|(incarnation, _)| QueueId { peer: to, stream, incarnation }));
+            }
         }
+        let keys = tables.room_for_keys(to_key);
+        Ok(tables.lacks_room(bytes + keys)?.map_or(Ok(giving_way), |cause| Err(Refusal::NoRoom(cause))))
     }
-    let keys_at_once = |sharers: &[_], draft| if is_held_until_whole(draft, spares) { sharers.len() as u64 } else { 1 };
-    let sharings = new.chunk_by(|a, b| a.1 == b.1).map(|sharers| (sharers, sharers[0].0));
-    let to_key: u64 =
-        sharings.map(|(sharers, draft)| to_key(draft.content.body.len()) * keys_at_once(sharers, draft)).sum();
-    let keys = tables.room_for_keys(to_key + rest.bytes * recipients);
-    Ok(tables.lacks_room(all_bytes + keys)?.map(Refusal::NoRoom))
-}
-
-/// Its key stays until its whole file is collected.
-fn is_held_until_whole(draft: &Draft, spares: Spares) -> bool {
-    matches!(spares, Spares::StayUntilWhole(_)) && draft.content.envelope.piece.is_some()
 }
 
 /// Those with nothing but spares that must go for `wanted` to fit, the smallest first. `None` if there are too few.
@@ -182,7 +206,7 @@ fn channels_to_forget(backlog: &Backlog, wanted: &BTreeSet<Stream>) -> Option<Ve
 }
 
 /// A channel keeps the number that format 3 gave it until none of its mail is unsettled, since order holds only within one.
-fn stream_of<T: Tables>(tables: &mut T, Draft { to, content, .. }: &Draft) -> Stream {
+pub fn stream_of<T: Tables>(tables: &mut T, Draft { to, content, .. }: &Draft) -> Stream {
     if content.envelope.is_parcel() {
         return Stream::of(&content.envelope);
     }
@@ -210,11 +234,27 @@ fn take_numbers(backlog: &mut Backlog, living: Incarnation, stream: Stream) -> (
 pub fn admit<T: Tables>(
     tables: &mut T,
     context: &Context,
-    mut draft: Draft,
+    draft: Draft,
     carriage: Carriage,
     shared_body: Option<u64>,
 ) -> Result<Admission, T::Error> {
-    let body_len = draft.content.body.len() as u32;
+    let (body_len, account) = (draft.content.body.len() as u32, draft.payer.account);
+    let (message, draft) =
+        number(tables, context, draft, body_len, Charge { account, shared_body, ..Charge::default() });
+    let message = Outgoing { carriage, ..message };
+    outbox::recount(tables, None, &message);
+    tables.insert_outgoing(&message, &draft, None)?;
+    Ok(Admission::New(message, Some(draft.content)))
+}
+
+/// Makes the draft's row, and fills in its envelope.
+pub fn number<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    mut draft: Draft,
+    body_len: u32,
+    charge: Charge,
+) -> (Outgoing, Draft) {
     let header = tables.header();
     header.accepted += 1;
     header.start.iter_mut().for_each(|start| start.had_mail = true);
@@ -232,13 +272,12 @@ pub fn admit<T: Tables>(
         deadline: Deadline::Running(context.now.saturating_add(draft.deadline)),
         keyed: false,
         progress: Progress::Pending,
-        carriage,
-        charge: Charge { account: draft.payer.account, shared_body, ..Charge::default() },
+        carriage: Carriage::Direct,
+        charge,
+        piece: draft.content.envelope.piece,
     };
-    outbox::recount(tables, None, &message);
     let envelope = &mut draft.content.envelope;
     envelope.stream = stream.number_for(envelope);
     (envelope.position, envelope.sent_at_ms) = ((position != seq).then_some(position), Some(message.sent_at_ms));
-    tables.insert_outgoing(&message, &draft)?;
-    Ok(Admission::New(message, Some(draft.content)))
+    (message, draft)
 }

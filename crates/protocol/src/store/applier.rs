@@ -81,7 +81,9 @@ impl Applier {
         let changes = run(&self.shard_map)?;
         let answer = match (issuer, changes.first()) {
             (Issuer::Client { .. }, Some(Change::Refused(refusal))) => Err(refusal.clone()),
-            (Issuer::Client { is_own: true }, Some(Change::Accepted(admissions))) => Ok(admissions.clone()),
+            (Issuer::Client { is_own: true }, Some(Change::Accepted(admissions))) => {
+                Ok(admissions.iter().filter(|admission| !admission.is_of_inner_piece()).cloned().collect())
+            }
             _ => Ok(Vec::new()),
         };
         self.batch.note(command, is_own, changes);

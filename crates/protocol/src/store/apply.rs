@@ -1,19 +1,35 @@
 //! Carries out one command.
 
 use super::accept::Spares;
-use super::{Change, Command, Context, EpochState, Era, Start, Tables, accept, claims, inbox, leases, outbox, parcels};
+use super::{
+    Change, Command, Context, EpochState, Era, MAX_REJECTION, Start, Tables, Upload, accept, claims, inbox, leases,
+    outbox, parcels, uploads,
+};
 
 /// A start that accepted no mail is remembered for this many more, to vouch for its clean stop.
 const IDLE_STARTS_KEPT: u64 = 256;
 
 /// The same tables, context and command always give the same tables and changes.
 pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) -> Result<Vec<Change>, T::Error> {
+    let mut changes = carry_out(tables, context, command)?;
+    let withdrawn =
+        changes.iter().filter_map(|change| if let Change::Withdrawn(row) = change { Some(*row) } else { None });
+    let of_other_pieces = outbox::stop_files(tables, context, withdrawn)?;
+    changes.extend(of_other_pieces);
+    Ok(changes)
+}
+
+fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) -> Result<Vec<Change>, T::Error> {
     match command {
         Command::Accept(drafts) => return accept::accept(tables, context, drafts, Spares::Stay),
         Command::AcceptOverSpares(drafts) => return accept::accept(tables, context, drafts, Spares::GiveWay),
-        Command::AcceptPieces(drafts, rest) => {
-            return accept::accept(tables, context, drafts, Spares::StayUntilWhole(*rest));
+        &Command::BeginUpload { id, len, ref to, priority, payer, over_spares, life, ref label } => {
+            let (to, expires_at) = (to.clone(), context.now);
+            let upload = Upload { len, stored: 0, to, priority, payer, over_spares, life, expires_at, accepted: None };
+            return uploads::begin(tables, context, id, upload, label);
         }
+        Command::Stage { id, stored, piece } => return uploads::stage(tables, context, *id, *stored, piece),
+        Command::AcceptUpload { id, len, drafts } => return uploads::accept(tables, context, *id, *len, drafts),
         Command::Cancel(id) => return outbox::cancel(tables, context, *id),
         Command::Expire { revoked, stamp } => return outbox::expire(tables, context, revoked, *stamp),
         Command::Withdraw { queue, positions, reason } => {
@@ -33,7 +49,14 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         }
         &Command::TellCarrier { from, carrier, word } => return Ok(vec![Change::ForCarrier { from, carrier, word }]),
         Command::HandOnReceipt(peer, owed) => return Ok(vec![Change::ReceiptOwed(*peer, owed.clone())]),
-        Command::Collect(ids) => return inbox::collect(tables, ids),
+        Command::Collect(ids) => return inbox::collect(tables, ids, None),
+        Command::Reject(ids, words) => {
+            return inbox::collect(tables, ids, Some(&words[..words.floor_char_boundary(MAX_REJECTION)]));
+        }
+        Command::SettleRejected(queue, positions, words) => {
+            return outbox::settle_rejected(tables, *queue, positions, words);
+        }
+        Command::DropUnfinished(queue) => return inbox::drop_unfinished(tables, context, *queue),
         Command::Claim(claim) => return claims::claim(tables, context, claim),
         Command::EndLeases(ends) => return claims::end(tables, context, ends),
         Command::Turn(number, step) => leases::turn(tables, context, *number, *step)?,
@@ -50,10 +73,17 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         }
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         Command::Deliver { id, content, in_doubt, rank, era } => {
-            inbox::deliver(tables, context, *id, content, *in_doubt, *rank, *era)?;
+            let mut changes = inbox::deliver(tables, context, *id, content, *in_doubt, *rank, *era)?;
             let header = tables.header();
-            return Ok(vec![Change::Received(header.start.map_or(0, |start| start.era.epoch), header.received)]);
+            changes.push(Change::Received(header.start.map_or(0, |start| start.era.epoch), header.received));
+            return Ok(changes);
         }
+        Command::AbandonUpload(id) => uploads::abandon(tables, *id)?,
+        Command::ExpireUploads => uploads::expire(tables, context)?,
+        Command::JoinPieces(ids, file_len) => inbox::join(tables, ids, *file_len)?,
+        Command::ForgetRejections(queue, below) => inbox::change_cursor(tables, *queue, |cursor| {
+            cursor.rejections.iter_mut().for_each(|rejections| rejections.forget_heard(*below));
+        })?,
         Command::MarkSound(id) => inbox::mark_sound(tables, *id)?,
         Command::Heal { id, content } => inbox::heal(tables, *id, content)?,
         Command::Skip(queue, position) => inbox::change_cursor(tables, *queue, |cursor| cursor.skip_to(*position))?,

@@ -1,14 +1,15 @@
 //! What can be asked of a store, and what it answers.
 
 use super::{
-    Contact, Content, Deadline, EpochState, Era, Incoming, Keying, Lease, Outgoing, Payer, Reason, Watermark, outline,
+    Contact, Content, Deadline, EpochState, Era, Incoming, Keying, Lease, Outgoing, Payer, Reason, UploadId, Watermark,
+    outline,
 };
 use crate::mailbox::OwedReceipt;
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream, Time};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::Key;
+use splitmesh_sharing::{Key, Priority};
 
 /// For one recipient and priority, with unsettled mail at once.
 pub const MAX_CHANNELS: usize = 100;
@@ -113,8 +114,22 @@ pub enum Command {
     MarkSound(MessageId),
     /// These lie ahead of the cursor, and have been withdrawn. They are skipped when it gets there.
     WriteOff(QueueId, std::ops::Range<u64>),
-    /// As `Accept`, for pieces of files. Each recipient has this much of those files yet to get.
-    AcceptPieces(Vec<Draft>, super::Amount),
+    /// From a client. It refuses at once what could not be accepted now.
+    BeginUpload {
+        id: UploadId,
+        /// `None` if only its end will show that.
+        len: Option<u32>,
+        to: Vec<OfficeId>,
+        priority: Priority,
+        payer: Payer,
+        /// As for `AcceptOverSpares`.
+        over_spares: bool,
+        /// It expires so long after its last command.
+        life: Time,
+        /// Whatever its client must know to go on with it, as the body.
+        #[serde(with = "outline::content")]
+        label: Content,
+    },
     /// From a member whose conversation with this peer has moved, to the one that now holds it.
     HandOnReceipt(OfficeId, OwedReceipt),
     /// From a client. It changes only a pending message.
@@ -132,6 +147,32 @@ pub enum Command {
         positions: Ranges,
         verdict: Verdict,
     },
+    /// From a client. `piece` is all that has come of the piece in which the upload's `stored` bytes end.
+    Stage {
+        id: UploadId,
+        stored: u32,
+        #[serde(with = "outline::content")]
+        piece: Content,
+    },
+    /// From a client, by [`Command::accept_upload`]. It answers for each recipient's file, and not for the pieces.
+    AcceptUpload {
+        id: UploadId,
+        len: u32,
+        drafts: Vec<Draft>,
+    },
+    /// From a client.
+    AbandonUpload(UploadId),
+    ExpireUploads,
+    /// Erases the pieces of a file that can no longer become whole.
+    DropUnfinished(QueueId),
+    /// Makes one file, of this length, of the messages in which versions up to 0.5 sent it.
+    JoinPieces(Vec<MessageId>, u32),
+    /// From a client. As `Collect`, but the senders hear that these were not taken, and up to `MAX_REJECTION` bytes of why.
+    Reject(Vec<MessageId>, String),
+    /// Records the recipient's word that it has rejected these.
+    SettleRejected(QueueId, Ranges, String),
+    /// The sender has heard of all rejections below this position.
+    ForgetRejections(QueueId, u64),
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
@@ -173,14 +214,14 @@ impl Command {
     /// The new messages that it asks the outbox to take.
     pub fn drafts(&self) -> Option<&[Draft]> {
         match self {
-            Self::Accept(drafts) | Self::AcceptOverSpares(drafts) | Self::AcceptPieces(drafts, _) => Some(drafts),
+            Self::Accept(drafts) | Self::AcceptOverSpares(drafts) | Self::AcceptUpload { drafts, .. } => Some(drafts),
             _ => None,
         }
     }
 
     pub fn visit_content(&mut self, mut visit: impl FnMut(Secret)) {
         match self {
-            Self::Accept(drafts) | Self::AcceptOverSpares(drafts) | Self::AcceptPieces(drafts, _) => {
+            Self::Accept(drafts) | Self::AcceptOverSpares(drafts) | Self::AcceptUpload { drafts, .. } => {
                 drafts.iter_mut().for_each(|draft| visit(Secret::Content(&mut draft.content)))
             }
             Self::Key { keyings, .. } => keyings.iter_mut().for_each(|(_, keying)| visit(Secret::Key(&mut keying.key))),
@@ -192,6 +233,11 @@ impl Command {
                 visit(Secret::Content(&mut draft.content))
             }
             Self::PassParcel { content, .. } => visit(Secret::Content(content)),
+            Self::BeginUpload { label: content, .. } | Self::Stage { piece: content, .. } => {
+                visit(Secret::Content(content))
+            }
+            Self::AbandonUpload(_) | Self::ExpireUploads | Self::DropUnfinished(_) | Self::JoinPieces(..) => {}
+            Self::Reject(..) | Self::SettleRejected(..) | Self::ForgetRejections(..) => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -219,7 +265,15 @@ impl Command {
     }
 
     pub fn adds_to_inbox(&self) -> bool {
-        matches!(self, Self::Deliver { .. } | Self::Heal { .. })
+        matches!(self, Self::Deliver { .. } | Self::Heal { .. } | Self::JoinPieces(..))
+    }
+
+    /// The queue whose spares it frees, by a word that is true whatever came before it.
+    pub fn frees_spares(&self) -> Option<QueueId> {
+        match self {
+            Self::Settle { queue, verdict: Verdict::Collected, .. } | Self::SettleRejected(queue, ..) => Some(*queue),
+            _ => None,
+        }
     }
 
     /// The peer whose conversation issues it. Among members, only that conversation's owner may.
@@ -233,7 +287,12 @@ impl Command {
             Self::TakeParcel { parcel, .. } | Self::PassParcel { parcel, .. } => Some(parcel.id.from),
             Self::TellCarrier { from, .. } => Some(*from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
-            Self::AcceptOverSpares(_) | Self::AcceptPieces(..) | Self::MarkSound(_) => None,
+            Self::DropUnfinished(queue) | Self::SettleRejected(queue, ..) | Self::ForgetRejections(queue, _) => {
+                Some(queue.peer)
+            }
+            Self::BeginUpload { .. } | Self::Stage { .. } | Self::AbandonUpload(_) | Self::ExpireUploads => None,
+            Self::JoinPieces(..) | Self::Reject(..) => None,
+            Self::AcceptOverSpares(_) | Self::AcceptUpload { .. } | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
             Self::Release { .. } | Self::HandOnReceipt(..) => None,
@@ -275,7 +334,10 @@ pub enum Change {
     Received(u32, u64),
     /// A ledger has been stored, for the message of this order among others.
     Keyed(u64),
+    /// It has left the inbox. Each piece of a file has one.
     Collected(Incoming),
+    /// Comes before its `Collected`.
+    Rejected(Incoming, String),
     Damaged(Incoming),
     /// The mailbox has taken the sealed copy of the message at this position, or never will.
     Deposited {
@@ -375,6 +437,10 @@ pub enum Admission {
 }
 
 impl Admission {
+    pub fn is_of_inner_piece(&self) -> bool {
+        matches!(self, Self::New(message, _) if message.is_inner_piece())
+    }
+
     pub fn id(&self) -> MessageId {
         match self {
             Self::New(message, _) => message.id,
@@ -396,4 +462,11 @@ pub enum Refusal {
     TooManyChannels(OfficeId),
     /// With the tables' own words.
     NoRoom(String),
+    /// It has expired or been abandoned.
+    NoSuchUpload,
+    /// The upload does not have the bytes that the command takes it to have.
+    WrongOffset,
+    /// Past the length that it declared, the largest file, or [`MOST_PIECES`](super::MOST_PIECES).
+    TooLarge,
+    TooManyUploads,
 }

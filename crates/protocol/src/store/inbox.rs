@@ -1,8 +1,9 @@
-//! What becomes of a received message: it is delivered, perhaps healed, and collected.
+//! What becomes of a received message: it is delivered, perhaps healed, and collected or rejected.
 
-use super::{Change, Content, Context, Cursor, Era, Incoming, Inconsistent, Tables};
+use super::{Change, Content, Context, Cursor, Era, Fit, InboxPiece, Incoming, Inconsistent, Tables};
 use crate::{MessageId, QueueId, Stream};
 use splitmesh_planted::{Bug, is_planted};
+use splitmesh_sharing::Piece;
 use std::borrow::{Borrow, BorrowMut};
 
 pub fn change_cursor<T: Tables>(
@@ -23,21 +24,30 @@ pub fn deliver<T: Tables>(
     in_doubt: bool,
     rank: u64,
     era: Era,
-) -> Result<(), T::Error> {
+) -> Result<Vec<Change>, T::Error> {
     let (stream, position) = (Stream::of(&content.envelope), content.envelope.position.unwrap_or(id.seq));
     let queue = QueueId { peer: id.from, stream, incarnation: id.incarnation };
     let mut cursor = tables.cursor(queue)?.unwrap_or_default();
     if !cursor.can_deliver(position) && !is_planted(Bug::ReleaseOutOfOrder) {
         return Err(Inconsistent(format!("message {id} is not the next of its channel")).into());
     }
-    cursor.deliver(Stream::by_name(&content.envelope), position, id.seq, rank, era);
     // Only a stolen sender gives one id to two messages. The second is dropped.
-    if tables.incoming(id)?.is_some() {
-        cursor.write_off(position..position + 1);
-        return tables.put_cursor(queue, Some(cursor));
+    let is_second = tables.incoming(id)?.is_some();
+    let fit =
+        if is_second { Fit::Stray } else { cursor.fit(position, id.seq, content.envelope.piece, content.body.len()) };
+    let mut changes = Vec::new();
+    if fit != Fit::Continues {
+        changes = remove_unfinished(tables, context, queue, &mut cursor)?;
     }
+    if fit == Fit::Stray {
+        cursor.pass_stray(position);
+        return tables.put_cursor(queue, Some(cursor)).map(|()| changes);
+    }
+    cursor.deliver(Stream::by_name(&content.envelope), position, id.seq, rank, era);
+    cursor.note_piece(position, id.seq, content, tables.header().network_time(context.now));
     tables.put_cursor(queue, Some(cursor))?;
 
+    let after = (fit == Fit::Continues).then(|| MessageId { seq: id.seq - 1, ..id });
     let (header, body_len) = (tables.header(), content.body.len() as u32);
     header.received += 1;
     header.inbox_messages += 1;
@@ -55,26 +65,89 @@ pub fn deliver<T: Tables>(
         sender_key: era.key,
         in_doubt,
         damaged: false,
+        piece: content.envelope.piece.map(|of| InboxPiece { of, after }),
     };
-    tables.insert_incoming(&message, content)
+    header.inbox_pieces += u64::from(message.is_inner_piece());
+    tables.insert_incoming(&message, content).map(|()| changes)
 }
 
-pub fn collect<T: Tables>(tables: &mut T, ids: &[MessageId]) -> Result<Vec<Change>, T::Error> {
-    let mut changes = Vec::new();
-    for id in ids {
-        let Some(row) = tables.incoming(*id)? else { continue };
+/// Erases the file that the queue has begun, if it has.
+pub fn drop_unfinished<T: Tables>(tables: &mut T, context: &Context, queue: QueueId) -> Result<Vec<Change>, T::Error> {
+    let Some(mut cursor) = tables.cursor(queue)? else { return Ok(Vec::new()) };
+    let changes = remove_unfinished(tables, context, queue, &mut cursor)?;
+    tables.put_cursor(queue, Some(cursor)).map(|()| changes)
+}
+
+fn remove_unfinished<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    queue: QueueId,
+    cursor: &mut Cursor,
+) -> Result<Vec<Change>, T::Error> {
+    let Some(last) = cursor.drop_unfinished() else { return Ok(Vec::new()) };
+    let id = MessageId { from: queue.peer, to: context.office, incarnation: queue.incarnation, seq: last.seq };
+    let pieces = remove_with_pieces(tables, id)?.into_iter();
+    Ok(pieces.map(|piece| Change::Collected(Incoming { damaged: true, ..piece })).collect())
+}
+
+/// Removes a message and the pieces before it, and lists them in order.
+fn remove_with_pieces<T: Tables>(tables: &mut T, id: MessageId) -> Result<Vec<Incoming>, T::Error> {
+    let (mut removed, mut next) = (Vec::new(), Some(id));
+    while let Some(row) = next.map(|id| tables.incoming(id)).transpose()?.flatten() {
         let message: Incoming = *row.borrow();
         tables.remove_incoming(row)?;
         let header = tables.header();
         header.inbox_messages -= 1;
+        header.inbox_pieces -= u64::from(message.is_inner_piece());
         header.inbox_bytes -= u64::from(message.body_len);
-        // Nobody could read it, so its sender must hear that it was lost, and not that it was collected.
-        if message.damaged {
-            change_cursor(tables, message.queue(), |cursor| cursor.lose(message.position))?;
+        next = message.piece.and_then(|piece| piece.after);
+        removed.push(message);
+    }
+    removed.reverse();
+    Ok(removed)
+}
+
+/// With a `rejection`, their senders hear that the application did not take them, and its words.
+pub fn collect<T: Tables>(tables: &mut T, ids: &[MessageId], rejection: Option<&str>) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
+    for id in ids {
+        if tables.incoming(*id)?.is_none_or(|row| row.borrow().is_inner_piece()) {
+            continue;
         }
-        changes.push(Change::Collected(message));
+        let pieces = remove_with_pieces(tables, *id)?;
+        // Nobody could read it, so its sender must hear that it was lost, and not that it was collected.
+        let damaged = pieces.iter().any(|piece| piece.damaged);
+        for piece in pieces {
+            if damaged {
+                change_cursor(tables, piece.queue(), |cursor| cursor.lose(piece.position))?;
+            } else if let Some(words) = rejection {
+                change_cursor(tables, piece.queue(), |cursor| cursor.reject(piece.position, words))?;
+                changes.push(Change::Rejected(piece, words.into()));
+            }
+            changes.push(Change::Collected(Incoming { damaged, ..piece }));
+        }
     }
     Ok(changes)
+}
+
+/// Does nothing unless they are still in the inbox, each by itself, and have the lengths of one file's pieces.
+pub fn join<T: Tables>(tables: &mut T, ids: &[MessageId], file_len: u32) -> Result<(), T::Error> {
+    let mut rows = Vec::new();
+    for (index, id) in (0..Piece::count_for(file_len)).zip(ids) {
+        let of = Piece { index, file_len };
+        let fits = |it: &Incoming| it.piece.is_none() && of.describes(it.body_len as usize);
+        let (before, _) = ids.split_at(index.into());
+        let row = tables.incoming(*id)?.filter(|row| fits(row.borrow()) && !before.contains(id));
+        rows.extend(row.map(|row| (row, InboxPiece { of, after: before.last().copied() })));
+    }
+    if rows.len() != usize::from(Piece::count_for(file_len)) {
+        return Ok(());
+    }
+    rows.into_iter().try_for_each(|(mut row, piece)| {
+        row.borrow_mut().piece = Some(piece);
+        tables.header().inbox_pieces += u64::from(row.borrow().is_inner_piece());
+        tables.update_incoming(row, None)
+    })
 }
 
 pub fn mark_damaged<T: Tables>(tables: &mut T, id: MessageId) -> Result<Vec<Change>, T::Error> {

@@ -2,9 +2,10 @@
 
 use super::{
     Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, Header, Incoming, Inconsistent, KeyReturn,
-    Keying, Lease, LeaseKey, Outbox, OutboxUsage, Outgoing, Start, Stored, Tables, Watermark,
+    Keying, Lease, LeaseKey, Outbox, OutboxUsage, Outgoing, Staged, Start, Stored, Tables, Upload, UploadId, Watermark,
 };
 use crate::{MessageId, QueueId};
+use bytes::Bytes;
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ pub struct Sent {
     /// `None` once it is settled. Taking it away before then makes the message damaged.
     pub content: Option<Content>,
     pub keying: Option<Keying>,
+    pub rejection: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -38,6 +40,8 @@ pub struct MemoryTables {
     pub is_full: bool,
     /// What the outbox may take with its keys and parcels.
     pub most_outbox_bytes: Option<u64>,
+    pub staged: BTreeMap<(UploadId, Staged), Bytes>,
+    uploads: BTreeMap<UploadId, Upload>,
     key_return: Option<KeyReturn>,
     by_position: BTreeMap<(QueueId, u64), MessageId>,
     by_deadline: BTreeMap<(Deadline, u64), MessageId>,
@@ -74,6 +78,7 @@ impl MemoryTables {
             ..Stored::default()
         };
         self.by_position.values().for_each(|id| stored.add_outgoing(&self.sent[id].message));
+        self.uploads.iter().for_each(|(id, upload)| stored.usage.set_upload(*id, Some(upload)));
         self.inbox.values().for_each(|received| stored.add_incoming(&received.message));
         stored
     }
@@ -126,8 +131,29 @@ impl Tables for MemoryTables {
         Ok(self.by_retry_key.get(&key).copied())
     }
 
-    fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft) -> Result<()> {
-        self.sent.insert(message.id, Sent { message: *message, content: Some(draft.content.clone()), keying: None });
+    fn upload(&mut self, id: UploadId) -> Result<Option<Upload>> {
+        Ok(self.uploads.get(&id).cloned())
+    }
+
+    fn put_upload(&mut self, id: UploadId, upload: Option<&Upload>) -> Result<()> {
+        put(&mut self.uploads, id, upload.cloned());
+        Ok(())
+    }
+
+    fn put_staged(&mut self, id: UploadId, which: Staged, content: Option<&Content>) -> Result<()> {
+        put(&mut self.staged, (id, which), content.map(|content| content.body.clone()));
+        Ok(())
+    }
+
+    fn note_rejection(&mut self, row: &mut Outgoing, words: &str) {
+        self.sent.entry(row.id).and_modify(|sent| sent.rejection = Some(words.into()));
+    }
+
+    fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft, staged: Option<(UploadId, Staged)>) -> Result<()> {
+        let body = staged.map_or(Some(&draft.content.body), |staged| self.staged.get(&staged));
+        let body = body.ok_or_else(|| Inconsistent("a piece of an upload is missing".into()))?.clone();
+        let content = Some(Content { envelope: draft.content.envelope.clone(), body });
+        self.sent.insert(message.id, Sent { message: *message, content, keying: None, rejection: None });
         self.by_retry_key.extend(draft.retry.map(|retry| (retry.key, (message.id, retry.fingerprint))));
         self.index(message);
         Ok(())

@@ -16,11 +16,14 @@ mod memory;
 mod outbox;
 mod outline;
 mod parcels;
+mod rejections;
 mod rows;
 mod stored;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod unfinished;
+mod uploads;
 mod usage;
 mod watermark;
 
@@ -37,13 +40,17 @@ pub use load::{Load, Loaded, Message, Outbox, load};
 pub use memory::{MemoryTables, Received, Sent};
 pub use outline::with_secrets;
 pub use parcels::room_to_key;
+pub use rejections::{MAX_REJECTION, Rejections};
 
 pub(crate) use rows::inbox_disk_for;
 pub use rows::{
-    Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, Incoming, KeyReturn, Keying,
-    Losses, Numbering, Outgoing, Progress, Reason, Round, Route, Start, is_disk_short,
+    Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, InboxPiece, Incoming,
+    KeyReturn, Keying, Losses, Numbering, Outgoing, Progress, Reason, Round, Route, Start, is_disk_short,
 };
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};
+pub(crate) use unfinished::Fit;
+pub use unfinished::Unfinished;
+pub use uploads::{MOST_PIECES, Staged, Upload, UploadId};
 pub use usage::{Account, Amount, Charge, KeySize, OutboxUsage, Payer, to_key};
 pub use watermark::{Floor, Watermark};

@@ -8,6 +8,8 @@ use crate::{MessageId, QueueId, Ranges, Time};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
 use std::borrow::{Borrow, BorrowMut};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// Rows in memory at once, and deadlines handled by one command.
 const BATCH: usize = 1024;
@@ -54,21 +56,44 @@ pub fn recount<T: Tables>(tables: &mut T, before: Option<&Outgoing>, after: &Out
         tables.backlog(after.id.to).add(after);
         tables.usage().add(after);
         tables.header().outbox_messages += 1;
+        tables.header().outbox_pieces += u64::from(after.is_inner_piece());
     }
     if let Some(before) = before {
         tables.backlog(before.id.to).remove(before);
         tables.usage().remove(before);
         tables.header().outbox_messages -= 1;
+        tables.header().outbox_pieces -= u64::from(before.is_inner_piece());
     }
     tables.header().outbox_bytes = tables.usage().bytes();
 }
 
-/// Has those of the messages that are spares give way.
+/// Has those of the messages that are spares give way, each with all its pieces.
 pub fn release<T: Tables>(tables: &mut T, ids: &[MessageId], forgets: bool) -> Result<Vec<Change>, T::Error> {
     let mut changes = Vec::new();
     for id in ids {
-        let Some(mut row) = tables.outgoing(*id)?.filter(|row| row.borrow().is_spare()) else { continue };
+        let Some(spare) = tables.outgoing(*id)?.map(|row| *row.borrow()).filter(Outgoing::is_spare) else { continue };
+        changes.extend(release_spares(tables, spare.queue(), spare.file_positions(), forgets)?);
+    }
+    Ok(changes)
+}
+
+/// For a queue that has nothing but spares.
+pub fn forget_spares<T: Tables>(tables: &mut T, queue: QueueId) -> Result<Vec<Change>, T::Error> {
+    release_spares(tables, queue, 0..u64::MAX, true)
+}
+
+fn release_spares<T: Tables>(
+    tables: &mut T,
+    queue: QueueId,
+    positions: Range<u64>,
+    forgets: bool,
+) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
+    for_each(tables, queue, &positions.into(), |tables, mut row| {
         let before: Outgoing = *row.borrow();
+        if !before.is_spare() {
+            return Ok(());
+        }
         let after: &mut Outgoing = row.borrow_mut();
         after.charge.is_released = true;
         if forgets {
@@ -76,17 +101,42 @@ pub fn release<T: Tables>(tables: &mut T, ids: &[MessageId], forgets: bool) -> R
             changes.push(Change::Withdrawn(*after));
         }
         recount(tables, Some(&before), after);
-        tables.update_outgoing(row)?;
-    }
+        tables.update_outgoing(row)
+    })?;
     Ok(changes)
 }
 
-/// For a queue that has nothing but spares.
-pub fn forget_spares<T: Tables>(tables: &mut T, queue: QueueId) -> Result<Vec<Change>, T::Error> {
+/// A file can arrive only whole, so one piece that is given up or lost stops the others. Once the file surely cannot
+/// arrive, none of them need be kept.
+pub fn stop_files<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    pieces: impl IntoIterator<Item = Outgoing>,
+) -> Result<Vec<Change>, T::Error> {
+    let mut files = BTreeMap::new();
+    for piece in pieces.into_iter().filter(|row| row.piece.is_some()) {
+        let reason = match piece.progress {
+            Progress::Overdue(reason) | Progress::Withheld(reason) | Progress::Failed { reason, .. } => reason,
+            Progress::DeliveredButLost => Reason::Incomplete,
+            _ => continue,
+        };
+        let Range { start, end } = piece.file_positions();
+        files.entry((piece.queue(), start, end)).or_insert((reason, false)).1 |= piece.progress.is_settled();
+    }
     let mut changes = Vec::new();
-    for_each(tables, queue, &(0..u64::MAX).into(), |tables, row| {
-        release(tables, &[row.borrow().id], true).map(|change| changes.extend(change))
-    })?;
+    for ((queue, start, end), (reason, has_lost_piece)) in files {
+        let positions = (start..end).into();
+        changes.extend(withdraw(tables, context, queue, &positions, reason)?);
+        let last = tables.queued(queue, end - 1..end, 1)?.pop();
+        if has_lost_piece || last.is_none_or(|last| !last.borrow().has_content()) {
+            for_each(tables, queue, &positions, |tables, mut row| {
+                let before: Outgoing = *row.borrow();
+                row.borrow_mut().charge.is_released = true;
+                recount(tables, Some(&before), row.borrow());
+                tables.update_outgoing(row)
+            })?;
+        }
+    }
     Ok(changes)
 }
 
@@ -211,7 +261,7 @@ pub fn settle<T: Tables>(
     positions: &Ranges,
     verdict: Verdict,
 ) -> Result<Vec<Change>, T::Error> {
-    let mut changes = Vec::new();
+    let (mut changes, mut pieces) = (Vec::new(), Vec::new());
     let network_time = tables.header().network_time(context.now);
     for_each(tables, queue, positions, |tables, mut row| {
         let before: Outgoing = *row.borrow();
@@ -249,7 +299,7 @@ pub fn settle<T: Tables>(
                 failed(Reason::Deadline, may_have_arrived)
             }
             (Verdict::Skipped { .. } | Verdict::SkippedUnrecorded | Verdict::Forgotten, _) => {
-                failed(Reason::Superseded, may_have_arrived)
+                failed(if before.piece.is_some() { Reason::Incomplete } else { Reason::Superseded }, may_have_arrived)
             }
             (Verdict::Unknowable, Progress::Overdue(_)) if !may_yet_arrive => failed(Reason::RecipientRevoked, true),
             (Verdict::Unanswered, Progress::Overdue(reason)) if has_waited_enough => failed(reason, true),
@@ -258,7 +308,23 @@ pub fn settle<T: Tables>(
         if matches!(verdict, Verdict::Unknowable | Verdict::Unanswered) && progress.is_settled() {
             changes.push(Change::Withdrawn(Outgoing { progress, ..before }));
         }
+        pieces.extend(before.piece.filter(|_| progress.is_settled()).map(|_| Outgoing { progress, ..before }));
         set_progress(tables, row, progress).map(|change| changes.extend(change))
+    })?;
+    changes.extend(stop_files(tables, context, pieces)?);
+    Ok(changes)
+}
+
+pub fn settle_rejected<T: Tables>(
+    tables: &mut T,
+    queue: QueueId,
+    positions: &Ranges,
+    words: &str,
+) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
+    for_each(tables, queue, positions, |tables, mut row| {
+        tables.note_rejection(&mut row, words);
+        set_progress(tables, row, Progress::Rejected).map(|change| changes.extend(change))
     })?;
     Ok(changes)
 }

@@ -1,6 +1,6 @@
 //! What the tables hold. Enums are stored by position, so new variants go at the end.
 
-use super::{Account, Amount, Charge};
+use super::{Account, Amount, Charge, Rejections, Unfinished};
 use crate::ids::short_hash;
 use crate::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, StreamKey, Time};
 use bytes::Bytes;
@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 pub use splitmesh_roster::Epoch;
 use splitmesh_roster::{OfficeId, PublicKey};
-use splitmesh_sharing::{Envelope, Key, MAX_BODY, Priority, Shape};
+use splitmesh_sharing::{Envelope, Key, MAX_BODY, Piece, Priority, Shape};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// The one row that describes the store itself.
@@ -31,9 +32,23 @@ pub struct Header {
     pub clock_offset: Option<(Time, bool)>,
     /// Whoever makes the tables draws it.
     pub stream_key: StreamKey,
+    /// Of the outbox's and the inbox's messages, those that are inner pieces of files.
+    pub outbox_pieces: u64,
+    pub inbox_pieces: u64,
+    /// The uploads that have yet to expire.
+    pub uploads: u64,
 }
 
 impl Header {
+    /// As clients count them, with each file once.
+    pub fn outbox_entries(&self) -> u64 {
+        self.outbox_messages - self.outbox_pieces
+    }
+
+    pub fn inbox_entries(&self) -> u64 {
+        self.inbox_messages - self.inbox_pieces
+    }
+
     /// The time since 1970, if this incarnation has heard it from the relays.
     pub fn network_time(&self, now: Time) -> Option<Time> {
         self.clock_offset.and_then(|(offset, is_fresh)| is_fresh.then_some(now + offset))
@@ -112,6 +127,7 @@ pub struct Outgoing {
     pub progress: Progress,
     pub carriage: Carriage,
     pub charge: Charge,
+    pub piece: Option<Piece>,
 }
 
 /// What a message has to do with mailboxes.
@@ -140,6 +156,18 @@ impl Carriage {
 }
 
 impl Outgoing {
+    /// No client knows of it, since only a file's last piece stands for the file.
+    pub fn is_inner_piece(&self) -> bool {
+        self.piece.is_some_and(|piece| !piece.is_last())
+    }
+
+    /// The positions of all its file's pieces, or only its own.
+    pub fn file_positions(&self) -> Range<u64> {
+        let (index, count) = self.piece.map_or((0, 1), |piece| (piece.index, piece.count()));
+        let first = self.position - u64::from(index);
+        first..first + u64::from(count)
+    }
+
     /// Its recipient may have it.
     pub fn has_left(&self) -> bool {
         self.keyed || self.carriage.was_sealed()
@@ -191,12 +219,14 @@ pub enum Progress {
     /// Given up on before it left. A copy of this store from before then would still send it, until the recipient has
     /// skipped it or its deadline has passed. To clients it is overdue.
     Withheld(Reason),
+    /// The recipient's application removed it without taking it.
+    Rejected,
 }
 
 impl Progress {
     /// A settled message's body and key can be erased.
     pub fn is_settled(self) -> bool {
-        matches!(self, Self::Collected | Self::DeliveredButLost | Self::DeliveredAndForgotten | Self::Failed { .. })
+        !matches!(self, Self::Pending | Self::Overdue(_) | Self::Withheld(_) | Self::Delivered)
     }
 
     /// The message fails or becomes overdue when its deadline passes.
@@ -233,6 +263,8 @@ pub enum Reason {
     MailboxFull,
     /// This office's own disk has no room for its key, or for a sealed copy.
     DiskFull,
+    /// It is a file, and its recipient no longer has the part that had arrived.
+    Incomplete,
 }
 
 impl Reason {
@@ -255,6 +287,7 @@ impl Reason {
             Self::RecipientBudgetSpent => "recipient_budget_spent",
             Self::MailboxFull => "mailbox_full",
             Self::DiskFull => "disk_full",
+            Self::Incomplete => "incomplete",
         }
     }
 }
@@ -263,6 +296,12 @@ impl Reason {
 pub struct Content {
     pub envelope: Envelope,
     pub body: Bytes,
+}
+
+impl Content {
+    pub fn of_bytes(body: impl Into<Bytes>) -> Self {
+        Self { envelope: Envelope::default(), body: body.into() }
+    }
 }
 
 impl std::fmt::Debug for Content {
@@ -434,9 +473,22 @@ pub struct Incoming {
     pub in_doubt: bool,
     /// Its content failed its checksum, and is being fetched again.
     pub damaged: bool,
+    pub piece: Option<InboxPiece>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InboxPiece {
+    pub of: Piece,
+    /// The piece before it.
+    pub after: Option<MessageId>,
 }
 
 impl Incoming {
+    /// No client sees it, since only a file's last piece stands for the file.
+    pub fn is_inner_piece(&self) -> bool {
+        self.piece.is_some_and(|piece| !piece.of.is_last())
+    }
+
     pub fn queue(&self) -> QueueId {
         QueueId { peer: self.id.from, stream: self.stream, incarnation: self.id.incarnation }
     }
@@ -466,6 +518,8 @@ pub struct Cursor {
     pub last_seq: u64,
     /// Its stream [by name](Stream::by_name), once a message has shown that. Order holds among the queues that share it.
     pub channel: Option<Stream>,
+    pub unfinished: Option<Box<Unfinished>>,
+    pub rejections: Option<Box<Rejections>>,
 }
 
 impl Cursor {

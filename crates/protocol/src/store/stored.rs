@@ -68,9 +68,6 @@ pub struct StoredInbox {
     pub damaged: Ranges,
     /// The disk that they take.
     pub bytes: u64,
-    /// How many have the length of a file's piece, and whether any may be one. The store's lists show only the length.
-    piece_sized: u32,
-    pub may_hold_pieces: bool,
 }
 
 impl Stored {
@@ -134,22 +131,8 @@ impl StoredQueue {
 }
 
 impl StoredInbox {
-    const PIECE_LEN: usize = splitmesh_sharing::MAX_BODY / 2;
-
     pub(crate) fn add(&mut self, position: u64, body_len: usize) {
         self.uncollected.insert(position..position + 1);
         self.bytes += super::inbox_disk_for(body_len);
-        self.count_in(body_len, true);
-    }
-
-    pub(crate) fn count_in(&mut self, body_len: usize, may_be_piece: bool) {
-        self.piece_sized += u32::from(body_len == Self::PIECE_LEN);
-        self.may_hold_pieces |= body_len == Self::PIECE_LEN && may_be_piece;
-    }
-
-    /// Says whether the last that may have been a piece has now gone.
-    pub(crate) fn count_out(&mut self, body_len: usize) -> bool {
-        self.piece_sized = self.piece_sized.saturating_sub((body_len == Self::PIECE_LEN).into());
-        self.piece_sized == 0 && std::mem::take(&mut self.may_hold_pieces)
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{
     Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, Header, Incoming, KeyReturn, Keying, Lease,
-    LeaseKey, OutboxUsage, Outgoing, Start, Watermark,
+    LeaseKey, OutboxUsage, Outgoing, Staged, Start, Upload, UploadId, Watermark,
 };
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
@@ -36,8 +36,21 @@ pub trait Tables {
     /// The message that was accepted under an idempotency key, and its fingerprint.
     fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>, Self::Error>;
 
-    /// Stores the draft's content and idempotency key too.
-    fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft) -> Result<(), Self::Error>;
+    fn upload(&mut self, id: UploadId) -> Result<Option<Upload>, Self::Error>;
+    /// `None` deletes.
+    fn put_upload(&mut self, id: UploadId, upload: Option<&Upload>) -> Result<(), Self::Error>;
+    /// Keeps only the body. What was there is erased, unless it has become a message's body.
+    fn put_staged(&mut self, id: UploadId, which: Staged, content: Option<&Content>) -> Result<(), Self::Error>;
+
+    /// Stores the draft's content and idempotency key too. With `staged`, that is its body, and is not copied.
+    fn insert_outgoing(
+        &mut self,
+        message: &Outgoing,
+        draft: &Draft,
+        staged: Option<(UploadId, Staged)>,
+    ) -> Result<(), Self::Error>;
+    /// It is stored with the row's next update.
+    fn note_rejection(&mut self, row: &mut Self::OutboxRow, words: &str);
     /// This and the next two find only unsettled messages.
     fn outgoing(&mut self, id: MessageId) -> Result<Option<Self::OutboxRow>, Self::Error>;
     /// The first `limit`, by position.

@@ -1,6 +1,7 @@
 //! What the outbox's messages take of the disk, and whose they are. A start works it out from the rows.
 
-use super::{Carriage, Outgoing};
+use super::{Carriage, Outgoing, Upload, UploadId};
+use crate::Time;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,25 +25,17 @@ pub struct Payer {
     pub limit_bytes: Option<u64>,
     /// The draft has the same body as the one before it, and the two are stored as one.
     pub repeats_body: bool,
-    /// It is a piece whose file's later pieces have had their room. That only chooses its command, so it is not logged.
-    #[serde(skip)]
-    pub rest_has_room: bool,
 }
 
 /// What a message is counted for, besides its length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charge {
     pub account: Account,
-    /// If it shares its body: the order of the first message that had that body, perhaps with [`Self::ALL_KEYS_STAY`].
+    /// If it shares its body: the order of the first message that had that body.
     pub shared_body: Option<u64>,
     pub key_len: u32,
     /// It was a spare and gave way, or it was called off unsent: its content and key are erased, and only its row is kept.
     pub is_released: bool,
-}
-
-impl Charge {
-    /// Marks the piece of a file, for which every recipient's key must have room at once.
-    pub(super) const ALL_KEYS_STAY: u64 = 1 << 63;
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,8 +53,10 @@ impl std::iter::Sum for Amount {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct OutboxUsage {
     accounts: BTreeMap<Account, Amount>,
-    /// The part of those bytes that is keys.
-    keys: BTreeMap<Account, u64>,
+    /// Each upload's account, the bytes that it is charged, and when it expires.
+    uploads: Arc<BTreeMap<UploadId, (Account, u64, Time)>>,
+    /// Those bytes, added up.
+    staged: BTreeMap<Account, u64>,
     /// How many messages have each shared body. Each commit clones the usage, and few change this.
     sharers: Arc<BTreeMap<u64, u32>>,
     /// The same, for those that have yet to be keyed.
@@ -78,22 +73,37 @@ impl OutboxUsage {
     }
 
     pub fn of(&self, account: Account) -> Amount {
-        self.accounts.get(&account).copied().unwrap_or_default()
+        let amount = self.accounts.get(&account).copied().unwrap_or_default();
+        Amount { bytes: amount.bytes + self.staged.get(&account).unwrap_or(&0), ..amount }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.accounts.values().map(|amount| amount.bytes).sum()
+        self.accounts.values().map(|amount| &amount.bytes).chain(self.staged.values()).sum()
     }
 
-    /// Of one account, or of all.
-    pub fn key_bytes(&self, of: Option<Account>) -> u64 {
-        self.keys.iter().filter(|(account, _)| of.is_none_or(|of| of == **account)).map(|(_, bytes)| bytes).sum()
+    /// `None` for one that has gone.
+    pub fn set_upload(&mut self, id: UploadId, upload: Option<&Upload>) {
+        let uploads = Arc::make_mut(&mut self.uploads);
+        if let Some((account, bytes, _)) = uploads.remove(&id) {
+            self.staged.entry(account).and_modify(|staged| *staged -= bytes);
+        }
+        if let Some(upload) = upload {
+            uploads.insert(id, (upload.payer.account, upload.charge(), upload.expires_at));
+            *self.staged.entry(upload.payer.account).or_default() += upload.charge();
+        }
+        self.staged.retain(|_, bytes| *bytes > 0);
     }
 
-    fn book_key(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {
-        let account = account_of(message);
-        let bytes = change(self.keys.remove(&account).unwrap_or(0), message.charge.key_len.into());
-        self.keys.extend((bytes > 0).then_some((account, bytes)));
+    pub(super) fn uploads(&self) -> u64 {
+        self.uploads.len() as u64
+    }
+
+    pub(super) fn open_uploads_of(&self, account: Account) -> usize {
+        self.uploads.values().filter(|(of, bytes, _)| *of == account && *bytes > 0).count()
+    }
+
+    pub(super) fn uploads_expired_by(&self, now: Time) -> Vec<UploadId> {
+        self.uploads.iter().filter(|(_, (.., expires_at))| *expires_at <= now).map(|(id, _)| *id).collect()
     }
 
     pub fn messages(&self) -> u64 {
@@ -117,7 +127,6 @@ impl OutboxUsage {
         }
         self.unkeyed_copies += unkeyed_copy_len(message);
         self.to_key += self.count_to_key(message, |sharers| *sharers += 1);
-        self.book_key(message, |held, key| held + key);
         let bytes = self.bytes_of(message, |sharers| *sharers += 1);
         let amount = self.accounts.entry(account_of(message)).or_default();
         *amount = Amount { messages: amount.messages + 1, bytes: amount.bytes + bytes };
@@ -130,7 +139,6 @@ impl OutboxUsage {
         }
         self.unkeyed_copies -= unkeyed_copy_len(message);
         self.to_key -= self.count_to_key(message, |sharers| *sharers -= 1);
-        self.book_key(message, |held, key| held - key);
         let (account, bytes) = (account_of(message), self.bytes_of(message, |sharers| *sharers -= 1));
         let before = self.accounts.remove(&account).unwrap_or_default();
         if before.messages > 1 {
@@ -146,10 +154,10 @@ impl OutboxUsage {
     }
 
     /// A parcel's key goes as soon as the parcel has arrived. A bulletin keeps room for one key, and its others take what is
-    /// free, as earlier ones are collected.
+    /// free, as earlier ones are collected. No piece of a file is collected before all have keys.
     fn count_to_key(&mut self, message: &Outgoing, count: impl FnOnce(&mut u32)) -> u64 {
         let awaits_key = !message.keyed && !message.is_spare() && !message.stream.is_of_parcels();
-        let one_key_for = message.charge.shared_body.filter(|body| body & Charge::ALL_KEYS_STAY == 0);
+        let one_key_for = message.charge.shared_body.filter(|_| message.piece.is_none());
         let counts =
             awaits_key && one_key_for.is_none_or(|body| is_first_or_last(&mut self.unkeyed_sharers, body, count));
         if counts { to_key(message.body_len as usize) } else { 0 }

@@ -161,6 +161,8 @@ pub struct OfficeTuning {
     /// In an offer or an ack, within the wire's limits. What does not fit follows in the next.
     pub queues_per_frame: usize,
     pub ranges_per_frame: usize,
+    /// A file's first pieces are dropped once no more has come for so long. No mailbox holds its next piece longer.
+    pub unfinished_file_life: Time,
     /// An offer costs its sender next to nothing, so after this many changes to cursors it waits for the disk.
     pub unsynced_skips: usize,
 }
@@ -351,6 +353,7 @@ impl Default for OfficeTuning {
             most_cursors: 4096,
             queues_per_frame: Control::MAX_QUEUES,
             ranges_per_frame: Control::MAX_RANGES,
+            unfinished_file_life: Time::from_secs(30 * 24 * 3600),
             unsynced_skips: 64,
         }
     }

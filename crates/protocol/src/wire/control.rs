@@ -238,6 +238,9 @@ pub struct QueueOffer {
     /// The owed positions below this had been delivered, so the recipient may take back its skip of them.
     #[n(10)]
     pub reopen_below: Option<u64>,
+    /// It has just heard of rejections, and has settled every position below this.
+    #[n(20)]
+    pub settled_below: Option<u64>,
 }
 
 /// What a recipient has done with an offer. All in `queues` is durable.
@@ -331,6 +334,9 @@ pub struct QueueAck {
     /// In an answer: it lacks mail that the offer says it had stored.
     #[n(14)]
     pub has_gone_back: Option<bool>,
+    /// Of the collected, those that the application did not take, with its words.
+    #[n(20)]
+    pub rejected: Option<Vec<(Ranges, String)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -260,7 +260,7 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         key_returns: draw.maybe(|draw| draw.number() as u8),
         ..carrier.header(item)
     };
-    let piece = draw.maybe(|draw| Piece { file: draw.number(), offset: draw.number(), file_len: draw.number() });
+    let piece = draw.maybe(|draw| Piece { index: draw.number() as u16, file_len: draw.number() as u32 });
     let envelope = Envelope { position: draw.maybe(Draw::number), piece, ..Envelope::default() };
     carrier.seal(FROM_THIEF, &header, &Content { envelope, ..content(0, 10) })
 }

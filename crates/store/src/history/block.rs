@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Lane, Ledger, OperatorId, Slot};
 use splitmesh_protocol::{Incarnation, Time};
-use splitmesh_sharing::Shape;
+use splitmesh_sharing::{Piece, Shape};
 
 /// What is kept of a settled message.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,6 +32,9 @@ pub struct Block {
     ledgers: Ledgers,
 }
 
+/// The piece that a message was, and the words of its rejection.
+type Rare = (Option<Piece>, Option<String>);
+
 #[derive(Serialize, Deserialize)]
 struct Keying {
     sharing: Incarnation,
@@ -52,12 +55,20 @@ impl Block {
             Some(Keying { sharing: *sharing, shape: *shape, has_next_ledger })
         });
         let keyings = Compressed::new(&keyings.collect::<Vec<_>>());
-        Self { span, rows: Compressed::new(&rows), keyings, ledgers: Ledgers::new(&ledgers) }
+        let rare = |row: &&SentRow| (row.piece, row.rejection.clone());
+        let rare: Vec<Rare> = rows.iter().map(rare).collect();
+        let rows = Compressed::of(&(rows, rare));
+        Self { span, rows, keyings, ledgers: Ledgers::new(&ledgers) }
     }
 
     /// In order.
     pub fn rows(&self) -> Option<Vec<SentRow>> {
-        self.rows.open()
+        let bytes = self.rows.bytes()?;
+        // Blocks from before format 6 end with their rows.
+        let (rows, rest): (Vec<SentRow>, _) = postcard::take_from_bytes(&bytes).ok()?;
+        let rare: Vec<Rare> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
+        let rare = rare.into_iter().chain(std::iter::repeat_with(Rare::default));
+        Some(rows.into_iter().zip(rare).map(|(row, (piece, rejection))| SentRow { piece, rejection, ..row }).collect())
     }
 
     /// In order.
@@ -120,10 +131,18 @@ struct Compressed(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl Compressed {
     fn new<T: Serialize>(column: &[T]) -> Self {
-        Self(zstd::bulk::compress(&encode(&column), 1).expect("any bytes can be compressed"))
+        Self::of(&column)
+    }
+
+    fn of(value: &impl Serialize) -> Self {
+        Self(zstd::bulk::compress(&encode(value), 1).expect("any bytes can be compressed"))
+    }
+
+    fn bytes(&self) -> Option<Vec<u8>> {
+        zstd::decode_all(&self.0[..]).ok()
     }
 
     fn open<T: DeserializeOwned>(&self) -> Option<Vec<T>> {
-        postcard::from_bytes(&zstd::decode_all(&self.0[..]).ok()?).ok()
+        postcard::from_bytes(&self.bytes()?).ok()
     }
 }

@@ -182,7 +182,7 @@ impl Reader {
 
     fn adopt_outgoing(&self, row: OutboxRow, adoption: &mut Adoption) -> Result<()> {
         let id = row.message.id;
-        if row.message.has_content() && !row.content.body().is_placed() {
+        if row.is_unadopted() {
             adoption.add_message(
                 |routing| Item::Outgoing(id, routing),
                 row.read_content(&self.bodies),
@@ -230,9 +230,7 @@ impl Commit<'_> {
         let decode = |routing| Envelope::decode(routing).ok_or_else(|| Error::damaged("an envelope is malformed"));
         match item {
             Item::Outgoing(id, routing) => {
-                let row =
-                    self.outgoing(*id)?.filter(|row| row.message.has_content() && !row.content.body().is_placed());
-                let Some(mut row) = row else { return Ok(()) };
+                let Some(mut row) = self.outgoing(*id)?.filter(OutboxRow::is_unadopted) else { return Ok(()) };
                 self.freed.push(row.content.bytes());
                 row.shared_body.into_iter().for_each(|body| self.unshare_body(body));
                 (row.content, row.shared_body) = self.place_content(slot, &decode(routing)?, true)?;

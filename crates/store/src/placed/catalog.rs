@@ -171,7 +171,7 @@ impl Commit<'_> {
         self.place_slot(Staged::slot_of_bytes(stand_in)?)
     }
 
-    pub(super) fn place_slot(&mut self, slot: usize) -> Result<Extent> {
+    pub(crate) fn place_slot(&mut self, slot: usize) -> Result<Extent> {
         Ok(self.place(self.staged.slot(slot)?.0, Vec::new(), true)?.body())
     }
 

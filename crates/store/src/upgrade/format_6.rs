@@ -102,6 +102,9 @@ impl From<old::Totals> for Totals {
             epoch_state: old.header.epoch_state,
             clock_offset: old.header.clock_offset,
             stream_key: old.header.stream_key,
+            outbox_pieces: 0,
+            inbox_pieces: 0,
+            uploads: 0,
         };
         let old::Totals { commits, owner, file, running_time, records, documents, space, .. } = old;
         Self { header, commits, owner, file, running_time, records, documents, space }
@@ -123,9 +126,10 @@ impl From<old::OutboxRow> for OutboxRow {
             progress: old.progress,
             carriage: old.carriage,
             charge: Charge { account, shared_body, key_len, is_released },
+            piece: None,
         };
         let old::OutboxRow { channel, content, shared_body, keying, changed, .. } = old;
-        Self { message, channel, content, shared_body, keying: keying.map(Into::into), changed }
+        Self { message, channel, content, shared_body, keying: keying.map(Into::into), changed, rejection: None }
     }
 }
 
@@ -148,6 +152,7 @@ impl From<old::InboxRow> for InboxRow {
             sender_key: old.sender_key,
             in_doubt: old.in_doubt,
             damaged: old.damaged,
+            piece: None,
         };
         Self { message, channel: old.channel, sent_at_ms: old.sent_at_ms, content: old.content }
     }
@@ -155,7 +160,7 @@ impl From<old::InboxRow> for InboxRow {
 
 impl From<old::Cursor> for Cursor {
     fn from(old::Cursor { next, skipped, lost, known_from, rank, era, last_seq, channel }: old::Cursor) -> Self {
-        Self { next, skipped, lost, known_from, rank, era, last_seq, channel }
+        Self { next, skipped, lost, known_from, rank, era, last_seq, channel, unfinished: None, rejections: None }
     }
 }
 

@@ -122,6 +122,9 @@ impl Heads {
         let seen = block.fleet.iter().zip(counts).map(|(&(operator, _), &count)| (operator, count as u16));
         let row = SentRow {
             is_held: false,
+            piece: None,
+            rejection: None,
+            bytes_arrived: None,
             id: MessageId { from, to: OfficeId(value(Field::Recipient) as u32), incarnation, seq: value(Field::Seq) },
             order: value(Field::Order),
             progress,

@@ -148,6 +148,9 @@ impl SentRow {
             changed,
             content,
             is_held: false,
+            piece: None,
+            rejection: None,
+            bytes_arrived: None,
         }
     }
 }

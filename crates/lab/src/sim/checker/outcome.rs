@@ -35,6 +35,7 @@ impl Checker {
             Progress::Pending | Progress::Delivered | Progress::DeliveredAndForgotten => return,
             Progress::Overdue(_) | Progress::Withheld(_) => "overdue",
             Progress::Collected => "collected",
+            Progress::Rejected => "rejected",
             Progress::DeliveredButLost => "delivered but lost",
             Progress::Failed { maybe_delivered: true, .. } => "failed, maybe delivered",
             Progress::Failed { reason, .. } => reason.code(),

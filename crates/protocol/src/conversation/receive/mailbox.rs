@@ -1,6 +1,6 @@
 //! Connects a receiver to mailboxes, for this peer's own mail when that comes sealed.
 
-use super::{Receiver, has_room_again};
+use super::Receiver;
 use crate::conversation::context::Context;
 use crate::mailbox::{Outcome, OwedReceipt, Receipt, SealedMail};
 use crate::store::Incoming;
@@ -22,8 +22,8 @@ impl Receiver {
     /// A mailbox whose mail from this peer need wait no longer. It must be told.
     pub fn take_mailbox_with_room(&mut self, cx: &Context) -> Option<OfficeId> {
         let (cursors, held_up) = (&self.cursors, &mut self.opener.as_mut()?.held_up);
-        let (&(mailbox, _), _) = held_up.iter().find(|&(&(_, priority), &disk)| {
-            disk == 0 || cursors.has_damage() || has_room_again(cx, cursors, priority, disk)
+        let (&(mailbox, _), _) = held_up.iter().find(|&(&(_, priority), &need)| {
+            cursors.has_damage() || need.is_none_or(|need| cursors.has_room_again(cx, priority, need))
         })?;
         held_up.retain(|(other, _), _| *other != mailbox);
         Some(mailbox)

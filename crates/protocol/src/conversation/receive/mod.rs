@@ -21,9 +21,9 @@ pub(crate) use space::ArrivingUse;
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
 use crate::mailbox::Opener;
-use crate::order::{Cursors, Due, Place};
+use crate::order::{Cursors, Due, Need, Place};
 use crate::pacer::bytes_in;
-use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark, inbox_disk_for};
+use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark};
 use crate::wire::{Ack, Demand, Latest, Offer, Serial, Token, TransferId, Want};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time, Warning};
 use allowance::Allowance;
@@ -148,6 +148,10 @@ impl Receiver {
     pub fn on_collected(&mut self, cx: &Context, message: &Incoming) {
         self.cursors.on_collected(message);
         self.ack_by(cx.now + cx.tuning.receipt_delay);
+    }
+
+    pub fn on_rejected(&mut self, message: &Incoming, words: &str) {
+        self.cursors.on_rejected(message, words);
     }
 
     pub fn on_damaged(&mut self, cx: &Context, message: &Incoming) {
@@ -292,7 +296,11 @@ impl Receiver {
     /// Returns when it next has something to do unprompted.
     pub fn step(&mut self, cx: &mut Context) -> Time {
         let (now, tuning) = (cx.now, cx.tuning);
-        if self.full.is_some_and(|(priority, len)| has_room_again(cx, &self.cursors, priority, len)) {
+        let files_expire_at = self.cursors.expire_unfinished(cx);
+        if self
+            .full
+            .is_some_and(|(priority, disk)| self.cursors.has_room_again(cx, priority, Need { disk, piece: None }))
+        {
             self.full = None;
             self.ack_by(now);
         }
@@ -314,7 +322,7 @@ impl Receiver {
         }
         let mut wake_at = self.expire(cx).min(self.unblock(cx)).min(self.stock.expire(now, tuning));
         self.erase_logs(cx);
-        wake_at = wake_at.min(self.ask_after_logged(cx)).min(pass_again_at);
+        wake_at = wake_at.min(self.ask_after_logged(cx)).min(pass_again_at).min(files_expire_at);
         self.grants.take_if(|grants| grants.is_empty());
         if let Some(grants) = &mut self.grants {
             if grants.needs_repeating(cx) {
@@ -348,10 +356,7 @@ impl Receiver {
             }
             let Some(len) = self.transfers.fetch(due.place).filter(|_| !cx.room.disk_is_behind) else { break };
             self.has_parcel |= name.is_of_parcels();
-            if name.is_of_parcels()
-                || self.begins_to_wait(cx, due.place, len, waiting)
-                || !self.deliver_one(cx, due, inbox_disk_for(len), standing.era)
-            {
+            if name.is_of_parcels() || !self.deliver_one(cx, due, len, standing.era, waiting) {
                 break;
             }
         }
@@ -370,21 +375,16 @@ impl Receiver {
         (!streams.is_empty()).then_some(streams)
     }
 
-    /// No sender may have more uncollected than is still free, so there is always room for the next.
-    fn deliver_one(&mut self, cx: &mut Context, due: Due, disk: u64, era: Era) -> bool {
-        let (place, priority) = (due.place, due.place.0.priority());
-        let is_piece = self.transfers.peek(place).is_some_and(|(_, envelope)| envelope.piece.is_some());
-        let room = if is_piece || self.cursors.may_hold_pieces() { files::room_for_pieces(cx) } else { cx.room.inbox };
-        if disk > cx.room.inbox || self.cursors.uncollected_bytes(priority) + disk > room {
-            let from = self.full.map_or(Priority::Normal, |(from, _)| from).min(priority);
-            self.full = Some((from, disk));
-            self.drop_whole(place.0);
-            cx.warn_about_peer(Warning::InboxFull);
-            self.ack_by(cx.now);
+    fn deliver_one(&mut self, cx: &mut Context, due: Due, len: usize, era: Era, waiting: &mut Vec<NextPiece>) -> bool {
+        let place = due.place;
+        let Some((seq, envelope)) = self.transfers.peek(place) else { return false };
+        let need = self.cursors.need_of(cx, place, seq, envelope, len);
+        if let Some(need) = need.filter(|need| !self.cursors.has_room(cx, place.0.priority(), *need)) {
+            self.wait_for_room(cx, place, need, waiting);
             return false;
         }
         let Some((seq, content)) = self.transfers.take(place) else { return false };
-        cx.room.inbox -= disk;
+        cx.room.inbox -= need.map_or(0, |need| need.disk);
         self.cursors.deliver(cx, due, incoming_id(cx, place, seq), content, era);
         true
     }
@@ -462,14 +462,6 @@ impl Receiver {
         self.cursors.trim();
         self.offer.iter_mut().for_each(|standing| standing.offer.queues.shrink_to_fit());
     }
-}
-
-/// With a margin, or each message collected would bring a window of shares to be dropped. But no part of a file is collected
-/// to make one.
-fn has_room_again(cx: &Context, cursors: &Cursors, priority: Priority, disk: u64) -> bool {
-    let uncollected = cursors.uncollected_bytes(priority);
-    let margin = if cursors.may_hold_pieces() { 0 } else { uncollected / 8 };
-    uncollected + margin + disk <= cx.room.inbox
 }
 
 fn incoming_id(cx: &Context, place: Place, seq: u64) -> MessageId {

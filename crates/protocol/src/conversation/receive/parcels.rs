@@ -89,6 +89,7 @@ impl Receiver {
                 sender_key: standing.era.key,
                 in_doubt: false,
                 damaged: false,
+                piece: None,
             };
             Some(Arrival { content, parcel })
         })

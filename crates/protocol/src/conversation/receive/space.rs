@@ -24,8 +24,6 @@ pub(crate) struct ArrivingUse {
     pub quickest: [Option<Time>; 2],
     /// When its idlest transfer last moved.
     pub idle_since: Option<Time>,
-    /// Its uncollected mail may include pieces of a file.
-    pub has_pieces: bool,
     /// The most disk that its shares can take: spilled, and in the share log with their frames.
     pub most_disk: usize,
 }
@@ -202,8 +200,7 @@ impl Receiver {
 
     pub fn memory_use(&self, cx: &Context) -> ArrivingUse {
         let quickest = self.grants.as_ref().map(|grants| grants.quickest(cx)).unwrap_or_default();
-        let has_pieces = self.cursors.may_hold_pieces();
-        let mut usage = ArrivingUse { spare_space: self.overrun(), quickest, has_pieces, ..ArrivingUse::default() };
+        let mut usage = ArrivingUse { spare_space: self.overrun(), quickest, ..ArrivingUse::default() };
         for (_, partial) in self.transfers.iter() {
             usage.spillable += partial.spillable();
             usage.most_disk += 3 * (partial.received() as usize + partial.to_come());

@@ -5,7 +5,7 @@ mod copies;
 use crate::Task;
 use crate::conversation::context::Context;
 use crate::conversation::context::Event;
-use crate::store::{Command, Load, Loaded, Message, Outgoing, Reason, StoredQueue, Verdict};
+use crate::store::{Command, Load, Loaded, MAX_REJECTION, Message, Outgoing, Reason, StoredQueue, Verdict};
 use crate::wire::{Latest, QueueAck, QueueOffer};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time, Warning};
 use splitmesh_planted::{Bug, is_planted};
@@ -56,6 +56,8 @@ pub(crate) struct Queue {
     after: Option<Incarnation>,
     /// A parcel has asked after it since the last round of inquiries.
     pub is_asked: bool,
+    /// Its recipient keeps the words of rejections until it hears that they have settled.
+    has_rejections: bool,
 }
 
 /// What the recipient says became of some unsettled messages.
@@ -115,6 +117,7 @@ impl Queue {
             reopened: None,
             after: None,
             is_asked: false,
+            has_rejections: false,
         }
     }
 
@@ -470,6 +473,7 @@ impl Queue {
             delivered_below: nonzero(self.delivered_below).filter(|below| *below > ask_from),
             after: self.after,
             reopen_below: self.reopened.as_ref().map(|reopened| reopened.end()).filter(|below| *below > ask_from),
+            settled_below: self.has_rejections.then(|| self.rows.unsettled.first().unwrap_or(self.end)),
         }
     }
 
@@ -563,7 +567,26 @@ impl Queue {
             present.iter().chain(lost.iter()).chain(collected.within(0..present.end().max(lost.end()))).collect();
         self.settle(cx, arrived.difference(&self.rows.delivered), Verdict::Delivered);
         effect.withdrawal = effect.withdrawal.max(self.settle(cx, lost.clone(), Verdict::Skipped { in_doubt: false }));
-        effect.last_command = self.settle(cx, collected.clone(), Verdict::Collected);
+        let mut collected = collected.clone();
+        for (positions, words) in ack.rejected.iter().flatten() {
+            let rejected = positions.intersection(&collected);
+            self.has_rejections = true;
+            if !rejected.is_empty() {
+                // Fates are recorded in order.
+                self.settle(
+                    cx,
+                    collected.within(0..rejected.end()).collect::<Ranges>().difference(&rejected),
+                    Verdict::Collected,
+                );
+                collected.remove(0..rejected.end());
+                self.forget(&rejected);
+                let words = words[..words.floor_char_boundary(MAX_REJECTION)].to_owned();
+                effect.last_command = cx.apply(Command::SettleRejected(self.id, rejected, words));
+                // No offer may say that they have settled before that is durable.
+                effect.withdrawal = effect.last_command;
+            }
+        }
+        effect.last_command = effect.last_command.max(self.settle(cx, collected, Verdict::Collected));
         self.rows.delivered.insert_all(present);
         self.rows.offered.insert_all(present);
         self.forget_copies(present);

@@ -8,6 +8,8 @@ use std::ops::Range;
 
 /// A receipt repeats so many of the last positions, in case the one before it was lost.
 const REPEATED: u64 = 32;
+/// A rejection's words take a frame's room for so many ranges.
+const WORD_BYTES_IN_A_RANGE: usize = 16;
 /// A sealed receipt names every queue's incarnation, since none is known to be the living one.
 pub(super) const NONE_LIVING: Incarnation = Incarnation(0);
 
@@ -85,6 +87,7 @@ impl Cursors {
                 .map(|queue| queue.inbox.damaged.excerpt(0, &mut { REPEATED as usize }).0)
                 .unwrap_or_default(),
             lost: None,
+            rejected: None,
             latest,
             forgotten: None,
             is_overtaken: (latest.is_some() && self.is_overtaken(key)).then_some(true),
@@ -102,17 +105,34 @@ impl Cursors {
             let next_of = |ranges: &Ranges| ranges.within(at..end).next().unwrap_or(end..end);
             let (uncollected, skipped) = (next_of(&inbox.uncollected), next_of(&cursor.skipped));
             let lost = next_of(&cursor.lost);
+            let rejected = cursor.rejections.as_ref().map_or(end..end, |it| next_of(&it.positions));
             let (facts, until) = match at {
                 _ if uncollected.start == at => (&mut ack.uncollected, uncollected.end),
                 _ if lost.start == at => {
                     ack.lost.get_or_insert_default().insert(lost.clone());
                     (&mut ack.skipped, lost.end)
                 }
+                _ if let Some(rejections) = cursor.rejections.as_ref().filter(|_| rejected.start == at) => {
+                    // The one range that every queue gets has no room for words.
+                    if *room == 0 {
+                        return Some(at);
+                    }
+                    let (words, same_until) = rejections.words_at(at);
+                    let until = rejected.end.min(same_until);
+                    *room = room.saturating_sub(words.len() / WORD_BYTES_IN_A_RANGE);
+                    let told = ack.rejected.get_or_insert_default();
+                    // The sender takes them in order, and they may be described in any.
+                    told.insert(
+                        told.partition_point(|(it, _)| it.first() < Some(at)),
+                        ((at..until).into(), words.into()),
+                    );
+                    (&mut ack.collected, until)
+                }
                 _ if skipped.start == at => (&mut ack.skipped, skipped.end.min(lost.start)),
                 _ if at < cursor.known_from => {
-                    (&mut ack.skipped, uncollected.start.min(lost.start).min(cursor.known_from))
+                    (&mut ack.skipped, uncollected.start.min(lost.start).min(rejected.start).min(cursor.known_from))
                 }
-                _ => (&mut ack.collected, uncollected.start.min(skipped.start)),
+                _ => (&mut ack.collected, uncollected.start.min(skipped.start).min(rejected.start)),
             };
             facts.insert(at..until);
             at = until;

@@ -65,6 +65,8 @@ impl Cursors {
         let key = |queue: &QueueOffer| (queue.stream, queue.ended.unwrap_or(living));
         self.offered = offer.queues.iter().map(|queue| (key(queue), queue.is_cut)).collect();
         self.offered.sort_unstable();
+        self.drop_unowed_files(cx, offer, living);
+        offer.queues.iter().for_each(|queue| self.forget_rejections(cx, key(queue), queue.settled_below));
         let Some(settled) = offer.settled.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else { return };
         for (key, queue) in self.queues.iter_mut().filter(|(key, _)| key.1 == living) {
             if !is_among(&self.offered, key) {
@@ -72,6 +74,15 @@ impl Cursors {
             }
         }
         self.forget_settled(cx, living, settled.below_seq, disowned);
+    }
+
+    fn forget_rejections(&mut self, cx: &mut Context, key: QueueKey, heard_below: Option<u64>) {
+        let rejections = self.queues.get_mut(&key).and_then(|queue| queue.cursor.rejections.as_mut());
+        if let Some((rejections, below)) = rejections.zip(heard_below).filter(|(it, below)| it.has_words_below(*below))
+        {
+            rejections.forget_heard(below);
+            cx.apply(Command::ForgetRejections(queue_id(cx, key), below));
+        }
     }
 
     /// Call once the header's message has been delivered. Unlike an offer, a header may be older than mail that came
@@ -171,6 +182,7 @@ impl Cursors {
         let is_earlier = |cut: &QueueKey| self.has_delivered(*cut) && self.queues[cut].cursor.rank < queue.cursor.rank;
         self.news.contains_key(&key)
             || self.offered.iter().any(|(cut, is_cut)| *is_cut && cut.0 == key.0 && is_earlier(cut))
+            || queue.cursor.rejections.as_ref().is_some_and(|rejections| rejections.has_words_below(u64::MAX))
             || !queue.cursor.lost.is_empty() && !key.0.is_of_parcels()
     }
 

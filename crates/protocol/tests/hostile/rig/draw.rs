@@ -128,6 +128,7 @@ impl<'a> Draw<'a> {
             delivered_below: draw.maybe(Self::number),
             after: draw.maybe(Self::incarnation),
             reopen_below: draw.maybe(Self::number),
+            settled_below: draw.maybe(Self::number),
         });
         queues.sort_by_key(|queue| (queue.stream, queue.ended.is_none()));
         Offer {
@@ -171,6 +172,7 @@ impl<'a> Draw<'a> {
             is_overtaken: draw.any(),
             reopens_from: draw.maybe(Self::number),
             has_gone_back: draw.any(),
+            rejected: draw.maybe(|draw| draw.some(|draw| (draw.ranges(), "é".repeat(draw.any::<u8>().into())))),
         });
         let ids = [transfers, &[TransferId(0)]].concat();
         let grant = |draw: &mut Self| Grant {

@@ -51,6 +51,7 @@ pub fn queue_offer(ended: Option<u64>, owed: impl Into<Ranges>, end: u64) -> Que
         delivered_below,
         after: None,
         reopen_below: None,
+        settled_below: None,
     }
 }
 
@@ -60,6 +61,7 @@ pub fn holding(next: u64) -> QueueAck {
         forgotten: None,
         reopens_from: None,
         has_gone_back: None,
+        rejected: None,
         stream: Stream::DEFAULT,
         ended: None,
         next,

@@ -1,0 +1,89 @@
+//! Keeps the first pieces of a file for as long as it can become whole, and no longer.
+
+use super::{Cursors, queue_id};
+use crate::conversation::Context;
+use crate::order::{Place, QueueKey};
+use crate::store::{Command, Content, Fit, Unfinished};
+use crate::wire::{Offer, QueueOffer};
+use crate::{Incarnation, Stream, Time};
+use splitmesh_sharing::Envelope;
+
+impl Cursors {
+    pub(super) fn each_unfinished(&self) -> impl Iterator<Item = (QueueKey, &Unfinished)> {
+        self.unfinished.iter().filter_map(|key| Some((*key, self.queues.get(key)?.cursor.unfinished.as_deref()?)))
+    }
+
+    /// For the message that is due. Drops the unfinished files of its channel that it does not continue.
+    pub(super) fn make_way(
+        &mut self,
+        cx: &mut Context,
+        place: Place,
+        seq: u64,
+        envelope: &Envelope,
+        body_len: usize,
+    ) -> Fit {
+        let key = (place.0, place.1);
+        let fit = self.queues.entry(key).or_default().cursor.fit(place.2, seq, envelope.piece, body_len);
+        if fit != Fit::Continues && !self.unfinished.is_empty() {
+            let channel = self.known_channel(key.0).unwrap_or_else(|| Stream::by_name(envelope));
+            let overtaken = self.latest(channel).filter(|_| fit == Fit::Begins);
+            overtaken.into_iter().chain([key]).for_each(|key| self.drop_unfinished(cx, key));
+        }
+        fit
+    }
+
+    pub(super) fn note_piece(
+        &mut self,
+        cx: &Context,
+        (stream, incarnation, position): Place,
+        seq: u64,
+        content: &Content,
+    ) {
+        let key = (stream, incarnation);
+        let cursor = &mut self.queues.entry(key).or_default().cursor;
+        cursor.note_piece(position, seq, content, cx.links.network_time(cx.now));
+        if cursor.unfinished.is_some() {
+            self.unfinished.insert(key)
+        } else {
+            self.unfinished.remove(&key)
+        };
+    }
+
+    /// Its disk counts as free only once the store has erased it.
+    pub(super) fn drop_unfinished(&mut self, cx: &mut Context, key: QueueKey) {
+        let Some(queue) = self.unfinished.take(&key).and_then(|key| self.queues.get_mut(&key)) else { return };
+        let Some(dropped) = queue.cursor.drop_unfinished() else { return };
+        queue.inbox.uncollected.remove(dropped.positions());
+        self.news.entry(key).or_default().insert(dropped.positions());
+        self.last_command = cx.apply(Command::DropUnfinished(queue_id(cx, key)));
+    }
+
+    /// An ended incarnation adds no mail, so what the offer does not owe of it will never come.
+    pub(super) fn drop_unowed_files(&mut self, cx: &mut Context, offer: &Offer, living: Incarnation) {
+        let is_unowed = |(key, last): &(QueueKey, &Unfinished)| {
+            let is_over = |queue: &QueueOffer| !queue.is_cut && queue.owed.first_from(last.position + 1).is_none();
+            let offered = offer.queues.iter().find(|queue| (queue.stream, queue.ended) == (key.0, Some(key.1)));
+            key.1 != living && offered.map_or(offer.settled.is_some(), is_over)
+        };
+        let unowed: Vec<_> = self.each_unfinished().filter(is_unowed).map(|(key, _)| key).collect();
+        unowed.into_iter().for_each(|key| self.drop_unfinished(cx, key));
+    }
+
+    /// Drops the files of a sender that has been silent for too long, or is revoked. Returns when to look again.
+    pub fn expire_unfinished(&mut self, cx: &mut Context) -> Time {
+        if self.unfinished.is_empty() {
+            return Time::MAX;
+        }
+        let is_revoked = cx.links.roster().office(cx.peer).is_some_and(|office| office.revoked);
+        let (network_time, life) = (cx.links.network_time(cx.now), cx.tuning.unfinished_file_life);
+        for key in self.unfinished.clone() {
+            let Some(last) = self.queues.get_mut(&key).and_then(|it| it.cursor.unfinished.as_mut()) else { continue };
+            last.came_at = last.came_at.or(network_time);
+            if is_revoked || last.came_at.zip(network_time).is_some_and(|(came_at, now)| came_at + life <= now) {
+                self.drop_unfinished(cx, key);
+            }
+        }
+        // Network time may step, or become known.
+        if self.unfinished.is_empty() { Time::MAX } else { cx.now + life / 720 }
+    }
+}

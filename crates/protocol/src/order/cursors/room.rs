@@ -1,0 +1,64 @@
+//! The one rule for whether a message has room in the inbox, on both routes.
+//!
+//! A sender may leave no more uncollected than is still free. A file counts as one message of its whole length, and a piece
+//! is taken only while all the rest would fit too. So the file that had the last piece can always finish, and nothing is
+//! set aside for bytes that a sender has only announced.
+
+use super::Cursors;
+use crate::conversation::Context;
+use crate::order::Place;
+use crate::store::{Fit, inbox_disk_for};
+use splitmesh_sharing::{Envelope, MAX_BODY, Piece, Priority};
+
+/// A piece takes less than this fraction of its length beyond its bytes.
+const OVERHEAD: u64 = 64;
+
+/// What a message asks of the disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Need {
+    pub disk: u64,
+    pub piece: Option<Piece>,
+}
+
+impl Cursors {
+    /// For the message that is due. `None` for a stray piece, which is not kept.
+    pub fn need_of(
+        &mut self,
+        cx: &mut Context,
+        place: Place,
+        seq: u64,
+        envelope: &Envelope,
+        body_len: usize,
+    ) -> Option<Need> {
+        let need = Need { disk: inbox_disk_for(body_len), piece: envelope.piece };
+        (self.make_way(cx, place, seq, envelope, body_len) != Fit::Stray).then_some(need)
+    }
+
+    pub fn has_room(&self, cx: &Context, priority: Priority, need: Need) -> bool {
+        let (uncollected, unfinished) = self.held(priority);
+        let Some(piece) = need.piece else { return uncollected - unfinished + need.disk <= cx.room.inbox };
+        // Nobody can collect an unfinished file, so it leaves room for any message. As much again lets it outlast what
+        // else grows meanwhile.
+        let left_free = MAX_BODY as u64 * (u64::from(!piece.is_last()) + u64::from(piece.index == 0));
+        let needed = piece.rest() + piece.rest() / OVERHEAD + left_free;
+        // A piece's own shares take disk each time that it comes. If that counted against it, it would be fetched for ever.
+        let room = cx.room.inbox.saturating_add(cx.room.receiving.lent_disk);
+        need.disk <= cx.room.inbox && uncollected.saturating_sub(piece.offset()) + needed <= room
+    }
+
+    /// For mail that has waited. With a margin, or each message collected would bring a window of shares to be dropped.
+    pub fn has_room_again(&self, cx: &Context, priority: Priority, need: Need) -> bool {
+        let (uncollected, unfinished) = self.held(priority);
+        let margin = if need.piece.is_some() { 0 } else { (uncollected - unfinished) / 8 };
+        self.has_room(cx, priority, Need { disk: need.disk + margin, ..need })
+    }
+
+    /// The disk that counts against mail of this priority, and how much of it is unfinished files. Other mail cannot use
+    /// up urgent mail's share.
+    fn held(&self, priority: Priority) -> (u64, u64) {
+        let is_urgent = priority == Priority::Urgent;
+        let all = if is_urgent { self.urgent_bytes } else { self.all_bytes };
+        let files = self.each_unfinished().filter(|(key, _)| !is_urgent || key.0.priority() == priority);
+        (all, all.min(files.map(|(_, last)| last.bytes()).sum()))
+    }
+}

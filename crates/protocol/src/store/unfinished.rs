@@ -1,0 +1,72 @@
+//! A file of which a recipient has only the first pieces. The office and its store both follow these rules, each on its own
+//! copy of the cursor, so no ack tells of a file that the store would not show.
+
+use super::{Content, Cursor};
+use crate::Time;
+use serde::{Deserialize, Serialize};
+use splitmesh_sharing::Piece;
+use std::ops::Range;
+
+/// The last piece that has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unfinished {
+    pub piece: Piece,
+    pub position: u64,
+    pub seq: u64,
+    /// In network time, if that was known.
+    pub came_at: Option<Time>,
+}
+
+impl Unfinished {
+    pub(crate) fn positions(&self) -> Range<u64> {
+        self.position - u64::from(self.piece.index)..self.position + 1
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.piece.offset() + u64::from(Piece::LEN)
+    }
+}
+
+/// How the message that is due stands to the file before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fit {
+    /// It is a message by itself, or a file's first piece.
+    Begins,
+    Continues,
+    /// It is a piece whose file can never be whole.
+    Stray,
+}
+
+impl Cursor {
+    pub(crate) fn fit(&self, position: u64, seq: u64, piece: Option<Piece>, body_len: usize) -> Fit {
+        let Some(piece) = piece else { return Fit::Begins };
+        let follows = |last: &Unfinished| {
+            (position.checked_sub(1), seq.checked_sub(1)) == (Some(last.position), Some(last.seq))
+                && piece == Piece { index: last.piece.index + 1, ..last.piece }
+        };
+        match () {
+            _ if !piece.describes(body_len) => Fit::Stray,
+            _ if piece.index == 0 => Fit::Begins,
+            _ if self.unfinished.as_deref().is_some_and(follows) => Fit::Continues,
+            _ => Fit::Stray,
+        }
+    }
+
+    /// For each message that has been delivered.
+    pub(crate) fn note_piece(&mut self, position: u64, seq: u64, content: &Content, came_at: Option<Time>) {
+        let inner = content.envelope.piece.filter(|piece| !piece.is_last());
+        self.unfinished = inner.map(|piece| Box::new(Unfinished { piece, position, seq, came_at }));
+    }
+
+    /// Its pieces count as lost, so that its sender frees their spares.
+    pub(crate) fn drop_unfinished(&mut self) -> Option<Unfinished> {
+        let unfinished = *self.unfinished.take()?;
+        unfinished.positions().for_each(|position| self.lose(position));
+        Some(unfinished)
+    }
+
+    /// A stray piece that was asked to be taken again had been reported delivered. Any other never was.
+    pub(crate) fn pass_stray(&mut self, position: u64) {
+        if position < self.next { self.lose(position) } else { self.skip_to(position + 1) }
+    }
+}

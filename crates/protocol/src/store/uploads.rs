@@ -1,0 +1,243 @@
+//! A body that is stored a piece at a time, and then accepted by one command.
+
+use super::accept::{self, Demand, Spares};
+use super::{
+    Admission, Amount, Change, Charge, Command, Content, Context, Draft, Payer, Refusal, Tables, inbox_disk_for,
+};
+use crate::{MessageId, Time};
+use serde::{Deserialize, Serialize};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::{Envelope, Piece, Priority};
+use std::collections::BTreeSet;
+
+/// A file's pieces times its recipients, which one commit must hold. Their keys alone would fill an outbox of the default size.
+pub const MOST_PIECES: usize = 16_384;
+/// For one account, that have yet to be accepted.
+const MOST_OPEN_UPLOADS: usize = 1024;
+
+/// Its client draws it at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct UploadId(pub u128);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upload {
+    /// `None` if only its end will show that.
+    pub len: Option<u32>,
+    pub stored: u32,
+    pub to: Vec<OfficeId>,
+    pub priority: Priority,
+    pub payer: Payer,
+    /// The office's spares give way.
+    pub over_spares: bool,
+    pub life: Time,
+    /// In running time.
+    pub expires_at: Time,
+    /// Its first recipient's message. The pieces are then that one's, and only the label is kept.
+    pub accepted: Option<MessageId>,
+}
+
+/// What is stored for an upload besides its row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Staged {
+    /// Whatever its client must know to go on with it.
+    Label,
+    Piece(u16),
+}
+
+impl Upload {
+    /// What it takes of its account's part of the outbox.
+    pub(super) fn charge(&self) -> u64 {
+        if self.accepted.is_some() { 0 } else { inbox_disk_for(self.stored as usize) }
+    }
+
+    fn pieces(&self) -> impl Iterator<Item = Staged> + use<> {
+        let stored = if self.accepted.is_some() { 0 } else { self.stored };
+        (0..stored.div_ceil(Piece::LEN) as u16).map(Staged::Piece)
+    }
+
+    /// For a file of `len` bytes, beyond what it is charged already.
+    fn demand(&self, len: u32) -> Demand {
+        let each = Amount { messages: Piece::count_for(len).into(), bytes: len.into() };
+        Demand {
+            payer: self.payer,
+            is_urgent: self.priority == Priority::Urgent,
+            spares: if self.over_spares { Spares::GiveWay } else { Spares::Stay },
+            bytes: len.saturating_sub(self.stored).into(),
+            to_key: super::to_key(len as usize) * self.to.len() as u64,
+            by_recipient: self.to.iter().map(|to| (*to, (each, BTreeSet::new()))).collect(),
+        }
+    }
+
+    /// It goes on only while all the rest would fit too, so the one that went on last can always finish.
+    fn refusal<T: Tables>(&self, tables: &mut T, context: &Context, len: u32) -> Result<Option<Refusal>, T::Error> {
+        if len > Piece::LARGEST_FILE || usize::from(Piece::count_for(len)) * self.to.len() > MOST_PIECES {
+            return Ok(Some(Refusal::TooLarge));
+        }
+        Ok(self.demand(len).judge(tables, context)?.err())
+    }
+}
+
+impl Command {
+    /// `drafts` are one for each recipient, with empty bodies.
+    pub fn accept_upload(id: UploadId, len: u32, drafts: Vec<Draft>) -> Self {
+        let pieces = (0..Piece::count_for(len)).map(|index| Piece { index, file_len: len });
+        let draft_of = |piece: Piece, draft: &Draft| {
+            let mut draft = draft.clone();
+            let envelope = &mut draft.content.envelope;
+            if !piece.is_last() {
+                *envelope =
+                    Envelope { channel: envelope.channel.take(), priority: envelope.priority, ..Envelope::default() };
+                draft.retry = None;
+            }
+            envelope.piece = (piece.count() > 1).then_some(piece);
+            draft
+        };
+        let all = pieces.flat_map(|piece| drafts.iter().map(move |draft| draft_of(piece, draft)));
+        Self::AcceptUpload { id, len, drafts: all.take(MOST_PIECES + 1).collect() }
+    }
+}
+
+fn refused<E>(refusal: Refusal) -> Result<Vec<Change>, E> {
+    Ok(vec![Change::Refused(refusal)])
+}
+
+/// Whether it has been erased yet makes no difference to one that has expired.
+fn find<T: Tables>(tables: &mut T, context: &Context, id: UploadId) -> Result<Option<Upload>, T::Error> {
+    Ok(tables.upload(id)?.filter(|upload| context.now < upload.expires_at))
+}
+
+/// `None` deletes.
+fn put<T: Tables>(tables: &mut T, id: UploadId, upload: Option<&Upload>) -> Result<(), T::Error> {
+    tables.usage().set_upload(id, upload);
+    let (bytes, uploads) = (tables.usage().bytes(), tables.usage().uploads());
+    let header = tables.header();
+    (header.outbox_bytes, header.uploads) = (bytes, uploads);
+    tables.put_upload(id, upload)
+}
+
+fn renew<T: Tables>(tables: &mut T, context: &Context, id: UploadId, upload: Upload) -> Result<(), T::Error> {
+    put(tables, id, Some(&Upload { expires_at: context.now.saturating_add(upload.life), ..upload }))
+}
+
+pub fn begin<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    id: UploadId,
+    upload: Upload,
+    label: &Content,
+) -> Result<Vec<Change>, T::Error> {
+    if tables.upload(id)?.is_some() {
+        return Ok(Vec::new());
+    }
+    if upload.to.is_empty() {
+        return refused(Refusal::NoSuchUpload);
+    }
+    if tables.usage().open_uploads_of(upload.payer.account) >= MOST_OPEN_UPLOADS {
+        return refused(Refusal::TooManyUploads);
+    }
+    if let Some(refusal) = upload.refusal(tables, context, upload.len.unwrap_or(0))? {
+        return refused(refusal);
+    }
+    tables.put_staged(id, Staged::Label, Some(label))?;
+    renew(tables, context, id, upload).map(|()| Vec::new())
+}
+
+pub fn stage<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    id: UploadId,
+    stored: u32,
+    piece: &Content,
+) -> Result<Vec<Change>, T::Error> {
+    let Some(upload) = find(tables, context, id)? else { return refused(Refusal::NoSuchUpload) };
+    let index = stored / Piece::LEN;
+    let end = u64::from(index * Piece::LEN) + piece.body.len() as u64;
+    if upload.accepted.is_some() || stored != upload.stored || end <= stored.into() {
+        return refused(Refusal::WrongOffset);
+    }
+    if piece.body.len() > Piece::LEN as usize || end > upload.len.unwrap_or(Piece::LARGEST_FILE).into() {
+        return refused(Refusal::TooLarge);
+    }
+    if let Some(refusal) = upload.refusal(tables, context, upload.len.unwrap_or(end as u32))? {
+        return refused(refusal);
+    }
+    tables.put_staged(id, Staged::Piece(index as u16), Some(piece))?;
+    renew(tables, context, id, Upload { stored: end as u32, ..upload }).map(|()| Vec::new())
+}
+
+/// `drafts` are as [`Command::accept_upload`] makes them.
+pub fn accept<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    id: UploadId,
+    len: u32,
+    drafts: &[Draft],
+) -> Result<Vec<Change>, T::Error> {
+    let Some(upload) = find(tables, context, id)? else { return refused(Refusal::NoSuchUpload) };
+    if let Some(accepted) = upload.accepted {
+        return Ok(vec![Change::Accepted(vec![Admission::Repeat(accepted)])]);
+    }
+    if drafts.len() > MOST_PIECES {
+        return refused(Refusal::TooLarge);
+    }
+    let recipients = drafts.len() / usize::from(Piece::count_for(len));
+    if len != upload.stored || upload.len.is_some_and(|declared| declared != len) || recipients == 0 {
+        return refused(Refusal::WrongOffset);
+    }
+    let files = &drafts[drafts.len() - recipients..];
+    let originals = match accept::originals(tables, files)? {
+        Ok(originals) => originals,
+        Err(refusal) => return refused(refusal),
+    };
+    let new: Vec<usize> = (0..recipients).filter(|nth| originals[*nth] == Err(*nth)).collect();
+    let mut demand = Upload { to: new.iter().map(|nth| files[*nth].to).collect(), ..upload.clone() }.demand(len);
+    for &nth in &new {
+        let (stream, of_recipient) =
+            (accept::stream_of(tables, &files[nth]), demand.by_recipient.get_mut(&files[nth].to));
+        // Two copies for one recipient would mix their pieces.
+        if let Some((_, streams)) = of_recipient.filter(|(_, streams)| streams.is_empty()) {
+            streams.insert(stream);
+        } else {
+            return refused(Refusal::KeyConflict(nth));
+        }
+    }
+    let giving_way = match demand.judge(tables, context)? {
+        Ok(giving_way) => giving_way,
+        Err(refusal) => return refused(refusal),
+    };
+
+    let context = &accept::with_best_clock(tables.header(), context);
+    let mut admissions: Vec<Admission> = Vec::with_capacity(drafts.len());
+    for (index, copies) in (0..).zip(drafts.chunks(recipients)) {
+        let (piece, first) = (Piece { index, file_len: len }, admissions.len());
+        let shared_body = (new.len() > 1).then(|| tables.header().accepted + 1);
+        for (nth, draft) in copies.iter().enumerate() {
+            admissions.push(match originals[nth] {
+                Err(original) if original == nth => {
+                    let charge = Charge { account: upload.payer.account, shared_body, ..Charge::default() };
+                    let (message, draft) = accept::number(tables, context, draft.clone(), piece.body_len(), charge);
+                    super::outbox::recount(tables, None, &message);
+                    tables.insert_outgoing(&message, &draft, (len > 0).then_some((id, Staged::Piece(index))))?;
+                    Admission::New(message, None)
+                }
+                _ if !piece.is_last() => continue,
+                Ok(id) => Admission::Repeat(id),
+                Err(original) => Admission::Repeat(admissions[first + original].id()),
+            });
+        }
+    }
+    upload.pieces().try_for_each(|piece| tables.put_staged(id, piece, None))?;
+    let accepted = Some(admissions[admissions.len() - recipients].id());
+    renew(tables, context, id, Upload { accepted, to: Vec::new(), ..upload })?;
+    accept::announce(tables, admissions, giving_way)
+}
+
+pub fn abandon<T: Tables>(tables: &mut T, id: UploadId) -> Result<(), T::Error> {
+    let Some(upload) = tables.upload(id)? else { return Ok(()) };
+    upload.pieces().chain([Staged::Label]).try_for_each(|staged| tables.put_staged(id, staged, None))?;
+    put(tables, id, None)
+}
+
+pub fn expire<T: Tables>(tables: &mut T, context: &Context) -> Result<(), T::Error> {
+    tables.usage().uploads_expired_by(context.now).into_iter().try_for_each(|id| abandon(tables, id))
+}

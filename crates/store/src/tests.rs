@@ -1,6 +1,7 @@
 mod backup;
 mod damage;
 mod encryption;
+mod files;
 mod history;
 mod keeping;
 mod lasting_damage;

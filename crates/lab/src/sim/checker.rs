@@ -79,6 +79,7 @@ struct MessageFacts {
     /// Its application has read it and not yet been told that it is collected.
     being_collected: bool,
     collected: bool,
+    rejected: bool,
 }
 
 #[derive(Clone, Default)]
@@ -204,6 +205,10 @@ impl Checker {
 
     pub fn cancelled(&mut self, id: MessageId) {
         self.messages.entry(id).and_modify(|facts| facts.cancelled = true);
+    }
+
+    pub fn rejected(&mut self, id: MessageId) {
+        self.messages.entry(id).and_modify(|facts| facts.rejected = true);
     }
 
     pub fn damaged(&mut self, id: MessageId) {

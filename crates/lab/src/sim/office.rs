@@ -142,6 +142,7 @@ impl Operation {
         let Self::Apply(_, command) = self else { return 0 };
         match &**command {
             Command::Accept(drafts) => drafts.iter().map(|draft| draft.content.body.len()).sum(),
+            Command::Stage { piece, .. } => piece.body.len(),
             other => other.content_len(),
         }
     }
@@ -481,7 +482,7 @@ impl OfficeNode {
                     log.note(proposer.map(|proposer| proposer.process), &command, &changes);
                 }
                 if let (Issuer::Sender(row, at), [Change::Accepted(admissions)]) = (issuer, &changes[..])
-                    && let [Admission::New(message, _)] = admissions[..]
+                    && let [.., Admission::New(message, _)] = admissions[..]
                 {
                     context.report(move |checker| checker.admitted(&message, row, at));
                 }
@@ -502,7 +503,7 @@ impl OfficeNode {
         let (Outcome(issuer, mut applied), mut accepted) = (outcome, None);
         for change in applied.changes() {
             match *change {
-                Change::Accepted(ref admissions) => accepted = admissions.first().map(Admission::id),
+                Change::Accepted(ref admissions) => accepted = admissions.last().map(Admission::id),
                 Change::Collected(message) => context.report(move |checker| checker.collected(message.id, true)),
                 _ => {}
             }

@@ -9,7 +9,7 @@ use super::world::Sim;
 use crate::check::Breach;
 use crate::check::Promise;
 use crate::workload::{Message, Node, Priority};
-use splitmesh_protocol::store::{Carriage, Outgoing, Progress};
+use splitmesh_protocol::store::{Carriage, Header, Outgoing, Progress};
 use splitmesh_protocol::{Activity, MessageId, OfficeConfig, OfficeStatus, Relay, RelayStats};
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::founding::Founded;
@@ -159,6 +159,26 @@ impl Sim {
             node.discard(id);
             context.events.after(0, Event::Serve);
         });
+    }
+
+    /// The recipient's application removes a message without taking it.
+    pub fn reject(&mut self, row: usize, words: &str) {
+        let Some(id) = self.id(row) else { return };
+        self.at_office(id.to.0 as usize, |node, context| {
+            node.reject(id, words);
+            context.events.after(0, Event::Serve);
+        });
+    }
+
+    /// The words that its sender's disk has.
+    pub fn rejection(&self, row: usize) -> Option<&str> {
+        let id = self.id(row)?;
+        self.office_node(id.from.0 as usize).disk.tables.sent.get(&id)?.rejection.as_deref()
+    }
+
+    /// What an office's disk says of itself.
+    pub fn header(&self, office: usize) -> Header {
+        self.office_node(office).disk.tables.header
     }
 
     pub fn answer_to(&self, row: usize) -> Answer {

@@ -49,7 +49,7 @@ pub fn accept<T: Tables>(
         .filter(|index| originals[*index] == Err(*index))
         .map(|index| (&drafts[index], bodies[index]))
         .collect();
-    let giving_way = match Demand::of(tables, &new, spares).judge(tables, context)? {
+    let giving_way = match Demand::of(tables, &new, spares).judge_unless_repeats(tables, context)? {
         Ok(giving_way) => giving_way,
         Err(refusal) => return Ok(vec![Change::Refused(refusal)]),
     };
@@ -131,6 +131,15 @@ impl Demand {
         }
     }
 
+    /// A repeat is answered however full the outbox is.
+    pub fn judge_unless_repeats<T: Tables>(
+        self,
+        tables: &mut T,
+        context: &Context,
+    ) -> Result<Result<Vec<QueueId>, Refusal>, T::Error> {
+        if self.by_recipient.is_empty() { Ok(Ok(Vec::new())) } else { self.judge(tables, context) }
+    }
+
     /// Gives the queues that must go to make room.
     pub fn judge<T: Tables>(
         self,
@@ -139,10 +148,6 @@ impl Demand {
     ) -> Result<Result<Vec<QueueId>, Refusal>, T::Error> {
         let Self { payer: Payer { account, limit_bytes, .. }, is_urgent, spares, bytes, to_key, by_recipient } = self;
         let (header, limits, mut giving_way) = (*tables.header(), context.limits, Vec::new());
-        // A repeat is answered however full the outbox is.
-        if by_recipient.is_empty() {
-            return Ok(Ok(giving_way));
-        }
         let exceeds =
             |used: u64, limit: u64| used > limit.saturating_add(if is_urgent { limit.div_ceil(8) } else { 0 });
         let messages: u64 = by_recipient.values().map(|(amount, _)| amount.messages).sum();

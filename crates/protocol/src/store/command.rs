@@ -148,6 +148,7 @@ pub enum Command {
         verdict: Verdict,
     },
     /// From a client. `piece` is all that has come of the piece in which the upload's `stored` bytes end.
+    /// An empty one only keeps the upload from expiring.
     Stage {
         id: UploadId,
         stored: u32,

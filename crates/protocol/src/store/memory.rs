@@ -83,6 +83,14 @@ impl MemoryTables {
         stored
     }
 
+    /// What holds the bytes of a message in the inbox, in order.
+    pub fn pieces(&self, id: MessageId) -> Vec<&Received> {
+        let find = |id| self.inbox_orders.get(&id).map(|order| &self.inbox[order]);
+        let mut pieces: Vec<_> = std::iter::successors(find(id), |piece| find(piece.message.piece?.after?)).collect();
+        pieces.reverse();
+        pieces
+    }
+
     fn index(&mut self, message: &Outgoing) {
         if message.progress.awaits_deadline() {
             self.by_deadline.insert((message.deadline, message.order), message.id);

@@ -129,9 +129,6 @@ pub fn begin<T: Tables>(
     if tables.upload(id)?.is_some() {
         return Ok(Vec::new());
     }
-    if upload.to.is_empty() {
-        return refused(Refusal::NoSuchUpload);
-    }
     if tables.usage().open_uploads_of(upload.payer.account) >= MOST_OPEN_UPLOADS {
         return refused(Refusal::TooManyUploads);
     }
@@ -150,6 +147,9 @@ pub fn stage<T: Tables>(
     piece: &Content,
 ) -> Result<Vec<Change>, T::Error> {
     let Some(upload) = find(tables, context, id)? else { return refused(Refusal::NoSuchUpload) };
+    if piece.body.is_empty() {
+        return renew(tables, context, id, upload).map(|()| Vec::new());
+    }
     let index = stored / Piece::LEN;
     let end = u64::from(index * Piece::LEN) + piece.body.len() as u64;
     if upload.accepted.is_some() || stored != upload.stored || end <= stored.into() {
@@ -201,7 +201,7 @@ pub fn accept<T: Tables>(
             return refused(Refusal::KeyConflict(nth));
         }
     }
-    let giving_way = match demand.judge(tables, context)? {
+    let giving_way = match demand.judge_unless_repeats(tables, context)? {
         Ok(giving_way) => giving_way,
         Err(refusal) => return refused(refusal),
     };

@@ -2,8 +2,10 @@
 
 use super::*;
 use splitmesh_protocol::Time;
-use splitmesh_protocol::store::{Contact, Context, Handling, Incoming, MemoryTables, Reason};
-use splitmesh_sharing::Priority;
+use splitmesh_protocol::store::{Contact, Context, Handling, Incoming, MemoryTables, Reason, UploadId};
+use splitmesh_sharing::{Piece, Priority};
+
+const PIECE: usize = Piece::LEN as usize;
 
 fn command(seed: u64, step: u64, model: &mut MemoryTables) -> Command {
     let draw = noise(&format!("command {seed} {step}"), 4).into_iter().map(u64::from).collect::<Vec<_>>();
@@ -25,7 +27,28 @@ fn command(seed: u64, step: u64, model: &mut MemoryTables) -> Command {
         content: Content { envelope: Envelope::of_parcel(Priority::Normal), ..content.clone() },
         ..draft(step)
     };
-    match (draw[0] % 21, sent, received) {
+    let upload = UploadId(draw[2] as u128 % 2);
+    let stored = model.upload(upload).unwrap().map_or(0, |upload| upload.stored as usize);
+    match (draw[0] % 29, sent, received) {
+        (21, ..) => files::begin(upload, None),
+        (22 | 23, ..) if stored <= PIECE => {
+            files::stage(upload, stored, if stored < PIECE { PIECE } else { stored + 9 })
+        }
+        (24, ..) => {
+            let content = Content { body: Default::default(), ..content };
+            Command::accept_upload(upload, stored as u32, vec![Draft { to: peer, content, ..draft(step) }])
+        }
+        (25, ..) if draw[3] < 128 => Command::AbandonUpload(upload),
+        (25, ..) => Command::ExpireUploads,
+        (26, _, Some(id)) => Command::Reject(vec![id], format!("not {}", draw[3] % 2)),
+        (27, Some(message), _) => Command::SettleRejected(message.queue(), positions(message), "no".into()),
+        (28, ..) => {
+            let last = model.cursor(from).unwrap().and_then(|cursor| cursor.unfinished);
+            let (seq, piece) =
+                last.map_or((step << 20, files::piece(0)), |last| (last.seq + 1, files::piece(last.piece.index + 1)));
+            let envelope = Envelope { position: Some(next), piece: piece.envelope.piece, ..content.envelope };
+            delivery(MessageId { from: peer, ..incoming(seq) }, Content { envelope, ..piece })
+        }
         (16 | 17, Some(message), _) if !message.stream.is_of_parcels() => Command::Deposit(
             message.id.to,
             vec![(Draft { retry: None, ..parcel }, Some((message.queue(), message.position)))],

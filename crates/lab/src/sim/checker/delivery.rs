@@ -94,7 +94,7 @@ impl Checker {
     /// Its collection is durable. With `answered`, the reader has been told so.
     pub fn collected(&mut self, id: MessageId, answered: bool) {
         self.messages.entry(id).and_modify(|facts| {
-            facts.collected |= facts.shown;
+            facts.collected |= facts.shown && !facts.rejected;
             facts.being_collected &= !answered;
         });
     }

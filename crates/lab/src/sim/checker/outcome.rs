@@ -46,8 +46,10 @@ impl Checker {
     fn check_known_order(&mut self, id: MessageId, progress: Progress) {
         let place = (self.channel(id), self.messages[&id].serial);
         self.pending.remove(&place);
-        let tells_of_delivery =
-            matches!(progress, Progress::Delivered | Progress::Collected | Progress::DeliveredButLost);
+        let tells_of_delivery = matches!(
+            progress,
+            Progress::Delivered | Progress::Collected | Progress::Rejected | Progress::DeliveredButLost
+        );
         if tells_of_delivery && self.pending.range((place.0, 0)..place).next().is_some() {
             self.breach(Promise::Order, format_args!("{id} became {progress:?} while an earlier message was pending"));
         }
@@ -63,6 +65,7 @@ impl Checker {
             _ if before.is_settled() => Some("though it was settled"),
             Progress::Delivered | Progress::DeliveredButLost if !delivered => Some("and was never delivered"),
             Progress::Collected if !facts.collected => Some("and was never read and collected"),
+            Progress::Rejected if !facts.rejected => Some("and was never rejected"),
             Progress::DeliveredAndForgotten if before == Progress::Delivered && !self.may_be_forgotten(id) => {
                 Some("though its fate is known")
             }
@@ -98,6 +101,12 @@ impl Checker {
             Reason::RecipientRevoked => self.recipient(id).ever_revoked,
             Reason::PolicyTightened => self.rules_tightened,
             Reason::Superseded => facts.resurrected || self.has_no_proof_of_order(id),
+            Reason::Incomplete => {
+                facts.resurrected
+                    || self.recipient(id).went_back_after.is_some()
+                    || self.sender(id).ever_revoked
+                    || self.has_no_proof_of_order(id)
+            }
             Reason::Stranded => {
                 facts.keyed_at.is_some_and(|keyed| self.now >= keyed + STRANDED_AFTER)
                     && self.faults_ended_at.is_none_or(|ended| self.now < ended + RECOVERY)

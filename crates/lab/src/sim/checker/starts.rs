@@ -18,7 +18,11 @@ pub struct IncarnationFacts {
 }
 
 pub fn report_of_start(office: OfficeId, disk: &Disk, stored: &Stored, incarnation: Incarnation) -> Report {
-    let sent = disk.tables.sent.iter().filter(|(_, sent)| !sent.message.stream.is_of_parcels());
+    let sent = disk
+        .tables
+        .sent
+        .iter()
+        .filter(|(_, sent)| !sent.message.stream.is_of_parcels() && !sent.message.is_inner_piece());
     let sent = sent.map(|(id, sent)| (*id, sent.message.progress)).collect();
     let met: Vec<_> = stored
         .contacts

@@ -4,7 +4,7 @@ use super::{Issuer, OfficeEvent, OfficeNode};
 use crate::sim::context::{Context, Step};
 use crate::sim::events::{MICROSECOND, Nanos};
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_protocol::store::{Command, Received};
+use splitmesh_protocol::store::{Command, Content, Received};
 use splitmesh_protocol::{MessageId, Stream};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,7 +56,11 @@ impl OfficeNode {
                 self.answer(context, row, None);
                 continue;
             }
-            process.issue(Issuer::Sender(row, context.now()), Command::Accept(vec![request.draft(row)]));
+            for command in request.commands(row, process.incarnation) {
+                let issuer =
+                    if command.drafts().is_some() { Issuer::Sender(row, context.now()) } else { Issuer::Client };
+                process.issue(issuer, command);
+            }
             if is_planted(Bug::AcceptBeforeSync) && !self.disk.has_accepted(&request.draft(row)) {
                 let next_seq = process.cursors.handed_over.entry(request.to).or_default();
                 let id = MessageId { from: self.id, to: request.to, incarnation: process.incarnation, seq: *next_seq };
@@ -79,6 +83,11 @@ impl OfficeNode {
     /// The application gives up on a message that it cannot read.
     pub fn discard(&mut self, id: MessageId) {
         self.process.iter_mut().for_each(|process| process.issue(Issuer::Client, Command::Collect(vec![id])));
+    }
+
+    pub fn reject(&mut self, id: MessageId, words: &str) {
+        let reject = Command::Reject(vec![id], words.into());
+        self.process.iter_mut().for_each(|process| process.issue(Issuer::Client, reject.clone()));
     }
 
     pub(super) fn call_reader(&mut self, context: &mut Context) {
@@ -104,11 +113,14 @@ impl OfficeNode {
 
         let (mut held_up, mut collected) = (BTreeSet::<(OfficeId, Stream)>::new(), Vec::new());
         for order in std::mem::take(&mut process.cursors.unread) {
-            let Some(Received { message, content }) = inbox.get(&order) else { continue };
+            let Some(Received { message, .. }) = inbox.get(&order).filter(|it| !it.message.is_inner_piece()) else {
+                continue;
+            };
             let (id, channel) = (message.id, (message.id.from, message.stream));
-            let Some(content) = content.clone().filter(|_| !held_up.contains(&channel)) else {
-                if content.is_none() && !message.damaged {
-                    process.issue(Issuer::Client, Command::MarkDamaged(id));
+            let pieces = self.disk.tables.pieces(id);
+            let Some(content) = join(&pieces).filter(|_| !held_up.contains(&channel)) else {
+                for unreadable in pieces.iter().filter(|piece| piece.content.is_none() && !piece.message.damaged) {
+                    process.issue(Issuer::Client, Command::MarkDamaged(unreadable.message.id));
                 }
                 held_up.insert(channel);
                 process.cursors.unread.insert(order);
@@ -128,6 +140,18 @@ impl OfficeNode {
         }
         if !collected.is_empty() {
             process.issue(Issuer::Client, Command::Collect(collected));
+        }
+    }
+}
+
+/// `None` if any piece is damaged.
+fn join(pieces: &[&Received]) -> Option<Content> {
+    let contents: Vec<&Content> = pieces.iter().map(|piece| piece.content.as_ref()).collect::<Option<_>>()?;
+    match contents[..] {
+        [only] => Some(only.clone()),
+        _ => {
+            let bodies: Vec<&[u8]> = contents.iter().map(|content| &content.body[..]).collect();
+            Some(Content { envelope: contents.last()?.envelope.clone(), body: bodies.concat().into() })
         }
     }
 }

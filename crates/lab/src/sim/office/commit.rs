@@ -18,7 +18,7 @@ pub fn apply(
     let office = store.office;
     context.trace(|| format!("Office({}) stores {}", office.0, describe(command)));
     report_before(disk, context, store, roster, command);
-    let mut touched = settled_by(disk, command);
+    let (mut touched, received) = (settled_by(disk, command), disk.tables.header.received);
     let changes = store::apply(&mut disk.tables, store, command).unwrap_or_else(|error| {
         context
             .report(move |checker| checker.breach(Promise::ExactlyOnce, format_args!("office {}: {error}", office.0)));
@@ -27,12 +27,20 @@ pub fn apply(
     for change in &changes {
         match *change {
             Change::Deposited { is_held, .. } => context.count(if is_held { "held" } else { "refused by a mailbox" }),
-            Change::Withdrawn(message) if !message.stream.is_of_parcels() => {
+            Change::Withdrawn(message) if !message.stream.is_of_parcels() && !message.is_inner_piece() => {
                 touched.push((message.id, Progress::Pending))
             }
             Change::Collected(message) => context.report(move |checker| checker.collected(message.id, false)),
+            Change::Rejected(message, _) => context.report(move |checker| checker.rejected(message.id)),
             _ => {}
         }
+    }
+    // A file is delivered with its last piece, and only if the store has kept that.
+    if let Command::Deliver { id, ref content, in_doubt, era, .. } = *command
+        && content.envelope.piece.is_none_or(|piece| piece.is_last() && disk.tables.header.received > received)
+    {
+        let known = disk.history.add(id, Stream::by_name(&content.envelope));
+        context.report(move |checker| checker.delivered(id, known, in_doubt, era));
     }
     for (id, before) in touched {
         if let Some(progress) = disk.progress(id).filter(|progress| *progress != before) {
@@ -50,12 +58,14 @@ pub fn apply(
 
 /// The messages that a recipient's word is about, as they stand before it.
 fn settled_by(disk: &mut Disk, command: &Command) -> Vec<(MessageId, Progress)> {
-    let Command::Settle { queue, positions, .. } = command else { return Vec::new() };
+    let (Command::Settle { queue, positions, .. } | Command::SettleRejected(queue, positions, _)) = command else {
+        return Vec::new();
+    };
     if queue.stream.is_of_parcels() {
         return Vec::new();
     }
     let rows = positions.iter().flat_map(|range| disk.tables.queued(*queue, range, usize::MAX).unwrap_or_default());
-    rows.map(|message| (message.id, message.progress)).collect()
+    rows.filter(|message| !message.is_inner_piece()).map(|message| (message.id, message.progress)).collect()
 }
 
 fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context, roster: &Roster, command: &Command) {
@@ -76,17 +86,12 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
                 context.report(move |checker| checker.keyed(id, keyed, roster.rules()));
             }
         }
-        Command::Deliver { id, ref content, in_doubt, era, .. } => {
-            let known = disk.history.add(id, Stream::by_name(&content.envelope));
-            context.report(move |checker| checker.delivered(id, known, in_doubt, era));
-        }
+        Command::DropUnfinished(_) => context.count("unfinished file dropped"),
         Command::Deposit(_, ref parcels) => {
             for (draft, (queue, position)) in parcels.iter().filter_map(|(draft, original)| Some((draft, (*original)?)))
             {
-                let Some(original) = disk.tables.queued(queue, position..position + 1, 1).unwrap_or_default().pop()
-                else {
-                    continue;
-                };
+                let original = disk.tables.queued(queue, position..position + 1, 1).unwrap_or_default().pop();
+                let Some(original) = original.filter(|original| !original.is_inner_piece()) else { continue };
                 let parcel = draft.content.body.clone();
                 context.report(move |checker| checker.sealed(original.id, &parcel));
             }
@@ -116,6 +121,7 @@ fn key_bytes(keyings: &[(MessageId, store::Keying)]) -> u64 {
 fn describe(command: &Command) -> String {
     match command {
         Command::Accept(drafts) => format!("{} new messages", drafts.len()),
+        Command::AcceptUpload { drafts, .. } => format!("{} new pieces", drafts.len()),
         Command::Deposit(peer, parcels) => {
             let each = parcels.iter().map(|(draft, original)| format!("{original:x?} by way of {}", draft.to.0));
             format!("parcels for {}: {}", peer.0, each.collect::<Vec<_>>().join(", "))

@@ -58,12 +58,15 @@ impl Cursors {
         self.last_command = cx.apply(Command::DropUnfinished(queue_id(cx, key)));
     }
 
-    /// An ended incarnation adds no mail, so what the offer does not owe of it will never come.
+    /// A next piece will never come if it has settled, or if its incarnation has ended and the offer does not owe it.
     pub(super) fn drop_unowed_files(&mut self, cx: &mut Context, offer: &Offer, living: Incarnation) {
         let is_unowed = |(key, last): &(QueueKey, &Unfinished)| {
             let is_over = |queue: &QueueOffer| !queue.is_cut && queue.owed.first_from(last.position + 1).is_none();
             let offered = offer.queues.iter().find(|queue| (queue.stream, queue.ended) == (key.0, Some(key.1)));
-            key.1 != living && offered.map_or(offer.settled.is_some(), is_over)
+            match key.1 == living {
+                true => offer.settled.is_some_and(|settled| settled.below_seq > last.seq + 1),
+                false => offered.map_or(offer.settled.is_some(), is_over),
+            }
         };
         let unowed: Vec<_> = self.each_unfinished().filter(is_unowed).map(|(key, _)| key).collect();
         unowed.into_iter().for_each(|key| self.drop_unfinished(cx, key));

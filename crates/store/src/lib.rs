@@ -32,6 +32,7 @@ mod integrity;
 mod keys;
 mod leases;
 mod mend;
+mod old_pieces;
 mod outbox_reading;
 mod pages;
 mod pieces;
@@ -70,6 +71,7 @@ pub use error::{Error, Result};
 pub use files::staged_name;
 pub use filter::Filter;
 pub use keys::{among, retry_key};
+pub use old_pieces::{OLD_PIECE_TYPE, OldFile, OldPiece};
 pub use pages::SUSPECT_MARK;
 pub use placed::{
     Adoption, Copies, Item, Locator, Opened, Page, Part, Peers, Placements, Sealer, Slot, Staged, Staging, Survey,

@@ -243,7 +243,7 @@ impl Reader {
 
     /// `None` if the message has been collected since `row` was read.
     pub fn envelope(&self, row: &InboxRow) -> Result<Option<Envelope>> {
-        self.read_inbox(row, &|content| self.bodies.read_envelope(row.message.id, content))
+        self.read_inbox(row, &|content| self.bodies.read_envelope(row.message.id, content).map(|it| row.label(it)))
     }
 
     /// `None` if the message has been collected since `row` was read.
@@ -253,7 +253,8 @@ impl Reader {
 
     /// `None` if the message has been collected since `row` was read.
     pub fn content(&self, row: &InboxRow) -> Result<Option<Content>> {
-        self.read_inbox(row, &|content| self.bodies.read_content(row.message.id, content))
+        let label = |content: Content| Content { envelope: row.label(content.envelope), ..content };
+        self.read_inbox(row, &|content| self.bodies.read_content(row.message.id, content).map(label))
     }
 
     /// `None` unless the members hold its content.

@@ -16,7 +16,7 @@ use crate::store::{Command, Content, Cursor, Era, Fit, Handling, Incoming, Store
 use crate::wire::Latest;
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
 use splitmesh_sharing::Priority;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 #[derive(Default)]
@@ -46,8 +46,8 @@ pub(crate) struct Cursors {
     /// The disk that uncollected mail takes: the urgent, and all.
     urgent_bytes: u64,
     all_bytes: u64,
-    /// The queues that have begun a file.
-    unfinished: BTreeSet<QueueKey>,
+    /// Most senders have begun no file, and their queues need not be searched for one.
+    may_have_unfinished: bool,
     /// Positions that the sender has yet to be told of.
     news: BTreeMap<QueueKey, Ranges>,
     /// No ack may be sent before this command is durable.
@@ -66,7 +66,7 @@ impl Cursors {
                 Some(Box::new(Latest { incarnation: id.incarnation, seq: cursor.last_seq, era: cursor.era }));
         }
         self.rebook(key, |bytes| bytes + inbox.bytes);
-        self.unfinished.extend(cursor.unfinished.is_some().then_some(key));
+        self.may_have_unfinished |= cursor.unfinished.is_some();
         self.queues.insert(key, Box::new(Queue { cursor, inbox, ..Queue::default() }));
     }
 

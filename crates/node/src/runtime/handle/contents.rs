@@ -59,8 +59,8 @@ impl Handle {
         keep: fn(Content) -> T,
     ) -> Vec<Result<Option<T>>> {
         let (fetched, reader) = (self.fetch(rows, part, Reader::locate).await, self.reader());
-        let finish = |(row, fetched)| match fetched {
-            Some(Ok(content)) => Ok(Some(keep(content))),
+        let finish = |(row, fetched): (&InboxRow, _)| match fetched {
+            Some(Ok(Content { envelope, body })) => Ok(Some(keep(Content { envelope: row.label(envelope), body }))),
             Some(Err(error)) => reader.after_failed_read(row, error, |row| read_one(&reader, row)),
             None => read_one(&reader, row),
         };

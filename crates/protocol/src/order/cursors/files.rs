@@ -10,7 +10,8 @@ use splitmesh_sharing::Envelope;
 
 impl Cursors {
     pub(super) fn each_unfinished(&self) -> impl Iterator<Item = (QueueKey, &Unfinished)> {
-        self.unfinished.iter().filter_map(|key| Some((*key, self.queues.get(key)?.cursor.unfinished.as_deref()?)))
+        let queues = self.queues.iter().take_while(|_| self.may_have_unfinished);
+        queues.filter_map(|(key, queue)| Some((*key, queue.cursor.unfinished.as_deref()?)))
     }
 
     /// For the message that is due. Drops the unfinished files of its channel that it does not continue.
@@ -24,7 +25,7 @@ impl Cursors {
     ) -> Fit {
         let key = (place.0, place.1);
         let fit = self.queues.entry(key).or_default().cursor.fit(place.2, seq, envelope.piece, body_len);
-        if fit != Fit::Continues && !self.unfinished.is_empty() {
+        if fit != Fit::Continues && self.may_have_unfinished {
             let channel = self.known_channel(key.0).unwrap_or_else(|| Stream::by_name(envelope));
             let overtaken = self.latest(channel).filter(|_| fit == Fit::Begins);
             overtaken.into_iter().chain([key]).for_each(|key| self.drop_unfinished(cx, key));
@@ -42,16 +43,12 @@ impl Cursors {
         let key = (stream, incarnation);
         let cursor = &mut self.queues.entry(key).or_default().cursor;
         cursor.note_piece(position, seq, content, cx.links.network_time(cx.now));
-        if cursor.unfinished.is_some() {
-            self.unfinished.insert(key)
-        } else {
-            self.unfinished.remove(&key)
-        };
+        self.may_have_unfinished |= cursor.unfinished.is_some();
     }
 
     /// Its disk counts as free only once the store has erased it.
     pub(super) fn drop_unfinished(&mut self, cx: &mut Context, key: QueueKey) {
-        let Some(queue) = self.unfinished.take(&key).and_then(|key| self.queues.get_mut(&key)) else { return };
+        let Some(queue) = self.queues.get_mut(&key) else { return };
         let Some(dropped) = queue.cursor.drop_unfinished() else { return };
         queue.inbox.uncollected.remove(dropped.positions());
         self.news.entry(key).or_default().insert(dropped.positions());
@@ -74,12 +71,14 @@ impl Cursors {
 
     /// Drops the files of a sender that has been silent for too long, or is revoked. Returns when to look again.
     pub fn expire_unfinished(&mut self, cx: &mut Context) -> Time {
-        if self.unfinished.is_empty() {
+        let unfinished: Vec<_> = self.each_unfinished().map(|(key, _)| key).collect();
+        self.may_have_unfinished = !unfinished.is_empty();
+        if unfinished.is_empty() {
             return Time::MAX;
         }
         let is_revoked = cx.links.roster().office(cx.peer).is_some_and(|office| office.revoked);
         let (network_time, life) = (cx.links.network_time(cx.now), cx.tuning.unfinished_file_life);
-        for key in self.unfinished.clone() {
+        for key in unfinished {
             let Some(last) = self.queues.get_mut(&key).and_then(|it| it.cursor.unfinished.as_mut()) else { continue };
             last.came_at = last.came_at.or(network_time);
             if is_revoked || last.came_at.zip(network_time).is_some_and(|(came_at, now)| came_at + life <= now) {
@@ -87,6 +86,6 @@ impl Cursors {
             }
         }
         // Network time may step, or become known.
-        if self.unfinished.is_empty() { Time::MAX } else { cx.now + life / 720 }
+        cx.now + life / 720
     }
 }

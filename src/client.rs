@@ -10,19 +10,19 @@ use connector::{ProvenConnector, Unproven};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitmesh_api::{
-    BulletinReceipt, BulletinReport, Code, ErrorBody, FilePieces, Ids, InboxEntry, Message, Messages, Piece, Priority,
-    Receipt, State,
+    BulletinReceipt, BulletinReport, Code, Collection, ErrorBody, InboxEntry, Message, Messages, Priority, Receipt,
 };
 use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::OfficeSettings;
-use splitmesh_roster::OfficeId;
 use std::io::{BufRead, BufReader, Read};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use ureq::http::Response;
+use ureq::typestate::WithBody;
 use ureq::unversioned::resolver::DefaultResolver;
-use ureq::{Agent, Body, RequestBuilder};
+use ureq::{Agent, Body, RequestBuilder, SendBody};
 
 /// The longest that the office is asked to hold one request.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
@@ -67,15 +67,6 @@ pub struct Draft<'a> {
     pub deadline: Option<Duration>,
 }
 
-/// Ties a message to what has been sent before it.
-#[derive(Clone, Copy, Default)]
-pub struct Guard<'a> {
-    /// It is refused if anything has been accepted under this key.
-    pub rival: Option<&'a str>,
-    /// It goes to this office, whichever has the draft's name by now.
-    pub recipient_id: Option<OfficeId>,
-}
-
 /// Where a list of the inbox starts, and which channel it keeps to.
 #[derive(Clone, Copy, Default)]
 pub struct InboxPlace<'a> {
@@ -88,8 +79,6 @@ pub struct Client {
     pub dir: PathBuf,
     pub url: String,
     pub token: String,
-    /// By the office's settings.
-    pub spares_give_way: bool,
 }
 
 /// Where a program on this machine reaches a listener.
@@ -114,64 +103,38 @@ impl Client {
             .max_idle_connections_per_host(SYNCS_AT_ONCE)
             .http_status_as_error(false)
             .timeout_connect(Some(4 * LONGEST_WAIT))
-            .timeout_send_body(Some(2 * LONGEST_WAIT))
+            .timeout_per_write(Some(4 * LONGEST_WAIT))
             .timeout_recv_response(Some(4 * LONGEST_WAIT));
         let address = local_address(settings.api);
         let tls = settings.tls_certificate.is_some().then(tls::config).transpose()?;
         let url = format!("{}://{address}", if tls.is_some() { "https" } else { "http" });
         let connector = ProvenConnector { address, token: token.clone(), tls };
         let agent = Agent::with_parts(config.build(), connector, DefaultResolver::default());
-        Ok(Self { agent, dir: dir.to_owned(), url, token, spares_give_way: settings.spares_give_way })
+        Ok(Self { agent, dir: dir.to_owned(), url, token })
     }
 
     /// Hands a message over, and returns the answer once it is durable.
     pub fn send(&self, draft: &Draft) -> Result<Receipt> {
-        self.send_guarded(draft, Guard::default())
+        self.parse(self.answer(self.describe("messages", ("to", Some(draft.to)), draft).send(draft.body))?)
     }
 
-    pub fn send_guarded(&self, draft: &Draft, guard: Guard) -> Result<Receipt> {
-        self.hand_over("messages", ("to", Some(draft.to)), draft, guard, false)
-    }
-
-    /// For a piece that takes the place of one that failed. It needs room for the later ones only if they must go again too.
-    pub fn resend_piece(&self, draft: &Draft, guard: Guard) -> Result<Receipt> {
-        match self.send_guarded(draft, guard) {
-            Err(error)
-                if matches!(code_of(&error), Some(Code::OutboxFull | Code::DiskFull))
-                    && self.has_later_piece(draft)? =>
-            {
-                self.hand_over("messages", ("to", Some(draft.to)), draft, guard, true)
-            }
-            outcome => outcome,
-        }
-    }
-
-    /// One that has arrived, or is under way.
-    fn has_later_piece(&self, draft: &Draft) -> Result<bool> {
-        let Some(own) = Piece::of(draft.content_type, draft.body.len() as u32) else { return Ok(false) };
-        let mut is_found = false;
-        for state in [State::Waiting, State::Sending, State::Held, State::Delivered] {
-            self.for_each_sent(&[("state", &state.to_string())], |other| {
-                is_found |= other.piece().is_some_and(|it| it.file_key() == own.file_key() && it.index > own.index);
-                Ok(())
-            })?;
-        }
-        Ok(is_found)
+    /// The same, with `len` bytes of `body` in place of the draft's own.
+    pub fn send_stream(&self, draft: &Draft, len: u64, body: impl Read) -> Result<Receipt> {
+        let request = self.describe("messages", ("to", Some(draft.to)), draft).header("Content-Length", len);
+        // Otherwise a refusal would break the connection before it is read.
+        let request = request.header("Expect", "100-continue").config().timeout_await_100(Some(LONGEST_WAIT)).build();
+        let mut body = Source { body, failure: None };
+        let answer = request.send(SendBody::from_reader(&mut body));
+        body.failure.map_or(Ok(()), Err).context("cannot send the file, so this try has handed nothing over")?;
+        self.parse(self.answer(answer)?)
     }
 
     /// The same, to all offices or to those of a site, in place of `draft.to`.
     pub fn send_bulletin(&self, draft: &Draft, site: Option<&str>) -> Result<BulletinReceipt> {
-        self.hand_over("bulletins", ("site", site), draft, Guard::default(), false)
+        self.parse(self.answer(self.describe("bulletins", ("site", site), draft).send(draft.body))?)
     }
 
-    fn hand_over<T: DeserializeOwned>(
-        &self,
-        path: &str,
-        recipient: (&str, Option<&str>),
-        draft: &Draft,
-        Guard { rival, recipient_id }: Guard,
-        is_resent: bool,
-    ) -> Result<T> {
+    fn describe(&self, path: &str, recipient: (&str, Option<&str>), draft: &Draft) -> RequestBuilder<WithBody> {
         let deadline = draft.deadline.map(|deadline| deadline.as_secs().to_string());
         let priority = draft.priority.map(priority_name);
         let query = [
@@ -183,19 +146,9 @@ impl Client {
             ("priority", priority.as_deref()),
             ("deadline_s", deadline.as_deref()),
         ];
-        let mut request = self.authorised(self.agent.post(self.url_of(path))).query_pairs(given(query));
-        let id = recipient_id.map(|id| id.0.to_string());
-        let headers = [
-            ("Idempotency-Key", draft.key),
-            ("Rival-Key", rival),
-            ("Recipient-Id", id.as_deref()),
-            ("Resent-Piece", is_resent.then_some("1")),
-        ];
-        for (name, value) in given(headers) {
-            // As bytes, since text must be ASCII.
-            request = request.header(name, value.as_bytes());
-        }
-        self.parse(self.answer(request.send(draft.body))?)
+        let request = self.authorised(self.agent.post(self.url_of(path))).query_pairs(given(query));
+        // As bytes, since text must be ASCII.
+        draft.key.iter().fold(request, |request, key| request.header("Idempotency-Key", key.as_bytes()))
     }
 
     /// Looks a message up, waiting up to `wait` for its delivery or failure.
@@ -203,14 +156,8 @@ impl Client {
         self.get(&path_of("messages", id)?, &[("wait_s", &wait.as_secs().to_string())])
     }
 
-    /// The message that has an idempotency key, with its own state though its id may stand for a file.
     pub fn sent_under(&self, key: &str) -> Result<Option<Message>> {
-        match self.get::<Messages<Message>>("messages", &[("key", key)]) {
-            Err(error) if code_of(&error) == Some(Code::BadRequest) => {
-                Err(error.context("the office still runs an earlier version: restart it, and repeat this"))
-            }
-            answer => Ok(answer?.messages.pop()),
-        }
+        Ok(self.get::<Messages<Message>>("messages", &[("key", key)])?.messages.pop())
     }
 
     /// Calls `visit` for each sent message that passes the filter, in order.
@@ -225,31 +172,8 @@ impl Client {
         }
     }
 
-    /// The pieces in a state of the file that `message` is a piece of.
-    pub fn pieces(&self, message: &Message, state: State) -> Result<Vec<(Piece, Message)>> {
-        let mut pieces = Vec::new();
-        if let Some(file) = message.piece().map(|piece| piece.file_key()) {
-            let filter = [("to", &*message.to), ("channel", &message.channel), ("state", &state.to_string())];
-            self.for_each_sent(&filter, |other| {
-                pieces.extend(other.piece().filter(|piece| piece.file_key() == file).map(|piece| (piece, other)));
-                Ok(())
-            })?;
-        }
-        Ok(pieces)
-    }
-
-    /// Has one id stand for all the pieces of a file.
-    pub fn bundle(&self, pieces: &FilePieces) -> Result<Message> {
-        self.parse(&*self.post_json("files", pieces)?)
-    }
-
     pub fn cancel(&self, id: &str) -> Result<Message> {
         self.delete(&path_of("messages", id)?)
-    }
-
-    /// Also erases the spare of one that has been delivered.
-    pub fn cancel_with_spare(&self, id: &str) -> Result<Message> {
-        self.delete(&format!("{}?erase_spare=true", path_of("messages", id)?))
     }
 
     pub fn bulletin(&self, id: &str) -> Result<BulletinReport> {
@@ -267,8 +191,13 @@ impl Client {
         Ok(self.get::<Messages<InboxEntry>>("inbox", &given(query))?.messages)
     }
 
-    pub fn content(&self, id: &str) -> Result<Vec<u8>> {
-        self.read_all(self.stream(&path_of("inbox", id)?, &[])?)
+    /// A message's bytes, or some of them.
+    pub fn content(&self, id: &str, range: Option<Range<u32>>) -> Result<Vec<u8>> {
+        let mut request = self.authorised(self.agent.get(self.url_of(&path_of("inbox", id)?)));
+        if let Some(Range { start, end }) = range {
+            request = request.header("Range", format!("bytes={start}-{}", end - 1));
+        }
+        self.read_all(self.answer(request.call())?)
     }
 
     /// The entries and bytes of the next `limit` messages, as one stream.
@@ -295,8 +224,10 @@ impl Client {
         }
     }
 
-    pub fn collect<'a>(&self, ids: impl IntoIterator<Item = &'a String>) -> Result<()> {
-        self.post_json("collect", &Ids { ids: ids.into_iter().cloned().collect() }).map(drop)
+    /// With `rejected`, their senders hear that they were not taken.
+    pub fn collect<'a>(&self, ids: impl IntoIterator<Item = &'a String>, rejected: Option<&str>) -> Result<()> {
+        let collection = Collection { ids: ids.into_iter().cloned().collect(), rejected: rejected.map(str::to_owned) };
+        self.post_json("collect", &collection).map(drop)
     }
 
     pub fn post_json(&self, path: &str, body: &impl Serialize) -> Result<Vec<u8>> {
@@ -362,6 +293,18 @@ impl Client {
 
     fn unreachable(&self, cause: std::io::Error) -> Error {
         Error::Unreachable { url: self.url.clone(), dir: self.dir.clone(), cause }
+    }
+}
+
+/// Keeps the failure of a request's own body apart from those of the connection.
+struct Source<R> {
+    body: R,
+    failure: Option<std::io::Error>,
+}
+
+impl<R: Read> Read for Source<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        self.body.read(buffer).map_err(|error| self.failure.insert(error).kind().into())
     }
 }
 

@@ -81,8 +81,8 @@ impl Demo {
 
         let inbox = recipient.inbox(InboxPlace::default(), 2, Duration::ZERO)?;
         ensure!(inbox.len() == 1 && inbox[0].id == message.id, "{to} does not hold exactly the message sent");
-        ensure!(recipient.content(&message.id)? == body, "{to} got other bytes than {from} sent");
-        recipient.collect([&message.id])?;
+        ensure!(recipient.content(&message.id, None)? == body, "{to} got other bytes than {from} sent");
+        recipient.collect([&message.id], None)?;
         say!("   {from} -> {to} {:>11} {ms:>5} ms   same bytes", HumanBytes(bytes as u64).to_string());
         Ok(message)
     }

@@ -14,7 +14,7 @@ pub fn state(message: &Message) -> String {
 
 fn standing(state: State, reason: &Option<String>, maybe_delivered: bool) -> String {
     let doubt = if maybe_delivered { ", but it may have been delivered" } else { "" };
-    reason.as_ref().map_or_else(|| format!("{state}{doubt}"), |reason| format!("{state} ({reason}){doubt}"))
+    reason.as_ref().map_or_else(|| format!("{state}{doubt}"), |reason| format!("{state} ({}){doubt}", plain(reason)))
 }
 
 pub fn message(message: &Message) -> String {

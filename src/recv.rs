@@ -3,7 +3,7 @@
 mod doubt;
 mod drafts;
 mod files;
-mod items;
+mod scan;
 
 use crate::client::{self, Client, LONGEST_WAIT, OfficeDir, Turn};
 use crate::output::{self, plain, say};
@@ -13,8 +13,8 @@ use doubt::PipeNotes;
 use drafts::Drafts;
 use files::{OutFolder, Source};
 use indicatif::{HumanBytes, ProgressBar};
-use items::{Item, Scan, WrongDigest};
-use splitmesh_api::{Code, InboxEntry, Piece};
+use scan::{Item, Scan};
+use splitmesh_api::{Code, DISCARDED, InboxEntry};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -58,7 +58,7 @@ pub struct Args {
     /// Also take messages that a `recv` which was cut off may have handed over
     #[arg(long)]
     again: bool,
-    /// Remove one message unread, or all pieces of a file that will never be whole
+    /// Remove one message unread; its sender sees it as rejected
     #[arg(long, value_name = "ID", conflicts_with_all = ["out", "follow", "peek", "wait", "json"])]
     discard: Option<String>,
 }
@@ -79,8 +79,6 @@ struct Reader {
     is_patient: bool,
     was_reached: bool,
     channel: Option<String>,
-    /// The files that have failed their digest, which are passed over from then on.
-    unsound: BTreeSet<String>,
     scan: Scan,
     progress: ProgressBar,
     /// Counted as they are handed over, since a round may fail after that.
@@ -121,7 +119,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(reader.say_what_is_left(args.peek))
 }
 
-/// Saves and collects all whole messages of one channel, and prints no paths.
+/// Saves and collects all messages of one channel, and prints no paths.
 pub fn save_channel(office: OfficeDir, channel: &str, out: PathBuf) -> Result<()> {
     let args = Args { office, out: Some(out), channel: Some(channel.into()), again: true, ..Args::default() };
     let mut reader = Reader { is_quiet: true, ..Reader::open(Client::open(&args.office.dir)?, &args)? };
@@ -132,17 +130,17 @@ pub fn save_channel(office: OfficeDir, channel: &str, out: PathBuf) -> Result<()
 }
 
 fn discard(client: &Client, id: &str) -> Result<ExitCode> {
-    let (mut scan, is_it) = (Scan::for_listing(None), |item: &&Item| item.ids.iter().any(|each| each == id));
+    let mut scan = Scan::for_listing(None);
     loop {
         let items = scan.next(client, LISTED_AT_ONCE)?;
-        let is_end = items.is_empty();
-        if let Some(item) = items.iter().chain(scan.partial().filter(|_| is_end)).find(is_it) {
-            client.collect(&item.ids)?;
+        ensure!(!items.is_empty(), "{} is not in the inbox", plain(id));
+        if let Some(item) = items.iter().find(|item| item.entry.id == id) {
+            let rejected = (!PipeNotes::may_have_handed_over(client, item)).then_some(DISCARDED);
+            client.collect([&item.entry.id], rejected)?;
             PipeNotes::remove(client, item);
             say!("Discarded {}", summary(item));
             return Ok(ExitCode::SUCCESS);
         }
-        ensure!(!is_end, "{} is not in the inbox", plain(id));
     }
 }
 
@@ -166,7 +164,6 @@ impl Reader {
             is_patient: args.follow || args.wait,
             was_reached: false,
             channel,
-            unsound: BTreeSet::new(),
             scan,
             progress,
             taken: Cell::new(0),
@@ -179,7 +176,9 @@ impl Reader {
         if is_piped && self.taken.get() > 0 {
             return ExitCode::SUCCESS;
         }
-        self.scan.partial().for_each(|item| eprintln!("Not whole yet: {}", summary(item)));
+        for item in &self.scan.old_pieces {
+            eprintln!("Part of a file that an earlier version sent, which is not whole yet: {}", summary(item));
+        }
         for InboxEntry { id, from, .. } in self.scan.damaged() {
             eprintln!(
                 "{id} is damaged on this disk, and is being fetched again from {}. Later mail of its channel waits \
@@ -189,20 +188,13 @@ impl Reader {
         }
         let has_damage = self.scan.damaged().count() > 0;
         match self.mode {
-            _ if self.taken.get() == 0
-                && self.unsound.is_empty()
-                && self.scan.partial().count() == 0
-                && !has_damage =>
-            {
+            _ if self.taken.get() == 0 && !has_damage && self.scan.old_pieces.is_empty() => {
                 eprintln!("The inbox is empty.")
             }
             Mode::List if !is_peeking => eprintln!("Only listed. Save them with --out FOLDER, or pipe the next one."),
             _ => {}
         }
         // In a pipe, only the code can tell no message from an empty one.
-        if !self.unsound.is_empty() {
-            return ExitCode::FAILURE;
-        }
         if is_piped || has_damage { exit::NOTHING_YET.into() } else { ExitCode::SUCCESS }
     }
 
@@ -214,16 +206,8 @@ impl Reader {
             self.progress.set_message(so_far);
             return Ok(items.len());
         }
-        let (come, whole) = self.scan.partial().fold((0, 0), |(come, whole), item| {
-            (come + item.parts.len() as u64 * Piece::LEN, whole + u64::from(item.entry.bytes))
-        });
-        if whole > 0 {
-            output::show_as_bar(&self.progress, come.min(whole), whole);
-        }
         self.progress.set_message(format!("{so_far}; waiting"));
-        let waited = self.client.inbox(self.scan.place(), 1, LONGEST_WAIT);
-        output::show_as_spinner(&self.progress);
-        match waited {
+        match self.client.inbox(self.scan.place(), 1, LONGEST_WAIT) {
             Err(error) if !client::may_pass(&error) => Err(error),
             _ => Ok(0),
         }
@@ -249,26 +233,19 @@ impl Reader {
             // Another reader may have taken what the last scan saw.
             self.scan = Scan::for_reading(self.channel.clone());
             let wanted = if matches!(self.mode, Mode::Pipe) { 1 } else { SAVED_AT_ONCE };
-            let mut items = self.scan.next(&self.client, wanted + self.unsound.len())?;
-            items.retain(|item| !self.unsound.contains(&item.entry.id));
+            let mut items = self.scan.next(&self.client, wanted)?;
             items.truncate(first_batch(&items).min(wanted));
-            let Some(first) = items.first().map(|item| item.entry.id.clone()) else {
+            if items.is_empty() {
                 return self.clear_drafts(&turn).map(|()| items);
-            };
+            }
             let taken = match &self.mode {
                 Mode::Files(folder) => notes.while_saving(|| self.save(folder, items, &turn, &notes)),
                 _ => self.pipe(&items[0], &turn, &notes).map(|()| items),
             };
-            if taken.as_ref().is_err_and(has_gone) && !std::mem::replace(&mut is_second_look, true) {
-                std::thread::sleep(PAUSE);
-                continue;
-            }
-            if !taken.as_ref().is_err_and(|error| error.is::<WrongDigest>()) {
+            if !taken.as_ref().is_err_and(has_gone) || std::mem::replace(&mut is_second_look, true) {
                 return taken;
             }
-            let advice = "Have it sent again, and remove this one with --discard";
-            self.progress.suspend(|| eprintln!("splitmesh: {first} is passed over: {WrongDigest}. {advice}."));
-            self.unsound.insert(first);
+            std::thread::sleep(PAUSE);
         }
     }
 
@@ -290,7 +267,7 @@ impl Reader {
             notes.take_back(item);
         }
         written.map_err(|error| match has_begun && !error.is::<std::io::Error>() {
-            // No longer the client's error, so that nobody tries again and writes the first pieces twice.
+            // No longer the client's error, so that nobody tries again and writes its start twice.
             true => anyhow::anyhow!("the file is cut short, and stays in the inbox: {error:#}"),
             false => error,
         })?;
@@ -311,7 +288,7 @@ impl Reader {
         self.count(items);
         let began = Instant::now();
         loop {
-            match self.client.collect(items.iter().flat_map(|item| &item.ids)) {
+            match self.client.collect(items.iter().map(|item| &item.entry.id), None) {
                 Err(error) if client::may_pass(&error) && (self.is_patient || began.elapsed() < RESTARTING) => {
                     self.progress.set_message("the office does not answer; waiting for it");
                     std::thread::sleep(PAUSE);
@@ -347,8 +324,11 @@ impl Reader {
         let source = self.source(turn);
         let mut drafts = folder.take_drafts(&source)?;
         let is_in_doubt = |item: &&Item| notes.has(item) || folder.has_lost_track_of(&item.entry, &drafts);
-        doubt::refuse_any(items.iter().filter(|_| !self.again).filter(is_in_doubt))?;
-        if !items[0].is_plain_message() {
+        let in_doubt: Vec<_> = items.iter().filter(|_| !self.again).filter(is_in_doubt).collect();
+        // `--discard` knows no folder, and must not call these unread.
+        in_doubt.iter().filter(|item| !notes.has(item)).try_for_each(|item| notes.write(item).map(drop))?;
+        doubt::refuse_any(in_doubt.into_iter())?;
+        if items[0].is_large() {
             output::show_as_bar(&self.progress, 0, items[0].entry.bytes.into());
         }
         let (paths, outcome) = folder.save(&items, &mut drafts, &source);
@@ -385,12 +365,12 @@ fn has_gone(error: &anyhow::Error) -> bool {
         || error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::NotFound)
 }
 
-/// How many of the items go together. A file in pieces goes by itself, so that the mail before it does not wait for it.
+/// How many of the items go together. A large file goes by itself, so that the mail before it does not wait for it.
 fn first_batch(items: &[Item]) -> usize {
     let mut bytes = 0;
     let fits = |item: &&Item| {
         bytes += u64::from(item.entry.bytes);
-        item.is_plain_message() && bytes <= BYTES_AT_ONCE
+        !item.is_large() && bytes <= BYTES_AT_ONCE
     };
     items.iter().take_while(fits).count().max(1)
 }
@@ -414,10 +394,9 @@ fn summary(item: &Item) -> String {
     let entry = &item.entry;
     let (name, size) = (plain(entry.filename.as_deref().unwrap_or("-")), HumanBytes(entry.bytes.into()).to_string());
     let notes = [
-        (!item.is_whole()).then(|| format!("{} of {} pieces", item.parts.len(), item.count)),
-        entry.damaged.then(|| "damaged, and being fetched again".into()),
-        entry.sender_revoked.then(|| "its sender has been revoked".into()),
-        entry.redelivered.then(|| "may have been shown before".into()),
+        entry.damaged.then_some("damaged, and being fetched again"),
+        entry.sender_revoked.then_some("its sender has been revoked"),
+        entry.redelivered.then_some("may have been shown before"),
     ];
     let notes: String = notes.iter().flatten().map(|note| format!("  ({note})")).collect();
     let labels = describe::labels(&entry.channel, entry.priority, entry.subject.as_deref());

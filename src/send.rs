@@ -2,17 +2,16 @@
 
 mod bulletin;
 mod input;
-mod pieces;
-mod tries;
+mod large;
 
-use crate::client::{self, Client, Draft, Guard, OfficeDir};
+use crate::client::{self, Client, Draft, OfficeDir};
 use crate::output::{self, say};
 use crate::{describe, exit};
 use anyhow::{Result, bail, ensure};
 use indicatif::{HumanBytes, ProgressBar};
 use input::Input;
-use pieces::Transfer;
-use splitmesh_api::{Code, Message, Piece, Priority, Receipt, State, parse_name};
+use large::Note;
+use splitmesh_api::{Code, Message, Priority, Receipt, State, parse_name};
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -113,29 +112,22 @@ pub fn run(args: Args) -> Result<ExitCode> {
     match input {
         Input::Message(body) if args.to.is_none() => bulletin::send(&client, &Draft { body: &body, ..draft }, &args),
         Input::Large(_) if args.to.is_none() => bail!("a bulletin is at most 8 MiB"),
-        Input::Large(_) if !args.content_type.as_deref().is_none_or(Piece::can_carry) => {
-            bail!("a file of over 8 MiB has no room for so long a --content-type: give a shorter one, or none")
-        }
         Input::Message(body) => {
             let progress = output::spinner(format!("handing {} to the office", HumanBytes(body.len() as u64)));
-            let as_large_file = draft.key.map(pieces::first_key);
-            let guard = Guard { rival: as_large_file.as_deref(), recipient_id: None };
-            let receipt = client.send_guarded(&Draft { body: &body, ..draft }, guard)?;
+            let receipt = client.send(&Draft { body: &body, ..draft })?;
             drop(progress);
             report(&client, &receipt, &args, || output::spinner("accepted"))
         }
-        Input::Large(file) => {
-            let (size, mut transfer) = (file.size, Transfer::begin(&client, &args.office.dir, &draft, &file)?);
-            let (whole, pieces) = transfer.hand_over(&client, &draft, file)?;
-            let receipt = Receipt { id: whole.id.clone(), state: whole.state };
-            let code = report(&client, &receipt, &args, || output::bar(size, "accepted"))?;
+        Input::Large(mut file) => {
+            let note = Note::of(&client, &draft, &file);
+            let receipt = large::hand_over(&client, &draft, &mut file, &note)?;
+            let code = report(&client, &receipt, &args, || output::bar(file.size, "accepted"))?;
             // Under a key, a repeat only says what that key has sent.
-            if !args.wait && draft.key.is_none() && tries::is_given_up(whole.state) {
-                return Ok(not_delivered(&whole));
+            if !args.wait && draft.key.is_none() && matches!(receipt.state, State::Overdue | State::Failed) {
+                return Ok(not_delivered(&client.message(&receipt.id, Duration::ZERO)?));
             }
             if code == ExitCode::SUCCESS {
-                transfer.check_none_removed(&client, &pieces, args.wait)?;
-                transfer.end()?;
+                note.remove()?;
             }
             Ok(code)
         }
@@ -155,8 +147,10 @@ fn report(client: &Client, receipt: &Receipt, args: &Args, progress: impl FnOnce
     if args.json {
         output::json(&message)?;
     }
-    if message.has_arrived() {
-        if std::io::stderr().is_terminal() {
+    if message.has_arrived() && !message.is_lost() {
+        if message.state == State::Rejected {
+            eprintln!("splitmesh: {}", describe::message(&message));
+        } else if std::io::stderr().is_terminal() {
             eprintln!("delivered in {:.2} s", started.elapsed().as_secs_f64());
         }
         return Ok(ExitCode::SUCCESS);
@@ -166,10 +160,10 @@ fn report(client: &Client, receipt: &Receipt, args: &Args, progress: impl FnOnce
 
 fn not_delivered(message: &Message) -> ExitCode {
     eprintln!("splitmesh: {}", describe::message(message));
-    if message.maybe_delivered && message.pieces.is_some() {
+    if message.maybe_delivered {
         eprintln!("Ask its recipient. If it has not come, send it under a new --key.");
     }
-    if message.has_failed() { exit::MESSAGE_FAILED } else { exit::NOTHING_YET }.into()
+    if message.has_failed() || message.is_lost() { exit::MESSAGE_FAILED } else { exit::NOTHING_YET }.into()
 }
 
 /// For a wait that has timed out with no answer at all.
@@ -191,7 +185,7 @@ fn wait(client: &Client, id: &str, is_late: impl Fn() -> bool, progress: &Progre
                 std::thread::sleep(POLL);
             }
             Ok(message) if !message.has_arrived() && !message.has_failed() => {
-                progress.set_position(message.pieces.map_or(0, |pieces| u64::from(pieces.arrived) * Piece::LEN));
+                progress.set_position(message.bytes_arrived.unwrap_or(0).into());
                 progress.set_message(describe::state(&message));
                 last = Some(message);
             }
@@ -208,24 +202,9 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
     if client::is_bulletin(&args.id) {
         return bulletin::cancel(&client, &args.id, args.json);
     }
-    let before = client.message(&args.id, Duration::ZERO)?;
-    if let Some(later) = &before.sent_again_as {
-        let later = client.message(later, Duration::ZERO)?;
-        let (state, id) = (describe::state(&later), &later.id);
-        let is_over = later.has_failed() && !later.maybe_delivered;
-        ensure!(is_over, "that file has been sent again as {id}, which reads {state}: cancel that id to stop it");
-    }
-    // A `send` that stopped early has left pieces with no id for all, and the rest are of no use without this one.
-    // The latest go first, since the earliest are moving.
-    let mut pieces = Vec::new();
-    for state in [State::Waiting, State::Sending, State::Held] {
-        pieces.extend(client.pieces(&before, state)?.into_iter().rev());
-    }
-    for id in std::iter::once(&args.id).chain(pieces.iter().map(|(_, piece)| &piece.id)) {
-        match client.cancel(id) {
-            Err(error) if client::code_of(&error) != Some(Code::TooLate) => return Err(error),
-            _ => {}
-        }
+    match client.cancel(&args.id) {
+        Err(error) if client::code_of(&error) != Some(Code::TooLate) => return Err(error),
+        _ => {}
     }
     let message = client.message(&args.id, RECIPIENTS_ANSWER)?;
     ensure!(!message.has_arrived(), "{} has been delivered", args.id);

@@ -6,13 +6,12 @@ use crate::member::{Credentials, Survey};
 use crate::output::{self, count, plain, say};
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanDuration};
-use splitmesh_api::{Message, PieceCounts, State, Status};
+use splitmesh_api::{Message, State, Status};
 use splitmesh_node::folder::Folder;
-use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 
-const STATES: [&str; 7] = ["waiting", "sending", "held", "overdue", "delivered", "collected", "failed"];
+const STATES: [&str; 8] = ["waiting", "sending", "held", "overdue", "delivered", "collected", "rejected", "failed"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,7 +50,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         (Some(id), _) if client::is_bulletin(id) && args.json => output::json(&client.bulletin(id)?)?,
         (Some(id), _) if client::is_bulletin(id) => say!("{}", describe::bulletin(&client.bulletin(id)?)),
         (Some(id), _) if args.json => output::json(&client.message(id, Duration::ZERO)?)?,
-        (Some(id), _) => show_message(&client, &client.message(id, Duration::ZERO)?)?,
+        (Some(id), _) => show_message(&client.message(id, Duration::ZERO)?)?,
         (None, Some(state)) => list(&client, state, &args)?,
         (None, None) => show_office_and_members(&client, &args)?,
     }
@@ -81,16 +80,10 @@ fn show_office_and_members(client: &Client, args: &Args) -> Result<()> {
     status.map(drop)
 }
 
-fn show_message(client: &Client, message: &Message) -> Result<()> {
+fn show_message(message: &Message) -> Result<()> {
     say!("{}", describe::message(message));
-    if let Some(PieceCounts { count, arrived }) = message.pieces {
-        let size = HumanBytes(message.bytes.into());
-        say!("It is a file of {size} in {count} pieces. {arrived} of them have been delivered.");
-    } else if let Some(piece) = message.piece() {
-        let delivered: BTreeSet<_> =
-            client.pieces(message, State::Delivered)?.iter().map(|each| each.0.index).collect();
-        let (size, pieces, delivered) = (HumanBytes(piece.size), piece.count(), delivered.len());
-        say!("It is one of {pieces} pieces of a file of {size}. {delivered} of them are in the recipient's inbox.");
+    if let Some(arrived) = message.bytes_arrived {
+        say!("{} of its {} have arrived.", HumanBytes(arrived.into()), HumanBytes(message.bytes.into()));
     }
     match &message.exposure {
         Some(exposure) => say!("{}", describe::picture(exposure)),

@@ -1,6 +1,6 @@
 //! Messages that a reader which was cut off may have handed over. Only the user can know whether it did.
 
-use super::items::Item;
+use super::scan::Item;
 use crate::client::Client;
 use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
@@ -62,6 +62,12 @@ impl<'a> PipeNotes<'a> {
 
     pub fn has(&self, item: &Item) -> bool {
         self.abandoned.contains(&Self::stem(self.client, item))
+    }
+
+    /// Without waiting for any reader. One that saves files does not note which.
+    pub fn may_have_handed_over(client: &Client, item: &Item) -> bool {
+        let stems = [Self::stem(client, item), client.dir.join(SAVER)];
+        Self::all(client).any(|note| stems.contains(&note.with_extension("")))
     }
 
     /// Others wait for the note while the file that this gives is open.

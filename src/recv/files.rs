@@ -1,7 +1,7 @@
 //! Saving messages under names that their senders chose.
 
 use super::drafts::{Drafts, Saving};
-use super::items::Item;
+use super::scan::Item;
 use crate::client::{Client, InboxPlace, Turn};
 use crate::output::is_deceptive;
 use crate::parallel::{self, SYNCS_AT_ONCE};

@@ -66,7 +66,7 @@ pub fn cancel(client: &Client, id: &str, json: bool) -> Result<ExitCode> {
     } else {
         say!("{id}: {}", describe::counts(&report));
     }
-    let arrived: usize = [State::Delivered, State::Collected].iter().filter_map(|state| report.counts.get(state)).sum();
+    let arrived: usize = report.counts.iter().filter(|(state, _)| state.has_arrived()).map(|(_, count)| count).sum();
     ensure!(arrived == 0, "it has been delivered to {}, and is stopped only for the others", count(arrived, "office"));
     let in_doubt = report.recipients.iter().filter(|recipient| recipient.maybe_delivered).count();
     ensure!(in_doubt == 0, "it may have been delivered to {} before it was stopped", count(in_doubt, "office"));

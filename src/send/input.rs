@@ -1,10 +1,10 @@
-//! What `send` was given: the bytes of one message, or a file that must go in pieces.
+//! What `send` was given: bytes that fit in memory, or a large file that is read as it is handed over.
 
 use anyhow::{Context, Result, ensure};
-use splitmesh_api::{FileDigest, Piece, Spool};
+use splitmesh_api::{LARGEST_MESSAGE, Replay, Spool};
 use splitmesh_sharing::MAX_BODY;
 use std::fs::{File, Metadata};
-use std::io::{self, IsTerminal, Read, Seek, Write};
+use std::io::{self, IsTerminal, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -15,10 +15,13 @@ pub enum Input {
 
 pub struct LargeFile {
     pub size: u64,
-    pub sha256: [u8; 32],
-    pub bytes: Box<dyn Read>,
-    /// For a regular file, which may change while it is read, and can be read again by a later `send`.
-    pub origin: Option<(File, Version)>,
+    origin: Origin,
+}
+
+enum Origin {
+    /// It may change while it is read, and can be read again by a later `send`.
+    Regular(File, Version),
+    Stream(Replay),
 }
 
 /// Differs for another file, and for the same one once it has been written to.
@@ -26,27 +29,58 @@ pub struct LargeFile {
 pub struct Version([u64; 5]);
 
 impl Version {
-    pub fn of(metadata: &Metadata) -> Self {
+    fn of(metadata: &Metadata) -> Self {
         Self([metadata.dev(), metadata.ino(), metadata.len(), metadata.mtime() as u64, metadata.mtime_nsec() as u64])
     }
 }
 
-/// `None` is standard input. A long stream waits in `spool_dir`, so that nothing is sent of one that is too long.
+impl LargeFile {
+    pub fn version(&self) -> Option<&Version> {
+        if let Origin::Regular(_, version) = &self.origin { Some(version) } else { None }
+    }
+
+    /// From the start. It withholds its last bytes from a file that has changed, so that no mixture is accepted.
+    pub fn bytes(&mut self) -> io::Result<Box<dyn Read + '_>> {
+        match &mut self.origin {
+            Origin::Stream(replay) => Ok(Box::new(replay.clone())),
+            Origin::Regular(file, version) => {
+                file.rewind()?;
+                Ok(Box::new(Unchanged { file, version, left: self.size }))
+            }
+        }
+    }
+}
+
+struct Unchanged<'a> {
+    file: &'a File,
+    version: &'a Version,
+    left: u64,
+}
+
+impl Read for Unchanged<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let len = self.file.take(self.left).read(buffer)?;
+        self.left -= len as u64;
+        if (len == 0 || self.left == 0) && Version::of(&self.file.metadata()?) != *self.version {
+            return Err(io::Error::other("it changed while it was being read"));
+        }
+        Ok(len)
+    }
+}
+
+/// `None` is standard input. A long stream waits in `spool_dir`, since it may pause for longer than the office waits.
 pub fn read(path: Option<&Path>, spool_dir: &Path) -> Result<Input> {
     let name = path.map_or("standard input".into(), Path::to_string_lossy);
-    let check_size = |size| {
-        ensure!(size <= Piece::LARGEST_FILE, "{name} is over the limit of {} GiB", Piece::LARGEST_FILE >> 30);
-        Ok(size)
+    let large = |size, origin| {
+        ensure!(size <= LARGEST_MESSAGE, "{name} is over the limit of {} GiB", LARGEST_MESSAGE >> 30);
+        Ok(Input::Large(LargeFile { size, origin }))
     };
     let mut stream: Box<dyn Read> = match path {
         Some(path) => {
-            let mut file = File::open(path).with_context(|| format!("cannot open {name}"))?;
+            let file = File::open(path).with_context(|| format!("cannot open {name}"))?;
             let metadata = file.metadata()?;
             if metadata.is_file() && metadata.len() > MAX_BODY as u64 {
-                let (size, origin) = (check_size(metadata.len())?, Some((file.try_clone()?, Version::of(&metadata))));
-                let (_, sha256) = measure(&name, (&file).take(size), io::sink())?;
-                file.rewind()?;
-                return Ok(Input::Large(LargeFile { size, sha256, bytes: Box::new(file), origin }));
+                return large(metadata.len(), Origin::Regular(file, Version::of(&metadata)));
             }
             Box::new(file)
         }
@@ -60,22 +94,9 @@ pub fn read(path: Option<&Path>, spool_dir: &Path) -> Result<Input> {
     if head.len() <= MAX_BODY {
         return Ok(Input::Message(head));
     }
+    let _progress = crate::output::spinner(format!("reading {name}"));
     let cannot_spool = || format!("cannot copy {name} into {}", spool_dir.display());
     let mut spool = Spool::create(spool_dir).with_context(cannot_spool)?;
-    let rest = head.chain(stream).take(Piece::LARGEST_FILE + 1);
-    let (size, sha256) = measure(&name, rest, &mut spool).with_context(cannot_spool)?;
-    Ok(Input::Large(LargeFile { size: check_size(size)?, sha256, bytes: Box::new(spool.replay()?), origin: None }))
-}
-
-/// The length and the digest of all that `input` has, which goes on to `copy`.
-fn measure(name: &str, mut input: impl Read, mut copy: impl Write) -> Result<(u64, [u8; 32])> {
-    let _progress = crate::output::spinner(format!("reading {name}"));
-    let (mut size, mut digest, mut bytes) = (0, FileDigest::default(), Vec::new());
-    while (&mut input).take(Piece::LEN).read_to_end(&mut bytes).with_context(|| format!("cannot read {name}"))? > 0 {
-        size += bytes.len() as u64;
-        digest.update(&bytes);
-        copy.write_all(&bytes)?;
-        bytes.clear();
-    }
-    Ok((size, digest.finish()))
+    let size = io::copy(&mut head.chain(stream).take(LARGEST_MESSAGE + 1), &mut spool).with_context(cannot_spool)?;
+    large(size, Origin::Stream(spool.replay().with_context(cannot_spool)?))
 }

@@ -115,8 +115,11 @@ test("a forward whose file is slow to come leaves the next letter alone", async 
 });
 
 test("a forward of a letter that has partly arrived says so", async () => {
-  const content_type = `application/vnd.splitmesh.piece; file=${"0".repeat(32)}; index=2; size=${8 * MIB + 5}`;
-  await deliver(sender(), recipient(), { subject: "Half", filename: "film.mp4", content_type }, "12345");
+  const token = splitmesh(sender(), ["token", "create", "half", "--can", "send,read", "--outbox-mb", "10"]);
+  const writing = await open(sender(), { token });
+  await writing.write({ to: ["office-2"], subject: "Half", text: "The film follows." });
+  await writing.attach(film(16 * MIB));
+  await writing.press("Send");
   const tab = await open(recipient());
   await tab.read("Half");
   await tab.press("Forward");
@@ -227,7 +230,7 @@ test("a letter that is not all sent can be cancelled, and only then removed", as
   });
 });
 
-test("a letter whose file cannot fit is refused at its first piece, with the reason, and stays a draft", async () => {
+test("a letter whose file cannot fit is refused at once, with the reason, and stays a draft", async () => {
   const token = splitmesh(sender(), ["token", "create", "narrow", "--can", "send,read", "--outbox-mb", "10"]);
   const tab = await open(sender(), { token });
   await tab.write({ to: ["office-2"], subject: "Too large" });
@@ -241,11 +244,12 @@ test("a letter whose file cannot fit is refused at its first piece, with the rea
   );
 });
 
-test("a file is saved though the office takes long to check it", async () => {
+test("a file is saved though the office takes long over a part of it", async () => {
   const bytes = randomBytes(9 * MIB);
   splitmesh(sender(), ["send", "--to", "office-2", "--filename", "survey.zip", "--wait"], bytes);
   const tab = await open(recipient());
   await tab.read("survey.zip");
-  tab.proxy.rule = (request) => sleep(request.includes("check_only") ? 11_000 : 0, /** @type {const} */ ("pass"));
+  tab.proxy.rule = (request) =>
+    sleep(/range: bytes=4194304-/i.test(request) ? 11_000 : 0, /** @type {const} */ ("pass"));
   assert.ok((await tab.saved(() => tab.press("Save survey.zip"), bytes.length)).bytes.equals(bytes));
 });

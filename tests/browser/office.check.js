@@ -109,7 +109,7 @@ test("a token sees no other channel's mail, and no other token's words", async (
   assert.equal(await (await draft(nurse, { channel: "security" })).send(), 403);
 });
 
-test("a large letter that cannot fit says so, sends no piece, and goes once when there is room", async () => {
+test("a large letter that cannot fit says so, sends none of its file, and goes once when there is room", async () => {
   const [office, recipient] = [network.office(1), network.office(2)];
   const settings = join(office.dir, "settings.toml");
   const original = readFileSync(settings, "utf8");
@@ -135,26 +135,22 @@ test("a letter that the outbox has no room for stays a draft, or if large says s
   const [office, recipient] = [network.office(1), network.office(2)];
   const settings = join(office.dir, "settings.toml");
   const original = readFileSync(settings, "utf8");
-  // Unless spares give way, a file that cannot fit is refused at its first piece.
   const others = original.replace(/^spares_give_way = .*$/m, "");
-  const cramped = `outbox_mb_per_recipient = 34\nspares_give_way = true\n${others}`;
+  const cramped = `outbox_mb_per_recipient = 6\nspares_give_way = true\n${others}`;
   await network.restart(office, () => writeFileSync(settings, cramped));
   const film = randomBytes(36 * MIB);
   const [large, small] = [
     await draft(office, { subject: "Large" }, film),
     await draft(office, { subject: "Small" }, randomBytes(7 * MIB)),
   ];
-  // A piece that has been delivered no longer counts against that limit.
-  process.kill(recipient.pid, "SIGSTOP");
   const refusals = [await large.send(), await small.send()];
-  process.kill(recipient.pid, "SIGCONT");
   assert.deepEqual(refusals, [507, 507]);
   assert.deepEqual(await subjects(office, "drafts"), ["Small"]);
   const { items, failed } = await folder(office, "sent&only=failed");
   assert.deepEqual([failed, items.map(({ deliveries }) => deliveries[0]?.state)], [1, ["interrupted"]]);
 
   // What is removed while it is incomplete comes back with the rest, and is not erased.
-  await until(async () => (await list(recipient, "inbox")).length === 9);
+  await until(async () => (await list(recipient, "inbox")).length === 1);
   const [partial] = (await folder(recipient)).items;
   assert.equal(partial?.incomplete, true);
   assert.equal(await status(recipient, "PATCH", "mail", { ids: [partial?.id], removed: true }), 200);
@@ -164,7 +160,7 @@ test("a letter that the outbox has no room for stays a draft, or if large says s
   assert.deepEqual([await large.send(), await large.send()], [204, 204]);
   await until(async () => (await folder(recipient)).items[0]?.incomplete === false);
   await travel(recipient, "+2h");
-  assert.deepEqual([await subjects(recipient, "inbox"), (await list(recipient, "inbox")).length], [["Large"], 10]);
+  assert.deepEqual([await subjects(recipient, "inbox"), (await list(recipient, "inbox")).length], [["Large"], 2]);
   const out = join(network.dir, "received");
   splitmesh(recipient, ["recv", "--out", out]);
   assert.ok(film.equals(readFileSync(join(out, "film.mp4"))));

@@ -196,7 +196,7 @@ test("text does not go without its file", async () => {
   assert.equal(await sent(), 0);
 });
 
-test("a letter with a file in pieces crosses slow proxies that drop, once and whole", async () => {
+test("a letter with a large file crosses slow proxies that drop, once and whole", async () => {
   const buffer = randomBytes(9 * 2 ** 20 + 5);
   const { tab, sent } = await write("Survey", "the survey");
   tab.proxy.degrade(50);

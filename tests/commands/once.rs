@@ -158,25 +158,6 @@ fn a_saving_reader_looks_again_if_one_whose_turn_a_restart_has_ended_collects_un
     }
 }
 
-fn send_piece(from: &Office, to: &Office, key: &str, content_type: &str, bytes: &[u8]) -> String {
-    let headers = [("Content-Type", content_type), ("Idempotency-Key", key)];
-    let receipt = from.http("POST", &format!("/v1/messages?to={}", to.name), &headers, bytes).json();
-    receipt["id"].as_str().unwrap().to_owned()
-}
-
-#[test]
-fn a_piece_that_follows_its_whole_file_is_collected_with_it() {
-    let network = Network::small();
-    let ((sender, recipient), body) = (network.pair(), seeded_bytes(1, PIECE + 1));
-    for (key, index) in [0].into_iter().chain([1; 20]).enumerate() {
-        let piece = format!("application/vnd.splitmesh.piece; file=1; index={index}; size={}", body.len());
-        let bytes = body.chunks(PIECE).nth(index).unwrap();
-        sender.assert_delivered(&send_piece(sender, recipient, &key.to_string(), &piece, bytes));
-    }
-    assert!(recipient.run(&["recv"]).ok().0.stdout == body);
-    assert_eq!(recipient.inbox().len(), 0);
-}
-
 #[test]
 fn one_key_sends_one_thing_on_either_side_of_8_mib() {
     let network = Network::up(2, 12);
@@ -189,19 +170,7 @@ fn one_key_sends_one_thing_on_either_side_of_8_mib() {
     }
     let id = sender.send(recipient, b"words", &["--key", "مفتاح"]);
     assert_eq!(sender.send(recipient, b"words", &["--key", "مفتاح"]), id);
-    assert_eq!(sender.get("/v1/messages")["messages"].as_array().unwrap().len(), 1 + 3 + 1);
-}
-
-#[test]
-fn a_file_that_version_0_3_began_under_a_key_is_carried_on() {
-    let network = Network::small();
-    let ((sender, recipient), body) = (network.pair(), seeded_bytes(1, 2 * PIECE + 1));
-    let file = &blake3::hash(b"survey").to_hex()[..32];
-    let piece = format!("application/vnd.splitmesh.piece; file={file}; index=0; size={}", body.len());
-    send_piece(sender, recipient, &format!("piece:{file}:0"), &piece, &body[..PIECE]);
-    sender.send(recipient, &body, &["--key", "survey", "--wait"]);
-    assert_eq!(recipient.inbox().len(), 3);
-    assert!(recipient.run(&["recv"]).ok().0.stdout == body);
+    assert_eq!(sender.get("/v1/messages")["messages"].as_array().unwrap().len(), 3);
 }
 
 #[test]
@@ -241,13 +210,12 @@ fn cancel_of_a_bulletin_waits_for_its_recipients_word() {
 }
 
 #[test]
-fn a_large_files_type_arrives_or_is_refused() {
+fn a_large_files_type_is_kept_whole() {
     let network = Network::up(2, 12);
     let ((sender, recipient), large) = (network.pair(), seeded_bytes(1, 2 * PIECE + 1));
-    let (fitting, long) = (format!("a/{}", "b".repeat(73)), format!("a/{}", "b".repeat(74)));
-    run(&mut sender.command(&["send", "--to", &recipient.name, "--content-type", &long]), &large).fails_with("shorter");
-    let id = sender.send(recipient, &large, &["--content-type", &fitting]);
-    assert_eq!(sender.get(&format!("/v1/messages/{id}"))["content_type"], *fitting);
+    let longest = format!("a/{}", "b".repeat(253));
+    let id = sender.send(recipient, &large, &["--content-type", &longest]);
+    assert_eq!(sender.get(&format!("/v1/messages/{id}"))["content_type"], *longest);
 }
 
 #[test]

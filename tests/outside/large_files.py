@@ -1,4 +1,4 @@
-"""People who move files of several pieces with `splitmesh send` and `splitmesh recv`."""
+"""People who move large files with `splitmesh send` and `splitmesh recv`."""
 
 import hashlib
 import json
@@ -49,23 +49,13 @@ def save_files(office: Office, history: History, folder: Path, stop: Event) -> N
             path.unlink()
 
 
-def discard_remnants(offices: list[Office], history: History, calm: Event, stop: Event) -> None:
-    """After a rollback a file may never be whole: it was saved before, or its sender says that a piece is lost."""
-    by_name = {office.name: office for office in offices}
+def note_lost_files(offices: list[Office], history: History, calm: Event, stop: Event) -> None:
+    """After a rollback a file may never be saved, and then its sender must say that it is lost."""
+    by_name, lost = {office.name: office for office in offices}, set[str]()
     while not stop.wait(1):
-        done_with = {file.name for file in history.files_saved}
+        done_with = lost | {file.name for file in history.files_saved}
         for file in (file for file in history.files_sent if calm.is_set() and file.name not in done_with):
             outcome, answer = call(by_name[file.office], "GET", f"/v1/messages/{file.id}")
             if file.id and outcome[3] == 200 and json.loads(answer)["reason"] == "lost_by_recipient":
                 history.files_lost.append(report_of(outcome, json.loads(answer)))
-                done_with.add(file.name)
-        for office in (office for office in offices if calm.is_set() and has_been_rolled_back(office, history)):
-            outcome, answer = call(office, "GET", f"/v1/inbox?channel={FILES}")
-            rows = json.loads(answer)["messages"] if outcome[3] == 200 else []
-            for piece in {row["filename"]: row["id"] for row in rows if row["filename"] in done_with}.values():
-                node = office.any_member
-                node.attempt("recv", "--dir", node.folder, "--discard", piece)
-
-
-def has_been_rolled_back(office: Office, history: History) -> bool:
-    return any((fault.kind, fault.node) == ("rollback", office.name) for fault in history.faults)
+                lost.add(file.name)

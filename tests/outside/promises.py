@@ -614,7 +614,7 @@ def mailboxes(facts: Facts) -> Breaches:
 def cursors(facts: Facts) -> Breaches:
     """That a cursor skips nothing follows from `order` and `states_are_true`."""
     last: dict[str, tuple[float, set[str]]] = {}
-    # A list from the start moves the reader's cursor back, also when it held only pieces of files, which are not noted.
+    # A list from the start moves the reader's cursor back, also when it held only large files, which are not noted.
     for listing in (listing for listing in facts.listings if listing.entries or not listing.after_cursor):
         if listing.after_cursor and listing.office in last:
             start, ids = last[listing.office]

@@ -28,7 +28,7 @@ from disks import has_plain_text, move_to_small_disk, residue
 from faults import Faults, RelayFaults
 from history import Fault, History, Report
 from jammers import Jammers
-from large_files import discard_remnants, save_files, send_files
+from large_files import note_lost_files, save_files, send_files
 from mailbox_faults import WHOLE_SHIFT_S, MailboxFaults, Shifts
 from member_faults import MemberFaults
 from members import Members
@@ -320,7 +320,7 @@ class Scenario:
         if not options.released:
             names, senders = [office.name for office in offices], self.plain[:2] + self.groups[:1]
             clients.until_calm += [partial(send_files, o, names, history, self.shelf, options.seed) for o in senders]
-            clients.until_settled.append(partial(discard_remnants, offices, history, clients.calm))
+            clients.until_settled.append(partial(note_lost_files, offices, history, clients.calm))
             clients.until_calm.append(partial(churn_tokens, self.plain[1], history, options.seed))
             # An office with members has two people who save, most often at different members.
             for number, office in enumerate(offices + self.groups):

@@ -9,9 +9,12 @@ use crate::params::{self, Query};
 use crate::{Api, App, peers};
 use axum::body::Body;
 use axum::response::IntoResponse;
+use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::Content;
+use splitmesh_sharing::Envelope;
 use splitmesh_store::{self as store, InboxRow};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -57,9 +60,12 @@ pub async fn named(api: App, access: Access, body: Body) -> Result<impl IntoResp
 async fn respond(mut batches: Batches) -> Result<impl IntoResponse> {
     let mut next = batches.first().await?;
     let body = download::respond(|mut download| async move {
-        while let Batch::Read(loaded) = next {
+        while let Batch::Read(loaded, rest) = next {
             let began = Instant::now();
             download.send(loaded, &batches.api).await?;
+            if let Some((id, range)) = rest {
+                download.send_range(id, range, &batches.api).await?;
+            }
             let sending = began.elapsed();
             next = batches.next().await?;
             if batches.api.office.group().is_some() {
@@ -69,6 +75,12 @@ async fn respond(mut batches: Batches) -> Result<impl IntoResponse> {
         download.flush().await
     });
     Ok((AS_ATTACHMENT, body))
+}
+
+fn line(api: &Api, row: &InboxRow, envelope: Envelope) -> Part {
+    let mut line = serde_json::to_vec(&inbox::entry(api, row, envelope)).expect("it is plain data");
+    line.push(b'\n');
+    line.into()
 }
 
 /// A round trip for each megabyte would hold a quick client to 10 MB a second on a busy link.
@@ -116,7 +128,8 @@ impl Rest {
 }
 
 enum Batch {
-    Read(Loaded),
+    /// With the rest of a large file, of which it has the start.
+    Read(Loaded, Option<(MessageId, Range<u32>)>),
     /// The next message cannot be read now.
     Stopped(store::Error),
     End,
@@ -139,7 +152,8 @@ impl Batches {
             match self.next().await? {
                 Batch::Stopped(store::Error::Damaged(_)) => {
                     let id = self.unread.pop_front().expect("it stopped at this row").message.id;
-                    if inbox::load(&self.api, id).await?.is_some() {
+                    inbox::await_healing(&self.api, id).await?;
+                    if inbox::load(&self.api, id, 0..0).await?.is_some() {
                         self.api.office.reader().in_inbox(id)?.into_iter().for_each(|row| self.unread.push_front(row));
                         self.is_vouched_for = false;
                     }
@@ -157,6 +171,12 @@ impl Batches {
             if count == 0 {
                 return Ok(Batch::End);
             }
+            if self.unread[0].is_file() {
+                match self.start_of_file().await? {
+                    Some(batch) => return Ok(batch),
+                    None => continue,
+                }
+            }
             let memory = api.downloads.reserve(bytes as usize).await?;
             for content in api.office.bodies(&self.unread.make_contiguous()[..count]).await {
                 let content = match content {
@@ -169,18 +189,37 @@ impl Batches {
                 // That it has been collected is news from a later entry.
                 self.is_vouched_for &= content.is_some();
                 if let Some(Content { envelope, body }) = content {
-                    let mut line = serde_json::to_vec(&inbox::entry(&api, &row, envelope)).expect("it is plain data");
-                    line.push(b'\n');
-                    parts.extend([line.into(), Part { bytes: body, body_of: Some(row.message.id) }]);
+                    let body_of = Some((row.message.id, body.len() as u32));
+                    parts.extend([line(&api, &row, envelope), Part { bytes: body, body_of }]);
                 }
             }
             if !parts.is_empty() {
                 if !std::mem::replace(&mut self.is_vouched_for, true) {
                     peers::vouch(&api).await?;
                 }
-                return Ok(Batch::Read(Loaded { parts, memory }));
+                return Ok(Batch::Read(Loaded { parts, memory }, None));
             }
         }
+    }
+
+    /// `None` if the file has been collected. Damage that shows only later breaks the answer off.
+    async fn start_of_file(&mut self) -> Result<Option<Batch>> {
+        let (api, row) = (&self.api, &self.unread[0]);
+        let (id, len) = (row.message.id, row.bytes());
+        if row.message.damaged {
+            return Ok(Some(Batch::Stopped(store::Error::Damaged(id.to_string()))));
+        }
+        let envelope = match api.office.envelopes(std::slice::from_ref(row)).await.remove(0) {
+            Err(error) => return Ok(Some(Batch::Stopped(error))),
+            Ok(envelope) => envelope,
+        };
+        let batch = inbox::load(api, id, 0..len).await?.zip(envelope).map(|(mut start, envelope)| {
+            let rest = start.len()..len;
+            start.parts.push_front(line(api, row, envelope));
+            Batch::Read(start, Some((id, rest)))
+        });
+        self.unread.pop_front();
+        peers::vouch(api).await.map(|()| batch)
     }
 
     async fn read_more_rows(&mut self) -> Result<()> {
@@ -199,7 +238,9 @@ impl Batches {
             if count == self.unread.len() {
                 self.read_more_rows().await?;
             }
-            let len = self.unread.get(count).map(|row| u64::from(row.message.body_len));
+            // A large file goes by itself.
+            let row = self.unread.get(count).filter(|row| count == 0 || !(row.is_file() || self.unread[0].is_file()));
+            let len = row.map(|row| u64::from(row.bytes()));
             let Some(len) = len.filter(|len| count == 0 || bytes + len <= self.most_bytes) else { break };
             (count, bytes) = (count + 1, bytes + len);
         }

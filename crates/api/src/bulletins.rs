@@ -3,6 +3,7 @@
 use crate::access::Access;
 use crate::bundles::Bundle;
 use crate::error::{Error, Result};
+use crate::office::Staged;
 use crate::params::{Named, NoQuery, Query};
 use crate::send::{self, Options};
 use crate::types::{BulletinReceipt, BulletinRecipient, BulletinReport, Code};
@@ -151,20 +152,19 @@ async fn accept(
         let (key, blank) = (key.map(|key| key_for(key, to)), Draft { to, ..audience.blank.clone() });
         // The digest stands in for the body, which would otherwise be hashed for each recipient.
         let draft = send::fill(blank, key.as_deref(), digest.as_bytes().to_vec());
-        let envelope = draft.content.envelope;
-        Draft { content: Content { body: body.clone(), envelope }, ..draft }
+        Draft { content: Content { body: body.clone(), ..draft.content }, ..draft }
     };
     let (mut drafts, memory) = (Vec::from_iter(audience.offices.iter().map(fill)), Arc::new(memory));
-    let outcome = async { accept_where_room(api, drafts.clone(), provided?, memory.clone()).await }.await;
+    let outcome = async { accept_where_room(api, drafts.clone(), None, provided?, memory.clone()).await }.await;
     let (admissions, left_out) = match outcome {
         // That error would say that nothing has been accepted.
         Err(error) if is_repeat && matches!(error.error, Code::OutboxFull | Code::DiskFull) => {
             let repeat = drafts.split_off(drafts.len() - 1);
-            (accept_where_room(api, repeat, None, memory).await?.0, drafts.iter().map(|draft| draft.to).collect())
+            (accept_where_room(api, repeat, None, None, memory).await?.0, drafts.iter().map(|draft| draft.to).collect())
         }
         // A cancel may have come first. If the bytes differ, this is refused too.
         Err(error) if is_repeat && error.error == Code::IdempotencyConflict && drafts.len() > 1 => {
-            accept_where_room(api, drafts.split_off(drafts.len() - 1), None, memory).await?
+            accept_where_room(api, drafts.split_off(drafts.len() - 1), None, None, memory).await?
         }
         Err(error) if error.error == Code::IdempotencyConflict && !is_repeat && is_claim_swept(api, key)? => {
             return Err(Error::new(Code::Busy, "the record of that key has just been cleared: try again"));
@@ -340,13 +340,14 @@ fn first_in_force(api: &Api, key: &[u8], messages: impl Iterator<Item = MessageI
 pub async fn accept_where_room(
     api: &Api,
     mut drafts: Vec<Draft>,
+    staged: Option<Staged>,
     provided: Option<Precondition>,
-    memory: impl Into<Arc<OwnedSemaphorePermit>>,
+    memory: impl Send + Sync + 'static,
 ) -> Result<(Vec<Admission>, Vec<OfficeId>)> {
     send::check_can_send(api)?;
-    let (memory, mut left_out) = (memory.into(), Vec::new());
+    let (memory, mut left_out) = (Arc::new(memory), Vec::new());
     let admissions = loop {
-        match api.office.accept(drafts.clone(), provided.clone(), memory.clone()).await? {
+        match api.office.accept(drafts.clone(), staged, provided.clone(), memory.clone()).await? {
             Err(Failure::Refused(Refusal::RecipientFull(to) | Refusal::TooManyChannels(to)))
                 if drafts.iter().any(|draft| draft.to != to) =>
             {

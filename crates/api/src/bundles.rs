@@ -1,4 +1,4 @@
-//! Records which messages one id stands for: the pieces of a file, or a bulletin that was accepted in several goes.
+//! Records which messages one id stands for: a bulletin that was accepted in several goes, or an [old file](crate::old_files).
 
 use crate::Api;
 use crate::error::{Error, Result};

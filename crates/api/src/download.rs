@@ -5,10 +5,11 @@ use crate::error::{Error, Result};
 use crate::types::Code;
 use crate::{Api, inbox};
 use axum::body::Body;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use futures_util::stream;
 use splitmesh_protocol::MessageId;
 use std::collections::VecDeque;
+use std::ops::Range;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::timeout_at;
 
@@ -41,10 +42,16 @@ pub struct Loaded {
     pub memory: OwnedSemaphorePermit,
 }
 
+impl Loaded {
+    pub fn len(&self) -> u32 {
+        len(&self.parts) as u32
+    }
+}
+
 pub struct Part {
     pub bytes: Bytes,
-    /// The message from which they can be read again. Other parts are short.
-    pub body_of: Option<MessageId>,
+    /// The message from which they can be read again, and where in it they end. Other parts are short.
+    pub body_of: Option<(MessageId, u32)>,
 }
 
 impl From<Vec<u8>> for Part {
@@ -58,6 +65,16 @@ fn len(parts: &VecDeque<Part>) -> usize {
 }
 
 impl Download {
+    /// Some of a message's bytes, of which only one piece is in memory at a time.
+    pub async fn send_range(&mut self, id: MessageId, mut range: Range<u32>, api: &Api) -> Result<()> {
+        while !range.is_empty() {
+            let loaded = inbox::load_present(api, id, range.clone()).await?;
+            range.start += loaded.len();
+            self.send(loaded, api).await?;
+        }
+        Ok(())
+    }
+
     /// Gives the memory back at the end of its turn, however slowly the client reads.
     pub async fn send(&mut self, Loaded { mut parts, memory }: Loaded, api: &Api) -> Result<()> {
         self.drain_for_a_turn(&mut parts).await?;
@@ -80,26 +97,25 @@ impl Download {
 
     /// Lets the bodies go, and reads each again whenever the client can take more of it.
     async fn send_from_store(&mut self, Loaded { parts, memory }: Loaded, api: &Api) -> Result<()> {
-        let let_go = |part: Part| part.body_of.map(|id| (id, part.bytes.len())).ok_or(part);
+        let let_go = |part: Part| part.body_of.map(|(id, end)| (id, end - part.bytes.len() as u32..end)).ok_or(part);
         let rest: Vec<_> = parts.into_iter().map(let_go).collect();
         drop(memory);
         for part in rest {
             match part {
-                Ok((id, left)) => self.send_end_of(id, left, api).await?,
+                Ok((id, range)) => self.send_without_disk(id, range, api).await?,
                 Err(short) => self.drain(&mut [short].into()).await?,
             }
         }
         Ok(())
     }
 
-    async fn send_end_of(&mut self, id: MessageId, mut left: usize, api: &Api) -> Result<()> {
-        while left > 0 {
+    async fn send_without_disk(&mut self, id: MessageId, mut range: Range<u32>, api: &Api) -> Result<()> {
+        while !range.is_empty() {
             drop(self.chunks.reserve().await.map_err(|_| gone())?);
-            let Loaded { mut parts, memory: _memory } = inbox::load_present(api, id).await?;
-            let body = &mut parts[0].bytes;
-            body.advance(body.len() - left);
-            self.drain_for_a_turn(&mut parts).await?;
-            left = len(&parts);
+            let mut loaded = inbox::load_present(api, id, range.clone()).await?;
+            let before = loaded.len();
+            self.drain_for_a_turn(&mut loaded.parts).await?;
+            range.start += before - loaded.len();
         }
         Ok(())
     }

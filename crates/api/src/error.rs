@@ -20,17 +20,21 @@ impl Code {
             Self::BadRequest => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
             Self::Forbidden | Self::Revoked => StatusCode::FORBIDDEN,
-            Self::NotFound | Self::UnknownRecipient | Self::UnknownMessage => StatusCode::NOT_FOUND,
+            Self::NotFound | Self::UnknownRecipient | Self::UnknownMessage | Self::UnknownUpload => {
+                StatusCode::NOT_FOUND
+            }
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::Timeout => StatusCode::REQUEST_TIMEOUT,
             Self::AmbiguousRecipient
             | Self::IdempotencyConflict
             | Self::DraftConflict
             | Self::TooLate
-            | Self::Incomplete => StatusCode::CONFLICT,
+            | Self::WrongOffset => StatusCode::CONFLICT,
+            Self::UnsupportedVersion => StatusCode::PRECONDITION_FAILED,
+            Self::BadRange => StatusCode::RANGE_NOT_SATISFIABLE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::UnsupportedEncoding => StatusCode::UNSUPPORTED_MEDIA_TYPE,
-            Self::RosterRefused | Self::WrongDigest => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::RosterRefused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Corrupt | Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
             Self::Busy | Self::StandingDown | Self::OutcomeUnknown | Self::DiskError => StatusCode::SERVICE_UNAVAILABLE,
             Self::OutboxFull | Self::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
@@ -58,7 +62,7 @@ impl Error {
     }
 
     pub fn refused(failure: Failure, office: &Handle) -> Self {
-        let advice = "wait for recipients to collect some, cancel some, or raise the limit in the settings (a file needs room for all its pieces)";
+        let advice = "wait for recipients to collect some, cancel some, or raise the limit in the settings";
         match failure {
             Failure::Refused(Refusal::KeyConflict(index)) => Self::new(
                 Code::IdempotencyConflict,
@@ -89,10 +93,10 @@ impl Error {
                 Self::new(Code::DiskFull, format!("this office cannot write to its disk ({cause}): free some space"))
             }
             Failure::Refused(Refusal::NoSuchUpload) => {
-                Self::new(Code::UnknownMessage, "that upload has expired or been ended")
+                Self::new(Code::UnknownUpload, "that upload has expired or been ended")
             }
             Failure::Refused(Refusal::WrongOffset) => {
-                Self::new(Code::IdempotencyConflict, "another request has added to that upload")
+                Self::new(Code::WrongOffset, "another request has added to that upload")
             }
             Failure::Refused(Refusal::TooLarge) => Self::new(Code::TooLarge, "the file is too large"),
             Failure::Refused(Refusal::TooManyUploads) => {

@@ -7,19 +7,22 @@ use crate::listing::{self, Order, Page, Source};
 use crate::long_poll::LongPoll;
 use crate::params::{self, Channel, Id, Query, Seconds};
 use crate::parts::Part;
-use crate::types::{Code, InboxEntry};
+use crate::staging::PIECE;
+use crate::types::{Code, Collection, InboxEntry};
 use crate::{Api, App, peers};
 use axum::body::Body;
-use axum::http::{HeaderName, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use http_range::{HttpRange, HttpRangeParseError};
 use serde::Deserialize;
 use splitmesh_node::runtime::Handle;
-use splitmesh_protocol::store::Era;
+use splitmesh_protocol::store::{Command, Content, Era, MAX_REJECTION};
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Envelope;
 use splitmesh_store::{self as store, InboxFilter, InboxRow};
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use tokio::time::{Instant, timeout_at};
@@ -99,7 +102,7 @@ pub fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subje
     InboxEntry {
         id: message.id.to_string(),
         from: office.office_name(message.id.from),
-        bytes: message.body_len,
+        bytes: row.bytes(),
         filename,
         content_type,
         subject,
@@ -214,19 +217,28 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
     listing::respond("messages", inbox, after, limit).await
 }
 
-/// `None` if the message is not in the inbox. It waits a while for a damaged one to be fetched again.
-pub async fn load(api: &Api, id: MessageId) -> Result<Option<Loaded>> {
+/// As much of `range` as lies in the piece where it starts. `None` if the message is not in the inbox.
+///
+/// It waits a while for a damaged piece to be fetched again.
+pub async fn load(api: &Api, id: MessageId, range: Range<u32>) -> Result<Option<Loaded>> {
     let (end, mut arrivals) = (Instant::now() + HEALING, api.office.signals.inbox.subscribe());
     let mut has_waited = false;
     loop {
-        let Some(row) = api.office.reader().in_inbox(id)? else { return Ok(None) };
-        if !(has_waited && row.message.damaged) {
-            let memory = api.downloads.reserve(row.message.body_len as usize).await?;
-            match api.office.bodies(&[row]).await.remove(0) {
+        let Some((start, piece)) = pieces(api, id)?.take_while(|(start, _)| *start <= range.start).last() else {
+            return Ok(None);
+        };
+        if !(has_waited && piece.message.damaged) {
+            let memory = api.downloads.reserve(piece.message.body_len as usize).await?;
+            match api.office.bodies(&[piece]).await.remove(0) {
                 Err(store::Error::Damaged(_)) => has_waited = true,
                 content => {
-                    let body = content?.map(|content| download::Part { bytes: content.body, body_of: Some(id) });
-                    return Ok(body.map(|body| Loaded { parts: [body].into(), memory }));
+                    let Some(Content { body, .. }) = content? else { return Ok(None) };
+                    let end = range.end.min(start + body.len() as u32);
+                    let bytes = body.slice((range.start - start) as usize..(end - start) as usize);
+                    return Ok(Some(Loaded {
+                        parts: [download::Part { bytes, body_of: Some((id, end)) }].into(),
+                        memory,
+                    }));
                 }
             }
         }
@@ -236,8 +248,23 @@ pub async fn load(api: &Api, id: MessageId) -> Result<Option<Loaded>> {
     }
 }
 
-pub async fn load_present(api: &Api, id: MessageId) -> Result<Loaded> {
-    load(api, id).await?.ok_or_else(|| absent(id))
+/// The rows that hold a message's bytes, each with the offset of its first. A message that is not in the inbox has none.
+fn pieces(api: &Api, id: MessageId) -> Result<impl Iterator<Item = (u32, InboxRow)> + use<>> {
+    let reader = api.office.reader();
+    let rows = reader.in_inbox(id)?.map(|row| reader.pieces(&row)).transpose()?.flatten();
+    Ok((0..).step_by(PIECE).zip(rows.unwrap_or_default()))
+}
+
+/// Waits a while for what is known to be damaged in a message, and then fails.
+pub async fn await_healing(api: &Api, id: MessageId) -> Result<()> {
+    for (start, _) in pieces(api, id)?.filter(|(_, piece)| piece.message.damaged) {
+        load(api, id, start..start).await?;
+    }
+    Ok(())
+}
+
+pub async fn load_present(api: &Api, id: MessageId, range: Range<u32>) -> Result<Loaded> {
+    load(api, id, range).await?.ok_or_else(|| absent(id))
 }
 
 pub fn absent(id: MessageId) -> Error {
@@ -249,19 +276,44 @@ pub fn damaged(id: MessageId) -> Error {
     Error::new(Code::Corrupt, format!("{id} is damaged on this office's disk. {advice}"))
 }
 
-pub async fn bytes(api: App, access: Access, Id(id): Id) -> Result<impl IntoResponse> {
-    opened(&api, &access, id)?.ok_or_else(|| absent(id))?;
-    let mut loaded = load_present(&api, id).await?;
-    let length = loaded.parts[0].bytes.len();
-    let body = if length <= CHUNK {
-        Body::from(std::mem::take(&mut loaded.parts[0].bytes))
+/// The one range that a request asks for. With several, or another unit or `If-Range`, it gets the whole.
+fn asked_range(headers: &HeaderMap, tag: &str, len: u32) -> Result<Option<Range<u32>>> {
+    let is_current = headers.get(header::IF_RANGE).is_none_or(|given| given == tag);
+    let Some(asked) = headers.get(header::RANGE).filter(|_| is_current) else { return Ok(None) };
+    match HttpRange::parse_bytes(asked.as_bytes(), len.into()).as_deref() {
+        Ok(&[HttpRange { start, length }]) if length > 0 => Ok(Some(start as u32..(start + length) as u32)),
+        Err(HttpRangeParseError::NoOverlap) => Err(Error::new(Code::BadRange, format!("the message has {len} bytes"))),
+        _ => Ok(None),
+    }
+}
+
+pub async fn bytes(api: App, access: Access, Id(id): Id, headers: HeaderMap) -> Result<Response> {
+    let (len, tag) = (opened(&api, &access, id)?.ok_or_else(|| absent(id))?.bytes(), format!("\"{id}\""));
+    let asked = match asked_range(&headers, &tag, len) {
+        Err(error) => return Ok(([(header::CONTENT_RANGE, format!("bytes */{len}"))], error).into_response()),
+        Ok(asked) => asked,
+    };
+    let range = asked.clone().unwrap_or(0..len);
+    // Before the answer begins, so that damage gets a status of its own.
+    if range.len() > PIECE {
+        await_healing(&api, id).await?;
+    }
+    let (first, length) = (load_present(&api, id, range.clone()).await?, range.len());
+    let rest = range.start + first.len()..range.end;
+    let body = if length <= CHUNK && rest.is_empty() {
+        // A slice would keep its whole piece in memory.
+        Body::from(first.parts[0].bytes.to_vec())
     } else {
         download::respond(|mut download| async move {
-            download.send(loaded, &api).await?;
+            download.send(first, &api).await?;
+            download.send_range(id, rest, &api).await?;
             download.flush().await
         })
     };
-    Ok((AS_ATTACHMENT, [(header::CONTENT_LENGTH, length)], body))
+    let part = asked.map(|it| [(header::CONTENT_RANGE, format!("bytes {}-{}/{len}", it.start, it.end - 1))]);
+    let status = if part.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
+    let whole = [(header::ACCEPT_RANGES, "bytes".to_owned()), (header::ETAG, tag)];
+    Ok((status, AS_ATTACHMENT, whole, part, [(header::CONTENT_LENGTH, length)], body).into_response())
 }
 
 /// A message in the inbox, provided that the token opens its channel.
@@ -277,21 +329,33 @@ pub fn check_addressed_here(api: &Api, id: MessageId) -> Result<()> {
 }
 
 pub async fn collect(api: App, access: Access, Id(id): Id) -> Result<StatusCode> {
-    collect_all(&api, &access, vec![id]).await
+    collect_all(&api, &access, vec![id], None).await
 }
 
 pub async fn collect_many(api: App, access: Access, body: Body) -> Result<StatusCode> {
-    collect_all(&api, &access, params::ids(&api, body).await?).await
+    let Collection { ids, rejected } = params::with_ids(&api, body).await?;
+    if rejected.as_ref().is_some_and(|words| words.len() > MAX_REJECTION) {
+        return Err(Error::bad_request(format!("`rejected` has at most {MAX_REJECTION} bytes")));
+    }
+    collect_all(&api, &access, params::parse_ids(&ids)?, rejected).await
 }
 
-pub async fn collect_all(api: &Api, access: &Access, mut ids: Vec<MessageId>) -> Result<StatusCode> {
+async fn collect_all(
+    api: &Api,
+    access: &Access,
+    mut ids: Vec<MessageId>,
+    rejected: Option<String>,
+) -> Result<StatusCode> {
     ids.iter().try_for_each(|id| check_addressed_here(api, *id))?;
     if access.channels().is_some() {
         // Ids can be guessed, and one that is absent now may arrive on another channel before the commit.
         let rows = ids.iter().map(|&id| opened(api, access, id)).collect::<Result<Vec<_>>>()?;
         ids = rows.into_iter().flatten().map(|row| row.message.id).collect();
     }
-    api.office.collect(ids).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
-
+    let command = match rejected {
+        Some(words) => Command::Reject(ids, words),
+        None => Command::Collect(ids),
+    };
+    api.office.apply(command).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -1,14 +1,13 @@
 //! The state of messages that this office has accepted.
 
 use crate::access::Access;
-use crate::bundles::Bundle;
 use crate::error::{Error, Result};
 use crate::listing::{self, Order, Page, Source};
 use crate::long_poll::LongPoll;
 use crate::outbox_room;
 use crate::params::{self, Channel, Id, Query, Seconds};
 use crate::types::{Code, ExposureView, Message, Messages, OperatorShares, State};
-use crate::{Api, App, files, send};
+use crate::{Api, App, old_files, send};
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use futures_util::future::{select_all, try_join_all};
@@ -45,7 +44,7 @@ type StateAndReason = (State, Option<&'static str>);
 /// Durable states come from the rows. Only the protocol knows whether a pending message is moving.
 async fn states(api: &Api, rows: &[SentRow]) -> Result<Vec<StateAndReason>> {
     let pending = rows.iter().filter(|row| row.progress == Progress::Pending && !row.is_held);
-    let pending: Vec<_> = pending.map(|row| (row.id, row.priority)).collect();
+    let pending: Vec<_> = pending.map(|row| (row.moving(), row.priority)).collect();
     let mut activities = Vec::new();
     let barred = (api.is_revoked().then_some("sender_revoked")).or(api.is_standing_down().then_some("standing_down"));
     if !pending.is_empty() && barred.is_none() {
@@ -78,7 +77,7 @@ fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: 
         id: row.id.to_string(),
         to: api.office.office_name(row.id.to),
         state,
-        reason: reason.map(str::to_owned),
+        reason: reason.map(str::to_owned).or_else(|| row.rejection.clone()),
         maybe_delivered: matches!(row.progress, Progress::Failed { maybe_delivered: true, .. }),
         copy_erased: false,
         exposure: row.exposure.as_ref().map(|exposure| exposure_view(exposure, &api.office.roster())),
@@ -90,8 +89,7 @@ fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: 
         priority: row.priority,
         accepted_at: row.accepted_at,
         cursor: row.order.to_string(),
-        pieces: None,
-        sent_again_as: None,
+        bytes_arrived: row.bytes_arrived,
     }
 }
 
@@ -133,46 +131,21 @@ pub struct ShowQuery {
     wait_s: Seconds,
 }
 
-/// A message, or all the pieces of the file that goes by its id.
-struct Subject {
-    id: MessageId,
-    pieces: Option<Bundle>,
-}
-
-impl Subject {
-    fn open(api: &Api, access: &Access, id: MessageId) -> Result<Self> {
-        opened(api, access, id)?;
-        Ok(Self { id, pieces: Bundle::load(api, &id.to_string())? })
-    }
-
-    fn ids(&self) -> &[MessageId] {
-        self.pieces.as_ref().map_or(std::slice::from_ref(&self.id), |pieces| &pieces.messages)
-    }
-
-    /// A file of which the history has forgotten a piece has no known state.
-    fn rows(&self, api: &Api) -> Result<Vec<SentRow>> {
-        let rows = self.ids().iter().map(|id| row(api, *id)).collect::<Result<_>>()?;
-        if self.pieces.is_some() { files::with_best_tries(api, self.id, rows) } else { Ok(rows) }
-    }
-
-    async fn view(&self, api: &Api) -> Result<Message> {
-        let mut views = views(api, &self.rows(api)?).await?;
-        if self.pieces.is_none() {
-            return Ok(views.remove(0));
-        }
-        Ok(Message { sent_again_as: files::sent_again_as(api, self.id)?, ..files::view_of_all(self.id, views) })
-    }
+/// What a client is told of an id that it names.
+async fn whole_view(api: &Api, id: MessageId) -> Result<Message> {
+    Ok(old_files::view_of_all(id, views(api, &old_files::rows(api, id)?).await?))
 }
 
 pub async fn show(api: App, access: Access, Id(id): Id, Query(query): Query<ShowQuery>) -> Result<Json<Message>> {
-    let (subject, mut poll) = (Subject::open(&api, &access, id)?, LongPoll::new(query.wait_s));
-    let mut watches: Vec<_> = subject.ids().iter().map(|id| api.office.signals.watch(*id)).collect();
+    opened(&api, &access, id)?;
+    let mut poll = LongPoll::new(query.wait_s);
+    let mut watches: Vec<_> = old_files::rows(&api, id)?.iter().map(|row| api.office.signals.watch(row.id)).collect();
     let has_failed = |row: &SentRow| matches!(row.progress, Progress::Failed { .. });
     let is_open = |rows: Vec<SentRow>| rows.iter().any(is_undecided) && !rows.iter().any(has_failed);
-    while !poll.is_last_look() && is_open(subject.rows(&api)?) {
+    while !poll.is_last_look() && is_open(old_files::rows(&api, id)?) {
         poll.wait(&api, select_all(watches.iter_mut().map(|watch| Box::pin(watch.changed())))).await?;
     }
-    subject.view(&api).await.map(Json)
+    whole_view(&api, id).await.map(Json)
 }
 
 #[derive(Deserialize)]
@@ -183,13 +156,14 @@ pub struct CancelQuery {
 }
 
 pub async fn cancel(api: App, access: Access, Id(id): Id, Query(query): Query<CancelQuery>) -> Result<Json<Message>> {
-    let subject = Subject::open(&api, &access, id)?;
-    cancel_all(&api, &subject.rows(&api)?).await?;
+    opened(&api, &access, id)?;
+    let rows = old_files::rows(&api, id)?;
+    cancel_all(&api, &rows).await?;
     if query.erase_spare {
-        let release = Command::Release { ids: subject.ids().to_vec(), forgets: false };
+        let release = Command::Release { ids: rows.iter().map(|row| row.id).collect(), forgets: false };
         api.office.apply(release).await?.map_err(|failure| Error::refused(failure, &api.office))?;
     }
-    let view = subject.view(&api).await?;
+    let view = whole_view(&api, id).await?;
     if view.has_arrived() { Err(Error::new(Code::TooLate, format!("{id} has been delivered"))) } else { Ok(Json(view)) }
 }
 

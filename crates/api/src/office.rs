@@ -7,7 +7,7 @@ use crate::send::DEFAULT_DEADLINE;
 use crate::tenure::Tenure;
 use crate::types::Code;
 use splitmesh_node::runtime::{Failure, Handle, Operation, Precondition};
-use splitmesh_protocol::store::{Admission, Amount, Command, Content, Deadline, Draft, Payer};
+use splitmesh_protocol::store::{Admission, Amount, Command, Content, Deadline, Draft, Payer, UploadId};
 use splitmesh_protocol::{MessageId, Warning};
 use splitmesh_store::{self as store, DocumentEdit, InboxRow};
 use std::ops::Deref;
@@ -18,6 +18,18 @@ use std::sync::atomic::Ordering::Relaxed;
 const WAIT_FOR_STANDING: std::time::Duration = std::time::Duration::from_secs(3);
 
 type Answer<T> = Result<std::result::Result<T, Failure>>;
+
+/// An upload that holds the one body of some drafts.
+#[derive(Clone, Copy)]
+pub struct Staged {
+    pub upload: UploadId,
+    pub len: u32,
+}
+
+/// The part of the outbox that this task's mail is charged to.
+pub fn payer() -> Result<Payer> {
+    Ok(caller()?.map_or_else(Payer::default, |access| access.payer()))
+}
 
 pub struct Office {
     handle: Handle,
@@ -42,43 +54,58 @@ impl Office {
         }
     }
 
-    /// Charges the drafts to the caller's part of the outbox. If there is no room, spares may give way.
+    /// Charges the drafts to the caller's part of the outbox.
     pub async fn accept(
         &self,
         mut drafts: Vec<Draft>,
+        staged: Option<Staged>,
         provided: Option<Precondition>,
         memory: impl Send + Sync + 'static,
     ) -> Answer<Vec<Admission>> {
-        self.wait_for_relays().await;
-        self.check_serves()?;
-        self.check_folder_is_current().await?;
-        self.check_standing(&drafts).await?;
-        self.check_keys_are_sound(&drafts)?;
-        let (payer, memory) = (caller()?.map_or_else(Payer::default, |access| access.payer()), Arc::new(memory));
-        let mut last_body = None;
+        self.check_can_accept(&drafts).await?;
+        let (payer, mut last_body) = (payer()?, None);
         for draft in &mut drafts {
             let body = Some((draft.content.body.as_ptr().addr(), draft.content.body.len())).filter(|(_, len)| *len > 0);
             let repeats_body = body.is_some() && body == last_body;
             draft.payer = Payer { repeats_body, ..payer };
             last_body = body;
         }
+        let command = || match staged {
+            Some(Staged { upload, len }) => Command::accept_upload(upload, len, drafts.clone()),
+            None => self.outbox_room.accept(drafts.clone()),
+        };
+        let outcome = self.take_room(command, outbox_room::amount_of(&drafts), provided, memory).await?;
+        self.wait_for_stamp(&drafts, outcome.as_deref().unwrap_or_default()).await;
+        Ok(outcome)
+    }
+
+    /// For a command that adds `wanted` to the caller's part of the outbox. If there is no room, spares may give way.
+    pub async fn take_room(
+        &self,
+        command: impl Fn() -> Command,
+        wanted: Amount,
+        provided: Option<Precondition>,
+        memory: impl Send + Sync + 'static,
+    ) -> Answer<Vec<Admission>> {
+        let (payer, memory) = (payer()?, Arc::new(memory));
         loop {
-            let outcome = self
-                .write(
-                    Operation::Apply(self.outbox_room.accept(drafts.clone()).into()),
-                    provided.clone(),
-                    memory.clone(),
-                )
-                .await?;
+            let outcome = self.write(Operation::Apply(command().into()), provided.clone(), memory.clone()).await?;
             if let Err(Failure::Refused(refusal)) = &outcome
-                && self.outbox_room.make_room_for(self, payer, outbox_room::amount_of(&drafts), refusal).await?
+                && self.outbox_room.make_room_for(self, payer, wanted, refusal).await?
             {
                 continue;
             }
             self.outbox_room.note_outcome(self, payer.account, &outcome).await;
-            self.wait_for_stamp(&drafts, outcome.as_deref().unwrap_or_default()).await;
             return Ok(outcome);
         }
+    }
+
+    pub async fn check_can_accept(&self, drafts: &[Draft]) -> Result<()> {
+        self.wait_for_relays().await;
+        self.check_serves()?;
+        self.check_folder_is_current().await?;
+        self.check_standing(drafts).await?;
+        self.check_keys_are_sound(drafts)
     }
 
     /// So that a short deadline counts time switched off, though the power goes just after the answer.

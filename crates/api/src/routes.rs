@@ -6,8 +6,8 @@ use crate::params::{NoQuery, Query};
 use crate::tokens::manage;
 use crate::types::{Code, Right};
 use crate::{
-    Api, audit, backup, bodies, bulletins, claim, files, fleet, founding, guard, healthz, inbox, mail, messages, parts,
-    peers, roster, send, status, turn,
+    Api, audit, backup, bodies, bulletins, claim, fleet, founding, guard, healthz, inbox, mail, messages, parts, peers,
+    roster, send, status, turn, tus,
 };
 use axum::Router;
 use axum::extract::{Request, State};
@@ -26,7 +26,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/messages", post(send::one).get(messages::list))
         .route("/v1/messages/{id}", delete(messages::cancel).get(messages::show))
         .route("/v1/batch", post(send::batch))
-        .route("/v1/files", bare(post(files::bundle)))
+        .merge(tus::routes())
         .route("/v1/bulletins", post(bulletins::send))
         .route("/v1/bulletins/{id}", get(bulletins::report).delete(bulletins::cancel));
     let reading = Router::new()
@@ -38,7 +38,6 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/inbox/{id}", bare(get(inbox::bytes).delete(inbox::collect)))
         .route("/v1/inbox/turns", post(turn::take))
         .route("/v1/inbox/turns/{id}", bare(get(turn::confirm)))
-        .route("/v1/files/{id}", get(files::read))
         .route("/v1/collect", bare(post(inbox::collect_many)));
     let administering = Router::new()
         .route("/v1/roster", bare(get(roster::export)).post(roster::submit))

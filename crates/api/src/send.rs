@@ -3,27 +3,29 @@
 use crate::access::{Access, key_of};
 use crate::error::{Error, Result};
 use crate::multipart::{Multipart, disposition};
+use crate::office::Staged;
 use crate::params::{self, Query, Seconds};
-use crate::piece::Piece;
-use crate::types::{Code, Messages, Priority, Receipt, State, parse_name};
-use crate::upload::Upload;
+use crate::staging::{PIECE, Staging};
+use crate::types::{Code, LARGEST_MESSAGE, Messages, Priority, Receipt, State, is_old_piece, parse_name};
+use crate::upload::{Stretches, Upload};
 use crate::{Api, App};
 use crate::{encoding, messages, peers};
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures_util::stream;
 use serde::Deserialize;
+use splitmesh_node::runtime::Failure;
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{Admission, Content, Draft, RetryKey};
+use splitmesh_protocol::store::{Admission, Content, Draft, Refusal, RetryKey};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, MAX_BODY};
-use splitmesh_store::{among, retry_key};
+use splitmesh_store::{RetryKeyHasher, among, retry_key};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::OwnedSemaphorePermit;
 
 pub const DEFAULT_DEADLINE: Duration = Duration::from_secs(7 * 24 * 3600);
 const LONGEST_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
@@ -31,7 +33,6 @@ const MAX_KEY_LEN: usize = 1024;
 const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_BATCH_PARTS: usize = 10_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
-const RIVAL_KEY: &str = "rival-key";
 const RECIPIENT_ID: &str = "recipient-id";
 
 #[derive(Clone, Default, Deserialize)]
@@ -55,6 +56,54 @@ impl Options {
     }
 }
 
+/// All that is known of a single message before its body is read.
+pub struct Addressed {
+    pub blank: Draft,
+    /// What its recipient was called.
+    pub name: String,
+    pub key: Option<Vec<u8>>,
+}
+
+impl Addressed {
+    pub async fn by(api: &Api, access: &Access, options: Options, headers: &HeaderMap) -> Result<Self> {
+        let key = idempotency_key(headers)?.map(|key| message_key(api, access, key)).transpose()?;
+        let name = options.to.clone().unwrap_or_default();
+        let to = match text(headers, RECIPIENT_ID)? {
+            Some(id) => recipient_by_id(api, &id)?,
+            None => or_earlier_recipient(api, access, recipient(api, &options), &name, key.as_deref()).await?,
+        };
+        Ok(Self { blank: blank_draft_for(to, access, options)?, name, key })
+    }
+
+    /// For a body that is not in it.
+    pub fn draft(self, fingerprint: Fingerprint) -> Draft {
+        addressed_as(&self.name, fingerprint.mark(self.blank))
+    }
+}
+
+/// What a repeat under an idempotency key must match, however its body comes.
+pub struct Fingerprint(Option<RetryKeyHasher>);
+
+impl Fingerprint {
+    /// `key` comes from [`filed_key`].
+    pub fn under(key: Option<&[u8]>) -> Self {
+        Self(key.map(RetryKeyHasher::new))
+    }
+
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.0.iter_mut().for_each(|hasher| hasher.update(bytes));
+    }
+
+    fn mark(self, draft: Draft) -> Draft {
+        // The same bytes on another channel are another message.
+        let bind = |retry: RetryKey, channel: &String| RetryKey {
+            fingerprint: retry_key(&retry.fingerprint, channel.as_bytes()).fingerprint,
+            ..retry
+        };
+        Draft { retry: self.0.map(|it| draft.content.envelope.channel.iter().fold(it.finish(), bind)), ..draft }
+    }
+}
+
 pub async fn one(
     api: App,
     access: Access,
@@ -62,19 +111,60 @@ pub async fn one(
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    let key = idempotency_key(&headers)?.map(|key| message_key(&api, &access, key)).transpose()?;
-    let name = options.to.clone().unwrap_or_default();
-    let to = match text(&headers, RECIPIENT_ID)? {
-        Some(id) => recipient_by_id(&api, &id)?,
-        None => or_earlier_recipient(&api, &access, recipient(&api, &options), &name, key.as_deref()).await?,
-    };
-    let blank = blank_draft_for(to, &access, options.with_type_from(&headers)?)?;
+    let message = Addressed::by(&api, &access, options.with_type_from(&headers)?, &headers).await?;
     check_not_overloaded(&api)?;
-    check_rival(&api, &access, &headers, key.as_deref()).await?;
-    let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
-    let draft = addressed_as(&name, fill(blank, key.as_deref(), body));
-    let mut receipts = accept(&api, vec![draft], memory).await?;
-    Ok((StatusCode::ACCEPTED, Json(receipts.pop())))
+    let admission = if body.size_hint().exact().is_some_and(|len| len <= MAX_BODY as u64) {
+        let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
+        in_memory(&api, message, body, memory).await?
+    } else {
+        streamed(&api, message, body).await?
+    };
+    Ok((StatusCode::ACCEPTED, Json(receipt(&api, admission).await?)))
+}
+
+async fn in_memory(
+    api: &Api,
+    message: Addressed,
+    body: Vec<u8>,
+    memory: impl Send + Sync + 'static,
+) -> Result<Admission> {
+    let draft = addressed_as(&message.name, fill(message.blank, message.key.as_deref(), body));
+    Ok(admit(api, vec![draft], None, memory).await?.remove(0))
+}
+
+/// For a body that is large, or of unknown length.
+async fn streamed(api: &Arc<Api>, message: Addressed, body: Body) -> Result<Admission> {
+    let (len, mut body) = (body.size_hint().exact(), Stretches::of(body, LARGEST_MESSAGE as usize)?);
+    let mut fingerprint = Fingerprint::under(message.key.as_deref());
+    // A repeat needs no room, since its bytes are only compared.
+    if let Some((id, first)) = first_use(api, message.key.as_deref()).await? {
+        body.pass(|bytes| fingerprint.update(bytes)).await?;
+        let Draft { to, retry, .. } = message.draft(fingerprint);
+        let is_same = |retry: RetryKey| retry.fingerprint.starts_with(&first.fingerprint[..RetryKey::CONTENT_LEN]);
+        let conflict = || Error::refused(Failure::Refused(Refusal::KeyConflict(0)), &api.office);
+        return (to == id.to && retry.is_some_and(is_same)).then_some(Admission::Repeat(id)).ok_or_else(conflict);
+    }
+    let mut first_piece = None;
+    if len.is_none() {
+        let (piece, memory) = body.next(&api.uploads, PIECE, 0).await?;
+        if body.has_ended()? {
+            return in_memory(api, message, piece, memory).await;
+        }
+        first_piece = Some((piece, memory));
+    }
+    let mut staging = Staging::begin(api, len.map(|len| len as u32), std::slice::from_ref(&message.blank)).await?;
+    loop {
+        let (piece, memory) = match first_piece.take() {
+            Some(piece) => piece,
+            None => staging.wait_for(body.next(&api.uploads, PIECE, 0)).await?,
+        };
+        let is_last = body.has_ended()?;
+        fingerprint.update(&piece);
+        staging.append(piece.into(), memory).await?;
+        if is_last {
+            return Ok(admit(api, vec![message.draft(fingerprint)], Some(staging.staged()), ()).await?.remove(0));
+        }
+    }
 }
 
 pub async fn batch(
@@ -121,7 +211,11 @@ pub async fn batch(
         draft.retry = draft.retry.map(|key| if batch_key.is_some() { among(key, count) } else { key });
         drafts.push(addressed_as(&name, draft));
     }
-    Ok((StatusCode::ACCEPTED, Json(Messages { messages: accept(&api, drafts, memory).await? })))
+    let mut messages = Vec::with_capacity(count);
+    for admission in admit(&api, drafts, None, memory).await? {
+        messages.push(receipt(&api, admission).await?);
+    }
+    Ok((StatusCode::ACCEPTED, Json(Messages { messages })))
 }
 
 fn packed(headers: &HeaderMap) -> Bytes {
@@ -135,14 +229,15 @@ fn unpacked(bytes: &[u8]) -> HeaderMap {
 }
 
 /// The message that was accepted under a key, if that is in force. A member may have yet to hear of it.
-async fn accepted_under(api: &Api, key: &[u8]) -> Result<Option<MessageId>> {
+async fn first_use(api: &Api, key: Option<&[u8]>) -> Result<Option<(MessageId, RetryKey)>> {
+    let Some(key) = key else { return Ok(None) };
     peers::catch_up(api).await?;
-    Ok(api.office.reader().accepted_under(retry_key(key, &[]))?)
+    Ok(api.office.reader().first_use(retry_key(key, &[]))?)
 }
 
 /// The same, for a key as its client gave it.
 pub async fn sent_under(api: &Api, access: &Access, key: &[u8]) -> Result<Option<MessageId>> {
-    accepted_under(api, &message_key(api, access, key)?).await
+    Ok(first_use(api, Some(&message_key(api, access, key)?)).await?.map(|(id, _)| id))
 }
 
 /// Has the draft's key remember the name that its recipient was given.
@@ -188,16 +283,6 @@ async fn or_earlier_recipient(
     }
 }
 
-/// For a client that sends one thing under either of two keys, as `splitmesh send` does by a file's size.
-async fn check_rival(api: &Api, access: &Access, headers: &HeaderMap, key: Option<&[u8]>) -> Result<()> {
-    let Some((rival, key)) = headers.get(RIVAL_KEY).zip(key) else { return Ok(()) };
-    let is_taken = sent_under(api, access, rival.as_bytes()).await?.is_some();
-    if is_taken && accepted_under(api, key).await?.is_none() {
-        return Err(Error::new(Code::IdempotencyConflict, "the idempotency key was used for other bytes"));
-    }
-    Ok(())
-}
-
 fn part_options(part: &HeaderMap, defaults: Options) -> Result<Options> {
     encoding::check_part(part)?;
     let header = |name| text(part, name);
@@ -239,6 +324,11 @@ pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Resul
     if options.site.is_some() {
         return Err(Error::bad_request("only a bulletin goes to a `site`: see /v1/bulletins"));
     }
+    if options.content_type.as_deref().is_some_and(is_old_piece) {
+        let way =
+            "send the whole file, of up to 2 GiB, as the body of one `POST /v1/messages`, or by tus at /v1/uploads";
+        return Err(Error::bad_request(format!("a file is no longer sent in pieces: {way}")));
+    }
     let channel = options.channel.map(params::channel).transpose()?.flatten();
     access.require_channel(channel.as_deref())?;
     let deadline = options.deadline_s.map_or(DEFAULT_DEADLINE, |seconds| seconds.0);
@@ -265,16 +355,10 @@ pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Resul
 
 /// `key` comes from [`filed_key`].
 pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
-    let Envelope { channel, content_type, .. } = &draft.content.envelope;
-    // The same bytes on another channel, or as a piece of another file, are another message.
-    let piece = content_type.as_ref().filter(|text| text.parse::<Piece>().is_ok());
-    let bind = |retry: RetryKey, detail: &String| RetryKey {
-        fingerprint: retry_key(&retry.fingerprint, detail.as_bytes()).fingerprint,
-        ..retry
-    };
-    draft.retry = key.map(|key| channel.iter().chain(piece).fold(retry_key(key, &body), bind));
+    let mut fingerprint = Fingerprint::under(key);
+    fingerprint.update(&body);
     draft.content.body = body.into();
-    draft
+    fingerprint.mark(draft)
 }
 
 /// Before the body is read, so that a refusal costs the office nothing.
@@ -292,22 +376,25 @@ pub fn check_can_send(api: &Api) -> Result<()> {
     Ok(())
 }
 
-pub async fn accept(api: &Api, drafts: Vec<Draft>, memory: OwnedSemaphorePermit) -> Result<Vec<Receipt>> {
+pub async fn admit(
+    api: &Api,
+    drafts: Vec<Draft>,
+    staged: Option<Staged>,
+    memory: impl Send + Sync + 'static,
+) -> Result<Vec<Admission>> {
     check_can_send(api)?;
-    let admissions =
-        api.office.accept(drafts, None, memory).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
-    let mut receipts = Vec::with_capacity(admissions.len());
-    for admission in admissions {
-        let (id, state) = match admission {
-            Admission::New(outgoing, _) => (outgoing.id, State::Waiting),
-            Admission::Repeat(id) => (id, messages::view(api, id).await?.state),
-        };
-        receipts.push(Receipt { id: id.to_string(), state });
-    }
-    Ok(receipts)
+    api.office.accept(drafts, staged, None, memory).await?.map_err(|refusal| Error::refused(refusal, &api.office))
 }
 
-fn text(headers: &HeaderMap, name: &str) -> Result<Option<String>> {
+async fn receipt(api: &Api, admission: Admission) -> Result<Receipt> {
+    let (id, state) = match admission {
+        Admission::New(outgoing, _) => (outgoing.id, State::Waiting),
+        Admission::Repeat(id) => (id, messages::view(api, id).await?.state),
+    };
+    Ok(Receipt { id: id.to_string(), state })
+}
+
+pub fn text(headers: &HeaderMap, name: &str) -> Result<Option<String>> {
     let value = headers.get(name).map(|value| String::from_utf8(value.as_bytes().to_vec()));
     value.transpose().map_err(|_| Error::bad_request(format!("the header `{name}` is not UTF-8")))
 }

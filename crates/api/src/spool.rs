@@ -2,14 +2,16 @@
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use std::fs::File;
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 const RECORD: usize = 64 << 10;
 
 pub struct Spool {
-    file: File,
-    key: LessSafeKey,
+    file: Arc<File>,
+    key: Arc<LessSafeKey>,
     /// Numbers the nonces.
     records: u64,
     record: Vec<u8>,
@@ -21,42 +23,29 @@ impl Spool {
         let mut key = [0; 32];
         aws_lc_rs::rand::fill(&mut key).map_err(io::Error::other)?;
         let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).map_err(io::Error::other)?);
-        Ok(Self { file: tempfile::tempfile_in(dir)?, key, records: 0, record: Vec::new(), len: 0 })
+        Ok(Self { file: tempfile::tempfile_in(dir)?.into(), key: key.into(), records: 0, record: Vec::new(), len: 0 })
     }
 
     /// Reads back all that was written.
-    pub fn replay(mut self) -> io::Result<impl Read + Send + use<>> {
+    pub fn replay(mut self) -> io::Result<Replay> {
         self.write_record()?;
-        self.file.rewind()?;
-        self.records = 0;
-        Ok(Replay { spool: self, offset: 0 })
-    }
-
-    fn next_nonce(&mut self) -> Nonce {
-        self.records += 1;
-        let mut nonce = [0; 12];
-        nonce[..8].copy_from_slice(&self.records.to_le_bytes());
-        Nonce::assume_unique_for_key(nonce)
+        Ok(Replay { file: self.file, key: self.key, left: self.len, records: 0, record: Vec::new(), offset: 0 })
     }
 
     fn write_record(&mut self) -> io::Result<()> {
-        let nonce = self.next_nonce();
-        self.key.seal_in_place_append_tag(nonce, Aad::empty(), &mut self.record).map_err(io::Error::other)?;
+        self.records += 1;
+        let sealed = self.key.seal_in_place_append_tag(nonce(self.records), Aad::empty(), &mut self.record);
+        sealed.map_err(io::Error::other)?;
         let written = self.file.write_all(&self.record);
         self.record.clear();
         written
     }
+}
 
-    fn read_record(&mut self) -> io::Result<()> {
-        let (len, nonce) = (self.len.min(RECORD as u64) as usize, self.next_nonce());
-        self.record.resize(len + AES_256_GCM.tag_len(), 0);
-        self.file.read_exact(&mut self.record)?;
-        let opened = self.key.open_in_place(nonce, Aad::empty(), &mut self.record);
-        opened.map_err(|_| io::Error::other("the disk gave back other bytes than it was given"))?;
-        self.record.truncate(len);
-        self.len -= len as u64;
-        Ok(())
-    }
+fn nonce(record: u64) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[..8].copy_from_slice(&record.to_le_bytes());
+    Nonce::assume_unique_for_key(nonce)
 }
 
 impl Write for Spool {
@@ -75,19 +64,38 @@ impl Write for Spool {
     }
 }
 
-struct Replay {
-    spool: Spool,
+/// A clone reads on from the same place, by itself.
+#[derive(Clone)]
+pub struct Replay {
+    file: Arc<File>,
+    key: Arc<LessSafeKey>,
+    left: u64,
+    records: u64,
+    record: Vec<u8>,
     /// In the present record.
     offset: usize,
 }
 
+impl Replay {
+    fn read_record(&mut self) -> io::Result<()> {
+        let (len, tag_len) = (self.left.min(RECORD as u64) as usize, AES_256_GCM.tag_len());
+        self.record.resize(len + tag_len, 0);
+        self.file.read_exact_at(&mut self.record, self.records * (RECORD + tag_len) as u64)?;
+        self.records += 1;
+        let opened = self.key.open_in_place(nonce(self.records), Aad::empty(), &mut self.record);
+        opened.map_err(|_| io::Error::other("the disk gave back other bytes than it was given"))?;
+        self.record.truncate(len);
+        (self.left, self.offset) = (self.left - len as u64, 0);
+        Ok(())
+    }
+}
+
 impl Read for Replay {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.offset == self.spool.record.len() && self.spool.len > 0 {
-            self.offset = 0;
-            self.spool.read_record()?;
+        if self.offset == self.record.len() && self.left > 0 {
+            self.read_record()?;
         }
-        let len = (&self.spool.record[self.offset..]).read(buffer)?;
+        let len = (&self.record[self.offset..]).read(buffer)?;
         self.offset += len;
         Ok(len)
     }
@@ -96,7 +104,6 @@ impl Read for Replay {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::os::unix::fs::FileExt;
 
     #[test]
     fn bytes_come_back_as_they_were_or_not_at_all_and_never_lie_in_the_clear() {

@@ -87,9 +87,9 @@ async fn store_status(api: &Api) -> Result<StoreStatus> {
     let next_message = if disk_refusal.is_some() { MAX_BODY as u64 } else { 0 };
     let with_keys = next_message + api.office.signals.room_for_keys(next_message);
     Ok(StoreStatus {
-        outbox_messages: totals.header.outbox_messages,
+        outbox_messages: totals.header.outbox_entries(),
         outbox_bytes: totals.header.outbox_bytes,
-        inbox_messages: totals.header.inbox_messages,
+        inbox_messages: totals.header.inbox_entries(),
         inbox_bytes: totals.header.inbox_bytes,
         commits: totals.commits,
         history_bytes: history.bytes,

@@ -1,7 +1,6 @@
 //! The JSON that the API reads and writes. The node, the command and the lab all use these types.
 
 use crate::group::{GroupStatus, Phase, Role};
-use crate::piece::Piece;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::OfficeStatus;
@@ -12,6 +11,14 @@ use std::collections::BTreeMap;
 /// The channel of a message that names none.
 pub const DEFAULT_CHANNEL: &str = "default";
 const LONGEST_CHANNEL: usize = 64;
+/// The reason of a rejection by `recv --discard` or the staff page.
+pub const DISCARDED: &str = "discarded unread";
+pub const LARGEST_MESSAGE: u64 = splitmesh_sharing::Piece::LARGEST_FILE as u64;
+
+/// Whether this is the type under which versions 0.3 to 0.5 sent a part of a large file.
+pub fn is_old_piece(content_type: &str) -> bool {
+    content_type.split(';').next().is_some_and(|it| it.trim().eq_ignore_ascii_case(splitmesh_store::OLD_PIECE_TYPE))
+}
 
 pub fn check_channel(name: &str) -> Result<(), String> {
     let is_sound =
@@ -37,6 +44,12 @@ pub enum State {
     Collected,
     Rejected,
     Failed,
+}
+
+impl State {
+    pub fn has_arrived(self) -> bool {
+        matches!(self, Self::Delivered | Self::Collected | Self::Rejected)
+    }
 }
 
 /// The answer to a send.
@@ -69,29 +82,19 @@ pub struct Message {
     /// Unix seconds.
     pub accepted_at: u64,
     pub cursor: String,
-    /// If the id stands for a whole file.
+    /// How much of a large file its recipient has, while that is on its way.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub pieces: Option<PieceCounts>,
-    /// The id of the latest file that has been made with some of this one's pieces.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub sent_again_as: Option<String>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct PieceCounts {
-    pub count: u32,
-    /// Those that are delivered or collected.
-    pub arrived: u32,
+    pub bytes_arrived: Option<u32>,
 }
 
 impl Message {
-    /// `None` once it has settled, since its content type is then erased.
-    pub fn piece(&self) -> Option<Piece> {
-        Piece::of(self.content_type.as_deref(), self.bytes)
+    pub fn has_arrived(&self) -> bool {
+        self.state.has_arrived()
     }
 
-    pub fn has_arrived(&self) -> bool {
-        matches!(self.state, State::Delivered | State::Collected)
+    /// It was delivered, and is gone unread with no copy left.
+    pub fn is_lost(&self) -> bool {
+        self.state == State::Delivered && self.reason.as_deref() == Some("lost_by_recipient")
     }
 
     pub fn has_failed(&self) -> bool {
@@ -191,14 +194,14 @@ pub struct Ids {
     pub ids: Vec<String>,
 }
 
-/// The body of `POST /v1/files`.
+/// The body of `POST /v1/collect`.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct FilePieces {
+pub struct Collection {
     pub ids: Vec<String>,
-    /// Earlier tries that may arrive all the same, each after the one of `ids` that took its place.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub replaced: Vec<[String; 2]>,
+    /// Why they are not taken, for their senders to read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rejected: Option<String>,
 }
 
 /// `sharing`, `shape` and `ledger` are null if the stored ledger fails its checksum.
@@ -369,16 +372,18 @@ pub enum Code {
     NotFound,
     UnknownRecipient,
     UnknownMessage,
+    UnknownUpload,
     MethodNotAllowed,
     Timeout,
     AmbiguousRecipient,
     IdempotencyConflict,
     DraftConflict,
     TooLate,
-    Incomplete,
+    WrongOffset,
+    UnsupportedVersion,
+    BadRange,
     TooLarge,
     UnsupportedEncoding,
-    WrongDigest,
     RosterRefused,
     Corrupt,
     Internal,

@@ -2,9 +2,10 @@
 
 use crate::budget::{Arriving, Budget, SMALL, Spooled, end_of_turn, overloaded};
 use crate::error::{Error, Result};
-use crate::types::Code;
+use crate::types::{Code, LARGEST_MESSAGE};
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
+use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use std::pin::pin;
 use std::time::Duration;
@@ -26,6 +27,59 @@ impl Budget {
         upload.add_part(chunks, declared, limit).await?;
         let (mut parts, memory) = upload.finish().await?;
         Ok((parts.remove(0), memory))
+    }
+}
+
+/// A body that is taken in one stretch after another, so that it is never all in memory.
+pub struct Stretches {
+    chunks: BoxStream<'static, Result<Bytes>>,
+    unread: Bytes,
+    end: Option<Result<()>>,
+}
+
+impl Stretches {
+    pub fn of(body: Body, limit: usize) -> Result<Self> {
+        if body.size_hint().lower() > limit as u64 {
+            return Err(too_large(limit));
+        }
+        Ok(Self { chunks: chunks(body, limit).boxed(), unread: Bytes::new(), end: None })
+    }
+
+    /// Fails if the body has broken off.
+    pub fn has_ended(&mut self) -> Result<bool> {
+        let has_ended = self.end.is_some();
+        self.end.take_if(|end| end.is_err()).unwrap_or(Ok(())).map(|()| has_ended)
+    }
+
+    /// Has `len` bytes, unless the body has ended or broken off. The memory has room for `more` besides.
+    pub async fn next(&mut self, budget: &Budget, len: usize, more: usize) -> Result<(Vec<u8>, OwnedSemaphorePermit)> {
+        let mut upload = Upload::with_room(budget, len + more).await?;
+        let stretch = stream::unfold((self, len), async |(body, left)| {
+            // It also looks past a full stretch, to know whether that is the last.
+            while body.unread.is_empty() && body.end.is_none() {
+                match body.chunks.try_next().await {
+                    Ok(Some(chunk)) => body.unread = chunk,
+                    end => body.end = Some(end.map(drop)),
+                }
+            }
+            let chunk = body.unread.split_to(left.min(body.unread.len()));
+            let left = left - chunk.len();
+            (!chunk.is_empty()).then_some((Ok(chunk), (body, left)))
+        });
+        upload.add_part(stretch, len, len).await?;
+        let (mut parts, memory) = upload.finish().await?;
+        Ok((parts.remove(0), memory))
+    }
+
+    /// Shows `visit` the rest, and keeps none of it.
+    pub async fn pass(mut self, mut visit: impl FnMut(&[u8])) -> Result<()> {
+        visit(&self.unread);
+        while !self.has_ended()?
+            && let Some(chunk) = self.chunks.try_next().await?
+        {
+            visit(&chunk);
+        }
+        Ok(())
     }
 }
 
@@ -52,6 +106,10 @@ impl<'a> Upload<'a> {
         if room > limit {
             return Err(too_large(limit));
         }
+        Ok((Self::with_room(budget, room).await?, chunks(body, limit)))
+    }
+
+    async fn with_room(budget: &'a Budget, room: usize) -> Result<Self> {
         let (mut reserving, refused_at) = (pin!(budget.reserve(room)), Instant::now() + LONGEST_WAIT_FOR_STORE);
         let place = loop {
             match timeout(LONGEST_QUEUE, &mut reserving).await {
@@ -65,7 +123,7 @@ impl<'a> Upload<'a> {
                 Err(_) => {}
             }
         };
-        Ok((Self { budget, lens: Vec::new(), place }, chunks(body, limit)))
+        Ok(Self { budget, lens: Vec::new(), place })
     }
 
     /// Waits for the client, and gives up the memory if that takes too long.
@@ -138,19 +196,24 @@ impl<'a> Upload<'a> {
 
 /// Fails once the body passes `limit`, stops or trickles.
 fn chunks(body: Body, limit: usize) -> impl Stream<Item = Result<Bytes>> + Send {
-    let began = Instant::now();
-    stream::try_unfold((body.into_data_stream(), 0), move |(mut body, seen)| async move {
+    // The time counts from the first wait for the client.
+    stream::try_unfold((body.into_data_stream(), 0, None), move |(mut body, seen, began)| async move {
+        let began: Instant = began.unwrap_or_else(Instant::now);
         let earned = began + Duration::from_secs(seen as u64 / SLOWEST_BYTES_A_SECOND);
         let chunk = timeout_at(earned.min(Instant::now()) + LONGEST_SILENCE, body.next()).await;
         let chunk = chunk.map_err(|_| Error::new(Code::Timeout, "the request's body is coming too slowly"))?;
         let chunk = chunk.transpose().map_err(|error| Error::bad_request(format!("the body is broken: {error}")))?;
         let seen = seen + chunk.as_ref().map_or(0, Bytes::len);
-        if seen > limit { Err(too_large(limit)) } else { Ok(chunk.map(|chunk| (chunk, (body, seen)))) }
+        if seen > limit { Err(too_large(limit)) } else { Ok(chunk.map(|chunk| (chunk, (body, seen, Some(began))))) }
     })
 }
 
+pub fn checked_len(len: u64) -> Result<u32> {
+    if len > LARGEST_MESSAGE { Err(too_large(LARGEST_MESSAGE as usize)) } else { Ok(len as u32) }
+}
+
 fn too_large(limit: usize) -> Error {
-    Error::new(Code::TooLarge, format!("over the limit of {} MiB ({limit} bytes): send it in pieces", limit >> 20))
+    Error::new(Code::TooLarge, format!("over the limit of {} MiB ({limit} bytes)", limit >> 20))
 }
 
 #[cfg(test)]

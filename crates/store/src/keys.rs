@@ -18,8 +18,30 @@ pub fn hour_of(settled_at: Time) -> u32 {
 
 /// Hashes an idempotency key, and the bytes that came with it.
 pub fn retry_key(key: &[u8], body: &[u8]) -> RetryKey {
-    let key = *blake3::hash(key).as_bytes();
-    RetryKey { key: shorten(key), fingerprint: shorten(*blake3::keyed_hash(&key, body).as_bytes()) }
+    let mut hasher = RetryKeyHasher::new(key);
+    hasher.update(body);
+    hasher.finish()
+}
+
+/// The same, for bytes that come bit by bit.
+pub struct RetryKeyHasher {
+    key: [u8; 16],
+    body: blake3::Hasher,
+}
+
+impl RetryKeyHasher {
+    pub fn new(key: &[u8]) -> Self {
+        let key = *blake3::hash(key).as_bytes();
+        Self { key: shorten(key), body: blake3::Hasher::new_keyed(&key) }
+    }
+
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.body.update(bytes);
+    }
+
+    pub fn finish(self) -> RetryKey {
+        RetryKey { key: self.key, fingerprint: shorten(*self.body.finalize().as_bytes()) }
+    }
 }
 
 /// For a key that stands for a whole batch, and so must not fit a longer or shorter one.

@@ -70,7 +70,7 @@ pub use documents::DocumentEdit;
 pub use error::{Error, Result};
 pub use files::staged_name;
 pub use filter::Filter;
-pub use keys::{among, retry_key};
+pub use keys::{RetryKeyHasher, among, retry_key};
 pub use old_pieces::{OLD_PIECE_TYPE, OldFile, OldPiece};
 pub use pages::SUSPECT_MARK;
 pub use placed::{

@@ -3,12 +3,11 @@
 use super::letter::{CHUNK, Dispatch, Document, File, Letter, Stored, Version, check_id, now_ms};
 use super::marks::Removed;
 use super::state::{MailApp, conflict, to_the_end, unknown};
-use crate::Piece;
 use crate::access::Access;
 use crate::error::{Error, Result};
 use crate::params::Named;
 use crate::status;
-use crate::types::{Code, Right};
+use crate::types::{Code, LARGEST_MESSAGE, Right};
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -36,7 +35,7 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
     check_id(&id)?;
     let Save { letter, version, based_on, recipients } = mail.read_json(body).await?;
     letter.files.iter().try_for_each(|file| check_id(&file.id).map(drop))?;
-    if letter.files.len() > MOST_FILES || letter.files.iter().any(|file| file.bytes > Piece::LARGEST_FILE) {
+    if letter.files.len() > MOST_FILES || letter.files.iter().any(|file| file.bytes > LARGEST_MESSAGE) {
         return Err(Error::new(Code::TooLarge, format!("a letter has at most {MOST_FILES} files of 2 GiB each")));
     }
     to_the_end(mail.clone(), async move {

@@ -124,7 +124,5 @@ pub async fn find(mail: &Arc<Mail>, access: &Access, ids: &[String], must_be_who
 
 pub async fn show(State(mail): MailApp, access: Access, Named(id): Named<String>) -> Result<Json<Item>> {
     let found = find(&mail, &access, &[id], false).await?;
-    let mut item = items(&mail, access, found).await?.pop().ok_or_else(unknown)?;
-    sent::name_chunks(&mut item);
-    Ok(Json(item))
+    items(&mail, access, found).await?.pop().map(Json).ok_or_else(unknown)
 }

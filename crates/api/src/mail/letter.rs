@@ -164,13 +164,10 @@ impl Stored {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Dispatch {
     pub at_ms: u64,
-    /// Those accepted so far: each part or piece in turn, for each recipient in turn.
+    /// Those accepted so far: each part in turn, for each recipient in turn.
     /// `None` where a bulletin passed an office over.
     pub messages: Vec<Option<MessageId>>,
     pub total: usize,
-    /// The SHA-256 of each file that goes in pieces, by its id. Version 0.3 sent none.
-    #[serde(default)]
-    pub digests: std::collections::BTreeMap<String, [u8; 32]>,
 }
 
 impl Document for Dispatch {
@@ -183,7 +180,7 @@ impl Dispatch {
         match Self::load(office, id) {
             Err(error) if error.error == Code::Corrupt => {
                 let at_ms = Stored::load(office, id)?.ok_or(error)?.saved_at_ms;
-                Ok(Some(Self { at_ms, messages: Vec::new(), total: 0, digests: BTreeMap::new() }))
+                Ok(Some(Self { at_ms, messages: Vec::new(), total: 0 }))
             }
             loaded => loaded,
         }

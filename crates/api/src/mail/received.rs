@@ -2,14 +2,14 @@
 
 use super::letter::File;
 use super::view::{Attachment, Item};
-use crate::Piece;
 use crate::error::Result;
 use crate::inbox::is_sender_revoked;
+use crate::types::is_old_piece;
 use splitmesh_node::runtime::Handle;
 use splitmesh_protocol::MessageId;
 use splitmesh_sharing::{Envelope, Priority};
 use splitmesh_store::{self as store, InboxRow, wait_for};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// Longer text is offered as a file.
 pub const LONGEST_TEXT: u32 = 512 << 10;
@@ -18,7 +18,6 @@ const TEXTS_AT_ONCE: u32 = 2 * LONGEST_TEXT;
 pub struct Received {
     pub row: InboxRow,
     pub envelope: Envelope,
-    piece: Option<Piece>,
     pub is_damaged: bool,
 }
 
@@ -31,24 +30,15 @@ impl Received {
                 Err(store::Error::Damaged(_)) => (Some(Envelope::default()), true),
                 envelope => (envelope?, row.message.damaged),
             };
-            messages.extend(envelope.map(|envelope| {
-                let piece = Piece::of(envelope.content_type.as_deref(), row.message.body_len);
-                Self { row, envelope, piece, is_damaged }
-            }));
+            messages.extend(envelope.map(|envelope| Self { row, envelope, is_damaged }));
         }
         Ok(messages)
     }
 
     /// The sender and the channel are part of it, so that nobody can add to another's letter.
     pub fn item_id(&self) -> String {
-        let group = match (self.envelope.part, &self.piece) {
-            (Some(part), _) => format!("letter {}", part.letter),
-            (None, Some(piece)) => {
-                format!("file {} {}{}", piece.file, piece.size, piece.sha256.map(hex::encode).unwrap_or_default())
-            }
-            (None, None) => return self.row.message.id.to_string(),
-        };
-        let all = format!("{} {group} {:?}", self.row.message.id.from.0, self.row.channel);
+        let Some(part) = self.envelope.part else { return self.row.message.id.to_string() };
+        let all = format!("{} letter {} {:?}", self.row.message.id.from.0, part.letter, self.row.channel);
         format!("in-{}", &blake3::hash(all.as_bytes()).to_hex()[..32])
     }
 
@@ -65,7 +55,7 @@ impl Received {
         while !messages.is_empty() {
             let mut bytes = 0;
             let fits = |message: &&Self| {
-                bytes += if message.may_be_text() { message.row.message.body_len } else { 0 };
+                bytes += if message.may_be_text() { message.row.bytes() } else { 0 };
                 bytes <= TEXTS_AT_ONCE
             };
             let batch;
@@ -91,16 +81,14 @@ impl Received {
     fn may_be_text(&self) -> bool {
         let Envelope { filename, content_type, part, .. } = &self.envelope;
         let is_typed_text = content_type.as_ref().is_some_and(|name| name.starts_with("text/")) && part.is_none();
-        self.piece.is_none() && self.row.message.body_len <= LONGEST_TEXT && (filename.is_none() || is_typed_text)
+        self.row.bytes() <= LONGEST_TEXT && (filename.is_none() || is_typed_text)
     }
 
     fn attachment(&self) -> Attachment {
-        let Self { row, envelope, piece, .. } = self;
-        let content_type = piece.as_ref().map_or(&envelope.content_type, |piece| &piece.content_type).clone();
-        let bytes = piece.as_ref().map_or(row.message.body_len.into(), |piece| piece.size);
-        let file = File { id: row.message.id.to_string(), name: envelope.filename.clone(), content_type, bytes };
-        let check = piece.as_ref().and_then(|piece| piece.sha256).map(|_| format!("files/{}?check_only=true", file.id));
-        Attachment { file, whole: false, bytes_here: 0, pieces: Vec::new(), check }
+        let (id, Envelope { filename, content_type, .. }) = (self.row.message.id, self.envelope.clone());
+        let whole = !content_type.as_deref().is_some_and(is_old_piece);
+        let file = File { id: id.to_string(), name: filename, content_type, bytes: self.row.bytes().into() };
+        Attachment { file, whole, path: whole.then(|| format!("inbox/{id}")) }
     }
 }
 
@@ -108,14 +96,14 @@ impl Received {
 pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
     let rows = ids.iter().filter_map(|id| office.reader().in_inbox(*id).transpose());
     let mut messages = Received::read_all(office, rows.collect::<store::Result<_>>()?)?;
-    messages.sort_by_key(|each| (each.part_index(), each.piece.as_ref().map(|piece| piece.index)));
+    messages.sort_by_key(Received::part_index);
     let (Some(first), mut text) = (messages.get_mut(..1), None) else { return Ok(None) };
     Received::visit_texts(office, first, |_, said| {
         text = said;
         Ok(())
     })?;
     let only_text = usize::from(text.is_some() && first[0].envelope.filename.is_none());
-    let (first, files) = (&messages[0], attachments(&messages[only_text..]));
+    let (first, files) = (&messages[0], Vec::from_iter(messages[only_text..].iter().map(Received::attachment)));
     let parts = first.envelope.part.map_or(1, |part| part.count.into());
     let begun = BTreeSet::from_iter(messages.iter().map(Received::part_index)).len();
     let parts_here = begun.saturating_sub(files.iter().filter(|file| !file.whole).count());
@@ -125,7 +113,7 @@ pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
         office_ids: [(office.office_name(from), from)].into(),
         subject: first.envelope.subject.clone().unwrap_or_default(),
         text: text.unwrap_or_default(),
-        bytes: messages.iter().map(|each| u64::from(each.row.message.body_len)).sum(),
+        bytes: messages.iter().map(|each| u64::from(each.row.bytes())).sum(),
         channel: first.row.channel.clone(),
         urgent: first.envelope.priority == Priority::Urgent,
         at_ms: messages.iter().filter_map(|each| each.row.message.received_at_ms).max(),
@@ -139,24 +127,4 @@ pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
         files,
         ..Item::default()
     }))
-}
-
-/// The pieces of each file come in order.
-fn attachments(messages: &[Received]) -> Vec<Attachment> {
-    let (mut files, mut places, mut seen) = (Vec::<Attachment>::new(), BTreeMap::new(), BTreeSet::new());
-    for message in messages {
-        let place = match &message.piece {
-            Some(piece) if !seen.insert((piece.file_key(), piece.index)) => continue,
-            Some(piece) => *places.entry(piece.file_key()).or_insert(files.len()),
-            None => files.len(),
-        };
-        if place == files.len() {
-            files.push(message.attachment());
-        }
-        let attachment = &mut files[place];
-        attachment.bytes_here += u64::from(message.row.message.body_len);
-        attachment.whole = attachment.bytes_here == attachment.file.bytes;
-        attachment.pieces.push(format!("inbox/{}", message.row.message.id));
-    }
-    files
 }

@@ -6,18 +6,20 @@ use super::state::{Mail, MailApp, conflict, to_the_end};
 use crate::access::{Access, key_of};
 use crate::error::{Error, Result};
 use crate::params::Named;
-use crate::send::{Options, blank_draft_for, check_can_send};
+use crate::send::{Options, admit, blank_draft_for};
+use crate::staging::{PIECE, Staging};
 use crate::types::Code;
-use crate::{FileDigest, Piece, bulletins, params};
+use crate::{bulletins, params};
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use splitmesh_protocol::store::{Admission, Draft, RetryKey};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{MAX_BODY, Part, Priority};
 use splitmesh_store::{DocumentEdit, retry_key};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -26,19 +28,20 @@ const BATCH_BYTES: u64 = 12 << 20;
 const BATCH_MESSAGES: usize = 10_000;
 const MOST_MESSAGES: usize = 50_000;
 
-/// What one message to each recipient carries: the text, a file, or a piece of a file.
+/// What one message to each recipient carries: the text, or a file.
 struct Slice<'a> {
-    part: u16,
     file: Option<&'a File>,
-    content_type: Option<String>,
-    /// Without its digest.
-    piece: Option<Piece>,
-    bytes: Range<u64>,
+    len: u64,
 }
 
 impl Slice<'_> {
-    fn len(&self) -> u64 {
-        self.bytes.end - self.bytes.start
+    fn is_large(&self) -> bool {
+        self.len > MAX_BODY as u64
+    }
+
+    /// How many messages versions up to 0.5 made of it.
+    fn old_pieces(&self) -> usize {
+        if self.is_large() { self.len.div_ceil(PIECE as u64) as usize } else { 1 }
     }
 }
 
@@ -50,42 +53,37 @@ struct Plan<'a> {
 }
 
 impl<'a> Plan<'a> {
-    fn new(id: &'a str, stored: &'a Stored) -> Result<Self> {
-        let (letter, mut slices) = (&stored.letter, Vec::new());
-        if !letter.text.is_empty() || letter.files.is_empty() {
-            let (content_type, bytes) = (Some("text/plain; charset=utf-8".into()), 0..letter.text.len() as u64);
-            slices.push(Slice { part: 0, file: None, content_type, piece: None, bytes });
-        }
-        for (part, file) in (slices.len() as u16..).zip(&letter.files) {
-            let (content_type, size) = (file.content_type.clone(), file.bytes);
-            if size <= MAX_BODY as u64 {
-                slices.push(Slice { part, file: Some(file), content_type, piece: None, bytes: 0..size });
-                continue;
-            }
-            // A file that is sent again must not be joined with the pieces of its first try.
-            let first = Piece { file: check_id(id)? ^ check_id(&file.id)?, index: 0, size, sha256: None, content_type };
-            slices.extend((0..first.count()).map(|index| {
-                let (piece, start) = (Piece { index, ..first.clone() }, u64::from(index) * Piece::LEN);
-                Slice {
-                    part,
-                    file: Some(file),
-                    content_type: Some(piece.to_string()),
-                    bytes: start..start + piece.bytes(),
-                    piece: Some(piece),
-                }
-            }));
-        }
-        Ok(Self { id, stored, slices })
+    fn new(id: &'a str, stored: &'a Stored) -> Self {
+        let letter = &stored.letter;
+        let has_text = !letter.text.is_empty() || letter.files.is_empty();
+        let text = has_text.then_some(Slice { file: None, len: letter.text.len() as u64 });
+        let files = letter.files.iter().map(|file| Slice { file: Some(file), len: file.bytes });
+        Self { id, stored, slices: text.into_iter().chain(files).collect() }
     }
 
     fn total(&self) -> usize {
         self.slices.len() * self.stored.letter.to.len()
     }
 
-    /// Version 0.4 could write an older draft over a sent letter.
-    fn fits(&self, dispatch: &Dispatch) -> bool {
-        let (total, accepted) = (self.total(), dispatch.messages.len());
-        dispatch.total == total && total > 0 && accepted <= total
+    /// The part that each of a recipient's messages belongs to, in the order of sending. `None` if this is not the
+    /// letter that was dispatched: version 0.4 could write an older draft over a sent letter.
+    fn parts(&self, dispatch: &Dispatch) -> Option<Vec<u16>> {
+        let old = (0..).zip(&self.slices).flat_map(|(part, slice)| std::iter::repeat_n(part, slice.old_pieces()));
+        let fits = |parts: &Vec<u16>| parts.len() * self.stored.letter.to.len() == dispatch.total;
+        let is_sound = dispatch.total > 0 && dispatch.messages.len() <= dispatch.total;
+        [(0..self.slices.len() as u16).collect(), old.collect()].into_iter().find(fits).filter(|_| is_sound)
+    }
+
+    /// Of an unfinished dispatch in old pieces, only the files that had all theirs accepted count.
+    fn adopt(&self, mut dispatch: Dispatch) -> Result<Dispatch> {
+        let parts = self.parts(&dispatch).ok_or_else(unfitting)?;
+        if !dispatch.is_complete() {
+            let rounds = dispatch.messages.chunks(self.stored.letter.to.len()).enumerate();
+            let ends_of_parts = rounds.filter(|(round, _)| parts.get(round + 1) != parts.get(*round));
+            dispatch.messages = ends_of_parts.flat_map(|(_, ids)| ids.to_vec()).collect();
+            dispatch.total = self.total();
+        }
+        Ok(dispatch)
     }
 
     fn check(&self, mail: &Mail, access: &Access) -> Result<()> {
@@ -99,7 +97,7 @@ impl<'a> Plan<'a> {
             self.stored.has_chunks(&mail.api.office, file, file.chunks())?.then_some(()).ok_or_else(not_whole)?;
         }
         self.recipients(mail)?;
-        self.slices.iter().try_for_each(|slice| self.blank(mail, access, slice).map(drop))
+        (0..self.slices.len()).try_for_each(|part| self.blank(mail, access, part).map(drop))
     }
 
     fn recipients(&self, mail: &Mail) -> Result<Vec<OfficeId>> {
@@ -113,84 +111,77 @@ impl<'a> Plan<'a> {
         is_each_once.then_some(offices).ok_or_else(|| Error::bad_request("an office is named twice"))
     }
 
-    fn blank(&self, mail: &Mail, access: &Access, slice: &Slice) -> Result<Draft> {
-        let letter = &self.stored.letter;
+    fn blank(&self, mail: &Mail, access: &Access, part: usize) -> Result<Draft> {
+        let (letter, file) = (&self.stored.letter, self.slices[part].file);
         let options = Options {
-            filename: slice.file.and_then(|file| file.name.clone()),
-            content_type: slice.content_type.clone(),
+            filename: file.and_then(|file| file.name.clone()),
+            content_type: file.map_or(Some("text/plain; charset=utf-8".into()), |file| file.content_type.clone()),
             subject: Some(letter.subject.trim().to_owned()).filter(|subject| !subject.is_empty()),
             channel: letter.channel.clone(),
             priority: letter.urgent.then_some(Priority::Urgent),
             ..Options::default()
         };
         let mut draft = blank_draft_for(mail.api.office.id, access, options)?;
-        let part = Part {
-            letter: check_id(self.id)? as u64,
-            index: slice.part,
-            count: self.slices.last().map_or(0, |last| last.part + 1),
-        };
+        let part = Part { letter: check_id(self.id)? as u64, index: part as u16, count: self.slices.len() as u16 };
         draft.content.envelope.part = Some(part).filter(|part| part.count > 1);
         Ok(draft)
     }
 
-    fn body(&self, mail: &Mail, slice: &Slice) -> Result<Bytes> {
+    fn body(&self, mail: &Mail, slice: &Slice, bytes: Range<u64>) -> Result<Bytes> {
         let Some(file) = slice.file else { return Ok(self.stored.letter.text.clone().into()) };
-        let mut body = Vec::with_capacity(slice.len() as usize);
-        for index in slice.bytes.start / CHUNK..slice.bytes.end.div_ceil(CHUNK) {
+        let mut body = Vec::with_capacity((bytes.end - bytes.start) as usize);
+        for index in bytes.start / CHUNK..bytes.end.div_ceil(CHUNK) {
             body.extend(self.stored.chunk(&mail.api.office, file, index)?.ok_or_else(not_whole)?);
         }
-        (body.len() as u64 == slice.len()).then(|| body.into()).ok_or_else(not_whole)
+        (body.len() as u64 == bytes.end - bytes.start).then(|| body.into()).ok_or_else(not_whole)
     }
 
-    async fn digests(&self, mail: &Mail) -> Result<BTreeMap<String, [u8; 32]>> {
-        let mut digests = BTreeMap::new();
-        for file in self.stored.letter.files.iter().filter(|file| file.bytes > MAX_BODY as u64) {
-            let mut digest = FileDigest::default();
-            for index in 0..file.chunks() {
-                digest.update(&self.stored.chunk(&mail.api.office, file, index)?.ok_or_else(not_whole)?);
-                tokio::task::yield_now().await;
-            }
-            digests.insert(file.id.clone(), digest.finish());
+    async fn stage(&self, mail: &Mail, slice: &Slice<'_>, drafts: &[Draft]) -> Result<Staging> {
+        // A bulletin needs room for only one of its recipients.
+        let drafts = if self.stored.letter.bulletin { &[] } else { drafts };
+        let mut staging = Staging::begin(&mail.api, Some(slice.len as u32), drafts).await?;
+        for start in (0..slice.len).step_by(PIECE) {
+            let memory = mail.api.uploads.reserve(PIECE).await?;
+            staging.append(self.body(mail, slice, start..slice.len.min(start + PIECE as u64))?, memory).await?;
         }
-        Ok(digests)
+        Ok(staging)
     }
 
-    /// The slices from `first` on that fit in one commit, and their bytes.
+    /// The slices from `first` on that fit in one commit, and their bytes. A large file goes by itself.
     fn batch(&self, first: usize) -> (Range<usize>, u64) {
         // A letter that cannot go whole gains nothing from large commits, which take memory.
-        let is_whole = self.slices.iter().map(Slice::len).sum::<u64>() <= BATCH_BYTES;
-        let (mut numbers, mut bytes, most) = (first..first, 0, if is_whole { BATCH_BYTES } else { Piece::LEN });
+        let is_whole =
+            !self.slices.iter().any(Slice::is_large) && self.slices.iter().map(|it| it.len).sum::<u64>() <= BATCH_BYTES;
+        let (mut numbers, mut bytes, most) = (first..first, 0, if is_whole { BATCH_BYTES } else { PIECE as u64 });
         for slice in self.slices[first..].iter().take((BATCH_MESSAGES / self.stored.letter.to.len()).max(1)) {
-            if bytes + slice.len() > most && !numbers.is_empty() {
+            if bytes + slice.len > most && !numbers.is_empty() {
                 break;
             }
-            (numbers.end, bytes) = (numbers.end + 1, bytes + slice.len());
+            (numbers.end, bytes) = (numbers.end + 1, bytes + slice.len);
         }
         (numbers, bytes)
     }
 
-    /// A letter no longer changes once it is dispatched, so the keys need not cover its bytes.
-    fn key(&self, slice: usize, to: OfficeId) -> RetryKey {
+    /// A letter no longer changes once it is dispatched, so the keys need not cover its bytes. They are numbered as old
+    /// pieces were, since a letter may be half sent at an upgrade.
+    fn key(&self, part: usize, to: OfficeId) -> RetryKey {
+        let slice = self.slices[..=part].iter().map(Slice::old_pieces).sum::<usize>() - 1;
         retry_key(&key_of(self.stored.owner.as_deref(), format!("letter:{}:{slice}:{}", self.id, to.0).as_bytes()), &[])
     }
 
     async fn accept_batch(&self, mail: &Mail, access: &Access, dispatch: &mut Dispatch) -> Result<()> {
         let recipients = self.recipients(mail)?;
-        if dispatch.messages.is_empty() {
-            dispatch.digests = self.digests(mail).await?;
-        }
         let (numbers, bytes) = self.batch(dispatch.messages.len() / recipients.len());
-        let (memory, mut drafts) = (mail.api.uploads.reserve(bytes as usize).await?, Vec::new());
-        // The rest of a letter is of no use to an office that has been passed over, and part of a file is never collected.
+        let (large, mut drafts) = (Some(&self.slices[numbers.start]).filter(|it| it.is_large()), Vec::new());
+        let memory =
+            OptionFuture::from(large.is_none().then(|| mail.api.uploads.reserve(bytes as usize))).await.transpose()?;
+        // The rest of a letter is of no use to an office that has been passed over.
         let earlier = dispatch.messages.iter().zip(recipients.iter().cycle());
         let passed_over = BTreeSet::from_iter(earlier.filter(|(id, _)| id.is_none()).map(|(_, to)| *to));
         for number in numbers {
-            let slice = &self.slices[number];
-            let mut blank = self.blank(mail, access, slice)?;
-            blank.content.body = self.body(mail, slice)?;
-            if let Some((piece, file)) = slice.piece.clone().zip(slice.file) {
-                let sha256 = dispatch.digests.get(&file.id).copied();
-                blank.content.envelope.content_type = Some(Piece { sha256, ..piece }.to_string());
+            let (slice, mut blank) = (&self.slices[number], self.blank(mail, access, number)?);
+            if large.is_none() {
+                blank.content.body = self.body(mail, slice, 0..slice.len)?;
             }
             drafts.extend(recipients.iter().map(|&to| Draft {
                 to,
@@ -201,15 +192,12 @@ impl<'a> Plan<'a> {
         }
         let addressees: Vec<_> = drafts.iter().map(|draft| draft.to).collect();
         drafts.retain(|draft| !passed_over.contains(&draft.to));
+        let staging = OptionFuture::from(large.map(|slice| self.stage(mail, slice, &drafts))).await.transpose()?;
+        let staged = staging.as_ref().map(Staging::staged);
         let admissions = if self.stored.letter.bulletin {
-            bulletins::accept_where_room(&mail.api, drafts, None, memory).await?.0
+            bulletins::accept_where_room(&mail.api, drafts, staged, None, memory).await?.0
         } else {
-            check_can_send(&mail.api)?;
-            mail.api
-                .office
-                .accept(drafts, None, memory)
-                .await?
-                .map_err(|failure| Error::refused(failure, &mail.api.office))?
+            admit(&mail.api, drafts, staged, memory).await?
         };
         let mut ids = admissions.iter().map(Admission::id).peekable();
         dispatch.messages.extend(addressees.into_iter().map(|to| ids.next_if(|id| id.to == to)));
@@ -222,14 +210,14 @@ impl<'a> Plan<'a> {
 /// Call with [`Mail::writing`] held.
 pub async fn record_lost_batch(mail: &Arc<Mail>, id: &str) -> Result<()> {
     let office = &mail.api.office;
-    let Some((stored, mut dispatch)) = Stored::load_renamed(office, id)?.zip(Dispatch::load(office, id)?) else {
+    let Some((stored, dispatch)) = Stored::load_renamed(office, id)?.zip(Dispatch::load(office, id)?) else {
         return Ok(());
     };
     if dispatch.is_complete() || mail.accepting.lock().contains(id) {
         return Ok(());
     }
-    let plan = Plan::new(id, &stored)?;
-    plan.fits(&dispatch).then_some(()).ok_or_else(unfitting)?;
+    let plan = Plan::new(id, &stored);
+    let mut dispatch = plan.adopt(dispatch)?;
     let recipients = plan.recipients(mail)?;
     let slices = plan.batch(dispatch.messages.len() / recipients.len()).0;
     let keys = slices.flat_map(|slice| recipients.iter().map(move |to| (slice, *to)));
@@ -237,9 +225,6 @@ pub async fn record_lost_batch(mail: &Arc<Mail>, id: &str) -> Result<()> {
         keys.map(|(slice, to)| Ok(office.reader().accepted_under(plan.key(slice, to))?)).collect::<Result<Vec<_>>>()?;
     if ids.iter().all(Option::is_none) {
         return Ok(());
-    }
-    if dispatch.messages.is_empty() {
-        dispatch.digests = plan.digests(mail).await?;
     }
     dispatch.messages.extend(ids);
     record(mail, id, &dispatch).await?;
@@ -263,11 +248,9 @@ pub async fn dispatched(mail: &Arc<Mail>, id: &str) -> Result<Option<Dispatch>> 
     }
 }
 
-/// The part of the letter that each of a recipient's messages belongs to, in the order of sending.
-/// `None` if this is not the letter that was dispatched.
-pub fn parts(id: &str, stored: &Stored, dispatch: &Dispatch) -> Result<Option<Vec<u16>>> {
-    let plan = Plan::new(id, stored)?;
-    Ok(plan.fits(dispatch).then(|| plan.slices.iter().map(|slice| slice.part).collect()))
+/// See [`Plan::parts`].
+pub fn parts(id: &str, stored: &Stored, dispatch: &Dispatch) -> Option<Vec<u16>> {
+    Plan::new(id, stored).parts(dispatch)
 }
 
 fn unfitting() -> Error {
@@ -284,10 +267,10 @@ pub async fn send(State(mail): MailApp, access: Access, Named(id): Named<String>
         let writing = mail.writing.lock().await;
         let stored =
             Some(mail.own_letter(&access, &id)?).filter(|stored| stored.version == version).ok_or_else(conflict)?;
-        let (plan, earlier) = (Plan::new(&id, &stored)?, Dispatch::load(&mail.api.office, &id)?);
-        match &earlier {
-            None => plan.check(&mail, &access)?,
-            Some(earlier) => plan.fits(earlier).then_some(()).ok_or_else(unfitting)?,
+        let plan = Plan::new(&id, &stored);
+        let earlier = Dispatch::load(&mail.api.office, &id)?.map(|earlier| plan.adopt(earlier)).transpose()?;
+        if earlier.is_none() {
+            plan.check(&mail, &access)?;
         }
         if !mail.accepting.lock().insert(id.clone()) {
             return Err(Error::new(Code::Busy, "this letter is being accepted: ask again"));
@@ -308,12 +291,7 @@ async fn dispatch(
     writing: tokio::sync::MutexGuard<'_, ()>,
 ) -> Result<()> {
     let (id, is_first_try) = (plan.id, earlier.is_none());
-    let mut dispatch = earlier.unwrap_or(Dispatch {
-        at_ms: now_ms(),
-        messages: Vec::new(),
-        total: plan.total(),
-        digests: BTreeMap::new(),
-    });
+    let mut dispatch = earlier.unwrap_or(Dispatch { at_ms: now_ms(), messages: Vec::new(), total: plan.total() });
     if is_first_try {
         let edits = [dispatch.put(id), Removed::delete(id)].into_iter().chain(mark_original(mail, access, plan, true)?);
         mail.write_letter(id, edits.collect()).await?;

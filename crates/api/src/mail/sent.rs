@@ -104,17 +104,12 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
                     Err(error) if error.error == Code::Corrupt => false,
                     has_all => has_all?,
                 };
-            item.files.push(Attachment {
-                file: file.clone(),
-                whole,
-                bytes_here: if whole { file.bytes } else { 0 },
-                pieces: Vec::new(),
-                check: None,
-            });
+            let path = dispatch.is_some().then(|| format!("mail/{id}/files/{}", file.id));
+            item.files.push(Attachment { file: file.clone(), whole, path });
         }
     }
     let Some(dispatch) = dispatch else { return Ok(Some(item.into())) };
-    let Some(parts) = sending::parts(id, &stored, &dispatch)? else {
+    let Some(parts) = sending::parts(id, &stored, &dispatch) else {
         let unknown = Recipient { shortfall: Some(("unknown", None)), ..Recipient::default() };
         return Ok(Some(Unfinished {
             recipients: vec![unknown; letter.to.len()],
@@ -129,13 +124,6 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
         .zip(&letter.to)
         .for_each(|(recipient, name)| recipient.is_sent_again = sent_again.contains(name));
     Ok(Some(Unfinished { item, recipients }))
-}
-
-/// Only for an open letter, since one file can have thousands.
-pub fn name_chunks(Item { id, kind, files, .. }: &mut Item) {
-    for Attachment { file, pieces, .. } in files.iter_mut().filter(|file| file.whole && *kind == Kind::Sent) {
-        *pieces = (0..file.chunks()).map(|index| format!("mail/{id}/files/{}/{index}", file.id)).collect();
-    }
 }
 
 fn recipients(
@@ -170,10 +158,6 @@ fn recipients(
     Ok(recipients)
 }
 
-fn is_lost(message: &Message) -> bool {
-    message.state == State::Delivered && message.reason.as_deref() == Some("lost_by_recipient")
-}
-
 /// The lowest speaks for the letter, which has not failed while any of its messages may yet arrive.
 fn rank(message: &Message) -> u8 {
     match message.state {
@@ -183,10 +167,11 @@ fn rank(message: &Message) -> u8 {
         State::Held => 3,
         State::Failed if message.maybe_delivered => 4,
         State::Failed => 5,
-        _ if is_lost(message) => 6,
-        State::Delivered if message.reason.is_some() => 7,
-        State::Delivered => 8,
-        State::Collected | State::Rejected => 9,
+        _ if message.is_lost() => 6,
+        State::Rejected => 7,
+        State::Delivered if message.reason.is_some() => 8,
+        State::Delivered => 9,
+        State::Collected => 10,
     }
 }
 
@@ -225,9 +210,13 @@ impl Unfinished {
 fn delivery(messages: &[Message], recipient: &Recipient, bytes: u64) -> Delivery {
     let shortfall = recipient.shortfall.filter(|(state, _)| *state != "failed" || !messages.iter().any(may_arrive));
     let mut parts_arrived = recipient.whole_parts.clone();
-    let missing = messages.iter().zip(&recipient.parts).filter(|(each, _)| !each.has_arrived() || is_lost(each));
+    let missing = messages
+        .iter()
+        .zip(&recipient.parts)
+        .filter(|(each, _)| !each.has_arrived() || each.is_lost() || each.state == State::Rejected);
     missing.for_each(|(_, part)| _ = parts_arrived.remove(part));
-    let to_come: u64 = messages.iter().filter(|each| !each.has_arrived()).map(|each| u64::from(each.bytes)).sum();
+    let lacking = |each: &Message| u64::from(each.bytes - each.bytes_arrived.unwrap_or(0));
+    let to_come: u64 = messages.iter().filter(|each| !each.has_arrived()).map(lacking).sum();
     let (state, reason, maybe_delivered) = match (shortfall, messages.iter().min_by_key(|each| rank(each))) {
         (Some((state, reason)), _) => (state.to_owned(), reason.map(str::to_owned), false),
         (None, Some(worst)) => (worst.state.to_string(), worst.reason.clone(), worst.maybe_delivered),

@@ -6,9 +6,10 @@ use super::received::Received;
 use super::state::Mail;
 use crate::Api;
 use crate::error::{Error, Result};
-use crate::types::Code;
+use crate::types::{Code, DISCARDED};
 use splitmesh_node::runtime::Handle;
 use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::Command;
 use splitmesh_store::{DocumentEdit, InboxFilter};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -39,6 +40,8 @@ pub async fn run(mail: Arc<Mail>) {
 struct Due {
     items: Vec<String>,
     messages: Vec<MessageId>,
+    /// The messages of items that were removed without being opened.
+    unread: Vec<MessageId>,
     documents: Vec<DocumentEdit>,
     /// These need free disk, and the rest does not.
     new_marks: Vec<DocumentEdit>,
@@ -55,6 +58,10 @@ async fn sweep(mail: &Arc<Mail>) -> Result<u64> {
         if let Err(error) = super::sending::record_lost_batch(mail, id).await {
             tracing::warn!(%error, "cannot tell how much of an interrupted letter was accepted; will try again");
         }
+    }
+    if !due.unread.is_empty() {
+        let (office, command) = (&mail.api.office, Command::Reject(due.unread, DISCARDED.into()));
+        office.apply(command).await?.map_err(|refusal| Error::refused(refusal, office))?;
     }
     let released = if due.items.is_empty() { Vec::new() } else { erase(mail, due.items, due.messages).await? };
     if !due.documents.is_empty() {
@@ -84,7 +91,8 @@ fn find_due(api: &Api, office: &Handle) -> Result<Due> {
             due.documents.push(Removed::delete(id));
         } else {
             due.items.push(id.to_owned());
-            due.messages.extend(mark.messages);
+            let is_unread = matches!(Read::load(office, id), Ok(None));
+            if is_unread { &mut due.unread } else { &mut due.messages }.extend(mark.messages);
         }
     }
     for found in each::<Dispatch>(office, &names) {

@@ -43,7 +43,7 @@ impl From<rusqlite::Error> for Error {
 fn one_batch(rows: &[InboxRow]) -> usize {
     let mut bytes = 0;
     let fills = |row: &InboxRow| {
-        bytes += Some(row.message.body_len).filter(|len| *len <= LONGEST_TEXT).unwrap_or(0);
+        bytes += Some(row.bytes()).filter(|len| *len <= LONGEST_TEXT).unwrap_or(0);
         bytes >= BATCH_BYTES
     };
     rows.iter().position(fills).map_or(rows.len(), |last| last + 1)
@@ -124,7 +124,7 @@ impl Catalog {
             self.file_healed(office)?;
         }
         self.reread_damaged_letters(office);
-        if self.inbox.below.is_none() && self.index.count_received()? > totals.header.inbox_messages {
+        if self.inbox.below.is_none() && self.index.count_received()? > totals.header.inbox_entries() {
             self.inbox.below = Some(self.inbox.newest + 1);
         }
         loop {
@@ -369,7 +369,7 @@ impl Catalog {
     fn note_progress(&self, row: &SentRow, item: i64) -> Result<()> {
         match row.progress {
             Progress::Failed { reason, .. } => self.index.add_failure(item, reason != Reason::Cancelled)?,
-            Progress::DeliveredButLost => self.index.add_failure(item, true)?,
+            Progress::DeliveredButLost | Progress::Rejected => self.index.add_failure(item, true)?,
             Progress::Collected => {}
             _ => return Ok(self.index.set_checked(row.id, self.round)?),
         }

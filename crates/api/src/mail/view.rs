@@ -21,7 +21,7 @@ pub enum Kind {
     SentByProgram,
 }
 
-/// One entry of a folder: a letter with its files, a file in pieces, or a plain message.
+/// One entry of a folder: a letter with its files, or a plain message.
 #[derive(Default, Serialize)]
 pub struct Item {
     pub id: String,
@@ -68,11 +68,8 @@ pub struct Attachment {
     #[serde(flatten)]
     pub file: File,
     pub whole: bool,
-    pub bytes_here: u64,
-    /// Paths below `/v1/`, whose answers make up the file.
-    pub pieces: Vec<String>,
-    /// A path that fails unless those make the file that was sent.
-    pub check: Option<String>,
+    /// Below `/v1/`. A received file is read there by ranges, and a sent one by the numbers of its chunks.
+    pub path: Option<String>,
 }
 
 /// What has become of an item for a recipient, or for all with the same fate: the worst of its messages.
@@ -133,7 +130,6 @@ impl Item {
     pub fn shortened(mut self) -> Self {
         let own_words = self.text.lines().filter(|line| !line.starts_with('>')).flat_map(str::split_whitespace);
         self.text = own_words.flat_map(|word| word.chars().chain([' '])).take(PREVIEW).collect();
-        self.files.iter_mut().for_each(|file| file.pieces.clear());
         self.deliveries.iter_mut().for_each(|delivery| delivery.to.clear());
         self.offices.truncate(NAMES);
         self.office_ids.clear();

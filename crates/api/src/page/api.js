@@ -14,7 +14,7 @@ import { Outage, request } from "./connection.js";
  *   parts_arrived: number[], sent_again: boolean, pending: boolean
  * }} Delivery
  * @typedef {{ id: string, name: string | null, type: string | null, bytes: number }} FileEntry
- * @typedef {FileEntry & { whole: boolean, bytes_here: number, pieces: string[], check: string | null }} Attachment
+ * @typedef {FileEntry & { whole: boolean, path: string | null }} Attachment
  * @typedef {Omit<Office, "id"> & {
  *   last_contact: string | null, version: string | null, undelivered: number | null, uncollected: number | null,
  *   disk_free_bytes: number | null,

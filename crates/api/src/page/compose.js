@@ -174,7 +174,7 @@ async function loadStored(id) {
     return false;
   }
   const stored = new Draft(item ? letterOf(item) : blank(), id, item?.version);
-  item?.files.forEach((file) => file.whole || stored.partial.set(file.id, file.bytes_here));
+  item?.files.forEach((file) => file.whole || stored.partial.set(file.id, 0));
   load(stored);
   return true;
 }

@@ -18,7 +18,10 @@ export class Refusal extends Error {
   }
 }
 
-/** @typedef {{ method?: string, body?: Blob, keepalive?: boolean, busyMs?: number, onBytes?: (count: number) => void }} Options
+/** @typedef {{
+ *   method?: string, body?: Blob, headers?: Record<string, string>, keepalive?: boolean, busyMs?: number,
+ *   onBytes?: (count: number) => void
+ * }} Options
  * `busyMs` is how long the office may rightly work before it answers. */
 
 /** The token that the listener has proved that it knows, since the last failed request. */
@@ -44,7 +47,7 @@ export function wasLinkScoped() {
 /**
  * Fetches a whole answer, and gives up when nothing comes for a while.
  * @param {string} url
- * @param {Options & { headers?: Record<string, string> }} options
+ * @param {Options} options
  */
 async function exchange(url, { onBytes, busyMs = 0, ...options }) {
   const silence = new AbortController();
@@ -116,7 +119,7 @@ export async function request(path, options = {}, token = currentToken()) {
   if (proven !== token && isSecureContext) await demandProof(token);
   const { response, body } = await exchange(`v1/${path}`, {
     ...options,
-    headers: { Authorization: `Bearer ${token}` },
+    headers: { ...options.headers, Authorization: `Bearer ${token}` },
   });
   if (response.ok) return body;
   const answer = await new Response(body).json().catch(() => null);

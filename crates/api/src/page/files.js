@@ -1,6 +1,7 @@
-// Fetching a message's files piece by piece, and saving them.
+// Fetching a message's files a stretch at a time, and saving them.
 
 /** @import { Attachment } from "./api.js" */
+import { CHUNK_BYTES } from "./api.js";
 import { persist, request } from "./connection.js";
 import { el, progressBar } from "./dom.js";
 import { plainName, words } from "./language.js";
@@ -8,12 +9,11 @@ import { announce, dismiss, explain, notify } from "./notices.js";
 
 /** Chromium holds only so much in blobs, so a larger file goes straight to disk. Firefox puts blobs on disk itself. */
 const LARGEST_HELD = 256 * 2 ** 20;
-/** The office waits a while for a damaged piece to be fetched again. */
+/** The office waits a while for damaged bytes to be fetched again. */
 const HEALING_MS = 20_000;
-/** It reads a whole file to check it, from a disk that may be this slow. */
-const CHECKED_BYTES_PER_MS = 1000;
+const RANGE_BYTES = 4 * 2 ** 20;
 
-/** The files being fetched, by their first piece. @type {Set<string | undefined>} */
+/** The paths of the files being fetched. @type {Set<string | null>} */
 const underWay = new Set();
 
 export function isFetching() {
@@ -26,25 +26,39 @@ export function fileName({ name }) {
 }
 
 /**
- * Writes a file's pieces to `sink`. A piece that is cut is fetched again.
+ * The requests whose answers make up a file.
+ * @param {Attachment} file
+ * @returns {Generator<{ path: string, headers?: Record<string, string> }>}
+ */
+function* stretches({ path, bytes }) {
+  if (path?.startsWith("inbox/")) {
+    for (let at = 0; at < bytes; at += RANGE_BYTES)
+      yield { path, headers: { Range: `bytes=${at}-${at + RANGE_BYTES - 1}` } };
+  } else {
+    for (let index = 0; index * CHUNK_BYTES < bytes; index++) yield { path: `${path}/${index}` };
+  }
+}
+
+/**
+ * Writes a file to `sink`. A stretch that is cut is fetched again.
  * @param {Attachment} file
  * @param {WritableStream<Blob>} sink
  * @returns {Promise<boolean>} False if it failed, which a notice then says.
  */
 async function fetchInto(file, sink) {
-  const [first] = file.pieces;
-  const [topic, text] = [`file ${first}`, words.fetching(fileName(file))];
+  const [topic, text] = [`file ${file.path}`, words.fetching(fileName(file))];
   const [bar, writer] = [progressBar(text, 0, file.bytes), sink.getWriter()];
-  underWay.add(first);
+  underWay.add(file.path);
   notify(topic, "working", text, bar);
   try {
-    const { check } = file;
-    if (check) await persist(() => request(check, { busyMs: HEALING_MS + file.bytes / CHECKED_BYTES_PER_MS }));
-    for (const path of file.pieces) {
+    for (const { path, headers } of stretches(file)) {
       const before = bar.value;
       await writer.write(
         await persist(
-          () => ((bar.value = before), request(path, { busyMs: HEALING_MS, onBytes: (n) => (bar.value += n) })),
+          () => (
+            (bar.value = before),
+            request(path, { headers, busyMs: HEALING_MS, onBytes: (n) => (bar.value += n) })
+          ),
         ),
       );
     }
@@ -57,7 +71,7 @@ async function fetchInto(file, sink) {
     notify(topic, "problem", `${words.notFetched(fileName(file))} ${why}`);
     return false;
   } finally {
-    underWay.delete(first);
+    underWay.delete(file.path);
   }
 }
 
@@ -66,17 +80,17 @@ async function fetchInto(file, sink) {
  * @returns {Promise<Blob | null>} Null if it failed, or is being fetched already.
  */
 export async function fetchFile(file) {
-  if (underWay.has(file.pieces[0])) return null;
+  if (underWay.has(file.path)) return null;
   /** @type {Blob[]} */
-  const pieces = [];
+  const blobs = [];
   const sink = new WritableStream({
-    async write(/** @type {Blob} */ piece) {
+    async write(/** @type {Blob} */ blob) {
       // A blob for which the browser had no room shows that only when it is read.
-      await piece.slice(-1).arrayBuffer();
-      pieces.push(piece);
+      await blob.slice(-1).arrayBuffer();
+      blobs.push(blob);
     },
   });
-  return (await fetchInto(file, sink)) ? new Blob(pieces) : null;
+  return (await fetchInto(file, sink)) ? new Blob(blobs) : null;
 }
 
 /**

@@ -85,7 +85,7 @@ function attachment(file) {
     "li",
     "",
     el("span", "name", el("bdi", "", fileName(file)), el("span", "hint", size(file.bytes))),
-    file.whole ? file.pieces.length > 0 && save : progressBar(fileName(file), file.bytes_here, file.bytes),
+    file.path !== null && save,
   );
 }
 

@@ -9,6 +9,7 @@ const TONES = /** @type {const} */ ({
   failed: "bad",
   partly: "bad",
   lost: "bad",
+  rejected: "bad",
   interrupted: "bad",
   unknown: "bad",
   overdue: "slow",
@@ -26,6 +27,7 @@ const TONES = /** @type {const} */ ({
  * @returns {Outcome}
  */
 function outcome({ state, reason, maybe_delivered, parts_arrived }) {
+  if (state === "rejected") return "rejected";
   if (reason === "lost_by_recipient") return "lost";
   if (maybe_delivered || !lookUp(TONES, state)) return "unknown";
   if (state === "failed" && parts_arrived.length > 0) return "partly";
@@ -63,6 +65,8 @@ export function stateBadge(deliveries) {
 
 /** @param {Delivery} delivery */
 export function explanation(delivery) {
+  // Its reason is the other office's own text.
+  if (delivery.state === "rejected") return `${words.states.rejected[1]} ${delivery.reason ?? ""}`.trim();
   const reasons = delivery.state === "waiting" ? words.whyWaiting : words.whyStopped;
   return [lookUp(reasons, delivery.reason), words.states[outcome(delivery)][1]].filter(Boolean).join(" ");
 }

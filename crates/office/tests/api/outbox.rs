@@ -2,7 +2,7 @@
 
 use crate::harness::{Client, Network, Office, SAFE_FLEET, eventually, noise, text};
 use serde_json::Value;
-use splitmesh_api::{Piece, Right, Scope};
+use splitmesh_api::{Right, Scope};
 use splitmesh_node::settings::OfficeSettings;
 
 const MIB: usize = 1 << 20;
@@ -51,17 +51,14 @@ fn a_bulletins_body_counts_once() {
 }
 
 #[test]
-fn a_piece_is_taken_only_while_the_rest_of_its_file_fits() {
+fn a_file_is_taken_only_if_all_of_it_fits_and_a_refused_one_leaves_nothing() {
     // So 16 MiB for one recipient.
     let office = with_outbox(&Network::start(0), 64, 100);
-    let send = |file, index, pieces| {
-        let piece = Piece { file, index, size: pieces * Piece::LEN, sha256: None, content_type: None };
-        let body = noise(1, Piece::LEN as usize);
-        office.post("/v1/messages?to=office-1", &[("Content-Type", &piece.to_string())], &body).status
-    };
-    assert_eq!(send(1, 0, 5), 507);
-    assert_eq!([send(2, 0, 3), send(3, 0, 3), send(2, 1, 3)], [202; 3]);
-    assert_eq!([send(3, 1, 3), send(2, 2, 3)], [507, 202]);
+    let send = |mib, headers| office.post("/v1/messages?to=office-1", headers, &noise(1, mib * MIB)).status;
+    let (keyed, chunked) = (&[("Idempotency-Key", "k")], &[("Transfer-Encoding", "chunked")]);
+    assert_eq!([send(20, &[]), send(20, chunked)], [507; 2]);
+    crate::harness::eventually("it is erased", || status(&office)["store"]["outbox_bytes"] == 0);
+    assert_eq!([send(12, keyed), send(12, &[]), send(12, keyed)], [202, 507, 202]);
 }
 
 #[test]

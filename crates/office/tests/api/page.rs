@@ -42,10 +42,36 @@ fn a_letter_that_does_not_fit_its_dispatch_is_shown_as_damaged_and_not_sent() {
 }
 
 #[test]
+fn a_letter_that_was_half_sent_in_old_pieces_goes_on_with_its_whole_file() {
+    let network = Network::start(0);
+    let mut office = network.office(0);
+    let version = save(&office, json!([{"id": ID, "bytes": 9 << 20}]));
+    for chunk in 0..9 {
+        office.unchecked_call("PUT", &format!("/v1/mail/{ID}/files/{ID}/{chunk}"), &[], &vec![7; 1 << 20]).bytes(204);
+    }
+    // Its text, and the first of three pieces.
+    let accepted = [&b"x"[..], &vec![7; 4 << 20]].map(|body| office.send("office-1", body));
+    let messages = accepted.map(|id| id.parse::<splitmesh_protocol::MessageId>().unwrap());
+    office.with_store(&network, |store| {
+        let mut commit = store.begin().unwrap();
+        let dispatch = json!({"at_ms": 1u64 << 42, "messages": messages, "total": 4, "digests": {}});
+        commit.edit_documents(&[(format!("dispatch/{ID}"), Some(dispatch.to_string().into()))]).unwrap();
+        commit.finish().unwrap();
+    });
+    let state = || office.page_call("GET", &format!("/v1/mail/{ID}"), &Value::Null)["deliveries"][0]["state"].take();
+    assert_eq!(state(), "interrupted");
+    for _ in 0..2 {
+        office.page_call("POST", &format!("/v1/mail/{ID}/send"), &version);
+    }
+    assert_eq!(state(), "waiting");
+    assert_eq!(office.list("/v1/messages").iter().map(|it| &it["bytes"]).collect::<Vec<_>>(), [1, 4 << 20, 9 << 20]);
+}
+
+#[test]
 fn a_file_that_a_draft_only_names_has_no_paths_made_for_it() {
     let office = Network::start(0).office(0);
     save(&office, json!([{"id": ID, "bytes": 2u64 << 30}]));
-    assert_eq!(office.page_call("GET", &format!("/v1/mail/{ID}"), &Value::Null)["files"][0]["pieces"], json!([]));
+    assert_eq!(office.page_call("GET", &format!("/v1/mail/{ID}"), &Value::Null)["files"][0]["path"], Value::Null);
 }
 
 #[test]
@@ -62,14 +88,21 @@ fn mail_to_the_office_itself_is_in_both_folders_and_only_a_reader_finds_its_word
 fn removal_and_erasure_leave_a_letter_of_which_more_has_come_than_was_seen() {
     let network = Network::start(SAFE_FLEET);
     let office = network.office(0);
-    let piece = "application/vnd.splitmesh.piece; file=1; index=0; size=1";
-    let send_piece = || office.post("/v1/messages?to=office-0", &[("Content-Type", piece)], b"x").json(202);
-    send_piece();
-    office.await_inbox(1);
+    // On the wire only the end of a letter's id names it, so the recipient takes these for one.
+    let send_parts = |start: char| {
+        let (path, version) = (format!("/v1/mail/{start}{}", &ID[1..]), json!({"editor": "e", "count": 1}));
+        let files = [json!({"id": ID, "bytes": 0})];
+        let letter =
+            json!({"to": ["office-0"], "subject": "", "text": "x", "urgent": false, "bulletin": false, "files": files});
+        office.page_call("PUT", &path, &json!({"letter": letter, "version": version}));
+        office.page_call("POST", &format!("{path}/send"), &version);
+    };
+    send_parts('1');
+    office.await_inbox(2);
     let item = folder(&office, "inbox").remove(0);
     let (id, seen) = (item["id"].as_str().unwrap(), json!({"level": item["level"]}));
-    send_piece();
-    office.await_inbox(2);
+    send_parts('2');
+    office.await_inbox(4);
     office.page_call("PATCH", "/v1/mail", &json!({"ids": [id], "seen": {id: seen}, "removed": true}));
     let erased = office.unchecked_call("DELETE", &format!("/v1/mail/{id}"), &[], seen.to_string().as_bytes());
     erased.error(409, "draft_conflict");

@@ -9,9 +9,10 @@ use splitmesh_roster::founding::Founded;
 fn rights_for(operation: &str) -> &'static [Right] {
     match operation {
         "send" | "sendBatch" | "listMessages" | "showMessage" | "cancel" => &[Send],
-        "sendBulletin" | "showBulletin" | "cancelBulletin" | "bundleFile" => &[Send],
+        "sendBulletin" | "showBulletin" | "cancelBulletin" => &[Send],
+        "createUpload" | "showUpload" | "extendUpload" | "endUpload" => &[Send],
         "listInbox" | "readMany" | "readNamed" | "claim" | "read" | "collect" | "collectMany" => &[Read],
-        "release" | "listParts" | "readFile" | "takeTurn" | "confirmTurn" => &[Read],
+        "release" | "listParts" | "takeTurn" | "confirmTurn" => &[Read],
         "exportRoster" | "exportLateUpdates" | "updateRoster" | "audit" | "auditCoverage" | "backup" | "foundGroup" => {
             &[Admin]
         }

@@ -15,6 +15,10 @@ fn every_described_operation_exists_and_needs_the_token_unless_it_says_not() {
         for (method, operation) in item.as_object().unwrap().iter().filter(|(key, _)| *key != "parameters") {
             let (method, path) = (method.to_uppercase(), path.replace("{id}", &id));
             let answer = office.call(&method, &path, &[], b"");
+            if method == "HEAD" {
+                assert_eq!([answer.status, stranger.call(&method, &path, &[], b"").status], [412, 401]);
+                continue;
+            }
             assert!(answer.status < 400 || !["not_found", "method_not_allowed"].contains(&&*error_code(&answer.body)));
             if operation.get("security").is_some() {
                 open.push((path.clone(), stranger.call(&method, &path, &[], b"").status));
@@ -65,8 +69,8 @@ fn a_bad_request_gets_a_json_error_and_accepts_nothing() {
 fn the_limit_is_8_mib_however_the_body_comes() {
     let office = Network::start(0).office(0);
     let too_large = vec![0; (8 << 20) + 1];
-    office.post("/v1/messages?to=office-1", &[], &too_large).error(413, "too_large");
-    office.post("/v1/messages?to=office-1", &[("Transfer-Encoding", "chunked")], &too_large).error(413, "too_large");
+    office.post("/v1/bulletins", &[], &too_large).error(413, "too_large");
+    office.post("/v1/bulletins", &[("Transfer-Encoding", "chunked")], &too_large).error(413, "too_large");
     office.batch("", &multipart([("To: office-1\r\n", too_large.clone())])).error(413, "too_large");
     office.batch("", &multipart(vec![("To: office-1\r\n", vec![]); 10_001])).error(413, "too_large");
     assert_eq!(office.message(&office.send("office-1", &too_large[1..]))["bytes"], 8 << 20);
@@ -75,11 +79,11 @@ fn the_limit_is_8_mib_however_the_body_comes() {
 #[test]
 fn a_body_that_is_cut_off_or_only_declared_is_never_accepted() {
     let office = Network::start(0).office(0);
-    for (declared, status) in [(100u64, "400"), (1 << 40, "413")] {
+    for (declared, status) in [(100u64, "400"), (2 << 30, "400"), ((2 << 30) + 1, "413"), (1 << 40, "413")] {
         let mut stream = TcpStream::connect(office.address).unwrap();
         let head = format!("Authorization: Bearer {}\r\nContent-Length: {declared}", office.token);
         write!(stream, "POST /v1/messages?to=office-1 HTTP/1.1\r\n{head}\r\n\r\nonly this").unwrap();
-        if declared == 100 {
+        if status == "400" {
             stream.shutdown(std::net::Shutdown::Write).unwrap();
         }
         let mut answer = String::new();

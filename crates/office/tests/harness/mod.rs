@@ -4,7 +4,7 @@
 
 mod client;
 
-pub use client::{Client, multipart};
+pub use client::{Answer, Client, multipart};
 
 use serde_json::Value;
 use splitmesh_api::{Right, Scope, TokenFiles};

@@ -156,7 +156,6 @@ export default {
     too_late: "Il est trop tard pour annuler : le message a été remis.",
     too_large: "C’est trop pour un seul message. Envoyez moins à la fois, ou à moins de bureaux.",
     forbidden: "Votre lien ne permet pas cette action, ou pas ce canal.",
-    wrong_digest: "Ses morceaux ne forment pas le fichier envoyé. Demandez à l’expéditeur de le renvoyer.",
     corrupt: "Une partie de ce message est endommagée sur le disque de cet ordinateur.",
     standing_down:
       "Une autre copie de ce bureau est en marche : celle-ci n’envoie rien. Prévenez la personne qui la gère.",
@@ -173,6 +172,7 @@ export default {
     overdue: ["Encore incertain", "Il est peut-être arrivé. Vous le saurez quand l’autre bureau répondra."],
     delivered: ["Remis", "Il est dans la boîte de réception de l’autre bureau."],
     collected: ["Relevé", "L’autre bureau l’a retiré de sa boîte de réception."],
+    rejected: ["Refusé", "Il est arrivé, mais l’autre bureau ne l’a pas accepté."],
     lost: ["Perdu par le destinataire", "Il est arrivé, mais l’autre bureau l’a perdu depuis, peut-être sans le lire."],
     unknown: ["Incertain", "Il est peut-être arrivé. Demandez à l’autre bureau avant de le renvoyer."],
     partly: ["Remis en partie", "Une partie est arrivée. Le reste n’arrivera jamais."],

@@ -1,0 +1,98 @@
+//! One pass through the inbox, in order of delivery.
+
+use crate::client::{Client, InboxPlace};
+use anyhow::Result;
+use splitmesh_api::{InboxEntry, Priority, is_old_piece};
+use splitmesh_sharing::MAX_BODY;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const FIRST_PAGE: usize = 16;
+const LARGEST_PAGE: usize = 10_000;
+
+pub struct Item {
+    pub entry: InboxEntry,
+    /// The cursor of the entry that was listed before its own.
+    pub after: Option<String>,
+}
+
+impl Item {
+    /// Too large to be held in memory.
+    pub fn is_large(&self) -> bool {
+        self.entry.bytes as usize > MAX_BODY
+    }
+
+    /// Gives `take` its bytes in order. Each stretch is a request of its own, so `take` may be as slow as it likes.
+    pub fn read(&self, client: &Client, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let InboxEntry { id, bytes, .. } = &self.entry;
+        if !self.is_large() {
+            return take(&client.content(id, None)?);
+        }
+        let stretch = |start: u32| start..(start + MAX_BODY as u32).min(*bytes);
+        (0..*bytes).step_by(MAX_BODY).try_for_each(|start| take(&client.content(id, Some(stretch(start)))?))
+    }
+
+    /// Finds damage first, for a reader that cannot take back what it has written.
+    pub fn check(&self, client: &Client) -> Result<()> {
+        if self.is_large() { self.read(client, |_| Ok(())) } else { Ok(()) }
+    }
+}
+
+pub struct Scan {
+    channel: Option<String>,
+    cursor: Option<String>,
+    /// By sender, channel and priority. It is `None` for a scan that only lists.
+    damaged: Option<BTreeMap<(String, String, Priority), InboxEntry>>,
+    /// A reader passes over these, since the office joins them once all of their file has come.
+    pub old_pieces: Vec<Item>,
+}
+
+impl Scan {
+    /// Passes over nothing.
+    pub fn for_listing(channel: Option<String>) -> Self {
+        Self { channel, cursor: None, damaged: None, old_pieces: Vec::new() }
+    }
+
+    /// Passes over each damaged message, and over what must be read after it.
+    pub fn for_reading(channel: Option<String>) -> Self {
+        Self { damaged: Some(BTreeMap::new()), ..Self::for_listing(channel) }
+    }
+
+    pub fn place(&self) -> InboxPlace<'_> {
+        InboxPlace { after: self.cursor.as_deref(), channel: self.channel.as_deref() }
+    }
+
+    pub fn damaged(&self) -> impl Iterator<Item = &InboxEntry> {
+        self.damaged.iter().flat_map(BTreeMap::values)
+    }
+
+    /// At least `wanted`, unless the inbox ends first.
+    pub fn next(&mut self, client: &Client, wanted: usize) -> Result<Vec<Item>> {
+        let (mut items, mut page) = (Vec::new(), wanted.max(FIRST_PAGE));
+        loop {
+            let entries = client.inbox(self.place(), page, Duration::ZERO)?;
+            let is_last = entries.len() < page;
+            items.extend(entries.into_iter().filter_map(|entry| self.add(entry)));
+            if is_last || items.len() >= wanted {
+                return Ok(items);
+            }
+            page = LARGEST_PAGE.min(2 * page);
+        }
+    }
+
+    fn add(&mut self, entry: InboxEntry) -> Option<Item> {
+        let after = self.cursor.replace(entry.cursor.clone());
+        if let Some(damaged) = self.damaged.as_mut().filter(|damaged| entry.damaged || !damaged.is_empty()) {
+            let stream = (entry.from.clone(), entry.channel.clone(), entry.priority);
+            if entry.damaged || damaged.contains_key(&stream) {
+                damaged.entry(stream).or_insert(entry);
+                return None;
+            }
+        }
+        if self.damaged.is_some() && entry.content_type.as_deref().is_some_and(is_old_piece) {
+            self.old_pieces.push(Item { entry, after });
+            return None;
+        }
+        Some(Item { entry, after })
+    }
+}

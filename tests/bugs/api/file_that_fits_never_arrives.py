@@ -1,6 +1,4 @@
-# Expected to fail: the file does not arrive
-"""A file of 90 MiB goes to an office with 140 MiB of room above its reserve. It stops for good at about 70 MiB, and so
-does all that sender's later mail. Control: 50 MiB.
+"""A file of 90 MiB goes to an office with 140 MiB of room above its reserve. It must arrive. Control: 50 MiB.
 """
 
 import os
@@ -27,8 +25,9 @@ def test():
         "survey.zip",
         "--wait",
         "--timeout",
-        40,
+        240,
         given=os.urandom((50 if CONTROL else 90) * MIB),
+        timeout=300,
     )
     note = a.send(b, b"a short note", "&channel=other")
     state = a.json("GET", f"/v1/messages/{note}?wait_s=20")

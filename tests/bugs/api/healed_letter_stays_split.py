@@ -1,4 +1,4 @@
-"""The page is opened while one piece of a letter's file is damaged. It is fetched again, but the page never joins it
+"""The page is opened while the labels of a letter's file are damaged. It is fetched again, but the page never joins it
 to its letter: the file cannot be saved, and the letter says that the rest is on its way. Control: the page is
 opened after the healing.
 """
@@ -18,19 +18,19 @@ def test():
     net.ready()
     a, b = net.offices
     letter = draft(a, [b], "See the survey.", [os.urandom(9 * MIB)])
-    _, first, last = written_by(
-        b, lambda: (send_draft(a, letter), until(lambda: len(b.inbox()) == 4, 60, "not delivered"))
+    _, _, last = written_by(
+        b, lambda: (send_draft(a, letter), until(lambda: len(b.inbox()) == 2, 60, "not delivered"))
     )
     time.sleep(1)
-    # 64 KiB of garbage where one piece ends and the next begins, with its labels.
+    # 64 KiB of garbage where the file ends, with its labels.
     with open(b.data / "bodies", "r+b") as file:
-        os.pwrite(file.fileno(), os.urandom(64 << 10), first + 4 * MIB - (16 << 10))
+        os.pwrite(file.fileno(), os.urandom(64 << 10), last - (32 << 10))
     a.stop()
     if not CONTROL:
         print("while damaged:", [(it["subject"], it["damaged"]) for it in items(b, "inbox")])
-    need(any(it["damaged"] and it["subject"] is None for it in b.inbox()), "no piece's labels were hit")
+    need(any(it["damaged"] and it["subject"] is None for it in b.inbox()), "no labels were hit")
     a.start()
-    until(lambda: b.call("GET", f"/v1/files/{b.inbox()[-1]['id']}?check_only=true")[0] == 204, 90, "not healed")
+    until(lambda: b.call("GET", f"/v1/inbox/{b.inbox()[-1]['id']}")[0] == 200, 90, "not healed")
 
     def is_whole():
         return [it["incomplete"] for it in items(b, "inbox")] == [False]

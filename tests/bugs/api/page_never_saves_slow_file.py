@@ -5,7 +5,6 @@ sound.
 
 import os
 import sys
-import time
 
 from rig.browser import browser
 from rig.disks import compiled, flip, written_by
@@ -42,16 +41,6 @@ def test():
         )
         b.stop()
         b.start(LD_PRELOAD="" if CONTROL else compiled(SLOW))
-    began = time.time()
-    print(
-        "the API's check:",
-        b.call(
-            "GET",
-            f"/v1/files/{b.inbox()[0]['id']}" + ("" if "--damaged" in sys.argv else "?check_only=true"),
-            timeout=90,
-        )[0],
-        f"in {time.time() - began:.0f} s",
-    )
     do = browser(b)
     do("void page.on('requestfailed', () => globalThis.failed = (globalThis.failed ?? 0) + 1)")
     do("page.click('#rows a')")

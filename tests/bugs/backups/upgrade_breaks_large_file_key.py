@@ -9,7 +9,7 @@ import time
 
 from rig.network import Network
 from rig.program import PROGRAM, cli, must, release
-from rig.verdict import CONTROL, run, until
+from rig.verdict import CONTROL, run, until, within
 
 
 def test():
@@ -21,14 +21,14 @@ def test():
     file.write_bytes(os.urandom(9 << 20))
     command = ["send", "--dir", a.dir, "--to", b.name, "--key", "survey-14", file]
     id = must(*command, program=first)
-    until(lambda: len(b.inbox()) == 3, 30, "the pieces did not arrive")
+    until(lambda: sum(it["bytes"] for it in b.inbox()) == 9 << 20, 30, "it did not arrive")
     net.down()
     a, b = net.up()
     a.ready()
     again = cli(*command)
     time.sleep(3)
-    print(id, "then", again.returncode, again.stdout, again.stderr, "pieces in the inbox:", len(b.inbox()))
-    if again.returncode != 0 or len(b.inbox()) != 3:
+    print(id, "then", again.returncode, again.stdout, again.stderr, "in the inbox:", len(b.inbox()))
+    if (again.returncode, again.out) != (0, id) or not within(lambda: len(b.inbox()) == 1, 30):
         return f"the same file under the same key exits {again.returncode}: {again.err}"
 
 

@@ -1,9 +1,11 @@
-"""`send --key K --wait` of a large file exits 0 though the recipient can never have the file."""
+"""`send --key K` of a large file is refused for lack of room, and repeated once there is some. If it then exits 0, the
+recipient must have the file. --control: no key.
+"""
 
 import os
 
 from rig.network import Network
-from rig.verdict import CONTROL, need, run, until
+from rig.verdict import CONTROL, need, run
 
 
 def test():
@@ -14,37 +16,18 @@ def test():
     path.write_bytes(body)
 
     def send(*more):
-        return sender.cli("send", "--to", office.name, *([] if CONTROL else ["--key", "survey-7"]), *more, path)
+        key = [] if CONTROL else ["--key", "survey-7"]
+        return sender.cli("send", "--to", office.name, *key, *more, path, show=True)
 
-    sender.stop()
-    sender.configure("outbox_mb = 100")  # a quarter for one recipient, so the first try stops part way
-    sender.configure("spares_give_way = true")  # or a file that cannot fit is refused at its first piece
-    office.stop()
-    sender.start()
-    first = send()
-    print("first try:", first.returncode, first.stderr)
-    need(first.returncode == 1 and b"stopped at piece" in first.stderr, "it did not stop part way")
-    office.start()
-
-    def sent():
-        return sender.get("/v1/messages")["messages"]
-
-    until(lambda: all(it["state"] == "delivered" for it in sent()), 60, "the first pieces did not arrive")
-    # What docs/cli.md advises for "Not whole yet" when the sender seems to have given up.
-    need(office.cli("recv", "--discard", office.inbox()[0]["id"]).returncode == 0, "no discard")
-    until(lambda: all(it["state"] == "collected" for it in sent()), 60, "the sender did not hear of the discard")
-    sender.stop()
-    sender.configure("outbox_mb = 1000", "spares_give_way = false")
-    sender.start()
+    sender.restart("outbox_mb = 100", "spares_give_way = true")  # a quarter for one recipient
+    need(send().returncode == 1, "it was not refused")
+    if left := sender.get("/v1/messages")["messages"] + office.inbox():
+        return f"a refused file has left {left}"
+    sender.restart("outbox_mb = 1000", "spares_give_way = false")
     again = send("--wait")
-    print("again:", again.returncode, again.stdout, again.stderr)
-    saved = office.cli("recv", "--out", out)
-    print("recv:", saved.returncode, saved.stdout, saved.stderr)
-    if again.returncode == 0 and not any(it.read_bytes() == body for it in out.iterdir()):
-        return (
-            f"send --wait exited 0 and its id reads {sender.state(again.stdout.decode().strip())}, but the "
-            "recipient has only the last pieces"
-        )
+    office.cli("recv", "--out", out, show=True)
+    if again.returncode or [it.read_bytes() == body for it in out.iterdir()] != [True]:
+        return f"send --wait exits {again.returncode}, and the recipient has {list(out.iterdir())}"
 
 
 run(test)

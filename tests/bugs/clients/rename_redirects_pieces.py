@@ -1,8 +1,9 @@
-"""While `send` hands a large file over, its recipient is renamed, and another office takes the name. The rest of the
-pieces go to that one. Control: no rename.
+"""While `send` hands a large file over, its recipient is renamed, and another office takes the name. The file must
+go to the one that was meant. Control: no rename.
 """
 
 import signal
+from pathlib import Path
 
 from rig.mail import rename
 from rig.network import Network
@@ -10,7 +11,7 @@ from rig.office import MIB
 from rig.program import spawn
 from rig.verdict import CONTROL, need, run, until
 
-PIECES = 40
+SIZE = 160 * MIB
 
 
 def test():
@@ -21,23 +22,23 @@ def test():
     other.stop()
     path = net.home / "survey"
     with path.open("wb") as file:
-        file.truncate(PIECES * 4 * MIB)
+        file.truncate(SIZE)
 
-    def sent():
-        return sender.get("/v1/messages")["messages"]
+    def bytes_read():
+        return int(Path(f"/proc/{send.pid}/io").read_text().split()[1])
 
     send = spawn(sender.command("send", "--to", meant, path))
-    until(sent, 120, "no piece was accepted", 0.01)
+    until(lambda: bytes_read() > 16 * MIB, 120, "it does not begin", 0.001)
     send.send_signal(signal.SIGSTOP)
-    need(len(sent()) < PIECES - 1, "it was handed over too soon")
+    need(bytes_read() < SIZE, "it was handed over too soon")
     if not CONTROL:
         rename(net, sender, meant.name, "Goma South")
         rename(net, sender, other.name, meant.name)
     send.send_signal(signal.SIGCONT)
     code = send.wait(120)
-    recipients = {piece["to"] for piece in sent()}
-    if code != 0 or len(sent()) != PIECES or recipients != {meant.name if CONTROL else "Goma South"}:
-        return f"`send` exits {code}, and {len(sent())} pieces of one file go to {recipients}"
+    sent = [(it["to"], it["bytes"]) for it in sender.get("/v1/messages")["messages"]]
+    if code != 0 or sent != [(meant.name if CONTROL else "Goma South", SIZE)]:
+        return f"`send` exits {code}, and has sent {sent}"
 
 
 run(test)

@@ -1,6 +1,6 @@
 """Two `recv --out` on one folder: one that has lost its turn replaces the other's draft of a large file.
 
-The other then publishes that half-written file under its final name, collects the pieces and exits 0. With
+The other then publishes that half-written file under its final name, collects it and exits 0. With
 --members the trigger is a member that stalls, and no `recv` is paused.
 """
 
@@ -89,7 +89,7 @@ def test_at_members():
     sent = sender.cli("send", "--to", office.name, "--filename", "survey.zip", "--wait", given=body, timeout=300)
     need(sent.returncode == 0, "not sent")
     sender.batch(office, [({}, b"x")] * 4000)  # A backlog behind it, so that a list takes a moment.
-    until(lambda: len(office.inbox()) == 4100, 90, "no backlog")
+    until(lambda: len(office.inbox()) == 4001, 90, "no backlog")
 
     def recv(member):
         return spawn(member.command("recv", "--out", out), stdout=subprocess.PIPE, stderr=subprocess.PIPE)

@@ -1,6 +1,6 @@
-"""Damage hits the labels of one piece of a letter's file, so the page lists it as a blank item. A clerk removes that.
+"""Damage hits the labels of a letter's file, so the page lists it as a blank item. A clerk removes that.
 It heals and rejoins its letter: the letter is whole in the Inbox, and Removed is empty. An hour later the sweep erases
-the piece from the letter. --control: the clerk does not remove the blank item.
+the file from the letter. --control: the clerk does not remove the blank item.
 """
 
 import os
@@ -23,11 +23,11 @@ def test():
     b.restart()
     net.ready()
     letter = draft(a, [b], "See the survey.", [os.urandom(9 * MIB)])
-    _, first, _ = written_by(b, lambda: (send_draft(a, letter), until(lambda: len(b.inbox()) == 4, 60, "undelivered")))
+    _, _, last = written_by(b, lambda: (send_draft(a, letter), until(lambda: len(b.inbox()) == 2, 60, "undelivered")))
     time.sleep(1)
     a.stop()
     with open(b.data / "bodies", "r+b") as file:
-        os.pwrite(file.fileno(), os.urandom(64 << 10), first + 4 * MIB - (16 << 10))
+        os.pwrite(file.fileno(), os.urandom(64 << 10), last - (32 << 10))
 
     def shown(folder):
         return [(it["subject"], "incomplete" if it["incomplete"] else "whole") for it in items(b, folder)]
@@ -38,12 +38,12 @@ def test():
         seen = {it["id"]: {"level": it["level"], "removed": False} for it in blank}
         b.json("PATCH", "/v1/mail", {"ids": list(seen), "seen": seen, "removed": True})
     a.start()
-    until(lambda: b.call("GET", f"/v1/files/{b.inbox()[-1]['id']}?check_only=true")[0] == 204, 90, "not healed")
+    until(lambda: b.call("GET", f"/v1/inbox/{b.inbox()[-1]['id']}")[0] == 200, 90, "not healed")
     until(lambda: shown("inbox") == [("Report", "whole")], 20, "not joined")
     say("healed: Inbox", shown("inbox"), "Removed", shown("removed"))
     (net.home / "new").write_text("+62m")
     (net.home / "new").rename(clock)
-    if within(lambda: len(b.inbox()) < 4, 70, 1):
+    if within(lambda: len(b.inbox()) < 2, 70, 1):
         time.sleep(3)
         there = [it["state"] for it in a.json("GET", "/v1/messages")["messages"]]
         return f"an hour later the Inbox has {shown('inbox')}, for good; the sender's messages read {there}"

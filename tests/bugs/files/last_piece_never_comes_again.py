@@ -1,4 +1,4 @@
-"""A file of 32 MiB only just fits its recipient, whose disk is short for a while as the last piece comes.
+"""A file of 32 MiB only just fits its recipient, whose disk is short for a while as the end comes.
 
 --control: it is never short.
 """
@@ -6,24 +6,23 @@
 from contextlib import nullcontext
 
 from rig.disks import filled_for_a_while, own_disk
+from rig.files import speed_up, stopped_halfway
 from rig.network import Network
-from rig.pieces import File
-from rig.verdict import CONTROL, run, until, within
+from rig.verdict import CONTROL, run, until
 
 
 def test():
     net = Network(2, 48)
     net.ready()
     a, b = net.offices
-    own_disk(b, 128 + 64)
-    file = File(a, b, 8)
-    for index in range(7):
-        a.await_state(file.send(index), "delivered")
-    with nullcontext() if CONTROL else filled_for_a_while(b, 128 + 12):
-        last = file.send(7)
-        until(lambda: CONTROL or a.fate(last)[1] == "recipient_full", 120, "the last piece did not wait")
-    if not within(lambda: a.state(last) == "delivered", 120):
-        return f"the room is back, and the last piece reads {a.fate(last)}"
+    own_disk(b, 128 + 52)
+    file = stopped_halfway(a, b, 32, 16)
+    with nullcontext() if CONTROL else filled_for_a_while(b, 128 + 2):
+        speed_up(a)
+        judged = [("delivered", None), ("waiting", "recipient_full")]
+        until(lambda: file.fate() in judged, 120, "the rest did not come")
+    if not file.arrives(120):
+        return f"the room is back, and the file reads {file.fate()}"
 
 
 run(test)

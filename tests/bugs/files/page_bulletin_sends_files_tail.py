@@ -5,6 +5,7 @@ file.
 
 import os
 
+from rig.files import has_whole
 from rig.mail import send_draft
 from rig.network import Network
 from rig.office import MIB, letter
@@ -29,11 +30,11 @@ def test():
         within(lambda: all(it["state"] == "delivered" for it in a.get("/v1/messages")["messages"]), 90), "not delivered"
     )
     say([(it["to"], it["state"], it["reason"]) for it in a.json("GET", f"/v1/mail/{id}")["deliveries"]])
-    say("a note of 2 MiB:", a.call("POST", f"/v1/messages?to={b.name}", os.urandom(2 * MIB)))
-    b.cli("recv", "--out", net.home / "out", show=True)
-    left = [it["content_type"].split("; ")[2] for it in b.inbox() if it["filename"]]
-    if left:
-        return f"the office that was passed over got the file's tail {left}"
+    if (note := a.call("POST", f"/v1/messages?to={b.name}", os.urandom(2 * MIB)))[0] != 202:
+        return f"a note of 2 MiB gets {note}"
+    got = [[has_whole(to, it["id"], content) for it in to.inbox() if it["filename"]] for to in (b, c)]
+    if got != [[True] * CONTROL, [True]]:
+        return f"for each of the two offices, whether each of its files is whole: {got}"
 
 
 run(test)

@@ -4,10 +4,11 @@ or be refused at once. --control: the office's own token.
 
 import os
 
+from rig.files import outbox_mib
 from rig.mail import draft, send_draft
 from rig.network import Network
 from rig.office import MIB
-from rig.verdict import CONTROL, run
+from rig.verdict import CONTROL, run, within
 
 
 def test():
@@ -18,9 +19,11 @@ def test():
     staff = a if CONTROL else a.scoped("staff", "--can", "send,read")
     id = draft(staff, [b], "", [os.urandom(36 * MIB)])
     answer = send_draft(staff, id)
-    taken = len(a.get("/v1/messages")["messages"])
-    if 0 < taken < 9:
-        return f"{taken} of 9 pieces went, and the rest is refused: {answer}"
+    taken = [it["bytes"] for it in a.get("/v1/messages")["messages"]]
+    if (answer[0], taken) not in [(204, [36 * MIB]), (507, [])]:
+        return f"messages of {taken} bytes went, and the page hears {answer}"
+    if not (taken or within(lambda: outbox_mib(a) == 0, 30)):
+        return f"the file was refused, and {outbox_mib(a)} MiB of it are kept"
 
 
 run(test)

@@ -20,8 +20,8 @@ def test():
     sent = a.cli("send", "--to", b.name, "--filename", "f", given=os.urandom(24 * MIB))
     need(sent.returncode == 0, "not accepted")
     until(lambda: any(b.data.glob("arriving-*")), 60, "no share was written")
-    if not within(lambda: len(b.inbox()) == 6, 300, 0.5):
-        return f"{len(b.inbox())} of 6 pieces have come, and the file reads {a.fate(sent.out)}"
+    if not within(b.inbox, 300, 0.5):
+        return f"it has not come, and reads {a.fate(sent.out)}"
 
 
 run(test)

@@ -1,5 +1,5 @@
-"""A large file changes while it is being sent, so `send` gives it up. Nobody can collect the pieces that have arrived,
-so their spares must not keep the same command from sending it afresh (P32, P73).
+"""A large file changes while it is being sent, so `send` gives it up. Nothing of it may be accepted, and what the
+office has taken in must not keep the same command from sending it afresh (P32, P73).
 
 --control: the file does not change.
 """
@@ -7,11 +7,13 @@ so their spares must not keep the same command from sending it afresh (P32, P73)
 import os
 import signal
 import subprocess
+from pathlib import Path
 
+from rig.files import has_whole, outbox_mib
 from rig.network import Network
 from rig.office import MIB
 from rig.program import spawn
-from rig.verdict import CONTROL, need, run, until
+from rig.verdict import CONTROL, need, run, until, within
 
 
 def test():
@@ -21,17 +23,26 @@ def test():
     b.greet(a)
     path.write_bytes(os.urandom(80 * MIB))
     send = spawn(a.command("send", "--to", b.name, path), stdout=subprocess.DEVNULL)
-    until(lambda: len(a.get("/v1/messages")["messages"]) > 8, 60, "it does not begin", 0.002)
+
+    def mib_read():
+        return int(Path(f"/proc/{send.pid}/io").read_text().split()[1]) / MIB
+
+    until(lambda: mib_read() > 32, 60, "it does not begin", 0.001)
     send.send_signal(signal.SIGSTOP)
-    until(lambda: len(b.inbox()) >= 8, 60, "no pieces arrive")
-    until(lambda: all(it["state"] == "delivered" for it in a.get("/v1/messages")["messages"][1:]), 90, "no receipts")
+    need(mib_read() < 80, "it was handed over too soon")
     if not CONTROL:
         with path.open("ab") as file:
             file.write(b"one more line\n")
     send.send_signal(signal.SIGCONT)
-    need(send.wait(60) == (0 if CONTROL else 1), "it did not notice")
-    if not CONTROL and (again := a.cli("send", "--to", b.name, path)).returncode:
-        return f"the same command is refused: {again.err}"
+    if send.wait(60) != (0 if CONTROL else 1):
+        return f"`send` exits {send.returncode}"
+    if CONTROL:
+        return None
+    if not within(lambda: outbox_mib(a) == 0, 30):
+        return f"{outbox_mib(a)} MiB stay in the outbox"
+    again = a.cli("send", "--to", b.name, "--wait", path)
+    if again.returncode or len(b.inbox()) != 1 or not has_whole(b, again.out, path.read_bytes()):
+        return f"the same command exits {again.returncode} ({again.err}), and the inbox has {b.inbox()}"
 
 
 run(test)

@@ -1,5 +1,5 @@
-"""All pieces of a large file have left for an office that is then silent for a year, so they fail with
-`maybe_delivered`. The same `send` must not send them again, nor exit 0 (P3, P73, P75).
+"""A large file has left for an office that is then silent for a year, so it fails with
+`maybe_delivered`. The same `send` must not send it again, nor exit 0 (P3, P73, P75).
 
 --control: it is not repeated.
 """
@@ -28,11 +28,11 @@ def test():
     def in_doubt():
         return [it.get("maybe_delivered") for it in a.get("/v1/messages?channel=c")["messages"]]
 
-    until(lambda: in_doubt() == [True] * 3, 90, "it is not in doubt")
+    until(lambda: in_doubt() == [True], 90, "it is not in doubt")
     codes = [a.cli(*send, show=True).returncode for _ in range(0 if CONTROL else 2)]
-    if len(in_doubt()) != 3 or any(code != 4 for code in codes):
-        return f"a file that may have been delivered now has {len(in_doubt())} pieces of 3, and `send` exits {codes}"
-    need(a.cli(*send, "--key", "anew").returncode == 0 and len(in_doubt()) == 6, "a key does not send it")
+    if len(in_doubt()) != 1 or any(code != 4 for code in codes):
+        return f"a file that may have been delivered now is {len(in_doubt())} messages, and `send` exits {codes}"
+    need(a.cli(*send, "--key", "anew").returncode == 0 and len(in_doubt()) == 2, "a key does not send it")
 
 
 run(test)

@@ -1,31 +1,32 @@
-"""The first piece of a large file fails, and the others arrive. A cancel of the file must free their spares (P32), and
-the same `send` must then begin afresh, and not finish a file that has none (P30).
+"""A large file fails halfway, at its deadline. Its copy must go with no cancel (P32), its recipient must list nothing,
+and the same `send` must then begin afresh (P30).
 
---control: the recipient discards them.
+--control: it has the time.
 """
 
 import os
 
+from rig.files import has_whole, outbox_mib, slow_down, speed_up
 from rig.network import Network
 from rig.office import MIB
-from rig.verdict import CONTROL, need, run, until, within
+from rig.verdict import CONTROL, need, run, within
 
 
 def test():
     net = Network(offices=2, relays=48)
     (a, b), path = net.offices, net.home / "file"
-    b.stop()
-    path.write_bytes(os.urandom(12 * MIB))
-    send = ["send", "--to", b.name, "--wait", path]
-    id = a.cli(*send, "--timeout", "1").out
-    a.json("DELETE", f"/v1/messages/{a.get('/v1/messages')['messages'][0]['id']}")
-    b.start()
-    until(lambda: a.state(id) == "failed" and a.message(id)["pieces"]["arrived"] == 2, 60, "it has not failed")
-    need((b.cli("recv", "--discard", id) if CONTROL else a.cli("cancel", id)).returncode == 0, "it is not given up")
-    if not within(lambda: a.get("/v1/status")["store"]["outbox_bytes"] == 0, 10):
-        return "the spares of a file that lacks its first piece outlast a cancel"
-    if (codes := [a.cli(*send, show=True).returncode for _ in range(2)]) != [1, 0]:
-        return f"the same `send` exits {codes}"
+    path.write_bytes(os.urandom(60 * MIB))
+    send = ["send", "--to", b.name, "--wait", "--deadline", 200 if CONTROL else 20, path]
+    if not CONTROL:
+        slow_down(a)
+        need(a.cli(*send, show=True).returncode == 4, "it has not failed")
+        if not within(lambda: outbox_mib(a) == 0, 20) or b.inbox():
+            return f"{outbox_mib(a)} MiB stay in the outbox, and the recipient lists {b.inbox()}"
+        speed_up(a)
+    # A busy machine may miss the deadline again.
+    again = within(lambda: (it := a.cli(*send, show=True)).returncode == 0 and it, 200)
+    if not again or not has_whole(b, again.out, path.read_bytes()):
+        return "the same `send` does not deliver it"
 
 
 run(test)

@@ -1,4 +1,3 @@
-# Expected to fail: exited 0 for a file that its recipient has lost
 """`send --key --wait` of a large file times out. It arrives, has no spares, and is lost with its recipient's disk. If
 the same `send` then exits 0, the recipient must have the file (P73, P75).
 
@@ -25,7 +24,7 @@ def test():
     if not CONTROL:
         b.wipe()
         until(lambda: a.fate(id) == ("delivered", "lost_by_recipient"), 90, "the loss is not reported")
-    if a.cli(*send, show=True).returncode == 0 and len(b.inbox()) != 3:
+    if a.cli(*send, show=True).returncode == 0 and len(b.inbox()) != 1:
         return "`send` exited 0 for a file that its recipient has lost"
 
 

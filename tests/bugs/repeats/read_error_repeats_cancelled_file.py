@@ -1,5 +1,5 @@
 """A held file is cancelled, so it may yet arrive. The same `send` is repeated during a read error of the sender's
-`bodies`, which hides the pieces' labels. It must try to send none again, and exit 5 (P3, P73, P75, P125).
+`bodies`, which hides its labels. It must not send it again, and exit 5 (P3, P73, P75, P125).
 
 --control: no read error.
 """
@@ -27,8 +27,8 @@ def test():
         flag.touch()
     code = a.cli(*send, show=True).returncode
     flag.unlink(missing_ok=True)
-    if (code, count := len(a.get("/v1/messages?channel=c")["messages"])) != (5, 3):
-        return f"`send` exits {code}, and the file has {count} pieces of 3"
+    if (code, count := len(a.get("/v1/messages?channel=c")["messages"])) != (5, 1):
+        return f"`send` exits {code}, and the file is {count} messages"
 
 
 run(test)

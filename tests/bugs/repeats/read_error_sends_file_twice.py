@@ -21,20 +21,20 @@ def test():
     a.await_state(a.cli(*send).out.split()[0], "held")
     a.stop()
     b.start()
-    until(lambda: len(b.inbox()) == 3, 60, "it did not arrive")
+    until(lambda: len(b.inbox()) == 1, 60, "it did not arrive")
     need(b.cli("recv", "--out", out).returncode == 0, "not saved")
     b.stop()
     box.stop()
     env, flag = bad_sector(a, 0)
     a.start(**env, BAD_DISK="1")
-    until(lambda: len(a.get("/v1/messages?state=overdue")["messages"]) == 3, 90, "it is not overdue")
+    until(lambda: len(a.get("/v1/messages?state=overdue")["messages"]) == 1, 90, "it is not overdue")
     if not CONTROL:
         flag.touch()
     a.cli(*send, show=True)
     flag.unlink(missing_ok=True)
     box.start()
     b.start()
-    within(lambda: len(b.inbox()) == 3, 25)
+    within(lambda: len(b.inbox()) == 1, 25)
     b.cli("recv", "--out", out)
     if len(saved := sorted(it.name for it in out.glob("file*"))) != 1:
         return f"the file was saved twice: {saved}"

@@ -1,5 +1,5 @@
-"""A large file fails, and the same `send --wait` hands it over again while its recipient is away. A day later the keys
-of the failed pieces have expired. One more repeat must find the pieces that wait, and add none (P3, P73).
+"""A large file fails, and the same `send --wait` hands it over again while its recipient is away. A day later the key
+of the failed one has expired. One more repeat must find the one that waits, and add none (P3, P73).
 
 --control: only 20 hours pass.
 """
@@ -31,16 +31,16 @@ def test():
     for id in probed, a.cli(*send).out:
         a.json("DELETE", f"/v1/messages/{id}")
     b.start()
-    until(lambda: states() == ["failed"] * 3 and a.state(probed) == "failed", 60, "it has not failed")
+    until(lambda: states() == ["failed"] and a.state(probed) == "failed", 60, "it has not failed")
     b.stop()
-    need(a.cli(*send).returncode == 5 and len(states()) == 6, "it is not sent again")
+    need(a.cli(*send).returncode == 5 and len(states()) == 2, "it is not sent again")
     flag.touch()
     a.send(b, b"other mail")
     a.kill()
     a.start()
     need((probe() == probed) == CONTROL, "the sender's clock did not move as meant")
     need(a.cli(*send, show=True).returncode == 5, "the repeat did not wait")
-    if len(states()) != 6:
+    if len(states()) != 2:
         return f"the file is on its way twice: {states()}"
 
 

@@ -1,6 +1,5 @@
-"""The recipient runs the reader of docs/api.md, which collects pieces as they come (docs/store.md: it "still gets them
-all"). A large file is under way, and its `send --key` is repeated, which is said to be safe. The file must arrive
-(P19, P73, P76).
+"""The recipient runs the reader of docs/api.md. A large file is under way, and its `send --key` is repeated, which is
+said to be safe. The file must arrive, once (P19, P73, P76).
 
 --control: the `send` is not repeated.
 """
@@ -8,9 +7,10 @@ all"). A large file is under way, and its `send --key` is repeated, which is sai
 import os
 import threading
 
+from rig.files import await_part
 from rig.network import Network
 from rig.office import MIB
-from rig.verdict import CONTROL, need, run, say, until, within
+from rig.verdict import CONTROL, need, run, say, within
 
 
 def test():
@@ -28,14 +28,14 @@ def test():
     send = ["send", "--to", b.name, "--key", "k", path]
     first = a.cli(*send, show=True)
     need(first.returncode == 0, "not accepted")
-    until(lambda: got and a.state(got[0][0]) == "collected", 90, "no piece arrives")
+    await_part(a, first.out)
     again = None if CONTROL else a.cli(*send, show=True)
     a.restart("uplink_kbit_s = 1000000")
     within(lambda: a.state(first.out) in ("collected", "failed"), 200, 0.5)
     say(a.fate(first.out), len(got))
-    if b"".join(body for _, body in got) != path.read_bytes():
+    if got != [(first.out, path.read_bytes())] or again and (again.returncode, again.out) != (0, first.out):
         need(again, "the control has failed")
-        return f"after the repeat ({again.err}), the file ends {a.fate(first.out)} with {len(got)} of 12 pieces"
+        return f"after the repeat ({again.err}), the file ends {a.fate(first.out)} with {len(got)} copies"
 
 
 run(test)

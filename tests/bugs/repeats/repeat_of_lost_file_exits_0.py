@@ -25,7 +25,7 @@ def test():
         b.wipe()
         until(lambda: a.fate(id) == ("delivered", "lost_by_recipient"), 90, "the loss is not reported")
     need(any(a.cli(*send, show=True).returncode == 0 for _ in range(2)), "it is not sent")
-    if len(b.inbox()) != 3:
+    if len(b.inbox()) != 1:
         return "`send` exited 0 for a file that its recipient has lost"
 
 

@@ -1,4 +1,4 @@
-"""A large file is cancelled while its first pieces are with the mailbox, and the same `send` is given again. If that
+"""A large file is cancelled while its start is with the mailbox, and the same `send` is given again. If that
 exits 0, the file must arrive (P73, P75).
 
 --control: `send` is repeated only after the recipient's shift.
@@ -6,6 +6,7 @@ exits 0, the file must arrive (P73, P75).
 
 import os
 
+from rig.files import has_whole, outbox_mib
 from rig.network import Network
 from rig.office import MIB
 from rig.verdict import CONTROL, need, run, until, within
@@ -20,7 +21,7 @@ def test():
     path.write_bytes(os.urandom(32 * MIB))
     send = ["send", "--to", b.name, "--channel", "c", path]
     id = a.cli(*send, "--wait", "--timeout", "1").out
-    until(lambda: any(it["state"] == "held" for it in a.get("/v1/messages")["messages"]), 60, "no piece is held")
+    until(lambda: outbox_mib(box) >= 4, 60, "nothing is held")
     need(a.cli("cancel", id, show=True).returncode in (0, 5), "it is not cancelled")
     a.restart("uplink_kbit_s = 1000000")
     a.ready()
@@ -32,11 +33,8 @@ def test():
         until(lambda: not a.get("/v1/messages?state=waiting")["messages"], 60, "the rest is not held")
         b.start()
     within(lambda: a.state(again.out) in ("delivered", "failed"), 90)
-    if a.state(again.out) != "delivered":
-        within(lambda: not a.get("/v1/messages?state=held")["messages"], 30)
-        a.cli("cancel", again.out, show=True)
-        spares = sum(bool(it["content_type"]) for it in a.get("/v1/messages?state=delivered")["messages"])
-        return f"`send` exited 0 for a file that ends {a.fate(again.out)}, and {spares} useless spares outlast a cancel"
+    if len(b.inbox()) != 1 or not has_whole(b, again.out, path.read_bytes()):
+        return f"`send` exited 0 for a file that ends {a.fate(again.out)}, and the inbox has {b.inbox()}"
 
 
 run(test)

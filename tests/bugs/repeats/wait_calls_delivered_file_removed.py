@@ -7,6 +7,7 @@ way. `send --wait` must exit 0 once all is delivered (P77), and must not advise 
 import os
 import threading
 
+from rig.files import await_part
 from rig.network import Network
 from rig.office import MIB
 from rig.verdict import CONTROL, need, run, until
@@ -20,7 +21,7 @@ def test():
     path.write_bytes(os.urandom(24 * MIB))
 
     def one_round():
-        until(b.inbox, 90, "nothing arrives")
+        await_part(a, until(lambda: a.get("/v1/messages")["messages"][1:], 90, "nothing is accepted")[0]["id"])
         got.extend(b.read_as_documented())
 
     early = threading.Thread(target=None if CONTROL else one_round, daemon=True)

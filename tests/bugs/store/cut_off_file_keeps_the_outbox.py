@@ -1,27 +1,36 @@
-# Expected to fail: are kept after a cancel
-"""A program hands over one piece of three, and stops for good. A cancel must free its spare, which nobody can collect.
+"""A program hands over two thirds of a file, and stops for good. The office must keep nothing of it, also if it is the
+office that crashes at that moment.
 
---control: the recipient discards it.
+--control: it hands over all, and the recipient collects it.
 """
 
+import http.client
 import os
 
+from rig.files import outbox_mib
 from rig.network import Network
 from rig.office import MIB
-from rig.verdict import CONTROL, run, within
-
-PIECE = f"application/vnd.splitmesh.piece; file={'0' * 32}; index=0; size={12 * MIB}; sha256={'0' * 64}"
+from rig.verdict import CONTROL, need, run, until, within
 
 
 def test():
     a, b = Network(offices=2).offices
-    id = a.send(b, os.urandom(4 * MIB), headers={"Content-Type": PIECE})
-    a.await_state(id, "delivered")
-    if CONTROL:
-        b.cli("recv", "--discard", id)
-    a.cli("cancel", id)
-    if not within(lambda: a.get("/v1/status")["store"]["outbox_bytes"] == 0, 10):
-        return "the pieces that an interrupted send left are kept after a cancel"
+    a.ready()
+    for crashes in False, True:
+        link = http.client.HTTPConnection(a.address, timeout=60)
+        headers = {"Authorization": f"Bearer {a.token}", "Content-Length": str(15 * MIB)}
+        link.request("POST", f"/v1/messages?to={b.name}", os.urandom((15 if CONTROL else 10) * MIB), headers)
+        until(lambda: outbox_mib(a) >= 8, 60, "nothing is stored")
+        if CONTROL:
+            need(link.getresponse().status == 202 and b.take(1, 60), "it does not arrive")
+        elif crashes:
+            a.kill()
+            a.start()
+        link.close()
+        if not within(lambda: outbox_mib(a) == 0, 120 if crashes else 10):
+            return f"{outbox_mib(a)} MiB of an interrupted send are kept"
+    if not CONTROL and (left := a.get("/v1/messages")["messages"] + b.inbox()):
+        return f"an interrupted send has left {left}"
 
 
 run(test)

@@ -18,10 +18,10 @@ def test():
     own_disk(a, 500 if CONTROL else 150)
     file.write_bytes(os.urandom(40 * MIB))
     sent = a.cli("send", "--to", b.name, file)
-    if sent.returncode == 0 and within(lambda: len(b.inbox()) == 10, 120, 0.5):
+    if sent.returncode == 0 and within(b.inbox, 120, 0.5):
         return None
-    if taken := a.get("/v1/messages")["messages"]:
-        return f"{len(taken)} pieces were taken, and the file does not arrive: {sent.err}"
+    if a.get("/v1/messages")["messages"]:
+        return f"the file was taken, and does not arrive: it reads {a.fate(sent.out)}"
     return CONTROL and f"it was refused: {sent.err}"
 
 

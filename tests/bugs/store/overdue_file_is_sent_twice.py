@@ -1,5 +1,5 @@
 """`send --wait` of a large file ends with exit 5 while a mailbox holds it, and it becomes overdue. The recipient may
-have it, so the same command must send no piece again (P3, P73).
+have it, so the same command must not send it again (P3, P73).
 
 --control: it is not overdue.
 """
@@ -21,8 +21,8 @@ def test():
     need(CONTROL or a.json("DELETE", f"/v1/messages/{id}")["state"] == "overdue", "it is not overdue")
     before = len(a.get("/v1/messages")["messages"])
     need(a.cli(*send, timeout=200).returncode == 5, "the repeat did not wait")
-    if more := len(a.get("/v1/messages")["messages"]) - before:
-        return f"{more} pieces that may have arrived were sent again"
+    if len(a.get("/v1/messages")["messages"]) != before:
+        return "a file that may have arrived was sent again"
 
 
 run(test)

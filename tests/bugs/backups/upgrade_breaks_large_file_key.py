@@ -9,7 +9,7 @@ import time
 
 from rig.network import Network
 from rig.program import PROGRAM, cli, must, release
-from rig.verdict import CONTROL, run, until, within
+from rig.verdict import CONTROL, run, until
 
 
 def test():
@@ -28,7 +28,7 @@ def test():
     again = cli(*command)
     time.sleep(3)
     print(id, "then", again.returncode, again.stdout, again.stderr, "in the inbox:", len(b.inbox()))
-    if (again.returncode, again.out) != (0, id) or not within(lambda: len(b.inbox()) == 1, 30):
+    if (again.returncode, again.out) != (0, id) or sum(it["bytes"] for it in b.inbox()) != 9 << 20:
         return f"the same file under the same key exits {again.returncode}: {again.err}"
 
 

@@ -325,6 +325,7 @@ pub enum Verdict {
 
 /// What a command did that the office or a client must hear of, once it is durable and in this order.
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "a change lives only until its commit is announced")]
 pub enum Change {
     /// One for each draft. The store has filled in a new message's envelope.
     Accepted(Vec<Admission>),

@@ -167,12 +167,12 @@ export class Tab {
 
 /**
  * @param {Office} office
- * @param {{ token?: string, width?: number, locale?: string }} options
+ * @param {{ token?: string, width?: number, locale?: string, hasTouch?: boolean }} options
  */
-export async function open(office, { token, width = 1200, locale = "en-GB" } = {}) {
+export async function open(office, { token, width = 1200, locale = "en-GB", hasTouch = false } = {}) {
   const proxy = await new Proxy(office.api).start();
   proxies.push(proxy);
-  const page = await browser.newPage({ viewport: { width, height: 720 }, locale });
+  const page = await browser.newPage({ viewport: { width, height: 720 }, locale, hasTouch });
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => complaints.push(error.message));
   page.on("console", (entry) => /Content.Security|Trusted/.test(entry.text()) && complaints.push(entry.text()));

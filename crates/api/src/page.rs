@@ -36,6 +36,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("picture.js", SCRIPT),
     asset!("reader.js", SCRIPT),
     asset!("recipients.js", SCRIPT),
+    asset!("reload.js", SCRIPT),
     asset!("route.js", SCRIPT),
     asset!("states.js", SCRIPT),
     asset!("words/ar.js", SCRIPT),

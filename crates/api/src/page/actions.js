@@ -2,11 +2,12 @@
 
 /** @import { Seen } from "./api.js" */
 import * as api from "./api.js";
-import { persist, Refusal } from "./connection.js";
+import { currentToken, persist, Refusal } from "./connection.js";
 import { byId } from "./dom.js";
 import { isFetching } from "./files.js";
 import { count, words } from "./language.js";
 import { announce, dismiss, DONE, explain, notify } from "./notices.js";
+import { keepOverReload } from "./reload.js";
 import { current, go, refresh } from "./route.js";
 
 const question = byId("erase-question", HTMLDialogElement);
@@ -93,12 +94,24 @@ export function askToErase(items) {
   question.showModal();
 }
 
+/** Undos that the office has not answered. One that was dropped would let the mail be erased. */
+const restoring = new Set(/** @type {{ items: Seen[], token: string | null }[]} */ ([]));
+const restoresLeft = keepOverReload("restoring", () => [...restoring].filter(({ token }) => token === currentToken()));
+
+export function recoverRestores() {
+  restoresLeft().forEach(({ items }) => restore(items));
+}
+
 /** @param {Seen[]} items */
 export function restore(items) {
   dismiss(DONE);
+  // Only what names them, so that none of the mail's words are kept.
+  const named = items.map(({ id, kind, version, level, removed }) => ({ id, kind, version, level, removed }));
+  const pending = { items: named, token: currentToken() };
+  restoring.add(pending);
   return change(async () => {
     const { gone } = await api.mark(items, { removed: false });
     if (gone === 0) announce(words.wasRestored);
     else notify("restore", "problem", words.partlyRestored(count(items.length - gone), count(gone)));
-  });
+  }).finally(() => restoring.delete(pending));
 }

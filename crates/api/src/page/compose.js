@@ -1,17 +1,17 @@
 // The form for writing, and what happens after Send.
 
 /** @import { Access, FileEntry, Item, Letter } from "./api.js" */
-/** @import { Snapshot } from "./draft.js" */
 import { markRead, remove } from "./actions.js";
 import * as api from "./api.js";
-import { currentToken, persist, randomId, Refusal } from "./connection.js";
+import { persist, randomId, Refusal } from "./connection.js";
 import { button, byId, el, progressBar, redraw, say } from "./dom.js";
 import { Conflict, Draft, unfinishedDrafts } from "./draft.js";
 import { fetchFile, fileName, isFetching } from "./files.js";
 import { breakLongWords, count, listOf, longDate, plainName, size, someOf, words } from "./language.js";
 import { openFolder } from "./list.js";
 import { announce, dismiss, DONE, explain, notify } from "./notices.js";
-import { chooseExactName, drawRecipients, hasUnchosenText, setOffices, setRecipients } from "./recipients.js";
+import { chooseExactName, drawRecipients, hasUnchosenText, setOffices, setRecipients, typeName } from "./recipients.js";
+import { keepOverReload } from "./reload.js";
 import { current, go, refresh } from "./route.js";
 import { hasFailed } from "./states.js";
 
@@ -156,8 +156,10 @@ export async function openDraft(id) {
     if (local !== draft) load(local);
     if (local.problem && !local.isSaved) local.save().catch(() => {});
   } else if (!(await loadStored(id))) return;
+  const halfTyped = namesLeft().find((left) => left.id === id);
+  if (halfTyped) typeName(halfTyped.name);
   drawForm();
-  (draft.letter.to.length > 0 ? text : to).focus();
+  (draft.letter.to.length > 0 && !halfTyped ? text : to).focus();
   if (draft.letter.text.startsWith("\n")) text.setSelectionRange(0, 0);
 }
 
@@ -260,7 +262,7 @@ export function drawForm() {
   say(byId("draft-problem", HTMLElement), complaint?.() || (problem ? reason(problem) : ""));
   say(
     byId("draft-state", HTMLElement),
-    draft.isSaved ? words.draftSaved : draft.version.count ? words.notSavedYet : "",
+    draft.isSaved && !hasUnchosenText() ? words.draftSaved : draft.version.count ? words.notSavedYet : "",
   );
 }
 
@@ -317,28 +319,24 @@ function submit() {
   go("sent", null, { replace: true });
 }
 
+const draftsLeft = keepOverReload("unfinished", () => unfinishedDrafts().map((each) => each.snapshot()));
+const namesLeft = keepOverReload("half a name", () => (hasUnchosenText() ? [{ id: draft.id, name: to.value }] : []));
+
 /** Takes up what a reload interrupted. */
 export function recoverUnfinished() {
-  /** @type {Snapshot[]} */
-  const snapshots = JSON.parse(sessionStorage.getItem("unfinished") ?? "[]");
-  sessionStorage.removeItem("unfinished");
-  for (const snapshot of snapshots.filter(({ token }) => token === currentToken())) {
+  for (const snapshot of draftsLeft()) {
     const revived = Draft.revive(snapshot);
     if (snapshot.sending) send(revived);
     else saveUnseen(revived);
   }
 }
 
-// Words stay in the browser only from one load of the page to the next, and only those that the office lacks.
 addEventListener("pagehide", () => {
-  const unfinished = unfinishedDrafts();
-  if (unfinished.length === 0) return;
-  sessionStorage.setItem("unfinished", JSON.stringify(unfinished.map((each) => each.snapshot())));
-  for (const each of unfinished) if (!each.isSaved) each.put(true).catch(() => {});
+  for (const each of unfinishedDrafts()) if (!each.isSaved) each.put(true).catch(() => {});
 });
-addEventListener("pageshow", ({ persisted }) => persisted && sessionStorage.removeItem("unfinished"));
 addEventListener("beforeunload", (event) => (unfinishedDrafts().length > 0 || isFetching()) && event.preventDefault());
 
+to.addEventListener("input", drawForm);
 subject.addEventListener("input", () => draft.edit({ subject: subject.value }));
 text.addEventListener("input", () => draft.edit({ text: text.value }));
 urgent.addEventListener("change", () => draft.edit({ urgent: urgent.checked }));

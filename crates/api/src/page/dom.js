@@ -81,12 +81,32 @@ function release() {
   for (const draw of [...postponed.values()]) draw();
 }
 
-addEventListener("pointerdown", ({ target }) => (pressed = target instanceof Node ? target : null), true);
-addEventListener("click", (event) => (pressed && swallowStrayClick(event), (pressed = null)), true);
-for (const end of ["pointerup", "pointercancel", "contextmenu"]) addEventListener(end, () => setTimeout(release), true);
+/** Whether the next click is a pointer's own, and not a key's or one that a label passes on. */
+let isPointing = false;
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let releasing;
 
-/** A double tap, unlike a double click, is not always counted as one. */
-const DOUBLE_TAP = { ms: 500, pixels: 4 };
+/** @param {PointerEvent} event */
+function press({ target }) {
+  // On a busy machine the last press's timer can run after this one has begun.
+  clearTimeout(releasing);
+  [pressed, isPointing] = [target instanceof Node ? target : null, true];
+}
+
+/** @param {MouseEvent} event */
+function click(event) {
+  if (isPointing) swallowStrayClick(event);
+  [pressed, isPointing] = [null, false];
+}
+
+addEventListener("pointerdown", press, true);
+addEventListener("keydown", () => (isPointing = false), true);
+addEventListener("click", click, true);
+for (const end of ["pointerup", "pointercancel", "contextmenu"])
+  addEventListener(end, () => (releasing = setTimeout(release)), true);
+
+/** A double tap, unlike a double click, is not always counted as one, and a finger does not land twice on one spot. */
+const DOUBLE_TAP = { ms: 500, pixels: 4, fingerPixels: 48 };
 /** @type {{ event: MouseEvent, control: string | Element | null } | null} */
 let firstClick = null;
 
@@ -95,7 +115,9 @@ let firstClick = null;
  * @param {MouseEvent} next
  */
 function isDouble(first, next) {
-  const isNear = Math.hypot(next.clientX - first.clientX, next.clientY - first.clientY) <= DOUBLE_TAP.pixels;
+  const isFinger = next instanceof PointerEvent && next.pointerType === "touch";
+  const reach = isFinger ? DOUBLE_TAP.fingerPixels : DOUBLE_TAP.pixels;
+  const isNear = Math.hypot(next.clientX - first.clientX, next.clientY - first.clientY) <= reach;
   return next.detail > 1 || (isNear && next.timeStamp - first.timeStamp < DOUBLE_TAP.ms);
 }
 

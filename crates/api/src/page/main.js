@@ -2,6 +2,7 @@
 
 /** @import { Access, Listing } from "./api.js" */
 import { markRead } from "./actions.js";
+import { recoverRestores } from "./actions.js";
 import * as api from "./api.js";
 import { closeForm, drawForm, openDraft, recoverUnfinished, setAccess, write } from "./compose.js";
 import { Locked, Refusal, takeTokenFromLink, tryOfferedToken, wasLinkScoped } from "./connection.js";
@@ -147,6 +148,7 @@ async function update() {
     seesFleet = await fetchFleet();
     setAccess((access = rights));
     recoverUnfinished();
+    recoverRestores();
     showRoute();
     return false;
   }

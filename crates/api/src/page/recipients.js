@@ -171,6 +171,12 @@ function reveal(open) {
   drawRecipients();
 }
 
+/** @param {string} text */
+export function typeName(text) {
+  input.value = text;
+  reveal(true);
+}
+
 input.addEventListener("input", () => reveal(true));
 input.addEventListener("click", () => reveal(true));
 input.addEventListener("blur", () => {

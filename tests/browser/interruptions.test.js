@@ -1,0 +1,73 @@
+// A second tap or a reload does nothing that was not asked for, and loses nothing that was.
+
+import assert from "node:assert/strict";
+import { beforeEach, test } from "node:test";
+import { isFirefox, network, open, setUp } from "./browser.js";
+import { deliver, emptyInbox } from "./network.js";
+
+setUp(2);
+
+const sender = () => network.office(1);
+const recipient = () => network.office(2);
+
+beforeEach(() => emptyInbox(recipient()));
+
+// Firefox's driver can neither touch nor date its events.
+for (const button of isFirefox ? [] : ["send", "discard"]) {
+  test(`a double tap on a draft does not press ${button}`, async () => {
+    const tab = await open(sender(), { width: 360, hasTouch: true });
+    await tab.write({ to: ["office-2"], subject: button });
+    await tab.sees("Draft saved");
+    const box = await tab.page.locator(`#${button}`).boundingBox();
+    assert.ok(box);
+    const [x, y] = [box.x + box.width / 2, box.y + box.height / 2];
+    await tab.folder("drafts");
+    const row = tab.rows.filter({ hasText: button });
+    await row.waitFor();
+    // As in a longer list, the row lies where the button will be.
+    await row.evaluate((it, top) => Object.assign(it.style, { position: "fixed", inset: `${top}px 0 auto` }), y - 20);
+
+    const driver = await tab.page.context().newCDPSession(tab.page);
+    const began = Date.now() / 1000;
+    const tap = async (/** @type {number} */ offset, /** @type {number} */ timestamp) => {
+      await driver.send("Input.dispatchTouchEvent", {
+        type: "touchStart",
+        touchPoints: [{ x: x + offset, y }],
+        timestamp,
+      });
+      // A finger lifts a little before its click is made.
+      await driver.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [], timestamp: timestamp + 0.05 });
+    };
+    await tap(6, began);
+    await tab.sees("Draft saved");
+    await tap(-6, began + 0.45);
+    await tab.text.fill("still here");
+    await tab.folder("drafts");
+    await tab.sees("still here", row);
+  });
+}
+
+test("a name that is half typed under To outlives a reload, and is not called saved", async () => {
+  const tab = await open(sender());
+  await tab.write({ subject: "half" });
+  await tab.sees("Draft saved");
+  await tab.to.fill("offi");
+  assert.notEqual(await tab.page.locator("#draft-state").innerText(), "Draft saved");
+  await tab.page.reload();
+  await tab.page.getByRole("option", { name: "office-2" }).waitFor();
+  assert.deepEqual([await tab.to.inputValue(), await tab.subject.inputValue()], ["offi", "half"]);
+});
+
+test("an Undo that is pressed during an outage outlives a reload", async () => {
+  await deliver(sender(), recipient(), { subject: "wanted" });
+  const tab = await open(recipient());
+  await tab.page.getByLabel("Select wanted").check();
+  await tab.press("Remove");
+  await tab.lists([]);
+  const caught = tab.proxy.treat(/^PATCH/, "drop request");
+  await tab.press("Undo");
+  await caught;
+  await tab.page.reload();
+  tab.proxy.heal();
+  await tab.lists(["wanted"]);
+});

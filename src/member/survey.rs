@@ -133,6 +133,23 @@ impl Survey {
         Ok(())
     }
 
+    /// A repair gives up what it cannot read, so it is the last resort, and for the member that has applied the most.
+    fn way_past_damage(&self) -> String {
+        let own_row = |it: &GroupStatus| it.members.iter().find(|row| row.id == it.member).and_then(|row| row.lag);
+        let furthest =
+            self.answers.iter().min_by_key(|it| own_row(it).unwrap_or(u64::MAX)).map_or(self.own, |it| it.member);
+        if self.serving {
+            "It serves by itself once it has. Check that machine's disk.".into()
+        } else if self.members.iter().any(|row| row.phase.is_none()) {
+            "Erase nothing. Start every member that is down, or replace one that is gone for good.".into()
+        } else {
+            format!(
+                "Erase nothing. If no other can, since all are damaged, stop member {furthest}, keep a copy of its \
+                 `data`, run `splitmesh repair` there and start it. The others then copy it."
+            )
+        }
+    }
+
     pub fn concerns(&self, dir: &Path) -> Vec<Concern> {
         let declare_dead = |id: MemberId| {
             let dir = dir.display();
@@ -158,6 +175,7 @@ impl Survey {
                         is down, keep a copy of each member's `data`, and start the damaged one with only `bodies` left in it.";
                     ("members_differ", advice.into())
                 }
+                (Phase::Damaged, _) => ("member_damaged", self.way_past_damage()),
                 (Phase::Removed | Phase::Refused, _) => ("member_ending", "It is about to exit: read its log.".into()),
                 _ if self.tolerates == 0 => {
                     let advice = "It serves by itself once it has. An office of one first needs a link to the relays.";
@@ -165,15 +183,23 @@ impl Survey {
                 }
                 _ => ("catching_up", "It serves by itself once it has.".into()),
             };
-            let is_problem = !matches!(answer.phase, Phase::CatchingUp | Phase::Outvoted);
+            let is_problem = match answer.phase {
+                Phase::CatchingUp | Phase::Outvoted => false,
+                Phase::Damaged => !self.serving,
+                _ => true,
+            };
             concerns.push(Concern { name, is_problem, detail, advice });
         }
         for GroupStatus { member, .. } in self.answers.iter().filter(|it| it.times_outvoted > 0) {
-            let detail =
-                format!("the database of member {member} has differed from the others', and was copied afresh");
+            let detail = format!(
+                "the database of member {member} was damaged or differed from the others', and was copied afresh"
+            );
             let advice = "No mail was affected. Check that machine's disk and memory, and restart it.".to_owned();
             concerns.push(Concern { name: "member_differed", is_problem: false, detail, advice });
         }
+        let voters = || self.members.iter().filter(|row| row.status.role != Role::Learner);
+        let spares_a_voter =
+            voters().filter(|row| row.phase == Some(Phase::Serving)).count() > voters().count() / 2 + 1;
         for Row { status: MemberStatus { id, address, role, .. }, .. } in
             self.members.iter().filter(|row| row.phase.is_none())
         {
@@ -181,6 +207,9 @@ impl Survey {
                 _ if awaited.contains(id) => continue,
                 Role::Learner => {
                     format!("member {id} does not answer at {address}, so the others wait for it if most restart")
+                }
+                _ if spares_a_voter => {
+                    format!("member {id} does not answer at {address}, so restart only one other at a time")
                 }
                 _ => format!("member {id} does not answer at {address}, so any other that restarts will wait for it"),
             };

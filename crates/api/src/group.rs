@@ -18,7 +18,7 @@ pub struct GroupStatus {
     pub failures_to_spare: u16,
     /// How many members may be lost at once, when all serve.
     pub tolerates: u8,
-    /// How often since its start this member's database has differed from the majority's.
+    /// How often since its start this member's database was damaged, or differed from the majority's.
     pub times_outvoted: u32,
     /// While it is `disputed`, whether its database passes its own check. `None` until that is known.
     pub intact: Option<bool>,
@@ -32,6 +32,7 @@ pub enum Phase {
     CatchingUp,
     Serving,
     CutOff,
+    Damaged,
     Outvoted,
     Disputed,
     Removed,
@@ -68,6 +69,7 @@ impl From<group::Status> for GroupStatus {
             group::Phase::CatchingUp => (Phase::CatchingUp, Vec::new(), None),
             group::Phase::Serving => (Phase::Serving, Vec::new(), None),
             group::Phase::CutOff => (Phase::CutOff, Vec::new(), None),
+            group::Phase::Damaged => (Phase::Damaged, Vec::new(), None),
             group::Phase::Outvoted => (Phase::Outvoted, Vec::new(), None),
             group::Phase::Disputed => (Phase::Disputed, Vec::new(), None),
             group::Phase::Removed => (Phase::Removed, Vec::new(), None),
@@ -112,6 +114,7 @@ impl GroupStatus {
             Phase::Waiting => format!("has restarted, and waits to hear from {}", awaited.join(" and ")),
             Phase::CatchingUp => "is catching up with the others".into(),
             Phase::CutOff => "does not reach a majority of the members".into(),
+            Phase::Damaged => "has a damaged database, and copies it afresh once another member can give one".into(),
             Phase::Outvoted => "has a database that differs from the majority's, and is copying it afresh".into(),
             Phase::Disputed => {
                 let check = match self.intact {
@@ -137,8 +140,13 @@ impl GroupStatus {
             .gauge("splitmesh_failures_to_spare", "Members that can fail before the office stops.", spare)
             .counter(
                 "splitmesh_outvoted_total",
-                "Times that its database differed from the majority's.",
+                "Times that its database was damaged, or differed from the majority's.",
                 self.times_outvoted,
+            )
+            .counter(
+                "splitmesh_disk_failures_total",
+                "Restarts after a failed sync or another disk error.",
+                splitmesh_node::restart::disk_failures(),
             )
             .gauges("splitmesh_member_serving", "1 if it serves.", "member", each(|it| Some(it.serving.into())))
             .gauges(

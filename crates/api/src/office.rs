@@ -104,8 +104,7 @@ impl Office {
         self.wait_for_relays().await;
         self.check_serves()?;
         self.check_folder_is_current().await?;
-        self.check_standing(drafts).await?;
-        self.check_keys_are_sound(drafts)
+        self.check_standing(drafts).await
     }
 
     /// So that a short deadline counts time switched off, though the power goes just after the answer.
@@ -144,19 +143,6 @@ impl Office {
              leave the deadline out, or try again once it has its link"
         };
         Err(Error::new(Code::Busy, why))
-    }
-
-    /// A snapshot passes a damaged key on. In the log it would stop all members until an absent one is back.
-    fn check_keys_are_sound(&self, drafts: &[Draft]) -> Result<()> {
-        let is_one_absent = self.group().is_some_and(|it| it.status().borrow().members.iter().any(|it| !it.is_serving));
-        for retry in drafts.iter().filter_map(|draft| draft.retry).filter(|_| is_one_absent) {
-            if let Err(error @ (store::Error::Damaged(_) | store::Error::Lost(_))) = self.reader().first_use(retry) {
-                // It may be this member's alone.
-                let why = format!("{error}: try another member, or try again once all serve");
-                return Err(Error::new(Code::Busy, why));
-            }
-        }
-        Ok(())
     }
 
     /// An old folder of an office that has since gained members would accept mail that those never get.

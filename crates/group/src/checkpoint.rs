@@ -205,7 +205,7 @@ impl Checkpoint {
                 }
             }
             Command::Seal(incarnation) if incarnation == self.incarnation() => self.end = self.end.map(|_| End::Sealed),
-            Command::Leave(_) | Command::Retire { .. } | Command::Stop(..) | Command::Seal(_) => {}
+            Command::Leave(_) | Command::Retire { .. } | Command::Stop(..) | Command::Seal(_) | Command::Fence => {}
         }
     }
 

@@ -185,6 +185,10 @@ pub enum Command {
     /// era had dropped.
     #[n(6)]
     Seal(#[n(0)] u64),
+    /// It does nothing. A member that starts has the others commit one, so that no vote of its earlier processes can
+    /// still elect anybody.
+    #[n(7)]
+    Fence,
 }
 
 impl Command {

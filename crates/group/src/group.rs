@@ -3,7 +3,7 @@
 use crate::config::{Config, MemberId};
 use crate::error::{Error, NotServing, ProposeError, Result};
 use crate::host::Disk;
-use crate::member::{self, Parts, Process, WayOn};
+use crate::member::{self, Parts, Process};
 use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
 use crate::replica::{Boxing, Replica, Transfer};
@@ -142,14 +142,9 @@ impl Group {
         self.0.process.vouch_for_reads().await
     }
 
-    /// For a replica that finds itself damaged. Returns once another's has replaced it, or one try has failed.
+    /// For a replica that has damage, and can still apply. Returns once another's has replaced it, or one try has failed.
     pub async fn copy_afresh(&self) {
         self.0.process.copy_afresh().await;
-    }
-
-    /// For a replica that has met damage, or long been unable to read. `is_malformed` says that no read error is the cause.
-    pub fn way_past_bad_page(&self, is_malformed: bool) -> WayOn {
-        self.0.process.way_past_bad_page(is_malformed)
     }
 
     /// This process leaves the view at once, and never enters it again. It goes on voting until it is stopped.

@@ -20,13 +20,14 @@ mod storage;
 mod system;
 mod task;
 mod tuning;
+mod unopened;
 mod upgrade;
 
 pub use config::{Config, Connector, Dial, MemberId, PeerCheck, Seat, Socket, Wrap};
 pub use error::{Error, NotServing, ProposeError, Result};
 pub use group::{Group, found, standing};
-pub use member::WayOn;
 pub use replica::{Delivery, Digest, Holdings, Progress, Replica, Transfer, View};
 pub use status::{Member, OUTDATED, Phase, Role, Status};
 pub use storage::unapplied::Standing;
+pub use unopened::Unopened;
 pub use upgrade::{Agreement, agree_to_upgrade};

@@ -2,8 +2,8 @@
 
 mod announcements;
 mod applier;
-mod bad_page;
 mod barrier;
+mod damage;
 mod digests;
 mod early_commit;
 mod election;
@@ -27,7 +27,6 @@ mod start;
 mod start_rule;
 mod ticker;
 
-pub use bad_page::WayOn;
 pub use presence::leave;
 pub use process::{Parts, Process, found};
 pub use server::run as serve;
@@ -47,6 +46,7 @@ pub async fn launch(parts: Parts, accepted: mpsc::UnboundedReceiver<Connection>)
     spawn(announcements::run(process.clone()));
     spawn(early_commit::run(process.clone()));
     spawn(matching::run(process.clone()));
+    spawn(damage::run(process.clone()));
     spawn(failover::run(process.clone(), inboxes.breaks));
     spawn(retention::archive_for_ever(process.clone()));
     spawn(barrier::run(process.clone(), inboxes.barriers));

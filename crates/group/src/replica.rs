@@ -137,7 +137,9 @@ pub trait Replica: Send + Sync + 'static {
     ///
     /// Nobody may hear of the batch, and nothing that it frees may be erased, before [`Self::confirm`]. Only a view in
     /// which this process does not serve takes effect at once.
-    fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> impl Future<Output = Vec<Digest>> + Send;
+    ///
+    /// `None` if it [is damaged](Self::is_damaged), and has taken nothing from the batch but such a view.
+    fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> impl Future<Output = Option<Vec<Digest>>> + Send;
 
     /// A majority has matched the batches up to this one, but for those from before an `install`. It must not block.
     fn confirm(&self, batch: u64);
@@ -145,8 +147,11 @@ pub trait Replica: Send + Sync + 'static {
     /// Checks the whole replica for damage, to tell an operator which of two that differ to trust.
     fn is_intact(&self) -> impl Future<Output = bool> + Send;
 
-    /// False while its disk fails.
+    /// False while its disk fails, or it is damaged.
     fn is_whole(&self) -> bool;
+
+    /// It has met damage, and applies nothing until an [`install`](Self::install).
+    fn is_damaged(&self) -> bool;
 
     /// It must not block.
     fn holdings(&self) -> Holdings;
@@ -168,11 +173,12 @@ pub trait Replica: Send + Sync + 'static {
 /// A [`Replica`] behind a pointer.
 pub(crate) trait AnyReplica: Send + Sync {
     fn checkpoint(&self) -> Option<Vec<u8>>;
-    fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> BoxFuture<'_, Vec<Digest>>;
+    fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> BoxFuture<'_, Option<Vec<Digest>>>;
     fn confirm(&self, batch: u64);
     fn holdings(&self) -> Holdings;
     fn is_intact(&self) -> BoxFuture<'_, bool>;
     fn is_whole(&self) -> bool;
+    fn is_damaged(&self) -> bool;
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()>;
     fn install(&self, snapshot: &mut dyn Read) -> io::Result<()>;
     fn answer(&self, from: MemberId, question: Bytes) -> BoxFuture<'_, Bytes>;
@@ -186,7 +192,7 @@ impl<R: Replica> AnyReplica for Boxing<R> {
         self.0.checkpoint()
     }
 
-    fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> BoxFuture<'_, Vec<Digest>> {
+    fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> BoxFuture<'_, Option<Vec<Digest>>> {
         Box::pin(self.0.apply(batch, progress))
     }
 
@@ -204,6 +210,10 @@ impl<R: Replica> AnyReplica for Boxing<R> {
 
     fn is_whole(&self) -> bool {
         self.0.is_whole()
+    }
+
+    fn is_damaged(&self) -> bool {
+        self.0.is_damaged()
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {

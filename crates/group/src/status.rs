@@ -23,7 +23,7 @@ pub struct Status {
     pub failures_to_spare: u16,
     /// How many members may be lost at once, when all serve.
     pub tolerates: u8,
-    /// How often this process has found that its replica differed from the majority's.
+    /// How often this process has found that its replica was damaged, or differed from the majority's.
     pub times_outvoted: u32,
     /// While it is `Disputed`: whether its replica passes its own check, once that is known.
     pub is_intact: Option<bool>,
@@ -40,6 +40,8 @@ pub enum Phase {
     Serving,
     /// It hears from no leader that has a majority.
     CutOff,
+    /// Its replica is damaged, and is copied afresh once another member can give one.
+    Damaged,
     /// Its replica differs from the majority's, and is being copied afresh.
     Outvoted,
     /// Replicas differ, and no majority agrees.

@@ -2,20 +2,19 @@
 //!
 //! Only that version could apply those entries. Without them the furthest replica leads, and the others copy it.
 
-use crate::config::{Config, MemberId};
+use crate::config::Config;
 use crate::entry::LogId;
 use crate::error::Result;
 use crate::group::{Group, run_aside};
 use crate::host::Disk;
 use crate::net::wire::Answer;
-use crate::replica::{Delivery, Digest, Holdings, Progress, Replica, Transfer};
 use crate::status::Phase;
 use crate::storage::{LOG, segment::Segments, unapplied};
 use crate::system::{Folder, ThisMachine};
-use bytes::Bytes;
+use crate::unopened::Unopened;
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, pending, ready};
-use std::io::{self, Read, Write};
+use futures_util::future::{BoxFuture, ready};
+use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -52,7 +51,7 @@ pub fn agree_to_upgrade(
     let segments = Segments::new(disk.clone(), Arc::new(ThisMachine), &config.disk_key, LOG);
     let unapplied = run_aside(unapplied::last_that_matters(&segments, checkpoint.as_deref()))?;
     let upgrade = Arc::new(Upgrade { unapplied, is_safe: OnceLock::new() });
-    let group = Group::start_on(disk, config, Arc::new(Unopened(checkpoint)), Some(upgrade.clone()))?;
+    let group = Group::start_on(disk, config, Arc::new(Unopened { checkpoint, install: None }), Some(upgrade.clone()))?;
     let (status, mut decided_at) = (group.status(), None);
     while wait()? {
         match (status.borrow().phase.clone(), upgrade.is_safe.get()) {
@@ -116,52 +115,10 @@ impl Disk for ReadOnly {
     }
 }
 
-/// A replica of which only the checkpoint is known. Raft never starts, so nothing comes to be applied.
-struct Unopened(Option<Vec<u8>>);
-
-impl Replica for Unopened {
-    fn checkpoint(&self) -> Option<Vec<u8>> {
-        self.0.clone()
-    }
-
-    async fn apply(&self, _batch: Vec<Delivery>, _progress: Progress) -> Vec<Digest> {
-        pending().await
-    }
-
-    fn confirm(&self, _batch: u64) {}
-
-    async fn is_intact(&self) -> bool {
-        false
-    }
-
-    fn is_whole(&self) -> bool {
-        false
-    }
-
-    fn holdings(&self) -> Holdings {
-        Holdings::none(0)
-    }
-
-    fn write_snapshot(&self, _out: &mut dyn Write) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    fn install(&self, _snapshot: &mut dyn Read) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    async fn answer(&self, _from: MemberId, _question: Bytes) -> Bytes {
-        Bytes::new()
-    }
-
-    async fn answer_transfer(&self, _from: MemberId, _request: Transfer) -> Transfer {
-        pending().await
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::config::MemberId;
     use crate::entry::Membership;
 
     fn at(index: u64) -> Option<LogId> {

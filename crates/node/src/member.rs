@@ -8,6 +8,7 @@
 
 mod backpressure;
 mod checking;
+mod damaged_start;
 mod entries;
 mod gate;
 mod holding;
@@ -28,5 +29,6 @@ mod transfers;
 mod without_room;
 mod writing;
 
+pub use damaged_start::copy_afresh;
 pub use outdated::{mark_outdated, refuse_if_outdated};
 pub use running::{Member, await_upgrade, found};

@@ -9,16 +9,29 @@ use std::convert::Infallible;
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::{env, fs};
 
 /// Holds the name of the process, and says that the key follows on standard input.
 const RESTARTED: &str = "SPLITMESH_RESTARTED";
+/// Holds the count of [`disk_failures`].
+const DISK_FAILURES: &str = "SPLITMESH_DISK_FAILURES";
 const NAME: &str = "/proc/self/comm";
 
 static KEY: OnceLock<Identity> = OnceLock::new();
 static WAS_SIGNALLED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+static FAILURES: LazyLock<AtomicU32> =
+    LazyLock::new(|| env::var(DISK_FAILURES).ok().and_then(|count| count.parse().ok()).unwrap_or(0).into());
+
+/// How often this process has started again because its disk failed.
+pub fn disk_failures() -> u32 {
+    FAILURES.load(SeqCst)
+}
+
+pub fn count_disk_failure() {
+    FAILURES.fetch_add(1, SeqCst);
+}
 
 /// From here on, SIGTERM and SIGINT call off a restart.
 pub fn note_signals() -> io::Result<()> {
@@ -60,6 +73,6 @@ fn exec(identity: &Identity) -> io::Result<Infallible> {
     let ((key, mut to_key), mut arguments) = (io::pipe()?, env::args_os());
     to_key.write_all(&identity.seed())?;
     let mut command = Command::new("/proc/self/exe");
-    command.arg0(arguments.next().unwrap_or_default()).args(arguments);
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments).env(DISK_FAILURES, disk_failures().to_string());
     Err(command.env(RESTARTED, fs::read_to_string(NAME)?.trim_end()).stdin(key).exec())
 }

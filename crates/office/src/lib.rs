@@ -85,6 +85,7 @@ impl Process {
             return Err(error);
         }
         tracing::error!(error = format!("{error:#}"), "this member cannot go on, and tries a new start");
+        restart::count_disk_failure();
         std::thread::sleep(RETRY_AFTER);
         self.signals.restart(None);
         Ok(())
@@ -125,22 +126,27 @@ impl Process {
         let Self { folder, identity, roster, settings, id, .. } = self;
         let (data, key) = (folder.data_path(), DiskKey::of(identity));
         let owner = Owner { network: roster.network(), office: *id };
-        let explain = |error: Error| {
-            if !error.is_damage() {
-                return explain(error, &data);
-            }
-            let advice = "unless the disk is at fault, move all but `bodies` out of that folder, and keep it: the \
-                          member then gets a database from the others. If there are none, restore a backup";
-            anyhow::Error::new(error).context(format!("cannot use the store in {} ({advice})", data.display()))
-        };
+        let explain = |error| explain(error, &data);
         let own_id = seat.member;
         member::refuse_if_outdated(&data, true)?;
-        if let Some(earlier) = Store::awaits_upgrade(&data, &key).map_err(explain)?
+        let earlier =
+            Store::awaits_upgrade(&data, &key).or_else(|error| error.is_lasting().then_some(None).ok_or(error));
+        if let Some(earlier) = earlier.map_err(explain)?
             && !member::await_upgrade(folder, identity, seat.clone(), earlier, &mut transport)?
         {
             return Ok(());
         }
-        let store = Store::open_replica(&data, owner, &key, own_id, limits(settings)).map_err(explain)?;
+        let store = loop {
+            match Store::open_replica(&data, owner, &key, own_id, limits(settings)) {
+                Err(error) if error.is_lasting() && seat.has_company => {
+                    tracing::error!(%error, "this member's database is damaged, so it copies it afresh");
+                    if !member::copy_afresh(folder, identity, seat.clone(), &mut transport)? {
+                        return Ok(());
+                    }
+                }
+                opened => break opened.map_err(explain)?,
+            }
+        };
         ShareFiles::erase_all(&data).with_context(|| format!("cannot use {}", data.display()))?;
         let mut member =
             Member::start(folder, identity, seat, (store, limits(settings)), settings.spares_give_way, &transport)?;
@@ -170,7 +176,14 @@ impl Process {
             served = member::mark_outdated(&data, true);
         }
         let is_restarting = self.signals.restart.lock().is_some();
-        member.stop(is_restarting)?.map_err(explain).and(served)
+        match member.stop(is_restarting)? {
+            Err(error) if error.is_lasting() => {
+                tracing::error!(%error, "this member's new database does not open, so it starts again and takes another");
+                self.signals.restart(None);
+                served
+            }
+            stopped => stopped.map_err(explain).and(served),
+        }
     }
 
     /// `start_store` starts the thread that takes requests, and `judge` has what that ends with.

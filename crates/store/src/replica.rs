@@ -1,9 +1,9 @@
 //! The store as one member's copy of its office's. Only the log changes it, and all that a command's effect depends on
 //! comes from the log too.
 
-use crate::mend::read_through;
+use crate::database::Database;
 use crate::rows::{Record, Replication};
-use crate::{Commit, DiskKey, Pins, Placements, Result, Role, Store, Survey, database, rebuild};
+use crate::{Commit, DiskKey, Error, Pins, Placements, Reader, Result, Role, Store, Survey, database, rebuild};
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{self, Change, Command, Context, Tables};
 use splitmesh_protocol::{Incarnation, Time};
@@ -27,17 +27,6 @@ impl Store {
 
     pub fn file_of_bodies(&self) -> Arc<File> {
         self.file.file.clone()
-    }
-
-    /// Whether the disk gives all of the database, so that a page which SQLite cannot read is bad in its bytes.
-    /// The file stays open in `kept`, since closing it would end SQLite's locks.
-    pub fn reads_through(&self, kept: &mut Option<File>) -> bool {
-        let mut read = || {
-            let file = kept.take().map_or_else(|| File::open(self.dir.join(database::FILE)), Ok)?;
-            read_through(kept.insert(file))?;
-            read_through(&File::open(self.dir.join(database::LOG_FILE))?)
-        };
-        read().is_ok()
     }
 
     /// What the commits since the last call have changed.
@@ -66,11 +55,30 @@ impl Store {
     }
 }
 
+impl Reader {
+    /// For what can still be read of a member's store that does not open.
+    pub fn of_damaged(dir: &Path, key: &DiskKey) -> Result<Self> {
+        // SQLite would take an emptied file for a new one, and delete the log beside it.
+        if dir.join(database::FILE).metadata()?.len() == 0 {
+            return Err(Error::damaged("the database is empty"));
+        }
+        Self::open(dir, Database::unlock(database::connect(dir)?, key)?.cipher, 0)
+    }
+
+    pub fn replication(&self) -> Result<Option<Replication>> {
+        self.db.replication()
+    }
+}
+
 impl Commit<'_> {
     /// A holder leaves room only for the key of the parcel that it takes. So when room is short, one parcel waits for
     /// its key at a time for each mailbox. One that is off must hold up no other.
     pub fn must_key_parcels_first(&mut self, mailbox: OfficeId) -> bool {
         self.members.are_short_of_room() && self.backlog(mailbox).unkeyed_copies > 0
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
     }
 
     /// `now` is the log's running time.

@@ -356,6 +356,8 @@ pub struct Replication {
     /// The number of the last view.
     pub view: u32,
     pub shard_map: ShardMap,
+    /// How many requests and commands could not be carried out.
+    pub refusals: u64,
 }
 
 #[derive(PartialEq, Serialize)]

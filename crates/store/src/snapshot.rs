@@ -64,7 +64,8 @@ impl Snapshot {
 
     /// It takes the place of the store that `old` reads, at the next opening. From the call until then, nothing else may
     /// write or erase in the file of bodies. After a failure that store is as it was.
-    pub fn accept(self, old: &Reader) -> Result<()> {
+    pub fn accept<'a>(self, old: impl Into<Option<&'a Reader>>) -> Result<()> {
+        let old = old.into();
         let (dir, own) = (self.dir.clone(), database::open_private(&self.dir.join(bodies::FILE))?);
         let len = own.metadata()?.len();
         let accept = || {
@@ -76,12 +77,12 @@ impl Snapshot {
         accept().inspect_err(|_| drop(rebuild::abandon(&dir).and_then(|()| own.set_len(len))))
     }
 
-    fn move_content_to(&self, own: &File, mut end: u64, old: &Reader) -> Result<()> {
+    fn move_content_to(&self, own: &File, mut end: u64, old: Option<&Reader>) -> Result<()> {
         let (path, cipher) = (self.dir.join(rebuild::FOLDER).join(bodies::FILE), &self.db.cipher);
         let (brought, mut kept) = (File::open(&path)?, RangeSet::new());
         self.db.move_pieces(|subject, piece| {
             // The old database may be damaged, and be replaced for that reason.
-            let copy = old.db.piece_of(subject).ok().flatten().filter(|copy| copy.has_lengths_of(piece));
+            let copy = old.and_then(|old| old.db.piece_of(subject).ok()?).filter(|copy| copy.has_lengths_of(piece));
             let (sealed, opened) = piece.read(&brought, cipher);
             let will_do =
                 |copy: &Piece| copy.read(own, cipher).1.is_some_and(|own| opened.as_ref().is_none_or(|it| *it == own));

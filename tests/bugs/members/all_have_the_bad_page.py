@@ -1,4 +1,4 @@
-"""Every member has the same bad page, so none can be copied. It must cost only the send that reaches it.
+"""Every member has the same bad page, so none can be copied. It is of an index, so it must cost no mail.
 --control: no bad page."""
 
 from rig.disks import root_page, zero_database
@@ -17,11 +17,11 @@ def test():
         member.launch()
     net.ready()
     a.send_unchecked(other, b"keyed")
-    need(CONTROL or within(lambda: a.said("cannot use the disk"), 30), "the send did not reach the page")
+    need(CONTROL or within(lambda: a.said("stops applying"), 30), "the send did not reach the page")
     if not within(lambda: a.call("POST", f"/v1/messages?to={other}", b"unkeyed")[0] == 202, 90, 1):
         return f"the office does not go on: {a.last_words()}"
-    if b"unkeyed" not in [body for _, body in other.take(1 + CONTROL, 60)]:
-        return "the next message did not arrive"
+    if [body for _, body in other.take(2, 60)] != [b"keyed", b"unkeyed"]:
+        return "a message did not arrive"
 
 
 run(test)

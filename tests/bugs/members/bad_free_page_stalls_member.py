@@ -29,7 +29,7 @@ def test():
     until(lambda: len(a.inbox()) == len(ids), 60, "the mail did not arrive")
     if not within(lambda: len(bad.inbox()) == len(ids), 90, 1):
         return f"the member does not repair itself: {bad.last_words()}"
-    need(CONTROL or bad.said("cannot use the disk"), "no command reached the page")
+    need(CONTROL or bad.said("stops applying"), "no command reached the page")
 
 
 run(test)

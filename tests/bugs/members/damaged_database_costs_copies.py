@@ -1,5 +1,5 @@
-"""One of three members is gone for good, and another will not start, since its database is damaged. The operator
-follows that one's advice, and replaces the first. Its file of bodies is sound. --control: nothing is damaged.
+"""One of three members is gone for good, and another starts on a database that is too damaged to open. Its file of
+bodies is sound. The operator only replaces the first. --control: nothing is damaged.
 """
 
 import os
@@ -8,7 +8,7 @@ from signal import SIGCONT, SIGSTOP
 from rig.disks import root_page, zero_database
 from rig.group import Group
 from rig.office import digest
-from rig.verdict import CONTROL, run, say, until, within
+from rig.verdict import CONTROL, need, run, until, within
 
 
 def test():
@@ -24,13 +24,6 @@ def test():
     bad.stop()
     if not CONTROL:
         zero_database(bad, root_page(bad, "inbox"), 1024)
-        bad.launch()
-        until(bad.is_dead, 60, "it did not refuse to start")
-        say(advice := bad.last_words())
-        aside = bad.data.rename(bad.dir / "aside")
-        if "all but `bodies`" in advice:
-            bad.data.mkdir(0o700)
-            (aside / "bodies").rename(bad.data / "bodies")
     bad.launch()
     net.members.remove(dead)
     new = sound.at(net.home / "new", "127.0.0.1:8000")
@@ -38,6 +31,7 @@ def test():
     if not within(lambda: sound.cli(*replace, timeout=200).returncode == 0, 90, 1):
         sound.cli(*replace, "--lose-mail", timeout=200)
     until(sound.serves, 60, "the office does not serve")
+    need(CONTROL or bad.said("database is damaged"), "it met no damage")
     if lost := net.deliver(away, sent, 30):
         return f"mail was lost that a sound file still had: {lost}"
 

@@ -1,4 +1,3 @@
-# Expected to fail: the office does not go on
 """Both members have a list of free pages that leads to a bad one, so neither can copy from the other. Every row is
 sound. --control: nothing is damaged.
 """

@@ -23,7 +23,7 @@ def test():
     ids = other.batch(a, [({}, b"note")] * 100)
     if not within(lambda: all(len(member.inbox()) == len(ids) for member in net.members), 120, 1):
         return f"the office does not go on: {bad.last_words()}"
-    need(CONTROL or bad.said("cannot use the disk"), "no command reached the page")
+    need(CONTROL or bad.said("stops applying"), "no command reached the page")
 
 
 run(test)

@@ -1,4 +1,3 @@
-# Expected to fail at times: which said that one member can fail, accepts nothing
 """One bit flips in the row of an idempotency key at a plain office, which then grows to three. One member freezes, and
 the send is repeated at once with `Recipient-Id`. Other mail must go on. --control: no bit flips.
 """

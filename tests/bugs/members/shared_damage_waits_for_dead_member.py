@@ -1,4 +1,3 @@
-# Expected to fail: accept no mail
 """One of three members is down, and a send meets damage that all have. A trigger stands for that.
 --control: none is down.
 """

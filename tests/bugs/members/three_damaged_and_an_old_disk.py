@@ -1,4 +1,3 @@
-# Expected to fail at times: an accepted message's id now names another
 """All three members have met damage. A later send meets more at two of them, while the third answers but cannot sync.
 One of the two then goes back to a snapshot. Triggers stand for the damage. --control: the third has met none.
 """

@@ -24,9 +24,10 @@ def test():
     net.healthy()
     sound.signal(SIGSTOP)
     until(lambda: bad.call("POST", f"/v1/messages?to={away}", b"first")[0] == 202, 30, "two did not go on")
+    copies = lost.said("taking a snapshot")
     bad.send_unchecked(away, b"refused")
-    need(CONTROL or within(lambda: lost.said("cannot use the disk"), 30), "the send did not reach the page")
-    within(lambda: CONTROL or lost.said("the disk works again") and bad.serves(), 30)
+    need(CONTROL or within(lambda: lost.said("stops applying"), 30), "the send did not reach the page")
+    within(lambda: CONTROL or lost.said("taking a snapshot") > copies and bad.serves(), 30)
     status, answer = bad.call("POST", f"/v1/messages?to={away}", b"pay Ann")
     sent = {json.loads(answer)["id"]: digest(b"pay Ann")} if status == 202 else {}
     say("accepted:", sent)

@@ -29,6 +29,8 @@ def test():
     if not CONTROL and not within(lambda: member.logged().count("office started") > starts, 60):
         return "a member goes on after a failed sync as if there had been none"
     net.healthy()
+    if member.metric("disk_failures_total") != (not CONTROL):
+        return "the metric does not count the failed sync"
     send()
     if lost := net.deliver(away, sent):
         return f"accepted mail did not arrive: {lost}"

@@ -1,5 +1,6 @@
 //! Feeds the replica: committed entries, views, and snapshots.
 
+use super::health::DAMAGED;
 use super::matching::{self, Dispute};
 use super::process::{Process, stored_checkpoint};
 use super::{report, snapshot};
@@ -41,7 +42,7 @@ pub async fn run(process: Arc<Process>) {
             biased;
             true = has_left, if is_own => deliver(&process, Plan::after(&process)).await,
             Some((source, last)) = wanted => install(&process, source, last, &mut failed_snapshots).await,
-            plan = prepare(&process) => deliver(&process, plan).await,
+            plan = prepare(&process), if !process.replica.is_damaged() => deliver(&process, plan).await,
         }
     }
 }
@@ -126,7 +127,16 @@ async fn deliver(process: &Process, plan: Plan) {
     batch.note_leaving(process);
     let (sources, deliveries) = batch.deliveries.into_iter().unzip();
     let progress = Progress { batch: number, checkpoint: plan.checkpoint, entries: plan.entries, sources };
-    let (checkpoint, digests) = progress.chain(&process.replica.apply(deliveries, progress.clone()).await);
+    let digests = process.replica.apply(deliveries, progress.clone()).await;
+    if process.replica.is_damaged() {
+        outbox.give_up(DAMAGED);
+    }
+    let Some(digests) = digests else {
+        process.matching.abandon_batch(before.applied);
+        process.is_own.send_modify(|is_own| *is_own &= batch.view.is_own);
+        return report::publish(process);
+    };
+    let (checkpoint, digests) = progress.chain(&digests);
     process.matching.end_batch(number, digests, process.tuning.digests_kept);
     let is_news =
         process.is_own.send_replace(batch.view.is_own) != batch.view.is_own || batch.view.number != before.view;
@@ -155,19 +165,18 @@ impl Batch {
     }
 }
 
-/// The leader's own replica may be what fails, so every second try goes to one of the others in turn.
-fn source_after(process: &Process, leader: MemberId, failures: usize) -> MemberId {
-    let others: Vec<_> =
-        process.peers.addresses().into_keys().filter(|it| ![process.me, leader].contains(it)).collect();
-    if failures.is_multiple_of(2) || others.is_empty() { leader } else { others[failures / 2 % others.len()] }
+/// The first choice's own replica may be what fails, so every second try goes to one of the others in turn.
+fn source_after(process: &Process, first: MemberId, failures: usize) -> MemberId {
+    let others: Vec<_> = process.peers.addresses().into_keys().filter(|it| ![process.me, first].contains(it)).collect();
+    if failures.is_multiple_of(2) || others.is_empty() { first } else { others[failures / 2 % others.len()] }
 }
 
 async fn install(process: &Process, source: MemberId, last: LogId, failures: &mut usize) {
     let applied = process.applied().applied;
-    let is_damaged = process.damage.lock().is_being_replaced;
-    let is_wrong = is_damaged || process.matching.dispute() == Some(Dispute::Outvoted);
-    if applied < Some(last) || is_wrong {
-        let source = if is_wrong { source } else { source_after(process, source, *failures) };
+    let (is_damaged, is_outvoted) = (process.is_damaged(), process.matching.dispute() == Some(Dispute::Outvoted));
+    if applied < Some(last) || is_damaged || is_outvoted {
+        let is_chosen = source == process.me || is_outvoted && !is_damaged;
+        let source = if is_chosen { source } else { source_after(process, source, *failures) };
         process.outbox.give_up("it needs a snapshot");
         if *process.is_own.borrow() {
             return;
@@ -178,6 +187,7 @@ async fn install(process: &Process, source: MemberId, last: LogId, failures: &mu
         match snapshot::pull(process, source, applied.map_or(last, |applied| applied.max(last))).await {
             Ok(()) => {
                 *failures = 0;
+                process.damage.lock().times_replaced += u32::from(is_damaged);
                 adopt_snapshot(process);
             }
             Err(error) => {
@@ -200,8 +210,6 @@ fn adopt_snapshot(process: &Process) {
         Err(error) => process.end_as(Phase::Refused(error.to_string())),
     }
     process.standing.lock().vouched = None;
-    let mut damage = process.damage.lock();
-    (damage.is_malformed, damage.gave_up_at) = (false, None);
 }
 
 fn publish(process: &Process, checkpoint: Checkpoint) {

@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use tokio::time::Instant;
 
+pub const DAMAGED: &str = "its database is damaged";
+
 pub struct Health {
     tuning: Arc<Tuning>,
     pub ticks: u64,
@@ -22,6 +24,7 @@ pub struct Health {
     pub has_quorum: bool,
     /// Whether its replica differs from another.
     pub is_disputed: bool,
+    pub is_damaged: bool,
     pub is_overloaded: bool,
     applying: Stall,
     matching: Stall,
@@ -72,6 +75,7 @@ impl Health {
             heartbeat_in_hand,
             owed,
             is_disputed: false,
+            is_damaged: false,
             is_overloaded: false,
             applying,
             matching,
@@ -124,6 +128,7 @@ impl Health {
     /// Why it may not stay in the view. Lag is no reason: the others would only have more to do.
     pub fn ailment(&self) -> Option<&'static str> {
         let ailments = [
+            (self.is_damaged, DAMAGED),
             (!self.has_quorum, "it cannot reach a majority"),
             (self.leaderless >= self.tuning.grace, "it has no leader"),
             (self.broken >= self.tuning.grace, "its disk fails"),

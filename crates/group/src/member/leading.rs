@@ -40,7 +40,8 @@ impl Leader {
             return;
         }
         _ = raft.trigger().heartbeat().await;
-        for session in self.lapsed(process, ticks) {
+        // A damaged replica would never show that they have left.
+        for session in self.lapsed(process, ticks).into_iter().filter(|_| !process.is_damaged()) {
             spawn(submit(process, Command::Leave(session)).map(drop));
         }
         if !is_fit && ticks >= self.next_handover && reconfigure::hand_over(process, raft).await {

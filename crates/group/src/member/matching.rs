@@ -78,6 +78,11 @@ impl Matching {
         state.batches
     }
 
+    /// The replica has applied none of it.
+    pub fn abandon_batch(&self, applied: Option<LogId>) {
+        self.applying.send_replace(applied);
+    }
+
     pub fn end_batch(&self, number: u64, digests: Vec<(LogId, Digest)>, most_kept: usize) {
         let state = &mut *self.state.lock();
         // The end of the batch before may still be being compared.
@@ -225,8 +230,7 @@ async fn compare(process: &Arc<Process>, entry: LogId) {
 /// A voter that lacks the entry decides nothing, since it would have to copy one side. So if only such are left, a replica
 /// that fails its own check gives way to those that pass theirs, if they agree. Gives one of them.
 fn give_way_in_a_tie(process: &Process, tally: &Tally) -> Option<MemberId> {
-    let has_given_up = process.damage.lock().gave_up_at.is_some();
-    let has_given_way = has_given_up || process.matching.state.lock().has_given_way;
+    let has_given_way = process.matching.state.lock().has_given_way;
     (has_given_way || process.matching.is_intact() == Some(false)).then_some(())?;
     let is_intact = |voter| process.health.lock().pulse(voter).and_then(|pulse| pulse.is_intact);
     // The intact ones see no more dispute once this one has given way, and then say nothing of their checks.
@@ -323,9 +327,9 @@ pub async fn testify(process: &Process, entry: LogId) -> Reply {
         }
     };
     _ = timeout(process.tuning.tick, applied).await;
-    let is_made_up = process.damage.lock().gave_up_at.is_some_and(|start| entry.index >= start);
     Reply::Testimony(match process.matching.digest_at(entry) {
-        _ if is_made_up || process.matching.state.lock().has_given_way => Testimony::Lacking,
+        // It will take another's outcomes, which after a repair may even differ from those that it had.
+        _ if process.is_damaged() || process.matching.state.lock().has_given_way => Testimony::Lacking,
         Some(digest) => Testimony::Digest(digest),
         None if process.applied().applied >= Some(entry) => Testimony::Forgotten,
         None if process.log.contains(entry) == Some(true) => Testimony::NotYet,

@@ -29,7 +29,7 @@ pub async fn run(process: &Arc<Process>) {
 fn is_eligible(process: &Process) -> bool {
     let has_left = process.outbox.session().is_none() && !*process.is_own.borrow();
     let is_sound = process.replica.is_whole() && !process.log.is_failing() && process.health.lock().keeps_up();
-    let is_sound = is_sound && !process.damage.lock().is_being_replaced;
+    let is_sound = is_sound && !process.is_damaged();
     // While there are too few voters to bear a loss, a new member first becomes one.
     let membership = process.membership();
     let has_place = membership.is_voter(process.me)

@@ -1,5 +1,6 @@
 //! What the tasks of a member share.
 
+use super::damage::Damage;
 use super::health::Health;
 use super::matching::Matching;
 use super::outbox::Outbox;
@@ -81,7 +82,9 @@ pub struct Process {
     /// Held while the status is worked out, so that an older one never replaces a newer.
     pub reporting: Mutex<()>,
     pub is_stopping: AtomicBool,
-    pub damage: Mutex<super::snapshot::Damage>,
+    pub damage: Mutex<Damage>,
+    /// At each tick while the replica is damaged.
+    pub damage_found: Notify,
     /// Held during a change of members.
     pub changing: Arc<tokio::sync::Mutex<()>>,
     pub submissions: mpsc::UnboundedSender<Submission>,
@@ -185,6 +188,7 @@ impl Process {
             reporting: Mutex::default(),
             is_stopping: AtomicBool::default(),
             damage: Mutex::default(),
+            damage_found: Notify::new(),
             changing: Arc::default(),
             started: Instant::now(),
             seat,

@@ -11,10 +11,9 @@ pub fn own_pulse(process: &Process) -> Pulse {
     let applied = process.applied();
     let in_view = applied.session_of(process.me).is_some_and(|(_, serving)| serving == process.id);
     let has_given_up = in_view && process.outbox.session().is_none();
-    let (is_whole, is_malformed) = (process.replica.is_whole(), process.damage.lock().is_malformed);
+    let is_whole = process.replica.is_whole() && !process.is_damaged();
     let is_able = is_whole && !process.is_stopping() && process.standing.lock().has_caught_up;
     let is_intact = process.matching.is_intact();
-    let needs_snapshot = process.wanted_snapshot.borrow().is_some_and(|(_, last)| applied.applied < Some(last));
     let health = process.health.lock();
     Pulse {
         process: process.id,
@@ -27,8 +26,6 @@ pub fn own_pulse(process: &Process) -> Pulse {
         is_intact,
         is_stopping: process.is_stopping(),
         is_whole,
-        is_malformed,
-        needs_snapshot,
     }
 }
 
@@ -49,13 +46,15 @@ fn status(process: &Process) -> Status {
     let (applied, membership, own) = (process.applied(), process.membership(), own_pulse(process));
     let is_own = *process.is_own.borrow() && process.outbox.session().is_some();
     let (is_polling, waiting_for) = (process.raft().is_none(), process.standing.lock().waiting_for.clone());
-    let (dispute, holdings) = (process.matching.dispute(), process.replica.holdings());
+    let (dispute, holdings, is_damaged) =
+        (process.matching.dispute(), process.replica.holdings(), process.is_damaged());
     let health = process.health.lock();
     let leader =
         process.log.leader().map(|leader| leader.member).filter(|_| health.hears_leader() && health.has_quorum);
     let phase = process.fate.borrow().clone().unwrap_or(match () {
         () if is_polling => Phase::Polling { waiting_for },
         () if is_own => Phase::Serving,
+        () if is_damaged => Phase::Damaged,
         () if dispute == Some(Dispute::Outvoted) => Phase::Outvoted,
         () if dispute == Some(Dispute::Split) => Phase::Disputed,
         () if !health.has_quorum || health.leaderless >= process.tuning.silence => Phase::CutOff,
@@ -105,7 +104,7 @@ fn status(process: &Process) -> Status {
         last_removed: applied.last_removed.as_deref().cloned(),
         failures_to_spare: spare.min().unwrap_or(0).min(spare_writers).min(spare_copies),
         tolerates: applied.roll.tolerance().min(voters_bear).min(holdings.fewest_made.saturating_sub(1)),
-        times_outvoted: process.matching.times_outvoted() + process.damage.lock().times_found,
+        times_outvoted: process.matching.times_outvoted() + process.damage.lock().times_replaced,
         is_intact: process.matching.is_intact(),
     }
 }

@@ -16,39 +16,13 @@ use tokio::time::{sleep, timeout};
 /// The snapshot that one connection is taking.
 pub type Outflow = Mutex<Option<Pieces>>;
 
-/// What the replica has found in itself.
-#[derive(Default)]
-pub struct Damage {
-    pub is_being_replaced: bool,
-    pub times_found: u32,
-    /// Until the replica is replaced.
-    pub is_malformed: bool,
-    /// From this index on its digests are made up, likewise.
-    pub gave_up_at: Option<u64>,
-}
-
-impl Process {
-    /// Leaves the view, and tries once to take a snapshot from a member that serves. It does nothing if there is none.
-    pub async fn copy_afresh(&self) {
-        let applied = self.applied();
-        let others = applied.sessions().map(|(session, _)| session.member).filter(|&it| it != self.me);
-        let sources: Vec<_> = others.filter(|&it| !self.is_silent(it)).collect();
-        let Some(last) = applied.applied.filter(|_| !sources.is_empty()) else { return };
-        {
-            let mut damage = self.damage.lock();
-            // The last source may have been damaged too.
-            let source = sources[damage.times_found as usize % sources.len()];
-            damage.is_being_replaced = true;
-            self.wanted_snapshot.send_replace(Some((source, last)));
-        }
-        _ = self.wanted_snapshot.subscribe().wait_for(Option::is_none).await;
-        let mut damage = self.damage.lock();
-        (damage.is_being_replaced, damage.times_found) = (false, damage.times_found + 1);
-    }
-}
-
 /// Replaces the replica with one that has applied `last`.
 pub async fn pull(process: &Process, source: MemberId, last: LogId) -> io::Result<()> {
+    let (giver, taker) = (process.replica.clone(), process.replica.clone());
+    let install = |pieces| process.machine.consume(pieces, Box::new(move |snapshot| taker.install(snapshot)));
+    if source == process.me {
+        return install(process.machine.produce(Box::new(move |out| giver.write_snapshot(out)))).await;
+    }
     let address = process.peers.addresses().remove(&source).ok_or(io::ErrorKind::AddrNotAvailable)?;
     let link = process.peers.dial(&address, Traffic::Content, Some(source), process.tuning.replica_patience);
     let call = async |request| match link.call(&request, Bytes::new()).await? {
@@ -71,9 +45,7 @@ pub async fn pull(process: &Process, source: MemberId, last: LogId) -> io::Resul
         };
         tokio::select! { biased; () = pass_on => {}, () = silence => {} }
     };
-    let replica = process.replica.clone();
-    let install = process.machine.consume(pieces, Box::new(move |snapshot| replica.install(snapshot)));
-    tokio::join!(biased; feed, install).1
+    tokio::join!(biased; feed, install(pieces)).1
 }
 
 /// The ticker may not be watching the source: this member's own membership can be old, or empty.
@@ -90,7 +62,7 @@ async fn until_silent(process: &Process, source: MemberId) {
 
 pub async fn open(process: &Process, outflow: &Outflow, last: LogId) -> Reply {
     let has_applied = timeout(process.tuning.disk_patience, process.has_applied(last)).await.is_ok();
-    let is_sound = process.replica.is_whole() && process.matching.dispute().is_none();
+    let is_sound = process.replica.is_whole() && !process.is_damaged() && process.matching.dispute().is_none();
     if !has_applied || !is_sound {
         return Reply::Unable;
     }

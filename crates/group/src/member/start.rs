@@ -1,10 +1,10 @@
-//! Keeps Raft stopped until every other voter has been polled, since this disk may be old or empty.
+//! Keeps Raft stopped until enough other voters have been polled, since this disk may be old or empty.
 
 use super::process::Process;
 
-use super::start_rule::{Verdict, judge, memberships, unheard_voters};
+use super::start_rule::{Verdict, has_running_majority, judge, memberships, unheard_voters};
 use crate::config::MemberId;
-use crate::entry::{Ballot, Era, Membership, Term, Vote, next_index};
+use crate::entry::{Ballot, Command, Era, Membership, Term, Vote, next_index};
 use crate::host::Traffic;
 use crate::net::link::Link;
 use crate::net::peers::Lane;
@@ -31,7 +31,8 @@ pub async fn run(process: &Arc<Process>) {
     // dial that they began while this machine was down has timed out.
     let wait = process.tuning.control_patience + process.tuning.tick * 3;
     let awaits_calls_until = Instant::now() + if process.is_founding() { Duration::ZERO } else { wait };
-    let mut poller = Poller { process, links: BTreeMap::new(), latest: Membership::default(), awaits_calls_until };
+    let mut poller =
+        Poller { process, links: BTreeMap::new(), latest: Membership::default(), awaits_calls_until, is_fenced: false };
     loop {
         let (verdict, answers) = loop {
             match poller.poll().await {
@@ -125,6 +126,8 @@ struct Poller<'a> {
     /// The latest that anyone has applied, by the answers of earlier rounds.
     latest: Membership,
     awaits_calls_until: Instant,
+    /// As [`judge`] takes it.
+    is_fenced: bool,
 }
 
 impl Poller<'_> {
@@ -169,6 +172,9 @@ impl Poller<'_> {
         let expects_company = process.seat.has_company && process.standing.lock().declared_dead.is_empty()
             || began < self.awaits_calls_until;
         let verdict = if expects_company && knows_nobody() { Err(Vec::new()) } else { verdict };
+        if verdict.is_err() && !self.is_fenced && has_running_majority(process.me, &answers) {
+            self.is_fenced = fence(process, &answers).await;
+        }
         let waiting_for = verdict.as_ref().err().cloned().unwrap_or_default();
         process.standing.lock().waiting_for = waiting_for;
         Some((verdict.ok().filter(|_| process.fate.borrow().is_none())?, answers))
@@ -176,7 +182,7 @@ impl Poller<'_> {
 
     fn judge(&self, answers: &[Answer], declared_dead: &BTreeSet<MemberId>) -> Result<Verdict, Vec<MemberId>> {
         let absent = unheard_voters(&self.latest, answers, declared_dead);
-        if absent.is_empty() { judge(self.process.me, answers, declared_dead) } else { Err(absent) }
+        if absent.is_empty() { judge(self.process.me, answers, declared_dead, self.is_fenced) } else { Err(absent) }
     }
 
     fn call(&mut self, address: String) -> impl Future<Output = Option<(Reply, Bytes)>> + use<> {
@@ -188,6 +194,13 @@ impl Poller<'_> {
             .or_insert_with_key(|address| peers.dial(address, Traffic::Log, None, tuning.control_patience));
         link.call(&Request::Poll, Bytes::new())
     }
+}
+
+/// A leader that has answered this process hears no earlier one of its member, so it commits the fence without them.
+async fn fence(process: &Process, answers: &[Answer]) -> bool {
+    let leaders = answers.iter().filter(|answer| answer.member != process.me && answer.ballot.member == answer.member);
+    let Some(leader) = leaders.max_by_key(|answer| answer.ballot) else { return false };
+    matches!(process.peers.tell(leader.member, Lane::Log, &Request::Submit(Command::Fence)).await, Some(Reply::Done))
 }
 
 /// Answers only a process that can be reached at its member's address, so that a clone never starts.
@@ -233,7 +246,7 @@ fn adopt(process: &Process, verdict: Verdict, answers: &[Answer]) {
         ballot = Ballot { term: Term { era, count: 0 }, member: process.me };
         witnesses = answers.iter().map(|answer| answer.process).collect();
     }
-    tracing::debug!(member = process.me, ?ballot, ?floor, is_in_doubt, "every other voter has answered");
+    tracing::debug!(member = process.me, ?ballot, ?floor, is_in_doubt, "enough voters have answered");
     let mut standing = process.standing.lock();
     standing.floor = floor.filter(|_| !is_planted(Bug::VoteFromOldDisk));
     standing.witnesses = (ballot.term.era, witnesses);

@@ -43,16 +43,37 @@ pub fn unheard_voters(earlier: &Membership, answers: &[Answer], declared_dead: &
     voters.difference(declared_dead).copied().filter(|&voter| !has_answered(voter)).collect()
 }
 
+fn voter_sets(answers: &[Answer]) -> Vec<&BTreeSet<MemberId>> {
+    memberships(answers).into_iter().flat_map(|known| &known.voters).collect()
+}
+
+/// Whether a majority of the voters, `me` aside, have caught up since they started. It then meets every majority that
+/// has confirmed anything in a member that remembers.
+pub fn has_running_majority(me: MemberId, answers: &[Answer]) -> bool {
+    let is_running = |member| member != me && answers.iter().any(|answer| answer.member == member && !answer.is_fresh);
+    voter_sets(answers).iter().all(|set| is_majority(set, is_running))
+}
+
 /// `answers` includes that of `me`. Fails with the members that have yet to answer, or with none if it is for others to act.
-pub fn judge(me: MemberId, answers: &[Answer], declared_dead: &BTreeSet<MemberId>) -> Result<Verdict, Vec<MemberId>> {
-    let sets: Vec<&BTreeSet<MemberId>> = memberships(answers).into_iter().flat_map(|known| &known.voters).collect();
+///
+/// An absent voter may hold a vote that this member has forgotten. That is void if `is_fenced`: before these answers, the
+/// others committed an entry which is newer than this process, and so than any log that the vote was for.
+pub fn judge(
+    me: MemberId,
+    answers: &[Answer],
+    declared_dead: &BTreeSet<MemberId>,
+    is_fenced: bool,
+) -> Result<Verdict, Vec<MemberId>> {
+    let (sets, has_running_majority) = (voter_sets(answers), has_running_majority(me, answers));
     let voters: BTreeSet<MemberId> = sets.iter().copied().flatten().copied().collect();
     let answer_of = |member| answers.iter().find(|answer| answer.member == member);
     let hear_from = |members: &BTreeSet<MemberId>| {
         let absent: Vec<_> = members.difference(declared_dead).copied().filter(|&id| answer_of(id).is_none()).collect();
         if members.is_empty() || !absent.is_empty() { Err(absent) } else { Ok(()) }
     };
-    hear_from(&voters)?;
+    if voters.is_empty() || !(is_fenced && has_running_majority) {
+        hear_from(&voters)?;
+    }
 
     let ballots = answers.iter().flat_map(|answer| [Some(answer.ballot), answer.last.map(|last| last.leader)]);
     let ballot = ballots.flatten().max().unwrap_or_default();
@@ -74,8 +95,7 @@ pub fn judge(me: MemberId, answers: &[Answer], declared_dead: &BTreeSet<MemberId
         voters.contains(&me).then_some(()).ok_or(Vec::new())?;
     }
     let own_era = answer_of(me).and_then(|own| own.last).map(|last| last.leader.term.era);
-    let is_running = |member| member != me && answer_of(member).is_some_and(|answer| !answer.is_fresh);
-    let is_unheard_of = sets.iter().all(|set| is_majority(set, is_running))
+    let is_unheard_of = has_running_majority
         && answers.iter().all(|answer| answer.member == me || Some(answer.ballot.term.era) < own_era);
     let is_abandoned = is_unheard_of || answer_of(me).is_some_and(|own| has_forked_from_majority(own, answers, &sets));
     Ok(Verdict { ballot, floor, is_in_doubt, witnesses: witnesses.into_iter().collect(), is_abandoned })
@@ -113,14 +133,30 @@ mod tests {
     #[test]
     fn every_voter_of_the_latest_memberships_must_answer() {
         let nobody = BTreeSet::new();
-        assert_eq!(judge(0, &[Answer::default()], &nobody), Err(vec![]));
-        assert_eq!(judge(0, &[answer(0, 5, true), answer(1, 9, false)], &nobody), Err(vec![2]));
+        assert_eq!(judge(0, &[Answer::default()], &nobody, false), Err(vec![]));
+        assert_eq!(judge(0, &[answer(0, 5, true), answer(1, 9, false)], &nobody, false), Err(vec![2]));
         let later = Answer {
             applied_membership: of(7, &[0, 1, 3]),
             logged_memberships: vec![of(8, &[0, 4])],
             ..answer(1, 9, false)
         };
-        assert_eq!(judge(0, &[answer(0, 5, true), later], &nobody), Err(vec![3, 4]));
+        assert_eq!(judge(0, &[answer(0, 5, true), later], &nobody, false), Err(vec![3, 4]));
+    }
+
+    #[test]
+    fn behind_a_fence_a_majority_that_has_caught_up_is_enough() {
+        let absent = |fresh: &[bool], is_fenced| {
+            let of_five = |(member, &is_fresh)| Answer {
+                applied_membership: of(1, &[0, 1, 2, 3, 4]),
+                ..answer(member, 5, is_fresh)
+            };
+            judge(0, &(0..).zip(fresh).map(of_five).collect::<Vec<_>>(), &BTreeSet::new(), is_fenced).err()
+        };
+        assert_eq!(absent(&[true, false, false, false], true), None);
+        assert_eq!(absent(&[true, false, false, false], false), Some(vec![4]));
+        assert_eq!(absent(&[true, true, false, false], true), Some(vec![4]));
+        assert_eq!(absent(&[true, false, false], true), Some(vec![3, 4]));
+        assert_eq!(judge(0, &[answer(0, 5, true), answer(1, 9, false)], &BTreeSet::new(), true), Err(vec![2]));
     }
 
     #[test]
@@ -131,7 +167,8 @@ mod tests {
             answer
         };
         let absent = |fresh: [bool; 3]| {
-            judge(0, &[0, 1, 2].map(|voter| with_learner(voter, fresh[usize::from(voter)])), &BTreeSet::new()).err()
+            judge(0, &[0, 1, 2].map(|voter| with_learner(voter, fresh[usize::from(voter)])), &BTreeSet::new(), false)
+                .err()
         };
         assert_eq!(absent([true, false, false]), None);
         assert_eq!(absent([true, true, false]), Some(vec![3]));
@@ -150,13 +187,13 @@ mod tests {
     #[test]
     fn the_floor_is_the_longest_log_of_a_voter() {
         let answers = [answer(0, 5, true), answer(1, 9, false), answer(2, 7, false), answer(3, 20, false)];
-        let verdict = judge(0, &answers, &BTreeSet::new()).unwrap();
+        let verdict = judge(0, &answers, &BTreeSet::new(), false).unwrap();
         assert_eq!((verdict.floor, verdict.is_in_doubt), (at(9), false));
     }
 
     #[test]
     fn a_majority_that_is_fresh_or_dead_is_in_doubt_unless_it_saw_the_era_drawn() {
-        let is_in_doubt = |answers: &[Answer]| judge(0, answers, &[2].into()).unwrap().is_in_doubt;
+        let is_in_doubt = |answers: &[Answer]| judge(0, answers, &[2].into(), false).unwrap().is_in_doubt;
         assert!(is_in_doubt(&[answer(0, 5, true), answer(1, 9, false)]));
         assert!(!is_in_doubt(&[answer(0, 5, true), answer(1, 9, false), answer(2, 9, false)]));
         assert!(is_in_doubt(&[answer(0, 5, true), answer(1, 9, true), answer(2, 9, false)]));

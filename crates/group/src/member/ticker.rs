@@ -111,7 +111,10 @@ fn check_health(process: &Process, membership: &Membership) {
     standing.has_caught_up |= is_running && is_whole && applied.is_some() && applied >= standing.floor;
     drop(standing);
 
-    let is_overloaded = process.replica.holdings().is_overloaded;
+    let (is_overloaded, is_damaged) = (process.replica.holdings().is_overloaded, process.is_damaged());
+    if is_damaged {
+        process.damage_found.notify_one();
+    }
     let count = |ticks: u32, is_so: bool| if is_so { ticks.saturating_add(1) } else { 0 };
     let mut health = process.health.lock();
     health.quiet = count(health.quiet, Arc::strong_count(&health.heartbeat_in_hand) == 1);
@@ -122,7 +125,7 @@ fn check_health(process: &Process, membership: &Membership) {
     let heard = leader.and_then(|leader| health.pulse(leader)).map_or(0, |pulse| pulse.committed);
     let committed = heard.max(next_index(*process.committed.borrow()));
     health.note_progress(committed, next_index(applied), next_index(process.matching.matched()));
-    health.is_overloaded = is_overloaded;
+    (health.is_overloaded, health.is_damaged) = (is_overloaded, is_damaged);
     health.is_disputed = process.matching.dispute().is_some();
     if let Some(why) = health.ailment() {
         process.outbox.give_up(why);

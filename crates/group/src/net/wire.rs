@@ -231,12 +231,6 @@ pub struct Pulse {
     pub is_stopping: bool,
     #[cbor(n(9), default)]
     pub is_whole: bool,
-    /// Its replica has a page or a row whose bytes are bad.
-    #[cbor(n(10), default)]
-    pub is_malformed: bool,
-    /// It is behind the log, and can go on only by a snapshot.
-    #[cbor(n(11), default)]
-    pub needs_snapshot: bool,
 }
 
 /// What a member tells one that is starting.

@@ -17,6 +17,8 @@ use tokio::time::sleep;
 pub struct Image {
     pub files: BTreeMap<String, File>,
     pub store: Store,
+    /// In the store, whose checksum shows it to the batch or the snapshot that reads it.
+    pub has_bad_page: bool,
 }
 
 #[derive(Clone, Default)]

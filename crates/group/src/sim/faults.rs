@@ -44,6 +44,8 @@ enum Fault {
     Disaster,
     /// Damage that makes a replica's outcomes differ, with no error.
     FlipBit,
+    /// Damage that is detected. It may strike all members but one.
+    BadPage,
     Clone,
     /// A clone that is given the address, while the original runs on.
     Usurper,
@@ -99,13 +101,14 @@ pub struct Nemesis {
 
 impl Nemesis {
     /// Returns once every fault has been undone.
-    pub async fn rage(world: Arc<World>, count: usize) {
+    pub async fn rage(world: Arc<World>, count: usize, has_bad_pages: bool) {
         let is_lossy = world.oracle.lock().is_lossy;
         let nemesis = Arc::new(Self { world, is_lossy, backups: Mutex::default(), changing: Default::default() });
         nemesis.world.members().into_iter().for_each(|site| nemesis.back_up(site));
         // Each run has a few kinds, so that they meet each other often.
         let kinds = fastrand::choose_multiple(FAULTS, fastrand::usize(3..=12));
         let kinds = [&kinds[..], if is_lossy { &[Disaster, Backup, RollBack] } else { &[] }].concat();
+        let kinds = [&kinds[..], if has_bad_pages { &[BadPage, BadPage] } else { &[] }].concat();
         let (longest_gap, mut endings) = (*fastrand::choice(&[500, 1500, 3000]).unwrap(), Vec::new());
         for _ in 0..count {
             pause(0..=longest_gap).await;
@@ -176,6 +179,9 @@ impl Nemesis {
                 self.revive(&[site]).await;
             }
             FlipBit if !self.is_lossy && self.can_lose(site) => world.flip_bit(site),
+            BadPage if !self.is_lossy && (self.can_lose(site) || self.leaves_one_to_copy(site)) => {
+                world.spoil_page(site)
+            }
             Ambush => self.ambush().await,
             Disaster if self.is_lossy => {
                 let victims =
@@ -233,6 +239,13 @@ impl Nemesis {
     /// Whether the disks that may have lost something would still be a minority.
     fn can_lose(&self, site: Site) -> bool {
         self.is_lossy || self.is_bearable(site)
+    }
+
+    /// A bad page loses no log, so it is borne by a majority too, if that is all that ails them.
+    fn leaves_one_to_copy(&self, site: Site) -> bool {
+        let ailing = self.world.sites(|computer| computer.is_member && (computer.is_weak || computer.is_leaving));
+        ailing.iter().all(|&it| self.world.computer(it).has_only_a_bad_page())
+            && self.world.members().into_iter().any(|other| other != site && !ailing.contains(&other))
     }
 
     fn is_bearable(&self, site: Site) -> bool {

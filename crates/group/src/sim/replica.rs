@@ -24,6 +24,7 @@ pub struct Told {
     pub tickets: BTreeSet<Tag>,
     /// The incarnation changed after it had served, which makes a node start afresh.
     pub must_restart: bool,
+    pub has_met_damage: bool,
     /// Whether each batch that awaits its confirmation came out right.
     unconfirmed: BTreeMap<u64, bool>,
 }
@@ -110,7 +111,15 @@ impl Replica for Toy {
         drive.synced_store.as_ref().unwrap_or(&drive.image.store).checkpoint.clone()
     }
 
-    async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Vec<Digest> {
+    async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Option<Vec<Digest>> {
+        if self.is_damaged() || self.disk.0.lock().image.has_bad_page && chance(30) {
+            let mut told = self.told.lock();
+            told.has_met_damage = true;
+            if batch.iter().any(|delivery| matches!(delivery, Delivery::View { view, .. } if !view.is_own)) {
+                told.stay = None;
+            }
+            return None;
+        }
         let mut next = self.with_store(|store| store.clone());
         assert!(next.is_founded, "the log is applied to an empty replica");
         let work = self.disk.0.lock().entry_time * batch.len() as u32;
@@ -131,7 +140,7 @@ impl Replica for Toy {
         let next = Store { has_flipped_bit: drive.image.store.has_flipped_bit, ..next };
         let before = std::mem::replace(&mut drive.image.store, next);
         drive.synced_store.get_or_insert(before);
-        digests
+        Some(digests)
     }
 
     fn confirm(&self, batch: u64) {
@@ -150,10 +159,17 @@ impl Replica for Toy {
     }
 
     fn is_whole(&self) -> bool {
-        self.can_write()
+        self.can_write() && !self.is_damaged()
+    }
+
+    fn is_damaged(&self) -> bool {
+        self.told.lock().has_met_damage
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {
+        if self.disk.0.lock().image.has_bad_page {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         out.write_all(&self.with_store(|store| encode(store)))
     }
 
@@ -164,7 +180,10 @@ impl Replica for Toy {
         self.can_write().then_some(()).ok_or(io::ErrorKind::StorageFull)?;
         self.with_store(|store| *store = decode(&bytes).unwrap());
         self.disk.0.lock().synced_store = None;
-        self.told.lock().unconfirmed.clear();
+        self.disk.0.lock().image.has_bad_page = false;
+        let mut told = self.told.lock();
+        told.unconfirmed.clear();
+        told.has_met_damage = false;
         Ok(())
     }
 

@@ -135,6 +135,26 @@ fn a_rolling_restart_is_quick_and_keeps_the_incarnation() {
 }
 
 #[test]
+fn with_one_of_five_dead_the_others_restart_in_turn_on_any_disk() {
+    with_group(5, 10, |world| async move {
+        let (before, dead) = (view(&world, 0), fastrand::usize(..5));
+        world.cut_power(dead);
+        for site in world.members().into_iter().filter(|&site| site != dead) {
+            if fastrand::bool() {
+                world.stop(site).await
+            } else {
+                world.swap_disk(site, |image| *image = Default::default())
+            }
+            world.start(site);
+            world.until("it is back", 15, || world.node(site).is_some_and(|node| *node.process.is_own.borrow())).await;
+            assert_eq!(world.node(site).unwrap().propose().await, Ok(()));
+            assert_eq!(view(&world, site).incarnation, before.incarnation);
+            world.oracle.lock().check_end(&world.computer(site).disk.0.lock().image.store);
+        }
+    });
+}
+
+#[test]
 fn a_planned_stop_of_all_is_on_their_disks_whether_they_stop_together_or_in_turn() {
     for count in [1, 2, 3, 4, 6] {
         with_group(count, 30, |world| async move {

@@ -14,6 +14,9 @@ use std::thread;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+/// Seeds from here on draw bad pages besides their other faults.
+const WITH_BAD_PAGES: u64 = 1_000_000_000;
+
 #[derive(Debug, PartialEq)]
 struct Summary {
     confirmed: usize,
@@ -35,21 +38,18 @@ fn draw_tuning() -> Tuning {
     }
 }
 
-async fn simulate() -> Summary {
+async fn simulate(has_bad_pages: bool) -> Summary {
     let (count, mut oracle) =
         (*fastrand::choice(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 7]).unwrap(), Oracle::default());
     oracle.is_lossy = chance(20);
     let world = World::grow(count, draw_tuning(), 0..=*fastrand::choice(&[1, 5, 30]).unwrap(), oracle).await;
     *world.longest_gap.lock() = Some(*fastrand::choice(&[60, 150, 300]).unwrap() * count as u64);
-    Nemesis::rage(world.clone(), fastrand::usize(2..=12)).await;
+    Nemesis::rage(world.clone(), fastrand::usize(2..=12), has_bad_pages).await;
     world.note("healed");
     world.members().into_iter().for_each(|site| world.computer(site).disk.0.lock().image.store.has_flipped_bit = false);
     // A batch with a wrong outcome may still be on its way to a disk.
     pause(200..=200).await;
-    let all_serve = || {
-        let is_right = |site| !world.computer(site).disk.0.lock().image.store.is_corrupt();
-        world.all_serve() && world.members().into_iter().all(is_right)
-    };
+    let all_serve = || world.all_serve() && world.members().into_iter().all(|site| world.is_sound(site));
     world.until("all serve under load", 40, all_serve).await;
     *world.longest_gap.lock() = None;
 
@@ -74,7 +74,7 @@ async fn simulate() -> Summary {
 
 fn run(seed: u64) -> Result<Summary, String> {
     fastrand::seed(seed);
-    catch_unwind(|| simulated::run(simulate())).map_err(|panic| {
+    catch_unwind(|| simulated::run(simulate(seed >= WITH_BAD_PAGES))).map_err(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         format!("seed {seed}: {:.150}", text.unwrap_or_default())
     })
@@ -111,6 +111,11 @@ fn a_member_that_enters_just_as_a_cut_heals_stays_in_the_view() {
 #[test]
 fn promises_hold_under_faults() {
     run_all(0..300, 2);
+}
+
+#[test]
+fn promises_hold_under_faults_and_bad_pages() {
+    run_all(WITH_BAD_PAGES..WITH_BAD_PAGES + 150, 2);
 }
 
 /// `SEEDS=FIRST..END`, and `THREADS`. A single seed prints its log.

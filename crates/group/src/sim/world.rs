@@ -39,9 +39,17 @@ pub struct Computer {
     pub is_member: bool,
     /// Its disk is new, or has lost data, and it has not served since.
     pub is_weak: bool,
+    /// That is only for a bad page.
+    is_weak_by_damage: bool,
     /// Its removal has been asked for.
     pub is_leaving: bool,
     pub is_scrapped: bool,
+}
+
+impl Computer {
+    pub fn has_only_a_bad_page(&self) -> bool {
+        self.is_weak_by_damage && !self.is_leaving
+    }
 }
 
 pub struct World {
@@ -172,6 +180,7 @@ impl World {
             node: None,
             is_member,
             is_weak: true,
+            is_weak_by_damage: false,
             is_leaving: false,
             is_scrapped: false,
         });
@@ -203,6 +212,7 @@ impl World {
         disk.0.lock().synced_store = None;
         let (told, vote) = Default::default();
         let toy = Toy { member: seat.member, disk: disk.clone(), oracle: self.oracle.clone(), told, vote };
+        toy.told.lock().has_met_damage = disk.0.lock().image.has_bad_page && fastrand::bool();
         let (toy, world) = (Arc::new(toy), self.clone());
         let parts = Parts {
             seat,
@@ -263,13 +273,25 @@ impl World {
         self.cut_power(site);
         let mut computer = self.computer(site);
         swap(&mut computer.disk.0.lock().image);
-        computer.is_weak = true;
+        (computer.is_weak, computer.is_weak_by_damage) = (true, false);
     }
 
     pub fn flip_bit(&self, site: Site) {
         let mut computer = self.computer(site);
         computer.disk.0.lock().image.store.has_flipped_bit = true;
-        computer.is_weak = true;
+        (computer.is_weak, computer.is_weak_by_damage) = (true, false);
+    }
+
+    pub fn spoil_page(&self, site: Site) {
+        let mut computer = self.computer(site);
+        computer.disk.0.lock().image.has_bad_page = true;
+        computer.is_weak_by_damage |= !std::mem::replace(&mut computer.is_weak, true);
+    }
+
+    pub fn is_sound(&self, site: Site) -> bool {
+        let disk = self.computer(site).disk.clone();
+        let image = &disk.0.lock().image;
+        !image.has_bad_page && !image.store.is_corrupt()
     }
 
     /// As an init system and an operator would.
@@ -278,7 +300,7 @@ impl World {
             pause(50..=150).await;
             for (site, node) in self.members().into_iter().filter_map(|site| Some((site, self.node(site)?))) {
                 let (fate, must_restart) = (node.process.fate.borrow().clone(), node.toy.told.lock().must_restart);
-                if *node.process.is_own.borrow() && !node.toy.with_store(|store| store.is_corrupt()) {
+                if *node.process.is_own.borrow() && self.is_sound(site) {
                     self.computer(site).is_weak = false;
                 }
                 let seat = self.computer(site).seat.after(&node.process.status.borrow());

@@ -35,7 +35,7 @@ impl Replica for Ledger {
         self.0.lock().checkpoint.clone()
     }
 
-    async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Vec<Digest> {
+    async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Option<Vec<Digest>> {
         let (mut contents, mut digests) = (self.0.lock(), Vec::new());
         for delivery in batch {
             match delivery {
@@ -45,7 +45,7 @@ impl Replica for Ledger {
             digests.push(contents.entries.len() as Digest);
         }
         contents.checkpoint = Some(progress.checkpoint(&digests));
-        digests
+        Some(digests)
     }
 
     fn confirm(&self, _: u64) {}
@@ -60,6 +60,10 @@ impl Replica for Ledger {
 
     fn is_whole(&self) -> bool {
         true
+    }
+
+    fn is_damaged(&self) -> bool {
+        false
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {

@@ -13,13 +13,11 @@ const LOOK_EVERY: Duration = Duration::from_secs(10);
 const REST_BETWEEN_PASSES: Duration = Duration::from_secs(50);
 /// After each step it rests this many times as long as the step took.
 const REST_FACTOR: u32 = 50;
-/// SQLite reports a read error that passes as it does a malformed file, so that counts only after so many looks in a row.
-const UNREADABLE_LOOKS: u32 = 3;
 
 type SharedReader = Arc<Mutex<Reader>>;
 
 pub async fn watch_live_rows(transfers: Transfers, reader: SharedReader) {
-    let mut watch = Watch::new(transfers);
+    let watch = Watch::new(transfers);
     loop {
         let Some(began_in) = watch.next_look().await else { continue };
         watch.judge(began_in, check_live_rows(&reader).await).await;
@@ -28,7 +26,7 @@ pub async fn watch_live_rows(transfers: Transfers, reader: SharedReader) {
 
 /// On its own, since a pass over a long history takes hours.
 pub async fn watch_history(transfers: Transfers, reader: SharedReader) {
-    let (mut watch, mut lost) = (Watch::new(transfers), BTreeSet::new());
+    let (watch, mut lost) = (Watch::new(transfers), BTreeSet::new());
     loop {
         let Some(began_in) = watch.next_look().await else { continue };
         let checked = check_history(&reader, &watch.transfers, &mut lost).await;
@@ -38,12 +36,11 @@ pub async fn watch_history(transfers: Transfers, reader: SharedReader) {
 
 struct Watch {
     transfers: Transfers,
-    unreadable_looks: u32,
 }
 
 impl Watch {
     fn new(transfers: Transfers) -> Self {
-        Self { transfers, unreadable_looks: 0 }
+        Self { transfers }
     }
 
     /// The member does not serve while it copies.
@@ -57,16 +54,13 @@ impl Watch {
         self.session_if_spare()
     }
 
-    async fn judge(&mut self, began_in: Session, checked: store::Result<()>) {
-        let is_unreadable = matches!(checked, Err(Error::Inconsistent(_)));
-        self.unreadable_looks = if is_unreadable { self.unreadable_looks + 1 } else { 0 };
-        if let Err(error @ (Error::Damaged(_) | Error::Lost(_) | Error::Inconsistent(_))) = checked {
-            if self.session_if_spare() != Some(began_in) || is_unreadable && self.unreadable_looks < UNREADABLE_LOOKS {
+    async fn judge(&self, began_in: Session, checked: store::Result<()>) {
+        if let Some(error) = checked.err().filter(Error::is_lasting) {
+            if self.session_if_spare() != Some(began_in) {
                 return;
             }
             tracing::error!(%error, "this member's database is damaged, so it copies it afresh");
             self.transfers.group.copy_afresh().await;
-            self.unreadable_looks = 0;
         }
         sleep(REST_BETWEEN_PASSES).await;
     }

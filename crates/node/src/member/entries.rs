@@ -6,13 +6,15 @@ use super::stand_ins;
 use crate::runtime::{Answer, Failure};
 use splitmesh_group::{Delivery, Digest, Progress, View};
 use splitmesh_placement::{Manifest, Outcome, Turn};
-use splitmesh_protocol::store::{Applier, Command, Issuer};
+use splitmesh_protocol::store::{Applier, Change, Command, Deadline, Issuer};
 use splitmesh_protocol::{Incarnation, MessageId, ShardMap};
 use splitmesh_roster::OfficeId;
 use splitmesh_store::{Commit, Error, Placements, Replication, Result, Staged, Store};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 const NO_ROOM: &str = "too few members have room for it";
+const EXPIRE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 /// What a batch did, for the office and its clients to hear of.
 #[derive(Default)]
@@ -32,8 +34,9 @@ pub struct Effects {
     pub outcomes: Vec<(u64, Outcome)>,
     /// Those that brought new content.
     pub mail_entries: u64,
-    pub has_met_damage: bool,
-    /// The peers whose conversations have.
+    /// The most refusals that an entry of it says have been matched.
+    pub logged_refusals: u64,
+    /// The peers of whose conversations a command was refused.
     pub failed: BTreeSet<OfficeId>,
 }
 
@@ -43,46 +46,46 @@ pub struct Replica<'a> {
     pub shared: &'a Shared,
     /// The hash of the office's key.
     pub key: u64,
-    /// No voter can read on, so a page that cannot be read counts as damage.
-    pub has_given_up_reading: bool,
 }
 
-impl Replica<'_> {
-    fn damage_in(&self, error: &Error) -> Option<String> {
-        match error {
-            Error::Lost(what) | Error::Inconsistent(what) => Some(what.clone()),
-            Error::Damaged(what) if self.has_given_up_reading => Some(what.clone()),
-            _ => None,
+/// What cannot be carried out on any copy of this store, so that all members refuse it alike. A bad page is not that: it
+/// fails the whole batch.
+#[derive(Default)]
+struct Refusals(BTreeMap<Place, String>);
+
+/// An entry's position in the log, and a command's among that entry's.
+type Place = (u64, usize);
+
+impl Refusals {
+    fn note<T>(&mut self, place: Place, outcome: Result<T>) -> Result<T> {
+        if let Err(Error::Lost(why) | Error::Inconsistent(why)) = &outcome {
+            tracing::error!(error = why, "a change cannot be stored, so it is refused");
+            self.0.insert(place, why.clone());
         }
+        outcome
     }
 }
 
-/// What has met damage in a batch, by its entry's position in the log, and its own among that entry's commands.
-type Damage = BTreeMap<(u64, usize), String>;
-
-pub enum Attempt {
-    Applied(Box<Effects>),
-    /// Nothing is applied, since it would have had to refuse what met this.
-    MetDamage(Error),
+/// The office waits for the answer to an expiry, and so hears when to try again.
+fn in_place_of(command: &Command, commit: &Commit) -> Vec<Change> {
+    let again = || Change::Deadlines(vec![Deadline::Running(commit.now() + EXPIRE_AGAIN_AFTER)]);
+    matches!(command, Command::Expire { .. }).then(again).into_iter().collect()
 }
 
-/// If it `may_refuse`, damage that a client's request or a conversation's command meets is its outcome, and goes into the
-/// digest. What all members have in common so costs only that request or conversation.
+/// What is refused may have been half done, so the batch then begins again without it.
 pub fn apply(
     store: &mut Store,
     replica: Replica,
     before: (Replication, Applier),
     batch: &[Delivery],
     progress: &Progress,
-    may_refuse: bool,
-) -> Result<Attempt> {
-    let mut damage = Damage::new();
+) -> Result<Effects> {
+    let mut refusals = Refusals::default();
     loop {
-        let known = damage.len();
-        match try_to_apply(store, replica, before.clone(), batch, progress, &mut damage) {
-            Err(_) if damage.len() > known && may_refuse => {}
-            Err(error) if damage.len() > known => return Ok(Attempt::MetDamage(error)),
-            outcome => return outcome.map(|effects| Attempt::Applied(effects.into())),
+        let known = refusals.0.len();
+        let outcome = try_to_apply(store, replica, before.clone(), batch, progress, &mut refusals);
+        if refusals.0.len() == known {
+            return outcome;
         }
     }
 }
@@ -93,7 +96,7 @@ fn try_to_apply(
     (replication, applier): (Replication, Applier),
     batch: &[Delivery],
     progress: &Progress,
-    damage: &mut Damage,
+    refusals: &mut Refusals,
 ) -> Result<Effects> {
     let (mut commit, mut effects) = (store.begin()?, Effects { replication, applier, ..Effects::default() });
     for delivery in batch {
@@ -104,7 +107,7 @@ fn try_to_apply(
             }
             Delivery::Entry { ticket, now, body, .. } => {
                 commit.begin_entry(*now);
-                effects.apply_entry(&mut commit, replica, *ticket, body, damage)?;
+                effects.apply_entry(&mut commit, replica, *ticket, body, refusals)?;
             }
         }
         commit.unlist_freed()?;
@@ -114,11 +117,16 @@ fn try_to_apply(
     effects.replication.shard_map.clone_from(effects.applier.shard_map());
     commit.note_replication(effects.replication.clone())?;
     effects.progressed = commit.finish()?;
-    (effects.placements, effects.has_met_damage) = (store.take_placements(), !damage.is_empty());
+    effects.placements = store.take_placements();
     Ok(effects)
 }
 
 impl Effects {
+    fn refuse(&mut self, commit: &mut Commit) {
+        commit.note_refusal();
+        self.replication.refusals += 1;
+    }
+
     fn apply_view(&mut self, commit: &mut Commit, replica: Replica, view: &View) -> Result<()> {
         self.is_in_view = Some(view.is_own);
         if view.number > self.replication.view {
@@ -141,22 +149,22 @@ impl Effects {
         replica: Replica,
         ticket: Option<u64>,
         body: &[u8],
-        damage: &mut Damage,
+        refusals: &mut Refusals,
     ) -> Result<()> {
         let (manifest, mut proposal) =
             Proposal::decode(body).map_err(|error| Error::Inconsistent(error.to_string()))?;
         let slots = proposal.as_mut().map(|proposal| std::mem::take(&mut proposal.slots)).unwrap_or_default();
         let is_admitted = commit.admit(&manifest, Staged::new(slots, manifest.blobs.clone()));
         if let Some(proposal) = proposal.filter(|_| is_admitted) {
-            let (position, is_request) =
-                ((self.replication.position, 0), matches!(proposal.action, Action::Client { .. }));
-            let answer = if let Some(what) = damage.get(&position).filter(|_| is_request) {
-                commit.note_damage();
-                Err(Failure::Damaged(what.clone()))
+            let place = (self.replication.position, 0);
+            let answer = if matches!(proposal.action, Action::Commands { .. } | Action::CommandsWithoutRoom { .. }) {
+                self.apply(commit, replica, &manifest, ticket, proposal, refusals)?
+            } else if let Some(why) = refusals.0.get(&place) {
+                self.refuse(commit);
+                Err(Failure::Damaged(why.clone()))
             } else {
-                self.apply(commit, replica, &manifest, ticket, proposal, damage).inspect_err(|error| {
-                    damage.extend(replica.damage_in(error).filter(|_| is_request).map(|what| (position, what)));
-                })?
+                let outcome = self.apply(commit, replica, &manifest, ticket, proposal, refusals);
+                refusals.note(place, outcome)?
             };
             self.answers.extend(ticket.map(|ticket| (ticket, answer)));
         }
@@ -175,7 +183,7 @@ impl Effects {
         manifest: &Manifest,
         ticket: Option<u64>,
         proposal: Proposal,
-        damage: &mut Damage,
+        refusals: &mut Refusals,
     ) -> Result<Answer> {
         let (context, from, is_own) =
             ((proposal.wall_clock, proposal.limits), manifest.writer.member, ticket.is_some());
@@ -189,26 +197,30 @@ impl Effects {
         match proposal.action {
             Action::Readiness(readiness) => self.applier.on_readiness(from, readiness),
             Action::Report(report) => commit.take_report(manifest, &report)?,
+            Action::Refusals(count) if count > self.replication.refusals => {
+                return Err(Error::Damaged("it has carried out a change that a majority has refused".into()));
+            }
+            Action::Refusals(count) => self.logged_refusals = count.max(self.logged_refusals),
             Action::Adopt(items) => commit.adopt(&items)?,
             Action::Commands { map_version, commands } | Action::CommandsWithoutRoom { map_version, commands } => {
-                let issuer = Issuer::Member { member: from, map_version, is_own };
-                for (place, command) in commands.iter().enumerate() {
-                    let position = (self.replication.position, place);
-                    if let Some((what, peer)) = damage.get(&position).zip(command.conversation()) {
-                        tracing::error!(error = what, "a conversation's change cannot be stored, so it starts over");
-                        commit.note_damage();
-                        self.applier.on_failure(peer);
-                        self.failed.insert(peer);
+                let (issuer, position) =
+                    (Issuer::Member { member: from, map_version, is_own }, self.replication.position);
+                for (place, command) in (0..).map(|nth| (position, nth)).zip(&commands) {
+                    if refusals.0.contains_key(&place) {
+                        self.refuse(commit);
+                        if let Some(peer) = command.conversation() {
+                            self.applier.on_failure(peer);
+                            self.failed.insert(peer);
+                        } else {
+                            drop(self.applier.apply(issuer, command, |_| Result::Ok(in_place_of(command, commit)))?);
+                        }
                         continue;
                     }
                     let must_wait = matches!(command, Command::Deposit(_, parcels)
                         if parcels.first().is_some_and(|(parcel, _)| commit.must_key_parcels_first(parcel.to)));
                     commit.stall((lacks_room || must_wait).then_some(NO_ROOM));
                     let applied = self.applier.apply(issuer, command, |shard_map| apply(commit, command, shard_map));
-                    if let (Err(error), Some(_)) = (&applied, command.conversation()) {
-                        damage.extend(replica.damage_in(error).map(|what| (position, what)));
-                    }
-                    drop(applied?);
+                    drop(refusals.note(place, applied)?);
                 }
             }
             Action::Client { operation, provided, .. } => {

@@ -38,6 +38,8 @@ pub enum Action {
         map_version: u32,
         commands: Vec<Command>,
     },
+    /// A majority has matched so many refusals. A replica that has made fewer is wrong.
+    Refusals(u64),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -62,7 +62,7 @@ impl Proposer {
                     Request::Client(client) => self.propose_for(client, sealer, signals),
                     Request::Damaged(id) => {
                         let operation = Operation::Apply(Command::MarkDamaged(id).into());
-                        self.propose_aside(Action::Client { operation, provided: Vec::new(), has_room: true });
+                        self.shared.propose_aside(Action::Client { operation, provided: Vec::new(), has_room: true });
                     }
                     Request::Stop { .. } => return self.propose_commands(&mut chain, sealer),
                 }
@@ -119,7 +119,7 @@ impl Proposer {
             self.runtime.spawn(async move {
                 tokio::time::sleep(STUCK_AFTER).await;
                 if proposer.shared.proposed.lock().contains_key(&ticket) {
-                    proposer.propose_aside(Action::Commands { map_version, commands: settlements });
+                    proposer.shared.propose_aside(Action::Commands { map_version, commands: settlements });
                 }
             });
         }
@@ -148,12 +148,6 @@ impl Proposer {
         let (entry, without_room) = (proposal.encode(), (!staging.writes.is_empty()).then(|| proposal.into()));
         let ticket = self.shared.ticket(Some(Proposed::Client { reply, memory, contents, without_room }));
         self.shared.writing.submit(Job::new(ticket, Kind::Request, entry, staging.writes));
-    }
-
-    /// For what has no content, nobody waits on, and is proposed again if it is lost.
-    pub fn propose_aside(&self, action: Action) {
-        let (ticket, entry) = (self.shared.ticket(None), Proposal::new(self.limits(), action, Vec::new()).encode());
-        self.shared.writing.submit(Job::new(ticket, Kind::Request, entry, Vec::new()));
     }
 }
 

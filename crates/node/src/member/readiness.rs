@@ -36,7 +36,7 @@ pub async fn run(proposer: Proposer, driver: Mailbox) {
         let has_changed = is_ready != owners.contains(&member) && owners != [member];
         let report = if has_changed { Some(is_ready.into()) } else { taker.map(Readiness::Strained) };
         if let Some(report) = report.filter(|_| view_state.is_in_view) {
-            proposer.propose_aside(Action::Readiness(report));
+            proposer.shared.propose_aside(Action::Readiness(report));
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }

@@ -5,9 +5,9 @@ use super::store_thread::Work;
 use super::transfers;
 use bytes::Bytes;
 use splitmesh_group::{Delivery, Digest, Holdings, MemberId, Progress, Replica, Transfer};
-use splitmesh_store::Snapshot;
+use splitmesh_store::{DiskKey, Reader, Snapshot};
 use std::io::{self, Read, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -43,12 +43,19 @@ impl StoreReplica {
     }
 }
 
+/// `old` reads the store that it is to replace, unless that is too damaged.
+pub fn take_snapshot(dir: &Path, key: &DiskKey, stream: &mut dyn Read, old: Option<&Reader>) -> io::Result<Snapshot> {
+    let snapshot = Snapshot::receive(dir, key, stream).map_err(io::Error::other)?;
+    old.map_or(Ok(()), |old| snapshot.mend_history_from(old)).map_err(io::Error::other)?;
+    Ok(snapshot)
+}
+
 impl Replica for StoreReplica {
     fn checkpoint(&self) -> Option<Vec<u8>> {
         self.shared.checkpoints.lock().durable.clone()
     }
 
-    async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Vec<Digest> {
+    async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Option<Vec<Digest>> {
         let (done, applied) = oneshot::channel();
         let _ = self.store_thread.send(Work::Apply { batch, progress: progress.into(), done });
         // A store thread that has failed stops the process, and the log must not take the batch for applied meanwhile.
@@ -59,7 +66,7 @@ impl Replica for StoreReplica {
     }
 
     fn confirm(&self, batch: u64) {
-        _ = self.shared.own_damage_in.fetch_update(Relaxed, Relaxed, |damaged| (damaged <= batch).then_some(0));
+        _ = self.shared.unmatched_refusal_in.fetch_update(Relaxed, Relaxed, |refused| (refused <= batch).then_some(0));
         self.shared.placement_gate.open_up_to(batch);
         self.shared.gate.open_up_to(batch);
     }
@@ -92,26 +99,32 @@ impl Replica for StoreReplica {
     async fn is_intact(&self) -> bool {
         let backups = self.shared.backups.lock().clone();
         let check = move || backups.reader(0).is_ok_and(|it| it.is_intact() && it.check_live_rows().is_ok());
-        let has_met_damage = self.shared.own_damage_in.load(Relaxed) > 0 || self.shared.has_given_up.load(Relaxed);
-        !has_met_damage && tokio::task::spawn_blocking(check).await.unwrap_or(false)
+        let is_suspect = self.shared.unmatched_refusal_in.load(Relaxed) > 0 || self.is_damaged();
+        !is_suspect && tokio::task::spawn_blocking(check).await.unwrap_or(false)
     }
 
     fn is_whole(&self) -> bool {
-        !self.shared.is_disk_failing.load(Relaxed) && !self.shared.has_given_up.load(Relaxed)
+        !self.shared.is_disk_failing.load(Relaxed) && !self.is_damaged()
+    }
+
+    fn is_damaged(&self) -> bool {
+        self.shared.is_damaged.load(Relaxed)
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {
-        self.await_word_of_growth()?;
+        // A damaged member gives one only to itself.
+        if !self.is_damaged() {
+            self.await_word_of_growth()?;
+        }
         let backups = self.shared.backups.lock().clone();
         backups.write_snapshot(out).map_err(io::Error::other)
     }
 
     fn install(&self, snapshot: &mut dyn Read) -> io::Result<()> {
         let backups = self.shared.backups.lock().clone();
-        let snapshot = Snapshot::receive(&self.dir, backups.key(), snapshot).map_err(io::Error::other)?;
-        let old = backups.reader(0).map_err(io::Error::other)?;
-        snapshot.mend_history_from(&old).map_err(io::Error::other)?;
-        self.shared.holding.while_paused(move || snapshot.accept(&old)).map_err(io::Error::other)?;
+        let old = backups.reader(0).ok();
+        let snapshot = take_snapshot(&self.dir, backups.key(), snapshot, old.as_ref())?;
+        self.shared.holding.while_paused(move || snapshot.accept(old.as_ref())).map_err(io::Error::other)?;
         let (done, reopened) = oneshot::channel();
         let _ = self.store_thread.send(Work::Reopen(done));
         reopened.blocking_recv().map_err(io::Error::other)

@@ -1,4 +1,4 @@
-//! Pauses a conversation whose commands meet damage. Each failure restarts its whole shard, which would otherwise get
+//! Pauses a conversation whose commands are refused. Each failure restarts its whole shard, which would otherwise get
 //! nothing done.
 
 use splitmesh_roster::OfficeId;

@@ -22,7 +22,7 @@ use splitmesh_protocol::store::{Era, Stored};
 use splitmesh_roster::Identity;
 use splitmesh_store::group_log::EarlierReplica;
 use splitmesh_store::{self as store, DiskKey, Limits, Reader, Store, Survey};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -30,13 +30,13 @@ use std::time::Duration;
 use tokio::sync::{oneshot, watch};
 use tokio::task::block_in_place;
 
-const LOOK_EVERY: Duration = Duration::from_millis(10);
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// After a failover most loads wait for another member, and must not do so one after another.
 const LOADERS: usize = 16;
 /// Further suspicions are dropped. The next read of a damaged copy raises its own again.
 const MOST_NUDGES: usize = 16;
 
-fn config(folder: &Folder, identity: &Identity, seat: Seat) -> Result<Config> {
+pub(super) fn config(folder: &Folder, identity: &Identity, seat: Seat) -> Result<Config> {
     let disk_key = store::group_log::key(&DiskKey::of(identity));
     Ok(Config {
         seat,
@@ -178,15 +178,18 @@ impl Member {
 
     /// Waits until the member has caught up, and gives what its store then holds. `None` if it is stopped first.
     pub fn wait_to_serve(&self, transport: &mut impl Transport) -> Result<Option<Stored>> {
-        while !self.proposer.shared.view_state.borrow().is_in_view {
-            if transport.waker().is_stopped() {
-                return Ok(None);
+        while !transport.waker().is_stopped() {
+            if self.proposer.shared.view_state.borrow().is_in_view {
+                let (reply, stored) = oneshot::channel();
+                let _ = self.to_store.send(Work::Describe(reply));
+                // It gets no answer if that meets damage.
+                if let Ok(stored) = stored.blocking_recv() {
+                    return Ok(Some(stored));
+                }
             }
             transport.wait(LOOK_EVERY, &mut Vec::new())?;
         }
-        let (reply, stored) = oneshot::channel();
-        let _ = self.to_store.send(Work::Describe(reply));
-        Ok(stored.blocking_recv().ok())
+        Ok(None)
     }
 
     pub fn is_alone(&self) -> bool {
@@ -248,14 +251,19 @@ impl Member {
         shared.holding.stop();
         shared.readers.lock().clear();
         drop(runtime);
-        match phase {
-            Phase::Refused(reason) if reason == OUTDATED => mark_outdated(&data, true).map(|()| applied),
-            Phase::Refused(reason) => bail!(reason),
-            Phase::Removed => {
-                Store::destroy(&data)?;
-                bail!("this member has been removed from its office, and has erased its copy of the mail")
-            }
-            _ => Ok(applied),
+        conclude(phase, &data).map(|()| applied)
+    }
+}
+
+/// Call once the group has stopped and the store is closed. Fails with the reason, if the member is out for good.
+pub(super) fn conclude(phase: Phase, data: &Path) -> Result<()> {
+    match phase {
+        Phase::Refused(reason) if reason == OUTDATED => mark_outdated(data, true),
+        Phase::Refused(reason) => bail!(reason),
+        Phase::Removed => {
+            Store::destroy(data)?;
+            bail!("this member has been removed from its office, and has erased its copy of the mail")
         }
+        _ => Ok(()),
     }
 }

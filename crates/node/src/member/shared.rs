@@ -5,12 +5,12 @@ use super::gate::Gate;
 use super::holding::Holding;
 use super::limits::OutboxSettings;
 use super::mending::Nudge;
-use super::proposal::Proposal;
+use super::proposal::{Action, Proposal};
 use super::writing::Writing;
 use crate::runtime::{Announcement, Answer, Failure, Question, ViewState};
 use parking_lot::Mutex;
 use splitmesh_group::MemberId;
-use splitmesh_placement::{Census, Members, Session};
+use splitmesh_placement::{Census, Job, Kind, Members, Session};
 use splitmesh_protocol::store::{Content, Limits};
 use splitmesh_roster::LoneSpell;
 use splitmesh_store::{Backups, Reader, Result, Store, Survey};
@@ -34,10 +34,10 @@ pub struct Shared {
     pub known_outgrown: Mutex<Option<LoneSpell>>,
     pub checkpoints: Mutex<Checkpoints>,
     pub is_disk_failing: AtomicBool,
-    /// It has left out a batch that its database could not take, and applies nothing until a snapshot has replaced that.
-    pub has_given_up: AtomicBool,
-    /// The last batch that met damage, unless a majority has since matched it. Otherwise 0.
-    pub own_damage_in: AtomicU64,
+    /// It applies nothing until a snapshot has replaced its database.
+    pub is_damaged: AtomicBool,
+    /// The last batch in which it refused something, unless a majority has since matched that. Otherwise 0.
+    pub unmatched_refusal_in: AtomicU64,
     pub is_granting_less: AtomicBool,
     pub is_stopping: AtomicBool,
     pub backups: Mutex<Backups>,
@@ -126,8 +126,8 @@ impl Shared {
             known_outgrown: Mutex::default(),
             checkpoints: Mutex::new(Checkpoints::of(store)?),
             is_disk_failing: AtomicBool::new(false),
-            has_given_up: AtomicBool::new(false),
-            own_damage_in: AtomicU64::new(0),
+            is_damaged: AtomicBool::new(false),
+            unmatched_refusal_in: AtomicU64::new(0),
             is_granting_less: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             backups: Mutex::new(store.backups()),
@@ -160,6 +160,12 @@ impl Shared {
         let ticket = self.tickets.fetch_add(1, Relaxed);
         self.proposed.lock().extend(proposed.map(|proposed| (ticket, proposed)));
         ticket
+    }
+
+    /// For what has no content, nobody waits on, and is proposed again if it is lost.
+    pub fn propose_aside(&self, action: Action) {
+        let (ticket, entry) = (self.ticket(None), Proposal::new(*self.limits.lock(), action, Vec::new()).encode());
+        self.writing.submit(Job::new(ticket, Kind::Request, entry, Vec::new()));
     }
 
     /// Takes those who wait for the entries that have these answers. The clients among them are to be answered last.

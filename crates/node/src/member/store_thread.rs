@@ -1,18 +1,18 @@
 //! A member's store thread. It applies the log, and tells the office and its clients what came of it.
 
-use super::entries::{self, Attempt, Effects, Replica};
+use super::entries::{self, Effects, Replica};
+use super::gate::Gate;
 use super::mending::Nudge;
+use super::proposal::Action;
 use super::resting::Resting;
 use super::shared::{Checkpoints, Placement, Shared};
 use super::syncing::Syncing;
 use crate::net::Waker;
 use crate::runtime::{Announcement, Event, Mailbox, Signals, Stall, ViewState};
-use splitmesh_group::{Delivery, Digest, Progress, WayOn};
+use splitmesh_group::{Delivery, Digest, Progress};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Applier, Change, Stored};
 use splitmesh_store::{DiskKey, Error, Replication, Result, Store, Survey, Upkeep};
-use std::fs::File;
-use std::io;
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,8 +21,6 @@ use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
-/// SQLite reports a read error that passes as it does a malformed page.
-const LONGEST_READ_ERROR: Duration = Duration::from_secs(20);
 /// A few seconds' worth, so the database's cache is as large as the load needs.
 const BATCHES_CACHED: u64 = 1024;
 
@@ -30,7 +28,7 @@ pub enum Work {
     Apply {
         batch: Vec<Delivery>,
         progress: Box<Progress>,
-        done: oneshot::Sender<Vec<Digest>>,
+        done: oneshot::Sender<Option<Vec<Digest>>>,
     },
     /// A snapshot has been received.
     Reopen(oneshot::Sender<()>),
@@ -38,7 +36,7 @@ pub enum Work {
     Describe(oneshot::Sender<Stored>),
     Attach(Audience),
     /// The database could not be synced.
-    Fail(io::Error),
+    Fail(Error),
     Stop,
 }
 
@@ -60,13 +58,15 @@ pub struct StoreThread {
     audience: Option<Audience>,
     applier: Applier,
     resting: Resting,
+    logged_refusals: u64,
+    /// It counts refusals, and lies before the gate of batches.
+    refusal_gate: Gate,
     /// The number of the last batch.
     batch: u64,
     /// Until then, queued mail counts as having no room.
     lacks_room_until: Option<Instant>,
     /// Says when the member is to stop, so that a failing disk does not keep it.
     process: Waker,
-    database_file: Option<File>,
 }
 
 impl StoreThread {
@@ -84,60 +84,86 @@ impl StoreThread {
             audience,
             applier,
             resting: Resting::default(),
+            logged_refusals: 0,
+            refusal_gate: Gate::default(),
             batch,
             lacks_room_until,
             process,
-            database_file: None,
         })
     }
 
-    /// Fails on damage to a row. The member cannot go on without it, and the others can.
+    /// Fails if a sync does, or a new database cannot be opened.
     pub fn run(mut self, (to_self, work): (Sender<Work>, Receiver<Work>), disk_key: &DiskKey) -> Result<()> {
         let start_syncing =
             |it: &Self| Result::Ok(Syncing::start(it.store.syncer()?, it.shared.clone(), to_self.clone())?);
         let mut syncing = start_syncing(&self)?;
         loop {
-            let room = self.upkeep.new_inbox_room(&self.store);
-            self.post(room.map(Event::InboxRoom));
-            if self.lacks_room_until.take_if(|until| *until <= Instant::now()).is_some() {
-                self.publish_stall(None);
-            }
-            if self.applier.rest(self.resting.peers()) {
-                self.announce(Effects::default())?;
-            }
-            self.keep_room()?;
-            let look_at = self.upkeep.due_at(&self.store).min(Instant::now() + RETRY_AFTER);
-            let wake_at = self.lacks_room_until.into_iter().fold(look_at, Instant::min);
+            let wake_at = self.unless_damaged(Self::do_chores)?.unwrap_or_else(|| Instant::now() + RETRY_AFTER);
             match work.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
-                Ok(Work::Apply { batch, progress, done }) => drop(done.send(self.apply_or_give_up(&batch, &progress)?)),
+                Ok(Work::Apply { batch, progress, done }) => drop(done.send(self.apply(&batch, &progress)?)),
                 Ok(Work::Reopen(done)) => {
-                    drop((syncing, self.database_file.take()));
+                    drop(syncing);
                     let survey;
                     (self.store, survey) = self.store.reopen(self.shared.member, disk_key)?;
                     self.adopt_snapshot(survey)?;
                     syncing = start_syncing(&self)?;
                     let _ = done.send(());
                 }
-                Ok(Work::Describe(reply)) => drop(reply.send(self.persist(|it, _| it.store.stored_for_start())?)),
+                Ok(Work::Describe(reply)) => {
+                    if let Some(stored) = self.unless_damaged(|it| it.persist(|it| it.store.stored_for_start()))? {
+                        let _ = reply.send(stored);
+                    }
+                }
                 Ok(Work::Attach(audience)) => {
                     // Its API may have read the store, and has heard of no batch since.
                     self.shared.view_state.send_modify(|_| {});
                     (self.audience, self.upkeep) = (Some(audience), Upkeep::new(&self.store));
-                    self.announce(Effects::default())?;
+                    self.unless_damaged(|it| it.announce(Effects::default()))?;
                 }
-                Ok(Work::Fail(error)) => return Err(error.into()),
+                Ok(Work::Fail(error)) => self.stop_applying(error)?,
                 Ok(Work::Stop) | Err(RecvTimeoutError::Disconnected) => break,
                 Err(RecvTimeoutError::Timeout) => {}
             }
-            self.upkeep.do_what_is_due(&mut self.store)?;
         }
-        self.upkeep.finish(&mut self.store);
+        if !self.shared.is_damaged.load(Relaxed) {
+            self.upkeep.finish(&mut self.store);
+        }
         Ok(())
     }
 
-    /// Call with no work too, since none comes while the log cannot be written.
-    fn keep_room(&mut self) -> Result<()> {
-        self.store.keep_room_for_database()
+    /// Says when to be called again.
+    fn do_chores(&mut self) -> Result<Instant> {
+        self.upkeep.do_what_is_due(&mut self.store)?;
+        let room = self.upkeep.new_inbox_room(&self.store);
+        self.post(room.map(Event::InboxRoom));
+        if self.lacks_room_until.take_if(|until| *until <= Instant::now()).is_some() {
+            self.publish_stall(None);
+        }
+        if self.applier.rest(self.resting.peers()) {
+            self.announce(Effects::default())?;
+        }
+        // With no work too, since none comes while the log cannot be written.
+        self.store.keep_room_for_database()?;
+        let look_at = self.upkeep.due_at(&self.store).min(Instant::now() + RETRY_AFTER);
+        Ok(self.lacks_room_until.into_iter().fold(look_at, Instant::min))
+    }
+
+    /// `None` if the database is damaged, or `step` finds it so.
+    fn unless_damaged<T>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<Option<T>> {
+        if self.shared.is_damaged.load(Relaxed) {
+            return Ok(None);
+        }
+        step(self).map(Some).or_else(|error| self.stop_applying(error).map(|()| None))
+    }
+
+    /// The group then has the database replaced. An error that may pass is given back.
+    fn stop_applying(&mut self, error: Error) -> Result<()> {
+        if !error.is_lasting() {
+            return Err(error);
+        }
+        tracing::error!(%error, "this member's database is damaged, so it stops applying and copies it afresh");
+        self.shared.is_damaged.store(true, Relaxed);
+        Ok(())
     }
 
     fn post(&self, events: impl IntoIterator<Item = Event>) {
@@ -147,31 +173,16 @@ impl StoreThread {
     }
 
     /// Tries until the disk lets it. Meanwhile the member is not whole, and the others go on without it.
-    ///
-    /// A page that stays unreadable is an error only once it can be copied from another. `attempt` is told if no voter
-    /// can read on.
-    fn persist<T>(&mut self, mut attempt: impl FnMut(&mut Self, bool) -> Result<T>) -> Result<T> {
-        let patient_until = Instant::now() + LONGEST_READ_ERROR;
-        let (mut way_on, mut reads_through, mut read_through_at) = (WayOn::Wait, false, patient_until);
+    fn persist<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> Result<T>) -> Result<T> {
         loop {
-            let outcome = attempt(self, way_on == WayOn::Refuse);
-            let is_unreadable = matches!(outcome, Err(Error::Damaged(_))) && Instant::now() > patient_until;
-            way_on = if is_unreadable { self.shared.writing.way_past_bad_page(reads_through) } else { WayOn::Wait };
-            let can_pass =
-                |error: &Error| !matches!(error, Error::Lost(_) | Error::Inconsistent(_)) && way_on != WayOn::Copy;
-            let stall = match outcome {
-                Err(error) if can_pass(&error) && !self.process.is_stopped() => Stall::from(error),
+            match attempt(self) {
+                Err(error) if !error.is_lasting() && !self.process.is_stopped() => self.set_stall(Some(error.into())),
                 outcome => {
                     self.set_stall(None);
                     return outcome;
                 }
-            };
-            if is_unreadable && way_on == WayOn::Wait && !reads_through && Instant::now() > read_through_at {
-                reads_through = self.store.reads_through(&mut self.database_file);
-                read_through_at = Instant::now() + LONGEST_READ_ERROR;
             }
-            self.set_stall(Some(stall));
-            self.keep_room()?;
+            self.store.keep_room_for_database()?;
             // The database's log may be what has no room to grow.
             self.store.checkpoint()?;
             std::thread::sleep(RETRY_AFTER);
@@ -195,80 +206,60 @@ impl StoreThread {
         self.audience.iter().for_each(|audience| drop(audience.signals.stall.send_replace(stall.clone())));
     }
 
-    /// A member that has given up answers with digests that no other has. It is so outvoted, and takes a snapshot.
-    fn apply_or_give_up(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Vec<Digest>> {
-        if !self.shared.has_given_up.load(Relaxed) {
-            match self.apply(batch, progress) {
-                Ok(Some(digests)) => return Ok(digests),
-                Ok(None) => tracing::error!("this member's database is damaged, and another has gone on"),
-                Err(error @ Error::Damaged(_)) if !self.process.is_stopped() => {
-                    tracing::error!(%error, "this member's database stays unreadable, and another has gone on");
-                }
-                Err(error) => return Err(error),
-            }
-            self.shared.has_given_up.store(true, Relaxed);
-            self.is_in_view = false;
-            self.announce(Effects::default())?;
-        }
-        Ok(vec![self.shared.member.into(); batch.len()])
-    }
-
-    /// `None` if it has met damage, and is to copy another's database.
-    fn store_batch(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Option<Effects>> {
-        let (before, mut may_refuse) = ((self.replication.clone(), self.applier.clone()), false);
-        loop {
-            let attempt = self.persist(|it, has_given_up_reading| {
-                let replica = Replica { shared: &it.shared, key: it.key, has_given_up_reading };
-                let may_refuse = may_refuse || has_given_up_reading;
-                entries::apply(&mut it.store, replica, before.clone(), batch, progress, may_refuse)
-            })?;
-            match attempt {
-                Attempt::Applied(effects) => return Ok(Some(*effects)),
-                Attempt::MetDamage(damage) => may_refuse = self.is_met_by_all(damage)?,
-            }
-            if !may_refuse {
-                return Ok(None);
-            }
-        }
-    }
-
-    /// Waits until every voter has met damage, or one has gone on.
-    fn is_met_by_all(&mut self, damage: Error) -> Result<bool> {
-        loop {
-            let way_on = self.shared.writing.way_past_bad_page(true);
-            if way_on != WayOn::Wait {
-                self.set_stall(None);
-                return Ok(way_on == WayOn::Refuse);
-            }
-            if self.process.is_stopped() || self.shared.is_stopping.load(Relaxed) {
-                return Err(damage);
-            }
-            self.set_stall(Some(Stall { cause: damage.to_string(), is_lack_of_room: false }));
-            std::thread::sleep(RETRY_AFTER);
-        }
-    }
-
+    /// As [`splitmesh_group::Replica::apply`].
     fn apply(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Option<Vec<Digest>>> {
-        if progress.batch.is_multiple_of(BATCHES_CACHED) {
-            self.store.empty_cache();
-        }
         let members_before = self.store.members().clone();
-        let Some(mut effects) = self.store_batch(batch, progress)? else { return Ok(None) };
+        let Some(mut effects) = self.unless_damaged(|it| it.store_batch(batch, progress))? else {
+            if batch.iter().any(|delivery| matches!(delivery, Delivery::View { view, .. } if !view.is_own)) {
+                (self.is_in_view, self.shared.placement.lock().is_in_view) = (false, false);
+                self.announce(Effects::default())?;
+            }
+            return Ok(None);
+        };
+        let has_refused = effects.replication.refusals > self.replication.refusals;
         (self.replication, self.batch) = (take(&mut effects.replication), progress.batch);
         self.applier = take(&mut effects.applier);
-        if effects.has_met_damage {
+        if has_refused {
             effects.failed.iter().for_each(|peer| self.resting.on_failure(*peer));
             self.applier.rest(self.resting.peers());
-            // A replay might not meet the damage, and so undo what is confirmed from here on.
+            self.shared.unmatched_refusal_in.store(self.batch, Relaxed);
+            // If our bug is one that a replay does not meet, no replica would be left that has refused.
             self.store.syncer()?.sync()?;
-            self.shared.own_damage_in.store(self.batch, Relaxed);
         }
         self.shared.checkpoints.lock().applied = Some(self.replication.checkpoint.clone());
         self.is_in_view = effects.is_in_view.unwrap_or(self.is_in_view);
         let have_members_changed = effects.is_in_view.is_some() || !self.store.members().stand_as(&members_before);
         self.pass_on_placements(&mut effects, have_members_changed);
+        self.log_refusals(effects.logged_refusals);
         let digests = take(&mut effects.digests);
-        self.announce(effects).map(|()| Some(digests))
+        self.unless_damaged(|it| it.announce(effects))?;
+        Ok(Some(digests))
+    }
+
+    fn store_batch(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Effects> {
+        if progress.batch.is_multiple_of(BATCHES_CACHED) {
+            self.store.empty_cache();
+        }
+        self.persist(|it| {
+            let (replica, before) =
+                (Replica { shared: &it.shared, key: it.key }, (it.replication.clone(), it.applier.clone()));
+            entries::apply(&mut it.store, replica, before, batch, progress)
+        })
+    }
+
+    /// Nobody hears of a refusal, or of anything after it, before the log has it. Otherwise a member that could carry the
+    /// change out, and one that has gone back to an old disk, would together undo what had been confirmed since.
+    fn log_refusals(&mut self, logged: u64) {
+        self.logged_refusals = self.logged_refusals.max(logged);
+        self.refusal_gate.open_up_to(self.logged_refusals);
+        let (shared, refusals) = (self.shared.clone(), self.replication.refusals);
+        if self.is_in_view && refusals > self.logged_refusals {
+            self.shared.placement_gate.hold(self.batch, move |is_matched| {
+                if is_matched {
+                    shared.propose_aside(Action::Refusals(refusals));
+                }
+            });
+        }
     }
 
     fn pass_on_placements(&self, effects: &mut Effects, have_members_changed: bool) {
@@ -303,6 +294,7 @@ impl StoreThread {
             self.shared.holding.room_for_keys().store(signals.room_for_keys(0), Relaxed);
         }
         if !self.is_in_view {
+            self.refusal_gate.turn_back();
             self.shared.gate.turn_back();
             effects = Effects::default();
         }
@@ -312,14 +304,13 @@ impl StoreThread {
         let view_state = ViewState { is_in_view: self.is_in_view, shard_map, keeper_term };
         let (Effects { answers, progressed, .. }, mut applier) = (effects, take(&mut self.applier));
         let applied = match self.audience {
-            None => applier.end_batch(),
-            Some(_) => {
-                applier.end_members_batch(member, self.store.now(), self.store.totals().header, |is_gained| {
-                    self.persist(|it, _| it.store.stored_for(is_gained))
-                })?
-            }
+            None => Ok(applier.end_batch()),
+            Some(_) => applier.end_members_batch(member, self.store.now(), self.store.totals().header, |is_gained| {
+                self.persist(|it| it.store.stored_for(is_gained))
+            }),
         };
         self.applier = applier;
+        let applied = applied?;
         if applied.changes().iter().any(Change::is_lack_of_room) {
             self.lacks_room_until = Some(Instant::now() + Stall::OF_QUEUED_MAIL_FOR);
             self.publish_stall(None);
@@ -340,7 +331,9 @@ impl StoreThread {
             replies.into_iter().for_each(|(reply, answer)| drop(reply.send(answer)));
         };
         if self.is_in_view {
-            self.shared.gate.hold(self.batch, tell)
+            let (shared, batch) = (self.shared.clone(), self.batch);
+            let pass_on = move |is_logged| if is_logged { shared.gate.hold(batch, tell) } else { tell(false) };
+            self.refusal_gate.hold(self.replication.refusals, pass_on)
         } else {
             tell(true)
         }
@@ -382,8 +375,9 @@ impl StoreThread {
         (self.replication, self.upkeep, self.is_in_view) =
             (self.store.replication()?.unwrap_or_default(), Upkeep::new(&self.store), false);
         (self.applier, self.resting) = (Applier::new(self.replication.shard_map.clone()), Resting::default());
-        self.shared.has_given_up.store(false, Relaxed);
-        self.shared.own_damage_in.store(0, Relaxed);
+        (self.logged_refusals, self.refusal_gate) = Default::default();
+        self.shared.is_damaged.store(false, Relaxed);
+        self.shared.unmatched_refusal_in.store(0, Relaxed);
         self.set_stall(None);
         self.announce(Effects::default())
     }

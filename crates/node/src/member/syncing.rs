@@ -2,7 +2,7 @@
 
 use super::shared::Shared;
 use super::store_thread::Work;
-use splitmesh_store::Syncer;
+use splitmesh_store::{Result, Syncer};
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -32,12 +32,12 @@ impl Syncing {
     }
 }
 
-fn sync(syncer: &Syncer, shared: &Shared) -> io::Result<()> {
+fn sync(syncer: &Syncer, shared: &Shared) -> Result<()> {
     let applied = shared.checkpoints.lock().applied.clone();
     if applied != shared.checkpoints.lock().durable || shared.holding.awaits_sync() {
         shared.holding.around_sync(|| syncer.sync())?;
         shared.checkpoints.lock().durable = applied;
-        syncer.checkpoint().map_err(io::Error::other)?;
+        syncer.checkpoint()?;
     }
     Ok(())
 }

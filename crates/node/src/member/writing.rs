@@ -4,7 +4,7 @@ use super::shared::{Proposed, Shared};
 use super::transfers::Transfers;
 use crate::runtime::Failure;
 use parking_lot::Mutex;
-use splitmesh_group::{Group, MemberId, ProposeError, Role, WayOn};
+use splitmesh_group::{Group, MemberId, ProposeError, Role};
 use splitmesh_placement::{self as placement, Action, Job, Kind, Manifest, Outcome, Writer};
 use splitmesh_roster::LoneSpell;
 use std::collections::BTreeMap;
@@ -65,11 +65,6 @@ impl Writing {
     pub fn is_only_voter(&self) -> bool {
         let status = self.state.lock().transfers.as_ref().map(|it| it.group.status());
         status.is_none_or(|status| status.borrow().members.iter().filter(|it| it.role != Role::Learner).count() < 2)
-    }
-
-    pub fn way_past_bad_page(&self, is_malformed: bool) -> WayOn {
-        let group = self.state.lock().transfers.as_ref().map(|it| it.group.clone());
-        group.map_or(WayOn::Wait, |group| group.way_past_bad_page(is_malformed))
     }
 
     pub fn group(&self) -> Option<Group> {

@@ -172,7 +172,7 @@ fn record(old: old::Record) -> Option<Record> {
         old::Record::Start(start) => Record::Start(start),
         old::Record::Numbering(to, numbering) => Record::Numbering(to, numbering),
         old::Record::Replication { checkpoint, position, view, shard_map } => {
-            Record::Replication(Replication { checkpoint, position, view, shard_map })
+            Record::Replication(Replication { checkpoint, position, view, shard_map, refusals: 0 })
         }
         old::Record::Lease(key, lease) => Record::Lease(key, lease),
         old::Record::Watermark(peer, watermark) => Record::Watermark(peer, watermark),

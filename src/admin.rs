@@ -16,7 +16,7 @@ mod roster;
 mod signatory;
 mod sites;
 
-pub use key::{UNLOCKED_ADVICE, UNLOCKED_RISK};
+pub use key::{UNLOCKED_ADVICE, UNLOCKED_RISK, start_advice};
 pub use publishing::can_publish;
 pub use roster::twin_warnings;
 

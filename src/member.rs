@@ -166,6 +166,9 @@ fn announce(seat: &Seat, new: &Newcomer) -> Result<()> {
         new.out.display()
     );
     say!("  splitmesh office --dir FOLDER");
+    if let Some(place) = Folder::at(&new.out).key_place()? {
+        say!("Its key is locked as this one's is. {}", crate::admin::start_advice(&place));
+    }
     say!("It counts once it has copied the office's data and `splitmesh member list` shows it serving.");
     Ok(())
 }

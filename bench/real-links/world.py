@@ -91,7 +91,7 @@ class World:
             self._admin("roster", "export", "--dir", name, f"{name}.roster")
             self._admin("roster", "update", "--dir=delegate", f"{name}.roster")
         for office in ["hq", "field"]:
-            key = self._key("init", "office", office)
+            key = self._key("init", "office", office, "--unlocked")
             self._admin("delegate", "enrol", "--dir=delegate", office, "--key", key, "--site=here", "--out", roster)
         for folder in ["hq", "field", *(f"relay{relay}" for relay in range(self.relay_count))]:
             self._admin("roster", "update", "--dir", folder, roster)
@@ -102,8 +102,8 @@ class World:
     def _admin(self, *arguments: str | Path) -> str:
         return run(self.binary, *arguments, "--json")
 
-    def _key(self, noun: str, verb: str, folder: str) -> str:
-        return str(json.loads(self._admin(noun, verb, "--dir", folder))["key"])
+    def _key(self, noun: str, verb: str, folder: str, *more: str) -> str:
+        return str(json.loads(self._admin(noun, verb, "--dir", folder, *more))["key"])
 
     def spawn(self, name: str, *command: str | Path) -> subprocess.Popen[bytes]:
         with (self.out / f"{name}.log").open("ab") as log:

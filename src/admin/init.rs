@@ -32,6 +32,9 @@ pub enum Command {
         links: Option<Links>,
         #[command(flatten)]
         lock: key::LockArgs,
+        /// Keep the key in the clear, where whoever takes this disk can read the mail [env: SPLITMESH_UNLOCKED=1]
+        #[arg(long, conflicts_with = "LockArgs")]
+        unlocked: bool,
     },
     /// Make a relay's folder, and print the request for its operator to enrol
     Relay {
@@ -100,17 +103,22 @@ pub enum Errand {
 
 pub fn run(command: Command) -> Result<Report> {
     match command {
-        Command::Office { dir, api, links, lock } => {
+        Command::Office { dir, api, links, lock, unlocked } => {
             let usual = OfficeSettings::default();
             let settings = OfficeSettings { api, links: links.map_or(usual.links, |links| links.0), ..usual };
             settings.validate()?;
             let folder = Folder::at(dir);
+            let key_path = folder.identity_path();
+            ensure!(!key_path.exists(), "{} already exists, and is never overwritten", key_path.display());
+            let is_said = unlocked || std::env::var_os("SPLITMESH_UNLOCKED").is_some_and(|value| value == "1");
+            let lock = lock.or_ask(is_said)?;
             let key = key::create_locked(&folder, &lock)?;
             folder.create_settings(&settings)?;
             folder.prepare_first_store()?;
             folder.create_token()?;
-            if folder.key_place()?.is_none() {
-                eprintln!("Note: {}. {}", key::UNLOCKED_RISK, key::UNLOCKED_ADVICE);
+            match folder.key_place()? {
+                None => eprintln!("Note: {}. {}", key::UNLOCKED_RISK, key::UNLOCKED_ADVICE),
+                Some(place) => eprintln!("{}", key::start_advice(&place)),
             }
             eprintln!(
                 "Keep what `splitmesh key recovery` prints away from this machine: a successor needs it to open backups."

@@ -9,12 +9,18 @@ use splitmesh_office as office;
 use splitmesh_roster::{Identity, PublicKey};
 use splitmesh_store::DiskKey;
 use std::fs::File;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, IsTerminal};
 use std::path::{Path, PathBuf};
 
 pub const UNLOCKED_RISK: &str = "the key that encrypts this office's mail lies beside it, in identity.key. That protects \
     a backup, and not a seized machine: whoever has the folder can read the mail and the roster, and act as this office";
 pub const UNLOCKED_ADVICE: &str = "To keep a secret off this disk, use `splitmesh key lock`.";
+
+const CHOICES: &str =
+    "  --key-file FILE    each start reads a secret from FILE, which belongs on a stick or a network share
+  --credential FILE  systemd passes the secret in FILE to the service, and can bind it to a TPM
+  --passphrase       each start asks on a terminal, so the office cannot run as a service
+  --unlocked         a start needs nothing, and whoever takes this disk reads the mail (or SPLITMESH_UNLOCKED=1)";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -72,6 +78,29 @@ pub struct LockArgs {
 }
 
 impl LockArgs {
+    /// For a new office, whose key lies in the clear only if its maker says so.
+    pub fn or_ask(self, may_be_unlocked: bool) -> Result<Self> {
+        if may_be_unlocked || self.passphrase || self.key_file.is_some() || self.credential.is_some() {
+            return Ok(self);
+        }
+        let question = "the office's key encrypts its mail, so choose how it is locked";
+        ensure!(std::io::stdin().is_terminal(), "{question}, and add one of these:\n{CHOICES}");
+        eprintln!("The office's key encrypts its mail. How is it to be locked?\n{CHOICES}");
+        loop {
+            eprint!("Type one of these: ");
+            let mut answer = String::new();
+            ensure!(std::io::stdin().read_line(&mut answer)? > 0, "no lock was chosen, so nothing was made");
+            let (choice, file) = answer.trim().split_once(' ').unwrap_or((answer.trim(), ""));
+            match (choice.trim_start_matches('-'), Some(file.trim()).filter(|it| !it.is_empty()).map(PathBuf::from)) {
+                ("key-file", key_file @ Some(_)) => return Ok(Self { key_file, ..self }),
+                ("credential", credential @ Some(_)) => return Ok(Self { credential, ..self }),
+                ("passphrase", None) => return Ok(Self { passphrase: true, ..self }),
+                ("unlocked", None) => return Ok(self),
+                _ => {}
+            }
+        }
+    }
+
     fn secret(&self, folder: &Folder) -> Result<Option<(KeyPlace, Secret)>> {
         let Some(path) = self.key_file.as_ref().or(self.credential.as_ref()) else {
             let is_locked = folder.key_place().is_ok_and(|place| place.is_some());
@@ -146,6 +175,17 @@ pub fn run(command: Command) -> Result<Report> {
             office::adopt(&Folder::at(dir), &folder::read_recovery_key(&recovery_key)?)
                 .context("cannot take over the data")?;
             done("The data is now encrypted for this office's key alone. The office can be started.")
+        }
+    }
+}
+
+/// What a start on another machine, or as a service, needs besides the folder.
+pub fn start_advice(place: &KeyPlace) -> String {
+    match place {
+        KeyPlace::Passphrase => "Each start asks for the key's passphrase, so it cannot run as a service.".into(),
+        KeyPlace::File(path) => format!("Each start reads the key's secret from {}.", path.display()),
+        KeyPlace::Credential => {
+            "Each start needs the key's secret as the systemd credential `splitmesh-key`: see encryption.md.".into()
         }
     }
 }

@@ -7,6 +7,8 @@ from pathlib import Path
 from .verdict import need, say
 
 PROGRAM = str(Path(os.environ["SPLITMESH_BIN"], "splitmesh"))
+# Earlier releases have no `--unlocked`.
+os.environ["SPLITMESH_UNLOCKED"] = "1"
 
 
 def release(version):

@@ -14,7 +14,7 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 
 pub fn splitmesh() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_splitmesh"));
-    command.env_remove("SPLITMESH_DIR").stdin(Stdio::null());
+    command.env_remove("SPLITMESH_DIR").env("SPLITMESH_UNLOCKED", "1").stdin(Stdio::null());
     command
 }
 

@@ -52,6 +52,8 @@ a large file twice, so that damage shows before the first byte is written.
 
 `/v1/inbox/bodies` cannot end before a file whose damage shows only halfway. It waits 10 s for the good copy and then breaks off, which a reader can tell.
 
+I first took a file's `damaged` from its last piece's row. `damage_in_a_files_middle` showed that an entry then hid damage in any other piece, so `recv` could not pass it over. It now comes from all of them.
+
 `recv --discard` gives `rejected`, unless a note in the office's folder says that a reader may have handed the message over. `recv --out` knew its doubts only in the output folder, which `--discard` is not
 told, so it now leaves such a note when it asks. The page rejects what was removed and never opened. "Erase now" collects, since it needs the letter open, and on a full disk the mark that says so may be missing.
 

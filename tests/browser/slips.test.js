@@ -77,6 +77,12 @@ test("a file that the browser cannot hold goes straight to disk, or else is repo
   const tab = await open(recipient());
   tab.proxy.treat(/^GET \/v1\/mail\//, (json) => json.replaceAll(`"bytes":4`, `"bytes":${2 ** 31}`));
   await tab.read("film.mp4");
+  // The office lacks the rest of those 2 GiB, so it is stood in for by nothing.
+  await tab.page.evaluate(() => {
+    const fetch = window.fetch;
+    window.fetch = async (url, options) =>
+      /^bytes=[1-9]/.test(new Headers(options?.headers).get("Range") ?? "") ? new Response("") : fetch(url, options);
+  });
   // No test can answer the browser's own dialog, so the file that it picks is one in the page's private folder.
   const picked = `navigator.storage.getDirectory().then((folder) => folder.getFileHandle("f", { create: true }))`;
   await tab.page.evaluate(`window.showSaveFilePicker = () => ${picked}; 0`);
@@ -204,9 +210,9 @@ test("a letter with a large file crosses slow proxies that drop, once and whole"
   await tab.page.getByRole("progressbar").waitFor();
   await tab.press("Send");
   await tab.sees("Your message is stored");
-  assert.equal(await sent(), 1 + 3);
+  assert.equal(await sent(), 2);
 
-  await until(async () => (await list(recipient(), "inbox")).length === 4);
+  await until(async () => (await list(recipient(), "inbox")).length === 2);
   const reader = await open(recipient());
   await reader.lists(["Survey"]);
   await reader.read("Survey");

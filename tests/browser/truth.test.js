@@ -40,7 +40,7 @@ test("both ends are told which parts of a cancelled letter arrived, and it is se
   await writer.rows.last().getByRole("link").click();
   await writer.sees("It has been sent again");
   assert.equal(await writer.page.getByRole("button", { name: "Send again" }).count(), 0);
-  await until(async () => (await list(recipient(), "inbox")).length === 1 + 4);
+  await until(async () => (await list(recipient(), "inbox")).length === 1 + 2);
 });
 
 test("Undo says so when one of three has been erased meanwhile", async () => {

@@ -206,7 +206,7 @@ impl Batches {
     async fn start_of_file(&mut self) -> Result<Option<Batch>> {
         let (api, row) = (&self.api, &self.unread[0]);
         let (id, len) = (row.message.id, row.bytes());
-        if row.message.damaged {
+        if inbox::is_damaged(&api.office, row) {
             return Ok(Some(Batch::Stopped(store::Error::Damaged(id.to_string()))));
         }
         let envelope = match api.office.envelopes(std::slice::from_ref(row)).await.remove(0) {

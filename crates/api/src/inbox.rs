@@ -97,6 +97,12 @@ pub fn is_sender_revoked(office: &Handle, InboxRow { message, .. }: &InboxRow) -
     office.roster().office(message.id.from).is_none_or(|sender| sender.revoked || is_replaced(sender.key))
 }
 
+/// Whether any of it is known to be damaged. An error here shows when its bytes are read.
+pub fn is_damaged(office: &Handle, row: &InboxRow) -> bool {
+    let pieces = row.is_file().then(|| office.reader().pieces(row).ok().flatten()).flatten();
+    pieces.map_or(row.message.damaged, |pieces| pieces.iter().any(|piece| piece.message.damaged))
+}
+
 pub fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subject, .. }: Envelope) -> InboxEntry {
     let (office, message) = (&api.office, &row.message);
     InboxEntry {
@@ -111,7 +117,7 @@ pub fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subje
         sent_at: row.latest_sent_at_ms().and_then(rfc3339),
         received_at: message.received_at_ms.and_then(rfc3339),
         sender_revoked: is_sender_revoked(office, row),
-        damaged: message.damaged,
+        damaged: is_damaged(office, row),
         cursor: format!("{:016x}-{}", office.incarnation.0, message.order),
         redelivered: message.is_redelivered(office.incarnation),
         attempts: None,

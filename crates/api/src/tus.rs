@@ -136,7 +136,9 @@ async fn extend(
     body: Body,
 ) -> Result<Response> {
     let (id, upload, len) = open(&api, &access, &name)?;
-    if headers.get(header::CONTENT_TYPE).is_none_or(|it| it != "application/offset+octet-stream") {
+    // Generators of clients know only the second.
+    let types = ["application/offset+octet-stream", "application/octet-stream"];
+    if !types.iter().any(|known| headers.get(header::CONTENT_TYPE).is_some_and(|given| given == known)) {
         return Err(Error::new(Code::UnsupportedEncoding, "send `Content-Type: application/offset+octet-stream`"));
     }
     let at = offset(&upload, len);
@@ -211,5 +213,22 @@ async fn overridden(api: App, access: Access, name: Named<String>, headers: Head
         Some("PATCH") => extend(api, access, name, headers, body).await,
         Some("DELETE") => terminate(api, access, name).await,
         _ => Err(Error::new(Code::MethodNotAllowed, "an upload takes HEAD, PATCH and DELETE")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn metadata_gives_each_text_as_it_is_and_no_text_panics() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let bits = ["to", "subject", "deadline_s", " ", ",", "=", "&", "%", "+", "é", "YQ==", "/w==", "MWUzMA==", "\0"];
+        for _ in 0..20_000 {
+            let text: String = (0..random.usize(..8)).map(|_| bits[random.usize(..bits.len())]).collect();
+            let _ = options(&text);
+            let Options { subject, to, .. } = options(&format!("subject {}", BASE64_STANDARD.encode(&text))).unwrap();
+            assert_eq!((subject, to), (Some(text), None));
+        }
     }
 }

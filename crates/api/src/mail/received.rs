@@ -3,7 +3,7 @@
 use super::letter::File;
 use super::view::{Attachment, Item};
 use crate::error::Result;
-use crate::inbox::is_sender_revoked;
+use crate::inbox::{is_damaged, is_sender_revoked};
 use crate::types::is_old_piece;
 use splitmesh_node::runtime::Handle;
 use splitmesh_protocol::MessageId;
@@ -121,7 +121,7 @@ pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
         incomplete: parts_here < parts.max(begun),
         parts,
         parts_here,
-        damaged: messages.iter().any(|each| each.is_damaged),
+        damaged: messages.iter().any(|each| each.is_damaged || is_damaged(office, &each.row)),
         maybe_repeated: first.row.message.in_doubt,
         sender_revoked: messages.iter().any(|each| is_sender_revoked(office, &each.row)),
         files,

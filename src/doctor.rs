@@ -18,12 +18,14 @@ use relays::Prober;
 use splitmesh_api::{Message, Messages, Status};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::Proxy;
+use splitmesh_node::relay::read_standing;
 use splitmesh_node::settings::{OfficeSettings, RelaySettings};
+use splitmesh_protocol::RelayStanding;
 use splitmesh_roster::PublicKey;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-/// An office that has just started is given this long to hear from its relays.
+/// A node that has just started is given this long to hear from the relays.
 const SETTLING: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -126,7 +128,23 @@ fn examine_relay(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
         machine::relay_process(folder, &prober, &roster, key, &settings),
         prober.examine(&roster, false),
     ];
-    Ok(findings.into_iter().chain(roster::spread(&roster, None)).collect())
+    let mut findings = Vec::from_iter(findings.into_iter().chain(roster::spread(&roster, None)));
+    // It is running then, and nothing above would explain a lack of a quorum.
+    if findings.iter().all(|finding| finding.problem.is_none()) {
+        findings.push(roster::standing(settled_standing(folder)));
+    }
+    Ok(findings)
+}
+
+fn settled_standing(folder: &Folder) -> Result<RelayStanding> {
+    let started = Instant::now();
+    loop {
+        let standing = read_standing(folder);
+        if standing.as_ref().is_ok_and(|it| it.rules_confirmed || it.is_refused) || started.elapsed() > SETTLING {
+            return standing;
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }
 
 fn settled_status(client: &Client) -> Result<Status> {

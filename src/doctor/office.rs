@@ -60,6 +60,7 @@ pub fn mailbox(status: &Status) -> Option<Finding> {
 /// Names the recipients whose mail waits for a cause that time alone may not cure.
 pub fn held_mail(waiting: &[Message]) -> Vec<Finding> {
     let causes = [
+        ("other_version", "cannot be reached under this version", "Have the older of the offices and relays upgraded."),
         (
             "stalled",
             "answers, but its shares no longer arrive",
@@ -120,7 +121,7 @@ fn advice_on(kind: &str) -> &'static str {
         "spares_released" => "Have the recipients collect their mail, or raise `outbox_mb` in settings.toml.",
         "lease_lapsed" => "Read the worker's log for that message. If no worker can take it, run `recv --discard`.",
         "damaged" => "Check the disk's health.",
-        "old_protocol" | "old_office" => "Have that node upgraded.",
+        "other_version" => "Have the older of the two upgraded.",
         _ => "The log has each of them, and the operations guide explains this kind.",
     }
 }

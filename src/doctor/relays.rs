@@ -28,6 +28,7 @@ pub enum Fault {
     NoName,
     NoConnection,
     NoTls,
+    OtherVersion,
     WrongKey,
 }
 
@@ -66,6 +67,11 @@ impl Fault {
                 "Look for a proxy, a login page or a firewall that inspects TLS, and exempt the relays from it. A \
                  link that is full looks the same.",
             ),
+            Self::OtherVersion => (
+                "other_version",
+                "run another version of splitmesh, which cannot link to this one",
+                "Upgrade this node, or have those relays upgraded. Mail waits meanwhile.",
+            ),
             Self::WrongKey => (
                 "old_roster",
                 "prove another key than the roster's",
@@ -97,6 +103,7 @@ impl Prober {
         Some(match probe(&self.stranger, address, &self.proxy, TIMEOUT) {
             Ok(key) if key == expected => return None,
             Ok(_) => Fault::WrongKey,
+            Err(error) if error.is_other_version() => Fault::OtherVersion,
             Err(ProbeError::ProxyUnreachable(_)) => Fault::NoProxy,
             Err(ProbeError::Proxy(TunnelError::Garbled)) => Fault::ProxyGarbled,
             Err(ProbeError::Proxy(TunnelError::Credentials)) => Fault::ProxyLogin,

@@ -3,8 +3,8 @@
 use super::Finding;
 use crate::output::count;
 use crate::plan::{costly_warning, small_message_cost};
-use splitmesh_protocol::OfficeStatus;
 use splitmesh_protocol::wire::Refusal;
+use splitmesh_protocol::{OfficeStatus, RelayStanding};
 use splitmesh_roster::{Member, PublicKey, Roster, Signer};
 
 pub fn key(roster: &Roster, key: PublicKey, office: Option<&OfficeStatus>) -> Finding {
@@ -21,7 +21,7 @@ pub fn key(roster: &Roster, key: PublicKey, office: Option<&OfficeStatus>) -> Fi
     };
     let ask = "Have it enrolled, or have its enrolment published.";
     match (name, refusal) {
-        _ if roster.was_revoked(&key) => revoked("the roster shows this office's key as revoked"),
+        _ if roster.was_revoked(&key) => revoked("the roster shows this node's key as revoked"),
         (_, Some(Refusal::Revoked)) => revoked("relays say that this office's key is revoked, and none lets it in"),
         (None, _) => Finding::bad("key", "not_enrolled", "this folder's roster does not list its key", ask),
         (_, Some(Refusal::Unknown)) => {
@@ -70,6 +70,30 @@ pub fn spread(roster: &Roster, office: Option<&OfficeStatus>) -> Option<Finding>
         return None;
     };
     Some(Finding::bad("roster", "roster_stuck", detail, advice))
+}
+
+/// What a running relay says of itself.
+pub fn standing(standing: anyhow::Result<RelayStanding>) -> Finding {
+    match standing {
+        Ok(RelayStanding { is_refused: true, .. }) => {
+            let detail =
+                "the other relays turn it away: its slot was vacated or replaced, or its enrolment is not published";
+            let advice = "If it is meant to serve, have its operator enrol it with `--office`. Otherwise stop it.";
+            Finding::bad("quorum", "refused", detail, advice)
+        }
+        Ok(RelayStanding { rules_confirmed: false, .. }) => {
+            let detail =
+                "no quorum of relays confirms its rules, so it confirms none to offices, and mail may be waiting";
+            let advice = "If it is new, check that its enrolment is published. If many relays are down, have them started, \
+                          or else replaced or vacated.";
+            Finding::bad("quorum", "no_quorum", detail, advice)
+        }
+        Ok(_) => Finding::good("quorum", "a quorum of relays confirms its rules"),
+        Err(error) => {
+            let advice = "Check the folder's disk, and restart the relay if it still runs an earlier version.";
+            Finding::bad("quorum", "not_answering", format!("it has left no word of its standing: {error}"), advice)
+        }
+    }
 }
 
 pub fn names(roster: &Roster) -> Option<Finding> {

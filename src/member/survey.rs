@@ -2,12 +2,15 @@
 
 use super::Credentials;
 use crate::output::{count, plain, say};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use splitmesh_api::{GroupStatus, MemberStatus, Phase, Role};
 use splitmesh_group::{MemberId, Status, admin};
 use std::collections::BTreeSet;
 use std::path::Path;
+
+const UPGRADE_ALL: &str =
+    "Members of different versions do not hear each other: stop them all, and start all with one version.";
 
 #[derive(Serialize)]
 pub struct Survey {
@@ -35,6 +38,8 @@ struct Row {
     phase: Option<Phase>,
     version: Option<String>,
     waiting_for: Vec<MemberId>,
+    /// It runs, under a version that this one cannot talk to.
+    other_version: bool,
 }
 
 pub struct Concern {
@@ -48,7 +53,17 @@ pub struct Concern {
 
 impl Survey {
     pub fn take(Credentials { seat, connector }: &Credentials) -> Result<Self> {
-        Ok(Self::of(seat.member, admin::list(seat, connector)?))
+        let statuses = admin::list(seat, connector).or_else(|error| {
+            let addresses = seat.peers.iter().chain([&seat.address]).cloned().collect();
+            let running = admin::other_versions(connector, addresses)?.join(" and ");
+            ensure!(running.is_empty(), "another version than this command's runs at {running}. {UPGRADE_ALL}");
+            Err(error.into())
+        })?;
+        let mut survey = Self::of(seat.member, statuses);
+        let silent = survey.members.iter().filter(|row| row.phase.is_none()).map(|row| row.status.address.clone());
+        let others = admin::other_versions(connector, silent.collect())?;
+        survey.members.iter_mut().for_each(|row| row.other_version = others.contains(&row.status.address));
+        Ok(survey)
     }
 
     fn of(own: MemberId, statuses: Vec<Status>) -> Self {
@@ -65,6 +80,7 @@ impl Survey {
                 phase: answer.map(|it| it.phase),
                 version: answer.map(|it| it.version.clone()),
                 waiting_for,
+                other_version: false,
             }
         };
         let members = best_informed.iter().flat_map(|it| &it.members).map(row).collect();
@@ -80,8 +96,13 @@ impl Survey {
         self.members.iter().map(|row| &row.status).find(|member| member.id == id)
     }
 
-    /// Also of the member that was removed last, so that a command which was cut off can be repeated.
+    fn runs_other_version(&self, id: MemberId) -> bool {
+        self.members.iter().any(|row| row.status.id == id && row.other_version)
+    }
+
+    /// Of a member that may be removed. Also of the last that was, so that a command which was cut off can be repeated.
     pub fn address_of(&self, id: MemberId) -> Result<String> {
+        ensure!(!self.runs_other_version(id), "member {id} is running, under another version. {UPGRADE_ALL}");
         let removed = self.last_removed.clone().filter(|(removed, _)| *removed == id).map(|(_, address)| address);
         let found = self.find(id).map(|member| member.address.clone()).or(removed);
         found.with_context(|| format!("there is no member {id}: `splitmesh member list` shows them"))
@@ -112,6 +133,7 @@ impl Survey {
         say!("member  {:width$}  role     version  state", "address");
         for Row { status: MemberStatus { id, address, role, lag, leaving, .. }, phase, version, .. } in &self.members {
             let state = match (phase, lag) {
+                (None, _) if self.runs_other_version(*id) => "another version".to_owned(),
                 (None, _) => "no answer".to_owned(),
                 (Some(phase @ Phase::CatchingUp), Some(lag)) => format!("{phase}, {lag} behind"),
                 (Some(phase), _) if *leaving => format!("{phase}, and being removed"),
@@ -152,6 +174,9 @@ impl Survey {
 
     pub fn concerns(&self, dir: &Path) -> Vec<Concern> {
         let declare_dead = |id: MemberId| {
+            if self.runs_other_version(id) {
+                return format!("Member {id} is running, under another version. {UPGRADE_ALL}");
+            }
             let dir = dir.display();
             format!("Start member {id}. If it is gone for good: splitmesh member replace {id} --dir {dir} --out FOLDER")
         };
@@ -163,6 +188,9 @@ impl Survey {
             let (name, advice) = match (answer.phase, &answer.waiting_for[..]) {
                 (Phase::Waiting, []) => {
                     ("members_not_found", "Check that it reaches the `peers` in its member.toml. If all the others were removed, set `has_company = false` there. If it has no others and has lost its `data`, restore a backup, or delete member.toml to start empty.".into())
+                }
+                (Phase::Waiting, absent) if absent.iter().any(|&id| self.runs_other_version(id)) => {
+                    ("other_version", UPGRADE_ALL.into())
                 }
                 (Phase::Waiting, absent) => {
                     ("waiting_for_member", absent.iter().map(|&id| declare_dead(id)).collect::<Vec<_>>().join(" ; "))

@@ -222,11 +222,6 @@ class Scenario:
     def prepare(self) -> None:
         """Gives the nodes their binaries and settings, before any traffic."""
         options, plain, changed = self.options, first_members(self.plain), set()
-        if options.released:
-            # Each operator runs both versions.
-            for node in sorted(self.network.relays, key=lambda relay: relay.operator)[::2]:
-                node.binary = options.binary
-                changed.add(node)
         for node in plain[:-1] + first_members(self.groups[:1]) if options.threads else []:
             change_setting(node.folder, "threads", options.threads)
             changed.add(node)

@@ -15,19 +15,25 @@ use tokio::time::{Instant, sleep, timeout};
 const FIRST_PAUSE: Duration = Duration::from_secs(4);
 const LONGEST_PAUSE: Duration = Duration::from_secs(15 * 60);
 const LOOK_FOR_CHANGE: Duration = Duration::from_secs(15);
+/// An office that has not made its links in this time reports as it is.
+const LINKING: Duration = Duration::from_secs(15);
 const SAVE_PERIOD: Duration = Duration::from_secs(60);
 const DOCUMENT: &str = "fleet";
 
 pub async fn report(api: Arc<Api>) {
     let mut roster = api.office.signals.roster.subscribe();
     let (mut told, mut pause, mut due) = (None, FIRST_PAUSE, Instant::now());
+    let mut linking_since = None;
     while let Ok(observers) =
         roster.wait_for(|roster| !observers_in(roster).is_empty()).await.map(|roster| observers_in(&roster))
     {
         let mut wait = LOOK_FOR_CHANGE;
-        match status::gather(&api).await {
+        let status = status::gather(&api).await;
+        let is_linking = status.as_ref().is_ok_and(|status| status.office.links_up > 0 && !status.office.links_settled);
+        linking_since = is_linking.then(|| linking_since.unwrap_or_else(Instant::now));
+        match status {
             // An office that is still making its first links would report a fault that it does not have.
-            Ok(status) if status.office.links_up > 0 && !status.office.links_settled => wait = FIRST_PAUSE / 4,
+            Ok(_) if linking_since.is_some_and(|since: Instant| since.elapsed() < LINKING) => wait = FIRST_PAUSE / 4,
             Ok(status) => {
                 let health = health_of(&status);
                 let signals = Some((

@@ -8,11 +8,19 @@ use crate::net::wire::Hello;
 use crate::status::Status;
 use crate::system::Sockets;
 use crate::tuning::Tuning;
+use futures_util::future::join_all;
 use std::sync::Arc;
 
 /// The status of every member that answers, in the order of their ids.
 pub fn list(seat: &Seat, connector: &Connector) -> Result<Vec<Status>> {
     operate(seat, connector, async |operator| operator.list().await)
+}
+
+/// Those of the addresses at which a member runs that this version cannot talk to.
+pub fn other_versions(connector: &Connector, addresses: Vec<String>) -> Result<Vec<String>> {
+    let sockets = Sockets { connector: connector.clone(), wrap: None, tuning: Arc::default() };
+    let look = async |address: String| sockets.finds_other_version(&address).await.then_some(address);
+    Ok(runtime()?.block_on(join_all(addresses.into_iter().map(look))).into_iter().flatten().collect())
 }
 
 /// Adds a learner, and returns the seat to start it with. It is safe to repeat until the learner has joined.
@@ -47,6 +55,9 @@ fn operate<T>(seat: &Seat, connector: &Connector, work: impl AsyncFnOnce(Operato
     let tuning = Arc::new(Tuning::default());
     let network = Arc::new(Sockets { connector: connector.clone(), wrap: None, tuning: tuning.clone() });
     let dialler = Dialler { network, hello: Hello { group: seat.group, speaker: None }, tuning };
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(work(Operator { dialler, seat: seat.clone() }))
+    runtime()?.block_on(work(Operator { dialler, seat: seat.clone() }))
+}
+
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
 }

@@ -1,8 +1,11 @@
-//! The relay process: one thread of links, two that save the roster and the offices' starts, and a fourth only if it serves metrics.
+//! The relay process: one thread of links, those that save its files, and another if it serves metrics.
 
 mod exporter;
 mod scheduling;
+mod standing;
 mod starts;
+
+pub use standing::read_standing;
 
 use crate::folder::Folder;
 use crate::net::{Carrier, Clock, Links, Notices, Tcp, Transport};
@@ -10,6 +13,7 @@ use crate::settings::RelaySettings;
 use anyhow::{Result, anyhow};
 use exporter::Exporter;
 use splitmesh_protocol::{Machine, Relay, Time};
+use standing::StandingFile;
 use starts::Starts;
 use std::path::Path;
 use std::time::SystemTime;
@@ -75,6 +79,7 @@ pub fn run_with<T: Transport, R: Relaying>(
     let exporter = settings.metrics.map(|address| Exporter::start(address, links.waker())).transpose()?;
     let mut notices = Notices::new(folder.roster_file()?, node.relay().roster().clone())?;
     let starts = Starts::open(dir, node.relay())?;
+    let mut standing = StandingFile::start(&folder)?;
     tracing::info!(listen = %settings.listen, slot = %node.relay().slot(), "relay started");
 
     let mut next_clock_reading = Time::ZERO;
@@ -88,6 +93,7 @@ pub fn run_with<T: Transport, R: Relaying>(
         let due = node.machine().advance(now);
         notices.drain(node.machine());
         starts.save(node.relay());
+        standing.note(node.relay().standing(now));
         if let Some(exporter) = &exporter {
             exporter.answer_scrapes(node.relay(), &links, &notices);
         }

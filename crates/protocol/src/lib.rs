@@ -32,7 +32,7 @@ pub use link_manager::{OperatorStatus, links_per_operator};
 pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError, UnsealedAction};
 pub use office::{BytesByPurpose, MailboxStatus, Office, OfficeCounters, OfficeStatus, RoomReporter};
 pub use ranges::Ranges;
-pub use relay::{Relay, RelayStats, Served};
+pub use relay::{Relay, RelayStanding, RelayStats, Served};
 pub use shard_map::{Holder, MAX_MEMBERS, OwnedShards, Readiness, ShardMap};
 pub use tuning::{LinkTuning, OfficeTuning, RelayTuning, Tuning};
 pub use warning::{OfficeName, Warning};

@@ -1,6 +1,7 @@
 //! What offices and relays both do with a link: find out who is on it, and queue for it.
 
 mod late_updates;
+mod other_versions;
 mod rate_limit;
 mod ration;
 mod spacing;
@@ -8,6 +9,7 @@ mod sync;
 mod updates;
 mod witnesses;
 
+pub(crate) use other_versions::OtherVersions;
 pub(crate) use rate_limit::RateLimit;
 pub(crate) use witnesses::witnesses_asked;
 
@@ -92,6 +94,7 @@ pub(crate) struct Links {
     next_warning: BTreeMap<&'static str, Time>,
     /// The relays that have refused this node, and not answered a ping since.
     refusers: BTreeSet<Slot>,
+    pub other_versions: OtherVersions,
     pub actions: VecDeque<UnsealedAction>,
     pub notices: VecDeque<Notice>,
     pub events: VecDeque<LinkEvent>,
@@ -123,6 +126,7 @@ impl Links {
             rations: BTreeMap::new(),
             next_warning: BTreeMap::new(),
             refusers: BTreeSet::new(),
+            other_versions: OtherVersions::default(),
             actions: VecDeque::new(),
             notices: VecDeque::new(),
             events: VecDeque::new(),
@@ -243,14 +247,17 @@ impl Links {
         }
     }
 
-    /// Anyone can speak an old protocol, so only a member is reported.
-    pub fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
+    /// Anyone can speak another protocol, so only a member is reported.
+    pub fn on_other_version(&mut self, now: Time, key: PublicKey) {
         let who = match self.roster.member(&key) {
             Some(Member::Office(office)) => Some(OfficeName::of(&self.roster, office).to_string()),
             Some(Member::Relay(slot)) => self.roster.relay(slot).map(|relay| format!("the relay {}", relay.name)),
             None => None,
         };
-        who.into_iter().for_each(|who| self.warn_sparingly(now, Warning::OldProtocol(who)));
+        if let Some(who) = who {
+            self.other_versions.meet(key, &self.roster);
+            self.warn_sparingly(now, Warning::OtherVersion(who));
+        }
     }
 
     /// Admits, keeps or closes a link by what the roster now says of its key.
@@ -260,6 +267,7 @@ impl Links {
         match (state.member, self.roster.member(&key)) {
             (None, Some(member)) => {
                 state.member = Some(member);
+                self.other_versions.on_linked(key);
                 self.witnesses.hear(now, member);
                 if state.owed_pong {
                     self.send_pong(now, link);
@@ -419,7 +427,7 @@ impl Links {
 
     fn send_pong(&mut self, now: Time, link: LinkId) {
         let clock_ms = self.wall_clock.map(|(then, clock)| (clock + now.saturating_sub(then)).as_millis() as u64);
-        let (roster_digest, edition) = (self.roster.digest(), Some(self.roster.edition()));
+        let (roster_digest, edition) = (self.roster.digest(), self.roster.edition());
         let is_unconfirmed = (!self.witnesses.confirm_rules(now)).then_some(true);
         let (votes_left, votes_showing) = (self.witnesses.own_votes_left(), self.witnesses.own_votes_showing());
         self.send_upkeep(
@@ -428,14 +436,14 @@ impl Links {
         );
     }
 
-    fn on_pong(&mut self, now: Time, link: LinkId, member: Member, shown: Shown, testimony: Option<Testimony>) {
+    fn on_pong(&mut self, now: Time, link: LinkId, member: Member, shown: Shown, testimony: Testimony) {
         // Its pong may have waited out a cut, so it tells only how things stood when the ping left.
         let pinged_at = self.table.get_mut(&link).and_then(|state| state.pinged_at.take());
         if let Member::Relay(slot) = member {
-            self.witnesses.note(now, &self.roster, slot, shown, testimony.zip(pinged_at));
+            self.witnesses.note(now, &self.roster, slot, shown, pinged_at.map(|at| (testimony, at)));
         }
         if shown.digest != self.roster.digest() {
-            let claims_newer_rules = testimony.is_some_and(|testimony| !self.roster.covers(testimony.edition));
+            let claims_newer_rules = !self.roster.covers(testimony.edition);
             self.sync(now, link, member, Some(shown.digest), claims_newer_rules);
         }
     }
@@ -477,9 +485,7 @@ impl Links {
             (Some(member), Frame::NextPage) => self.send_next_page(now, link, member),
             (Some(member), frame) => {
                 if let Frame::Pong { roster_digest, edition, is_unconfirmed, votes_left, votes_showing, .. } = frame {
-                    let edition = edition.or(self.roster.has_same_lists(roster_digest).then(|| self.roster.edition()));
-                    let is_confirmed = is_unconfirmed != Some(true);
-                    let testimony = edition.map(|edition| Testimony { edition, is_confirmed });
+                    let testimony = Testimony { edition, is_confirmed: is_unconfirmed != Some(true) };
                     self.on_pong(
                         now,
                         link,
@@ -495,13 +501,17 @@ impl Links {
         None
     }
 
+    pub fn is_refused(&self) -> bool {
+        self.refusers.len() > self.jammers() || !self.is_member()
+    }
+
     /// A refusal is unsigned, so it is believed only from more relays than there are jammers, or if the roster agrees.
     fn weigh_refusal(&mut self, now: Time, member: Member, frame: &Frame) {
         match (member, frame) {
             (Member::Relay(slot), Frame::Pong { .. }) => _ = self.refusers.remove(&slot),
             (Member::Relay(slot), Frame::Refused(refusal)) => {
                 self.refusers.insert(slot);
-                if self.refusers.len() > self.jammers() || !self.is_member() {
+                if self.is_refused() {
                     self.warn_sparingly(now, Warning::Refused(*refusal));
                 }
             }

@@ -75,8 +75,8 @@ pub trait Machine {
     fn on_incoming(&mut self, now: Time) -> Option<LinkId>;
     /// TLS has proved `key`. The machine checks it against the roster.
     fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey);
-    /// A node with `key` speaks only protocol 1. Its link closes, and the machine should say why.
-    fn on_old_protocol(&mut self, _now: Time, _key: PublicKey) {}
+    /// A node with `key` speaks another protocol, older or newer. Its link closes, and the machine should say why.
+    fn on_other_version(&mut self, _now: Time, _key: PublicKey) {}
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]);
     /// The same, for a frame that this machine's [`TagChecker`](crate::wire::TagChecker) has passed.
     fn on_checked_frame(&mut self, now: Time, link: LinkId, checked: &CheckedFrame) {

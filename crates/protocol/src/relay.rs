@@ -35,6 +35,15 @@ pub struct RelayStats {
     pub refused_links: u64,
 }
 
+/// How a relay stands with the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayStanding {
+    /// Until then it confirms nothing to offices.
+    pub rules_confirmed: bool,
+    /// The others turn it away, or its own roster has dropped it.
+    pub is_refused: bool,
+}
+
 #[derive(Default)]
 struct Neighbour {
     /// Both ends may dial at once, so there is room for one link each way.
@@ -138,6 +147,13 @@ impl Relay {
         self.links.roster()
     }
 
+    pub fn standing(&self, now: Time) -> RelayStanding {
+        RelayStanding {
+            rules_confirmed: self.links.witnesses().confirm_rules(now),
+            is_refused: self.links.is_refused(),
+        }
+    }
+
     pub fn stats(&self) -> RelayStats {
         let counters = &self.links.counters;
         RelayStats {
@@ -200,7 +216,16 @@ impl Relay {
     }
 
     fn deliver(&mut self, now: Time, link: LinkId, from: OfficeId, via: Option<Slot>, to: OfficeId, body: &[u8]) {
-        self.forward(link, from, self.offices.route(now, from, via, to, body), &Frame::Deliver { from, via, body });
+        match self.offices.route(now, from, via, to, body) {
+            Err(NoRoute::NotLinked) if via.is_none() && self.asks_other_version(to, body) => {
+                self.forward(link, from, Ok(link), &Frame::Deliver { from: to, via, body: Body::OTHER_VERSION });
+            }
+            next => self.forward(link, from, next, &Frame::Deliver { from, via, body }),
+        }
+    }
+
+    fn asks_other_version(&self, to: OfficeId, body: &[u8]) -> bool {
+        self.links.other_versions.has_met(to, self.roster()) && matches!(Body::parse(body), Ok(Body::Control(_)))
     }
 
     fn forward(&mut self, link: LinkId, from: OfficeId, next: Result<LinkId, NoRoute>, frame: &Frame) {
@@ -467,8 +492,8 @@ impl Machine for Relay {
         self.handle_link_events(now);
     }
 
-    fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
-        self.links.on_old_protocol(now, key);
+    fn on_other_version(&mut self, now: Time, key: PublicKey) {
+        self.links.on_other_version(now, key);
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {

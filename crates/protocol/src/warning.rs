@@ -32,10 +32,8 @@ pub enum Warning {
     Refused(Refusal),
     #[error("the relay at slot {0} proved a key that the roster does not give that slot")]
     WrongRelay(Slot),
-    #[error("{0} runs splitmesh 0.2 or older, and cannot link to this version: upgrade it")]
-    OldProtocol(String),
-    #[error("{0} runs splitmesh 0.3 or 0.4, so mail to and from it waits until it is upgraded")]
-    OldOffice(OfficeName),
+    #[error("{0} runs another version of splitmesh, which cannot link to this one: upgrade the older")]
+    OtherVersion(String),
     #[error("another copy of this office is running, so this one stands down and takes no mail until the other stops")]
     StandingDown,
     #[error("another copy of this office has started, and stands down; if it is not yours, replace this office's key")]
@@ -46,7 +44,7 @@ pub enum Warning {
     Muted(OfficeName, u16),
     #[error(
         "frames that fail their check flood in from {0}, so their lanes are muted: \
-         it still runs splitmesh 0.3, its key has just changed, or its key is stolen"
+         its key has just changed, or is stolen"
     )]
     JunkFlood(OfficeName),
     #[error("the relay at slot {0} floods this office with answers that it never asked for, and is shut out for now")]

@@ -1,14 +1,11 @@
-# Expected to fail: one enrolment stopped the mail
 """A network of 0.4.0 whose delegate's key was rotated and reissued under 0.4.0. The relays, HQ and the delegate are
-upgraded, and a new office is enrolled. Its id is 250000, which 0.4.0 refuses, so mail stops at every office that is
-not yet upgraded. Control: the key was never rotated.
+upgraded, and a new office is enrolled. Two offices that are upgraded only then must get the mail that waited, and
+exchange more with the new office. Control: the key was never rotated.
 """
-
-import time
 
 from rig.mixed import Mixed
 from rig.program import release
-from rig.verdict import CONTROL, need, run, say
+from rig.verdict import CONTROL, run, say, within
 
 
 def test():
@@ -22,13 +19,17 @@ def test():
         net.rotate("change.roster")
         net.cli("delegate", "reissue", "--dir", delegate, "--office", "HQ", show=True)
     net.upgrade(*net.all_relays(), "HQ", "Juba", delegate)
-    need(net.arrives("Bunia", "Goma", 60), "no mail after the upgrade of the relays")
+    net.ready("HQ")
+    waiting = net.send("Bunia", "Goma", b"waited")
     net.enrol("Juba", "--office", "HQ", delegate=delegate, show=True)
-    time.sleep(70)
-    if not net.arrives("Bunia", "Goma", 40):
+    net.start("Juba")
+    net.ready("Juba")
+    net.upgrade("Bunia", "Goma")
+    has_come = within(lambda: net.message("Bunia", waiting).get("state") == "delivered", 60, 0.5)
+    if not has_come or not net.arrives("Juba", "Goma", 40):
         net.cli("doctor", "--dir", "Bunia", must=False, show=True)
         say(*open("Bunia.log").readlines()[-3:])
-        return "one enrolment stopped the mail between two offices of 0.4.0"
+        return "one enrolment stopped the mail of offices that were upgraded after it"
 
 
 run(test)

@@ -1,14 +1,11 @@
-"""Three operators of five, HQ and the delegate are upgraded from 0.4.0. The delegate's key is rotated and reissued from
-an up-to-date folder, without `--office`. Then Goma is revoked with `--office`: "Published". Nodes of 0.4.0 cannot read
-that update, and go on confirming the old rules, so the seized office reads new mail.
-Control: the reissue has `--office`.
+"""Three operators of five, HQ and the delegate are upgraded from 0.4.0, and Goma is revoked with `--office`. Nodes of
+0.4.0 hear nothing of that, and go on under the old rules. So it must not be called published until they are upgraded,
+and must then hold. Control: all are upgraded first.
 """
-
-import time
 
 from rig.mixed import Mixed
 from rig.program import release
-from rig.verdict import CONTROL, need, run, say
+from rig.verdict import CONTROL, run, within
 
 
 def test():
@@ -17,24 +14,20 @@ def test():
     for folder in ("HQ", "Bunia", "Goma"):
         net.enrol(folder)
     net.run("HQ", "Bunia", "Goma")
-    net.upgrade(*net.relays["north"], *net.relays["south"], *net.relays["east"], "HQ", "delegate", "new-delegate")
+    net.upgrade(*net.relays["north"], *net.relays["south"], *net.relays["east"], "HQ", "delegate")
+    rest = *net.relays["west"], *net.relays["centre"], "Bunia", "Goma"
+    net.upgrade(*rest * CONTROL)
     net.ready("HQ")
-    net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.rotate("change.roster")
-    net.cli("roster", "update", "--dir", "new-delegate", "HQ")
-    net.cli(
-        "delegate", "reissue", "--dir", "new-delegate", *["--office", "HQ"] * CONTROL, "--out", "new.roster", show=True
-    )
-    net.cli("roster", "update", "--dir", "HQ", "new.roster", show=True)
-    done = net.cli("delegate", "revoke", "--dir", "new-delegate", "Goma", "--office", "HQ", show=True)
-    need("Published through" in done.out, "the revocation was not published")
-    time.sleep(75)
-    say("not revoked at:", [it for it in ("Bunia", *net.all_relays()) if not net.office_in(it, "Goma")["revoked"]])
-    net.arrives("Bunia", "Goma", 40)
-    net.cli("roster", "show", "new.roster", must=False, show=True)
-    net.cli("doctor", "--dir", "Bunia", must=False, show=True)
+    revoke = "delegate", "revoke", "--dir", "delegate", "Goma", "--office", "HQ"
+    if "Published through" in net.cli(*revoke, must=False, show=True).out and not CONTROL:
+        return 'it was called "Published" while the seized office could read new mail'
+    net.upgrade(*rest)
+    if not within(lambda: net.status("HQ").get("roster_published"), 90, 0.5):
+        return "it is not published once all are upgraded"
+    net.ready("Bunia")
+    net.cli("send", "--dir", "Bunia", "--to", "Goma", "--wait", "--timeout", "10", given=b"x", must=False, show=True)
     if net.recv("Goma"):
-        return '75 s after "Published", the seized office read new mail'
+        return 'after "Published", the seized office read new mail'
 
 
 run(test)

@@ -1,7 +1,5 @@
-# Expected to fail: it is called unpublished
-"""Under 0.4 an operator's key is rotated, and has yet to reissue: "what it signed stands". The relays are then
-upgraded, which is step 2 of the changelog. A revocation through an office of 0.4 must still be published. Control: the
-new key has reissued.
+"""Under 0.4 an operator's key is rotated, and has yet to reissue: "what it signed stands". All are then
+upgraded. A revocation must still be published. Control: the new key has reissued.
 """
 
 import time
@@ -25,12 +23,12 @@ def test():
     if CONTROL:
         net.cli("operator", "reissue", "--dir", "new", "--office", "HQ", show=True)
     time.sleep(5)
-    net.upgrade(*net.all_relays())
-    time.sleep(10)
-    said = net.cli("delegate", "revoke", "--dir", "delegate", "--office", "HQ", "Goma", show=True).out
+    net.upgrade(*net.all_relays(), "HQ", "delegate")
+    net.ready("HQ")
+    said = net.cli("delegate", "revoke", "--dir", "delegate", "--office", "HQ", "Goma", must=False, show=True).out
     have_it = sum(net.office_in(relay, "Goma")["revoked"] for relay in net.all_relays())
     problems = [it["problem"] for it in net.json("doctor", "--dir", "HQ")["findings"] if it["problem"]]
-    if "Not published" in said:
+    if "Published through" not in said:
         return f"{have_it} of 18 relays have the revocation, it is called unpublished, and `doctor` says {problems}"
 
 

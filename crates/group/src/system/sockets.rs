@@ -4,7 +4,7 @@ use crate::config::{Connector, Socket, Wrap};
 use crate::host::{Connection, Frame, Network, Traffic};
 use crate::tuning::Tuning;
 use bytes::{BufMut, Bytes};
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join_all};
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
@@ -24,9 +24,13 @@ const FRAMES_AHEAD: usize = 64;
 /// Bounds what strangers can make a member hold.
 const HANDSHAKES: usize = 256;
 /// The byte before TLS, by which a connection goes to its threads. It changes with the meaning of the log's entries, so
-/// that members which would apply them differently do not hear each other. Earlier versions sent `l`, `c`, capitals or none.
+/// that members which would apply them differently do not hear each other.
 const FOR_THE_LOG: u8 = b'm';
 const FOR_CONTENT: u8 = b'd';
+/// Every version from 0.6 on shakes hands after this one, and then closes.
+const ANY_VERSION: u8 = b'?';
+/// With those of 0.5, 0.4 and 0.3.
+const OTHER_VERSIONS: [&[u8]; 4] = [&[ANY_VERSION], b"l", b"L", b""];
 
 #[derive(Clone)]
 pub struct Sockets {
@@ -56,6 +60,7 @@ impl Sockets {
                 let Server { runtime, accepted } = match timeout(patience, stream.read_u8()).await?? {
                     FOR_THE_LOG => log,
                     FOR_CONTENT => content,
+                    ANY_VERSION => Server { accepted: mpsc::unbounded_channel().0, ..log },
                     _ => return Err(io::ErrorKind::InvalidData.into()),
                 };
                 let stream = stream.into_std()?;
@@ -111,17 +116,30 @@ impl Sockets {
     }
 }
 
-impl Network for Sockets {
-    fn connect(&self, address: &str, traffic: Traffic) -> BoxFuture<'static, io::Result<Connection>> {
+impl Sockets {
+    fn dial(&self, address: &str, opening: &'static [u8]) -> BoxFuture<'static, io::Result<Connection>> {
         let (sockets, dialling) = (self.clone(), (self.connector.dial)(address));
         Box::pin(async move {
             let mut stream = TcpStream::from_std(dialling.await?)?;
-            stream.write_u8(if traffic == Traffic::Log { FOR_THE_LOG } else { FOR_CONTENT }).await?;
+            stream.write_all(opening).await?;
             let name = ServerName::from(stream.peer_addr()?.ip());
             let stream =
                 TlsConnector::from(sockets.connector.client.clone()).connect(name, sockets.prepare(stream)?).await?;
             sockets.open(stream.into())
         })
+    }
+
+    /// Whether a holder of the office's key runs there, and only under another version.
+    pub async fn finds_other_version(&self, address: &str) -> bool {
+        let shake = |opening| timeout(self.tuning.control_patience, self.dial(address, opening));
+        let (own, others) = tokio::join!(shake(&[FOR_THE_LOG]), join_all(OTHER_VERSIONS.map(shake)));
+        !matches!(own, Ok(Ok(_))) && others.iter().any(|other| matches!(other, Ok(Ok(_))))
+    }
+}
+
+impl Network for Sockets {
+    fn connect(&self, address: &str, traffic: Traffic) -> BoxFuture<'static, io::Result<Connection>> {
+        self.dial(address, if traffic == Traffic::Log { &[FOR_THE_LOG] } else { &[FOR_CONTENT] })
     }
 }
 

@@ -17,7 +17,7 @@ const LARGE_BATCH: usize = MOST_INPUT / 4 * 3;
 
 enum Input {
     Connected(PublicKey),
-    OldProtocol(PublicKey),
+    OtherVersion(PublicKey),
     Frame { len: usize },
     Closed,
     Pressure(bool),
@@ -47,7 +47,7 @@ impl Inputs {
         for (link, input) in self.list.drain(..) {
             match input {
                 Input::Connected(key) => machine.on_connected(now, link, key),
-                Input::OldProtocol(key) => machine.on_old_protocol(now, key),
+                Input::OtherVersion(key) => machine.on_other_version(now, key),
                 Input::Frame { len } => {
                     let frame;
                     (frame, frames) = frames.split_at(len);
@@ -106,8 +106,8 @@ impl Machine for Deputy {
         self.inputs.list.push((link, Input::Connected(key)));
     }
 
-    fn on_old_protocol(&mut self, _now: Time, key: PublicKey) {
-        self.inputs.list.push((LinkId(0), Input::OldProtocol(key)));
+    fn on_other_version(&mut self, _now: Time, key: PublicKey) {
+        self.inputs.list.push((LinkId(0), Input::OtherVersion(key)));
     }
 
     fn on_frame(&mut self, _now: Time, link: LinkId, frame: &[u8]) {

@@ -6,7 +6,7 @@ use super::gathering::Gathering;
 use super::link::{Link, LinkError, PRESSURE, Scratch};
 use super::proxy::Proxy;
 use super::session::Session;
-use super::tls::{OldProtocol, Tls};
+use super::tls::{OtherVersion, Tls};
 use super::transport::{Event, SocketId, Transport, Waker};
 use anyhow::{Context, Result};
 use rustc_hash::FxHashMap;
@@ -267,7 +267,7 @@ impl<T: Transport> Links<T> {
         tracing::debug!(link = link.id.0, %error, "link lost");
         if let LinkError::Tls(error) = error {
             self.stats.tls_errors += 1;
-            OldProtocol::behind(error).into_iter().for_each(|old| machine.on_old_protocol(self.now(), old.0));
+            OtherVersion::behind(error).into_iter().for_each(|old| machine.on_other_version(self.now(), old.0));
         }
         self.report_closed(link.id, machine);
     }

@@ -5,7 +5,7 @@ use super::Clock;
 use super::dialler::Dialler;
 use super::resolver::{LookUp, look_up};
 use super::tcp::Tcp;
-use super::tls::{Tls, peer_key};
+use super::tls::{Tls, proved_key};
 use super::transport::{Transport, Waker};
 use anyhow::Result;
 use rustc_hash::FxHashMap;
@@ -24,7 +24,8 @@ type Request = (String, oneshot::Sender<io::Result<TcpStream>>);
 
 pub fn member_connector(identity: &Identity) -> Result<Connector> {
     let (Tls { client, server }, own_key) = (Tls::new(identity)?, identity.public());
-    let is_member = Arc::new(move |connection: &_| peer_key(connection).is_ok_and(|key| key == own_key));
+    // Members tell their versions apart before TLS.
+    let is_member = Arc::new(move |connection: &_| proved_key(connection).is_ok_and(|key| key == own_key));
     let dialling = Dialling::start(look_up)?;
     let dial: Dial = Arc::new(move |address| Box::pin(dialling.dial(address)));
     Ok(Connector { dial, client, server, is_member })

@@ -3,7 +3,7 @@
 use super::proxy::Proxy;
 use super::resolver::alternate_families;
 use super::session::Session;
-use super::tls::Tls;
+use super::tls::{OtherVersion, Tls};
 use super::tunnel::{Step, Tunnel, TunnelError};
 use splitmesh_roster::{Identity, PublicKey};
 use std::io::{self, ErrorKind, Read, Write};
@@ -24,6 +24,12 @@ pub enum ProbeError {
     Silent(io::Error),
     #[error("TCP connects, but TLS fails: {0}")]
     Tls(#[from] rustls::Error),
+}
+
+impl ProbeError {
+    pub fn is_other_version(&self) -> bool {
+        matches!(self, Self::Tls(error) if OtherVersion::behind(error).is_some())
+    }
 }
 
 /// Returns the key that the node at `address` proves. Connecting, the proxy and the handshake each get `timeout`.

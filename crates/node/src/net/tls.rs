@@ -20,9 +20,11 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-const ALPN: &[u8] = b"splitmesh/2";
-/// Offered only so that the handshake gets far enough to show who needs an upgrade. No frame passes under it.
-const OLD_ALPN: &[u8] = b"splitmesh/1";
+/// It changes with the protocol, so nodes that would misread each other get no link.
+const ALPN: &[u8] = b"splitmesh/5";
+/// Offered only so that the handshake gets far enough to show who runs another version. No frame passes under these.
+/// Later versions offer the first too. Versions 0.3 to 0.5 know only the second, and those before only the third.
+const OTHER_ALPNS: [&[u8]; 3] = [b"splitmesh/other", b"splitmesh/2", b"splitmesh/1"];
 /// The DER that comes before the 32 bytes of an Ed25519 public key (RFC 8410).
 const ED25519_SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 
@@ -47,13 +49,14 @@ impl Tls {
         let public = [&ED25519_SPKI_PREFIX[..], &identity.public().0].concat();
         let key = Arc::new(CertifiedKey::new(vec![public.into()], secret));
         let verifier = Arc::new(AnyEd25519Key(provider.signature_verification_algorithms));
+        let offered: Vec<_> = [ALPN].into_iter().chain(OTHER_ALPNS).map(<[u8]>::to_vec).collect();
 
         let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(NoCalendar))
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
-        client.alpn_protocols = vec![ALPN.to_vec(), OLD_ALPN.to_vec()];
+        client.alpn_protocols = offered.clone();
         client.resumption = Resumption::disabled();
         client.enable_sni = false;
 
@@ -61,7 +64,7 @@ impl Tls {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = vec![ALPN.to_vec(), OLD_ALPN.to_vec()];
+        server.alpn_protocols = offered;
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
@@ -69,32 +72,36 @@ impl Tls {
     }
 }
 
-/// A peer that has proved this key, and speaks only protocol 1.
+/// A peer that has proved this key, and speaks another protocol.
 #[derive(thiserror::Error)]
-#[error("it runs splitmesh 0.2 or older, and cannot link to this version: upgrade it")]
-pub struct OldProtocol(pub PublicKey);
+#[error("it runs another version of splitmesh, which cannot link to this one")]
+pub struct OtherVersion(pub PublicKey);
 
 /// rustls shows an error of ours by its `Debug`.
-impl fmt::Debug for OldProtocol {
+impl fmt::Debug for OtherVersion {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
     }
 }
 
-impl OldProtocol {
+impl OtherVersion {
     pub fn behind(error: &Error) -> Option<&Self> {
         if let Error::Other(OtherError(cause)) = error { cause.downcast_ref() } else { None }
     }
 }
 
 /// The key that the peer of a finished handshake proved.
+pub fn proved_key(connection: &CommonState) -> Result<PublicKey, Error> {
+    ed25519_key(connection.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented)?)
+}
+
+/// The same, if it speaks this protocol.
 pub fn peer_key(connection: &CommonState) -> Result<PublicKey, Error> {
-    let key =
-        ed25519_key(connection.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented)?)?;
+    let key = proved_key(connection)?;
     match connection.alpn_protocol() {
         Some(ALPN) => Ok(key),
-        Some(OLD_ALPN) => Err(Error::Other(OtherError(Arc::new(OldProtocol(key))))),
-        _ => Err(Error::NoApplicationProtocol),
+        Some(_) => Err(Error::Other(OtherError(Arc::new(OtherVersion(key))))),
+        None => Err(Error::NoApplicationProtocol),
     }
 }
 

@@ -7,10 +7,10 @@ use super::routes::Routes;
 use super::send::Path;
 use super::session::Heard;
 use super::state::{Announcement, Conversation, Needs, Owed, Unproven, Withheld};
+use crate::Time;
 use crate::ids::short_hash;
 use crate::store::Losses;
 use crate::wire::{Control, Greeting, Known, SealedControl, Serial, cost_on_link};
-use crate::{Time, Warning};
 use splitmesh_flow::Lane;
 
 /// Frames that wait for their challenge. A jammer can replay any number.
@@ -32,11 +32,8 @@ impl Conversation {
             Some(Err(_)) => return Intake::Useless,
             Some(Ok(frame)) => frame,
         };
+        // A replay from before the peer was upgraded.
         if frame.protocol != Some(Control::PROTOCOL) {
-            // Beside an open session it is a replay from before the peer was upgraded.
-            if frame.protocol < Some(Control::PROTOCOL) && !self.session.is_open() {
-                cx.warn_about_peer(Warning::OldOffice);
-            }
             return Intake::Spare;
         }
         // Replays are passed over first, since a jammer can make any number.

@@ -48,8 +48,9 @@ impl LinkManager {
     }
 
     /// Whether a quorum of relays has shown all that this office was handed or started with.
+    /// Relays of another version hear of nothing, and those before 0.5 go on without a quorum.
     pub fn roster_is_published(&self) -> bool {
-        self.links.witnesses().is_published()
+        self.links.witnesses().is_published() && self.relays_of_other_versions().is_none()
     }
 
     /// What an honest relay holds from a retired key, whether or not this office has taken it.
@@ -126,7 +127,7 @@ impl LinkManager {
 
     fn seek_for_publication(&mut self, now: Time) -> Time {
         let of_publication = self.confirmation.of_publication.take();
-        if self.roster_is_published() {
+        if self.links.witnesses().is_published() {
             return Time::MAX;
         }
         // At a start, the first ping on each link does the asking, but a relay that had just started too lacked votes.

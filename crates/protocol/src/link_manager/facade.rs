@@ -4,6 +4,7 @@
 use super::LinkManager;
 use super::rates::Direction;
 use crate::guards::{Excess, Junk, relays_told};
+use crate::links::OtherVersions;
 use crate::links::{LinkCounters, LinkEvent};
 use crate::order::Past;
 use crate::pacer::Pacer;
@@ -150,8 +151,22 @@ impl LinkManager {
         self.links.warn_sparingly(now, warning);
     }
 
-    pub fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
-        self.links.on_old_protocol(now, key);
+    pub fn other_versions(&mut self) -> &mut OtherVersions {
+        &mut self.links.other_versions
+    }
+
+    /// How many relays run another version, if that is more than jammers could pretend.
+    pub fn relays_of_other_versions(&self) -> Option<usize> {
+        Some(self.links.other_versions.relays(self.roster())).filter(|relays| *relays > self.jammers())
+    }
+
+    /// On the word of more relays than there are jammers.
+    pub fn runs_other_version(&self, office: OfficeId) -> bool {
+        self.links.other_versions.witnesses_against(office) > self.jammers()
+    }
+
+    pub fn on_other_version(&mut self, now: Time, key: PublicKey) {
+        self.links.on_other_version(now, key);
     }
 
     pub fn network_time(&self, now: Time) -> Option<Duration> {

@@ -29,7 +29,7 @@ fn run_with_early_pongs(mesh: &mut Mesh, time: Time, roster_digest: u64, check: 
                 &Frame::Pong {
                     roster_digest,
                     clock_ms: None,
-                    edition: None,
+                    edition: mesh.network.roster.edition(),
                     is_unconfirmed: None,
                     votes_left: None,
                     votes_showing: None,

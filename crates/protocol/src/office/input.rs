@@ -171,13 +171,26 @@ impl Office {
             Activity::Waiting(_) if self.is_budget_spent && priority != Priority::Urgent => {
                 Activity::Waiting(Reason::BudgetSpent)
             }
-            Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if !self.can_plan() => {
-                Activity::Waiting(Reason::NoSafePlan)
+            Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if let Some(reason) = self.stoppage() => {
+                Activity::Waiting(reason)
+            }
+            Activity::Waiting(Reason::RecipientUnreachable) if self.links.runs_other_version(id.to) => {
+                Activity::Waiting(Reason::OtherVersion)
             }
             Activity::Waiting(Reason::RecipientUnreachable) if !self.mailbox_has_budget(id.to, priority) => {
                 Activity::Waiting(Reason::MailboxFull)
             }
             activity => activity,
+        }
+    }
+
+    /// What keeps all mail from leaving.
+    fn stoppage(&self) -> Option<Reason> {
+        match () {
+            _ if self.can_plan() && self.links.rules_are_confirmed(self.now) => None,
+            _ if self.links.relays_of_other_versions().is_some() => Some(Reason::OtherVersion),
+            _ if self.can_plan() => Some(Reason::NoQuorum),
+            _ => Some(Reason::NoSafePlan),
         }
     }
 
@@ -226,6 +239,8 @@ impl Office {
             Some(format!("relays turn this office away: {refusal}"))
         } else if links.is_standing_down() {
             Some(crate::Warning::StandingDown.to_string())
+        } else if let Some(relays) = self.stoppage().and(links.relays_of_other_versions()) {
+            Some(format!("{relays} relays run another version of splitmesh, which cannot link to this one"))
         } else if !links.is_settled() && !links.ends().is_empty() {
             Some("still linking to relays".to_owned())
         } else {
@@ -295,7 +310,11 @@ impl Office {
                 }
                 Intake::Spare
             }
-            Ok(Body::Seek | Body::Absent) => Intake::Spare,
+            Ok(Body::OtherVersion) if self.conversations.get(from).is_some() => {
+                self.links.other_versions().on_word(from, back.first);
+                Intake::Spare
+            }
+            Ok(Body::Seek | Body::Absent | Body::OtherVersion) => Intake::Spare,
             Ok(Body::Unknown) => {
                 self.links.note_unknown_kind(from, body[0]);
                 Intake::Useless
@@ -305,6 +324,7 @@ impl Office {
         match intake {
             Intake::Taken | Intake::TakenWithNews => {
                 self.links.note_good_tag(self.now, from);
+                self.links.other_versions().on_frame_from(from);
                 if checked.is_none() {
                     self.conversations.teach_tag_checker(from);
                 }
@@ -358,8 +378,8 @@ impl Machine for Office {
         self.links.on_closed(now, link);
     }
 
-    fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
-        self.links.on_old_protocol(now, key);
+    fn on_other_version(&mut self, now: Time, key: PublicKey) {
+        self.links.on_other_version(now, key);
     }
 
     fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {

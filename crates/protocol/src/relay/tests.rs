@@ -128,10 +128,10 @@ fn a_hello_that_comes_before_its_office_is_enrolled_is_answered_afterwards() {
 }
 
 #[test]
-fn only_a_member_with_an_old_protocol_is_reported_and_by_name() {
+fn only_a_member_of_another_version_is_reported_and_by_name() {
     let (network, mut relay) = start();
-    relay.on_old_protocol(SECOND, Identity::from_seed([9; 32]).public());
-    relay.on_old_protocol(SECOND, network.offices[1].public());
+    relay.on_other_version(SECOND, Identity::from_seed([9; 32]).public());
+    relay.on_other_version(SECOND, network.offices[1].public());
     let notices: Vec<Notice> = std::iter::from_fn(|| relay.poll_notice()).collect();
-    assert!(matches!(&notices[..], [Notice::Warning(Warning::OldProtocol(who))] if who == "office-1"), "{notices:?}");
+    assert!(matches!(&notices[..], [Notice::Warning(Warning::OtherVersion(who))] if who == "office-1"), "{notices:?}");
 }

@@ -265,6 +265,10 @@ pub enum Reason {
     DiskFull,
     /// It is a file, and its recipient no longer has the part that had arrived.
     Incomplete,
+    /// The recipient or the relays run a version that cannot link to this one.
+    OtherVersion,
+    /// Too few relays confirm that this office has the newest rules.
+    NoQuorum,
 }
 
 impl Reason {
@@ -288,6 +292,8 @@ impl Reason {
             Self::MailboxFull => "mailbox_full",
             Self::DiskFull => "disk_full",
             Self::Incomplete => "incomplete",
+            Self::OtherVersion => "other_version",
+            Self::NoQuorum => "no_quorum",
         }
     }
 }

@@ -23,6 +23,7 @@ const HEALTH: u8 = 2;
 const STOCK: u8 = 3;
 const SEEK: u8 = 5;
 const ABSENT: u8 = 6;
+const OTHER_VERSION: u8 = 7;
 /// Added to the token of shares that bear one.
 const SHARES_WITH_TOKEN: u8 = 128;
 /// Control frames are padded to a multiple of this, so that their length says little of the numbers in them.
@@ -40,10 +41,12 @@ pub enum Body<'a> {
     Control(SealedControl<'a>),
     Health(SealedHealth<'a>),
     Stock(StockFrame<'a>),
-    /// Asks a relay whether the office is linked to it. Only a relay of an older version passes it on.
+    /// Asks a relay whether the office is linked to it.
     Seek,
-    /// The relay's answer, in that office's name, if it is not. These two have no tag.
+    /// The relay's answer, in that office's name, if it is not.
     Absent,
+    /// Its answer to a control frame, if that office last tried to link under another version. These three have no tag.
+    OtherVersion,
     /// From a newer node. It is skipped.
     Unknown,
 }
@@ -53,6 +56,7 @@ impl<'a> Body<'a> {
     pub(crate) const BLIND_SHARES: u8 = SHARES;
     pub(crate) const SEEK: &'static [u8] = &[SEEK];
     pub(crate) const ABSENT: &'static [u8] = &[ABSENT];
+    pub(crate) const OTHER_VERSION: &'static [u8] = &[OTHER_VERSION];
 
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         match bytes.split_first().ok_or(Malformed)? {
@@ -62,6 +66,7 @@ impl<'a> Body<'a> {
             (&STOCK, _) => StockFrame::parse(bytes).map(Self::Stock).ok_or(Malformed),
             (&SEEK, []) => Ok(Self::Seek),
             (&ABSENT, []) => Ok(Self::Absent),
+            (&OTHER_VERSION, []) => Ok(Self::OtherVersion),
             _ => Ok(Self::Unknown),
         }
     }

@@ -54,9 +54,8 @@ pub enum Frame<'a> {
         /// A relay's wall clock, in milliseconds since the Unix epoch.
         #[n(1)]
         clock_ms: Option<u64>,
-        /// Without it, a pong speaks only for the roster that has its digest.
         #[n(2)]
-        edition: Option<Edition>,
+        edition: Edition,
         /// The relay has started or been cut off, and may lack a charter or a revocation itself.
         #[n(3)]
         is_unconfirmed: Option<bool>,

@@ -27,7 +27,7 @@ fn false_digests_do_not_keep_a_revocation_from_an_office() {
                     &Frame::Pong {
                         roster_digest: 0,
                         clock_ms: None,
-                        edition: None,
+                        edition: NETWORK.roster.edition(),
                         is_unconfirmed: None,
                         votes_left: None,
                         votes_showing: None,

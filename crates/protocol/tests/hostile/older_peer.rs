@@ -1,4 +1,4 @@
-//! An office that still speaks protocol 2.
+//! What a jammer can replay from before an upgrade.
 
 use crate::rig::driver::content;
 use crate::rig::thief::{manifest, queue_offer};
@@ -9,14 +9,14 @@ use splitmesh_protocol::{Incarnation, OfficeConfig, Time};
 use splitmesh_sharing::Shape;
 
 #[test]
-fn an_older_office_is_named_and_mail_waits_until_it_is_upgraded() {
+fn frames_of_an_earlier_protocol_change_nothing() {
     let mut world = World::new(&NETWORK, OfficeConfig::default());
     let offer_message = |world: &mut World, is_upgraded: bool| {
         for _ in 0..3 {
             let body = world.thief.control(|control| {
                 let offer = Offer { queues: vec![queue_offer(None, 0..1, 1)], epoch: Some(0), ..Offer::default() };
                 (control.ask, control.greeting, control.offer) = (1, Some(Default::default()), Some(offer));
-                control.protocol = control.protocol.filter(|_| is_upgraded);
+                control.protocol = control.protocol.map(|protocol| protocol - u8::from(!is_upgraded));
             });
             world.inject(&body);
             world.run_for(TICK);
@@ -27,8 +27,7 @@ fn an_older_office_is_named_and_mail_waits_until_it_is_upgraded() {
     };
     world.send(VICTIM, STOLEN, 100);
     offer_message(&mut world, false);
-    let named: Vec<String> = world.victim.warnings.iter().map(ToString::to_string).collect();
-    assert_eq!(named, ["office-2 runs splitmesh 0.3 or 0.4, so mail to and from it waits until it is upgraded"]);
+    assert_eq!(world.victim.warnings, []);
     assert!(world.victim.inbox.is_empty() && world.thief.offer_heard.is_none());
     offer_message(&mut world, true);
     assert!(world.victim.inbox.len() == 1 && world.thief.offer_heard.is_some());

@@ -181,6 +181,8 @@ export default {
   whyWaiting: {
     queued: "It is in line, and will go shortly.",
     no_safe_plan: "Too few relays can be reached to keep it secret. It will go by itself when they are back.",
+    no_quorum: "Too few relays confirm the network’s rules. It will go by itself when they are back.",
+    other_version: "The other office or the relays run another version. It will go by itself after the upgrade.",
     recipient_unreachable: "The other office is not online. It will go by itself when that office is back.",
     recipient_revoked: "The other office's key was withdrawn. It will go by itself if that office gets a new one.",
     recipient_full: "The other office has no room. It will go by itself when that office makes some.",

@@ -176,6 +176,8 @@ export default {
   whyWaiting: {
     queued: "Está en cola y saldrá pronto.",
     no_safe_plan: "Hay muy pocos repetidores accesibles para mantenerlo en secreto. Saldrá solo cuando vuelvan.",
+    no_quorum: "Muy pocos repetidores confirman las reglas de la red. Saldrá solo cuando vuelvan.",
+    other_version: "La otra oficina o los repetidores usan otra versión. Saldrá solo tras la actualización.",
     recipient_unreachable: "La otra oficina no está conectada. Saldrá solo cuando vuelva.",
     recipient_revoked: "Se retiró la clave de la otra oficina. Saldrá solo si recibe una nueva.",
     recipient_full: "La otra oficina no tiene espacio. Saldrá solo cuando lo libere.",

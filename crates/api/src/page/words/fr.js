@@ -181,6 +181,8 @@ export default {
   whyWaiting: {
     queued: "Il est dans la file et partira bientôt.",
     no_safe_plan: "Trop peu de relais sont joignables pour le garder secret. Il partira seul à leur retour.",
+    no_quorum: "Trop peu de relais confirment les règles du réseau. Il partira seul à leur retour.",
+    other_version: "L’autre bureau ou les relais utilisent une autre version. Il partira seul après la mise à jour.",
     recipient_unreachable: "L’autre bureau n’est pas en ligne. Il partira seul à son retour.",
     recipient_revoked: "La clé de l’autre bureau a été retirée. Il partira seul si ce bureau en reçoit une nouvelle.",
     recipient_full: "L’autre bureau n’a plus de place. Il partira seul quand de la place sera libérée.",

@@ -1,7 +1,7 @@
 //! Two sessions back to back, in memory.
 
 use super::*;
-use crate::net::tls::OldProtocol;
+use crate::net::tls::OtherVersion;
 use rustls::ClientConfig;
 use rustls::client::AlwaysResolvesClientRawPublicKeys;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
@@ -115,13 +115,19 @@ fn a_client_that_does_not_name_the_protocol_is_refused() {
 }
 
 #[test]
-fn a_node_of_protocol_1_gets_no_link_and_is_known_by_its_key() {
+fn an_older_or_a_newer_node_gets_no_link_and_is_known_by_its_key() {
+    for offered in [&["1"][..], &["2", "1"], &["6", "other", "2", "1"]] {
+        gets_no_link_and_is_known(offered.iter().map(|name| format!("splitmesh/{name}").into()).collect());
+    }
+}
+
+fn gets_no_link_and_is_known(offered: Vec<Vec<u8>>) {
     let (mut client, mut server) = (ClientConfig::clone(&tls(1).client), rustls::ServerConfig::clone(&tls(2).server));
-    (client.alpn_protocols, server.alpn_protocols) = (vec![b"splitmesh/1".into()], vec![b"splitmesh/1".into()]);
-    let old_key = |session: &Session| OldProtocol::behind(&session.peer().unwrap_err()).map(|old| old.0);
+    (client.alpn_protocols, server.alpn_protocols) = (offered.clone(), offered);
+    let old_key = |session: &Session| OtherVersion::behind(&session.peer().unwrap_err()).map(|old| old.0);
 
     let refusal = shake_hands(&with_client(client), usize::MAX).err().unwrap();
-    assert!(refusal.to_string().contains("0.2 or older"), "{refusal}");
+    assert!(refusal.to_string().contains("another version"), "{refusal}");
 
     let mut wire = Vec::new();
     let mut new_client = Session::client(&tls(1), &mut wire).unwrap();

@@ -137,7 +137,7 @@ impl Transfers {
                 cx.emit(Event::WarnSparingly(Warning::ScratchFailed(error.to_string())));
                 cx.emit(Event::Evicted);
             }
-            // An office on 0.4 signs nothing, and its first shares leave before it can learn that they are of no use.
+            // A jammer can replay shares that were keyed before payloads were signed.
             Output::Joined(Err(Error::NotSigned)) if living != Some(partial.manifest.sharing) => {}
             _ => {
                 let first =

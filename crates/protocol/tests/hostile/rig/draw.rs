@@ -263,12 +263,12 @@ impl<'a> Draw<'a> {
             7 => Frame::Pong {
                 roster_digest: self.number(),
                 clock_ms: self.maybe(Self::number),
-                edition: self.maybe(|draw| Edition {
-                    charter: draw.number() as u32,
-                    offices: draw.number() as u32,
-                    partial_sum: draw.maybe(Self::number),
-                    retired: draw.maybe(|draw| (draw.number() as u32, draw.number() as u32)),
-                }),
+                edition: Edition {
+                    charter: self.number() as u32,
+                    offices: self.number() as u32,
+                    partial_sum: self.maybe(Self::number),
+                    retired: self.maybe(|draw| (draw.number() as u32, draw.number() as u32)),
+                },
                 is_unconfirmed: self.maybe(Self::any),
                 votes_showing: self.maybe(|draw| draw.number() as u16),
                 votes_left: self.maybe(|draw| draw.number() as u16),

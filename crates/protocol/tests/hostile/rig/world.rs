@@ -157,7 +157,7 @@ impl World {
                 &Frame::Pong {
                     roster_digest: self.roster.digest(),
                     clock_ms: self.began_at.map(|at| (at + self.now).as_millis() as u64),
-                    edition: Some(self.roster.edition()),
+                    edition: self.roster.edition(),
                     is_unconfirmed: None,
                     votes_left: None,
                     votes_showing: None,

@@ -207,7 +207,9 @@ impl Reader {
             return Ok(items.len());
         }
         self.progress.set_message(format!("{so_far}; waiting"));
-        match self.client.inbox(self.scan.place(), 1, LONGEST_WAIT) {
+        // Old pieces become a file where they lie, which is behind the cursor.
+        let wait = if self.scan.old_pieces.is_empty() { LONGEST_WAIT } else { Duration::from_secs(2) };
+        match self.client.inbox(self.scan.place(), 1, wait) {
             Err(error) if !client::may_pass(&error) => Err(error),
             _ => Ok(0),
         }

@@ -26,6 +26,7 @@ mod messages;
 mod multipart;
 mod office;
 mod old_files;
+mod old_pieces;
 mod outbox_room;
 mod page;
 mod params;

@@ -73,6 +73,7 @@ impl Server {
         runtime.spawn(health::keep(api.clone()));
         runtime.spawn(health::report(api.clone()));
         runtime.spawn(outbox_room::watch(api.clone()));
+        runtime.spawn(super::old_pieces::join(api.clone()));
         runtime.spawn(bundles::sweep(api.clone()));
         runtime.spawn(super::roster::fellows::keep_level(api.clone()));
         let router = router(api.clone());

@@ -74,6 +74,8 @@ pub struct Catalog {
     damaged_letters: BTreeMap<String, Instant>,
     /// By inbox order, those that could not be read when they were filed.
     damaged: BTreeMap<u64, MessageId>,
+    /// The same for the pieces that an earlier version sent, which may yet be joined.
+    old_pieces: BTreeMap<u64, MessageId>,
     /// The names that mail has been filed under.
     names: BTreeMap<OfficeId, String>,
     /// Rises with each commit of the store, so that nothing is checked twice while nothing changes.
@@ -99,6 +101,7 @@ impl Catalog {
             unread_letters: letters.into_iter().collect(),
             damaged_letters: BTreeMap::new(),
             damaged: BTreeMap::new(),
+            old_pieces: BTreeMap::new(),
             names,
             round: 0,
             last_used: Instant::now(),
@@ -170,13 +173,14 @@ impl Catalog {
         Ok(next.is_some())
     }
 
-    /// One whose labels could not be read was filed as an item of its own.
+    /// One whose labels could not be read was filed as an item of its own, and so was each piece of an old file.
     fn file_healed(&mut self, office: &Handle) -> Result<()> {
-        for (order, id) in self.damaged.clone() {
-            let row = office.reader().in_inbox(id)?;
-            if row.as_ref().is_none_or(|row| !row.message.damaged) {
+        for (order, id) in self.damaged.clone().into_iter().chain(self.old_pieces.clone()) {
+            let (row, was_damaged) = (office.reader().in_inbox(id)?, self.damaged.contains_key(&order));
+            if row.as_ref().is_none_or(|row| if was_damaged { !row.message.damaged } else { row.is_file() }) {
                 self.index.forget_received(order)?;
                 self.damaged.remove(&order);
+                self.old_pieces.remove(&order);
                 self.file_received(office, row.into_iter().collect())?;
             }
         }
@@ -184,11 +188,14 @@ impl Catalog {
     }
 
     fn file_received(&mut self, office: &Handle, rows: Vec<InboxRow>) -> Result<()> {
-        let (transaction, mut damaged) = (self.index.transaction()?, Vec::new());
+        let (transaction, mut damaged, mut old_pieces) = (self.index.transaction()?, Vec::new(), Vec::new());
         Received::visit_texts(office, &mut Received::read_all(office, rows)?, |message, text| {
             let (id, order) = (message.item_id(), message.row.message.order);
             let envelope = &message.envelope;
             damaged.extend(message.is_damaged.then_some((order, message.row.message.id)));
+            let is_old =
+                envelope.content_type.as_deref().is_some_and(crate::types::is_old_piece) && !message.row.is_file();
+            old_pieces.extend(is_old.then_some((order, message.row.message.id)));
             let item = self.index.file(Filing {
                 id: &id,
                 kind: Kind::Received,
@@ -211,6 +218,7 @@ impl Catalog {
             self.file_marks(office, &id, Kind::Received)
         })?;
         self.damaged.extend(damaged);
+        self.old_pieces.extend(old_pieces);
         Ok(transaction.commit()?)
     }
 

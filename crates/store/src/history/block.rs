@@ -57,14 +57,15 @@ impl Block {
         let keyings = Compressed::new(&keyings.collect::<Vec<_>>());
         let rare = |row: &&SentRow| (row.piece, row.rejection.clone());
         let rare: Vec<Rare> = rows.iter().map(rare).collect();
-        let rows = Compressed::of(&(rows, rare));
+        let has_rare = rare.iter().any(|rare| *rare != Rare::default());
+        let rows = if has_rare { Compressed::of(&(rows, rare)) } else { Compressed::new(&rows) };
         Self { span, rows, keyings, ledgers: Ledgers::new(&ledgers) }
     }
 
     /// In order.
     pub fn rows(&self) -> Option<Vec<SentRow>> {
         let bytes = self.rows.bytes()?;
-        // Blocks from before format 6 end with their rows.
+        // Most blocks end with their rows.
         let (rows, rest): (Vec<SentRow>, _) = postcard::take_from_bytes(&bytes).ok()?;
         let rare: Vec<Rare> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
         let rare = rare.into_iter().chain(std::iter::repeat_with(Rare::default));

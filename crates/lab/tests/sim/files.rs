@@ -250,8 +250,9 @@ fn rejected_mail_reads_so_with_its_words_on_both_routes() {
 /// Whatever happens, the checker holds, every file settles, and no piece stays behind.
 #[test]
 fn files_outlast_random_crashes_rollbacks_and_cancels() {
+    const SEEDS: u64 = 3;
     let mut dropped = 0;
-    for seed in 0..6 {
+    for (seed, is_noticed) in (0..SEEDS).flat_map(|seed| [(seed, true), (seed, false)]) {
         let (mut sim, mut random) = (up(&workload()), fastrand::Rng::with_seed(seed));
         sim.run_for(seconds(10));
         let mut rows = Vec::new();
@@ -266,10 +267,8 @@ fn files_outlast_random_crashes_rollbacks_and_cancels() {
             match random.u8(..6) {
                 0 => sim.cancel(rows[random.usize(..rows.len())]),
                 1 => act(&mut sim, [Action::Snapshot { office: RECIPIENT }]),
-                2 => {
-                    act(&mut sim, [Action::Kill(office(RECIPIENT)), Action::Restore { office: RECIPIENT }]);
-                    act(&mut sim, [Action::Start(office(RECIPIENT))]);
-                }
+                2 if is_noticed => sim.restore_backup(RECIPIENT),
+                2 => act(&mut sim, [Action::Restore { office: RECIPIENT }]),
                 3 => {
                     act(&mut sim, [Action::Stop(office(which))]);
                     sim.run_for(seconds(random.u64(..60)));
@@ -279,9 +278,15 @@ fn files_outlast_random_crashes_rollbacks_and_cancels() {
             }
         }
         // A disk that has gone back to the middle of a settled file hears of that only with the next mail.
-        assert!(sim.settle(minutes(10)));
+        assert!(sim.settle(minutes(10)), "seed {seed}: {:?}", sim.unsettled(SENDER).collect::<Vec<_>>());
         sim.send(SENDER, RECIPIENT, 10);
-        assert_nothing_is_left(&mut sim);
+        assert!(sim.settle(minutes(10)), "seed {seed}");
+        assert_eq!((sim.header(SENDER).outbox_bytes, sim.header(RECIPIENT).inbox_messages), (0, 0), "seed {seed}");
+        assert!(sim.breaches().is_empty(), "seed {seed}: {:#?}", sim.breaches());
+        // A mailbox may replay mail unmarked after an unnoticed rollback, and only the simulator's checker knows when.
+        if is_noticed {
+            assert_no_breach(&mut sim);
+        }
         dropped += count_of(&sim, "unfinished file dropped");
     }
     assert!(dropped > 0);

@@ -4,18 +4,21 @@
 mod history;
 mod salvage;
 mod stream;
+mod tombstones;
 mod unpacking;
 
+pub use salvage::Loss;
 pub use stream::Lacks;
 pub use unpacking::unpack;
 
-use crate::Result;
 use crate::bodies::{self, Pins};
 use crate::cipher::{Cipher, DiskKey};
 use crate::database::{self, Database};
 use crate::history::{Table, Watchers};
 use crate::placed::{Copies, Gathering, Peers, Sealer};
 use crate::recover::read_live_rows;
+use crate::{Result, upgrade};
+use history::HistoryCopy;
 use salvage::Salvage;
 use splitmesh_placement::MemberId;
 use std::collections::BTreeSet;
@@ -28,7 +31,7 @@ use stream::{Column, Entry, EntryWriter, read_entries, read_format};
 /// Takes backups of a running store, from any thread.
 #[derive(Clone)]
 pub struct Backups {
-    dir: PathBuf,
+    pub(crate) dir: PathBuf,
     key: DiskKey,
     cipher: Arc<Cipher>,
     pins: Pins,
@@ -74,39 +77,28 @@ impl Backups {
 
     /// A member gathers the content from all, and its backup is that of a member which holds everything.
     pub fn write(&self, out: impl Write) -> Result<()> {
-        self.write_with(out, self.reader(0)?.copies(), &mut Salvage::allowed(), true)
+        self.write_with(out, self.reader(0)?.copies(), Loss::UnreadableHistory)
     }
 
-    /// For another member. It leaves the catalog as it is, and what that lists with its holders.
+    /// For another member. It leaves the catalog as it is, and what that lists with its holders. It fails at a bad
+    /// page, except in the history, of which the taker [may have its own](crate::Snapshot::mend_history_from).
     pub fn write_snapshot(&self, out: impl Write) -> Result<()> {
-        self.write_with(out, None, &mut Salvage::forbidden(), true)
+        self.write_with(out, None, Loss::Blocks)
     }
 
-    /// For mending the database where it is.
-    pub(crate) fn write_rows(&self, out: impl Write) -> Result<()> {
-        self.write_with(out, None, &mut Salvage::cautious(), false)
-    }
-
-    fn write_with(
-        &self,
-        out: impl Write,
-        gather_from: Option<&Copies>,
-        salvage: &mut Salvage,
-        has_content: bool,
-    ) -> Result<()> {
+    fn write_with(&self, out: impl Write, gather_from: Option<&Copies>, loss: Loss) -> Result<()> {
         let db = Database::open(&self.dir, self.cipher.clone())?;
-        let (watcher, mut stream) = (self.watchers.watch(), EntryWriter::new(out));
-        history::send_ahead(&db, &watcher, &mut stream, salvage)?;
+        let (mut stream, salvage) = (EntryWriter::new(out, database::FORMAT), &mut Salvage::new(loss, true));
+        let mut history = HistoryCopy { db: &db, watcher: self.watchers.watch(), stream: &mut stream, salvage };
+        history.send_ahead()?;
         // Pinned before the snapshot begins, so all that the snapshot names stays where it is.
         let _pins = gather_from.and(self.peers.as_ref()).map(|(_, peers)| peers.pin()).transpose()?;
         let _pin = self.pins.read();
-        history::begin_and_catch_up(&db, &watcher, &mut stream)?;
-        drop(watcher);
+        history.begin_and_catch_up()?;
+        drop(history);
         read_live_rows(&db, &db.totals()?, drop)?;
         let (mut pieces, mut lacks) = (Vec::new(), Lacks::default());
-        if has_content {
-            db.visit_pieces(|_, piece| pieces.push(piece))?;
-        }
+        db.visit_pieces(|_, piece| pieces.push(piece))?;
         let mut gathering = Gathering::after(pieces.iter().map(|piece| piece.bytes().end).max().unwrap_or(0), &db)?;
         for (table, name) in database::SCHEMA.tables.iter().enumerate().filter(|(_, name)| Table::named(name).is_none())
         {
@@ -120,14 +112,7 @@ impl Backups {
                         columns: vec![Column::Integer(address), Column::Blob(&row)],
                     })?)
                 })?,
-                None if ["runs", "forgotten_early"].contains(name) => {
-                    stream.send_table(&db, table, name, |_| Ok(())).or_else(|error| salvage.pass_over(name, error))?
-                }
-                // The others have been checked already.
-                None if ["sent", "ledgers"].contains(name) => {
-                    stream.send_table(&db, table, name, |row| salvage.check_row(&db, name, row))?
-                }
-                None => stream.send_table(&db, table, name, |_| Ok(()))?,
+                None => send_table(&db, (table, name), &mut stream, salvage)?,
             }
         }
         drop(db);
@@ -142,7 +127,7 @@ impl Backups {
         if let Some(copies) = gather_from {
             gathering.read(copies, |start, sealed| Ok(stream.send_content(start, sealed)?))?;
         }
-        lacks.history = salvage.stretches_lost();
+        lacks.history = salvage.lost;
         lacks.content += damaged.len() as u64;
         if !damaged.is_empty() {
             self.name_in_log(&damaged)?;
@@ -157,6 +142,37 @@ impl Backups {
                 tracing::warn!("{subject} is damaged or cannot be read, so the copy that is being made lacks it");
             }
         })
+    }
+}
+
+/// For a repair: only the rows, in the format that they have, and read past the checksums of pages.
+pub(crate) fn write_rows(unchecked: &Database, out: impl Write, loss: Loss) -> Result<()> {
+    let format = database::format(unchecked)?;
+    let (mut stream, salvage) = (EntryWriter::new(out, format), &mut Salvage::new(loss, false));
+    HistoryCopy { db: unchecked, watcher: Watchers::default().watch(), stream: &mut stream, salvage }.send_ahead()?;
+    for (table, name) in upgrade::released_schema(format).unwrap_or(database::SCHEMA).tables.iter().enumerate() {
+        // Format 3 lacks one.
+        if Table::named(name).is_none() && unchecked.table_exists(None, *name)? {
+            send_table(unchecked, (table, name), &mut stream, salvage)?;
+        }
+    }
+    Ok(stream.finish(Lacks::default())?)
+}
+
+fn send_table(
+    db: &Database,
+    (table, name): (usize, &str),
+    stream: &mut EntryWriter<impl Write>,
+    salvage: &mut Salvage,
+) -> Result<()> {
+    match name {
+        "runs" | "forgotten_early" => {
+            let sent = stream.send_table(db, table, name, |_| Ok(()));
+            salvage.unless_bad(sent)?.map_or_else(|| salvage.pass_over(name), Ok)
+        }
+        // A start checks the rows of the others.
+        "sent" | "ledgers" => stream.send_table(db, table, name, |row| salvage.check_row(db, name, row)),
+        _ => stream.send_table(db, table, name, |_| Ok(())),
     }
 }
 

@@ -52,7 +52,18 @@ pub fn insist<T>(file: &File, read: impl Fn() -> Result<T>) -> Result<T> {
 }
 
 #[repr(align(4096))]
-struct AlignedBlock([u8; BLOCK as usize]);
+pub struct AlignedBlock(pub [u8; BLOCK as usize]);
+
+impl Default for AlignedBlock {
+    fn default() -> Self {
+        Self([0; _])
+    }
+}
+
+/// The same file, for reads of aligned blocks that reach the disk. `None` if its file system has no such reads.
+pub fn past_the_cache(file: &File) -> Option<File> {
+    File::options().read(true).custom_flags(libc::O_DIRECT).open(path_of(file)).ok()
+}
 
 /// The bad sector may be all that the file has at either end, so the count of commits beside it will do too.
 fn can_read_elsewhere(file: &File) -> bool {
@@ -68,8 +79,8 @@ fn path_of(file: &File) -> String {
 fn can_read_an_end(file: &File) -> bool {
     // For a file system that has no direct reads. The kernel can keep a part that is smaller than its unit.
     let _ = fadvise(file, 0, None, Advice::DontNeed);
-    let direct = File::options().read(true).custom_flags(libc::O_DIRECT).open(path_of(file));
-    let (file, mut block) = (direct.as_ref().unwrap_or(file), AlignedBlock([0; _]));
+    let direct = past_the_cache(file);
+    let (file, mut block) = (direct.as_ref().unwrap_or(file), AlignedBlock::default());
     let last = file.metadata().map_or(0, |file| file.len().saturating_sub(1));
     let mut data = [0, last].into_iter().filter_map(|offset| seek(file, SeekFrom::Data(offset)).ok());
     data.any(|offset| file.read_at(&mut block.0, offset / BLOCK * BLOCK).is_ok_and(|bytes| bytes > 0))

@@ -134,6 +134,11 @@ pub fn seal(cipher: &Cipher, salt: [u8; 16], body: &[u8], envelope: Option<&[u8]
     sealed
 }
 
+/// Those of a body that has no envelope after it.
+pub fn tags(sealed: &[u8]) -> impl Iterator<Item = Option<&[u8; TAG_LEN]>> {
+    sealed.chunks(CHUNK + TAG_LEN).map(<[u8]>::last_chunk)
+}
+
 /// Where sealed bytes are read from.
 #[derive(Clone, Copy)]
 pub enum Source<'a> {

@@ -98,7 +98,7 @@ pub struct Cipher {
     store_key: [u8; 32],
     rows: ValueKey,
     content: [u8; 32],
-    columns: [u8; 32],
+    columns: ColumnKey,
 }
 
 impl Cipher {
@@ -111,7 +111,7 @@ impl Cipher {
             store_key,
             rows: ValueKey::derive("splitmesh 3 rows", &store_key),
             content: blake3::derive_key("splitmesh 3 content", &store_key),
-            columns: blake3::derive_key("splitmesh 3 columns", &store_key),
+            columns: ColumnKey(blake3::derive_key("splitmesh 3 columns", &store_key)),
         }
     }
 
@@ -145,9 +145,22 @@ impl Cipher {
         ContentKey(cipher_key(&AES_256_GCM, blake3::keyed_hash(&self.content, &salt).into()))
     }
 
+    pub fn columns(&self) -> ColumnKey {
+        self.columns
+    }
+
+    pub fn blind(&self, name: &str, value: &impl Serialize) -> i64 {
+        self.columns.blind(name, value)
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ColumnKey([u8; 32]);
+
+impl ColumnKey {
     /// A column that finds the rows with this value, and says nothing else about it. No two columns have a `name` in common.
     pub fn blind(&self, name: &str, value: &impl Serialize) -> i64 {
-        i64::from_le_bytes(shorten(*blake3::keyed_hash(&self.columns, &encode(&(name, value))).as_bytes()))
+        i64::from_le_bytes(shorten(*blake3::keyed_hash(&self.0, &encode(&(name, value))).as_bytes()))
     }
 }
 

@@ -5,7 +5,7 @@ use crate::history::RowKey;
 use crate::placed::Staged;
 use crate::repeated_bodies::RepeatedBodies;
 use crate::rows::{Record, RecordKey, Totals};
-use crate::{Error, Result, Role, Store, database};
+use crate::{Error, Result, Role, Store};
 use rusqlite::Params;
 use splitmesh_placement::{Event, Members};
 use splitmesh_protocol::store::{self, Backlog, Change, Command, Context, Cursor, OutboxUsage};
@@ -208,10 +208,6 @@ impl Commit<'_> {
         if let Some(bodies) = self.store.bodies().filter(|_| !self.written.is_empty()) {
             bodies.sync()?;
         }
-        if self.store.is_log_in_doubt && !self.store.is_replica() {
-            database::write_log_again(&self.store.dir)?;
-            self.store.is_log_in_doubt = false;
-        }
         self.totals.commits += 1;
         self.totals.space = self.totals.space + space(&self.written) - space(&self.freed);
         self.totals.running_time = self.now;
@@ -223,7 +219,6 @@ impl Commit<'_> {
                 Err(error)
             }
             Err(error) => {
-                self.store.is_log_in_doubt = true;
                 let kind = if let Error::Io(error) = &error { error.kind() } else { io::ErrorKind::Other };
                 let doubt = Doubt { cause: error.to_string(), kind, written: mem::take(&mut self.written) };
                 Err(Error::InDoubt(self.store.doubt.insert(doubt).error()))

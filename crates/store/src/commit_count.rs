@@ -47,7 +47,7 @@ impl CommitCount {
     pub fn note(&mut self, commits: u64) {
         // The commit stands without it, and the next one makes up for it.
         if let Err(error) = self.write(commits) {
-            tracing::debug!(%error, "cannot count a commit");
+            tracing::warn!(%error, "cannot write or sync the count of commits");
         }
     }
 

@@ -1,11 +1,12 @@
 //! Creating and opening the SQLite file.
 
-use crate::cipher::{Cipher, DiskKey};
+use crate::cipher::{Cipher, DiskKey, random};
 use crate::error::is_lack_of_room;
-use crate::pages::{self, FRAME_HEADER_BYTES, Failure, LOG_HEADER_BYTES};
-use crate::{Error, Result};
+use crate::pages::{self, FRAME_BYTES, Failure, LOG_HEADER_BYTES, PAGE_BYTES};
+use crate::{Error, Result, bad_sectors};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig;
+use rusqlite::types::FromSql;
 use rusqlite::{Connection, OpenFlags, Params, Row};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -49,7 +50,7 @@ pub const SCHEMA: Schema = Schema {
         "forgotten_early",
         "copies",
     ],
-    sql: &[LIVE_TABLES, HISTORY_TABLES, CATALOG_TABLE, SECOND_INDEX_OF_KEYS, SECOND_INDEX_OF_HISTORY],
+    sql: &[LIVE_TABLES, HISTORY_TABLES, CATALOG_TABLE],
 };
 
 const LIVE_TABLES: &str = "
@@ -71,26 +72,6 @@ const LIVE_TABLES: &str = "
 /// Empty but for a member's store.
 const CATALOG_TABLE: &str = "CREATE TABLE IF NOT EXISTS copies (address INTEGER PRIMARY KEY, row BLOB);";
 
-/// An index has no checksum, and a key that it misses seems free. One flipped bit cannot hide a key from two.
-const SECOND_INDEX_OF_KEYS: &str = "CREATE INDEX IF NOT EXISTS keys_by_prefix_again ON keys (prefix);";
-
-/// The same for the history. They are tables, since SQLite will not delete a row that one of its indexes misses.
-const SECOND_INDEX_OF_HISTORY: &str = "
-    CREATE TABLE IF NOT EXISTS history_index_again (recipient INTEGER, ord INTEGER, seq INTEGER,
-                                                    PRIMARY KEY (recipient, ord)) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS runs_again (run INTEGER PRIMARY KEY, first INTEGER, last INTEGER);
-    CREATE TRIGGER IF NOT EXISTS index_again BEFORE INSERT ON history_index BEGIN
-        REPLACE INTO history_index_again VALUES (new.recipient, new.ord, new.seq);
-    END;
-    CREATE TRIGGER IF NOT EXISTS unindex_again AFTER DELETE ON history_index BEGIN
-        DELETE FROM history_index_again WHERE recipient = old.recipient AND ord = old.ord;
-    END;
-    CREATE TRIGGER IF NOT EXISTS run_again BEFORE INSERT ON runs BEGIN
-        INSERT INTO runs_again VALUES (new.run, new.first, new.last)
-        ON CONFLICT DO UPDATE SET first = min(first, new.first), last = max(last, new.last);
-    END;
-";
-
 const HISTORY_TABLES: &str = "
     CREATE TABLE keys (ord INTEGER PRIMARY KEY, prefix INTEGER, row BLOB);
     CREATE INDEX keys_by_prefix ON keys (prefix);
@@ -104,9 +85,6 @@ const HISTORY_TABLES: &str = "
 
 /// Room for the pages that each commit touches. The kernel caches the rest, and gives that memory back when it is short.
 const CACHE_KIB: i32 = 384;
-
-/// A commit changes a few bytes in each page that it touches.
-const PAGE_BYTES: u32 = 1024;
 
 /// A member's commits wait for no sync, so another thread copies its log as it grows, and it is emptied less often.
 const MEMBERS_LOG_BYTES: u64 = 64 << 20;
@@ -128,7 +106,13 @@ impl Deref for Database {
 
 impl Database {
     pub fn open(dir: &Path, cipher: Arc<Cipher>) -> Result<Self> {
-        Ok(Self { connection: connect(dir)?, cipher })
+        // It stays open meanwhile, or SQLite would read its log again.
+        let unchecked = connect(dir)?;
+        Ok(Self { connection: connect_with(dir, Some(checksum_key(&unchecked)?))?, cipher })
+    }
+
+    pub fn with_cipher(connection: Connection, cipher: Arc<Cipher>) -> Self {
+        Self { connection, cipher }
     }
 
     pub fn unlock(connection: Connection, key: &DiskKey) -> Result<Self> {
@@ -153,8 +137,7 @@ impl Database {
     /// Up to the end of the last commit.
     fn log_bytes(&self) -> Result<u64> {
         let frames: u64 = self.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
-        let page_bytes: u64 = self.pragma_query_value(None, "page_size", |row| row.get(0))?;
-        Ok(LOG_HEADER_BYTES + frames * (FRAME_HEADER_BYTES as u64 + page_bytes))
+        Ok(LOG_HEADER_BYTES + frames * FRAME_BYTES as u64)
     }
 
     pub fn has_long_log(&self) -> bool {
@@ -182,6 +165,11 @@ impl Database {
         Ok(self.prepare_cached(sql)?.execute(params)?)
     }
 
+    /// Runs a query whose first column is a number.
+    pub fn numbers<T: FromSql, C: FromIterator<T>>(&self, sql: &str, params: impl Params) -> Result<C> {
+        Ok(self.prepare_cached(sql)?.query_map(params, |row| row.get(0))?.collect::<rusqlite::Result<C>>()?)
+    }
+
     /// Runs a query whose first column is a sealed row.
     pub fn all<T: DeserializeOwned>(&self, sql: &str, params: impl Params, what: &str) -> Result<Vec<T>> {
         let mut found = Vec::new();
@@ -189,7 +177,7 @@ impl Database {
         Ok(found)
     }
 
-    /// A damaged index can lead to sound rows that are the wrong ones, so each has to agree.
+    /// A column that was damaged before pages had checksums can lead to the wrong rows, so each has to agree.
     pub fn find_all<T: DeserializeOwned>(
         &self,
         sql: &str,
@@ -291,18 +279,38 @@ pub fn open_private(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
-pub fn connect(dir: &Path) -> Result<Connection> {
+fn open_file(path: &Path, key: Option<u32>) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX | OpenFlags::SQLITE_OPEN_URI;
+    let path = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+    let key = key.map(|key| format!("&{}={key}", pages::KEY_PARAMETER.to_string_lossy())).unwrap_or_default();
     // A power cut can tear a block. With `psow=0`, no write shares one with an earlier commit that it could not mend.
-    let uri =
-        format!("file:{}?psow=0", percent_encode(dir.join(FILE).as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC));
-    let db = Connection::open_with_flags_and_vfs(uri, flags, pages::vfs_name())?;
+    Ok(Connection::open_with_flags_and_vfs(format!("file:{path}?psow=0{key}"), flags, pages::vfs_name())?)
+}
+
+fn checksum_key(db: &Connection) -> Result<u32> {
+    Ok(db.pragma_query_value(None, "application_id", |row| row.get::<_, i32>(0))? as u32)
+}
+
+pub fn has_checksums(db: &Connection) -> Result<bool> {
+    Ok(checksum_key(db)? != 0 && db.pragma_query_value(None, "page_size", |row| row.get::<_, usize>(0))? == PAGE_BYTES)
+}
+
+/// For a database of any format. It checks no page, and cannot write.
+pub fn connect(dir: &Path) -> Result<Connection> {
+    connect_with(dir, None)
+}
+
+fn connect_with(dir: &Path, key: Option<u32>) -> Result<Connection> {
+    let db = open_file(&dir.join(FILE), key)?;
     // A store that is refused must stay as it was found.
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // Otherwise a statement with a bound LIMIT is compiled afresh for each use.
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     check_format(format(&db)?)?;
+    db.pragma_update(None, "query_only", key.is_none())?;
     db.pragma_update(None, "cache_size", -CACHE_KIB)?;
+    // Every page on the disk then has its checksum, and is written to the log whole.
+    db.execute_batch("PRAGMA temp_store = MEMORY; PRAGMA cache_spill = OFF")?;
     db.pragma_update(None, "synchronous", "FULL")?;
     // The store makes its own, and so hears when one fails.
     db.pragma_update(None, "wal_autocheckpoint", 0)?;
@@ -323,7 +331,7 @@ impl Database {
             open_private(&copy).and_then(|copy| write_again(&log, &copy)).and_then(|()| fs::rename(&copy, path));
         match copied.inspect_err(|_| drop(fs::remove_file(copy))) {
             // An office must start on a full disk, or nobody could collect the mail that fills it.
-            Err(error) if is_lack_of_room(&error) => write_log_again(dir)?,
+            Err(error) if is_lack_of_room(&error) => write_what_the_disk_lacks(&log)?,
             copied => copied?,
         }
         sync_folder(dir)?;
@@ -347,10 +355,20 @@ impl Database {
     }
 }
 
-/// In place, and as far as a full disk allows.
-pub fn write_log_again(dir: &Path) -> io::Result<()> {
-    let log = open_private(&dir.join(LOG_FILE))?;
-    write_again(&log, &log).or_else(|error| if is_lack_of_room(&error) { log.sync_all() } else { Err(error) })
+/// A block that the disk has wrong holds no confirmed commit, so it is safe to write over. No other is touched.
+fn write_what_the_disk_lacks(log: &File) -> io::Result<()> {
+    log.sync_all()?;
+    let (len, disk) = (log.metadata()?.len(), bad_sectors::past_the_cache(log));
+    let (mut cached, mut stored) = (vec![0; PAGE_BYTES], bad_sectors::AlignedBlock::default());
+    for offset in (0..len).step_by(PAGE_BYTES) {
+        cached.truncate((len - offset) as usize);
+        log.read_exact_at(&mut cached, offset)?;
+        let read = disk.as_ref().unwrap_or(log).read_at(&mut stored.0, offset);
+        if !read.is_ok_and(|bytes| stored.0[..bytes] == cached) {
+            log.write_all_at(&cached, offset)?;
+        }
+    }
+    log.sync_all()
 }
 
 fn write_again(from: &File, to: &File) -> io::Result<()> {
@@ -391,9 +409,13 @@ impl NewDatabase {
         splitmesh_durable::create_folder(dir)?;
         let path = dir.join(Self::FILE);
         open_private(&path)?.set_len(0)?;
-        let db = Connection::open(path)?;
+        let key = u32::from_ne_bytes(random()?).max(1);
+        let db = open_file(&path, Some(key))?;
         db.pragma_update(None, "page_size", PAGE_BYTES)?;
-        db.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN")?;
+        pages::reserve_room_for_checksums(&db);
+        // Without `secure_delete`, a page that is freed again is never written, and so has no checksum.
+        db.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; BEGIN")?;
+        db.pragma_update(None, "application_id", key as i32)?;
         schema.sql.iter().try_for_each(|sql| db.execute_batch(sql))?;
         db.pragma_update(None, "user_version", schema.format)?;
         Ok((Self { dir: dir.to_owned() }, db))

@@ -2,7 +2,6 @@
 //!
 //! To find an id, `runs` gives the orders that its incarnation used, and `history_index` has each recipient's first message
 //! in each block and incarnation. Within one, a recipient's numbers rise with the order, so the two allow a binary search.
-//! Neither has checksums, so each is kept twice, and a miss is believed only of both.
 
 mod bad_pages;
 mod block;
@@ -16,7 +15,6 @@ pub use pack::index_rows;
 pub use reindex::reindex;
 
 use crate::database::{Database, misfiled};
-use crate::mend::suspect;
 use crate::prune::forgotten_until;
 use crate::rows::{SentRow, Stage};
 use crate::{Error, Filter, Result};
@@ -27,7 +25,6 @@ use std::ops::RangeInclusive;
 /// More would pack little better, hold up commits for longer, and lose more to one flipped bit.
 pub const SPAN: u64 = 128;
 const WHAT: &str = "a block of settled messages";
-const INDEXES: [(&str, &str); 2] = [("runs", "history_index"), ("runs_again", "history_index_again")];
 
 pub fn orders(span: u64) -> RangeInclusive<u64> {
     span * SPAN..=(span + 1) * SPAN - 1
@@ -35,7 +32,7 @@ pub fn orders(span: u64) -> RangeInclusive<u64> {
 
 fn block(db: &Database, span: u64) -> Result<Option<Block>> {
     let (sql, params) = ("SELECT row FROM history WHERE span = ?", [span]);
-    db.find(sql, params, WHAT, |block: &Block| block.span == span).inspect_err(|error| suspect(db, error))
+    db.find(sql, params, WHAT, |block: &Block| block.span == span)
 }
 
 fn decode<T>(db: &Database, span: u64, decode: impl Fn(&Block) -> Option<Vec<T>>) -> Result<Vec<T>> {
@@ -56,23 +53,8 @@ pub fn by_order(db: &Database, order: u64) -> Result<Option<SentRow>> {
 }
 
 pub fn by_id(db: &Database, id: MessageId) -> Result<Option<SentRow>> {
-    let (mut miss, mut searched) = (Ok(None), None);
-    for tables in INDEXES {
-        let span = match span_of(db, tables, id).inspect_err(|error| suspect(db, error)) {
-            Err(error) if bad_pages::is_bad_page(db, &error) => {
-                miss = miss.and(Err(error));
-                continue;
-            }
-            span => span?,
-        };
-        let Some(span) = span.filter(|span| searched.replace(*span) != Some(*span)) else { continue };
-        match indexed_rows(db, span).map(|rows| rows.into_iter().find(|row| row.id == id)) {
-            Ok(None) => {}
-            Err(error) if error.is_damage() => miss = Err(error),
-            found => return found,
-        }
-    }
-    miss
+    let Some(span) = span_of(db, id)? else { return Ok(None) };
+    Ok(indexed_rows(db, span)?.into_iter().find(|row| row.id == id))
 }
 
 /// Of a span that an index has led to. Only a damaged block leaves its index behind when it expires.
@@ -86,12 +68,12 @@ fn indexed_rows(db: &Database, span: u64) -> Result<Vec<SentRow>> {
 }
 
 /// The one span that can have the message.
-fn span_of(db: &Database, (runs, index): (&str, &str), id: MessageId) -> Result<Option<u64>> {
+fn span_of(db: &Database, id: MessageId) -> Result<Option<u64>> {
     let pair = |row: &rusqlite::Row| Ok((row.get::<_, u64>(0)?, row.get::<_, u64>(1)?));
-    let mut run = db.prepare_cached(&format!("SELECT first, last FROM {runs} WHERE run = ?"))?;
+    let mut run = db.prepare_cached("SELECT first, last FROM runs WHERE run = ?")?;
     let Some((mut low, mut high)) = run.query_row([id.incarnation.0 as i64], pair).optional()? else { return Ok(None) };
-    let sql = format!("SELECT ord, seq FROM {index} WHERE recipient = ? AND ord BETWEEN ? AND ? ORDER BY ord LIMIT 1");
-    let (mut probe, recipient, mut span) = (db.prepare_cached(&sql)?, db.cipher.recipient_column(id.to), None);
+    let sql = "SELECT ord, seq FROM history_index WHERE recipient = ? AND ord BETWEEN ? AND ? ORDER BY ord LIMIT 1";
+    let (mut probe, recipient, mut span) = (db.prepare_cached(sql)?, db.cipher.recipient_column(id.to), None);
     while low <= high {
         let middle = low.midpoint(high);
         match probe.query_row(params![recipient, middle, high], pair).optional()? {
@@ -105,7 +87,7 @@ fn span_of(db: &Database, (runs, index): (&str, &str), id: MessageId) -> Result<
 
 /// The first `limit` that pass the filter, among the orders `within`.
 pub fn list(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usize) -> Result<Vec<SentRow>> {
-    match search(db, filter, within.clone(), limit).inspect_err(|error| suspect(db, error)) {
+    match search(db, filter, within.clone(), limit) {
         Err(error) if !filter.needs_all && bad_pages::is_bad_page(db, &error) => {
             bad_pages::list_around(db, filter, within, limit)
         }
@@ -150,14 +132,9 @@ fn spans_to_list(filter: Filter) -> String {
     let blocks = if filter.stage.is_some_and(|stage| stage != Stage::Collected) { "uncollected" } else { "1" };
     match filter.to {
         None => format!("SELECT span FROM history WHERE {blocks} AND span BETWEEN ?2 AND ?3 ORDER BY span {direction}"),
-        Some(_) => {
-            let [first, second] = INDEXES.map(|(_, index)| {
-                format!(
-                    "SELECT span, ord FROM {index} CROSS JOIN history ON span = ord / {SPAN} WHERE {blocks}
-                     AND recipient = ?1 AND ord BETWEEN ?2 * {SPAN} AND ?3 * {SPAN} + ({SPAN} - 1)"
-                )
-            });
-            format!("{first} UNION ALL {second} ORDER BY ord {direction}")
-        }
+        Some(_) => format!(
+            "SELECT span FROM history_index CROSS JOIN history ON span = ord / {SPAN} WHERE {blocks}
+             AND recipient = ?1 AND ord BETWEEN ?2 * {SPAN} AND ?3 * {SPAN} + ({SPAN} - 1) ORDER BY ord {direction}"
+        ),
     }
 }

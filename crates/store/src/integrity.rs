@@ -26,7 +26,7 @@ impl Reader {
     /// The pages of the small tables by which the history is found and expires. They have no checksums.
     pub fn check_history_tables(&self) -> Result<()> {
         self.db.release_memory()?;
-        for table in ["history_index", "history_index_again", "runs", "runs_again", "expiries"] {
+        for table in ["history_index", "runs", "expiries"] {
             crate::database::check(&self.db, &format!("quick_check({table})"))?;
         }
         Ok(())

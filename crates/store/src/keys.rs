@@ -1,6 +1,9 @@
 //! Idempotency keys. A busy office has millions, so each row is as short as it can be.
+//!
+//! A key that is lost leaves an empty row under its prefix, which refuses its repeats until it would have expired. If the
+//! prefix is lost too, the row has none, and stands for any key that is not known.
 
-use crate::cipher::shorten;
+use crate::cipher::{ColumnKey, shorten};
 use crate::database::{Database, blob, for_each, misfiled};
 use crate::{Error, Reader, Result, SentRow, history};
 use splitmesh_protocol::store::RetryKey;
@@ -52,36 +55,97 @@ pub fn among(retry: RetryKey, parts: usize) -> RetryKey {
 
 /// All that the index holds of a key. Keys may share it.
 fn prefix(db: &Database, key: [u8; 16]) -> i32 {
-    db.cipher.blind("idempotency key", &key) as i32
+    prefix_under(db.cipher.columns(), key)
 }
+
+fn prefix_under(columns: ColumnKey, key: [u8; 16]) -> i32 {
+    columns.blind("idempotency key", &key) as i32
+}
+
+/// A tombstone that has outlived its store's key: its order, and its prefix under that key.
+type Inherited = (u64, ColumnKey, i32);
 
 pub fn insert(db: &Database, order: u64, RetryKey { key, fingerprint }: RetryKey) -> Result<()> {
     insert_row(db, order, key, &db.cipher.seal(&(order, key, fingerprint)))
 }
 
 pub fn insert_row(db: &Database, order: u64, key: [u8; 16], row: &[u8]) -> Result<()> {
-    db.change("INSERT INTO keys VALUES (?, ?, ?)", (order, prefix(db, key), row)).map(drop)
+    db.change("REPLACE INTO keys VALUES (?, ?, ?)", (order, prefix(db, key), row)).map(drop)
 }
 
 /// The message that first came with this key, and the fingerprint of its bytes. The answer is the same whether or not
 /// the keys that have expired by `now` have been deleted yet.
 pub fn first_use(db: &Database, key: [u8; 16], now: Time) -> Result<Option<(MessageId, [u8; 16])>> {
-    let (wanted, mut found) = (prefix(db, key), None);
-    let sql = "SELECT row, ord FROM keys INDEXED BY keys_by_prefix WHERE prefix = ?1
-               UNION ALL SELECT row, ord FROM keys INDEXED BY keys_by_prefix_again WHERE prefix = ?1";
-    for_each(db, sql, [wanted], |columns| {
-        let (order, stored, fingerprint): (u64, _, _) = db.cipher.unseal(blob(columns, 0)?, WHAT)?;
-        if order != columns.get::<_, u64>(1)? || prefix(db, stored) != wanted {
-            return Err(misfiled(WHAT));
+    let (wanted, mut found, mut is_lost) = (prefix(db, key), None, false);
+    let counts = |row: &SentRow| !row.progress.is_settled() || HOUR * hour_of(row.changed) + RETRY_WINDOW > now;
+    let sql = "SELECT row, ord FROM keys INDEXED BY keys_by_prefix WHERE prefix IS ?";
+    for filed_under in [Some(wanted), None] {
+        let mut select = db.prepare_cached(sql)?;
+        let mut rows = select.query([filed_under])?;
+        while found.is_none()
+            && !(is_lost && filed_under.is_none())
+            && let Some(columns) = rows.next()?
+        {
+            let (row, filed_at) = (blob(columns, 0)?, columns.get(1)?);
+            if filed_under.is_some()
+                && let Ok((order, stored, fingerprint)) = db.cipher.unseal::<(u64, _, _)>(row, WHAT)
+            {
+                if order != filed_at || prefix(db, stored) != wanted {
+                    return Err(misfiled(WHAT));
+                }
+                if stored == key {
+                    let message =
+                        message(db, order)?.ok_or_else(|| Error::lost(format!("the message of {WHAT} is missing")))?;
+                    found = counts(&message).then_some((message.id, fingerprint));
+                }
+            } else if db
+                .cipher
+                .unseal(row, WHAT)
+                .ok()
+                .is_none_or(|(_, old, was): Inherited| prefix_under(old, key) == was)
+            {
+                is_lost |= message(db, filed_at)?.as_ref().is_some_and(counts);
+            }
         }
-        if stored == key && found.is_none() {
-            let row = message(db, order)?;
-            let has_expired = row.progress.is_settled() && HOUR * hour_of(row.changed) + RETRY_WINDOW <= now;
-            found = found.or((!has_expired).then_some((row.id, fingerprint)));
+    }
+    if found.is_none() && is_lost {
+        Err(Error::lost(format!("{WHAT} is lost, and it may be this one")))
+    } else {
+        Ok(found)
+    }
+}
+
+/// For a copy whose columns were read without checksums.
+pub fn refile(db: &Database) -> Result<()> {
+    let mut misfiled = Vec::new();
+    for_each(db, "SELECT row, ord, prefix FROM keys", [], |columns| {
+        let sound = db.cipher.unseal::<(u64, [u8; 16], [u8; 16])>(blob(columns, 0)?, WHAT);
+        if let (Ok((order, key, _)), Some(filed_under)) =
+            (sound, columns.get_ref(2)?.as_i64_or_null().unwrap_or(Some(0)))
+            && (order, i64::from(prefix(db, key))) != (columns.get(1)?, filed_under)
+        {
+            misfiled.push((columns.get::<_, i64>(1)?, order, key, blob(columns, 0)?.to_vec()));
         }
         Ok(())
     })?;
-    Ok(found)
+    misfiled.iter().try_for_each(|(filed_at, ..)| db.change("DELETE FROM keys WHERE ord = ?", [filed_at]).map(drop))?;
+    misfiled.iter().try_for_each(|(_, order, key, row)| insert_row(db, *order, *key, row))
+}
+
+/// For a store under another key.
+pub fn copy(old: &Database, new: &Database) -> Result<()> {
+    for_each(old, "SELECT row, ord, prefix FROM keys", [], |columns| {
+        let (row, order) = (blob(columns, 0)?, columns.get(1)?);
+        let inherited: Option<Inherited> = match columns.get(2)? {
+            None => old.cipher.unseal(row, WHAT).ok(),
+            Some(prefix) => match old.cipher.unseal(row, WHAT) {
+                Ok((order, key, fingerprint)) => return insert(new, order, RetryKey { key, fingerprint }),
+                Err(_) => Some((order, old.cipher.columns(), prefix)),
+            },
+        };
+        let row = inherited.map(|it| new.cipher.seal(&it)).unwrap_or_default();
+        new.change("INSERT INTO keys VALUES (?, NULL, ?)", (order, row)).map(drop)
+    })
 }
 
 impl Reader {
@@ -98,10 +162,6 @@ impl Reader {
     }
 }
 
-fn message(db: &Database, order: u64) -> Result<SentRow> {
-    let row = match db.sent_by_order(order)? {
-        Some(row) => Some(row.into()),
-        None => history::by_order(db, order)?,
-    };
-    row.ok_or_else(|| Error::lost("the message of an idempotency key is missing"))
+fn message(db: &Database, order: u64) -> Result<Option<SentRow>> {
+    db.sent_by_order(order)?.map_or_else(|| history::by_order(db, order), |row| Ok(Some(row.into())))
 }

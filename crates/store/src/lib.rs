@@ -31,7 +31,6 @@ mod history;
 mod integrity;
 mod keys;
 mod leases;
-mod mend;
 mod old_pieces;
 mod outbox_reading;
 mod pages;
@@ -42,10 +41,12 @@ mod reader;
 mod rebuild;
 mod recover;
 mod rekey;
+mod repair;
 mod repeated_bodies;
 mod replica;
 mod restore;
 mod rows;
+mod scrub;
 mod shared_bodies;
 mod snapshot;
 mod spares;
@@ -80,9 +81,11 @@ pub use placed::{
 pub use reader::{HistoryUse, InboxFilter, Reader};
 pub use recover::FIRST_STORE_MARK;
 pub use rekey::rekey;
+pub use repair::repair;
 pub use restore::Restored;
 pub use rows::Owner;
 pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};
+pub use scrub::Scrub;
 pub use snapshot::Snapshot;
 pub use syncer::Syncer;
 pub use upkeep::Upkeep;
@@ -99,7 +102,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 /// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
-const COMMITS_TO_CHECKPOINT: u64 = 10;
+const COMMITS_TO_CHECKPOINT: u64 = 9;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -144,9 +147,6 @@ pub struct Store {
     /// The number of the last commit before the latest checkpoint.
     checkpointed: u64,
     doubt: Option<commit::Doubt>,
-    /// The padding of a commit is written after its sync, and later commits count only if it is on the disk. So after a
-    /// sync that may have failed and dropped it, the log is written again before the next commit.
-    is_log_in_doubt: bool,
     /// `None` until it has looked.
     has_ballast: Option<bool>,
     key_size: KeySize,
@@ -241,7 +241,7 @@ impl Store {
     /// error. A member must start again, since its log may then lack commits that no sync has covered.
     pub fn checkpoint(&mut self) -> Result<()> {
         self.checkpointed = self.totals.commits;
-        self.db.checkpoint().inspect_err(|_| self.is_log_in_doubt = true)
+        self.db.checkpoint()
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {

@@ -6,7 +6,7 @@
 
 mod vfs;
 
-pub use vfs::vfs_name;
+pub use vfs::{reserve_room_for_checksums, vfs_name};
 
 use crate::{bad_sectors, database};
 use rusqlite::ffi;
@@ -28,8 +28,8 @@ pub const SUSPECT_MARK: &str = "suspect";
 
 /// Of SQLite's log, and of each page in it. The latter begins with the page's number.
 pub const LOG_HEADER_BYTES: u64 = 32;
-pub const FRAME_HEADER_BYTES: usize = 24;
-const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
+const FRAME_HEADER_BYTES: usize = 24;
+pub const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
 
 /// The error is a code of SQLite's.
 type Outcome = Result<(), c_int>;

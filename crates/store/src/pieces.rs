@@ -58,8 +58,7 @@ pub enum Subject {
     /// With its sharing.
     Key(MessageId, Incarnation),
     Incoming(MessageId),
-    /// A document changes under its name, so only its salt tells which version it is.
-    Document(String, [u8; 16]),
+    Document(String),
 }
 
 impl fmt::Display for Subject {
@@ -68,7 +67,7 @@ impl fmt::Display for Subject {
             Self::Outgoing(id) | Self::SharedBody(id) => write!(out, "sent message {id}"),
             Self::Key(id, _) => write!(out, "the key of sent message {id}"),
             Self::Incoming(id) => write!(out, "received message {id}"),
-            Self::Document(name, _) => write!(out, "document {name}"),
+            Self::Document(name) => write!(out, "document {name}"),
         }
     }
 }
@@ -115,7 +114,7 @@ impl HasPieces for InboxRow {
 impl HasPieces for Document {
     fn move_pieces(&mut self, mover: &mut Mover) -> Result<()> {
         let Place::InBodies(body) = &mut self.place else { return Ok(()) };
-        move_bytes(body, Subject::Document(self.name.clone(), body.salt()), mover)
+        move_bytes(body, Subject::Document(self.name.clone()), mover)
     }
 }
 
@@ -177,7 +176,7 @@ impl Database {
                 self.sent(*id)?.map(|mut row| row.move_pieces(look))
             }
             Subject::Incoming(id) => self.in_inbox(*id)?.map(|mut row| row.move_pieces(look)),
-            Subject::Document(name, _) => self.document(name)?.map(|mut row| row.move_pieces(look)),
+            Subject::Document(name) => self.document(name)?.map(|mut row| row.move_pieces(look)),
         };
         Ok(found)
     }

@@ -116,9 +116,21 @@ impl Commit<'_> {
 
     fn expire_keys(&mut self, now: Time) -> Result<bool> {
         let Some((hour, span)) = self.take_expiry(Expiring::Keys, now, RETRY_WINDOW)? else { return Ok(false) };
-        let rows = unless_damaged(history::rows(&self.store.db, span))?.unwrap_or_default();
-        for row in rows.iter().filter(|row| hour_of(row.changed) <= hour) {
-            self.delete_history_row(Table::Keys, &[row.order as i64])?;
+        let db = &self.store.db;
+        let later: BTreeSet<_> = match unless_damaged(history::rows(db, span))? {
+            Some(rows) => rows.iter().filter(|row| hour_of(row.changed) > hour).map(|row| row.order).collect(),
+            // The keys of a lost block go with the last of them.
+            None => {
+                let mut more = db.prepare_cached("SELECT 1 FROM expiries WHERE what = ? AND span = ?")?;
+                let has_more = more.exists((Expiring::Keys as u8, span))?;
+                history::orders(span).filter(|_| has_more).collect()
+            }
+        };
+        let sql = "SELECT ord FROM keys WHERE ord BETWEEN ?1 AND ?2
+                   AND ord NOT IN (SELECT ord FROM sent WHERE ord BETWEEN ?1 AND ?2)";
+        let expired: Vec<u64> = db.numbers(sql, history::orders(span).into_inner())?;
+        for order in expired.into_iter().filter(|order| !later.contains(order)) {
+            self.delete_history_row(Table::Keys, &[order as i64])?;
         }
         self.add_expiry(Expiring::Messages, hour, span)?;
         Ok(true)

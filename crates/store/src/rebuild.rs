@@ -8,6 +8,7 @@ use crate::bodies::{self, Bodies, Extent, StoredContent, space};
 use crate::cipher::DiskKey;
 use crate::database::{self, Database, NewDatabase, Schema, for_each, sync_folder};
 use crate::error::unless_damaged;
+use crate::pages::SUSPECT_MARK;
 use crate::{Result, commit_count};
 use rangemap::RangeSet;
 use rusqlite::types::Value;
@@ -36,7 +37,7 @@ pub fn rebuild<T: Serialize>(
     schema: &Schema,
     fill: impl FnOnce(&mut NewStore) -> Result<T>,
 ) -> Result<()> {
-    let build = |folder: &Path| {
+    replace_database(dir, |folder| {
         let (new, db) = NewDatabase::begin(folder, schema)?;
         let db = Database::lock(db, key)?;
         let bodies = Bodies::open(folder, db.cipher.clone(), &RangeSet::new())?;
@@ -44,11 +45,18 @@ pub fn rebuild<T: Serialize>(
         let totals = fill(&mut store)?;
         store.db.change("INSERT INTO totals VALUES (?)", [store.db.cipher.seal(&totals)])?;
         store.bodies.sync()?;
+        Ok((new, store.db))
+    })
+}
+
+/// By the one that `build` makes in the folder that it is given, with any file of bodies that it leaves there. It must
+/// close the old database before it returns.
+pub fn replace_database(dir: &Path, build: impl FnOnce(&Path) -> Result<(NewDatabase, Database)>) -> Result<()> {
+    let built = build(&dir.join(FOLDER)).and_then(|(new, db)| {
         fs::rename(dir.join(database::FILE), dir.join(REPLACED_DATABASE))?;
         sync_folder(dir)?;
-        new.finish(store.db.into_connection())
-    };
-    let built = build(&dir.join(FOLDER));
+        new.finish(db.into_connection())
+    });
     // After a failure, this gives back the disk that the attempt took.
     let resumed = resume(dir);
     built.and(resumed)
@@ -102,6 +110,7 @@ pub fn resume(dir: &Path) -> Result<()> {
             sync_folder(dir)?;
             sync_folder(&new)?;
         }
+        shred(&dir.join(SUSPECT_MARK))?;
     } else if replaced.try_exists()? {
         fs::rename(replaced, dir.join(database::FILE))?;
         sync_folder(dir)?;

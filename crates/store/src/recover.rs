@@ -7,10 +7,9 @@ use crate::cipher::DiskKey;
 use crate::commit_count::{self, CommitCount};
 use crate::database::{self, Database, NewDatabase, blob, misfiled};
 use crate::documents::Document;
-use crate::mend::mend;
-use crate::pages::SUSPECT_MARK;
+use crate::repair::Opener;
 use crate::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
-use crate::{Error, Limits, Result, Role, Store, Survey, group_log, rebuild, rekey, restore, upgrade};
+use crate::{Error, Limits, Result, Role, Store, Survey, group_log, rebuild, rekey, repair, restore, upgrade};
 use rangemap::RangeSet;
 use rusqlite::Row;
 use rusqlite::types::ValueRef;
@@ -33,15 +32,11 @@ impl Store {
         incarnation: Incarnation,
         limits: Limits,
     ) -> Result<(Self, Stored)> {
-        let mut db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
-        if !db.has_blobs()? && CommitCount::open(dir, db.totals()?.commits).map(|_| mend(&db, dir, key, false))? {
-            drop(db);
-            db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
-        }
+        let mut db = Self::connect(dir, owner, key, Opener::Office, group_log::refuse_if_behind)?;
         if db.has_blobs()? {
             drop(db);
             rekey(dir, owner, key, key)?;
-            db = Self::connect(dir, owner, key, group_log::refuse_if_behind)?;
+            db = Self::connect(dir, owner, key, Opener::Office, group_log::refuse_if_behind)?;
         }
         let plain = |db: &Database, used: RangeSet<u64>, _| {
             Ok(Role::Plain { incarnation, bodies: Bodies::open(dir, db.cipher.clone(), &used)?.into() })
@@ -68,14 +63,13 @@ impl Store {
         {
             create_database(dir, owner, key)?;
         }
-        let db = Self::connect(dir, owner, key, |_, _, _| Ok(()))?;
+        let db = Self::connect(dir, owner, key, Opener::Member, |_, _, _| Ok(()))?;
         let (mut store, _) = Self::recover(dir, key, db, limits, replica)?;
         // A snapshot has the figure of the member that gave it.
         let in_use = survey.named.listed.iter().chain(survey.named.unadopted.iter());
         store.totals.space = in_use.map(|blocks| blocks.end - blocks.start).sum();
         store.members = store.db.members()?.unwrap_or_default().1;
         store.db.commit_without_syncing()?;
-        rebuild::shred(&dir.join(SUSPECT_MARK))?;
         Ok((store, survey))
     }
 
@@ -83,6 +77,7 @@ impl Store {
         dir: &Path,
         owner: Owner,
         key: &DiskKey,
+        opener: Opener,
         check_log: fn(&Database, &Path, &DiskKey) -> Result<()>,
     ) -> Result<Database> {
         restore::refuse_if_unfinished(dir)?;
@@ -90,7 +85,7 @@ impl Store {
         ensure_database(dir, owner, key)?;
         let db = Database::unlock(upgrade::connect(dir, owner, key, EpochState::First)?, key)?;
         check_log(&db, dir, key)?;
-        upgrade::in_place(&db, dir, owner).map(|()| db)
+        repair::open(db, dir, owner, opener)
     }
 
     /// `role` is given the blocks that rows name in the file, and how many blobs they name in the catalog.
@@ -145,7 +140,6 @@ impl Store {
             packing: Default::default(),
             checkpointed: totals.commits,
             doubt: None,
-            is_log_in_doubt: false,
             has_ballast: None,
             key_size: Default::default(),
         };
@@ -236,6 +230,31 @@ pub(crate) fn read_live_rows(
 
 pub(crate) fn scan<T: Filed>(db: &Database, expected: u64, mut visit: impl FnMut(T) -> Result<()>) -> Result<()> {
     database::scan(db, T::TABLE, expected, |columns| checked(db, columns).and_then(&mut visit).map(|()| true))
+}
+
+impl Database {
+    /// For a copy whose columns were read without checksums.
+    pub(crate) fn refile_live_rows(&self) -> Result<()> {
+        self.refile::<OutboxRow>()?;
+        self.refile::<InboxRow>()?;
+        self.refile::<Document>()?;
+        self.refile::<Record>()
+    }
+
+    fn refile<T: Filed>(&self) -> Result<()> {
+        let mut misfiled = Vec::new();
+        database::for_each(self, &format!("SELECT row, * FROM {}", T::TABLE), [], |columns| {
+            if checked::<T>(self, columns).is_err()
+                && let Ok(row) = self.cipher.unseal::<T>(blob(columns, 0)?, T::WHAT)
+            {
+                misfiled.push((columns.get::<_, i64>(1)?, row));
+            }
+            Ok(())
+        })?;
+        let delete = format!("DELETE FROM {} WHERE rowid = ?", T::TABLE);
+        misfiled.iter().try_for_each(|(filed_at, _)| self.change(&delete, [filed_at]).map(drop))?;
+        misfiled.iter().try_for_each(|(_, row)| self.insert(row))
+    }
 }
 
 fn checked<T: Filed>(db: &Database, columns: &Row) -> Result<T> {

@@ -7,13 +7,13 @@ use crate::cipher::DiskKey;
 use crate::database::{self, Database, blob, for_each};
 use crate::documents::{Document, Place};
 use crate::history::{self, Block};
-use crate::mend::mend;
 use crate::rebuild::{self, NewStore};
 use crate::recover::{read_live_rows, scan};
+use crate::repair::Opener;
 use crate::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
-use crate::{Error, Result, group_log, keys, upgrade};
+use crate::{Error, Result, group_log, keys, repair};
 use splitmesh_flow::Ledger;
-use splitmesh_protocol::store::{EpochState, RetryKey};
+use splitmesh_protocol::store::EpochState;
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -22,16 +22,12 @@ const ONLY_A_PART: &str = "this is one member's store, and other members hold so
 
 /// Makes the store in `dir`, which `recovery_key` opens, one that only `key` does. A member's becomes a plain one.
 pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) -> Result<()> {
-    let connect = || rebuild::resume(dir).and_then(|()| Database::unlock(database::connect(dir)?, recovery_key));
-    let mut old = connect()?;
-    group_log::refuse_if_behind(&old, dir, recovery_key)?;
-    upgrade::in_place(&old, dir, owner)?;
+    rebuild::resume(dir)?;
+    let unchecked = Database::unlock(database::connect(dir)?, recovery_key)?;
+    group_log::refuse_if_behind(&unchecked, dir, recovery_key)?;
+    let old = repair::open(unchecked, dir, owner, Opener::Successor)?;
     let mut totals = old.totals()?;
     read_live_rows(&old, &totals, drop)?;
-    if old.replication()?.is_none() && mend(&old, dir, recovery_key, true) {
-        drop(old);
-        old = connect()?;
-    }
     let member = old.members()?.unwrap_or_default().0;
     old.visit_blobs(|blob| match blob.copies.is_empty() || blob.offset_at(member).is_some() {
         true => Ok(()),
@@ -111,8 +107,6 @@ fn copy_history(old: &Database, new: &NewStore) -> Result<()> {
     for_each(old, "SELECT span FROM history", [], |columns| {
         new.db.change("INSERT OR IGNORE INTO history VALUES (?, 1, x'')", [columns.get::<_, i64>(0)?]).map(drop)
     })?;
-    for_each_sound(old, "SELECT row FROM keys", |(order, key, fingerprint), _| {
-        keys::insert(&new.db, order, RetryKey { key, fingerprint })
-    })?;
+    keys::copy(old, &new.db)?;
     new.copy_plain_tables(old)
 }

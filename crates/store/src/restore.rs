@@ -6,7 +6,8 @@ use crate::database::{self, Database, sync_folder};
 use crate::documents::Document;
 use crate::rebuild::{self, destroy, entries};
 use crate::recover::FIRST_STORE_MARK;
-use crate::{Error, Owner, Result, history, rekey, upgrade};
+use crate::repair::Opener;
+use crate::{Error, Owner, Result, history, rekey, repair, upgrade};
 use splitmesh_protocol::store::EpochState;
 use std::fs;
 use std::io::Read;
@@ -69,9 +70,7 @@ fn build(backup: impl Read, dir: &Path, owner: Owner, key: &DiskKey, recovery_ke
     if database::format(&db)? < upgrade::FIRST_ENCRYPTED {
         new.finish(db)?;
         let db = Database::unlock(upgrade::connect(dir, owner, key, EpochState::Old)?, key)?;
-        upgrade::in_place(&db, dir, owner)?;
-        // Only the database and the bodies are put in place.
-        return Ok(db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?);
+        return repair::open(db, dir, owner, Opener::Office).map(drop);
     }
     let db = Database::unlock(db, recovery_key.unwrap_or(key))?;
     if upgrade::owner_and_commits(&db)?.0 != owner {
@@ -81,7 +80,7 @@ fn build(backup: impl Read, dir: &Path, owner: Owner, key: &DiskKey, recovery_ke
     let mut totals = db.totals()?;
     totals.header.epoch_state = EpochState::Old;
     db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
-    history::reindex(&db, packing.lacks_history)?;
+    history::reindex(&db)?;
     let needs_rebuilding = recovery_key.is_some() || db.has_blobs()?;
     new.finish(db.into_connection())?;
     if needs_rebuilding { rekey(dir, owner, key, recovery_key.unwrap_or(key)) } else { Ok(()) }

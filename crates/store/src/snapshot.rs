@@ -6,10 +6,12 @@
 use crate::backup::unpack;
 use crate::database::{self, Database, NewDatabase};
 use crate::error::unless_damaged;
-use crate::pieces::Piece;
+use crate::history::Settled;
+use crate::pieces::{Piece, Subject};
 use crate::{DiskKey, Reader, Result, bodies, history, rebuild};
 use rangemap::RangeSet;
 use splitmesh_placement::BLOCK;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
 use std::os::unix::fs::FileExt;
@@ -29,37 +31,39 @@ impl Snapshot {
         let receive = || {
             let (new, db, mut packing) = unpack(snapshot, &dir.join(rebuild::FOLDER))?;
             let db = Database::unlock(db, key)?;
+            if packing.lacks_history {
+                history::reindex(&db)?;
+            }
             packing.correct_rows(&db).map(|()| Self { dir: dir.to_owned(), new, db })
         };
         receive().inspect_err(|_| drop(rebuild::abandon(dir)))
     }
 
-    /// Where a block of the history comes damaged, keeps that of the store which `old` reads: it may be the last sound one.
-    /// Only if neither store has more of its span to pack, so that the two were alike.
+    /// Where a block of the history comes as lost, keeps that of the store which `old` reads, if it has all that the
+    /// other had. A message that has settled never changes.
     pub fn mend_history_from(&self, old: &Reader) -> Result<()> {
-        let is_all_packed = |db: &Database, span| -> Result<bool> {
-            let (first, last) = history::orders(span).into_inner();
-            let has_rows = db.prepare_cached("SELECT 1 FROM sent WHERE ord BETWEEN ? AND ?")?.exists([first, last])?;
-            Ok(!has_rows && db.totals()?.header.accepted >= last)
+        let unpacked = |db: &Database, span| -> Result<BTreeSet<u64>> {
+            db.numbers("SELECT ord FROM sent WHERE ord BETWEEN ? AND ?", history::orders(span).into_inner())
         };
-        let own_block = |span| -> Result<Option<(bool, Vec<u8>)>> {
-            let (_snapshot, sql) =
-                (old.db.unchecked_transaction()?, "SELECT uncollected, row FROM history WHERE span = ?");
-            history::messages(&old.db, span)?;
-            let block = old.db.query_row(sql, [span], |row| row.try_into())?;
-            Ok(is_all_packed(&old.db, span)?.then_some(block))
+        let own_messages = |span| -> Result<Option<Vec<Settled>>> {
+            let (_snapshot, apart) = (old.db.unchecked_transaction()?, unpacked(&self.db, span)?);
+            let mut later = old.db.totals()?.header.accepted + 1..=self.db.totals()?.header.accepted;
+            later = *history::orders(span).start().max(later.start())..=*history::orders(span).end().min(later.end());
+            let lacks_none = unpacked(&old.db, span)?.into_iter().chain(later).all(|order| apart.contains(&order));
+            let mut messages = history::messages(&old.db, span)?;
+            messages.retain(|message| !apart.contains(&message.row.order));
+            Ok(Some(messages).filter(|messages| lacks_none && !messages.is_empty()))
         };
-        let mut spans = self.db.prepare("SELECT span FROM history")?;
-        for span in spans.query_map([], |row| row.get(0))?.collect::<rusqlite::Result<Vec<u64>>>()? {
+        let mut has_changed = false;
+        for span in self.db.numbers::<u64, Vec<_>>("SELECT span FROM history", [])? {
             if unless_damaged(history::rows(&self.db, span))?.is_none()
-                && is_all_packed(&self.db, span)?
-                && let Ok(Some((uncollected, block))) = own_block(span)
+                && let Ok(Some(messages)) = own_messages(span)
             {
-                self.db
-                    .change("UPDATE history SET uncollected = ?, row = ? WHERE span = ?", (uncollected, block, span))?;
+                self.db.put_block(span, &messages)?;
+                has_changed = true;
             }
         }
-        Ok(())
+        if has_changed { history::reindex(&self.db) } else { Ok(()) }
     }
 
     /// It takes the place of the store that `old` reads, at the next opening. From the call until then, nothing else may
@@ -84,8 +88,17 @@ impl Snapshot {
             // The old database may be damaged, and be replaced for that reason.
             let copy = old.and_then(|old| old.db.piece_of(subject).ok()?).filter(|copy| copy.has_lengths_of(piece));
             let (sealed, opened) = piece.read(&brought, cipher);
-            let will_do =
-                |copy: &Piece| copy.read(own, cipher).1.is_some_and(|own| opened.as_ref().is_none_or(|it| *it == own));
+            let will_do = |copy: &Piece| match (copy.read(own, cipher).1, &opened) {
+                (None, _) => false,
+                (Some(own), Some(brought)) => own == *brought,
+                // A document changes under its name, so only its salt or its tags tell which version has come.
+                (Some([own, _]), None) if matches!(subject, Subject::Document(_)) => {
+                    let salt = piece.body.salt();
+                    copy.body.salt() == salt
+                        || bodies::tags(&bodies::seal(cipher, salt, &own, None)).eq(bodies::tags(&sealed))
+                }
+                (Some(_), None) => true,
+            };
             if let Some(copy) = copy.filter(|copy| !kept.overlaps(&copy.bytes())).filter(will_do) {
                 kept.insert(copy.bytes());
                 return Ok(copy.body);

@@ -4,8 +4,8 @@ mod encryption;
 mod files;
 mod history;
 mod keeping;
-mod lasting_damage;
 mod model;
+mod pages;
 mod reading;
 mod replacing;
 mod upgrade;
@@ -237,4 +237,49 @@ fn position(haystack: &[u8], needle: &[u8]) -> Option<usize> {
 
 fn is_on_disk(dir: &Path, bytes: &[u8]) -> bool {
     fs::read_dir(dir).unwrap().any(|file| position(&fs::read(file.unwrap().path()).unwrap(), &bytes[..12]).is_some())
+}
+
+/// Where each page of a table or an index begins, in the order of its tree. The log is copied into the file first.
+fn pages_of(store: &Store, tree: &str) -> Vec<usize> {
+    store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    let mut pages = store.db.prepare("SELECT pgoffset FROM dbstat WHERE name = ? ORDER BY path").unwrap();
+    pages.query_map([tree], |row| row.get(0)).unwrap().map(|page| page.unwrap()).collect()
+}
+
+fn change_database(dir: &TempDir, change: impl FnOnce(&mut [u8])) {
+    let file = database::open_private(&dir.path().join(database::FILE)).unwrap();
+    let mut bytes = fs::read(dir.path().join(database::FILE)).unwrap();
+    change(&mut bytes);
+    std::os::unix::fs::FileExt::write_all_at(&file, &bytes, 0).unwrap();
+}
+
+/// Zeroes the first sector of each.
+fn spoil_pages(dir: &TempDir, pages: &[usize]) {
+    change_database(dir, |bytes| pages.iter().for_each(|&page| bytes[page..][..512].fill(0)));
+}
+
+fn spoil_roots(dir: &TempDir, store: Store, trees: &[&str]) {
+    let roots = Vec::from_iter(trees.iter().map(|tree| pages_of(&store, tree)[0]));
+    drop(store);
+    spoil_pages(dir, &roots);
+}
+
+/// The number of rows on a page, and where the first begins.
+fn cells(bytes: &[u8], page: usize) -> (usize, usize) {
+    let number = |at| usize::from(u16::from_be_bytes([bytes[page + at], bytes[page + at + 1]]));
+    (number(3), page + number(8))
+}
+
+/// How many repeats are refused because their keys are lost. Each of the others must be known for a repeat.
+fn refused_repeats(store: &mut Store, sent: &[MessageId]) -> usize {
+    let is_refused = |id: &&MessageId| match store.begin().unwrap().apply(&Command::Accept(vec![draft(id.seq)])) {
+        Err(Error::Lost(_)) => true,
+        answer => {
+            let answer = answer.unwrap();
+            let is_repeat = matches!(&answer[..], [Change::Accepted(it)] if matches!(it[..], [Admission::Repeat(_)]));
+            assert!(is_repeat, "a repeat is accepted afresh");
+            false
+        }
+    };
+    sent.iter().filter(is_refused).count()
 }

@@ -11,24 +11,11 @@ mod unencrypted;
 pub use released::schema as released_schema;
 pub use unencrypted::connect;
 
-use crate::commit_count::CommitCount;
 use crate::database::{self, Database};
 use crate::{Error, Owner, Result};
 use serde::de::DeserializeOwned;
-use std::path::Path;
 
 pub const FIRST_ENCRYPTED: u32 = 3;
-
-/// Brings the encrypted store in `dir` to this version's format. Another office's, or one that has lost its end, is
-/// refused as it is.
-pub fn in_place(db: &Database, dir: &Path, owner: Owner) -> Result<()> {
-    let (found, commits) = owner_and_commits(db)?;
-    if found != owner {
-        return Err(Error::Foreign);
-    }
-    CommitCount::open(dir, commits)?;
-    to_latest(db, || Ok(()))
-}
 
 /// `once_readable` runs as soon as the rows are in this version's form, also if they were already.
 pub fn to_latest(db: &Database, once_readable: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -37,7 +24,6 @@ pub fn to_latest(db: &Database, once_readable: impl FnOnce() -> Result<()>) -> R
     }
     tracing::info!(format = database::FORMAT, "upgrading the store");
     format_3::upgrade(db)?;
-    format_5::from_format_4(db)?;
     format_6::upgrade(db, once_readable)
 }
 
@@ -47,6 +33,15 @@ pub fn owner_and_commits(db: &Database) -> Result<(Owner, u64)> {
         3 => totals(db).map(|it: format_3::Totals| (it.owner, it.commits)),
         4 | 5 => totals(db).map(|it: format_5::Totals| (it.owner, it.commits)),
         _ => db.totals().map(|it| (it.owner, it.commits)),
+    }
+}
+
+/// The order of the last message.
+pub fn accepted(db: &Database) -> Result<u64> {
+    match database::format(db)? {
+        database::FORMAT => Ok(db.totals()?.header.accepted),
+        // The totals of each begin with it.
+        _ => totals(db),
     }
 }
 

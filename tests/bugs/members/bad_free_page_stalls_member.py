@@ -7,7 +7,7 @@ It must copy its database afresh, and serve again (P102).
 import os
 import struct
 
-from rig.disks import root_page
+from rig.disks import root_page, seal_page
 from rig.group import Group
 from rig.verdict import CONTROL, need, run, until, within
 
@@ -24,6 +24,7 @@ def test():
     if not CONTROL:
         with open(bad.data / "store.db", "r+b") as file:
             os.pwrite(file.fileno(), struct.pack(">II", 1 << 30, 1), FREE_LIST_AT)
+        seal_page(bad.data, 0)  # Or its start would find that.
     bad.launch()
     ids = other.batch(a, [({}, b"note")] * 100)
     until(lambda: len(a.inbox()) == len(ids), 60, "the mail did not arrive")

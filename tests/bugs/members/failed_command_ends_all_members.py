@@ -4,9 +4,8 @@ in the database stands for that. It must hold up only that sender's mail, which 
 --control: it fails nowhere.
 """
 
-import contextlib
-import sqlite3
 
+from rig.disks import change_database
 from rig.group import Group
 from rig.verdict import CONTROL, run, until, within
 
@@ -25,8 +24,7 @@ def test():
         for member in net.members:
             member.stop()
         for member in net.members:
-            with contextlib.closing(sqlite3.connect(member.data / "store.db")) as db:
-                db.execute(sql)
+            change_database(member, sql)
             member.launch()
         until(lambda: all(member.serves() for member in net.members), 60, "the members do not serve")
 

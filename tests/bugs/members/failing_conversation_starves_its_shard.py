@@ -3,12 +3,11 @@ inherited. Another office has the same shard, since its id is 64 higher, and its
 fails nowhere.
 """
 
-import contextlib
 import os
-import sqlite3
 from pathlib import Path
 
 from rig.deployment import Deployment, inbox, post, state
+from rig.disks import change_sealed
 from rig.office import MIB
 from rig.verdict import CONTROL, need, run, until, within
 
@@ -34,8 +33,7 @@ def test():
     for member in members:
         net.stop(member)
     for member in members:
-        with contextlib.closing(sqlite3.connect(f"{member}/data/store.db")) as db:
-            db.execute("SELECT 1" if CONTROL else FAULT)
+        change_sealed(f"{member}/data", "SELECT 1" if CONTROL else FAULT)
         net.start(member)
     send("Unlucky", "HQ", b"second")
     until(lambda: CONTROL or "planted" in Path("HQ.log").read_text(), 60, "the delivery was never tried")

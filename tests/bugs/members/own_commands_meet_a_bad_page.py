@@ -4,7 +4,7 @@ The other is no majority without it. --control: nothing is damaged.
 
 import struct
 
-from rig.disks import root_page, write_database
+from rig.disks import root_page, seal_page, write_database
 from rig.group import Group
 from rig.verdict import CONTROL, need, run, within
 
@@ -19,6 +19,7 @@ def test():
     root_page(bad, "inbox")  # Empties the database's log.
     if not CONTROL:
         write_database(bad, FREE_LIST_AT, struct.pack(">II", 1 << 30, 1))
+        seal_page(bad.data, 0)  # Or its start would find that.
     bad.launch()
     ids = other.batch(a, [({}, b"note")] * 100)
     if not within(lambda: all(len(member.inbox()) == len(ids) for member in net.members), 120, 1):

@@ -6,9 +6,12 @@ import shutil
 import sqlite3
 import subprocess
 import tempfile
+import zlib
 from pathlib import Path
 
 from .office import MIB
+
+PAGE, TRAILER = 4096, 12
 
 
 def compiled(source):
@@ -62,12 +65,34 @@ def root_page(node, tree):
     """Where a table or an index begins in a stopped node's `store.db`, into which this copies the log."""
     with contextlib.closing(sqlite3.connect(node.data / "store.db")) as db:
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        return (db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [tree]).fetchone()[0] - 1) * 1024
+        (root,) = db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [tree]).fetchone()
+        return (root - 1) * db.execute("PRAGMA page_size").fetchone()[0]
+
+
+def seal_page(data, at):
+    """Gives the page of `store.db` that begins there a good checksum, as if a bug had written it."""
+    with open(Path(data, "store.db"), "r+b") as file:
+        key, page = (os.pread(file.fileno(), count, start) for count, start in [(4, 68), (PAGE - TRAILER, at)])
+        if any(key):  # Earlier versions have no checksums.
+            checksum = zlib.crc32((at // PAGE + 1).to_bytes(4, "big") + page, int.from_bytes(key, "big"))
+            os.pwrite(file.fileno(), checksum.to_bytes(4, "big"), at + PAGE - TRAILER)
+
+
+def change_sealed(data, sql):
+    """Changes the database in a stopped office's `data`, and seals the pages that this writes."""
+    path = Path(data, "store.db")
+    with contextlib.closing(sqlite3.connect(path)) as db, db:
+        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        before = path.read_bytes()
+        db.execute(sql)
+    after = path.read_bytes()
+    for at in range(0, len(after), PAGE):
+        if after[at : at + PAGE] != before[at : at + PAGE]:
+            seal_page(data, at)
 
 
 def change_database(node, sql):
-    with contextlib.closing(sqlite3.connect(node.data / "store.db")) as db:
-        db.execute(sql)
+    change_sealed(node.data, sql)
 
 
 def write_database(node, at, content):

@@ -1,5 +1,6 @@
-"""A page of the first of the history's two indexes goes bad while the office runs. The staff page and the lists must go
-on. --control: it is of the second.
+"""A page of the history's index goes bad while the office runs. The staff page and the lists must go on.
+
+--control: it stays sound.
 """
 
 from rig.disks import root_page, zero_database
@@ -9,9 +10,9 @@ from rig.verdict import CONTROL, run
 
 def test():
     a = office_with_history(is_damaged=False, has_letter=True)
-    at = root_page(a, "history_index_again" if CONTROL else "history_index")
+    at = root_page(a, "history_index")
     a.start()
-    zero_database(a, at, 512)
+    CONTROL or zero_database(a, at, 512)
     if (answers := list_statuses(a)) != {200}:
         return f"with a bad page of one index, the staff page and the lists give {answers}"
 

@@ -1,5 +1,5 @@
-"""One block of `store.db` has the roots of the keys, an index of them and the history. First it cannot be read during
-one start, which must cost nothing. Then it is zeroed: no repeat may be delivered again, and no audit may pass.
+"""The root of the keys cannot be read during one start, which must cost nothing. Then it is zeroed, with the roots of
+the history: no repeat may be delivered again, and no audit may pass.
 
 --control: it stays sound.
 """
@@ -19,8 +19,7 @@ def test():
     a.await_state(ids[-1], "collected")
     time.sleep(3)
     a.stop()
-    at = root_page(a, "keys") // 4096 * 4096
-    need(at <= root_page(a, "history") < at + 4096, "the history begins in another block")
+    at = root_page(a, "keys")
 
     env, flag = bad_sector(a, at, "store.db")
     CONTROL or flag.touch()
@@ -32,7 +31,8 @@ def test():
         return f"a read error that passed cost the history of {lost} messages"
 
     a.stop()
-    CONTROL or zero_database(a, root_page(a, "keys") // 4096 * 4096, 4096)
+    for at in [] if CONTROL else [root_page(a, tree) for tree in ("keys", "history", "history_uncollected")]:
+        zero_database(a, at, 4096)
     a.start()
     a.ready()
     for n in range(300):

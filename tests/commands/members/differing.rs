@@ -2,22 +2,32 @@
 
 use super::*;
 
-/// Flips a bit of the one entry in each index of idempotency keys, so that the key is not found. No checksum covers them.
-fn flip_a_bit_in_the_index_of_keys(member: &Office) {
+/// Gives each page of a stopped member's database a good checksum, as if a bug had written it.
+fn rewrite_database(member: &Office, change: impl FnOnce(&mut [u8])) {
     let path = member.dir.join("data/store.db");
-    let db = rusqlite::Connection::open(&path).unwrap();
-    let number = |sql: &str| db.query_row(sql, [], |row| row.get::<_, i64>(0)).unwrap() as usize;
-    let page_size = number("PRAGMA page_size");
-    let root = |index| number(&format!("SELECT rootpage FROM sqlite_schema WHERE name = '{index}'"));
-    let pages = ["keys_by_prefix", "keys_by_prefix_again"].map(|index| (root(index) - 1) * page_size);
-    db.close().unwrap();
     let mut bytes = fs::read(&path).unwrap();
-    for page in pages {
+    change(&mut bytes);
+    let key = u32::from_be_bytes(bytes[68..72].try_into().unwrap());
+    for (number, page) in (1u32..).zip(bytes.chunks_mut(4096)) {
+        let (content, trailer) = page.split_at_mut(4096 - 12);
+        let mut sum = crc32fast::Hasher::new_with_initial(key);
+        [&number.to_be_bytes(), &*content].into_iter().for_each(|bytes| sum.update(bytes));
+        trailer[..4].copy_from_slice(&sum.finalize().to_be_bytes());
+    }
+    fs::write(&path, bytes).unwrap();
+}
+
+/// Flips a bit of the one entry in the index of idempotency keys, so that the key is not found.
+fn flip_a_bit_in_the_index_of_keys(member: &Office) {
+    let db = rusqlite::Connection::open(member.dir.join("data/store.db")).unwrap();
+    let sql = "SELECT pgoffset FROM dbstat WHERE name = 'keys_by_prefix'";
+    let page = db.query_row(sql, [], |row| row.get::<_, i64>(0)).unwrap() as usize;
+    db.close().unwrap();
+    rewrite_database(member, |bytes| {
         // A leaf's first cell: its length, a header of three bytes, and then the key's prefix.
         let cell = page + usize::from(u16::from_be_bytes([bytes[page + 8], bytes[page + 9]]));
         bytes[cell + 5] ^= 1;
-    }
-    fs::write(&path, bytes).unwrap();
+    });
 }
 
 #[test]
@@ -116,6 +126,7 @@ fn a_member_finds_a_damaged_block_of_its_history_that_nobody_has_read_and_copies
         let database = rusqlite::Connection::open(members[2].dir.join("data/store.db")).unwrap();
         let spoilt = database.execute("UPDATE history SET row = CAST(row || x'00' AS BLOB)", []).unwrap();
         database.close().unwrap();
+        rewrite_database(&members[2], |_| {});
         group.start(2);
         wait_until_serving(&members[2], 3);
         (spoilt > 0).then_some(())

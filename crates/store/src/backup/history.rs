@@ -1,153 +1,231 @@
-//! Sends the history ahead of the snapshot, a page in each transaction, with the rows that have changed since the last.
+//! Sends the history ahead of the snapshot, a batch in each transaction, with the rows that have changed since the last.
 //!
 //! One transaction over all of it could last an hour. The database's log would grow for so long, nothing could be
 //! erased, and a member that took the snapshot would start an hour behind. See journal/history-ahead.md.
 
-use super::salvage::{Salvage, is_whole};
+use super::salvage::Salvage;
 use super::stream::{Column, Entry, EntryWriter};
-use crate::Result;
-use crate::database::{self, Database, for_each, misfiled};
+use super::tombstones::Tombstones;
+use crate::database::{self, Database, blob, misfiled};
 use crate::history::{RowKey, SPAN, Table, Watcher};
 use crate::prune::Expiring;
-use rusqlite::params_from_iter;
+use crate::{Result, upgrade};
+use rusqlite::{Row, params_from_iter};
 use std::io::Write;
+use std::iter::successors;
+use std::ops::Range;
 
-const PAGE_BYTES: usize = if cfg!(test) { 8 << 10 } else { 1 << 20 };
+const BATCH_BYTES: usize = if cfg!(test) { 8 << 10 } else { 1 << 20 };
 const READ_TRIES: u32 = 3;
 
-/// Afterwards the stream lacks only what `watcher` has yet to give.
-pub fn send_ahead(
-    db: &Database,
-    watcher: &Watcher,
-    stream: &mut EntryWriter<impl Write>,
-    salvage: &mut Salvage,
-) -> Result<()> {
-    for table in Table::ALL {
-        let (mut first, mut last) = (RowKey::new(table, &[i64::MIN; 3]), RowKey::new(table, &[i64::MAX; 3]));
-        let Err(error) = send_rows(db, watcher, stream, Way::Up, &mut first, salvage) else { continue };
-        salvage.pass_over(table.name(), error)?;
-        // What lies beyond a bad page is reached from the other end.
-        is_whole(send_rows(db, watcher, stream, Way::Down, &mut last, salvage))?;
-        let between = [first.columns()[0], last.columns()[0]];
-        match table {
-            Table::Keys if !add_lost_keys(db, between, stream)? => salvage.forget_keys()?,
-            Table::Blocks => add_lost_blocks(db, between, stream)?,
-            // A restore makes the others again.
-            Table::Keys | Table::Index | Table::Expiries => {}
+pub struct HistoryCopy<'a, W> {
+    pub db: &'a Database,
+    pub watcher: Watcher,
+    pub stream: &'a mut EntryWriter<W>,
+    pub salvage: &'a mut Salvage,
+}
+
+/// How far the copy of one table has come.
+struct Progress {
+    reached: RowKey,
+    /// Whether rows are missing just beyond that.
+    has_gap: bool,
+    /// Whether every row of the table has had a tombstone, which the row itself then replaces.
+    has_tombstones: bool,
+}
+
+impl<W: Write> HistoryCopy<'_, W> {
+    /// Afterwards the stream lacks only what the watcher has yet to give.
+    pub fn send_ahead(&mut self) -> Result<()> {
+        for table in Table::ALL {
+            let first = if table.is_derived() { i64::MIN } else { -1 };
+            let mut progress =
+                Progress { reached: RowKey::new(table, &[first; 3]), has_gap: false, has_tombstones: false };
+            // Without checksums, a row can be missing and leave no error.
+            if !table.is_derived() && !self.salvage.trusts_pages {
+                let all = 0..self.end_of(table)?;
+                let added = self.tombstones(table).add_known(all);
+                progress.has_tombstones = self.salvage.unless_bad(added)?.is_some();
+            }
+            self.send_table(&mut progress)?;
         }
+        Ok(())
     }
-    Ok(())
-}
 
-#[derive(Clone, Copy, PartialEq)]
-enum Way {
-    Up,
-    Down,
-}
-
-/// Sends the rows beyond `reached`, and moves that along.
-fn send_rows(
-    db: &Database,
-    watcher: &Watcher,
-    stream: &mut EntryWriter<impl Write>,
-    way: Way,
-    reached: &mut RowKey,
-    salvage: &mut Salvage,
-) -> Result<()> {
-    let mut failures = 0;
-    loop {
-        begin_and_catch_up(db, watcher, stream)?;
-        let (before, has_more) = (*reached, add_page(db, way, reached, stream, salvage));
-        if !db.is_autocommit() {
-            db.execute_batch("ROLLBACK")?;
+    fn send_table(&mut self, progress: &mut Progress) -> Result<()> {
+        let (table, mut beyond) = (progress.reached.table, progress.reached);
+        while !self.send_rows(beyond, progress)? {
+            if table.is_derived() {
+                // No block gives back the mark of what has been forgotten.
+                if table == Table::Expiries {
+                    self.send_rows(RowKey::new(table, &[Expiring::Gone as i64, i64::MIN, i64::MIN]), progress)?;
+                }
+                return self.salvage.pass_over(table.name());
+            }
+            progress.has_gap = true;
+            let bad = progress.reached.max(beyond).columns()[0] + 1;
+            let Some(next) = self.next_readable(table, bad..self.end_of(table)?)? else { break };
+            beyond = RowKey::new(table, &[next - 1]);
         }
-        failures = if *reached == before { failures + 1 } else { 0 };
-        match has_more {
-            Ok(false) => return Ok(()),
-            Err(error) if failures >= READ_TRIES => return Err(error),
-            _ if stream.unsent_bytes() >= PAGE_BYTES => stream.send()?,
-            _ => {}
-        }
+        self.close_gap(progress, self.end_of(table)?)
     }
-}
 
-/// Says whether an index still knows them all. With no row they read as damaged, so that a repeat is refused and not sent
-/// twice.
-fn add_lost_keys(db: &Database, between: [i64; 2], stream: &mut EntryWriter<impl Write>) -> Result<bool> {
-    for index in ["keys_by_prefix", "keys_by_prefix_again"] {
-        let sql = format!("SELECT ord, prefix, x'' FROM keys INDEXED BY {index} WHERE ord > ? AND ord < ?");
-        if is_whole(for_each(db, &sql, between, |row| stream.add_row(place(Table::Keys), row)))? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// With no row they read as damaged, so that an audit fails and does not pass without them.
-fn add_lost_blocks(db: &Database, between: [i64; 2], stream: &mut EntryWriter<impl Write>) -> Result<()> {
-    let mut add = |span| {
-        let columns = vec![Column::Integer(span), Column::Integer(1), Column::Blob(&[])];
-        stream.add(&Entry::Row { table: place(Table::Blocks), columns });
-    };
-    // Each block has an expiry. Without those, any span may have had one.
-    let sql = "SELECT DISTINCT span FROM expiries WHERE span > ? AND span < ? AND what <= ?";
-    if !is_whole(for_each(db, sql, (between[0], between[1], Expiring::Messages as u8), |row| {
-        Ok(row.get(0).map(&mut add)?)
-    }))? {
-        let spans = (db.totals()?.header.accepted / SPAN + 1) as i64;
-        (between[0].max(-1) + 1..between[1].min(spans)).for_each(add);
-    }
-    Ok(())
-}
-
-/// Opens a transaction, and brings the rows that have been sent up to it.
-pub fn begin_and_catch_up(db: &Database, watcher: &Watcher, stream: &mut EntryWriter<impl Write>) -> Result<()> {
-    // SQLite fixes what a transaction sees at its first read.
-    let mut changed = watcher.take(|| Ok(db.execute_batch("BEGIN")?).and_then(|()| database::format(db).map(drop)))?;
-    changed.sort_unstable();
-    changed.dedup();
-    for keys in changed.chunk_by(|one, next| one.table == next.table) {
-        let mut select = db.prepare_cached(&format!("SELECT * {}", keys[0].table.where_key("=")))?;
-        let table = place(keys[0].table);
-        for key in keys {
-            match select.query(params_from_iter(key.columns()))?.next()? {
-                Some(row) => stream.add_row(table, row)?,
-                None => stream.add(&Entry::Deleted { table, key: key.columns().to_vec() }),
+    /// Says whether it has come to the end, and not to a bad page.
+    fn send_rows(&mut self, beyond: RowKey, progress: &mut Progress) -> Result<bool> {
+        let mut failures = 0;
+        loop {
+            self.begin_and_catch_up()?;
+            let before = progress.reached;
+            let has_more = self.add_batch(beyond.max(before), progress);
+            if !self.db.is_autocommit() {
+                self.db.execute_batch("ROLLBACK")?;
+            }
+            failures = if progress.reached == before { failures + 1 } else { 0 };
+            match has_more {
+                Ok(false) => return Ok(true),
+                // A damaged tree can be read in a circle, with no error.
+                _ if failures >= READ_TRIES => return self.salvage.unless_bad(has_more).map(|_| false),
+                _ if self.stream.unsent_bytes() >= BATCH_BYTES => self.stream.send()?,
+                _ => {}
             }
         }
     }
-    Ok(())
-}
 
-/// Says whether the table may have more.
-fn add_page(
-    db: &Database,
-    way: Way,
-    reached: &mut RowKey,
-    stream: &mut EntryWriter<impl Write>,
-    salvage: &mut Salvage,
-) -> Result<bool> {
-    let (table, end) = (reached.table, stream.unsent_bytes() + PAGE_BYTES);
-    let (key, (beyond, direction)) = (table.primary_key(), if way == Way::Up { (">", "ASC") } else { ("<", "DESC") });
-    let order = Vec::from_iter(key.iter().map(|column| format!("{column} {direction}"))).join(", ");
-    let mut select = db.prepare_cached(&format!("SELECT * {} ORDER BY {order}", table.where_key(beyond)))?;
-    let mut rows = select.query(params_from_iter(reached.columns()))?;
-    while let Some(row) = rows.next()? {
-        let next = RowKey::new(table, &(0..key.len()).map(|at| row.get(at)).collect::<rusqlite::Result<Vec<_>>>()?);
-        // A damaged table could otherwise be read in a circle.
-        if next == *reached || (next > *reached) != (way == Way::Up) {
+    /// Opens a transaction, and brings the rows that have been sent up to it.
+    pub fn begin_and_catch_up(&mut self) -> Result<()> {
+        // SQLite fixes what a transaction sees at its first read.
+        let begin = || Ok(self.db.execute_batch("BEGIN")?).and_then(|()| database::format(self.db).map(drop));
+        let mut changed = self.watcher.take(begin)?;
+        changed.sort_unstable();
+        changed.dedup();
+        for keys in changed.chunk_by(|one, next| one.table == next.table) {
+            let mut select = self.db.prepare_cached(&format!("SELECT * {}", keys[0].table.where_key("=")))?;
+            let table = place(keys[0].table);
+            for key in keys {
+                match select.query(params_from_iter(key.columns()))?.next()? {
+                    Some(row) => self.stream.add_row(table, row)?,
+                    None => self.stream.add(&Entry::Deleted { table, key: key.columns().to_vec() }),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether the table may have more.
+    fn add_batch(&mut self, beyond: RowKey, progress: &mut Progress) -> Result<bool> {
+        let (db, table, end) = (self.db, beyond.table, self.stream.unsent_bytes() + BATCH_BYTES);
+        // To look just beyond a number, SQLite would read the page that has it, which may be the bad one.
+        let (operator, from) = match beyond.columns() {
+            [number] => (">=", RowKey::new(table, &[number + 1])),
+            _ => (">", beyond),
+        };
+        let order = table.primary_key().join(", ");
+        let mut select = db.prepare_cached(&format!("SELECT * {} ORDER BY {order}", table.where_key(operator)))?;
+        let mut rows = select.query(params_from_iter(from.columns()))?;
+        while let Some(row) = rows.next()? {
+            if table.is_derived() {
+                self.add_derived_row(row, progress)?;
+            } else {
+                self.add_sealed_row(row, progress)?;
+            }
+            if self.stream.unsent_bytes() >= end {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn add_derived_row(&mut self, row: &Row, progress: &mut Progress) -> Result<()> {
+        let table = progress.reached.table;
+        let columns = (0..row.as_ref().column_count()).map(|at| row.get(at)).collect::<rusqlite::Result<Vec<_>>>()?;
+        let key = RowKey::new(table, &columns[..table.primary_key().len()]);
+        if key <= progress.reached {
             return Err(misfiled("a row of the history"));
         }
-        salvage.check_row(db, table.name(), row)?;
-        stream.add_row(place(table), row)?;
-        *reached = next;
-        if stream.unsent_bytes() >= end {
-            return Ok(true);
-        }
+        progress.reached = key;
+        self.stream.add_row(place(table), row)
     }
-    Ok(false)
+
+    /// A key and a block each begin with their own number, which counts rather than the one that they are filed under.
+    fn add_sealed_row(&mut self, row: &Row, progress: &mut Progress) -> Result<()> {
+        let (table, sealed) = (progress.reached.table, blob(row, 2)?);
+        let number = match self.db.cipher.unseal::<u64>(sealed, "") {
+            Ok(own) => own as i64,
+            Err(_) if self.salvage.trusts_pages || sealed.is_empty() => {
+                self.salvage.check_row(self.db, table.name(), row)?;
+                row.get(0)?
+            }
+            Err(_) => {
+                progress.has_gap = true;
+                return Ok(());
+            }
+        };
+        self.close_gap(progress, number)?;
+        let second = row.get_ref(1)?.as_i64().map_or(Column::Null, Column::Integer);
+        let columns = vec![Column::Integer(number), second, Column::Blob(sealed)];
+        self.stream.add(&Entry::Row { table: place(table), columns });
+        progress.reached = progress.reached.max(RowKey::new(table, &[number]));
+        Ok(())
+    }
+
+    /// Leaves tombstones for what may be missing below `end`, as few as the other trees allow.
+    fn close_gap(&mut self, progress: &mut Progress, end: i64) -> Result<()> {
+        let (table, gap) = (progress.reached.table, progress.reached.columns()[0] + 1..end);
+        if !progress.has_gap {
+            return Ok(());
+        }
+        self.salvage.pass_over(table.name())?;
+        let mut added = if progress.has_tombstones { Ok(()) } else { self.tombstones(table).add_known(gap.clone()) };
+        if table == Table::Keys && added.is_err() {
+            self.salvage.unless_bad(added)?;
+            added = self.tombstones(table).add_recent_keys(gap.clone());
+        }
+        if self.salvage.unless_bad(added)?.is_none() {
+            self.tombstones(table).add_all(gap)?;
+        }
+        progress.has_gap = false;
+        Ok(())
+    }
+
+    /// No scan gets past a bad page. So this probes at growing distances from both ends of the numbers that are left,
+    /// and then halves its way back from the first that can be read.
+    fn next_readable(&self, table: Table, left: Range<i64>) -> Result<Option<i64>> {
+        let sql = format!("SELECT row {} ORDER BY rowid LIMIT 1", table.where_key(">="));
+        let can_read = |number| {
+            let read = self.db.prepare_cached(&sql).and_then(|mut probe| probe.exists([number]));
+            self.salvage.unless_bad(read.map_err(Into::into)).map(|read| read.is_some())
+        };
+        let distances =
+            successors(Some(1), |far| Some(far + 1 + far / 8)).take_while(|far| *far < left.end - left.start);
+        let mut probes = Vec::from_iter(distances.flat_map(|far| [left.start + far, left.end - far]));
+        probes.sort_unstable();
+        let mut bad = left.start;
+        for mut good in probes {
+            if !can_read(good)? {
+                bad = good;
+                continue;
+            }
+            while bad + 1 < good {
+                let middle = bad.midpoint(good);
+                *(if can_read(middle)? { &mut good } else { &mut bad }) = middle;
+            }
+            return Ok(Some(good));
+        }
+        Ok(None)
+    }
+
+    /// Past the number of any key or block.
+    fn end_of(&self, table: Table) -> Result<i64> {
+        let accepted = upgrade::accepted(self.db)?;
+        Ok(1 + if table == Table::Blocks { accepted / SPAN } else { accepted } as i64)
+    }
+
+    fn tombstones(&mut self, table: Table) -> Tombstones<'_, W> {
+        Tombstones { db: self.db, stream: self.stream, table }
+    }
 }
 
-fn place(table: Table) -> usize {
+/// The same in every format since the third.
+pub fn place(table: Table) -> usize {
     database::SCHEMA.tables.iter().position(|name| *name == table.name()).expect("the schema has the history")
 }

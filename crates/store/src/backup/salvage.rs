@@ -1,63 +1,74 @@
-//! Whether a copy may leave out history that cannot be read. A backup must, or one bad page would keep all mail on a
-//! failing disk. A snapshot must not, since its taker would then differ from the other members.
+//! What a copy may leave out where it meets damage, and the count of what it has.
 
 use crate::database::{Database, blob};
+use crate::history::Table;
 use crate::{Error, Result};
 use rusqlite::Row;
 
+/// The most that a copy may lack. Each allows those before it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Loss {
+    /// Only what follows from the rows.
+    Nothing,
+    /// Blocks of settled messages, on which no command's outcome depends.
+    Blocks,
+    /// Idempotency keys too.
+    History,
+    /// Also where a read fails, though that may pass.
+    UnreadableHistory,
+}
+
 pub struct Salvage {
-    /// How many stretches have been left out. `None` if none may be.
-    lost: Option<u64>,
-    /// Whether idempotency keys may go without a trace, so that their repeats are sent again.
-    may_forget_keys: bool,
+    allowed: Loss,
+    /// Whether the checksums of pages vouch for what is read. Otherwise only a row's own seal does.
+    pub trusts_pages: bool,
+    /// Stretches and rows.
+    pub lost: u64,
 }
 
 impl Salvage {
-    pub fn allowed() -> Self {
-        Self { lost: Some(0), may_forget_keys: true }
+    pub fn new(allowed: Loss, trusts_pages: bool) -> Self {
+        Self { allowed, trusts_pages, lost: 0 }
     }
 
-    /// For a copy that no operator has asked for.
-    pub fn cautious() -> Self {
-        Self { lost: Some(0), may_forget_keys: false }
-    }
-
-    pub fn forbidden() -> Self {
-        Self { lost: None, may_forget_keys: false }
-    }
-
-    pub fn pass_over(&mut self, table: &str, error: Error) -> Result<()> {
-        let Some(lost) = self.lost.as_mut().filter(|_| is_bad_page(&error)) else { return Err(error) };
-        tracing::warn!(table, %error, "the copy that is being made lacks a part of the history");
-        *lost += 1;
-        Ok(())
-    }
-
-    /// Counts a row that fails its checksum. It is copied all the same, and reads as damaged after a restore as it does now.
-    pub fn check_row(&mut self, db: &Database, table: &str, columns: &Row) -> Result<()> {
-        let (Some(lost), Ok(at)) = (self.lost.as_mut(), columns.as_ref().column_index("row")) else { return Ok(()) };
-        if db.cipher.unseal::<()>(blob(columns, at)?, table).is_err() {
-            tracing::warn!(table, row = columns.get::<_, i64>(0).ok(), "the copy that is being made has a damaged row");
-            *lost += 1;
+    /// Gives `None` for a read that is to be left out.
+    pub fn unless_bad<T>(&self, read: Result<T>) -> Result<Option<T>> {
+        match read {
+            Err(error) if error.is_lasting() => Ok(None),
+            Err(Error::Io(error)) if error.raw_os_error() == Some(libc::EIO) && self.allowed > Loss::History => {
+                Ok(None)
+            }
+            read => read.map(Some),
         }
+    }
+
+    /// Notes that the copy lacks a part of a table, if it may.
+    pub fn pass_over(&mut self, table: &str) -> Result<()> {
+        let loss = match Table::named(table) {
+            Some(Table::Keys) => Loss::History,
+            Some(Table::Blocks) => Loss::Blocks,
+            _ => Loss::Nothing,
+        };
+        if loss > self.allowed {
+            return Err(Error::damaged(format!("a part of the table `{table}` is lost")));
+        }
+        tracing::warn!(table, "the copy that is being made lacks a part of the history");
+        self.lost += 1;
         Ok(())
     }
 
-    pub fn stretches_lost(&self) -> u64 {
-        self.lost.unwrap_or(0)
+    /// Counts a row that fails its seal. It is copied all the same, and reads as lost in the copy too.
+    pub fn check_row(&mut self, db: &Database, table: &str, columns: &Row) -> Result<()> {
+        let Ok(at) = columns.as_ref().column_index("row") else { return Ok(()) };
+        let row = blob(columns, at)?;
+        if db.cipher.unseal::<()>(row, table).is_ok() {
+            return Ok(());
+        }
+        if self.allowed == Loss::Nothing && !row.is_empty() {
+            return Err(Error::damaged(format!("a row of the table `{table}` is lost")));
+        }
+        tracing::warn!(table, row = columns.get::<_, i64>(0).ok(), "the copy that is being made has a damaged row");
+        self.lost += 1;
+        Ok(())
     }
-
-    pub fn forget_keys(&self) -> Result<()> {
-        let what = "idempotency keys are lost with both their indexes, so a repeat under one would be sent again";
-        self.may_forget_keys.then(|| tracing::warn!("{what}")).ok_or_else(|| Error::damaged(what))
-    }
-}
-
-fn is_bad_page(error: &Error) -> bool {
-    error.is_lasting() || matches!(error, Error::Io(error) if error.raw_os_error() == Some(libc::EIO))
-}
-
-/// For a further look at a stretch that has been passed over. Says whether that met no bad page.
-pub fn is_whole(look: Result<()>) -> Result<bool> {
-    look.map(|()| true).or_else(|error| if is_bad_page(&error) { Ok(false) } else { Err(error) })
 }

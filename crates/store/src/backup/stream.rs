@@ -68,9 +68,9 @@ pub struct EntryWriter<W> {
 }
 
 impl<W: Write> EntryWriter<W> {
-    pub fn new(out: W) -> Self {
-        let unsent = [&MAGIC[..], &database::FORMAT.to_be_bytes()].concat();
-        Self { out, digest: new_digest(database::FORMAT), unsent }
+    pub fn new(out: W, format: u32) -> Self {
+        let unsent = [&MAGIC[..], &format.to_be_bytes()].concat();
+        Self { out, digest: new_digest(format), unsent }
     }
 
     pub fn add(&mut self, entry: &Entry) {

@@ -1,13 +1,10 @@
-//! Lists the history around a page that SQLite cannot parse, as a list would once a restart has mended that.
+//! Lists the history around a bad page, as a list would once a restart has repaired that.
 
-use super::{SPAN, orders, rows, search};
+use super::{SPAN, rows, search};
 use crate::database::Database;
 use crate::rows::SentRow;
 use crate::{Error, Filter, Result};
 use std::ops::RangeInclusive;
-
-/// Each block that no index leads to is read whole, so a list that met more would hold up other readers.
-const MOST_READ_ALONE: u32 = 4096;
 
 /// No mail may be left out at a member, which gets the page from another.
 pub fn is_bad_page(db: &Database, error: &Error) -> bool {
@@ -16,8 +13,9 @@ pub fn is_bad_page(db: &Database, error: &Error) -> bool {
 
 /// No scan gets past such a page, so this takes ever fewer spans at once as it comes near, and ever more beyond it.
 pub fn list_around(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usize) -> Result<Vec<SentRow>> {
+    tracing::warn!("a list has met a bad page, and may leave out some settled messages");
     let (first, last) = (*within.start(), db.totals()?.header.accepted.min(*within.end()));
-    let (mut left, mut width, mut read_alone, mut found) = (first / SPAN..last / SPAN + 1, 1, 0, Vec::new());
+    let (mut left, mut width, mut found) = (first / SPAN..last / SPAN + 1, 1, Vec::new());
     while found.len() < limit && !left.is_empty() {
         width = width.min(left.end - left.start);
         let span = if filter.newest_first { left.end - width } else { left.start };
@@ -27,8 +25,7 @@ pub fn list_around(db: &Database, filter: Filter, within: RangeInclusive<u64>, l
                 width /= 2;
                 continue;
             }
-            Err(error) if is_bad_page(db, &error) && read_alone < MOST_READ_ALONE => {
-                read_alone += 1;
+            Err(error) if is_bad_page(db, &error) => {
                 let is_wanted = |row: &SentRow| part.contains(&row.order) && filter.passes(row);
                 without_index(db, span, filter.newest_first)?.into_iter().filter(is_wanted).collect()
             }
@@ -44,10 +41,7 @@ pub fn list_around(db: &Database, filter: Filter, within: RangeInclusive<u64>, l
 /// If only an index has the bad page, nothing is left out.
 fn without_index(db: &Database, span: u64, newest_first: bool) -> Result<Vec<SentRow>> {
     match rows(db, span) {
-        Err(error) if is_bad_page(db, &error) || matches!(error, Error::Lost(_)) => {
-            tracing::warn!(%error, cursors = ?orders(span), "a list leaves out some settled messages");
-            Ok(Vec::new())
-        }
+        Err(error) if error.is_damage() => Ok(Vec::new()),
         Ok(rows) if newest_first => Ok(rows.into_iter().rev().collect()),
         rows => rows,
     }

@@ -33,6 +33,11 @@ impl Table {
         }
     }
 
+    /// Whether its rows follow from the blocks.
+    pub fn is_derived(self) -> bool {
+        matches!(self, Self::Index | Self::Expiries)
+    }
+
     /// Its first columns.
     pub fn primary_key(self) -> &'static [&'static str] {
         match self {

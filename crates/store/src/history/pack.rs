@@ -1,6 +1,6 @@
 //! Moving messages from the tables `sent` and `ledgers` into their span's block.
 
-use super::{Block, INDEXES, SPAN, Settled, Table, orders};
+use super::{Block, SPAN, Settled, Table, orders};
 use crate::database::{Database, blob, for_each};
 use crate::error::unless_damaged;
 use crate::rows::{Filed, LastLedger, LedgerRow, OutboxRow, SentRow, Stage, StoredKeying};
@@ -69,10 +69,6 @@ impl Commit<'_> {
     /// Takes out those that settled by `cutoff`, and says how many they were.
     pub(crate) fn forget(&mut self, span: u64, cutoff: Time) -> Result<u64> {
         let Some(rows) = unless_damaged(super::rows(&self.store.db, span))? else {
-            let sql = "DELETE FROM keys WHERE ord BETWEEN ?1 AND ?2
-                       AND ord NOT IN (SELECT ord FROM sent WHERE ord BETWEEN ?1 AND ?2)";
-            self.execute(sql, <[u64; 2]>::from(orders(span).into_inner()))?;
-            orders(span).for_each(|order| self.note_history_row(Table::Keys, &[order as i64]));
             return self.replace_block(span, &Index::new(), &[]).map(|()| 0);
         };
         let mut kept = Vec::new();
@@ -81,11 +77,7 @@ impl Commit<'_> {
             kept.retain(|message| message.row.changed > cutoff);
         }
         self.replace_block(span, &index_rows(&rows), &kept)?;
-        for (runs, _) in INDEXES {
-            let sql =
-                format!("DELETE FROM {runs} WHERE last < coalesce((SELECT min(span) FROM history) * ?, last + 1)");
-            self.execute(&sql, [SPAN])?;
-        }
+        self.execute("DELETE FROM runs WHERE last < coalesce((SELECT min(span) FROM history) * ?, last + 1)", [SPAN])?;
         Ok((rows.len() - kept.len()) as u64)
     }
 
@@ -115,10 +107,8 @@ impl Commit<'_> {
         }
         self.delete_history_row(Table::Blocks, &[span as i64])?;
         if !messages.is_empty() {
-            let uncollected = messages.iter().any(|message| Stage::from(message.row.progress) != Stage::Collected);
-            let block = cipher.seal(&Block::pack(span, messages));
             self.note_history_row(Table::Blocks, &[span as i64]);
-            self.execute("INSERT INTO history VALUES (?, ?, ?)", params![span, uncollected, block])?;
+            self.store.db.put_block(span, messages)?;
         }
         Ok(())
     }
@@ -139,10 +129,20 @@ impl Database {
         Ok(())
     }
 
+    pub fn put_block(&self, span: u64, messages: &[Settled]) -> Result<()> {
+        let uncollected = has_uncollected(messages.iter().map(|message| &message.row));
+        let block = self.cipher.seal(&Block::pack(span, messages));
+        self.change("REPLACE INTO history VALUES (?, ?, ?)", params![span, uncollected, block]).map(drop)
+    }
+
     pub fn index_block(&self, to: OfficeId, order: u64, seq: u64) -> Result<()> {
         let values = (self.cipher.recipient_column(to), order, seq);
         self.change("INSERT OR REPLACE INTO history_index VALUES (?, ?, ?)", values).map(drop)
     }
+}
+
+pub(super) fn has_uncollected<'a>(rows: impl IntoIterator<Item = &'a SentRow>) -> bool {
+    rows.into_iter().any(|row| Stage::from(row.progress) != Stage::Collected)
 }
 
 fn index(messages: &[Settled]) -> Index {

@@ -41,7 +41,6 @@ fn plain_vfs() -> *mut sqlite3_vfs {
 }
 
 /// For a database that is still empty.
-#[expect(dead_code)]
 pub fn reserve_room_for_checksums(db: &Connection) {
     let (mut bytes, operation) = (TRAILER_BYTES as c_int, ffi::SQLITE_FCNTL_RESERVE_BYTES);
     // SAFETY: the connection is open, and the operation reads and writes one `int`.

@@ -85,9 +85,7 @@ fn a_snapshots_taker_keeps_its_own_block_of_the_history_where_a_damaged_one_come
     take_a_snapshot_with_a_damaged_block(None);
 }
 
-/// An open bug. The two blocks may hold different messages.
 #[test]
-#[should_panic(expected = "a sound block was replaced")]
 fn a_snapshots_taker_keeps_its_own_block_though_one_of_its_messages_is_unsettled() {
     take_a_snapshot_with_a_damaged_block(Some(200));
 }

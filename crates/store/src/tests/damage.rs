@@ -31,7 +31,9 @@ fn reopen(files: &Files, sent: &[MessageId], file: &str, change: impl FnOnce(&mu
     change(files.get_mut(file).unwrap());
     files.iter().for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
     let (mut store, stored) = open(dir.path(), 2).inspect_err(|_| {
-        assert!(read_files(dir.path()) == files, "a refused store was changed");
+        let mut left = read_files(dir.path());
+        left.remove(SUSPECT_MARK);
+        assert!(left == files, "a refused store was changed");
     })?;
     assert_eq!(unsettled(&stored), (0..sent.len() as u64).collect::<Vec<_>>());
     let received = sent.len() as u64 / 10;
@@ -79,7 +81,7 @@ fn a_cut_database_or_log_is_refused() {
         let (files, sent) = stopped(20, checkpointed);
         let len = files[file].len();
         // The log ends with up to a block and a page of padding.
-        let padding = if file == database::LOG_FILE { 4096 + 1048 } else { 0 };
+        let padding = if file == database::LOG_FILE { 4096 + crate::pages::FRAME_BYTES } else { 0 };
         for keep in [0, 1, 100, 4096, len / 2, len - 4096.max(padding + 1)] {
             let error = reopen(&files, &sent, file, |bytes| bytes.truncate(keep)).unwrap_err();
             assert!(matches!(error, Error::Damaged(_)), "{file} cut to {keep}: {error}");
@@ -101,95 +103,105 @@ fn cut_bodies_fail_only_the_messages_past_the_cut() {
     assert_eq!(reopen(&files, &sent, bodies::FILE, |bytes| bytes.truncate(cut)).unwrap(), [17, 18, 19]);
 }
 
-/// A stopped store with 300 keys, and where the root of that table or index begins.
-fn with_keys(tree: &str) -> (TempDir, Vec<MessageId>, usize) {
-    let (dir, store, sent) = filled(300);
-    let root = store.db.query_row("SELECT rootpage FROM sqlite_schema WHERE name = ?", [tree], |row| row.get(0));
-    stop(&dir, store, true);
-    (dir, sent, root.map(|page: usize| (page - 1) * 1024).unwrap())
-}
-
-fn change_database(dir: &TempDir, change: impl FnOnce(&mut [u8])) {
-    let mut bytes = fs::read(dir.path().join(database::FILE)).unwrap();
-    change(&mut bytes);
-    fs::write(dir.path().join(database::FILE), bytes).unwrap();
-}
-
-/// Where the first child of an inner page begins.
-fn first_child(bytes: &[u8], page: usize) -> usize {
-    let cell = page + usize::from(u16::from_be_bytes([bytes[page + 12], bytes[page + 13]]));
-    (u32::from_be_bytes(bytes[cell..][..4].try_into().unwrap()) as usize - 1) * 1024
-}
-
-/// How many repeats are refused as damaged. Each of the others must be known for a repeat.
-fn refused_repeats(store: &mut Store, sent: &[MessageId]) -> usize {
-    let is_refused = |id: &&MessageId| match store.begin().unwrap().apply(&Command::Accept(vec![draft(id.seq)])) {
-        Err(Error::Lost(_)) => true,
-        answer => {
-            assert!(matches!(&answer.unwrap()[..], [Change::Accepted(it)] if matches!(it[..], [Admission::Repeat(_)])));
-            false
-        }
-    };
-    sent.iter().filter(is_refused).count()
-}
-
 #[test]
 fn a_flipped_bit_in_an_index_hides_no_idempotency_key() {
-    for index in ["keys_by_prefix", "keys_by_prefix_again"] {
-        let (dir, sent, root) = with_keys(index);
-        change_database(&dir, |bytes| {
-            let leaf = first_child(bytes, root);
-            bytes[leaf + usize::from(u16::from_be_bytes([bytes[leaf + 8], bytes[leaf + 9]])) + 7] ^= 1;
-        });
-        assert_eq!(refused_repeats(&mut open(dir.path(), 2).unwrap().0, &sent), 0);
-    }
+    let (dir, store, sent) = filled(300);
+    let leaf = *pages_of(&store, "keys_by_prefix").last().unwrap();
+    drop(store);
+    change_database(&dir, |bytes| bytes[cells(bytes, leaf).1 + 7] ^= 1);
+    assert_eq!(refused_repeats(&mut open(dir.path(), 2).unwrap().0, &sent), 0);
+}
+
+/// `pages` picks from the table's, whose root is the first. Gives how many keys were on them, and how many are lost.
+fn lose_keys(tree: &str, pages: impl FnOnce(&[usize]) -> Vec<usize>) -> (usize, usize) {
+    let (dir, store, sent) = filled(600);
+    let (pages, mut keys) = (pages(&pages_of(&store, tree)), 0);
+    drop(store);
+    change_database(&dir, |bytes| keys = pages.iter().map(|&page| cells(bytes, page).0).sum());
+    spoil_pages(&dir, &pages);
+    let mut store = open(dir.path(), 2).unwrap().0;
+    let lost = refused_repeats(&mut store, &sent);
+    assert!(sent.iter().all(|&id| is_intact(&mut store, id)));
+    accept_new(&mut store, 600..620);
+    (keys, lost)
 }
 
 #[test]
 fn a_bad_page_of_keys_costs_only_the_repeats_of_its_own_keys() {
-    for (tree, is_root, lost) in [("keys", false, 1..30), ("keys", true, 300..301), ("keys_by_prefix", true, 0..1)] {
-        let (dir, sent, root) = with_keys(tree);
-        change_database(&dir, |bytes| {
-            let page = if is_root { root } else { first_child(bytes, root) };
-            bytes[page..][..512].fill(0);
-        });
-        let mut store = open(dir.path(), 2).unwrap().0;
-        assert!(lost.contains(&refused_repeats(&mut store, &sent)), "{tree}");
-        assert!(sent.iter().all(|&id| is_intact(&mut store, id)));
+    let (on_page, lost) = lose_keys("keys", |pages| vec![pages[1]]);
+    assert_eq!(lost, on_page);
+    assert_eq!(lose_keys("keys", |pages| vec![pages[0]]).1, 600);
+    assert_eq!(lose_keys("keys_by_prefix", |pages| vec![pages[0]]).1, 0);
+}
+
+#[test]
+fn two_bad_pages_cost_nothing_that_lies_between_them() {
+    for between in [1, 2, 5, 7] {
+        let (on_pages, lost) = lose_keys("keys", |pages| vec![pages[1], pages[2 + between]]);
+        assert_eq!(lost, on_pages);
+    }
+    let (on_pages, lost) = lose_keys("keys", |pages| vec![pages[1], pages[4], pages[pages.len() - 1]]);
+    assert_eq!(lost, on_pages);
+}
+
+/// Each way in which a store with the roots of those trees spoilt goes on: as it is, restored, or under a successor.
+fn successors(trees: &[&str]) -> impl Iterator<Item = (TempDir, Store, Vec<MessageId>)> {
+    (0..3).map(|way| {
+        let (mut dir, store, sent) = filled(300);
+        let (backups, mut backup) = (store.backups(), Vec::new());
+        spoil_roots(&dir, store, trees);
+        if way == 1 {
+            backups.write(&mut backup).unwrap();
+            dir = tempfile::tempdir().unwrap();
+            restore(&backup, dir.path(), OWNER, &KEY, None).unwrap();
+        }
+        (0..if way == 2 { 2 } else { 0 }).for_each(|_| rekey(dir.path(), OWNER, &KEY, &KEY).unwrap());
+        let store = open(dir.path(), 2).unwrap().0;
+        (dir, store, sent)
+    })
+}
+
+#[test]
+fn a_lost_key_refuses_its_own_repeats_and_no_other_send_also_under_a_successor() {
+    for (_dir, mut store, sent) in successors(&["keys"]) {
+        assert_eq!(refused_repeats(&mut store, &sent), 300);
         accept_new(&mut store, 300..320);
     }
 }
 
 #[test]
-fn keys_that_no_index_knows_any_more_are_not_forgotten_by_a_start() {
-    for trees in [&["keys", "keys_by_prefix"][..], &["keys", "keys_by_prefix", "keys_by_prefix_again"]] {
-        let (dir, store, sent) = filled(300);
-        spoil_roots(&dir, store, trees);
-        let mut store = open(dir.path(), 2).unwrap().0;
-        for id in &sent {
-            assert!(store.begin().unwrap().apply(&Command::Accept(vec![draft(id.seq)])).is_err());
-        }
-        assert_eq!(dir.path().join(SUSPECT_MARK).exists(), trees.len() == 3, "it is mended only if it can be");
+fn a_restore_forgets_no_key_that_was_lost_with_its_indexes() {
+    for (_dir, mut store, sent) in successors(&["keys", "keys_by_prefix"]) {
+        assert_eq!(refused_repeats(&mut store, &sent), 300);
+        accept_all(&mut store, vec![Draft { retry: None, ..draft(300) }]);
+        apply(&mut store, sent.iter().map(|&id| settle(id)));
+        pass(&mut store, 13 * HOUR);
+        assert_eq!(refused_repeats(&mut store, &sent), 300);
+        pass(&mut store, 13 * HOUR);
+        assert_eq!(count(&store, "keys"), 0);
+        accept_new(&mut store, 0..20);
     }
 }
 
-fn spoil_roots(dir: &TempDir, store: Store, trees: &[&str]) {
-    let root = |tree| store.db.query_row("SELECT rootpage FROM sqlite_schema WHERE name = ?", [tree], |row| row.get(0));
-    let roots: Vec<usize> = trees.iter().map(|tree| root(tree).unwrap()).collect();
-    stop(dir, store, true);
-    change_database(dir, |bytes| roots.iter().for_each(|page| bytes[(page - 1) * 1024..][..512].fill(0)));
+#[test]
+fn no_flipped_bit_hides_mail_from_a_list_by_state() {
+    let (dir, mut store, sent) = filled(400);
+    apply(&mut store, sent.iter().map(|&id| verdict(id, Verdict::Skipped { in_doubt: false })));
+    pass(&mut store, 13 * HOUR);
+    let failed = |store: &Store| {
+        store.reader()?.list_sent(Filter { stage: Some(Stage::Failed), ..Filter::default() }, 999).map(|it| it.len())
+    };
+    let root = pages_of(&store, "history_uncollected")[0];
+    // The type of the first entry's row id, which turns from the number 0 into 1.
+    change_database(&dir, |bytes| bytes[cells(bytes, root).1 + 3] ^= 1);
+    assert_eq!(failed(&store).unwrap(), 400);
+    drop(store);
+    assert_eq!(failed(&open(dir.path(), 2).unwrap().0).unwrap(), 400);
 }
 
 #[test]
 fn a_bad_page_of_history_is_mended_and_what_it_held_reads_as_damaged_until_it_expires() {
-    for trees in [
-        &["runs"][..],
-        &["history_index"],
-        &["history_index_again"],
-        &["expiries"],
-        &["history"],
-        &["history", "expiries"],
-    ] {
+    for trees in [&["runs"][..], &["history_index"], &["expiries"], &["history"], &["history", "expiries"]] {
         let (dir, mut store, sent) = filled(300);
         apply(&mut store, sent.iter().map(|&id| settle(id)));
         pass(&mut store, 13 * HOUR);
@@ -224,11 +236,22 @@ fn a_successor_takes_over_a_history_with_a_bad_page_and_fails_its_audit() {
 }
 
 #[test]
-fn a_bad_page_of_history_fails_a_snapshot_and_is_counted_by_a_backup() {
-    let (dir, sent, root) = with_keys("history");
-    let (backups, mut backup) = (open(dir.path(), 2).unwrap().0.backups(), Vec::new());
-    change_database(&dir, |bytes| bytes[root..][..512].fill(0));
-    assert!(backups.write_snapshot(std::io::sink()).is_err());
+fn a_bad_page_fails_a_snapshot_unless_it_has_only_settled_mail() {
+    for (tree, fails) in [("keys", true), ("inbox", true), ("ledgers", true), ("history", false), ("runs", false)] {
+        let (dir, store, _) = filled(300);
+        let backups = store.backups();
+        spoil_roots(&dir, store, &[tree]);
+        let written = backups.write_snapshot(std::io::sink());
+        assert_eq!(matches!(written, Err(Error::Damaged(_))), fails, "{tree}: {written:?}");
+        assert!(backups.has_met_damage());
+    }
+}
+
+#[test]
+fn a_bad_page_of_history_is_counted_by_a_backup() {
+    let (dir, store, sent) = filled(300);
+    let (backups, mut backup) = (store.backups(), Vec::new());
+    spoil_roots(&dir, store, &["history"]);
     backups.write(&mut backup).unwrap();
     assert_eq!(verify_backup(&backup[..]).unwrap(), Lacks { content: 0, history: 1 });
     let copy = tempfile::tempdir().unwrap();
@@ -267,17 +290,15 @@ fn no_flipped_bit_in_an_index_of_the_history_hides_a_message_or_gets_into_a_rest
     let (dir, mut store, sent) = filled(400);
     apply(&mut store, sent.iter().map(|&id| settle(id)));
     pass(&mut store, 13 * HOUR);
-    let root = |tree| store.db.query_row("SELECT rootpage FROM sqlite_schema WHERE name = ?", [tree], |row| row.get(0));
-    let roots: [usize; 2] = ["runs", "history_index"].map(|tree| root(tree).unwrap());
+    let roots = ["runs", "history_index"].map(|tree| pages_of(&store, tree)[0]);
     let (cipher, sound) = (store.db.cipher.clone(), stop(&dir, store, true).remove(database::FILE).unwrap());
     let hides_none = |reader: &Reader| {
         let listed = reader.list_sent(Filter { to: Some(PEER), ..Filter::default() }, 999);
         assert!(listed.is_err() || listed.is_ok_and(|rows| rows.iter().map(|row| row.id).eq(sent.iter().copied())));
         assert!(sent.iter().step_by(57).all(|&id| !matches!(reader.sent(id), Ok(None))));
     };
-    let cells = |page: usize| {
-        let start = (page - 1) * 1024;
-        start + usize::from(u16::from_be_bytes([sound[start + 5], sound[start + 6]]))..start + 1024
+    let cells = |start: usize| {
+        start + usize::from(u16::from_be_bytes([sound[start + 5], sound[start + 6]]))..start + crate::pages::PAGE_BYTES
     };
     for (at, bit) in roots.into_iter().flat_map(cells).flat_map(|at| [0, 6].map(|bit| (at, bit))) {
         change_database(&dir, |bytes| {

@@ -307,10 +307,7 @@ fn history_tables(db: &rusqlite::Connection) -> Vec<Vec<rusqlite::types::Value>>
         let rows = select.query_map([], |row| (0..width).map(|at| row.get(at)).collect());
         rows.unwrap().map(|row| row.unwrap()).collect::<Vec<_>>()
     };
-    ["history", "history_index", "history_index_again", "keys", "expiries", "runs", "runs_again"]
-        .into_iter()
-        .flat_map(rows_of)
-        .collect()
+    ["history", "history_index", "keys", "expiries", "runs"].into_iter().flat_map(rows_of).collect()
 }
 
 #[test]
@@ -340,17 +337,14 @@ fn history_is_copied_while_it_changes_and_holds_back_neither_the_log_nor_erasing
     let rows = Vec::from_iter(everything(&store).into_iter().map(|message| message.row));
     let but_runs = |db| {
         let mut rows = history_tables(db);
-        rows.retain(|row| !matches!(&row[0], rusqlite::types::Value::Text(table) if table.starts_with("runs")));
+        rows.retain(|row| !matches!(&row[0], rusqlite::types::Value::Text(table) if table == "runs"));
         rows
     };
     assert!(but_runs(&restored.db) == but_runs(&store.db));
     let packed = rows.iter().filter(|row| crate::history::by_order(&store.db, row.order).unwrap().is_some());
     let orders = Vec::from_iter(packed.map(|row| row.order));
     let run = (rows[0].id.incarnation.0 as i64, *orders.iter().min().unwrap(), *orders.iter().max().unwrap());
-    for table in ["runs", "runs_again"] {
-        let only = restored.db.query_one(&format!("SELECT * FROM {table}"), [], |row| row.try_into());
-        assert_eq!(only.ok(), Some(run));
-    }
+    assert_eq!(restored.db.query_one("SELECT * FROM runs", [], |row| row.try_into()).ok(), Some(run));
     let as_it_comes = tempfile::tempdir().unwrap();
     let (_, unpacked, _) = crate::backup::unpack(&backup[..], as_it_comes.path()).unwrap();
     assert!(history_tables(&unpacked) == history_tables(&store.db));

@@ -79,21 +79,24 @@ fn a_snapshot_never_leaves_its_taker_an_older_version_of_a_document() {
     assert_eq!(take_snapshot(&source, taker).reader().unwrap().document("draft").unwrap(), Some(noise("newer", 100)));
 }
 
-/// An open bug. Nothing shows that the taker's version is the source's.
-#[test]
-#[should_panic(expected = "a sound draft was replaced")]
-fn a_snapshots_taker_keeps_its_own_draft_where_a_damaged_one_comes() {
+/// The source has the text "draft", and it is damaged.
+fn draft_after_a_snapshot(takers_text: &str) -> Result<Option<Vec<u8>>> {
     let (_dirs, mut stores, _) = source_and_taker();
-    for store in &mut stores {
+    for (store, text) in stores.iter_mut().zip(["draft", takers_text]) {
         let mut commit = store.begin().unwrap();
-        commit.edit_documents(&[("draft".into(), Some(noise("draft", 100_000)))]).unwrap();
+        commit.edit_documents(&[("draft".into(), Some(noise(text, 100_000)))]).unwrap();
         commit.finish().unwrap();
     }
     let [source, taker] = stores;
     let documents::Place::InBodies(extent) = source.db.document("draft").unwrap().unwrap().place else { panic!() };
     source.file.file.write_all_at(&[0; 20], extent.bytes().start).unwrap();
-    let read = take_snapshot(&source, taker).reader().unwrap().document("draft");
-    assert!(read.is_ok(), "a sound draft was replaced");
+    take_snapshot(&source, taker).reader().unwrap().document("draft")
+}
+
+#[test]
+fn a_snapshots_taker_keeps_its_own_draft_where_a_damaged_one_comes() {
+    assert!(draft_after_a_snapshot("draft").unwrap() == Some(noise("draft", 100_000)), "a sound draft was replaced");
+    assert!(draft_after_a_snapshot("older").is_err(), "another version passes for it");
 }
 
 #[test]

@@ -371,30 +371,55 @@ fn a_key_that_version_0_3_stored_serves_only_its_own_message() {
     assert!(split(&content.body.to_ascii_uppercase()).is_err(), "the key serves another body");
 }
 
-/// An upgrade in place writes only to the log, so a crash leaves some first part of that.
+/// The flips are in all that format 5 had no checksums for, and in its rows.
 #[test]
-fn a_crash_at_any_point_of_an_upgrade_in_place_loses_nothing() {
-    let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
-    let db = Database::unlock(database::connect(dir.path()).unwrap(), &fixture.key()).unwrap();
-    db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
-    let before = FILES.map(|file| fs::read(dir.path().join(file)).unwrap());
-    crate::upgrade::in_place(&db, dir.path(), fixture.owner()).unwrap();
-    let log = fs::read(dir.path().join(database::LOG_FILE)).unwrap();
-
-    let mut formats = Vec::new();
-    for cut in (0..log.len()).step_by(log.len() / 8).chain([log.len() - 1, log.len()]) {
-        let crashed = tempfile::tempdir().unwrap();
-        FILES.iter().zip(&before).for_each(|(file, bytes)| fs::write(crashed.path().join(file), bytes).unwrap());
-        fs::write(crashed.path().join(database::LOG_FILE), &log[..cut]).unwrap();
-        formats.push(database::format(&database::connect(crashed.path()).unwrap()).unwrap());
-        let (mut store, stored) = fixture.open(&crashed).unwrap();
-        fixture.assert_is_whole(&mut store, &stored);
+fn an_upgrade_blesses_no_flipped_bit() {
+    let (fixture, sound) = (&ENCRYPTED[4], ENCRYPTED[4].store());
+    let plain = rusqlite::Connection::open(sound.path().join(database::FILE)).unwrap();
+    plain.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    let sql = "SELECT pgoffset FROM dbstat WHERE name GLOB ? AND pagetype != 'overflow'";
+    let pages = |trees| -> Vec<usize> {
+        plain.prepare(sql).unwrap().query_map([trees], |row| row.get(0)).unwrap().map(|it| it.unwrap()).collect()
+    };
+    let trees =
+        ["keys", "keys_by_prefix", "history", "history_uncollected", "history_index", "runs", "expiries", "sent*"];
+    let (trees, files) = (trees.map(pages), FILES.map(|file| fs::read(sound.path().join(file)).unwrap()));
+    let (owner, key, whole) = (fixture.owner(), fixture.key(), everything(&fixture.open(&fixture.store()).unwrap().0));
+    let (mut opened, mut lost) = (0, 0);
+    for (draw, pages) in noise("flips", 4 * 320).chunks(4).zip(trees.iter().cycle()) {
+        let page = pages[usize::from(draw[0]) % pages.len()];
+        let in_use = Vec::from_iter((page..page + 1024).filter(|&at| files[0][at] != 0));
+        let at = in_use[usize::from(u16::from_le_bytes([draw[1], draw[2]])) % in_use.len()];
+        let dir = tempfile::tempdir().unwrap();
+        FILES.iter().zip(&files).for_each(|(file, bytes)| fs::write(dir.path().join(file), bytes).unwrap());
+        change_database(&dir, |bytes| bytes[at] ^= 1 << (draw[3] % 8));
+        let store = match Store::open(dir.path(), owner, &key, Incarnation(2), LIMITS) {
+            Ok((store, _)) => store,
+            Err(error) => {
+                assert!(
+                    error.is_damage() && database::format(&database::connect(dir.path()).unwrap()).unwrap() == 5,
+                    "{error}"
+                );
+                continue;
+            }
+        };
+        let (reader, mut is_whole) = (store.reader().unwrap(), true);
+        let mut check = |is_right: Result<bool>| match is_right {
+            Err(Error::Lost(_)) => is_whole = false,
+            is_right => assert!(is_right.unwrap(), "a wrong answer after a flip at {at}"),
+        };
+        for (n, row) in whole.iter().map(|message| &message.row).enumerate() {
+            check(reader.sent(row.id).map(|found| found.is_some_and(|found| found.progress == row.progress)));
+            check(reader.accepted_under(retry_key(format!("key {n}").as_bytes(), &[])).map(|id| id == Some(row.id)));
+        }
+        for stage in [Stage::Pending, Stage::Delivered, Stage::Collected, Stage::Failed] {
+            let filter = Filter { stage: Some(stage), needs_all: true, ..Filter::default() };
+            let wanted = whole.iter().filter(|message| filter.passes(&message.row)).count();
+            check(reader.list_sent(filter, 999).map(|rows| rows.len() == wanted));
+        }
+        (opened, lost) = (opened + 1, lost + usize::from(!is_whole));
     }
-    formats.dedup();
-    assert!(
-        formats.is_sorted() && formats.len() > 2 && [formats[0], formats[formats.len() - 1]] == [3, 6],
-        "{formats:?}"
-    );
+    assert!(opened > 250 && (1..100).contains(&lost), "{opened} opened, and {lost} of those lost something");
 }
 
 /// Packing writes only to the log, so a crash leaves some first part of that.

@@ -5,8 +5,7 @@
 use crate::bodies::{Extent, StoredContent};
 use crate::cipher::Cipher;
 use crate::database::{self, Database, FileId, Schema};
-use crate::mend::suspect;
-use crate::{Error, Owner, Result};
+use crate::{Owner, Result};
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Exposure;
@@ -19,7 +18,7 @@ use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, ShardMap, Stre
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Shape;
 
-/// Format 3 has the first of these tables.
+/// Format 3 has the first of these tables. Format 5 also had each index of the history twice, which no backup holds.
 pub const SCHEMA: Schema = Schema {
     format: 5,
     tables: &[
@@ -38,7 +37,7 @@ pub const SCHEMA: Schema = Schema {
         "forgotten_early",
         "copies",
     ],
-    sql: &[LIVE_TABLES, HISTORY_TABLES, CATALOG_TABLE, SECOND_INDEXES],
+    sql: &[LIVE_TABLES, HISTORY_TABLES, CATALOG_TABLE],
 };
 
 const LIVE_TABLES: &str = "
@@ -70,24 +69,6 @@ pub const HISTORY_TABLES: &str = "
 ";
 
 pub const CATALOG_TABLE: &str = "CREATE TABLE IF NOT EXISTS copies (address INTEGER PRIMARY KEY, row BLOB);";
-
-/// All that format 4 lacks.
-const SECOND_INDEXES: &str = "
-    CREATE INDEX IF NOT EXISTS keys_by_prefix_again ON keys (prefix);
-    CREATE TABLE IF NOT EXISTS history_index_again (recipient INTEGER, ord INTEGER, seq INTEGER,
-                                                    PRIMARY KEY (recipient, ord)) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS runs_again (run INTEGER PRIMARY KEY, first INTEGER, last INTEGER);
-    CREATE TRIGGER IF NOT EXISTS index_again BEFORE INSERT ON history_index BEGIN
-        REPLACE INTO history_index_again VALUES (new.recipient, new.ord, new.seq);
-    END;
-    CREATE TRIGGER IF NOT EXISTS unindex_again AFTER DELETE ON history_index BEGIN
-        DELETE FROM history_index_again WHERE recipient = old.recipient AND ord = old.ord;
-    END;
-    CREATE TRIGGER IF NOT EXISTS run_again BEFORE INSERT ON runs BEGIN
-        INSERT INTO runs_again VALUES (new.run, new.first, new.last)
-        ON CONFLICT DO UPDATE SET first = min(first, new.first), last = max(last, new.last);
-    END;
-";
 
 #[derive(Serialize, Deserialize)]
 pub struct Totals {
@@ -258,20 +239,4 @@ pub fn checkpoint(db: &Database) -> Result<Option<Vec<u8>>> {
         Some(_) => Err(database::misfiled("a member's place in its log")),
         None => Ok(None),
     }
-}
-
-/// No row changes. It does nothing to another format.
-pub fn from_format_4(db: &Database) -> Result<()> {
-    if database::format(db)? != 4 {
-        return Ok(());
-    }
-    db.execute_batch(SECOND_INDEXES)?;
-    for table in ["history_index", "runs"] {
-        match db.change(&format!("INSERT OR IGNORE INTO {table}_again SELECT * FROM {table}"), []) {
-            // A bad page of the history keeps no office from starting, and mending it fills both.
-            Err(error @ Error::Damaged(_)) => suspect(db, &error),
-            filled => filled.map(drop)?,
-        }
-    }
-    Ok(db.pragma_update(None, "user_version", SCHEMA.format)?)
 }

@@ -1,4 +1,4 @@
-//! From format 5 to this version's, in place and in one transaction.
+//! From format 5 to this version's, in a copy that is not yet in use.
 //!
 //! Each member does this alone, and all must come to the same. So it depends only on the rows: on no clock, and on no
 //! content, which a member may not hold.

@@ -1,0 +1,114 @@
+//! Replaces a database that has a bad page, or no checksums yet, by a copy of all that can be trusted.
+//!
+//! The copy is made as a backup is, but past the checksums of pages, so that a flipped bit costs one row at most. It
+//! trusts only the rows, which are sealed. All that finds them is made afresh, and what is gone leaves a tombstone.
+
+use crate::backup::{Loss, unpack, write_rows};
+use crate::commit_count::CommitCount;
+use crate::database::{self, Database, NewDatabase};
+use crate::pages::SUSPECT_MARK;
+use crate::recover::read_live_rows;
+use crate::{DiskKey, Error, Owner, Result, Survey, bodies, history, rebuild, upgrade};
+use std::fs;
+use std::io::{self, BufWriter};
+use std::path::Path;
+
+/// Each start reads the history too in a database of up to so many bytes, which a slow disk does in a second or two.
+const CHECKED_WHOLE: u64 = 64 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Opener {
+    Office,
+    /// It looks for bad pages while it runs, and another member may have what a repair would lose.
+    Member,
+    /// It is about to read everything.
+    Successor,
+}
+
+/// Opens the database that `unchecked` reads, in this version's format. If it has a bad page it is repaired first, and
+/// failing that opened as it is. Another office's, or one that has lost its end, is refused.
+pub fn open(unchecked: Database, dir: &Path, owner: Owner, opener: Opener) -> Result<Database> {
+    let cipher = refuse_if_wrong(&unchecked, dir, owner).map(|()| unchecked.cipher.clone())?;
+    if database::format(&unchecked)? < database::FORMAT || !database::has_checksums(&unchecked)? {
+        replace(unchecked, dir, Loss::History)?;
+        return Database::open(dir, cipher);
+    }
+    match Database::open(dir, cipher.clone()).and_then(|db| check_pages(&db, dir, opener).map(|()| db)) {
+        Ok(db) => return rebuild::shred(&dir.join(SUSPECT_MARK)).map(|()| db).map_err(Into::into),
+        Err(error @ Error::Damaged(_)) => {
+            tracing::error!(%error, "the database is being repaired");
+            let loss = if opener == Opener::Member { Loss::Nothing } else { Loss::History };
+            if let Err(error) = replace(unchecked, dir, loss) {
+                // The office must start if it can, or nobody could read its mail or take a backup.
+                tracing::error!(%error, "cannot repair the database");
+                rebuild::resume(dir)?;
+            }
+        }
+        Err(error) => tracing::warn!(%error, "cannot check the database"),
+    }
+    Database::open(dir, cipher)
+}
+
+/// Repairs the stopped store in `dir` whether or not it has to, and passes over history that the disk cannot read. A
+/// member's stays a member's.
+pub fn repair(dir: &Path, owner: Owner, key: &DiskKey) -> Result<()> {
+    rebuild::resume(dir)?;
+    if !crate::recover::has_database(dir)? {
+        return Err(Error::Backup(format!("{} has no database to repair", dir.display())));
+    }
+    let unchecked = Database::unlock(database::connect(dir)?, key)?;
+    refuse_if_wrong(&unchecked, dir, owner)?;
+    replace(unchecked, dir, Loss::UnreadableHistory)
+}
+
+fn refuse_if_wrong(db: &Database, dir: &Path, owner: Owner) -> Result<()> {
+    let (found, commits) = upgrade::owner_and_commits(db)?;
+    if found == owner { CommitCount::open(dir, commits).map(drop) } else { Err(Error::Foreign) }
+}
+
+fn check_pages(db: &Database, dir: &Path, opener: Opener) -> Result<()> {
+    match (opener, dir.join(SUSPECT_MARK).try_exists()?) {
+        (Opener::Member, false) => db.check_tables_except(&["history", "history_index", "keys"]),
+        (Opener::Office, false) if db.bytes_in_use()? > CHECKED_WHOLE => {
+            db.check_tables_except(&["history", "history_index"])
+        }
+        _ => database::check(db, "quick_check(1)"),
+    }
+}
+
+fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<()> {
+    rebuild::replace_database(dir, move |folder| {
+        let (new, copy) = copy_rows(&unchecked, folder, loss)?;
+        upgrade::to_latest(&copy, || Ok(()))?;
+        history::reindex(&copy)?;
+        let (mut totals, mut placed) = (copy.totals()?, 0);
+        copy.refile_live_rows()?;
+        read_live_rows(&copy, &totals, |bytes| placed += u64::from(bodies::is_placed(&bytes)))?;
+        Survey::take(&copy, 0, Default::default(), placed)?;
+        // It is no older than the file that it replaces, and must not be taken for a copy that was put back.
+        let (replaced, has_count) = (database::file_id(dir)?, !CommitCount::open(dir, totals.commits)?.is_missing);
+        totals.file.take_if(|written_in| *written_in == replaced && has_count);
+        copy.change("UPDATE totals SET row = ?", [copy.cipher.seal(&totals)])?;
+        Ok((new, copy))
+    })
+}
+
+fn copy_rows(from: &Database, folder: &Path, loss: Loss) -> Result<(NewDatabase, Database)> {
+    let (rows, to_copy) = io::pipe()?;
+    let (new, copy, _) = std::thread::scope(|scope| {
+        let unpacking = scope.spawn(|| unpack(rows, folder));
+        let written = write_rows(from, BufWriter::new(to_copy), loss);
+        let unpacked = unpacking.join().expect("unpacking does not panic");
+        match (written, unpacked) {
+            // The pipe breaks when the unpacking fails, and that has the cause.
+            (Err(error), _) if !matches!(&error, Error::Io(error) if error.kind() == io::ErrorKind::BrokenPipe) => {
+                Err(error)
+            }
+            (_, Err(Error::Backup(_))) => Err(Error::damaged("two of its rows are filed in one place")),
+            (_, unpacked) => unpacked,
+        }
+    })?;
+    // The store's own stays.
+    fs::remove_file(folder.join(bodies::FILE))?;
+    Ok((new, Database::with_cipher(copy, from.cipher.clone())))
+}

@@ -1,0 +1,178 @@
+//! The checksums of pages, and what lies under SQLite.
+
+use super::*;
+use crate::pages::{FRAME_BYTES, LOG_HEADER_BYTES, PAGE_BYTES};
+use std::os::unix::fs::FileExt;
+
+fn scrub(reader: &Reader) -> Result<()> {
+    let mut next = Some(Scrub::default());
+    while let Some(from) = next {
+        next = reader.check_pages(from)?;
+    }
+    Ok(())
+}
+
+/// With 300 messages in its history, and 100 in its outbox.
+fn with_history() -> (TempDir, Store, Vec<MessageId>) {
+    let (dir, mut store, sent) = filled(400);
+    apply(&mut store, sent[..300].iter().map(|&id| settle(id)));
+    pass(&mut store, 13 * HOUR);
+    (dir, store, sent)
+}
+
+#[test]
+fn a_scrub_finds_a_flipped_bit_in_any_page() {
+    let (dir, store, _) = with_history();
+    let (reader, pages) = (store.reader().unwrap(), pages_of(&store, "history"));
+    let mut all = store.db.prepare("SELECT pgoffset FROM dbstat WHERE name != 'sqlite_schema'").unwrap();
+    let all = Vec::from_iter(all.query_map([], |row| row.get::<_, usize>(0)).unwrap().map(|page| page.unwrap()));
+    assert!(all.len() > 30 && pages.iter().all(|page| all.contains(page)));
+    scrub(&reader).unwrap();
+    assert!(!store.backups().has_met_damage());
+    for (page, draw) in all.into_iter().zip(noise("bits", 9999).chunks(2)) {
+        let at = page + usize::from(u16::from_le_bytes([draw[0], draw[1]])) % (PAGE_BYTES - 8);
+        change_database(&dir, |bytes| bytes[at] ^= 4);
+        assert!(matches!(scrub(&reader), Err(Error::Damaged(_))), "at {at}");
+        change_database(&dir, |bytes| bytes[at] ^= 4);
+    }
+    assert!(store.backups().has_met_damage());
+}
+
+#[test]
+fn a_sound_page_in_another_place_or_from_another_store_is_damage() {
+    let ((dir, store, _), (other_dir, other, _)) = (filled(300), filled(300));
+    let ([_, first, second, ..], [_, foreign, ..]) = (&pages_of(&store, "keys")[..], &pages_of(&other, "keys")[..])
+    else {
+        panic!("the keys fill few pages")
+    };
+    assert_eq!(first, foreign);
+    for (source, page) in [(&dir, *second), (&other_dir, *foreign)] {
+        let bytes = fs::read(source.path().join(database::FILE)).unwrap();
+        change_database(&dir, |own| own[*first..][..PAGE_BYTES].copy_from_slice(&bytes[page..][..PAGE_BYTES]));
+        let read = store.reader().unwrap().db.all::<u64>("SELECT row FROM keys NOT INDEXED", [], "a key");
+        assert!(matches!(read, Err(Error::Damaged(_))), "{read:?}");
+    }
+}
+
+#[test]
+fn a_bad_page_in_the_log_is_neither_read_nor_copied_into_the_database() {
+    let (dir, mut store, _) = filled(10);
+    store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    accept_new(&mut store, [10]);
+    let (log, before) = (dir.path().join(database::LOG_FILE), fs::read(dir.path().join(database::FILE)).unwrap());
+    let log = database::open_private(&log).unwrap();
+    for frame in (LOG_HEADER_BYTES..log.metadata().unwrap().len()).step_by(FRAME_BYTES) {
+        log.write_all_at(b"bad", frame + 2000).unwrap();
+    }
+    assert!(matches!(store.reader().and_then(|reader| reader.totals()), Err(Error::Damaged(_))));
+    assert!(matches!(store.checkpoint(), Err(Error::Damaged(_))));
+    assert!(fs::read(dir.path().join(database::FILE)).unwrap().starts_with(&before));
+}
+
+/// It copies the log into the database as it closes.
+#[test]
+fn a_look_with_another_program_harms_nothing() {
+    let (dir, store, sent) = filled(30);
+    drop(store);
+    let other = rusqlite::Connection::open(dir.path().join(database::FILE)).unwrap();
+    assert_eq!(other.query_row("SELECT count(*) FROM sent", [], |row| row.get::<_, u64>(0)).unwrap(), 30);
+    other.close().unwrap();
+    assert!(!dir.path().join(database::LOG_FILE).exists());
+    let before = database::file_id(dir.path()).unwrap();
+    let mut store = open(dir.path(), 2).unwrap().0;
+    assert!(sent.iter().all(|&id| is_intact(&mut store, id)));
+    assert_eq!(database::file_id(dir.path()).unwrap(), before, "it needed a repair");
+}
+
+#[test]
+fn bad_pages_of_history_stop_no_mail_and_no_list() {
+    let (dir, mut store, sent) = with_history();
+    let trees = ["history", "history_uncollected", "history_index", "runs", "expiries"];
+    spoil_pages(&dir, &Vec::from_iter(trees.iter().flat_map(|tree| pages_of(&store, tree))));
+    store.empty_cache();
+    let more = accept_new(&mut store, 400..600);
+    apply(&mut store, more.iter().map(|outgoing| key(outgoing.id)));
+    apply(&mut store, sent[300..].iter().map(|&id| settle(id)));
+    while store.prune(store.now() + 13 * HOUR).is_ok_and(|has_more| has_more) {}
+    assert!(store.backups().has_met_damage());
+    apply(&mut store, [deliver(40)]);
+    assert_eq!(collect(&mut store, &[incoming(40)]), 1);
+    assert!(more.iter().all(|outgoing| is_intact(&mut store, outgoing.id)));
+    assert!(store.reader().unwrap().list_sent(Filter::default(), 999).unwrap().len() >= 300);
+}
+
+#[test]
+fn a_list_gets_past_a_bad_page_that_hides_any_number_of_messages() {
+    let (dir, mut store) = fresh();
+    let mut commit = store.begin().unwrap();
+    commit.header().accepted = 600_000;
+    commit.finish().unwrap();
+    let id = accept_new(&mut store, [0])[0].id;
+    spoil_pages(&dir, &pages_of(&store, "history"));
+    let listed = store.reader().unwrap().list_sent(Filter::default(), 9).unwrap();
+    assert_eq!(Vec::from_iter(listed.iter().map(|row| row.id)), [id]);
+}
+
+#[test]
+fn a_start_repairs_the_live_tables_if_every_row_is_sound() {
+    let free_list = |_: &Store| 32_usize;
+    let index = |store: &Store| pages_of(store, "sent_by_queue")[0];
+    let count_of_fragments = |store: &Store| pages_of(store, "inbox")[0] + 7;
+    for (place, is_member) in [&free_list as &dyn Fn(&Store) -> usize, &index, &count_of_fragments]
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
+    {
+        let (dir, store, sent) = filled(30);
+        let at = pages_of(&store, "totals").first().map(|_| place(&store)).unwrap();
+        drop(store);
+        change_database(&dir, |bytes| bytes[at] ^= 0x40);
+        if is_member {
+            let store = Store::open_replica(dir.path(), OWNER, &KEY, 1, LIMITS).unwrap().0;
+            scrub(&store.reader().unwrap()).unwrap();
+            assert!(!store.backups().has_met_damage());
+            continue;
+        }
+        let (mut store, stored) = open(dir.path(), 2).unwrap();
+        assert_eq!((stored.header.epoch_state, uncollected(&stored).len()), (EpochState::New, 3));
+        assert!(sent.iter().all(|&id| is_intact(&mut store, id)));
+        scrub(&store.reader().unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn a_member_gives_up_no_row_unless_it_is_told_to() {
+    let (dir, store, _) = with_history();
+    spoil_roots(&dir, store, &["history"]);
+    let is_sound = || {
+        let store = Store::open_replica(dir.path(), OWNER, &KEY, 1, LIMITS).unwrap().0;
+        [scrub(&store.reader().unwrap()).is_ok(), !store.backups().has_met_damage()]
+    };
+    assert_eq!([is_sound(), is_sound()], [[false; 2]; 2]);
+    repair(dir.path(), OWNER, &KEY).unwrap();
+    assert_eq!(is_sound(), [true; 2]);
+}
+
+#[test]
+fn a_repair_keeps_what_an_audit_must_know_of_forgotten_mail() {
+    let (dir, mut store, _) = with_history();
+    pass(&mut store, LIMITS.retention + DAY);
+    let forgotten_until = store.reader().unwrap().forgotten_until().unwrap();
+    spoil_roots(&dir, store, &["expiries"]);
+    assert!(
+        forgotten_until.is_some()
+            && open(dir.path(), 2).unwrap().0.reader().unwrap().forgotten_until().unwrap() >= forgotten_until
+    );
+}
+
+/// A power cut that tore such a write would harm commits that were confirmed.
+#[test]
+fn a_start_on_a_full_disk_writes_nothing_over_the_log() {
+    let (dir, store, _) = filled(10);
+    let cipher = store.db.cipher.clone();
+    drop(store);
+    let log = fs::File::open(dir.path().join(database::LOG_FILE)).unwrap();
+    log.set_modified(std::time::UNIX_EPOCH).unwrap();
+    std::os::unix::fs::symlink("/dev/full", dir.path().join(format!("{}.new", database::LOG_FILE))).unwrap();
+    drop(database::Database::open(dir.path(), cipher).unwrap().with_durable_log(dir.path()).unwrap());
+    assert!(log.metadata().unwrap().modified().unwrap() == std::time::UNIX_EPOCH, "the log is written over");
+}

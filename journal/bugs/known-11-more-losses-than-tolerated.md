@@ -46,3 +46,9 @@ setting.
 **That was built, and not kept.** We started a pass when a member returns, and cut the wait from a minute to 3 s. The mail of `two_disks_of_three.py` and of `k2_unread_damage_is_counted.py` then outlived their faults, in 2 runs of 2 each.
 But both bugs stay, for the seconds before the copy and for a member's absence. And the tests of several losses that are within the promise put a body on two known members, by stopping the third for a moment. With a third copy
 they would pass whatever the code did, or race with it, and we did not rebuild them. That is a reason of ours and no proof: the change is four lines of `repair.rs`, and would narrow both losses.
+
+**Kept in 0.6.** The wait is 3 to 6 s, and a pass begins at once when a member returns, makes room or finds that it lacks copies. The four lines of the first try would have read the whole catalog every 3 s on a busy hub, where some
+blob always lacks its third copy. So a pass now goes on from where the last one ended, and only one each minute looks at all. Copying still has a tenth of the time while there is mail. We did not measure what that costs a hub at its peak.
+
+The tests that need a body on just two members now give the third a disk that is too full for third copies, which is also when `k2_unread_damage_is_counted.py` still loses mail. `two_disks_of_three.py` shows what is left of the first bug:
+mail that came while the survivor was away. `k1_replay_frees_a_listed_block.py` was not rebuilt, and a third copy may now hide its bug. The placement simulator still plants space that is reused too early.

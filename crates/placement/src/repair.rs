@@ -2,7 +2,7 @@
 
 use crate::catalog::{Address, Blob, Reading, Report, Shelf};
 use crate::census::Census;
-use crate::members::{MemberId, Members, Room};
+use crate::members::{MemberId, Members, Room, Session};
 use crate::space::BLOCK;
 use crate::writer::Write;
 use std::collections::BTreeMap;
@@ -12,7 +12,9 @@ use std::time::Duration;
 /// A member that is back within this time has cost no copying.
 const GRACE: Duration = Duration::from_secs(30);
 /// Between two passes for third copies. Mail that leaves sooner costs none.
-const REST: Duration = Duration::from_secs(60);
+const REST: Duration = Duration::from_secs(3);
+/// Most passes look only at new blobs. So often one looks at all, for copies that have failed.
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
 /// Rows of the catalog that one step looks at.
 pub(crate) const PAGE: usize = 1024;
 const STEP_BYTES: u64 = 2 << 20;
@@ -40,12 +42,27 @@ pub struct Repairer {
     rested: Range<Address>,
     /// When the next such pass may begin, and where it will end.
     next_rested: (Duration, Address),
+    sweep_at: Duration,
+    /// Those that had room for third copies at the last step, and whether they had verified their own.
+    takers: Vec<(Session, bool)>,
 }
 
 impl Repairer {
     pub fn new(me: MemberId) -> Self {
-        let (room_for_keys, absent_since, next, outgoing_end, rested, next_rested) = Default::default();
-        Self { me, room_for_keys, absent_since, is_at_outgoing: true, next, outgoing_end, rested, next_rested }
+        let (room_for_keys, absent_since, next, outgoing_end, rested, next_rested, sweep_at, takers) =
+            Default::default();
+        Self {
+            me,
+            room_for_keys,
+            absent_since,
+            is_at_outgoing: true,
+            next,
+            outgoing_end,
+            rested,
+            next_rested,
+            sweep_at,
+            takers,
+        }
     }
 
     pub fn step<S: Shelf>(
@@ -91,11 +108,21 @@ impl Repairer {
         census: &Census,
         shelf: &mut S,
     ) -> Result<Step, S::Error> {
-        if self.rested.is_empty() && self.next_rested.0 <= now {
-            self.rested = 0..std::mem::replace(&mut self.next_rested, (now + REST, shelf.end()?)).1;
-        }
-        let staying: Vec<_> = members.ids().filter(|id| !members.is_leaving(*id)).collect();
         let has_room = |id| members.session_of(id).is_some() && members.room(id) == Room::Ample;
+        let takers = members.sessions().filter(|session| has_room(session.member));
+        let takers: Vec<_> = takers.map(|session| (session, members.is_verified(session.member))).collect();
+        // One has returned, made room, or found that it lacks copies.
+        if takers.iter().any(|taker| !self.takers.contains(taker)) {
+            self.rested = 0..shelf.end()?;
+        } else if self.rested.is_empty() && self.next_rested.0 <= now {
+            let end = std::mem::replace(&mut self.next_rested, (now + REST, shelf.end()?)).1;
+            self.rested = self.rested.end.min(end)..end;
+            if self.sweep_at <= now {
+                (self.rested.start, self.sweep_at) = (0, now + SWEEP_EVERY);
+            }
+        }
+        self.takers = takers;
+        let staying: Vec<_> = members.ids().filter(|id| !members.is_leaving(*id)).collect();
         let lacks_third = |listed: &[MemberId]| {
             staying.len() <= 4
                 && staying.iter().filter(|id| listed.contains(id)).count() == 2
@@ -105,7 +132,7 @@ impl Repairer {
         let mut page = if is_due { shelf.list(self.rested.start, PAGE)? } else { Vec::new() };
         page.retain(|blob| self.rested.contains(&blob.address));
         if page.is_empty() {
-            self.rested = 0..0;
+            self.rested.start = self.rested.end;
             return Ok(Step::Idle);
         }
         let mut next = self.rested.start;
@@ -168,3 +195,6 @@ impl Repairer {
         (source.member == self.me).then_some(source.offset)
     }
 }
+
+#[cfg(test)]
+mod tests;

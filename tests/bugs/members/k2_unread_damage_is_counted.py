@@ -1,8 +1,9 @@
 # Expected to fail: failed/corrupt
 """K2: a damaged copy counts until the scrub comes to it, so a loss that `failures_to_spare` allows loses mail.
 
-The copies lie at members 1 and 3, and are older than the last change of members, so that this is not the fault of
-scrub_never_reaches_new_mail.py. The last one at member 1 goes bad, and member 3 loses its disk 3 s later.
+The copies lie at members 1 and 3, since member 2 has no room for third ones. They are older than the last change of
+members, so that this is not the fault of scrub_never_reaches_new_mail.py. The last one at member 1 goes bad, and
+member 3 loses its disk 3 s later.
 
 --control leaves the damage out.
 """
@@ -20,6 +21,7 @@ def test():
     first, second, third = net.members
     net.offices[1].stop()
     net.healthy()
+    net.keep_from_third_copies(second)
     second.stop()
     bodies = [os.urandom(100_000) for _ in range(60)]
     sent = {first.insist("office-2", body): digest(body) for body in bodies}

@@ -13,7 +13,7 @@ import time
 from rig.disks import compiled
 from rig.group import Group
 from rig.office import digest
-from rig.verdict import CONTROL, run, say, until
+from rig.verdict import CONTROL, need, run, say, until
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -41,15 +41,18 @@ def test():
     shim = compiled(SHIM)
     net.offices[1].stop()
     net.healthy()
+    net.keep_from_third_copies(second)
     first.stop()
     first.launch(LD_PRELOAD=str(shim), FAIL_ONE_READ=str(flag))
     net.healthy()
     # With member 2 stopped for a moment, the copies are known to lie at members 1 and 3.
     second.stop()
+    held = (second.data / "bodies").stat().st_size
     bodies = [os.urandom(40_000) for _ in range(10)]
     sent = {first.insist("office-2", body): digest(body) for body in bodies}
     second.launch()
     say("failures_to_spare:", net.healthy()["failures_to_spare"], "so member 3's machine is lost")
+    need((second.data / "bodies").stat().st_size == held, "member 2 has copies")
     third.kill()
     shutil.rmtree(third.dir)
     net.members.remove(third)

@@ -33,7 +33,8 @@ def test():
         file.write(os.urandom(512))
     wait = 660 if "--full" in sys.argv else 45
     found = within(lambda: first.said("lacks copies"), wait, 0.5)
-    say("member 1 has found the damage" if found else f"member 1 has not found the damage in {wait} s")
+    if not found:
+        return f"a bad copy was counted for {wait} s and never reread"
     time.sleep(2)
     for member in second, third:
         say("failures_to_spare:", net.healthy()["failures_to_spare"], "so", member.dir.name, "loses its disk")
@@ -41,7 +42,7 @@ def test():
         time.sleep(1)
     net.healthy()
     if lost := net.deliver(net.offices[1], sent):
-        return f"a bad copy was counted for {wait} s and never reread; one tolerated loss then lost mail: {lost}"
+        return f"one tolerated loss after a bad copy lost mail: {lost}"
 
 
 run(test)

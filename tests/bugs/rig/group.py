@@ -1,12 +1,14 @@
 """A network whose first office has members, or is to get them."""
 
 import json
+import os
 import shutil
 import time
 from collections import Counter
 
+from .disks import fill, small_disk
 from .network import Network
-from .office import digest
+from .office import MIB, digest
 from .program import PROGRAM, must
 from .verdict import say, until, within
 
@@ -71,6 +73,15 @@ class Group(Network):
             self.members.append(member)
             member.launch()
         return member
+
+    def keep_from_third_copies(self, member):
+        """Gives it a disk that takes 12 MiB of new mail, and is too full for third copies. The other office is off."""
+        member.stop()
+        small_disk(member, 600)
+        member.start()
+        member.insist("office-2", os.urandom(8 * MIB))
+        fill(member, 128 + 28)
+        time.sleep(3)  # It looks at its disk each second.
 
     def put_founder_back(self, grows_by=2, tells_relays=False):
         """A lone member gains others and a message. All are killed, and its whole folder goes back. Gives them all."""

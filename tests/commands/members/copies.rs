@@ -1,4 +1,4 @@
-//! Each body lies with two of three members, and stays so.
+//! Each body lies with two of three members, soon with all, and stays so.
 
 use super::*;
 
@@ -29,11 +29,11 @@ fn a_zeroed_file_of_bodies_heals_unaided_and_each_disk_can_then_be_lost_in_turn(
     let (mut group, ids) = filled();
     let members = group.members.clone();
     let all_copies = || members.iter().map(copies_at).sum::<usize>();
-    eventually("each body has two copies", || (all_copies() == 6).then_some(()));
+    eventually("each body has three copies", || (all_copies() == 9).then_some(()));
     let fullest = members.iter().max_by_key(|member| copies_at(member)).unwrap();
     let file = fs::File::options().write(true).open(fullest.dir.join("data/bodies")).unwrap();
     splitmesh_durable::erase(&file).unwrap();
-    eventually("each has two again, though nobody has read it", || (all_copies() == 6).then_some(()));
+    eventually("each has three again, though nobody has read it", || (all_copies() == 9).then_some(()));
 
     (0..3).for_each(|place| group.lose_disk(place));
     members.iter().for_each(|member| assert_readable(member, &ids));

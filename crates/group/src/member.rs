@@ -17,6 +17,7 @@ mod presence;
 mod process;
 mod proposer;
 mod reconfigure;
+mod replay;
 mod report;
 mod requests;
 mod retention;

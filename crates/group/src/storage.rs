@@ -1,6 +1,7 @@
 //! What a member keeps on its disk: the log.
 
 mod archive;
+pub mod earlier;
 pub mod log;
 pub mod segment;
 pub mod unapplied;

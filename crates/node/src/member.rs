@@ -9,6 +9,7 @@
 mod backpressure;
 mod checking;
 mod damaged_start;
+mod earlier_log;
 mod entries;
 mod gate;
 mod holding;

@@ -1,5 +1,4 @@
-"""A file of 90 MiB goes to an office with 140 MiB of room above its reserve. It must arrive. Control: 50 MiB.
-"""
+"""A file of 90 MiB goes to an office with 140 MiB of room above its reserve. It must arrive. Control: 50 MiB."""
 
 import os
 import subprocess

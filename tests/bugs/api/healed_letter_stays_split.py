@@ -18,9 +18,7 @@ def test():
     net.ready()
     a, b = net.offices
     letter = draft(a, [b], "See the survey.", [os.urandom(9 * MIB)])
-    _, _, last = written_by(
-        b, lambda: (send_draft(a, letter), until(lambda: len(b.inbox()) == 2, 60, "not delivered"))
-    )
+    _, _, last = written_by(b, lambda: (send_draft(a, letter), until(lambda: len(b.inbox()) == 2, 60, "not delivered")))
     time.sleep(1)
     # 64 KiB of garbage where the file ends, with its labels.
     with open(b.data / "bodies", "r+b") as file:

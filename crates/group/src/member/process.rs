@@ -140,7 +140,7 @@ pub async fn found(
     let membership =
         Membership { id, voters: vec![[seat.member].into()], addresses: [(seat.member, seat.address.clone())].into() };
     let founding = Some(Checkpoint::founding(seat.group, membership, now));
-    wal.write(&[Change::Base(Base { ballot: Ballot::default(), purged: id, founding })]).await
+    wal.write(&[Change::Base(Base { purged: id, founding, ..Base::default() })]).await
 }
 
 /// One from another group, as after a restore, counts for nothing.

@@ -27,6 +27,7 @@ use tokio::time::{Instant, sleep};
 
 pub async fn run(process: &Arc<Process>) {
     look_for_twin(process).await;
+    super::replay::run(process).await;
     // A lone member's whole folder may date from before the others joined. If so they will call, at the latest once a
     // dial that they began while this machine was down has timed out.
     let wait = process.tuning.control_patience + process.tuning.tick * 3;
@@ -45,7 +46,7 @@ pub async fn run(process: &Arc<Process>) {
         }
         let floor = verdict.floor;
         if let Some(upgrade) = &process.upgrade {
-            upgrade.is_safe.get_or_init(|| upgrade::is_safe(&answers, floor));
+            upgrade.plan.get_or_init(|| upgrade::plan(process.me, &answers, floor));
             return;
         }
         adopt(process, verdict, &answers);
@@ -151,6 +152,8 @@ impl Poller<'_> {
             }
             while let Some(reply) = calls.next().await {
                 match reply {
+                    // It may yet have to apply the end of its log.
+                    Some((Reply::Poll(answer), _)) if answer.awaits_upgrade && process.upgrade.is_none() => {}
                     Some((Reply::Poll(answer), _)) => answers.push(*answer),
                     Some((Reply::Removed, _)) => process.end_as(Phase::Removed),
                     Some((Reply::Superseded, _)) => process.end_as_superseded(),
@@ -232,6 +235,7 @@ fn own_answer(process: &Process) -> Answer {
         eras,
         awaits_upgrade: process.upgrade.is_some(),
         unapplied: process.upgrade.as_ref().and_then(|upgrade| upgrade.unapplied),
+        tail: process.upgrade.as_ref().and_then(|upgrade| upgrade.tail),
         is_fresh: !standing.has_caught_up,
         declared_dead: standing.declared_dead.clone(),
         witnesses: if *era == ballot.term.era { witnesses.clone() } else { Vec::new() },

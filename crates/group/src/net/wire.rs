@@ -266,6 +266,9 @@ pub struct Answer {
     /// See [`Upgrade::unapplied`](crate::upgrade::Upgrade::unapplied).
     #[n(21)]
     pub unapplied: Option<LogId>,
+    /// See [`Upgrade::tail`](crate::upgrade::Upgrade::tail).
+    #[n(22)]
+    pub tail: Option<LogId>,
 }
 
 #[cfg(test)]

@@ -91,6 +91,11 @@ impl Log {
         self.held.lock().base.founding.clone()
     }
 
+    /// See [`Base::alone_until`].
+    pub fn alone_until(&self) -> Option<LogId> {
+        self.held.lock().base.alone_until
+    }
+
     pub fn last(&self) -> Option<LogId> {
         self.held.lock().last()
     }

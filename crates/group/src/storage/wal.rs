@@ -22,6 +22,9 @@ pub struct Base {
     /// Stands in for the founding replica's checkpoint until it has stored one.
     #[n(2)]
     pub founding: Option<Checkpoint>,
+    /// The entries up to this one are an earlier version's, which no other member may be given.
+    #[n(3)]
+    pub alone_until: Option<LogId>,
 }
 
 #[derive(Encode, Decode)]

@@ -14,7 +14,7 @@ mod leases;
 mod load;
 mod memory;
 mod outbox;
-mod outline;
+pub mod outline;
 mod parcels;
 mod rejections;
 mod rows;

@@ -16,7 +16,7 @@ pub fn with_secrets(routing: Envelope, secrets: &Envelope) -> Envelope {
     Envelope { filename, content_type, subject, part, old_piece, ..routing }
 }
 
-pub(super) mod content {
+pub mod content {
     use super::*;
 
     /// Nothing writes to it, so it takes no memory.
@@ -38,7 +38,7 @@ pub(super) mod content {
 }
 
 /// A train has one ledger.
-pub(super) mod keyings {
+pub mod keyings {
     use super::*;
 
     type Keyings = Vec<(MessageId, Keying)>;

@@ -15,7 +15,7 @@ Office = dict[str, str]
 
 scratch, store_format = Path(sys.argv[2]), int(sys.argv[3])
 here = Path(__file__).parent / f"format-{store_format}"
-up = [sys.argv[1], "up", "--dir", scratch, "--offices", "4", "--relays", "48"]
+up = [sys.argv[1], "up", "--dir", str(scratch), "--offices", "4", "--relays", "48"]
 network = subprocess.Popen(up)
 while not (scratch / "nodes.json").exists():
     time.sleep(0.2)

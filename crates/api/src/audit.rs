@@ -16,8 +16,6 @@ use splitmesh_store::{Error, Filter, SentRow, Totals};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-const FIRST_ORDERS: u64 = 1000;
-
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AuditQuery {
@@ -34,8 +32,7 @@ pub async fn export(api: App, access: Access, Query(query): Query<AuditQuery>) -
 pub async fn coverage(api: App, access: Access) -> Result<Json<AuditCoverage>> {
     access.require_all_channels()?;
     let totals = api.office.reader().totals()?;
-    let unmarked = forgotten_unmarked(&api, &totals)?;
-    let forgotten_until = api.office.reader().forgotten_until()?.or(unmarked);
+    let forgotten_until = api.office.reader().forgotten_until()?;
     let (roster, office) = (api.office.roster(), api.office.id);
     let is_current = match totals.header.epoch_state {
         EpochState::First => roster.epoch(office).is_none(),
@@ -47,16 +44,6 @@ pub async fn coverage(api: App, access: Access) -> Result<Json<AuditCoverage>> {
     let whole_from = store_since.zip(kept_since).map(|(store, kept)| store.max(kept));
     let lost_ledgers = store_since.is_none_or(|store| store > kept_since.unwrap_or(0));
     Ok(Json(AuditCoverage { whole_from, lost_ledgers }))
-}
-
-/// Version 0.4 kept no mark of what it forgot, but it left gaps among the first orders. It forgot by the hour of settling,
-/// so nothing is gone that settled an hour after a message that is still here.
-fn forgotten_unmarked(api: &Api, totals: &Totals) -> Result<Option<Time>> {
-    let expected = totals.header.accepted.min(FIRST_ORDERS);
-    let rows = api.office.reader().list_sent(Filter { with_parcels: true, ..Filter::default() }, expected as usize)?;
-    let has_gap = (rows.len() as u64) < expected || rows.last().is_some_and(|row| row.order > expected);
-    let earliest_kept = rows.iter().filter_map(|row| row.settled_at()).min();
-    Ok(has_gap.then(|| earliest_kept.map_or(totals.running_time, |at| at + Time::from_secs(3600))))
 }
 
 /// Running time leaves out the time that the office was off, so the true date can only be earlier.

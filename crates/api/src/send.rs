@@ -22,7 +22,7 @@ use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Admission, Content, Draft, Refusal, RetryKey};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, MAX_BODY};
-use splitmesh_store::{RetryKeyHasher, among, retry_key};
+use splitmesh_store::{RetryKeyHasher, among, retry_key, with_name};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -243,13 +243,6 @@ pub async fn sent_under(api: &Api, access: &Access, key: &[u8]) -> Result<Option
 /// Has the draft's key remember the name that its recipient was given.
 fn addressed_as(name: &str, draft: Draft) -> Draft {
     Draft { retry: draft.retry.map(|retry| with_name(retry, name)), ..draft }
-}
-
-/// Puts a hash of the name into the end of the fingerprint, which a repeat need not match.
-fn with_name(mut retry: RetryKey, name: &str) -> RetryKey {
-    let mut hash = blake3::Hasher::new().update(&retry.key).update(name.as_bytes()).finalize_xof();
-    hash.fill(&mut retry.fingerprint[RetryKey::CONTENT_LEN..]);
-    retry
 }
 
 /// A repeat goes where its first try went under the same name, though that office has been renamed since, and another

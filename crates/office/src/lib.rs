@@ -97,8 +97,10 @@ impl Process {
         let (data, key) = (folder.data_path(), DiskKey::of(identity));
         let owner = Owner { network: roster.network(), office: *id };
         member::refuse_if_outdated(&data, false)?;
+        let lacks_names = Store::has_keys_without_names(&data);
         let (store, stored) =
             Store::open(&data, owner, &key, incarnation, limits(settings)).map_err(|error| explain(error, &data))?;
+        lacks_names.then(|| store.name_keys(roster)).transpose()?;
         store.add_writers(settings.threads / 2)?;
         let clock = store.clock();
         let office = Office::new(identity, roster.clone(), config(settings), incarnation, stored, clock.now())?;
@@ -136,6 +138,7 @@ impl Process {
         {
             return Ok(());
         }
+        let lacks_names = Store::has_keys_without_names(&data);
         let store = loop {
             match Store::open_replica(&data, owner, &key, own_id, limits(settings)) {
                 Err(error) if error.is_lasting() && seat.has_company => {
@@ -147,6 +150,7 @@ impl Process {
                 opened => break opened.map_err(explain)?,
             }
         };
+        lacks_names.then(|| store.0.name_keys(roster)).transpose()?;
         ShareFiles::erase_all(&data).with_context(|| format!("cannot use {}", data.display()))?;
         let mut member =
             Member::start(folder, identity, seat, (store, limits(settings)), settings.spares_give_way, &transport)?;

@@ -1,6 +1,6 @@
 //! The random key pieces, on which all secrecy rests.
 
-use crate::{Error, SIGNATURE_LEN, Shape, Threads};
+use crate::{Envelope, Error, SIGNATURE_LEN, Shape, Threads, payload};
 use splitmesh_planted::{Bug, is_planted};
 use std::fmt;
 use std::sync::Arc;
@@ -80,6 +80,17 @@ impl Key {
             Some((_, bound)) if bound.len() == FINGERPRINT_LEN => Err(Error::KeyOfAnotherPayload),
             _ => Err(Error::WrongKeyLen { len: self.0.len(), expected: shape.key_len() }),
         }
+    }
+
+    /// Version 0.3 stored only the pieces.
+    pub fn is_unbound(&self, shape: &Shape) -> bool {
+        self.0.len() == shape.key_len()
+    }
+
+    pub fn bind_to(&mut self, shape: &Shape, envelope: &Envelope, body: &[u8]) -> Result<(), Error> {
+        let digest = payload::pack(Threads::Current, (shape, self), envelope, body)?.digest;
+        self.bind(&digest);
+        Ok(())
     }
 
     pub(crate) fn bind(&mut self, digest: &blake3::Hash) {

@@ -200,6 +200,10 @@ pub struct BodyFile {
 }
 
 impl BodyFile {
+    pub fn is_a_members(&self) -> bool {
+        self.placed.is_some()
+    }
+
     pub fn open(dir: &Path, cipher: Arc<Cipher>) -> io::Result<Self> {
         Ok(Self {
             file: Arc::new(database::open_private(&dir.join(FILE))?),

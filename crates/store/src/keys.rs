@@ -53,6 +53,13 @@ pub fn among(retry: RetryKey, parts: usize) -> RetryKey {
     RetryKey { fingerprint: shorten(*fingerprint.as_bytes()), ..retry }
 }
 
+/// Puts a hash of the recipient's name into the end of the fingerprint, which a repeat need not match.
+pub fn with_name(mut retry: RetryKey, name: &str) -> RetryKey {
+    let mut hash = blake3::Hasher::new().update(&retry.key).update(name.as_bytes()).finalize_xof();
+    hash.fill(&mut retry.fingerprint[RetryKey::CONTENT_LEN..]);
+    retry
+}
+
 /// All that the index holds of a key. Keys may share it.
 fn prefix(db: &Database, key: [u8; 16]) -> i32 {
     prefix_under(db.cipher.columns(), key)

@@ -32,7 +32,15 @@ impl Reading<'_> {
     fn message(&mut self, row: &OutboxRow) -> Result<(Content, Option<Keying>)> {
         let (id, content) = (row.message.id, row.read_content(self.bodies)?);
         let Some(StoredKeying { sharing, shape, key, ledger, .. }) = row.keying else { return Ok((content, None)) };
-        let key = Key::from_bytes(self.bodies.read(key, format_args!("the key of message {id}"))?);
+        let is_placed = key.is_placed() && row.shared_body.unwrap_or(row.content.body()).is_placed();
+        let mut key = Key::from_bytes(self.bodies.read(key, format_args!("the key of message {id}"))?);
+        if key.is_unbound(&shape) {
+            // Members of 0.3 each have a copy of their own, and nothing has shown those to be alike.
+            if self.bodies.is_a_members() && !is_placed {
+                return Err(std::io::Error::other(format!("the members have yet to adopt message {id}")).into());
+            }
+            key.bind_to(&shape, &content.envelope, &content.body).map_err(|error| Error::lost(error.to_string()))?;
+        }
         Ok((content, Some(Keying { sharing, shape, ledger: self.last_ledger.get(self.db, ledger)?, key })))
     }
 }

@@ -9,14 +9,15 @@ use crate::cipher::DiskKey;
 use crate::database::{self, Database, NewDatabase, Schema, for_each, sync_folder};
 use crate::error::unless_damaged;
 use crate::pages::SUSPECT_MARK;
-use crate::{Result, commit_count};
+use crate::upgrade::FIRST_ENCRYPTED;
+use crate::{Error, Result, commit_count};
 use rangemap::RangeSet;
 use rusqlite::types::Value;
 use rusqlite::{Connection, params_from_iter};
 use serde::Serialize;
 use splitmesh_protocol::store::Content;
 use std::fs::{self, DirEntry, File};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -96,6 +97,7 @@ impl NewStore {
 pub fn resume(dir: &Path) -> Result<()> {
     let (new, replaced) = (dir.join(FOLDER), dir.join(REPLACED_DATABASE));
     if new.join(database::FILE).try_exists()? {
+        refuse_if_both_may_be_in_use(dir)?;
         sync_folder(&new)?;
         sync_folder(dir)?;
         shred(&replaced)?;
@@ -116,6 +118,24 @@ pub fn resume(dir: &Path) -> Result<()> {
         sync_folder(dir)?;
     }
     Ok(abandon(dir)?)
+}
+
+/// Versions 0.3 and 0.4 left an unencrypted store usable beside its finished copy, so it may have taken mail since.
+fn refuse_if_both_may_be_in_use(dir: &Path) -> Result<()> {
+    let mut header = [0; 64];
+    match File::open(dir.join(database::FILE)).and_then(|mut file| file.read_exact(&mut header)) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => return Ok(()),
+        read => read?,
+    }
+    // SQLite keeps the format in the last four of these bytes.
+    if header.starts_with(b"SQLite") && u32::from(header[63]) < FIRST_ENCRYPTED {
+        return Err(Error::Backup(format!(
+            "an earlier upgrade was cut off, and has left the old store beside its copy. If 0.1 or 0.2 has run here \
+             since, move `{FOLDER}` out of this folder. If neither has, move `{}` out. Keep what you move",
+            database::FILE
+        )));
+    }
+    Ok(())
 }
 
 fn replace(old: &Path, new: &Path) -> io::Result<()> {

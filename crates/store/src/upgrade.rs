@@ -1,9 +1,11 @@
 //! From the released formats. Each is brought to format 5, whose types are frozen, and one step leads on from there.
 
 mod conversations;
+pub mod forgotten;
 mod format_3;
 mod format_5;
 mod format_6;
+mod key_names;
 mod range_coded;
 mod released;
 mod unencrypted;

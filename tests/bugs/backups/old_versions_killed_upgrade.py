@@ -1,6 +1,5 @@
-# Expected to fail: is unknown after the upgrade
 """0.4's upgrade from 0.2 is killed just as its copy is complete. 0.2 is put back and accepts mail, and then this
-version starts. --control: the copy was never complete.
+version starts. It may refuse, if its advice then keeps all mail. --control: the copy was never complete.
 """
 
 import shutil
@@ -8,7 +7,7 @@ import shutil
 from rig.disks import root_page
 from rig.network import Network
 from rig.program import release
-from rig.verdict import CONTROL, run
+from rig.verdict import CONTROL, need, run, until
 
 OLD, LATER = release("0.2"), release("0.4")
 
@@ -17,7 +16,7 @@ def test():
     a, away, *_ = Network(program=OLD).offices
     a.ready()
     away.stop()
-    a.send(away, b"before")
+    before = a.send(away, b"before")
     a.stop()
 
     # The folder as that kill leaves it: the old files untouched, and the upgraded ones beside them.
@@ -32,8 +31,13 @@ def test():
     a.start(program=OLD)
     id = a.send(away, b"between")
     a.stop()
-    a.start()
-    if a.call("GET", f"/v1/messages/{id}")[0] == 404:
+    a.launch()
+    until(lambda: a.is_dead() or a.serves(), 60, "it neither starts nor refuses")
+    if a.is_dead():
+        need(not CONTROL and "move `rebuilt` out" in a.last_words(), a.last_words())
+        (a.data / "rebuilt").rename(a.dir / "aside")
+        a.start()
+    if a.fates([before, id]).get((None, None)):
         return "a message that 0.2 accepted is unknown after the upgrade"
 
 

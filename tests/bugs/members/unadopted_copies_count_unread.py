@@ -36,6 +36,7 @@ def test():
 
     for _ in range(2):
         threading.Thread(target=trickle, daemon=True).start()
+    net.upgrade_relays()
     need(upgrade(net.members, release("0.3"), 60), "the upgraded members do not serve")
     net.healthy()
     third.kill()

@@ -40,6 +40,7 @@ def test():
         file.seek(1_050_000)
         file.write(os.urandom(512))
     before = [member.said("taking a snapshot") for member in net.members]
+    net.upgrade_relays()
     need(upgrade(net.members, release("0.3")), "the members do not serve")
     say("upgraded; failures_to_spare:", net.healthy()["failures_to_spare"])
     say(

@@ -62,6 +62,11 @@ class Network:
                 node.launch()
         self.ready()
 
+    def upgrade_relays(self):
+        for relay in self.relays:
+            relay.stop()
+            relay.launch(PROGRAM)
+
     def signal_relays(self, number):
         for relay in self.relays:
             relay.signal(number)

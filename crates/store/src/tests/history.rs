@@ -43,6 +43,28 @@ fn carry(store: &mut Store, count: u64) -> Vec<MessageId> {
     ids
 }
 
+/// As version 0.4 left it: the first 1,100 are all kept, since they settled late, and later ones are gone with no mark.
+#[test]
+fn an_upgrade_marks_what_was_forgotten_without_a_mark_and_nothing_else() {
+    let (_dir, mut store) = fresh();
+    let mark = |store: &Store| {
+        store.db.change("DELETE FROM expiries WHERE what = ?", [crate::prune::Expiring::Gone as u8]).unwrap();
+        crate::upgrade::forgotten::mark(&store.db, &mut store.totals()).unwrap();
+        store.reader().unwrap().forgotten_until().unwrap()
+    };
+    (store.limits.outbox.messages, store.limits.outbox.messages_per_recipient) = (2000, 2000);
+    let late = send(&mut store, 1100, 20);
+    let (early, settled_at) = (carry(&mut store, 200), store.now());
+    pass(&mut store, 13 * HOUR);
+    assert_eq!(mark(&store), None);
+
+    pass(&mut store, 3 * DAY);
+    apply(&mut store, late.iter().map(|message| settle(message.id)));
+    pass(&mut store, 13 * HOUR);
+    assert!(!is_known(&store, early[199]) && late.iter().all(|message| is_known(&store, message.id)));
+    assert!(mark(&store).is_some_and(|until| (settled_at..store.now()).contains(&until)));
+}
+
 fn is_known(store: &Store, id: MessageId) -> bool {
     store.reader().unwrap().sent(id).unwrap().is_some()
 }

@@ -356,9 +356,7 @@ fn new_mail_hides_the_name_of_a_channel_that_had_mail_at_the_upgrade() {
     assert_ne!(sent.stream, guessed, "the channel's number confirms a guess of its name");
 }
 
-/// An open bug. Only members whose stores already differed could give such a key another body.
 #[test]
-#[should_panic(expected = "serves another body")]
 fn a_key_that_version_0_3_stored_serves_only_its_own_message() {
     let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
     let (mut store, _) = fixture.open(&dir).unwrap();

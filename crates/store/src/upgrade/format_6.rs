@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use splitmesh_protocol::store::{Charge, Cursor, Header, Incoming, Outgoing};
 
 /// What takes more than one row at a time. Each finds every row in this version's form, and keeps the totals true.
-const STEPS: &[fn(&Database, &mut Totals) -> Result<()>] = &[];
+const STEPS: &[fn(&Database, &mut Totals) -> Result<()>] = &[super::forgotten::mark];
 
 /// `before_steps` runs once the rows are in this version's form.
 pub fn upgrade(db: &Database, before_steps: impl FnOnce() -> Result<()>) -> Result<()> {

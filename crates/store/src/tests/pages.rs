@@ -176,3 +176,36 @@ fn a_start_on_a_full_disk_writes_nothing_over_the_log() {
     drop(database::Database::open(dir.path(), cipher).unwrap().with_durable_log(dir.path()).unwrap());
     assert!(log.metadata().unwrap().modified().unwrap() == std::time::UNIX_EPOCH, "the log is written over");
 }
+
+#[test]
+#[ignore = "gives the figures of journal/page-checksums.md"]
+fn cost_of_checksums() {
+    let (dir, mut store) = fresh();
+    let time = |what: &str, count: u32, step: &mut dyn FnMut(u32)| {
+        let mut rounds = Vec::from_iter((0..5).map(|round| {
+            let start = std::time::Instant::now();
+            (0..count).for_each(|n| step(round * count + n));
+            start.elapsed() / count
+        }));
+        rounds.sort();
+        println!("{what}: {rounds:?}");
+    };
+    let page = noise("page", PAGE_BYTES);
+    time("CRC-32 of a page", 20_000, &mut |_| _ = std::hint::black_box(crc32fast::hash(std::hint::black_box(&page))));
+    time("BLAKE3 of a page", 20_000, &mut |_| _ = std::hint::black_box(blake3::keyed_hash(&[1; 32], &page)));
+    time("a delivery's commit", 1000, &mut |n| {
+        apply(&mut store, [deliver(n.into())]);
+        store.is_checkpoint_due().then(|| store.checkpoint().unwrap());
+    });
+    store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    (5000..5100).for_each(|n| drop(apply(&mut store, [deliver(n)])));
+    let log = dir.path().join(database::LOG_FILE).metadata().unwrap().len();
+    println!("pages that a delivery writes: {}", log as f64 / FRAME_BYTES as f64 / 100.);
+    let unchecked = Database::unlock(database::connect(dir.path()).unwrap(), &KEY).unwrap();
+    for (what, db) in [("a checked read", &store.reader().unwrap().db), ("an unchecked read", &unchecked)] {
+        time(what, 5000, &mut |n| {
+            db.release_memory().unwrap();
+            assert!(db.in_inbox(incoming(u64::from(n) * 7919 % 5000)).unwrap().is_some());
+        });
+    }
+}

@@ -18,6 +18,7 @@ mod page;
 mod parallel;
 mod plan;
 mod recv;
+mod repair;
 mod send;
 mod spreadsheet;
 mod status;
@@ -76,6 +77,8 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Put a backup in place of a stopped office's data
     Restore(backup::RestoreArgs),
+    /// Salvage a stopped office's damaged database
+    Repair(repair::Args),
     #[command(flatten)]
     Admin(Box<admin::Command>),
     /// Print a shell's completion script
@@ -102,6 +105,7 @@ impl Command {
             Self::Audit(command) => audit::run(command),
             Self::Backup(args) => backup::backup(args),
             Self::Restore(args) => backup::restore(args),
+            Self::Repair(args) => repair::run(args),
             Self::Admin(command) => admin::run(*command),
             Self::Completions(args) => completions::run(args),
         }

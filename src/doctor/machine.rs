@@ -18,8 +18,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 /// For a node that cannot be asked. An office keeps up to 64 MiB in reserve, and a message can be 8 MiB.
 const LEAST_FREE: u64 = 72 << 20;
 
-const MENDING: &str = "Check the disk's health. If the database is malformed, take a backup and restart the office, \
-                       which mends what it safely can. If that does not help, restore the backup on a sound disk.";
+const MENDING: &str = "Check the disk's health. If the database has a bad page, take a backup and restart the office, \
+                       which repairs what it safely can. If that does not help, run `splitmesh repair`.";
 
 pub fn secrets(folder: &Folder) -> Result<Finding> {
     for path in [folder.identity_path(), folder.token_path()].iter().filter(|path| path.exists()) {

@@ -253,6 +253,23 @@ pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey
     })
 }
 
+/// Copies all that is sound of the stopped office's database, and puts that in its place.
+pub fn repair(folder: &Folder, may_lose_mail: bool) -> Result<store::WrittenOff> {
+    let mut written_off = Default::default();
+    change_data(folder, "a successor takes it over with `splitmesh key adopt`", |dir, owner, key| {
+        written_off = store::repair(dir, owner, key, may_lose_mail).map_err(|error| {
+            let advice = match may_lose_mail {
+                _ if !error.is_damage() => "",
+                false => ": to give up the mail whose rows are damaged, add `--lose-mail`",
+                true => ": move that folder aside, and restore a backup or start empty",
+            };
+            anyhow::Error::new(error).context(format!("{} is as it was{advice}", dir.display()))
+        })?;
+        Ok(())
+    })?;
+    Ok(written_off)
+}
+
 /// Takes over the data folder of a former key.
 pub fn adopt(folder: &Folder, recovery_key: &DiskKey) -> Result<()> {
     change_data(folder, "the recovery key is not this data's", |dir, owner, key| {
@@ -287,7 +304,9 @@ fn office_id(key: PublicKey, roster: &Roster) -> Result<OfficeId> {
 
 fn explain(error: Error, dir: &Path) -> anyhow::Error {
     let advice = match error {
-        _ if error.is_damage() => " (nothing was deleted; restore a backup, or move that folder aside to start empty)",
+        _ if error.is_damage() => {
+            " (nothing was deleted; run `splitmesh repair`, or restore a backup, or move that folder aside to start empty)"
+        }
         Error::WrongKey => " (a successor takes it over with `splitmesh key adopt`)",
         _ if error.is_lack_of_room() => {
             " (nothing was deleted; an upgrade needs as much free disk as that folder takes)"

@@ -23,7 +23,7 @@ impl Reader {
         Survey::take(&self.db, 0, Default::default(), placed).map(drop)
     }
 
-    /// The pages of the small tables by which the history is found and expires. They have no checksums.
+    /// The pages of the small tables by which the history is found and expires.
     pub fn check_history_tables(&self) -> Result<()> {
         self.db.release_memory()?;
         for table in ["history_index", "runs", "expiries"] {

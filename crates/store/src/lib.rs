@@ -81,7 +81,7 @@ pub use placed::{
 pub use reader::{HistoryUse, InboxFilter, Reader};
 pub use recover::FIRST_STORE_MARK;
 pub use rekey::rekey;
-pub use repair::repair;
+pub use repair::{WrittenOff, repair};
 pub use restore::Restored;
 pub use rows::Owner;
 pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};

@@ -160,8 +160,10 @@ impl Reader {
         while found.len() < limit
             && let Some(columns) = rows.next()?
         {
-            let row = self.db.view_of(cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT)?)?;
-            found.extend(filter.passes(&row).then_some(row));
+            match cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT).and_then(|row| self.db.view_of(row)) {
+                Err(Error::Lost(_)) if !filter.needs_all => {}
+                row => found.extend(Some(row?).filter(|row| filter.passes(row))),
+            }
         }
         Ok(found)
     }

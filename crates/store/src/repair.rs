@@ -3,12 +3,17 @@
 //! The copy is made as a backup is, but past the checksums of pages, so that a flipped bit costs one row at most. It
 //! trusts only the rows, which are sealed. All that finds them is made afresh, and what is gone leaves a tombstone.
 
+mod write_off;
+
+pub use write_off::WrittenOff;
+
 use crate::backup::{Loss, unpack, write_rows};
 use crate::commit_count::CommitCount;
 use crate::database::{self, Database, NewDatabase};
 use crate::pages::SUSPECT_MARK;
 use crate::recover::read_live_rows;
 use crate::{DiskKey, Error, Owner, Result, Survey, bodies, history, rebuild, upgrade};
+use rangemap::RangeSet;
 use std::fs;
 use std::io::{self, BufWriter};
 use std::path::Path;
@@ -50,15 +55,18 @@ pub fn open(unchecked: Database, dir: &Path, owner: Owner, opener: Opener) -> Re
 }
 
 /// Repairs the stopped store in `dir` whether or not it has to, and passes over history that the disk cannot read. A
-/// member's stays a member's.
-pub fn repair(dir: &Path, owner: Owner, key: &DiskKey) -> Result<()> {
+/// member's stays a member's, and so cannot lose mail.
+pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> Result<WrittenOff> {
     rebuild::resume(dir)?;
     if !crate::recover::has_database(dir)? {
         return Err(Error::Backup(format!("{} has no database to repair", dir.display())));
     }
     let unchecked = Database::unlock(database::connect(dir)?, key)?;
     refuse_if_wrong(&unchecked, dir, owner)?;
-    replace(unchecked, dir, Loss::UnreadableHistory)
+    if may_lose_mail && upgrade::checkpoint(&unchecked)?.is_some() {
+        return Err(Error::Backup("a member gives up no mail: start it, and it copies another's database".into()));
+    }
+    replace(unchecked, dir, if may_lose_mail { Loss::Mail } else { Loss::UnreadableHistory })
 }
 
 fn refuse_if_wrong(db: &Database, dir: &Path, owner: Owner) -> Result<()> {
@@ -76,21 +84,31 @@ fn check_pages(db: &Database, dir: &Path, opener: Opener) -> Result<()> {
     }
 }
 
-fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<()> {
-    rebuild::replace_database(dir, move |folder| {
+fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<WrittenOff> {
+    let mut written_off = WrittenOff::default();
+    rebuild::replace_database(dir, |folder| {
+        let unchecked = unchecked;
         let (new, copy) = copy_rows(&unchecked, folder, loss)?;
         upgrade::to_latest(&copy, || Ok(()))?;
         history::reindex(&copy)?;
-        let (mut totals, mut placed) = (copy.totals()?, 0);
         copy.refile_live_rows()?;
-        read_live_rows(&copy, &totals, |bytes| placed += u64::from(bodies::is_placed(&bytes)))?;
+        let (mut totals, mut used, mut placed) = (copy.totals()?, RangeSet::new(), 0);
+        if loss == Loss::Mail {
+            written_off = write_off::write_off(&unchecked, &copy, &mut totals)?;
+        }
+        let in_use = |bytes| if bodies::is_placed(&bytes) { placed += 1 } else { used.insert(bodies::blocks(bytes)) };
+        read_live_rows(&copy, &totals, in_use)?;
+        if loss == Loss::Mail {
+            totals.space = bodies::space(&Vec::from_iter(used));
+        }
         Survey::take(&copy, 0, Default::default(), placed)?;
         // It is no older than the file that it replaces, and must not be taken for a copy that was put back.
         let (replaced, has_count) = (database::file_id(dir)?, !CommitCount::open(dir, totals.commits)?.is_missing);
         totals.file.take_if(|written_in| *written_in == replaced && has_count);
         copy.change("UPDATE totals SET row = ?", [copy.cipher.seal(&totals)])?;
         Ok((new, copy))
-    })
+    })?;
+    Ok(written_off)
 }
 
 fn copy_rows(from: &Database, folder: &Path, loss: Loss) -> Result<(NewDatabase, Database)> {

@@ -3,6 +3,7 @@
 //! One transaction over all of it could last an hour. The database's log would grow for so long, nothing could be
 //! erased, and a member that took the snapshot would start an hour behind. See journal/history-ahead.md.
 
+use super::probing::next_readable;
 use super::salvage::Salvage;
 use super::stream::{Column, Entry, EntryWriter};
 use super::tombstones::Tombstones;
@@ -12,8 +13,6 @@ use crate::prune::Expiring;
 use crate::{Result, upgrade};
 use rusqlite::{Row, params_from_iter};
 use std::io::Write;
-use std::iter::successors;
-use std::ops::Range;
 
 const BATCH_BYTES: usize = if cfg!(test) { 8 << 10 } else { 1 << 20 };
 const READ_TRIES: u32 = 3;
@@ -64,7 +63,9 @@ impl<W: Write> HistoryCopy<'_, W> {
             }
             progress.has_gap = true;
             let bad = progress.reached.max(beyond).columns()[0] + 1;
-            let Some(next) = self.next_readable(table, bad..self.end_of(table)?)? else { break };
+            let Some(next) = next_readable(self.db, table.name(), bad..self.end_of(table)?, self.salvage)? else {
+                break;
+            };
             beyond = RowKey::new(table, &[next - 1]);
         }
         self.close_gap(progress, self.end_of(table)?)
@@ -185,33 +186,6 @@ impl<W: Write> HistoryCopy<'_, W> {
         }
         progress.has_gap = false;
         Ok(())
-    }
-
-    /// No scan gets past a bad page. So this probes at growing distances from both ends of the numbers that are left,
-    /// and then halves its way back from the first that can be read.
-    fn next_readable(&self, table: Table, left: Range<i64>) -> Result<Option<i64>> {
-        let sql = format!("SELECT row {} ORDER BY rowid LIMIT 1", table.where_key(">="));
-        let can_read = |number| {
-            let read = self.db.prepare_cached(&sql).and_then(|mut probe| probe.exists([number]));
-            self.salvage.unless_bad(read.map_err(Into::into)).map(|read| read.is_some())
-        };
-        let distances =
-            successors(Some(1), |far| Some(far + 1 + far / 8)).take_while(|far| *far < left.end - left.start);
-        let mut probes = Vec::from_iter(distances.flat_map(|far| [left.start + far, left.end - far]));
-        probes.sort_unstable();
-        let mut bad = left.start;
-        for mut good in probes {
-            if !can_read(good)? {
-                bad = good;
-                continue;
-            }
-            while bad + 1 < good {
-                let middle = bad.midpoint(good);
-                *(if can_read(middle)? { &mut good } else { &mut bad }) = middle;
-            }
-            return Ok(Some(good));
-        }
-        Ok(None)
     }
 
     /// Past the number of any key or block.

@@ -16,10 +16,12 @@ pub enum Loss {
     History,
     /// Also where a read fails, though that may pass.
     UnreadableHistory,
+    /// Also rows of mail, its ledgers and documents, which a repair then writes off.
+    Mail,
 }
 
 pub struct Salvage {
-    allowed: Loss,
+    pub allowed: Loss,
     /// Whether the checksums of pages vouch for what is read. Otherwise only a row's own seal does.
     pub trusts_pages: bool,
     /// Stretches and rows.

@@ -68,6 +68,10 @@ impl Commit<'_> {
 
     /// Takes out those that settled by `cutoff`, and says how many they were.
     pub(crate) fn forget(&mut self, span: u64, cutoff: Time) -> Result<u64> {
+        let tombstones = "DELETE FROM sent WHERE ord BETWEEN ? AND ? AND length(row) = 0 RETURNING ord";
+        for order in self.store.db.numbers::<i64, Vec<_>>(tombstones, orders(span).into_inner())? {
+            self.delete_history_row(Table::Keys, &[order])?;
+        }
         let Some(rows) = unless_damaged(super::rows(&self.store.db, span))? else {
             return self.replace_block(span, &Index::new(), &[]).map(|()| 0);
         };

@@ -148,7 +148,7 @@ fn a_member_gives_up_no_row_unless_it_is_told_to() {
         [scrub(&store.reader().unwrap()).is_ok(), !store.backups().has_met_damage()]
     };
     assert_eq!([is_sound(), is_sound()], [[false; 2]; 2]);
-    repair(dir.path(), OWNER, &KEY).unwrap();
+    repair(dir.path(), OWNER, &KEY, false).unwrap();
     assert_eq!(is_sound(), [true; 2]);
 }
 
@@ -208,4 +208,37 @@ fn cost_of_checksums() {
             assert!(db.in_inbox(incoming(u64::from(n) * 7919 % 5000)).unwrap().is_some());
         });
     }
+}
+
+#[test]
+fn a_repair_writes_off_only_the_rows_that_are_lost_and_their_tombstones_expire() {
+    let (dir, mut store, sent) = filled(300);
+    let edits = Vec::from_iter((0..400).map(|n| (format!("mark {n}"), Some(vec![1]))));
+    let mut commit = store.begin().unwrap();
+    commit.edit_documents(&edits).unwrap();
+    commit.finish().unwrap();
+    let (pages, mut rows) = (["sent", "documents"].map(|table| pages_of(&store, table)[1]), [0; 2]);
+    let entry: Vec<u8> = store.db.query_row("SELECT row FROM inbox WHERE ord = 6", [], |row| row.get(0)).unwrap();
+    drop(store);
+    change_database(&dir, |bytes| {
+        rows = pages.map(|page| cells(bytes, page).0 as u64);
+        bytes[position(bytes, &entry).unwrap()] ^= 1;
+    });
+    spoil_pages(&dir, &pages);
+    assert!(open(dir.path(), 2).is_err_and(|error| error.is_damage()));
+    assert!(repair(dir.path(), OWNER, &KEY, false).unwrap_err().is_damage());
+    let written_off = repair(dir.path(), OWNER, &KEY, true).unwrap();
+    assert_eq!(written_off, WrittenOff { sent: rows[0], received: 1, documents: rows[1] });
+
+    let (mut store, stored) = open(dir.path(), 2).unwrap();
+    let (lost, kept) = sent.split_at(rows[0] as usize);
+    assert!(kept.iter().all(|&id| is_intact(&mut store, id)) && refused_repeats(&mut store, &sent) == lost.len());
+    assert_eq!((uncollected(&stored).len(), &stored.cursors[0].1.lost), (29, &Ranges::from(5..6)));
+    let reader = store.reader().unwrap();
+    assert!(lost.iter().all(|&id| matches!(reader.sent(id), Err(Error::Lost(_)))));
+    assert!(reader.list_sent(Filter { needs_all: true, ..Filter::default() }, 999).is_err());
+    apply(&mut store, kept.iter().map(|&id| settle(id)));
+    collect(&mut store, &Vec::from_iter((0..30).map(incoming)));
+    pass(&mut store, LIMITS.retention + DAY);
+    assert_eq!([count(&store, "sent"), count(&store, "keys"), store.totals.space], [0; 3]);
 }

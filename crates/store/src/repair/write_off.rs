@@ -1,0 +1,139 @@
+//! Makes a copy that lacks rows of mail agree with itself, so that each loss is reported and other mail goes on.
+//!
+//! The index by id says which messages are gone. Without that too, nobody could be told, and the store is refused.
+
+use crate::database::{Database, blob, for_each};
+use crate::documents::Document;
+use crate::history::SPAN;
+use crate::keys::hour_of;
+use crate::prune::Expiring;
+use crate::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
+use crate::{Error, Result};
+use splitmesh_protocol::store::{Cursor, Incoming};
+use splitmesh_protocol::{MessageId, QueueId, Ranges};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What a repair has given up.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct WrittenOff {
+    /// Messages and pieces that had yet to settle.
+    pub sent: u64,
+    pub received: u64,
+    /// The staff page's drafts, copies and marks.
+    pub documents: u64,
+}
+
+pub fn write_off(old: &Database, copy: &Database, totals: &mut Totals) -> Result<WrittenOff> {
+    let before = *totals;
+    bury_sent(old, copy, totals)?;
+    lose_received(old, copy, totals)?;
+    delete_unsound::<Document>(copy)?;
+    totals.documents = copy.query_row("SELECT count(*) FROM documents", [], |row| row.get(0))?;
+    let fewer = |before: u64, after| before.checked_sub(after).ok_or_else(|| Error::damaged("it has too many rows"));
+    Ok(WrittenOff {
+        sent: fewer(before.header.outbox_messages, totals.header.outbox_messages)?,
+        received: fewer(before.header.inbox_messages, totals.header.inbox_messages)?,
+        documents: fewer(before.documents, totals.documents)?,
+    })
+}
+
+fn delete_unsound<T: Filed>(db: &Database) -> Result<()> {
+    let mut unsound = Vec::<i64>::new();
+    for_each(db, &format!("SELECT row, rowid FROM {}", T::TABLE), [], |columns| {
+        unsound.extend(db.cipher.unseal::<T>(blob(columns, 0)?, T::WHAT).is_err().then_some(columns.get::<_, i64>(1)?));
+        Ok(())
+    })?;
+    unsound.iter().try_for_each(|row| db.change(&format!("DELETE FROM {} WHERE rowid = ?", T::TABLE), [row]).map(drop))
+}
+
+/// The order, conversation and number of each row that the old index has, and the copy lacks.
+fn missing(old: &Database, copy: &Database, table: &str) -> Result<Vec<[i64; 3]>> {
+    let (mut has, mut missing) = (copy.prepare(&format!("SELECT 1 FROM {table} WHERE ord = ?"))?, Vec::new());
+    let sql = format!("SELECT ord, conversation, seq FROM {table} INDEXED BY sqlite_autoindex_{table}_1");
+    for_each(old, &sql, [], |columns| {
+        let row = [columns.get(0)?, columns.get(1)?, columns.get(2)?];
+        missing.extend((!has.exists([row[0]])?).then_some(row));
+        Ok(())
+    })?;
+    Ok(missing)
+}
+
+/// Each reads as lost until it expires. Its recipient passes over it, as over one that was cancelled.
+fn bury_sent(old: &Database, copy: &Database, totals: &mut Totals) -> Result<()> {
+    delete_unsound::<OutboxRow>(copy)?;
+    let missing = missing(old, copy, OutboxRow::TABLE)?;
+    for &[order, conversation, seq] in &missing {
+        copy.change(
+            "INSERT INTO sent (ord, conversation, seq, row) VALUES (?, ?, ?, x'')",
+            [order, conversation, seq],
+        )?;
+        let expiry = (Expiring::Keys as u8, hour_of(totals.running_time), order / SPAN as i64);
+        copy.change("INSERT OR IGNORE INTO expiries VALUES (?, ?, ?)", expiry)?;
+    }
+    let (mut messages, mut pieces) = (0, 0);
+    for_each(copy, "SELECT row FROM sent WHERE queue NOT NULL", [], |columns| {
+        let row: OutboxRow = copy.cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT)?;
+        (messages, pieces) = (messages + 1, pieces + u64::from(row.message.is_inner_piece()));
+        Ok(())
+    })?;
+    if messages + (missing.len() as u64) < totals.header.outbox_messages {
+        return Err(Error::damaged("some sent messages are lost with their ids"));
+    }
+    (totals.header.outbox_messages, totals.header.outbox_pieces) = (messages, pieces);
+    Ok(())
+}
+
+/// Their senders hear that they were lost.
+fn lose_received(old: &Database, copy: &Database, totals: &mut Totals) -> Result<()> {
+    delete_unsound::<InboxRow>(copy)?;
+    let (missing, mut lost) = (missing(old, copy, InboxRow::TABLE)?, BTreeMap::<i64, BTreeSet<u64>>::new());
+    missing.iter().for_each(|&[_, conversation, seq]| _ = lost.entry(conversation).or_default().insert(seq as u64));
+    let (mut queues, mut cursors) = (BTreeMap::<QueueId, Vec<Incoming>>::new(), Vec::new());
+    copy.visit(|InboxRow { message, .. }| queues.entry(message.queue()).or_default().push(message))?;
+    if (queues.values().flatten().count() + missing.len()) as u64 != totals.header.inbox_messages {
+        return Err(Error::damaged("some received messages are lost with their ids"));
+    }
+    copy.visit(|record| cursors.extend(if let Record::Cursor(queue, it) = record { Some((queue, it)) } else { None }))?;
+    for (queue, mut cursor) in cursors {
+        let id = MessageId { from: queue.peer, to: totals.owner.office, incarnation: queue.incarnation, seq: 0 };
+        let Some(lost) = lost.get(&copy.cipher.id_columns(id)[0]) else { continue };
+        for piece in lose_from_queue(&mut cursor, queues.entry(queue).or_default(), lost) {
+            copy.change("DELETE FROM inbox WHERE ord = ?", [piece.order])?;
+        }
+        let record = Record::Cursor(queue, cursor);
+        let (row, key) = (copy.cipher.seal(&record), copy.cipher.record_column(&record.key()));
+        copy.change("UPDATE records SET row = ? WHERE key = ?", (row, key))?;
+    }
+    let (header, left) = (&mut totals.header, || queues.values().flatten());
+    header.inbox_messages = left().count() as u64;
+    header.inbox_pieces = left().filter(|message| message.is_inner_piece()).count() as u64;
+    header.inbox_bytes = left().map(|message| u64::from(message.body_len)).sum();
+    Ok(())
+}
+
+/// `lost` has numbers of the queue's conversation. Only a row knew its position, so each stands for all that lie between
+/// its neighbours. Takes out of `left`, and gives, the pieces of files that are not whole.
+fn lose_from_queue(cursor: &mut Cursor, left: &mut Vec<Incoming>, lost: &BTreeSet<u64>) -> Vec<Incoming> {
+    left.sort_by_key(|message| message.position);
+    let (mut positions, mut after) = (Ranges::default(), (0, 0));
+    for (position, seq) in left.iter().map(|it| (it.position, it.id.seq)).chain([(cursor.next, cursor.last_seq + 1)]) {
+        if after.1 < seq && lost.range(after.1..seq).next().is_some() {
+            positions.insert(after.0..position);
+        }
+        after = (position + 1, seq + 1);
+    }
+    let by_id = BTreeMap::from_iter(left.iter().map(|message| (message.id, *message)));
+    let mut whole = BTreeSet::new();
+    for last in left.iter().filter(|message| !message.is_inner_piece()) {
+        let pieces = Vec::from_iter(std::iter::successors(Some(last), |it| by_id.get(&it.piece?.after?)));
+        if pieces[pieces.len() - 1].piece.is_none_or(|first| first.after.is_none()) {
+            whole.extend(pieces.iter().map(|piece| piece.id));
+        }
+    }
+    let broken = Vec::from_iter(left.extract_if(.., |message| !whole.contains(&message.id)));
+    broken.iter().for_each(|piece| positions.insert(piece.position..piece.position + 1));
+    cursor.unfinished = None;
+    cursor.lost.insert_all(&positions.difference(&cursor.skipped));
+    cursor.skipped.insert_all(&positions);
+    broken
+}

@@ -1,0 +1,32 @@
+//! `splitmesh repair`.
+
+use crate::client::OfficeDir;
+use crate::output::{self, say};
+use anyhow::Result;
+use splitmesh_node::folder::Folder;
+use splitmesh_store::WrittenOff;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    office: OfficeDir,
+    /// Give up the queued mail, received mail and drafts whose rows are damaged. Their senders are told
+    #[arg(long)]
+    lose_mail: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let folder = Folder::at(&args.office.dir);
+    let progress = output::spinner("repairing");
+    let WrittenOff { sent, received, documents } = splitmesh_office::repair(&folder, args.lose_mail)?;
+    drop(progress);
+    if sent + received + documents > 0 {
+        say!(
+            "Gave up {sent} sent messages, which now read as `corrupt`, {received} received ones, which their senders \
+             see as `lost_by_recipient`, and {documents} drafts, copies or marks of the staff page."
+        );
+    }
+    say!("Repaired {}. Check that disk. The office can be started now.", folder.data_path().display());
+    Ok(ExitCode::SUCCESS)
+}

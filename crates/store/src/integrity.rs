@@ -23,15 +23,6 @@ impl Reader {
         Survey::take(&self.db, 0, Default::default(), placed).map(drop)
     }
 
-    /// The pages of the small tables by which the history is found and expires.
-    pub fn check_history_tables(&self) -> Result<()> {
-        self.db.release_memory()?;
-        for table in ["history_index", "runs", "expiries"] {
-            crate::database::check(&self.db, &format!("quick_check({table})"))?;
-        }
-        Ok(())
-    }
-
     /// Checks the next blocks of the history, if there are any. Gives the span to go on from, and those that are damaged.
     pub fn check_history_from(&self, span: u64) -> Result<Option<(u64, Vec<u64>)>> {
         let mut statement = self.db.prepare_cached("SELECT span FROM history WHERE span >= ? ORDER BY span LIMIT ?")?;

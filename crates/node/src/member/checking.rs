@@ -2,70 +2,65 @@
 
 use super::transfers::Transfers;
 use parking_lot::Mutex;
-use splitmesh_placement::Session;
-use splitmesh_store::{self as store, Error, Reader};
+use splitmesh_store::{self as store, Error, Reader, Scrub};
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
-const LOOK_EVERY: Duration = Duration::from_secs(10);
-const REST_BETWEEN_PASSES: Duration = Duration::from_secs(50);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A start has just read the live rows, and has other work.
+const FIRST_PASS_AFTER: Duration = Duration::from_secs(10);
+const REST_BETWEEN_PASSES: Duration = Duration::from_secs(60);
 /// After each step it rests this many times as long as the step took.
 const REST_FACTOR: u32 = 50;
 
 type SharedReader = Arc<Mutex<Reader>>;
 
+/// Any read can meet a bad page: a client's, a load's or a snapshot's.
+pub async fn watch_reads(transfers: Transfers) {
+    let check = || {
+        let has_met_damage = transfers.shared.backups.lock().has_met_damage();
+        ready(if has_met_damage { Err(Error::Damaged("a read has met a bad page".into())) } else { Ok(()) })
+    };
+    watch(&transfers, Duration::ZERO, check).await;
+}
+
 pub async fn watch_live_rows(transfers: Transfers, reader: SharedReader) {
-    let watch = Watch::new(transfers);
-    loop {
-        let Some(began_in) = watch.next_look().await else { continue };
-        watch.judge(began_in, check_live_rows(&reader).await).await;
-    }
+    sleep(FIRST_PASS_AFTER).await;
+    watch(&transfers, REST_BETWEEN_PASSES, || check_live_rows(&reader)).await;
 }
 
 /// On its own, since a pass over a long history takes hours.
-pub async fn watch_history(transfers: Transfers, reader: SharedReader) {
-    let (watch, mut lost) = (Watch::new(transfers), BTreeSet::new());
+pub async fn watch_pages_and_history(transfers: Transfers, reader: SharedReader) {
+    sleep(FIRST_PASS_AFTER).await;
+    let lost = Mutex::default();
+    watch(&transfers, REST_BETWEEN_PASSES, || check_pages_and_history(&reader, &transfers, &lost)).await;
+}
+
+async fn watch<F: Future<Output = store::Result<()>>>(transfers: &Transfers, rest: Duration, check: impl Fn() -> F) {
+    // The member does not serve while it copies.
+    let session_if_spare = || {
+        let can_be_spared = transfers.group.status().borrow().failures_to_spare > 0;
+        transfers.shared.own_session().filter(|_| can_be_spared)
+    };
     loop {
-        let Some(began_in) = watch.next_look().await else { continue };
-        let checked = check_history(&reader, &watch.transfers, &mut lost).await;
-        watch.judge(began_in, checked).await;
-    }
-}
-
-struct Watch {
-    transfers: Transfers,
-}
-
-impl Watch {
-    fn new(transfers: Transfers) -> Self {
-        Self { transfers }
-    }
-
-    /// The member does not serve while it copies.
-    fn session_if_spare(&self) -> Option<Session> {
-        let can_be_spared = self.transfers.group.status().borrow().failures_to_spare > 0;
-        self.transfers.shared.own_session().filter(|_| can_be_spared)
-    }
-
-    async fn next_look(&self) -> Option<Session> {
         sleep(LOOK_EVERY).await;
-        self.session_if_spare()
-    }
-
-    async fn judge(&self, began_in: Session, checked: store::Result<()>) {
-        if let Some(error) = checked.err().filter(Error::is_lasting) {
-            if self.session_if_spare() != Some(began_in) {
-                return;
+        let Some(began_in) = session_if_spare() else { continue };
+        match check().await.err().filter(Error::is_lasting) {
+            None => sleep(rest).await,
+            Some(_) if session_if_spare() != Some(began_in) => {}
+            Some(error) => {
+                tracing::error!(%error, "this member's database is damaged, so it copies it afresh");
+                transfers.group.copy_afresh().await;
+                sleep(REST_BETWEEN_PASSES).await;
             }
-            tracing::error!(%error, "this member's database is damaged, so it copies it afresh");
-            self.transfers.group.copy_afresh().await;
         }
-        sleep(REST_BETWEEN_PASSES).await;
     }
 }
 
+/// A page with a good checksum can still be wrong, if a write was lost or a bug made it.
 async fn check_live_rows(reader: &SharedReader) -> store::Result<()> {
     let mut next = take_step(reader, |reader| reader.check_live_rows().map(|()| Some(0))).await?;
     while let Some(order) = next {
@@ -75,15 +70,22 @@ async fn check_live_rows(reader: &SharedReader) -> store::Result<()> {
 }
 
 /// `lost` has the blocks that no member had whole. A copy would not mend those.
-async fn check_history(reader: &SharedReader, transfers: &Transfers, lost: &mut BTreeSet<u64>) -> store::Result<()> {
-    take_step(reader, Reader::check_history_tables).await?;
+async fn check_pages_and_history(
+    reader: &SharedReader,
+    transfers: &Transfers,
+    lost: &Mutex<BTreeSet<u64>>,
+) -> store::Result<()> {
+    let mut next = Some(Scrub::default());
+    while let Some(scrub) = next {
+        next = take_step(reader, move |reader| reader.check_pages(scrub)).await?;
+    }
     let mut from = 0;
     while let Some((next, damaged)) = take_step(reader, move |reader| reader.check_history_from(from)).await? {
         for span in damaged {
             if transfers.is_history_sound_elsewhere(span).await {
                 return Err(Error::Damaged("a block of settled messages fails its checksum".into()));
             }
-            if lost.insert(span) {
+            if lost.lock().insert(span) {
                 tracing::warn!(span, "a block of settled messages is damaged at every member that answers");
             }
         }

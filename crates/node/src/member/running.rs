@@ -148,7 +148,8 @@ impl Member {
         runtime.spawn(keep_seat(Folder::at(folder.path()), seat, group.status()));
         runtime.spawn(limits::run(transfers.clone()));
         runtime.spawn(checking::watch_live_rows(transfers.clone(), new_reader(&shared)?));
-        runtime.spawn(checking::watch_history(transfers, new_reader(&shared)?));
+        runtime.spawn(checking::watch_reads(transfers.clone()));
+        runtime.spawn(checking::watch_pages_and_history(transfers, new_reader(&shared)?));
         let (timed, mut status) = (shared.clone(), group.status());
         runtime.spawn(async move { timed.writing.keep_time().await });
         runtime.spawn(async move {
@@ -198,6 +199,7 @@ impl Member {
 
     /// What the office's handle needs.
     pub fn access(&mut self) -> store::Result<StoreAccess> {
+        let _no_snapshot = self.proposer.shared.readers.lock();
         let backups = self.proposer.shared.backups.lock().clone();
         Ok(StoreAccess { reader: backups.reader(self.history_bytes)?, backups, peers: self.peers.take() })
     }
@@ -212,7 +214,11 @@ impl Member {
         requests: mpsc::Receiver<Vec<Request>>,
     ) -> Result<JoinHandle<()>> {
         let (proposer, shared) = (self.proposer.clone(), &self.proposer.shared);
-        shared.readers.lock().push(reader);
+        let mut readers = shared.readers.lock();
+        // A snapshot may have come since it was opened.
+        reader.lock().replace_with(shared.backups.lock().reader(0)?);
+        readers.push(reader);
+        drop(readers);
         let sealer = shared.backups.lock().sealer();
         let loader =
             Loader::sharing((0..LOADERS).map(|_| new_reader(shared)).collect::<Result<_, _>>()?, driver.clone())?;

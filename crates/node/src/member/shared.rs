@@ -41,7 +41,7 @@ pub struct Shared {
     pub is_granting_less: AtomicBool,
     pub is_stopping: AtomicBool,
     pub backups: Mutex<Backups>,
-    /// All that are in use, since a snapshot replaces what they read.
+    /// All that are in use, since a snapshot replaces what they read. It is locked while that happens.
     pub readers: Mutex<Vec<Arc<Mutex<Reader>>>>,
     /// The file of bodies, for other members to read.
     pub bodies: Mutex<Arc<File>>,

@@ -9,10 +9,11 @@ use super::shared::{Checkpoints, Placement, Shared};
 use super::syncing::Syncing;
 use crate::net::Waker;
 use crate::runtime::{Announcement, Event, Mailbox, Signals, Stall, ViewState};
+use parking_lot::Mutex;
 use splitmesh_group::{Delivery, Digest, Progress};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Applier, Change, Stored};
-use splitmesh_store::{DiskKey, Error, Replication, Result, Store, Survey, Upkeep};
+use splitmesh_store::{DiskKey, Error, Reader, Replication, Result, Store, Survey, Upkeep};
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -103,9 +104,11 @@ impl StoreThread {
                 Ok(Work::Apply { batch, progress, done }) => drop(done.send(self.apply(&batch, &progress)?)),
                 Ok(Work::Reopen(done)) => {
                     drop(syncing);
+                    let shared = self.shared.clone();
+                    let readers = shared.readers.lock();
                     let survey;
                     (self.store, survey) = self.store.reopen(self.shared.member, disk_key)?;
-                    self.adopt_snapshot(survey)?;
+                    self.adopt_snapshot(survey, &readers)?;
                     syncing = start_syncing(&self)?;
                     let _ = done.send(());
                 }
@@ -359,7 +362,11 @@ impl StoreThread {
         }
     }
 
-    fn adopt_snapshot(&mut self, Survey { named, census, has_unadopted }: Survey) -> Result<()> {
+    fn adopt_snapshot(
+        &mut self,
+        Survey { named, census, has_unadopted }: Survey,
+        readers: &[Arc<Mutex<Reader>>],
+    ) -> Result<()> {
         let (shared, members) = (&self.shared, self.store.members());
         shared.placement_gate.turn_back();
         *shared.checkpoints.lock() = Checkpoints::of(&self.store)?;
@@ -369,7 +376,7 @@ impl StoreThread {
         shared.holding.reopen(self.store.dir(), named)?;
         shared.writing.drive(|writer, now| writer.on_members(now, members, false));
         shared.backups.lock().replace_with(self.store.backups());
-        for reader in &*shared.readers.lock() {
+        for reader in readers {
             reader.lock().replace_with(shared.backups.lock().reader(0)?);
         }
         (self.replication, self.upkeep, self.is_in_view) =

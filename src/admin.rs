@@ -1,6 +1,7 @@
 //! Setting up a network and changing who belongs to it.
 
 mod delegate;
+mod differences;
 mod draft;
 mod files;
 mod impact;
@@ -13,12 +14,13 @@ mod publishing;
 mod review;
 mod root;
 mod roster;
+mod rotation;
 mod signatory;
 mod sites;
 
 pub use key::{UNLOCKED_ADVICE, UNLOCKED_RISK, start_advice};
 pub use publishing::can_publish;
-pub use roster::twin_warnings;
+pub use roster::{twin_warnings, unfinished};
 
 use crate::output::{self, say};
 use anyhow::{Context, Result};
@@ -69,6 +71,7 @@ impl Report {
 }
 
 pub fn run(command: Command) -> Result<ExitCode> {
+    let is_revocation = matches!(command, Command::Delegate(Group { command: delegate::Command::Revoke { .. }, .. }));
     let (json, report) = match command {
         Command::Key(group) => (group.json, key::run(group.command)?),
         Command::Network(group) => (group.json, network::run(group.command)?),
@@ -82,7 +85,12 @@ pub fn run(command: Command) -> Result<ExitCode> {
     } else {
         say!("{}", report.text());
     }
-    Ok(ExitCode::SUCCESS)
+    // A seized office reads mail until its revocation is published, and a script must not think otherwise.
+    Ok(if is_revocation && report.json["published"] != true {
+        crate::exit::NOTHING_YET.into()
+    } else {
+        ExitCode::SUCCESS
+    })
 }
 
 fn operator_named(charter: &Charter, name: &str) -> Result<OperatorId> {

@@ -8,7 +8,10 @@ use std::sync::LazyLock;
 /// All that was ever signed: the founding, and then updates that the founded roster lacks.
 static SIGNED: LazyLock<Vec<Update>> = LazyLock::new(|| {
     let mut updates = SMALL_NETWORK.roster.updates_since(&Versions::default());
-    updates.push(SMALL_NETWORK.clone().amend(|charter| charter.policy.spies += 1).unwrap());
+    let mut network = SMALL_NETWORK.clone();
+    let rotation = network.rotate_delegate(Default::default()).unwrap();
+    updates.extend(rotation.iter().cloned().chain(network.roster.closings_due(&rotation)));
+    updates.push(network.amend(|charter| charter.policy.spies += 1).unwrap());
     updates.extend(UPDATES.iter().cloned());
     updates
 });
@@ -23,9 +26,15 @@ fn edited(mut original: Vec<u8>, edits: &[u8]) -> Vec<u8> {
 
 /// What nobody signed changes nothing.
 fn offer(update: &Update) {
-    let mut roster = SMALL_NETWORK.roster.clone();
-    let is_refused = roster.apply(update).is_err();
-    assert!(roster.digest() == SMALL_NETWORK.roster.digest() || !is_refused && SIGNED.contains(update));
+    // Pages and closings get further once their charter is there.
+    let rotation = SIGNED.iter().filter(|update| update.as_proposal().is_some()).nth(1);
+    for charter in [None, rotation] {
+        let mut roster = SMALL_NETWORK.roster.clone();
+        charter.map(|charter| roster.apply(charter).unwrap());
+        let before = roster.digest();
+        let is_refused = roster.apply(update).is_err();
+        assert!(roster.digest() == before || !is_refused && SIGNED.contains(update));
+    }
 }
 
 /// The same, for a whole roster from elsewhere.

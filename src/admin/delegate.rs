@@ -2,7 +2,8 @@
 
 use super::Report;
 use super::import::{self, Application, Links, Outcome};
-use super::signatory::{ReissueArgs, Signatory, SignatoryArgs};
+use super::rotation::TakeOverArgs;
+use super::signatory::{Signatory, SignatoryArgs};
 use super::sites::{NewSites, Sites};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -45,7 +46,7 @@ pub enum Command {
         #[command(flatten)]
         new_sites: NewSites,
     },
-    /// Void an office's key. Its name and its queued mail wait for a successor
+    /// Void an office's key. Its name and its queued mail wait for a successor. Exits 5 unless that is published
     Revoke {
         #[command(flatten)]
         signatory: SignatoryArgs,
@@ -92,8 +93,9 @@ pub enum Command {
         #[arg(long)]
         remove: bool,
     },
-    /// Sign the whole list of offices again, as a new delegate key must do first
-    Reissue(ReissueArgs),
+    /// With a new key: adopt what the old one has signed since the root's draft, and end its say
+    #[command(alias = "reissue")]
+    TakeOver(TakeOverArgs),
 }
 
 pub fn run(command: Command) -> Result<Report> {
@@ -104,35 +106,30 @@ pub fn run(command: Command) -> Result<Report> {
         Command::Import { signatory, csv, dry_run, new_sites } => {
             import::run(open(signatory)?, &csv, dry_run, new_sites)
         }
-        Command::Revoke { signatory, name } => change(open(signatory)?, &name, "is revoked", |_, office| {
-            Ok(OfficeEntry { revoked: true, ..office.clone() })
-        }),
-        Command::Succeed { signatory, name, key } => {
-            change(open(signatory)?, &name, "has its new key", |roster, office| {
-                ensure!(!roster.was_revoked(&key), "that key was revoked: make a new one with `splitmesh init office`");
-                Ok(if office.key == key { office.clone() } else { office.succeeded_by(key) })
-            })
-        }
+        Command::Revoke { signatory, name } => give(open(signatory)?, &name, None, "is revoked"),
+        Command::Succeed { signatory, name, key } => give(open(signatory)?, &name, Some(key), "has its new key"),
         Command::Rename { signatory, name, new_name } => {
             let signatory = open(signatory)?;
             signatory.publish_earlier_changes()?;
-            change(signatory, &name, "has its new name", |_, office| {
-                Ok(OfficeEntry { name: new_name, ..office.clone() })
-            })
+            let (id, office) = find(&signatory.roster, &name)?;
+            ensure!(
+                !signatory.roster.awaits_adoption(id),
+                "only a retired key has enrolled {name:?}: `take-over` first"
+            );
+            // One that is only suspended must not be voided by this.
+            let entry = OfficeEntry { name: new_name, revoked: signatory.roster.is_void(office.key), ..office.clone() };
+            sign(signatory, id, entry, "has its new name")
         }
         Command::Observer { signatory, name, remove } => set_observer(open(signatory)?, &name, !remove),
         Command::Mailbox { signatory, name, offices, remove, .. } => {
             allow_mailbox(open(signatory)?, &name, &offices, !remove)
         }
-        Command::Reissue(args) => as_delegate(Signatory::open_to_reissue(args.signatory)?)?.reissue(&args.earlier),
+        Command::TakeOver(args) => args.terms.run(open(args.signatory)?),
     }
 }
 
 fn open(args: SignatoryArgs) -> Result<Signatory> {
-    as_delegate(Signatory::open(args)?)
-}
-
-fn as_delegate(signatory: Signatory) -> Result<Signatory> {
+    let signatory = Signatory::open(args)?;
     ensure!(signatory.signer == Signer::Delegate, "that folder holds an operator's key, not the delegate's");
     Ok(signatory)
 }
@@ -143,7 +140,7 @@ fn enrol(signatory: Signatory, application: &Application, new_sites: NewSites) -
     let (id, entry) = match import::assess(&signatory.roster, application, &mut sites)? {
         Outcome::New(entry) => (signatory.roster.next_office_id(), entry),
         Outcome::Changed(id, entry) => (id, entry),
-        Outcome::Unchanged => return change(signatory, name, "is enrolled", |_, office| Ok(office.clone())),
+        Outcome::Unchanged => find(&signatory.roster, name).map(|(id, office)| (id, office.clone()))?,
         Outcome::Revoked => anyhow::bail!("that key of {name:?} was revoked: use `splitmesh delegate succeed`"),
     };
     let mut report = sign(signatory, id, entry, "is enrolled")?;
@@ -151,14 +148,15 @@ fn enrol(signatory: Signatory, application: &Application, new_sites: NewSites) -
     Ok(report)
 }
 
-fn change(
-    signatory: Signatory,
-    name: &str,
-    outcome: &str,
-    edit: impl FnOnce(&Roster, &OfficeEntry) -> Result<OfficeEntry>,
-) -> Result<Report> {
-    let (id, office) = find(&signatory.roster, name)?;
-    let entry = edit(&signatory.roster, office)?;
+/// Gives an office's id to this key, or to none.
+fn give(signatory: Signatory, name: &str, key: Option<PublicKey>, outcome: &str) -> Result<Report> {
+    let (roster, (id, _)) = (&signatory.roster, find(&signatory.roster, name)?);
+    let is_claimant = |key: PublicKey| !roster.is_void(key) && roster.claimants(id).any(|office| office.key == key);
+    let waits =
+        |key: PublicKey| roster.awaits_adoption(id) && roster.office(id).is_some_and(|office| office.key == key);
+    let is_usable = key.is_none_or(|key| !roster.was_revoked(&key) || is_claimant(key) || waits(key));
+    ensure!(is_usable, "that key was revoked: make a new one with `splitmesh init office`");
+    let entry = roster.entry_for(id, key).with_context(|| format!("there is no office {name}"))?;
     sign(signatory, id, entry, outcome)
 }
 
@@ -209,7 +207,9 @@ fn allow_mailbox(mut signatory: Signatory, name: &str, served: &[String], may: b
 }
 
 fn sign(mut signatory: Signatory, id: OfficeId, entry: OfficeEntry, outcome: &str) -> Result<Report> {
-    let is_change = signatory.roster.enrolled_office(id) != Some(&entry);
+    // A key that only a retired key has voided, or that is only suspended, reads the same as one that is revoked for good.
+    let is_signed = signatory.roster.claimants(id).next() == Some(&entry);
+    let is_change = !is_signed || signatory.roster.enrolled_office(id) != Some(&entry);
     let json = json!({ "id": id.0, "name": entry.name, "key": entry.key.to_string(), "changed": is_change });
     let report = Report::new(format!("Office {} {outcome}.", entry.name), json);
     let entries: BTreeMap<_, _> = is_change.then_some((id, entry)).into_iter().collect();

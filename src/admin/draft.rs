@@ -4,49 +4,82 @@
 //! roster file.
 
 use super::files;
-use anyhow::{Context, Result};
-use splitmesh_roster::{Charter, Proposal, Roots, Roster, Update, Versions, file};
+use anyhow::{Context, Result, ensure};
+use splitmesh_roster::{Charter, Proposal, PublicKey, Roots, Roster, Signer, Undoing, Update, Versions, file};
 use std::path::Path;
 
 pub struct Draft {
     /// `None` for a network's first charter.
     pub base: Option<Roster>,
     pub proposal: Proposal,
+    /// The pages and closings of its rotations, which follow it in the file.
+    enclosed: Vec<Update>,
 }
 
 impl Draft {
+    pub fn first(charter: Charter) -> Self {
+        Self { base: None, proposal: Proposal::new(charter), enclosed: Vec::new() }
+    }
+
     /// The draft in the file, or if all in it is signed, a new one with no changes.
     pub fn open(path: &Path) -> Result<Self> {
         files::refuse_own_roster(path)?;
         let updates = file::read_updates(path)?;
-        let draft = match updates.last().and_then(Update::as_proposal) {
+        let last = updates.iter().rposition(|update| update.enclosed_for().is_none()).unwrap_or(0);
+        let draft = || match updates.get(last).and_then(Update::as_proposal) {
             Some(proposal) => {
-                let earlier = &updates[..updates.len() - 1];
-                let base = (!earlier.is_empty()).then(|| Roster::verified(earlier)).transpose();
-                base.map(|base| Self { base, proposal: proposal.clone() }).and_then(Self::or_next)
+                let base = (last > 0).then(|| Roster::verified(&updates[..last])).transpose()?;
+                Self { base, proposal: proposal.clone(), enclosed: updates[last + 1..].to_vec() }.or_next()
             }
-            None => Roster::verified(&updates).map(Self::after),
+            None => Ok(Self::after(Roster::verified(&updates)?)),
         };
-        draft.with_context(|| path.display().to_string())
+        draft().with_context(|| path.display().to_string())
     }
 
     fn after(base: Roster) -> Self {
-        Self { proposal: Proposal::new(base.charter().next()), base: Some(base) }
+        Self { proposal: Proposal::new(base.charter().next()), base: Some(base), enclosed: Vec::new() }
     }
 
-    fn or_next(self) -> Result<Self, splitmesh_roster::Error> {
+    fn or_next(self) -> Result<Self> {
         if self.signatures_missing() == 0 {
             return self.signed_roster().map(Self::after);
         }
-        self.proposal.charter.validate(self.previous())?;
+        self.check()?;
         Ok(self)
     }
 
-    fn signed_roster(&self) -> Result<Roster, splitmesh_roster::Error> {
+    fn check(&self) -> Result<()> {
+        self.proposal.charter.validate(self.previous())?;
+        self.preview().map(drop)
+    }
+
+    /// The roster as it would be by what the draft pins.
+    pub fn preview(&self) -> Result<Option<Roster>> {
+        Ok(self.base.as_ref().map(|base| base.preview(&self.proposal.charter, &self.enclosed)).transpose()?)
+    }
+
+    fn signed_roster(&self) -> Result<Roster> {
         let update = self.proposal.clone().into_update();
-        let Some(mut roster) = self.base.clone() else { return Roster::verified(&[update]) };
+        let Some(mut roster) = self.base.clone() else { return Ok(Roster::verified(&[update])?) };
         roster.apply(&update)?;
+        roster.apply_all(&self.enclosed)?;
         Ok(roster)
+    }
+
+    /// It takes the place of any rotation of that signer that was drafted before.
+    pub fn rotate(&mut self, signer: Signer, key: PublicKey, undoing: Undoing) -> Result<()> {
+        let charter = &mut self.proposal.charter;
+        let Some(base) = self.base.as_ref().filter(|base| base.charter().signing_key(signer).is_some()) else {
+            ensure!(undoing.stolen_since.is_none(), "that key is only drafted, so it has signed nothing");
+            charter.set_signing_key(signer, key);
+            return Ok(());
+        };
+        ensure!(!base.has_had_signing_key(key), "that key signs a list already, or once did: make a new one");
+        let mut secret = [0; 32];
+        getrandom::fill(&mut secret)?;
+        self.enclosed.retain(|update| update.enclosed_for() != Some(signer));
+        self.enclosed.extend(base.draft_rotation(charter, (signer, key), undoing, secret)?);
+        Ok(())
     }
 
     pub fn previous(&self) -> Option<&Charter> {
@@ -63,12 +96,13 @@ impl Draft {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        self.proposal.charter.validate(self.previous())?;
+        self.check()?;
         if self.signatures_missing() == 0 {
             self.signed_roster()?;
         }
         let mut updates = self.base.as_ref().map_or_else(Vec::new, |base| base.updates_since(&Versions::default()));
         updates.push(self.proposal.clone().into_update());
+        updates.extend(self.enclosed.iter().cloned());
         Ok(file::save_updates(path, &updates)?)
     }
 }

@@ -1,6 +1,6 @@
 //! Reading and writing roster files, without ever writing over anything else.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use splitmesh_node::folder::Folder;
 use splitmesh_roster::{Applied, Roster, Signer, Update, file};
 use std::path::Path;
@@ -20,7 +20,7 @@ pub fn held_by(folder: &Folder) -> Result<Roster> {
 pub fn merge(roster: &mut Roster, other: &Roster) -> Result<usize> {
     let (ours, theirs) = (roster.network(), other.network());
     ensure!(ours == theirs, "these are rosters of two different networks, {ours} and {theirs}");
-    // Everything, not only what the versions call for, so that two lists with one version come to light.
+    // Everything, not only what the versions call for, which may take two rounds.
     Ok(roster.apply_all(&other.updates_since(&Default::default()))?)
 }
 
@@ -38,11 +38,14 @@ pub fn take_in(roster: &mut Roster, other: &Roster, signers: &[Signer]) -> Resul
     Ok(taken)
 }
 
-/// For a new key that has yet to reissue: adds what `other` has from the key before it. Returns how much was new.
-pub fn take_in_late(roster: &mut Roster, other: &Roster, signer: Signer) -> usize {
-    let updates = other.updates_since(&Default::default());
-    let own = updates.iter().filter(|update| update.signer() == signer);
-    own.filter(|update| roster.apply_late(update).is_ok_and(|applied| applied == Applied::New)).count()
+/// A copy of a signer's folder may give an id or a slot away again, which would take it from both holders.
+pub fn refuse_new_disputes(before: &Roster, after: &Roster) -> Result<()> {
+    let Some(new) = after.disputes().find(|new| !before.disputes().any(|old| old == *new)) else { return Ok(()) };
+    bail!(
+        "nothing was taken, since then {}. If a signer's folder was put back from a backup, and no later roster has left \
+         it, instead delete its file `roster` and `roster update` it from a running node",
+        super::differences::dispute(after, new)
+    )
 }
 
 /// Nodes and signers trust their own roster unchecked, so only checked updates may reach it.

@@ -60,12 +60,14 @@ pub fn assess(roster: &Roster, application: &Application, sites: &mut Sites) -> 
     let holder = match roster.member(key) {
         Some(Member::Office(id)) => roster.enrolled_office(id).map(|office| (id, office)),
         Some(Member::Relay(_)) => bail!("the key of {name:?} is a relay's"),
-        None => None,
+        None => roster.office_ever_with(*key).filter(|(id, office)| office.key == *key && roster.awaits_adoption(*id)),
     };
     let mut namesakes = roster.offices_spelt_like(name).map(|(_, office)| office);
     let Some((id, office)) = holder else {
         if roster.was_revoked(key) {
             let had_key = namesakes.any(|office| office.key == *key || office.former_keys.contains(key));
+            let holder = roster.office_ever_with(*key);
+            let had_key = had_key || holder.is_none_or(|(_, office)| spelling(&office.name) == spelling(name));
             ensure!(had_key, "the key of {name:?} was revoked under another name");
             return Ok(Outcome::Revoked);
         }
@@ -82,7 +84,7 @@ pub fn assess(roster: &Roster, application: &Application, sites: &mut Sites) -> 
         return Ok(Outcome::New(entry));
     };
     ensure!(spelling(name) == spelling(&office.name), "the key of {name:?} is already enrolled as {:?}", office.name);
-    let entry = OfficeEntry { card: card(roster, application, &office.card, sites)?, ..office.clone() };
+    let entry = OfficeEntry { card: card(roster, application, &office.card, sites)?, revoked: false, ..office.clone() };
     entry.validate()?;
     Ok(if entry == *office { Outcome::Unchanged } else { Outcome::Changed(id, entry) })
 }

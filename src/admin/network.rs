@@ -1,11 +1,12 @@
 //! `splitmesh network`: drafting the next charter. Drafting needs no key, and signing needs no network.
 
 use super::draft::Draft;
+use super::rotation::TheftArgs;
 use super::{Report, operator_named, review, root};
 use anyhow::{Result, ensure};
 use splitmesh_flow::Policy;
 use splitmesh_roster::names::Twins;
-use splitmesh_roster::{Charter, OperatorEntry, Proposal, PublicKey, Roots};
+use splitmesh_roster::{Charter, OperatorEntry, PublicKey, Roots, Signer};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Subcommand)]
@@ -74,6 +75,8 @@ pub enum Edit {
         name: String,
         #[command(flatten)]
         change: OperatorChange,
+        #[command(flatten)]
+        theft: TheftArgs,
     },
     /// Draft that two operators have one owner, and so count as one
     SameOwner {
@@ -102,6 +105,8 @@ pub enum Edit {
         /// Its public half
         #[arg(long)]
         key: PublicKey,
+        #[command(flatten)]
+        theft: TheftArgs,
     },
     /// Draft how many relays may collude with one whole operator. A new network has 20 spies and 6 jammers
     SetPolicy {
@@ -117,7 +122,7 @@ pub enum Edit {
 }
 
 #[derive(clap::Args)]
-#[group(required = true)]
+#[group(required = true, multiple = true)]
 pub struct OperatorChange {
     /// The public key that will sign its relays from now on
     #[arg(long)]
@@ -135,7 +140,7 @@ pub fn run(command: Command) -> Result<Report> {
         Command::Create { file, name, roots, delegate } => {
             ensure!(!file.exists(), "{} already exists, and is not overwritten", file.display());
             let charter = Charter::first(name, roots.into(), Policy::default(), delegate);
-            keep(&Draft { base: None, proposal: Proposal::new(charter) }, &file)
+            keep(&Draft::first(charter), &file)
         }
         Command::Edit(edit) => edit.run(),
         Command::Review { file } => Ok(review::review(&Draft::open(&file)?)),
@@ -161,7 +166,9 @@ impl Edit {
                 charter.add_operator(name, key, slots, seeds);
                 Ok(())
             }),
-            Self::ChangeOperator { target, name, change } => target.edit(|charter| change.apply(charter, &name)),
+            Self::ChangeOperator { target, name, change, theft } => {
+                target.redraft(|draft| change.apply(draft, &name, &theft))
+            }
             Self::SameOwner { target, first, second } => target.edit(|charter| {
                 Ok(charter.merge_owners(operator_named(charter, &first)?, operator_named(charter, &second)?)?)
             }),
@@ -173,11 +180,9 @@ impl Edit {
                 charter.roots = roots.into();
                 Ok(())
             }),
-            Self::RotateDelegate { target, key } => target.edit(|charter| {
-                ensure!(charter.delegate.key != key, "that is already the delegate's key");
-                charter.delegate = charter.appoint(key);
-                Ok(())
-            }),
+            Self::RotateDelegate { target, key, theft } => {
+                target.redraft(|draft| theft.rotate(draft, Signer::Delegate, key))
+            }
             Self::SetPolicy { target, spies, jammers } => target.edit(|charter| {
                 charter.policy = Policy { spies, jammers };
                 Ok(())
@@ -187,15 +192,17 @@ impl Edit {
 }
 
 impl OperatorChange {
-    fn apply(self, charter: &mut Charter, name: &str) -> Result<()> {
-        let signer = self.key.map(|key| charter.appoint(key));
-        let operator = operator_mut(charter, name)?;
-        operator.signer = signer.filter(|signer| signer.key != operator.signer.key).unwrap_or(operator.signer);
+    fn apply(self, draft: &mut Draft, name: &str, theft: &TheftArgs) -> Result<Vec<String>> {
+        let signer = Signer::Operator(operator_named(&draft.proposal.charter, name)?);
+        let present = draft.previous().and_then(|charter| charter.signing_key(signer)).map(|present| present.key);
+        let new_key = self.key.filter(|key| Some(*key) != present || theft.is_given());
+        let notes = new_key.map(|key| theft.rotate(draft, signer, key)).transpose()?;
+        let operator = operator_mut(&mut draft.proposal.charter, name)?;
         operator.slots = self.slots.unwrap_or(operator.slots);
         if !self.seeds.is_empty() {
             operator.seeds = self.seeds;
         }
-        Ok(())
+        Ok(notes.unwrap_or_default())
     }
 }
 
@@ -206,11 +213,19 @@ fn operator_mut<'a>(charter: &'a mut Charter, name: &str) -> Result<&'a mut Oper
 
 impl Target {
     fn edit(&self, change: impl FnOnce(&mut Charter) -> Result<()>) -> Result<Report> {
+        self.redraft(|draft| change(&mut draft.proposal.charter).map(|()| Vec::new()))
+    }
+
+    /// `change` returns notes for the report.
+    fn redraft(&self, change: impl FnOnce(&mut Draft) -> Result<Vec<String>>) -> Result<Report> {
         let mut draft = Draft::open(&self.file)?;
         let is_unsigned = draft.proposal.signers(draft.roots()).is_empty();
         ensure!(is_unsigned, "a root has signed this draft: gather the other signatures, or start from a new export");
-        change(&mut draft.proposal.charter)?;
-        keep(&draft, &self.file)
+        let notes = change(&mut draft)?;
+        let mut report = keep(&draft, &self.file)?;
+        report.json["notes"] = serde_json::json!(notes);
+        report.lines.extend(notes);
+        Ok(report)
     }
 }
 

@@ -2,7 +2,8 @@
 
 use super::Report;
 use super::init::{Errand, RelayDetails, parse_request};
-use super::signatory::{ReissueArgs, Signatory, SignatoryArgs};
+use super::rotation::TakeOverArgs;
+use super::signatory::{Signatory, SignatoryArgs};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use splitmesh_flow::{OperatorId, Slot};
@@ -47,8 +48,9 @@ pub enum Command {
         /// The slot's number, or the name of the relay in it
         slot: String,
     },
-    /// Sign the whole list of relays again, as a new operator key must do first
-    Reissue(ReissueArgs),
+    /// With a new key: adopt what the old one has signed since the root's draft, and end its say
+    #[command(alias = "reissue")]
+    TakeOver(TakeOverArgs),
 }
 
 #[derive(clap::Args)]
@@ -98,15 +100,12 @@ pub fn run(command: Command) -> Result<Report> {
             signatory.record(signatory.roster.sign_vacancy(&signatory.identity, slot).map(|update| vec![update]))?;
             signatory.hand_out(Report::new(format!("Slot {} is vacant.", slot.index), json!({ "slot": slot.index })))
         }
-        Command::Reissue(args) => as_operator(Signatory::open_to_reissue(args.signatory)?)?.0.reissue(&args.earlier),
+        Command::TakeOver(args) => args.terms.run(open(args.signatory)?.0),
     }
 }
 
 fn open(args: SignatoryArgs) -> Result<(Signatory, OperatorId)> {
-    as_operator(Signatory::open(args)?)
-}
-
-fn as_operator(signatory: Signatory) -> Result<(Signatory, OperatorId)> {
+    let signatory = Signatory::open(args)?;
     let Signer::Operator(id) = signatory.signer else {
         bail!("that folder holds the delegate's key, not an operator's")
     };

@@ -9,7 +9,7 @@ use splitmesh_api::Status;
 use splitmesh_protocol::OfficeStatus;
 use splitmesh_protocol::wire::Refusal;
 use splitmesh_roster::quorum::Quorum;
-use splitmesh_roster::{Roster, Signer, Update, file};
+use splitmesh_roster::{Roster, Signer, file};
 use std::io::Read;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -32,21 +32,9 @@ impl Publisher {
 
     /// The roster in force. The office's file may be some seconds behind it.
     pub fn roster(&self) -> Result<Roster> {
-        Ok(file::decode_own(&self.download("roster")?)?)
-    }
-
-    /// That roster, with all that relays have offered from retired keys.
-    pub fn roster_with_late_updates(&self) -> Result<Roster> {
-        let (late, mut roster) = (file::decode_updates(&self.download("roster/late")?)?, self.roster()?);
-        // Those that it refuses were overtaken.
-        late.iter().for_each(|update| _ = roster.apply_late(update));
-        Ok(roster)
-    }
-
-    fn download(&self, path: &str) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        self.client.stream(path, &[])?.read_to_end(&mut bytes)?;
-        Ok(bytes)
+        self.client.stream("roster", &[])?.read_to_end(&mut bytes)?;
+        Ok(file::decode_own(&bytes)?)
     }
 
     /// Hands the office whatever it lacks. Returns whether the office's roster is then published.
@@ -56,13 +44,12 @@ impl Publisher {
         let mut lacking = files::take_in(&mut held, roster, signers)?;
         // An office asks its relays afresh only when it is handed something, and it may have got the change by a link.
         if lacking.is_empty() {
-            lacking.extend(roster.charters_alone().updates_since(&Default::default()).pop());
+            lacking.push(roster.latest_charter());
         }
         let path = if self.removed_are_stopped { "roster?removed_are_stopped=true" } else { "roster" };
         if let Err(refusal) = self.client.post(path, &file::encode_updates(&lacking)) {
             // The office may refuse another signer's vacancy, and that must not hold up a revocation.
-            let is_vacancy = |it: &Update| matches!(it.signer(), Signer::Operator(_)) && roster.only_voids(it);
-            if lacking.extract_if(.., |it| is_vacancy(it) && !signers.contains(&it.signer())).count() == 0 {
+            if lacking.extract_if(.., |it| it.is_vacancy() && !signers.contains(&it.signer())).count() == 0 {
                 return Err(refusal);
             }
             self.client.post(path, &file::encode_updates(&lacking))?;

@@ -1,10 +1,10 @@
 //! What a draft charter changes, in words. Every field is covered, since a root signs on this alone.
 
 use super::draft::Draft;
-use super::{Report, impact};
+use super::{Report, differences, impact};
 use crate::output::count;
 use serde_json::json;
-use splitmesh_roster::{Charter, OperatorEntry};
+use splitmesh_roster::{Charter, OperatorEntry, Roster, Signer};
 
 pub fn review(draft: &Draft) -> Report {
     let (charter, changes) = (&draft.proposal.charter, changes(draft));
@@ -51,7 +51,33 @@ pub fn changes(draft: &Draft) -> Vec<String> {
         let news = operator_changes(now, operator, was.and_then(|was| was.operator(id)));
         changes.extend(news.into_iter().map(|change| format!("operator {} {change}", operator.name)));
     }
+    if let (Some(base), Ok(Some(pinned))) = (&draft.base, draft.preview()) {
+        let signers = now.operators().map(|(id, _)| Signer::Operator(id)).chain([Signer::Delegate]);
+        let rotated =
+            signers.filter(|it| base.charter().signing_key(*it).is_some_and(|was| Some(was) != now.signing_key(*it)));
+        changes.extend(rotated.flat_map(|signer| pin_changes(now, base, &pinned, signer)));
+    }
     changes
+}
+
+/// The root vouches for all that it pins, so this has whatever differs from what the old key has signed.
+fn pin_changes(charter: &Charter, base: &Roster, pinned: &Roster, signer: Signer) -> Vec<String> {
+    let (name, differences) = (differences::signer_name(base, signer), differences::between(base, pinned, signer));
+    let listed =
+        |what: &str, names: Vec<String>| (!names.is_empty()).then(|| format!("  {what}: {}", names.join(", ")));
+    let freed = base.void_keys().filter(|key| signer == Signer::Delegate && !pinned.is_void(*key)).count();
+    let changes = [
+        Some(match (charter.pins(signer), charter.disowns(signer)) {
+            (false, _) => format!("the old key of {name} KEEPS ITS SAY until the new one takes over: draft this again"),
+            (true, false) => format!("the list of {name} stands as in this file"),
+            (true, true) => format!("the old key of {name} was stolen, and its list stands as in this file"),
+        }),
+        listed("but these COME INTO FORCE", differences.gained),
+        listed("but these go out of force", differences.lost),
+        listed("but these get other details or roles", differences.altered),
+        (freed > 0).then(|| format!("  but NO LONGER VOID: {}", count(freed, "key"))),
+    ];
+    changes.into_iter().flatten().collect()
 }
 
 fn operator_changes(charter: &Charter, now: &OperatorEntry, was: Option<&OperatorEntry>) -> Vec<String> {

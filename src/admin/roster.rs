@@ -1,14 +1,15 @@
 //! `splitmesh roster`: looking at a roster, and moving it about.
 
 use super::publishing::{Publisher, VOID_OFFICE, publication};
-use super::{Report, files};
+use super::rotation::open_handovers;
+use super::{Report, differences, files};
 use crate::output::{count, some_of};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use splitmesh_node::folder::Folder;
 use splitmesh_roster::names::spelt_out;
 use splitmesh_roster::quorum::{SECOND_QUORUM, may_make_second_quorum, removed_voters};
-use splitmesh_roster::{Member, OfficeId, PublicKey, Roster, Signer, file};
+use splitmesh_roster::{Member, OfficeEntry, OfficeId, PublicKey, Roster, Signer, Update, file};
 use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
@@ -58,26 +59,39 @@ pub fn run(command: Command) -> Result<Report> {
             let id = offered.network().to_string();
             let is_expected = network.is_none_or(|expected| expected.eq_ignore_ascii_case(&id));
             ensure!(is_expected, "{} is the roster of another network, {id}", source.display());
-            update(&Folder::at(dir), &offered, removed_are_stopped)
+            let enclosed = if source.is_dir() { Vec::new() } else { file::read_updates(&source)? };
+            take(&Folder::at(dir), &offered, &enclosed, removed_are_stopped)
         }
     }
 }
 
 pub fn update(folder: &Folder, offered: &Roster, removed_are_stopped: bool) -> Result<Report> {
+    take(folder, offered, &[], removed_are_stopped)
+}
+
+/// `enclosed` may have closings that the root's file holds back.
+fn take(folder: &Folder, offered: &Roster, enclosed: &[Update], removed_are_stopped: bool) -> Result<Report> {
     let key = folder.identity()?.public();
     let lock = folder.lock();
     let is_first = !folder.roster_path().exists();
     let before = if is_first { offered.clone() } else { folder.roster()? };
     let mut roster = before.clone();
-    let mut new = files::merge(&mut roster, offered)?;
-    if let Some(signer) = roster.signer_with(key) {
-        new += files::take_in_late(&mut roster, offered, signer);
-    }
+    let new = files::merge(&mut roster, offered)?;
+    files::refuse_new_disputes(&before, &roster)?;
     let is_old = new == 0 && roster.digest() != offered.digest();
     let (is_running, mut published) = (lock.is_err() && folder.token_path().exists(), false);
     if is_running {
         let office = Publisher { removed_are_stopped, ..Publisher::open(folder.path())? };
+        ensure!(
+            before.member(&key).is_none() || roster.member(&key).is_some() || roster.is_void(key),
+            "nothing was taken. That rotation was drafted on a roster that lacks this office, which could then not publish \
+             it. Use another office, or have the new key hand it in with `take-over --office`"
+        );
         published = office.publish(&roster, &[Signer::Root, Signer::Delegate])?;
+        roster = office.roster()?;
+        if published && roster.apply_all(&roster.closings_due(enclosed))? > 0 {
+            published = office.publish(&roster, &[Signer::Root])?;
+        }
     } else {
         let _lock = lock.context("the folder is in use, and only an office takes updates while it runs")?;
         // A signer's new nodes spread it too. But its scripts must be able to catch up, and one operator is no side.
@@ -86,13 +100,7 @@ pub fn update(folder: &Folder, offered: &Roster, removed_are_stopped: bool) -> R
         ensure!(removed_are_stopped || !is_risky || !may_make_second_quorum(&before, &roster), SECOND_QUORUM);
         folder.roster_file()?.save(&roster)?;
     }
-    let in_force: Vec<_> = roster.voided_only_in(offered).map(|office| office.name.clone()).collect();
-    ensure!(
-        in_force.is_empty(),
-        "that roster voids the key of {}, and this one does NOT take that, as a retired key signed it. The rest was \
-         taken. If it is meant, revoke again with the delegate's present key",
-        some_of(&in_force)
-    );
+    refuse_retired_keys_voidings(&before, offered, &roster)?;
     let (network, name, role) = (roster.network().to_string(), &roster.charter().name, role(&roster, key));
     let outcome = match (is_first, is_running) {
         (true, _) => format!("Joined network {name}, id {network}."),
@@ -105,8 +113,27 @@ pub fn update(folder: &Folder, offered: &Roster, removed_are_stopped: bool) -> R
     };
     let json = json!({ "network": network, "new": new, "older": is_old, "published": published, "role": role });
     let mut lines = vec![outcome, format!("This folder's key is {role}.")];
-    lines.extend(awaited_reissues(&roster).filter(|_| is_running));
+    lines.extend(open_handovers(&roster).into_iter().filter(|_| is_running));
     Ok(Report { lines, json })
+}
+
+/// One that comes after the rotation is dropped, or may be once the handover is closed, so it is never published.
+fn refuse_retired_keys_voidings(before: &Roster, offered: &Roster, after: &Roster) -> Result<()> {
+    let unadopted = after.unadopted(Signer::Delegate);
+    let is_retired_keys = after.charter().delegate != offered.charter().delegate;
+    let is_at_risk = |(id, office): &(OfficeId, &OfficeEntry)| match office.revoked {
+        true => is_retired_keys && !before.is_void(office.key) && unadopted.contains(&Member::Office(*id)),
+        false => !office.former_keys.contains(&office.key),
+    };
+    let at_risk = after.offices().filter(|(_, office)| offered.is_void(office.key)).filter(is_at_risk);
+    let names: Vec<_> = at_risk.map(|(_, office)| office.name.clone()).collect();
+    ensure!(
+        names.is_empty(),
+        "that roster voids the key of {}, but a retired key signed that, so it does NOT last. The rest was taken. If it \
+         is meant, revoke again with the delegate's present key",
+        some_of(&names)
+    );
+    Ok(())
 }
 
 fn role(roster: &Roster, key: PublicKey) -> String {
@@ -162,18 +189,14 @@ fn root_count(roster: &Roster) -> String {
     count(roster.charter().roots.keys.len(), "root key")
 }
 
-fn awaited_reissues(roster: &Roster) -> impl Iterator<Item = String> {
-    let operators = roster.charter().operators().map(|(id, operator)| (Signer::Operator(id), operator.name.as_str()));
-    let signers = operators.chain([(Signer::Delegate, "the delegate")]);
-    let rotated = signers.filter(|(signer, _)| roster.awaits_reissue(*signer));
-    rotated.map(|(_, name)| {
-        format!("{name} has a new key, and has yet to `reissue` its list. Until then the old key can still revoke what is in it")
-    })
+/// What a signer has yet to put right.
+pub fn unfinished(roster: &Roster) -> Vec<String> {
+    open_handovers(roster).into_iter().chain(roster.disputes().map(|it| differences::dispute(roster, it))).collect()
 }
 
 fn warnings(roster: &Roster) -> Vec<String> {
-    let contested = roster.contested_keys().map(|key| format!("two operators list the key {key}, so it holds no slot"));
-    awaited_reissues(roster).chain(contested).chain(twin_warnings(roster)).collect()
+    let contested = roster.contested_keys().map(|key| format!("two slots list the key {key}, so it holds neither"));
+    unfinished(roster).into_iter().chain(contested).chain(twin_warnings(roster)).collect()
 }
 
 pub fn twin_warnings(roster: &Roster) -> Vec<String> {

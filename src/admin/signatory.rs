@@ -1,32 +1,13 @@
 //! Where the delegate or an operator signs: a folder with its key and its copy of the roster.
 
-use super::publishing::{Publisher, VOID_OFFICE, publication};
+use super::publishing::{Publisher, publication};
 use super::{Report, files};
-use crate::output::{count, some_of};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
-use splitmesh_roster::{Applied, Error, Identity, Reissue, Reissued, Roster, Signer, Update, file};
-use std::collections::BTreeSet;
-use std::fs::{self, File};
+use splitmesh_roster::{Error, Identity, Roster, Signer, Update, file};
+use std::fs::File;
 use std::path::PathBuf;
-
-const BASIS: &str = "reissued-as-in";
-
-/// What the key's last reissues rested on, if they had `--as-in`. Otherwise the file is empty.
-#[derive(serde::Serialize, serde::Deserialize)]
-struct Basis {
-    /// Its digest.
-    roster: u64,
-    brought_back: BTreeSet<String>,
-}
-
-impl Basis {
-    fn new(roster: &Roster) -> Self {
-        Self { roster: roster.digest(), brought_back: BTreeSet::new() }
-    }
-}
 
 #[derive(clap::Args)]
 pub struct SignatoryArgs {
@@ -41,27 +22,6 @@ pub struct SignatoryArgs {
     out: Option<PathBuf>,
 }
 
-#[derive(clap::Args)]
-pub struct ReissueArgs {
-    #[command(flatten)]
-    pub signatory: SignatoryArgs,
-    #[command(flatten)]
-    pub earlier: EarlierList,
-}
-
-#[derive(clap::Args)]
-pub struct EarlierList {
-    /// Take the list from this roster, made before the old key was stolen. Keys that were enrolled or voided since are void
-    #[arg(long, value_name = "FILE")]
-    as_in: Option<PathBuf>,
-    /// An office or relay of that roster whose key was voided since, by the thief. Give it once for each
-    #[arg(long, value_name = "NAME", requires = "as_in")]
-    bring_back: Vec<String>,
-    /// Where no office can be used: a node's folder or roster file, with the old key's latest changes
-    #[arg(long, value_name = "SOURCE", conflicts_with = "office")]
-    catch_up: Option<PathBuf>,
-}
-
 pub struct Signatory {
     pub identity: Identity,
     pub roster: Roster,
@@ -72,14 +32,7 @@ pub struct Signatory {
 }
 
 impl Signatory {
-    /// Refuses a folder whose list has forked from the office's, since one more change could hide that.
     pub fn open(args: SignatoryArgs) -> Result<Self> {
-        let signatory = Self::open_to_reissue(args)?;
-        signatory.unpublished()?;
-        Ok(signatory)
-    }
-
-    pub fn open_to_reissue(args: SignatoryArgs) -> Result<Self> {
         let (folder, dir) = (Folder::at(&args.dir), args.dir.display());
         let identity = folder.identity()?;
         ensure!(!folder.settings_path().exists(), "{dir} is a node's folder: --dir needs the one with the signing key");
@@ -91,6 +44,7 @@ impl Signatory {
             let office = Publisher::open(office)?.roster()?;
             ensure!(roster.network() == office.network(), "that office belongs to another network");
             files::take_in(&mut roster, &office, &[Signer::Root])?;
+            files::refuse_new_disputes(&office, &roster)?;
         }
         if let Some(out) = &args.out {
             files::check_replaceable(out, &roster)?;
@@ -104,10 +58,7 @@ impl Signatory {
     /// Whether this key has signed anything that the office lacks.
     fn unpublished(&self) -> Result<bool> {
         let Some(office) = &self.args.office else { return Ok(false) };
-        let lacking = files::take_in(&mut Publisher::open(office)?.roster()?, &self.roster, &[self.signer]).context(
-            "that office refuses what this folder has signed. If the folder was put back from a backup, and no later \
-             roster has left it, delete its file `roster` and `roster update` it from the office",
-        )?;
+        let lacking = files::take_in(&mut Publisher::open(office)?.roster()?, &self.roster, &[self.signer])?;
         Ok(lacking.iter().any(|update| update.signer() == self.signer))
     }
 
@@ -120,17 +71,17 @@ impl Signatory {
         Ok(())
     }
 
+    /// Publishes this roster, and takes in all that a quorum holds. False without an office, or if no quorum shows it.
+    pub fn level_with_a_quorum(&mut self) -> Result<bool> {
+        let Some(office) = self.args.office.as_deref().map(Publisher::open).transpose()? else { return Ok(false) };
+        let is_published = office.publish(&self.roster, &[self.signer])?;
+        files::take_in(&mut self.roster, &office.roster()?, &[Signer::Root, self.signer])?;
+        Ok(is_published)
+    }
+
     /// Makes what was signed durable. Only then may it leave, or a crash could lead to its version being signed twice.
     pub fn record(&mut self, signed: Result<Vec<Update>, Error>) -> Result<()> {
-        let updates = match signed {
-            Err(Error::NeedsReissue(_)) => bail!("this key is new, so `reissue` its list first"),
-            Err(Error::Gap(_)) => bail!(
-                "this folder lacks updates that its key signed: take in a running node's roster, and if that does not \
-                 help, have the root rotate the key"
-            ),
-            signed => signed?,
-        };
-        self.roster.apply_all(&updates)?;
+        self.roster.apply_all(&signed?)?;
         Ok(Folder::at(&self.args.dir).roster_file()?.save(&self.roster)?)
     }
 
@@ -153,14 +104,11 @@ impl Signatory {
         };
         let is_shown = Publisher::open(office)?.publish(&self.roster, &[self.signer]).with_context(kept)?;
         let mut held = Publisher::open(office)?.roster()?;
-        let own = self.roster.updates_since(&Default::default());
-        let is_held = own.iter().filter(|update| update.signer() == self.signer).all(|update| {
-            // What the key before it signed may have been overtaken.
-            self.roster.is_late(update) || held.apply(update).is_ok_and(|applied| applied == Applied::Known)
-        });
-        let is_published = is_shown && is_held;
+        let lacking = files::take_in(&mut held, &self.roster, &[])?;
+        let is_published = is_shown && lacking.iter().all(|update| update.signer() != self.signer);
+        // The handover may have been closed before the relays heard of this change.
         ensure!(
-            is_published || held.signer_with(self.identity.public()).is_some(),
+            held.signer_with(self.identity.public()).is_some(),
             "the change is not published, since this key was retired meanwhile: make it again with the new key"
         );
         report.json["published"] = json!(is_published);
@@ -172,92 +120,4 @@ impl Signatory {
         });
         Ok(report)
     }
-
-    pub fn reissue(mut self, earlier: &EarlierList) -> Result<Report> {
-        let as_in = earlier.as_in.as_deref().map(files::read).transpose()?;
-        let mut office = earlier.catch_up.as_deref().map(files::read).transpose()?;
-        let (mut is_checked, mut before) = (false, office.clone().unwrap_or_else(|| self.roster.clone()));
-        if let Some(dir) = &self.args.office {
-            let publisher = Publisher::open(dir)?;
-            // Once the relays have the charter, the old key's list can grow no more.
-            is_checked = publisher.publish(&self.roster.charters_alone(), &[Signer::Root])?;
-            ensure!(
-                !publisher.is_void()?,
-                "nothing was signed. {VOID_OFFICE}. Without an office, reissue with `--catch-up` and that relay's folder"
-            );
-            before = publisher.roster()?;
-            office = Some(if is_checked { before.clone() } else { publisher.roster_with_late_updates()? });
-        }
-        let (mut basis, basis_path) = (as_in.as_ref().map(Basis::new), self.args.dir.join(BASIS));
-        let note = fs::read(&basis_path).ok();
-        ensure!(
-            as_in.is_none() || note.is_some() || self.roster.awaits_reissue(self.signer),
-            "nothing was signed. This key has signed the list before, and its folder lacks the file `{BASIS}`, which tells \
-             its own work from a thief's. If the folder was restored, put that file back. Or run `reissue` without \
-             `--as-in` first: the next with it then voids all that was enrolled since that roster, also by this key"
-        );
-        // With none of the old key's entries about, a plain reissue signs only what the last one left.
-        let has_old_entries = office.iter().chain([&self.roster]).any(|roster| roster.awaits_reissue(self.signer));
-        let keeps_basis = as_in.is_none() && note.is_some() && !has_old_entries;
-        let last = note.and_then(|json| serde_json::from_slice::<Basis>(&json).ok());
-        let last = last.filter(|last| basis.as_ref().is_some_and(|basis| basis.roster == last.roster));
-        let is_repeat = last.is_some();
-        basis = last.or(basis);
-        let named_before = Vec::from_iter(basis.iter().flat_map(|basis| basis.brought_back.clone()));
-        basis.iter_mut().for_each(|basis| basis.brought_back.extend(earlier.bring_back.clone()));
-        let bring_back = &Vec::from_iter(basis.iter().flat_map(|basis| basis.brought_back.clone()));
-        let (as_in, office) = (as_in.as_ref(), office.as_ref());
-        let terms = Reissue { as_in, bring_back, is_repeat, named_before: &named_before, office, is_checked };
-        let reissued = self.roster.reissue(&self.identity, terms);
-        let Reissued { left_void, lost_roles, duplicates, .. } = reissued.as_ref().cloned().unwrap_or_default();
-        if reissued.is_ok() && !is_repeat && !keeps_basis {
-            splitmesh_durable::replace(&basis_path, Access::Private, b"")?;
-        }
-        self.record(reissued.map(|reissued| reissued.updates))?;
-        if let Some(basis) = basis {
-            splitmesh_durable::replace(&basis_path, Access::Private, &serde_json::to_vec(&basis)?)?;
-        }
-
-        let changed = changed_names(&before, &self.roster, self.signer);
-        let mut report = Report::new(
-            "Signed the whole list again.",
-            json!({ "changed": changed, "left_void": left_void, "lost_roles": lost_roles }),
-        );
-        if !changed.is_empty() {
-            report.lines.push(format!("That changes {}: {}.", count(changed.len(), "name"), some_of(&changed)));
-        }
-        if !duplicates.is_empty() {
-            report.lines.push(format!(
-                "Two keys had enrolled each of these. It keeps its first id, and any key that either voided is void: {}.",
-                duplicates.join(", ")
-            ));
-        }
-        if !left_void.is_empty() {
-            report.lines.push(format!(
-                "Keys of these were voided after that roster was made, and stay void: {}. For each that the thief voided, \
-                 run this again with `--bring-back NAME`. One that was brought back before needs a roster from after that.",
-                left_void.join(", ")
-            ));
-        }
-        if !lost_roles.is_empty() {
-            report.lines.push(format!(
-                "These have lost a role or their mailbox since that roster was made: {}. If the thief took it, give it again with \
-                 `delegate observer` or `delegate mailbox`.",
-                lost_roles.join(", ")
-            ));
-        }
-        self.hand_out(report)
-    }
-}
-
-/// The names in the signer's list that stand for another key in force than before, or for none.
-fn changed_names(before: &Roster, after: &Roster, signer: Signer) -> Vec<String> {
-    let in_force = |roster: &Roster| -> BTreeSet<_> {
-        let offices = roster.offices().filter(|(_, office)| signer == Signer::Delegate && !office.revoked);
-        let relays = roster.relays().filter(|(slot, _)| signer == Signer::Operator(slot.operator));
-        let offices = offices.map(|(_, office)| (office.name.clone(), office.key));
-        offices.chain(relays.map(|(_, relay)| (relay.name.clone(), relay.key))).collect()
-    };
-    let names: BTreeSet<_> = (&in_force(before) ^ &in_force(after)).into_iter().map(|(name, _)| name).collect();
-    names.into_iter().collect()
 }

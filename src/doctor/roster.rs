@@ -56,9 +56,8 @@ pub fn spread(roster: &Roster, office: Option<&OfficeStatus>) -> Option<Finding>
     let jammers = usize::from(roster.rules().policy.jammers);
     let office = office.filter(|office| office.links_up > jammers);
     let (detail, advice) = if !partial.is_empty() {
-        let advice =
-            "If it lasts over a minute, take that signer's roster to a running office: splitmesh roster update";
-        (format!("the roster holds only part of what {} signed", partial.join(" and ")), advice)
+        let advice = "If it lasts over a minute, take the root's file to a running office: splitmesh roster update";
+        (format!("the roster holds only part of what the root pinned for {}", partial.join(" and ")), advice)
     } else if office.is_some_and(|office| !office.rules_confirmed && !office.links_settled) {
         let advice = "Mail waits meanwhile. If it lasts over a minute, have the operators run `doctor` on their relays. \
                       If many are down, no quorum may be left: have them started, or else replaced or vacated.";
@@ -94,6 +93,13 @@ pub fn standing(standing: anyhow::Result<RelayStanding>) -> Finding {
             Finding::bad("quorum", "not_answering", format!("it has left no word of its standing: {error}"), advice)
         }
     }
+}
+
+/// A key that was retired and can still revoke, or a place that was given twice.
+pub fn signers(roster: &Roster) -> Option<Finding> {
+    let unfinished = crate::admin::unfinished(roster);
+    let advice = "That signer should run the command with `--office`.";
+    (!unfinished.is_empty()).then(|| Finding::warning("roster", "roster_unfinished", unfinished.join("\n"), advice))
 }
 
 pub fn names(roster: &Roster) -> Option<Finding> {

@@ -52,7 +52,7 @@ fn three_thousand_offices_enrol_from_a_spreadsheet_and_a_second_run_changes_noth
     assert_eq!(import("")["unchanged"], 3_000);
     assert_eq!(agency.read("delegate/roster"), before);
 
-    crate::common::run(agency.command("delegate revoke --dir delegate").arg("thiès 5"), b"").ok();
+    crate::common::run(agency.command("delegate revoke --dir delegate").arg("thiès 5"), b"").code(5);
     agency.write(
         "offices.csv",
         csv.replace("Thiès 7;africa", "Thiès 7;asia").replace("africa", "Africa")
@@ -127,7 +127,7 @@ fn a_root_does_not_sign_two_charters_with_one_version() {
 
     agency.ok("network sign stale --dir root --yes --supersede");
     agency.ok("roster update --dir delegate net");
-    agency.run("roster update --dir delegate stale").fails_with("two different lists as version 2");
+    agency.run("roster update --dir delegate stale").fails_with("two different charters as version 2");
 }
 
 #[test]
@@ -189,27 +189,28 @@ fn replacements_that_run_at_once_take_turns() {
 }
 
 #[test]
-fn a_new_delegate_key_undoes_what_a_thief_signed_with_the_old() {
+fn the_root_undoes_what_a_thief_signed_with_the_delegates_key() {
     let agency = Agency::enrolled(1, 0, 0);
     agency.write("good", agency.read("net"));
     agency.ok(&format!("delegate succeed --dir delegate hq --key {} --out net", office_key(1)));
     agency.ok(&format!("delegate enrol --dir delegate planted --key {} --out net", office_key(2)));
 
-    agency.ok(&format!("network rotate-delegate net --key {}", agency.ok("key new --dir second")));
+    let draft = format!("network rotate-delegate net --key {} --stolen-since good", agency.ok("key new --dir second"));
+    assert!(agency.ok(&draft).contains("stay void: hq."));
+    let review = agency.ok(&format!("{draft} --bring-back hq"));
+    assert!(review.contains("COME INTO FORCE: hq\n") && review.contains("out of force: hq, planted\n"), "{review}");
     agency.ok("network sign net --dir root --yes");
     for dir in ["delegate", "second"] {
         agency.ok(&format!("roster update --dir {dir} net"));
     }
     agency.run("delegate revoke --dir delegate goma").fails_with("signs nothing");
-    agency.run("delegate revoke --dir second planted").fails_with("`reissue` its list first");
-    assert_eq!(agency.json("delegate reissue --dir second --as-in good --out net")["left_void"], json!(["hq"]));
-    assert_eq!(agency.roster("net")["offices"][0]["revoked"], true);
-    agency.ok("delegate reissue --dir second --as-in good --bring-back hq --out net");
+    agency.run("delegate reissue --dir second --as-in good").fails_with("--stolen-since");
 
     let roster = agency.roster("net");
     assert_eq!(roster["offices"][0]["key"], agency.ok("key show --dir hq"));
     assert_eq!(roster["offices"][0]["revoked"], false);
-    assert_eq!([&roster["offices"][2]["revoked"], &roster["warnings"]], [&json!(true), &json!([])]);
+    assert_eq!(roster["offices"][2]["revoked"], true);
+    assert!(roster["warnings"][0].as_str().unwrap().contains("yet to `take-over`"), "no relay has shown it");
 }
 
 #[test]
@@ -218,7 +219,7 @@ fn mistakes_are_refused_with_the_cause() {
     agency.write("foreign", Agency::chartered(1, 0, 0).read("net"));
     agency.write("cut", &agency.read("net")[..300]);
     let (goma, north) = (agency.ok("key show --dir goma"), agency.ok("key show --dir north"));
-    agency.ok("delegate revoke --dir delegate goma");
+    agency.run("delegate revoke --dir delegate goma").code(5);
     let mistakes = [
         ("roster update --dir hq foreign".into(), "two different networks"),
         ("roster update --dir root net --network 00".into(), "another network"),
@@ -378,5 +379,6 @@ fn a_new_operator_key_takes_in_what_the_old_one_signed_after_the_draft() {
     agency.ok("operator reissue --dir second");
     agency.ok("roster update --dir hq second");
     let roster = agency.roster("hq");
-    assert_eq!([&roster["relays"][0]["name"], &roster["warnings"]], [&json!("north-1"), &json!([])]);
+    assert_eq!(roster["relays"][0]["name"], "north-1");
+    assert!(roster["warnings"][0].as_str().unwrap().ends_with("can still revoke"), "nothing is left to adopt");
 }

@@ -118,22 +118,22 @@ fn mail_caught_on_its_way_to_a_seized_office_reaches_the_successor_or_fails_visi
 }
 
 #[test]
-fn a_running_office_refuses_an_old_roster_and_a_second_list_with_one_version() {
+fn neither_an_old_roster_nor_a_copy_of_the_delegates_folder_undoes_a_revocation() {
     let agency = Agency::enrolled(1, 0, 0);
     let (hq, _hq) = agency.start_office("hq", "hq");
     std::fs::create_dir(agency.path("copy")).unwrap();
     for name in ["identity.key", "roster"] {
         agency.write(&format!("copy/{name}"), agency.read(&format!("delegate/{name}")));
     }
-    agency.ok("delegate revoke --dir delegate goma --office hq");
-    agency.ok("delegate rename --dir copy goma juba --out fork");
+    agency.run("delegate revoke --dir delegate goma --office hq").code(5);
+    agency.ok("delegate rename --dir copy goma beni");
+    agency.ok("delegate rename --dir copy beni juba --out fork");
 
     assert_eq!(agency.json("roster update --dir hq net")["older"], true);
     assert_eq!(hq.http("POST", "/v1/roster", &[], &agency.read("net")).json()["new"], 0);
-    let refusal = hq.http("POST", "/v1/roster", &[], &agency.read("fork")).json();
-    assert!(refusal["message"].as_str().unwrap().contains("two different lists as version 3"), "{refusal}");
+    assert_eq!(hq.http("POST", "/v1/roster", &[], &agency.read("fork")).json()["new"], 1);
     let goma = &hq.get("/v1/offices")["offices"][1];
-    assert!(goma["name"] == "goma" && goma["revoked"] == true, "{goma}");
+    assert!(goma["name"] == "juba" && goma["revoked"] == true, "{goma}");
 }
 
 #[test]
@@ -178,14 +178,13 @@ fn a_large_import_before_the_first_start_reaches_every_relay_and_published_is_tr
     agency.ok("delegate import --dir delegate offices.csv --out net");
     agency.ok("roster update --dir hq net");
     let (hq, _hq) = agency.start_office("hq", "hq");
-    assert_eq!(agency.json("delegate revoke --dir delegate camp-1 --office hq")["published"], false);
+    assert!(agency.run("delegate revoke --dir delegate camp-1 --office hq").code(5).stdout().contains("Not published"));
 
     // All that goma has of the import is its last update.
     let goma = Folder::at(agency.path("goma"));
     let (mut partial, whole) = (goma.roster().unwrap(), Folder::at(agency.path("delegate")).roster().unwrap());
     partial.apply(whole.updates_since(&partial.versions()).last().unwrap()).unwrap();
     goma.roster_file().unwrap().save(&partial).unwrap();
-    assert!(agency.run("doctor --dir goma").code(1).stdout().contains("only part of what the delegate signed"));
 
     let (_relays, _goma) = (agency.start_relays(1), agency.start_office("goma", "goma"));
     hq.wait_for_can_send(true);

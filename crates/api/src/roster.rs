@@ -53,11 +53,6 @@ pub async fn export(api: App) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, "application/octet-stream")], file::export(&api.office.roster()))
 }
 
-pub async fn late(api: App) -> Result<impl IntoResponse> {
-    let updates = api.office.ask(|office, _, _| office.late_updates()).await?;
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], file::encode_updates(&updates)))
-}
-
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Terms {

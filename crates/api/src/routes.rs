@@ -41,7 +41,6 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/collect", bare(post(inbox::collect_many)));
     let administering = Router::new()
         .route("/v1/roster", bare(get(roster::export)).post(roster::submit))
-        .route("/v1/roster/late", bare(get(roster::late)))
         .route("/v1/members", bare(post(founding::found)))
         .route("/v1/tokens", bare(post(manage::create).get(manage::list)))
         .route("/v1/tokens/{name}", bare(delete(manage::revoke)))

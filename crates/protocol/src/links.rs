@@ -1,6 +1,5 @@
 //! What offices and relays both do with a link: find out who is on it, and queue for it.
 
-mod late_updates;
 mod other_versions;
 mod rate_limit;
 mod ration;
@@ -17,7 +16,6 @@ use crate::fair_queue::{FairQueue, Queue, Source};
 use crate::tuning::{LinkTuning, RelayTuning, Tuning};
 use crate::wire::{Frame, FrameError, OutgoingFrame, Refusal, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, UnsealedAction, Warning};
-use late_updates::LateUpdates;
 use ration::Ration;
 use rustc_hash::FxHashMap;
 use spacing::{Meter, Spacer};
@@ -85,7 +83,6 @@ pub(crate) struct Links {
     /// What this office has asked of its relays.
     spacing_ms: u8,
     witnesses: Witnesses,
-    late_updates: LateUpdates,
     /// The answers to syncs that have more pages.
     answers: BTreeMap<LinkId, Answer>,
     /// All the bytes of updates that were new when they came.
@@ -120,7 +117,6 @@ impl Links {
             spacer: Spacer::new(&tuning.relay.spacing),
             meter: Meter::default(),
             spacing_ms: 0,
-            late_updates: LateUpdates::default(),
             answers: BTreeMap::new(),
             news_bytes: 0,
             rations: BTreeMap::new(),
@@ -479,8 +475,8 @@ impl Links {
             (Some(Member::Office(_)), Frame::Space { millis }) => {
                 self.spacer.set(link, Time::from_millis(millis.into()), &mut self.actions);
             }
-            (Some(member), Frame::Sync { versions, mutual, held }) => {
-                self.answer_sync(now, link, member, versions, mutual, held);
+            (Some(member), Frame::Sync { versions, mutual }) => {
+                self.answer_sync(now, link, member, versions, mutual);
             }
             (Some(member), Frame::NextPage) => self.send_next_page(now, link, member),
             (Some(member), frame) => {

@@ -71,7 +71,11 @@ fn main() -> Result<(), Error> {
         let old = network.roster.clone();
         let (churn, revocation) = (network.enrol_relay(&blueprint.relays[0])?.1, network.revoke(OfficeId(0))?);
         println!("  replace a relay      {} B, applied in {:.2?}", size(&churn), time(|| old.clone().apply(&churn)));
-        println!("  revoke an office     {} B", size(&revocation));
+        let applied = time(|| old.clone().apply(&revocation));
+        println!("  revoke an office     {} B, applied in {applied:.2?}", size(&revocation));
+        let rotation = network.rotate_delegate(Default::default())?;
+        let applied = time(|| old.clone().apply_all(&rotation));
+        println!("  rotate the delegate  {} KiB, applied in {applied:.2?}", size(&rotation) >> 10);
         println!("  versions             {} B", size(&old.versions()));
     }
     Ok(())

@@ -1,16 +1,18 @@
 //! Checking an update, and taking it into the roster.
 
-use crate::Applied;
 use crate::claims::{Claims, Content};
-use crate::delta::{Item, SignedDelta};
+use crate::delta::{ListId, SignedDelta};
 use crate::error::require;
-use crate::identity::encode;
-use crate::identity::short_hash;
+use crate::identity::{encode, short_hash};
+use crate::item::Item;
 use crate::list::List;
+use crate::pin::{Page, Pins};
+use crate::roles::Roles;
 use crate::sync::CLAIM_BITS;
 use crate::update::{FORMAT, Kind};
-use crate::{Charter, Enrolment, Error, MAX_UPDATE, NetworkId, Proposal, PublicKey};
-use crate::{Roster, Signer, SigningKey, Update};
+use crate::{
+    Applied, Enrolment, Error, MAX_UPDATE, NetworkId, OfficeEntry, Proposal, PublicKey, Roster, Signer, Update,
+};
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -32,63 +34,33 @@ impl Roster {
             charters: Arc::default(),
             rules: Arc::default(),
             relays: Arc::default(),
-            offices: Arc::new(List::new(0)),
-            roles: Arc::new(List::new(0)),
-            last_retired_voiding: None,
+            offices: Arc::new(List::new(1)),
+            roles: Arc::new(List::new(1)),
+            pins: Arc::default(),
+            voids_held: Arc::default(),
             cards: Claims::new(),
             profiles: Claims::new(),
             contested: BTreeSet::new(),
             digest: 0,
         };
         for update in updates {
-            roster.check_fit(update)?;
+            roster.check_fit(update).map_err(|_| Error::Damaged("an entry has no place under its charter"))?;
             roster.admit(update);
         }
-        let mut keys: Vec<_> = roster.relays().map(|(_, relay)| relay.key).collect();
-        keys.sort_unstable();
-        roster.settle(keys.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]));
+        roster.settle(roster.keys_listed_twice());
         Ok(roster)
     }
 
     /// Checks an update and takes it in. An error leaves the roster as it was.
     pub fn apply(&mut self, update: &Update) -> Result<Applied, Error> {
-        self.take(update, false)
-    }
-
-    /// Whether a retired key signed this, for a list that its successor has yet to sign.
-    pub fn is_late(&self, update: &Update) -> bool {
-        match &update.kind {
-            Kind::Relays(delta) => {
-                self.relays.get(usize::from(delta.body.list)).is_some_and(|list| list.is_late(&delta.body))
-            }
-            Kind::Offices(delta) => self.offices.is_late(&delta.body),
-            Kind::Roles(delta) => self.roles.is_late(&delta.body),
-            Kind::Charter(_) | Kind::Card(_) | Kind::Profile(_) => false,
-        }
-    }
-
-    /// Like [`Self::apply`], for an update that [is late](Self::is_late) here, but that an honest node has taken.
-    pub fn apply_late(&mut self, update: &Update) -> Result<Applied, Error> {
-        self.take(update, true)
-    }
-
-    /// Whether the update gives no key anything, and can only take a right away.
-    pub fn only_voids(&self, update: &Update) -> bool {
-        match &update.kind {
-            Kind::Offices(delta) => delta.body.items.iter().all(|(id, office)| {
-                office.revoked && self.offices.get(*id).is_none_or(|held| !office.grants_beyond(held))
-            }),
-            Kind::Relays(delta) => delta.body.items.iter().all(|(_, relay)| relay.is_none()),
-            Kind::Charter(_) | Kind::Roles(_) | Kind::Card(_) | Kind::Profile(_) => false,
-        }
-    }
-
-    fn take(&mut self, update: &Update, takes_late: bool) -> Result<Applied, Error> {
-        let applied = self.judge(update, takes_late)?;
+        let applied = self.judge(update)?;
         if applied == Applied::New {
-            self.admit(update);
-            let relay = if let Kind::Relays(delta) = &update.kind { delta.body.items[0].1.as_ref() } else { None };
-            self.settle(relay.map(|relay| relay.entry.key));
+            let changed = self.admit(update);
+            self.settle(match &update.kind {
+                Kind::Relays(delta) => self.keys_of(OperatorId(delta.body.list), changed),
+                _ if update.signer() == Signer::Root => self.keys_listed_twice(),
+                _ => Vec::new(),
+            });
         }
         Ok(applied)
     }
@@ -99,7 +71,8 @@ impl Roster {
         for update in updates {
             match roster.apply(update) {
                 Ok(applied) => new += usize::from(applied == Applied::New),
-                Err(error) if error.is_outdated() => {}
+                // An office's own word counts for nothing once its key is disowned.
+                Err(Error::Outdated { .. } | Error::Gap(Signer::Office(_))) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -107,20 +80,25 @@ impl Roster {
         Ok(new)
     }
 
-    fn judge(&self, update: &Update, takes_late: bool) -> Result<Applied, Error> {
+    fn judge(&self, update: &Update) -> Result<Applied, Error> {
         if update.format != FORMAT {
             return Err(Error::Format(update.format));
         }
         let applied = match &update.kind {
-            Kind::Charter(proposal) => self.judge_charter(proposal),
-            Kind::Relays(delta) => self.judge_relays(delta, takes_late),
-            Kind::Offices(delta) => self.judge_delegates(&self.offices, delta, takes_late),
-            Kind::Roles(delta) => self.judge_delegates(&self.roles, delta, takes_late),
-            Kind::Card(card) => self.cards.judge(card, self.network, &self.offices),
-            Kind::Profile(profile) => self.profiles.judge(profile, self.network, &self.offices),
+            Kind::Charter(proposal) | Kind::CharterWithTerms(proposal) => self.judge_charter(proposal),
+            Kind::Relays(signed) => self.judge_relays(signed),
+            Kind::Offices(signed) => self.judge_statement(&self.offices, signed, Signer::Delegate),
+            Kind::Roles(signed) => self.judge_statement(&self.roles, signed, Signer::Delegate),
+            Kind::Card(card) => self.cards.judge(card, self.network, &self.offices.view),
+            Kind::Profile(profile) => self.profiles.judge(profile, self.network, &self.offices.view),
+            Kind::Page(page) => self.pins_of(page.list, page.epoch)?.judge_page(page),
+            Kind::Closing(closing) => self.pins_of(closing.list, closing.epoch)?.judge_closing(closing),
+            Kind::HeldBack(_) => Ok(Applied::Known),
         }?;
-        let fits = applied == Applied::Known || encode(update).len() <= MAX_UPDATE;
-        require!(fits, "an update takes at most {MAX_UPDATE} bytes");
+        if applied == Applied::New {
+            require!(update.fits(), "an update takes at most {MAX_UPDATE} bytes");
+            self.check_fit(update)?;
+        }
         Ok(applied)
     }
 
@@ -136,115 +114,157 @@ impl Roster {
         let previous = held(version - 1).ok_or(Error::Gap(Signer::Root))?;
         proposal.verify(&previous.roots)?;
         if held(version).is_some() {
-            return Err(Error::Fork { signer: Signer::Root, version });
+            return Err(Error::Fork(version));
         }
-        proposal.charter.validate(Some(previous))?;
         Ok(Applied::New)
     }
 
-    fn judge_relays(&self, signed: &SignedDelta<Option<Enrolment>>, takes_late: bool) -> Result<Applied, Error> {
-        let delta = &signed.body;
-        delta.validate()?;
-        let (id, (place, relay)) = (OperatorId(delta.list), &delta.items[0]);
+    fn judge_relays(&self, signed: &SignedDelta<Option<Enrolment>>) -> Result<Applied, Error> {
+        let (delta, id) = (&signed.body, OperatorId(signed.body.list));
         let signer = Signer::Operator(id);
         let operator = self.charter().operator(id).ok_or(Error::Gap(signer))?;
         if operator.removed {
             return Err(Error::Outdated { signer, version: delta.version });
         }
-        let index = u16::try_from(*place).ok().filter(|index| *index < operator.slots).ok_or(Error::Gap(signer))?;
-        self.relays[usize::from(id.0)].judge(delta, signer, takes_late, || {
-            self.verify_in_epoch(signed, signer, |charter| Some(charter.operator(id)?.signer))?;
-            relay.iter().try_for_each(|relay| self.verify_relay(relay, Slot { operator: id, index }))
-        })
-    }
-
-    fn verify_relay(&self, relay: &Enrolment, slot: Slot) -> Result<(), Error> {
-        relay.verify(self.network, slot)?;
-        // A clash between two operators is settled in `settle`: refusing the later claim would depend on order.
-        let key = relay.entry.key;
-        match self.slots_of(key).find(|held| held.operator == slot.operator && *held != slot) {
-            Some(slot) => Err(Error::KeyInTwoSlots { key, slot }),
-            None => Ok(()),
+        let applied = self.judge_statement(&self.relays[usize::from(id.0)], signed, signer)?;
+        for (place, relay) in delta.items.iter().filter(|_| applied == Applied::New) {
+            let slot = self.slot(id, *place)?;
+            relay.iter().try_for_each(|relay| relay.verify(self.network, slot))?;
         }
+        Ok(applied)
     }
 
-    fn judge_delegates<T: Item>(
+    fn judge_statement<T: Item>(
         &self,
         list: &List<T>,
         signed: &SignedDelta<T>,
-        takes_late: bool,
+        signer: Signer,
     ) -> Result<Applied, Error> {
         signed.body.validate()?;
-        list.judge(&signed.body, Signer::Delegate, takes_late, || {
-            self.verify_in_epoch(signed, Signer::Delegate, |charter| Some(charter.delegate))?;
-            self.validate_by_office(signed)
+        list.judge(&signed.body, signer, || {
+            signed.verify(self.network, self.key_of(signer, signed.body.epoch)?, signer)
         })
     }
 
-    /// Checks the signature by the key that was appointed for the delta's epoch.
-    fn verify_in_epoch<T: Item>(
-        &self,
-        signed: &SignedDelta<T>,
-        signer: Signer,
-        key_in: impl Fn(&Charter) -> Option<SigningKey>,
-    ) -> Result<(), Error> {
-        let mut keys = self.charters.iter().filter_map(|held| key_in(&held.charter));
-        let appointed = keys.rfind(|key| key.epoch == signed.body.epoch).ok_or(Error::BadSignature(signer))?;
-        signed.verify(self.network, appointed.key, signer)
+    /// The key that was appointed for that epoch.
+    fn key_of(&self, signer: Signer, epoch: u32) -> Result<PublicKey, Error> {
+        let appointed =
+            self.charters.get((epoch as usize).wrapping_sub(1)).and_then(|it| it.charter.signing_key(signer));
+        appointed.filter(|it| it.epoch == epoch).map(|it| it.key).ok_or(Error::BadSignature(signer))
     }
 
-    fn validate_by_office<T: Item>(&self, signed: &SignedDelta<T>) -> Result<(), Error> {
-        signed.body.validate()?;
-        let ids = self.new_ids(signed.body.epoch);
-        signed.body.items.iter().try_for_each(|(id, item)| {
-            require!(*id < ids.end, "the delegate's key has no office id past {}", ids.end - 1);
-            item.validate()
+    fn pins_of(&self, list: ListId, epoch: u32) -> Result<&Pins, Error> {
+        let pins = self.pins.get(&list).filter(|_| epoch <= self.charter().version);
+        // A removed operator has none.
+        pins.ok_or(match epoch <= self.charter().version {
+            true => Error::Outdated { signer: Signer::Root, version: epoch },
+            false => Error::Gap(Signer::Root),
         })
     }
 
-    /// What the lists and their readers rely on, since anyone who edits a file can also mend its checksums.
+    fn slot(&self, operator: OperatorId, place: u32) -> Result<Slot, Error> {
+        let slots = self.charter().operator(operator).map_or(0, |entry| entry.slots);
+        let index = u16::try_from(place).ok().filter(|index| *index < slots);
+        index.map(|index| Slot { operator, index }).ok_or(Error::Gap(Signer::Operator(operator)))
+    }
+
+    /// What the lists and their readers rely on. Anyone who edits a file can also mend its checksums.
     fn check_fit(&self, update: &Update) -> Result<(), Error> {
-        const MISPLACED: Error = Error::Damaged("an entry has no place under its charter");
         match &update.kind {
-            Kind::Charter(proposal) if proposal.charter.version as usize == self.charters.len() + 1 => {
-                proposal.charter.validate(self.charters.last().map(|previous| &previous.charter))
+            Kind::Charter(proposal) | Kind::CharterWithTerms(proposal) => {
+                let is_next = proposal.charter.version as usize == self.charters.len() + 1;
+                let previous = self.charters.last().map(|previous| &previous.charter);
+                if is_next { proposal.charter.validate(previous) } else { Ok(()) }
             }
-            Kind::Charter(_) => Ok(()),
-            kind if self.last_charter_for(kind) == 0 => Err(MISPLACED),
             Kind::Relays(signed) => {
-                signed.body.validate()?;
-                let (id, (place, relay)) = (OperatorId(signed.body.list), &signed.body.items[0]);
-                let operator = self.charter().operator(id).ok_or(MISPLACED)?;
-                let index = u16::try_from(*place).ok().filter(|index| *index < operator.slots).ok_or(MISPLACED)?;
-                if relay.as_ref().is_some_and(|relay| relay.slot != Slot { operator: id, index }) {
-                    return Err(MISPLACED);
-                }
-                relay.iter().try_for_each(|relay| relay.entry.validate())
+                let id = OperatorId(signed.body.list);
+                self.check_statement(signed, Signer::Operator(id), |place, relay| self.check_relay(id, place, relay))
             }
-            Kind::Offices(signed) => self.validate_by_office(signed),
-            Kind::Roles(signed) => self.validate_by_office(signed),
+            Kind::Offices(signed) => self.check_statement(signed, Signer::Delegate, |id, office| {
+                self.check_id(id, signed.body.epoch).and(office.validate())
+            }),
+            Kind::Roles(signed) => {
+                self.check_statement(signed, Signer::Delegate, |id, _| self.check_id(id, signed.body.epoch))
+            }
             Kind::Card(signed) => signed.body.content.validate(),
             Kind::Profile(signed) => signed.body.content.validate(),
+            Kind::Page(page) => self.check_page(page),
+            Kind::Closing(_) | Kind::HeldBack(_) => Ok(()),
         }
     }
 
-    /// Takes in an update with no checks. The digest and the contested keys are stale until [`Self::settle`].
-    pub(crate) fn admit(&mut self, update: &Update) {
+    fn check_statement<T: Item>(
+        &self,
+        signed: &SignedDelta<T>,
+        signer: Signer,
+        check: impl Fn(u32, &T) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.key_of(signer, signed.body.epoch)?;
+        signed.body.validate()?;
+        signed.body.items.iter().try_for_each(|(place, item)| check(*place, item))
+    }
+
+    fn check_page(&self, page: &Page) -> Result<(), Error> {
+        match page.list {
+            ListId::Offices => page.entries::<OfficeEntry>()?.iter().try_for_each(|(id, pinned)| {
+                self.check_id(*id, page.epoch).and(pinned.item.iter().try_for_each(OfficeEntry::validate))
+            }),
+            ListId::Roles => page.entries::<Roles>().map(drop),
+            ListId::Relays(id) => (page.entries()?.into_iter())
+                .try_for_each(|(place, pinned)| self.check_relay(id, place, &pinned.item.flatten())),
+        }
+    }
+
+    fn check_relay(&self, operator: OperatorId, place: u32, relay: &Option<Enrolment>) -> Result<(), Error> {
+        let slot = self.slot(operator, place)?;
+        relay
+            .iter()
+            .try_for_each(|it| if it.slot == slot { it.entry.validate() } else { Err(Error::NotCountersigned(slot)) })
+    }
+
+    fn check_id(&self, id: u32, epoch: u32) -> Result<(), Error> {
+        let end = self.new_ids(epoch).end;
+        require!(id < end, "the delegate's key has no office id past {}", end - 1);
+        Ok(())
+    }
+
+    /// Takes in an update with no checks, and returns the places that a statement may have changed. The digest and the
+    /// contested keys are stale until [`Self::settle`].
+    pub(crate) fn admit(&mut self, update: &Update) -> Vec<u32> {
         match &update.kind {
-            Kind::Charter(proposal) => self.admit_charter(proposal),
-            Kind::Relays(delta) => {
-                if let Some(list) = Arc::make_mut(&mut self.relays).get_mut(usize::from(delta.body.list)) {
-                    Arc::make_mut(list).insert(delta);
-                }
+            Kind::Charter(proposal) | Kind::CharterWithTerms(proposal) => self.admit_charter(proposal),
+            Kind::Relays(delta) if !self.charter().operators[usize::from(delta.body.list)].removed => {
+                return self.relays_mut(OperatorId(delta.body.list)).insert(delta);
             }
-            Kind::Offices(delta) => {
-                let changed = Arc::make_mut(&mut self.offices).insert(delta);
-                self.cards.refresh(&changed, &self.offices);
-                self.profiles.refresh(&changed, &self.offices);
-            }
+            Kind::Offices(delta) => self.change_offices(|offices| offices.insert(delta)),
             Kind::Roles(delta) => _ = Arc::make_mut(&mut self.roles).insert(delta),
-            Kind::Card(card) => self.cards.insert(card, &self.offices),
-            Kind::Profile(profile) => self.profiles.insert(profile, &self.offices),
+            Kind::Card(card) => self.cards.insert(card, &self.offices.view),
+            Kind::Profile(profile) => self.profiles.insert(profile, &self.offices.view),
+            Kind::Page(page) => self.change_pins(page.list, |pins| pins.insert_page(page)),
+            Kind::Closing(closing) => self.change_pins(closing.list, |pins| pins.insert_closing(closing)),
+            Kind::Relays(_) | Kind::HeldBack(_) => {}
+        }
+        Vec::new()
+    }
+
+    fn relays_mut(&mut self, id: OperatorId) -> &mut List<Option<Enrolment>> {
+        Arc::make_mut(&mut Arc::make_mut(&mut self.relays)[usize::from(id.0)])
+    }
+
+    fn change_offices(&mut self, change: impl FnOnce(&mut List<OfficeEntry>) -> Vec<u32>) {
+        let changed = change(Arc::make_mut(&mut self.offices));
+        self.cards.refresh(&changed, &self.offices.view);
+        self.profiles.refresh(&changed, &self.offices.view);
+    }
+
+    fn change_pins(&mut self, list: ListId, change: impl FnOnce(&mut Pins)) {
+        let Some(pins) = Arc::make_mut(&mut self.pins).get_mut(&list) else { return };
+        change(pins);
+        let pins = &self.pins.clone()[&list];
+        match list {
+            ListId::Offices => self.change_offices(|offices| offices.follow(pins)),
+            ListId::Roles => _ = Arc::make_mut(&mut self.roles).follow(pins),
+            ListId::Relays(id) => _ = self.relays_mut(id).follow(pins),
         }
     }
 
@@ -253,39 +273,48 @@ impl Roster {
         if charter.version as usize != self.charters.len() + 1 {
             return;
         }
-        let lists = Arc::make_mut(&mut self.relays);
-        lists.resize_with(charter.operators.len(), || Arc::new(List::new(0)));
-        for (operator, list) in charter.operators.iter().zip(lists) {
-            if operator.removed {
-                *list = Arc::new(List::new(operator.signer.epoch));
-            } else if operator.signer.epoch == charter.version {
-                Arc::make_mut(list).appoint(charter.version);
-            }
-        }
+        self.rules = Arc::new(charter.rules());
+        Arc::make_mut(&mut self.charters).push(proposal.clone());
+        Arc::make_mut(&mut self.relays).resize_with(charter.operators.len(), || Arc::new(List::new(charter.version)));
         if charter.delegate.epoch == charter.version {
             Arc::make_mut(&mut self.offices).appoint(charter.version);
             Arc::make_mut(&mut self.roles).appoint(charter.version);
         }
-        self.rules = Arc::new(charter.rules());
-        Arc::make_mut(&mut self.charters).push(proposal.clone());
+        for pin in &charter.terms.pins {
+            Arc::make_mut(&mut self.pins).entry(pin.list).or_default();
+            self.change_pins(pin.list, |pins| pins.insert_pin(charter.version, pin));
+        }
+        for (id, operator) in charter.operators() {
+            if operator.removed {
+                *self.relays_mut(id) = List::new(operator.signer.epoch);
+                Arc::make_mut(&mut self.pins).remove(&ListId::Relays(id));
+            } else if operator.signer.epoch == charter.version {
+                self.relays_mut(id).appoint(charter.version);
+            }
+        }
+    }
+
+    fn keys_of(&self, operator: OperatorId, places: Vec<u32>) -> Vec<PublicKey> {
+        places.into_iter().filter_map(|place| self.relays[usize::from(operator.0)].view.get(place)?.key()).collect()
+    }
+
+    fn keys_listed_twice(&self) -> Vec<PublicKey> {
+        let mut keys: Vec<_> = self.relays().map(|(_, relay)| relay.key).collect();
+        keys.sort_unstable();
+        keys.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect()
     }
 
     /// Works out again what follows from the lists, given the relay keys that may have come to be listed twice.
-    fn settle(&mut self, suspects: impl IntoIterator<Item = PublicKey>) {
+    fn settle(&mut self, suspects: Vec<PublicKey>) {
         let suspects = self.contested_keys().chain(suspects);
-        self.contested = suspects.filter(|&key| self.slots_of(key).count() > 1).collect();
-        self.last_retired_voiding = self.offices.last_retired_voiding();
-        let relays: Vec<_> = self.relays.iter().map(|list| fingerprint(list)).collect();
-        let lists = (self.network, self.charters.len(), relays, fingerprint(&self.offices), fingerprint(&self.roles));
+        self.contested = suspects.filter(|&key| self.slots_of(key).nth(1).is_some()).collect();
+        self.remember_edition();
+        let relays: Vec<_> = self.relays.iter().map(|list| list.digest()).collect();
+        let statements = (relays, self.offices.digest(), self.roles.digest());
+        let lists = (self.network, self.charters.len(), statements, self.progress_of_pins());
         let claims = self.cards.sum() ^ self.profiles.sum();
         self.digest = short_hash(blake3::hash(&encode(&lists)).into()) & !CLAIM_BITS | claims & CLAIM_BITS;
     }
-}
-
-/// A retired key's list and its reissue may well have one summary.
-fn fingerprint<T: Item>(list: &List<T>) -> (u32, u64) {
-    let (head, sum) = list.summary();
-    (head, sum ^ list.retired_epoch().map_or(0, |epoch| u64::from(epoch).reverse_bits()))
 }
 
 fn first_charter(updates: &[Update]) -> Result<&Proposal, Error> {

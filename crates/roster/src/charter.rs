@@ -1,7 +1,9 @@
 //! What the root keys sign. Charters form a chain, each signed by the roots that the one before it names.
 
+use crate::delta::ListId;
 use crate::error::require;
-use crate::identity::{Signature, Statement};
+use crate::identity::{Signature, Statement, encode};
+use crate::pin::Pin;
 use crate::{Error, Identity, MAX_OPERATORS, NetworkId, PublicKey, Signer, check_address, check_name};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Operator, OperatorId, Policy, Rules};
@@ -49,21 +51,76 @@ pub struct Charter {
     pub delegate: SigningKey,
     /// An operator's id is its place here. Removed ones stay, because what they have seen still counts.
     pub operators: Vec<OperatorEntry>,
+    /// They travel beside the rest, so that a charter with none keeps its bytes and its signatures.
+    #[serde(skip)]
+    pub(crate) terms: Terms,
+}
+
+/// What charters have gained since their first format.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    /// For the lists to which this charter appoints a new key.
+    pub pins: Vec<Pin>,
 }
 
 impl Statement for Charter {
     const PURPOSE: &'static str = "splitmesh roster 1 charter";
+
+    fn hash(&self, network: NetworkId) -> [u8; 32] {
+        let terms = if self.has_terms() { encode(&self.terms) } else { Vec::new() };
+        blake3::derive_key(Self::PURPOSE, &[encode(&(network, self)), terms].concat())
+    }
 }
 
 impl Charter {
     pub fn first(name: String, roots: Roots, policy: Policy, delegate: PublicKey) -> Self {
         let delegate = SigningKey { key: delegate, epoch: 1 };
-        Self { version: 1, previous: [0; 32], name, roots, policy, delegate, operators: Vec::new() }
+        Self {
+            version: 1,
+            previous: [0; 32],
+            name,
+            roots,
+            policy,
+            delegate,
+            operators: Vec::new(),
+            terms: Terms::default(),
+        }
     }
 
     /// A draft of the next version, with nothing changed yet.
     pub fn next(&self) -> Self {
-        Self { version: self.version + 1, previous: self.fingerprint(), ..self.clone() }
+        Self { version: self.version + 1, previous: self.fingerprint(), terms: Terms::default(), ..self.clone() }
+    }
+
+    pub(crate) fn has_terms(&self) -> bool {
+        self.terms != Terms::default()
+    }
+
+    pub fn signing_key(&self, signer: Signer) -> Option<SigningKey> {
+        match signer {
+            Signer::Delegate => Some(self.delegate),
+            Signer::Operator(id) => Some(self.operator(id)?.signer),
+            Signer::Root | Signer::Office(_) => None,
+        }
+    }
+
+    /// It pins nothing, so it is for a key whose list has yet to begin.
+    pub fn set_signing_key(&mut self, signer: Signer, key: PublicKey) {
+        let appointed = self.appoint(key);
+        match signer {
+            Signer::Operator(id) => self.operators[usize::from(id.0)].signer = appointed,
+            _ => self.delegate = appointed,
+        }
+    }
+
+    /// Whether it says that the key which the signer had until now was stolen.
+    pub fn disowns(&self, signer: Signer) -> bool {
+        self.terms.pins.iter().any(|pin| pin.list.signer() == signer && pin.is_theft)
+    }
+
+    /// Whether it fixes what stands in the signer's list.
+    pub fn pins(&self, signer: Signer) -> bool {
+        self.terms.pins.iter().any(|pin| pin.list.signer() == signer)
     }
 
     /// The first charter's fingerprint is the network's id.
@@ -129,6 +186,11 @@ impl Charter {
             self.validate_operator(id, operator, previous.and_then(|charter| charter.operator(id)))?;
         }
         self.validate_epoch(self.delegate, previous.map(|charter| charter.delegate))?;
+        let mut pinned: BTreeSet<ListId> = BTreeSet::new();
+        for Pin { list, .. } in &self.terms.pins {
+            let [was, now] = [previous, Some(self)].map(|charter| charter?.signing_key(list.signer()));
+            require!(was.is_some() && was != now && pinned.insert(*list), "a list is pinned once, and with a new key");
+        }
         match previous {
             Some(previous) => self.validate_succession(previous),
             None if self.version == 1 => Ok(()),
@@ -175,6 +237,22 @@ impl Charter {
 pub struct Proposal {
     pub charter: Charter,
     signatures: Vec<(PublicKey, Signature)>,
+}
+
+/// A proposal followed by its charter's terms, for serde.
+pub(crate) mod with_terms {
+    use super::{Deserialize, Proposal, Serialize, Terms};
+    use std::sync::Arc;
+
+    pub fn serialize<S: serde::Serializer>(proposal: &Arc<Proposal>, to: S) -> Result<S::Ok, S::Error> {
+        (proposal, &proposal.charter.terms).serialize(to)
+    }
+
+    pub fn deserialize<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Arc<Proposal>, D::Error> {
+        let (mut proposal, terms) = <(Proposal, Terms)>::deserialize(from)?;
+        proposal.charter.terms = terms;
+        Ok(Arc::new(proposal))
+    }
 }
 
 impl Proposal {

@@ -1,8 +1,8 @@
 //! What offices sign for themselves: of each kind of claim, the roster keeps an office's highest.
 
 use crate::identity::{Statement, short_hash};
-use crate::list::List;
 use crate::signed::Signed;
+use crate::view::View;
 use crate::{Applied, Card, Error, NetworkId, OfficeEntry, OfficeId, PublicKey, Signer};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -75,7 +75,7 @@ pub(crate) struct Held<T: Content> {
 
 impl<T: Content> Held<T> {
     /// `None` unless the claim's key is the office's own.
-    fn new(signed: &SignedClaim<T>, offices: &List<OfficeEntry>) -> Option<Self> {
+    fn new(signed: &SignedClaim<T>, offices: &View<OfficeEntry>) -> Option<Self> {
         let claim = &signed.body;
         let enrolled = offices.get(claim.office.0).filter(|entry| entry.key == claim.key && !entry.revoked)?;
         Some(Self { signed: signed.clone(), view: claim.content.view(enrolled).ok()?, rank: claim.rank().ok()? })
@@ -107,12 +107,12 @@ impl<T: Content> Claims<T> {
         &self,
         signed: &SignedClaim<T>,
         network: NetworkId,
-        offices: &List<OfficeEntry>,
+        offices: &View<OfficeEntry>,
     ) -> Result<Applied, Error> {
         let claim = &signed.body;
         let signer = Signer::Office(claim.office);
         let office = offices.get(claim.office.0).ok_or(Error::Gap(signer))?;
-        if office.key != claim.key && !office.former_keys.contains(&claim.key) {
+        if office.key != claim.key && !offices.is_void(claim.key) {
             return Err(Error::Gap(signer));
         }
         if office.key != claim.key || office.revoked {
@@ -128,7 +128,7 @@ impl<T: Content> Claims<T> {
         Ok(Applied::New)
     }
 
-    pub fn insert(&mut self, signed: &SignedClaim<T>, offices: &List<OfficeEntry>) {
+    pub fn insert(&mut self, signed: &SignedClaim<T>, offices: &View<OfficeEntry>) {
         let office = signed.body.office;
         let is_higher = |new: &Held<T>| self.get(office).is_none_or(|held| held.rank < new.rank);
         if let Some(held) = Held::new(signed, offices).filter(is_higher) {
@@ -137,7 +137,7 @@ impl<T: Content> Claims<T> {
     }
 
     /// Follows a change to these offices' entries. A claim ends with the key that signed it.
-    pub fn refresh(&mut self, changed: &[u32], offices: &List<OfficeEntry>) {
+    pub fn refresh(&mut self, changed: &[u32], offices: &View<OfficeEntry>) {
         for office in changed.iter().copied().map(OfficeId) {
             if let Some(held) = self.get(office) {
                 self.replace(office, Held::new(&held.signed, offices));

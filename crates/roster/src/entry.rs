@@ -123,12 +123,11 @@ impl Card {
 pub struct OfficeEntry {
     pub name: String,
     pub key: PublicKey,
-    /// The key is void. The id and the name wait for a successor.
+    /// The key is void, or suspended. The id and the name wait for a successor.
     pub revoked: bool,
     /// From enrolment, or the office's own later one.
     pub card: Card,
-    /// The last few keys that were voided, oldest first, so that their holders can be told why they are refused.
-    /// One that is brought back stays here, which a signer who never knew that it was void cannot do.
+    /// The last few keys that were voided, oldest first. One that the root has brought back stays here.
     pub former_keys: Vec<PublicKey>,
 }
 
@@ -137,31 +136,9 @@ impl OfficeEntry {
         Self { name, key, revoked: false, card, former_keys: Vec::new() }
     }
 
-    /// The key that it was enrolled with, unless that may have been forgotten.
-    pub(crate) fn first_key(&self) -> Option<PublicKey> {
-        (self.former_keys.len() < FORMER_KEYS_KEPT).then(|| *self.former_keys.first().unwrap_or(&self.key))
-    }
-
     /// Whether it has had a key other than its present one.
     pub fn is_successor(&self) -> bool {
         self.former_keys.iter().any(|former| *former != self.key)
-    }
-
-    pub(crate) fn void_keys(&self) -> impl Iterator<Item = PublicKey> {
-        self.former_keys.iter().copied().chain(self.revoked.then_some(self.key))
-    }
-
-    /// How often it shows that the key was voided.
-    pub(crate) fn voidings_of(&self, key: PublicKey) -> usize {
-        self.void_keys().filter(|void| *void == key).count()
-    }
-
-    /// With its key listed as voided as often as in `later`, so that nodes take it in that one's place.
-    pub(crate) fn knowing_of(mut self, later: &Self) -> Self {
-        let unknown = later.voidings_of(self.key).saturating_sub(self.voidings_of(self.key));
-        self.former_keys.extend(std::iter::repeat_n(self.key, unknown));
-        self.former_keys.drain(..self.former_keys.len().saturating_sub(FORMER_KEYS_KEPT));
-        self
     }
 
     /// The same office under a new key.

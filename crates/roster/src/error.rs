@@ -31,10 +31,8 @@ pub enum Error {
     Gap(Signer),
     #[error("version {version} from {signer} is old: this roster has since moved past it")]
     Outdated { signer: Signer, version: u32 },
-    #[error(
-        "{signer} signed two different lists as version {version}: its key is in two places or stolen, so rotate it"
-    )]
-    Fork { signer: Signer, version: u32 },
+    #[error("the root signed two different charters as version {0}")]
+    Fork(u32),
     #[error("the update is not signed by {0} of this network")]
     BadSignature(Signer),
     #[error("the charter needs {need} root signatures and has {have}")]
@@ -45,13 +43,8 @@ pub enum Error {
     KeyInTwoSlots { key: PublicKey, slot: Slot },
     #[error("the roster does not give the key {0} the right to sign this")]
     NotASigner(PublicKey),
-    #[error("{0} has a new key, which must sign its whole list again before it changes anything")]
-    NeedsReissue(Signer),
-    #[error(
-        "the new key of {0} signed its list from an old roster, and would undo a later change such as a revocation: \
-         run its `reissue` again with `--office` added, or with `--catch-up` and a roster that has that change"
-    )]
-    StaleReissue(Signer),
+    #[error("{0} has signed more than a node keeps for one key. If that key was stolen, have the root disown it")]
+    Excessive(Signer),
     #[error("this belongs to another network")]
     OtherNetwork,
     #[error("{0}")]

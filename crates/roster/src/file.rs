@@ -4,7 +4,6 @@
 //! checksum, length again). The second length lets a node check the tail without reading the rest.
 
 use crate::identity::encode;
-use crate::update::FORMAT;
 use crate::{Error, Roster, Update, Versions};
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use splitmesh_durable::Access;
@@ -12,6 +11,8 @@ use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::path::Path;
 
+/// Format 1 reads the same. Its programs would take a pin for damage, and never take a later list for whole.
+const FORMAT: u8 = 2;
 const MAGIC_LEN: usize = 16;
 const PLAIN: &[u8; MAGIC_LEN] = b"splitmesh roster";
 const ENCRYPTED: &[u8; MAGIC_LEN] = b"splitmesh cipher";
@@ -81,6 +82,12 @@ impl Form {
         if let Self::Plain = self { PLAIN } else { ENCRYPTED }
     }
 
+    /// The updates that were appended since it was last written whole.
+    pub fn tail(&self, file: &[u8]) -> Result<Vec<Update>, Error> {
+        let whole = self.decode(&file[..file.len().min(parse_header(file)? as usize)])?.len();
+        Ok(self.decode(file)?.split_off(whole))
+    }
+
     pub fn would_encrypt(&self, file: &[u8]) -> bool {
         !file.starts_with(self.magic()) && file.starts_with(PLAIN)
     }
@@ -140,7 +147,7 @@ impl Form {
             rest = &rest[payload.len() + FRAMING_LEN..];
         }
         let is_whole = rest.is_empty() && file.metadata()?.len() >= written_whole;
-        Ok((header.starts_with(self.magic()) && is_whole).then_some(written_whole))
+        Ok((header.starts_with(self.magic()) && header[MAGIC_LEN] == FORMAT && is_whole).then_some(written_whole))
     }
 }
 
@@ -150,8 +157,8 @@ fn fixed_nonce() -> Nonce {
 
 fn parse_header(bytes: &[u8]) -> Result<u64, Error> {
     match bytes.strip_prefix(PLAIN).or(bytes.strip_prefix(ENCRYPTED)) {
-        Some(&[FORMAT, a, b, c, d, ..]) => Ok(u32::from_le_bytes([a, b, c, d]).into()),
-        Some(&[format, ..]) if format != FORMAT => Err(Error::Format(format)),
+        Some(&[1..=FORMAT, a, b, c, d, ..]) => Ok(u32::from_le_bytes([a, b, c, d]).into()),
+        Some(&[format, ..]) if !(1..=FORMAT).contains(&format) => Err(Error::Format(format)),
         _ => Err(Error::Damaged("it does not start like one")),
     }
 }

@@ -12,7 +12,7 @@
 //! ```
 
 use crate::{Card, Charter, Enrolment, Error, Identity, OfficeEntry, OfficeId, Proposal, RelayEntry, Roots};
-use crate::{Roster, Update};
+use crate::{Roster, Signer, Undoing, Update};
 use splitmesh_flow::{OperatorId, Policy, Slot};
 use std::collections::BTreeMap;
 
@@ -107,6 +107,8 @@ pub struct Founded {
     pub operators: Vec<Identity>,
     pub relays: Vec<Identity>,
     pub offices: Vec<Identity>,
+    /// For each office that has had a successor, the roster before the first.
+    before_successor: BTreeMap<OfficeId, Roster>,
     maker: KeyMaker,
 }
 
@@ -127,7 +129,8 @@ impl Founded {
         let mut updates = vec![signed_by(&root, charter)];
         let roster = Roster::trusted(&updates)?;
 
-        let mut network = Self { roster, root, delegate, operators, relays, offices, maker };
+        let mut network =
+            Self { before_successor: BTreeMap::new(), roster, root, delegate, operators, relays, offices, maker };
         updates.extend(network.first_relays(blueprint)?);
         updates.extend(network.first_offices(blueprint)?);
         network.roster = Roster::trusted(&updates)?;
@@ -193,13 +196,25 @@ impl Founded {
     /// Gives an office a new key, under the same id and name.
     pub fn succeed(&mut self, office: OfficeId) -> Result<(Identity, Update), Error> {
         let identity = self.maker.make()?;
+        self.before_successor.entry(office).or_insert_with(|| self.roster.clone());
         let update = self.set_office(office, self.office(office)?.succeeded_by(identity.public()))?;
         Ok((identity, update))
     }
 
-    /// Gives an office one of its former keys again.
-    pub fn bring_back(&mut self, office: OfficeId, former: &Identity) -> Result<Update, Error> {
-        self.set_office(office, self.office(office)?.succeeded_by(former.public()))
+    /// Has the root give the delegate a new key. The handover stays open until [`Roster::closings_due`] is applied.
+    pub fn rotate_delegate(&mut self, undoing: Undoing) -> Result<Vec<Update>, Error> {
+        let (mut charter, key) = (self.roster.charter().next(), self.maker.make()?);
+        let secret = self.maker.make()?.public().0;
+        let enclosed = self.roster.draft_rotation(&mut charter, (Signer::Delegate, key.public()), undoing, secret)?;
+        self.delegate = key;
+        [signed_by(&self.root, charter)].into_iter().chain(enclosed).map(|update| self.applied(update)).collect()
+    }
+
+    /// Has the root give an office its first key again, as after a theft of the delegate's key just before its first successor.
+    pub fn bring_back(&mut self, office: OfficeId) -> Result<Vec<Update>, Error> {
+        let names = [self.office(office)?.name.clone()];
+        let trusted = &self.before_successor.get(&office).unwrap_or(&self.roster).clone();
+        self.rotate_delegate(Undoing { stolen_since: Some(trusted), named: &names, is_all_but_named: false })
     }
 
     fn office(&self, id: OfficeId) -> Result<&OfficeEntry, Error> {

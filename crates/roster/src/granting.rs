@@ -1,5 +1,6 @@
 //! Reads and signs the roles of offices, and that of an observer.
 
+use crate::delta::Ending;
 use crate::error::require;
 use crate::roles::Roles;
 use crate::update::Kind;
@@ -17,7 +18,7 @@ impl Roster {
     }
 
     fn named_observers(&self) -> impl Iterator<Item = OfficeId> {
-        self.roles.iter().filter(|(_, roles)| roles.0 & OBSERVER != 0).map(|(id, _)| OfficeId(id))
+        self.roles.view.iter().filter(|(_, roles)| roles.0 & OBSERVER != 0).map(|(id, _)| OfficeId(id))
     }
 
     /// Makes an office an observer, or ends that. There is no update if it already is as asked.
@@ -27,8 +28,9 @@ impl Roster {
         self.change_roles(delegate, &[office], |bits| if observes { bits | OBSERVER } else { bits & !OBSERVER })
     }
 
-    pub(crate) fn role_bits(&self, office: OfficeId) -> u64 {
-        self.roles.get(office.0).map_or(0, |roles| roles.0)
+    /// All its roles, for comparing.
+    pub fn role_bits(&self, office: OfficeId) -> u64 {
+        self.roles.view.get(office.0).map_or(0, |roles| roles.0)
     }
 
     pub(crate) fn change_roles(
@@ -47,7 +49,7 @@ impl Roster {
     }
 
     fn sign_roles(&self, delegate: &Identity, roles: BTreeMap<u32, Roles>) -> Result<Vec<Update>, Error> {
-        let deltas = self.roles.sign(self.as_signer(delegate, Signer::Delegate)?, self.network, roles)?;
+        let deltas = self.pen(&self.roles, delegate, Signer::Delegate)?.sign(roles, Ending::Open)?;
         Ok(deltas.into_iter().map(Kind::Roles).map(Update::new).collect())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The root keys sign the [`Charter`], which names a key for each operator and one for the delegate. Each of those
 //! signs one list, of relays or of offices, and an office may sign its own [`Card`] and [`Epoch`]. Every change is
-//! an [`Update`], and nodes that are offered the same updates end with the same [`Roster`], whatever the order.
+//! an [`Update`], and a [`Roster`] is a function of the set of updates that it was offered, whatever their order.
 //!
 //! Nothing here reads a clock, and only [`file`] and [`OwnFile`] touch a disk.
 
@@ -17,27 +17,28 @@ mod error;
 pub mod file;
 pub mod founding;
 mod granting;
-mod holdings;
 mod identity;
 mod ids;
-mod index;
+mod item;
+mod layer;
 mod list;
 mod mailboxes;
-mod merging;
 pub mod names;
 mod own_file;
+mod pin;
 mod presence;
 mod profile;
 pub mod quorum;
-mod reissue;
 mod roles;
 mod roster;
+mod rotation;
 mod sign;
 mod signed;
 mod sync;
 #[cfg(test)]
 mod tests;
 mod update;
+mod view;
 
 pub use applied::Applied;
 pub use charter::{Charter, MAX_SLOTS, OperatorEntry, Proposal, Roots, SigningKey};
@@ -47,14 +48,13 @@ pub use entry::{
 };
 pub use error::{Error, Signer};
 pub use granting::MAX_OBSERVERS;
-pub use holdings::Holdings;
 pub use identity::{Identity, NetworkId};
 pub use ids::{OfficeId, PublicKey};
 pub use names::NameError;
 pub use own_file::{OwnFile, Recorder};
 pub use presence::{Presence, SignedPresence};
 pub use profile::{Epoch, LoneSpell, NamedMailbox};
-pub use reissue::{Reissue, Reissued};
 pub use roster::Roster;
+pub use rotation::Undoing;
 pub use sync::Versions;
 pub use update::{MAX_UPDATE, Update};

@@ -1,8 +1,7 @@
 //! The roster that a node or a signer keeps for itself.
 
 use crate::file::{self, Form, at};
-use crate::update::Kind;
-use crate::{Error, Roster, Update, Versions};
+use crate::{Error, Roster, Signer, Update, Versions};
 use splitmesh_durable::Access;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
@@ -10,6 +9,11 @@ use std::path::{Path, PathBuf};
 
 /// A file is written afresh once it has grown by its own length and this much.
 const GROWTH_ALLOWED: u64 = 64 << 10;
+
+/// A revocation or a tighter policy must outlive a power cut, and what is appended may not.
+fn must_last(update: &Update) -> bool {
+    matches!(update.signer(), Signer::Root | Signer::Delegate) || update.is_vacancy()
+}
 
 /// A file that only this machine writes, so no signature in it is checked again.
 pub struct OwnFile {
@@ -31,9 +35,13 @@ impl OwnFile {
         at(&self.path, || Roster::trusted(&self.form.decode(&file::read(&self.path)?)?))
     }
 
-    /// Encrypts a file that is still plain, if there is a key to do it with.
-    pub fn encrypt(&self) -> Result<(), Error> {
-        let is_due = at(&self.path, || Ok(self.form.would_encrypt(&file::read(&self.path)?)))?;
+    /// Writes afresh a file that is still plain, if there is a key to encrypt it with, or one to which an earlier version
+    /// has appended what must last.
+    pub fn renew(&self) -> Result<(), Error> {
+        let is_due = at(&self.path, || {
+            let bytes = file::read(&self.path)?;
+            Ok(self.form.would_encrypt(&bytes) || self.form.tail(&bytes)?.iter().any(must_last))
+        })?;
         if !is_due {
             return Ok(());
         }
@@ -56,8 +64,7 @@ impl OwnFile {
     /// Returns false if the file must be written afresh: for these updates, or since its tail is torn, it is in the
     /// other form, or overwritten entries may take up half of it.
     fn append(&self, updates: &[Update]) -> Result<bool, Error> {
-        // A revocation or a tighter policy must outlive a power cut, and what is appended may not.
-        if updates.iter().any(|update| matches!(update.kind, Kind::Charter(_) | Kind::Offices(_) | Kind::Roles(_))) {
+        if updates.iter().any(must_last) {
             return Ok(false);
         }
         let mut file = File::options().read(true).append(true).open(&self.path)?;
@@ -86,7 +93,7 @@ impl Recorder {
 
     /// Saves updates that [`Roster::apply`] found new, in that order, and all that an earlier call failed to save.
     pub fn record(&mut self, updates: &[Update]) -> Result<(), Error> {
-        updates.iter().for_each(|update| self.roster.admit(update));
+        updates.iter().for_each(|update| _ = self.roster.admit(update));
         self.is_behind = self.is_behind || !updates.is_empty() && !matches!(self.file.append(updates), Ok(true));
         if self.is_behind {
             self.file.save(&self.roster)?;

@@ -1,16 +1,18 @@
 //! The roster, and the questions that it answers.
 
 use crate::claims::Claims;
-use crate::delta::{Item, Mark};
-use crate::index;
-use crate::list::List;
+use crate::delta::ListId;
+use crate::item::Trust;
+use crate::list::{List, Reading};
 use crate::names::{self, NameError, Twins};
+use crate::pin::Pins;
 use crate::profile::EncodedProfile;
 use crate::roles::Roles;
+use crate::view::Tie;
 use crate::{Card, Epoch, MAX_OFFICES};
 use crate::{Charter, Enrolment, Member, NetworkId, OfficeEntry, OfficeId, Proposal, PublicKey, RelayEntry, Signer};
 use splitmesh_flow::{OperatorId, Rules, Slot};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -32,8 +34,10 @@ pub struct Roster {
     pub(crate) offices: Arc<List<OfficeEntry>>,
     /// By office. The delegate signs it too.
     pub(crate) roles: Arc<List<Roles>>,
-    /// Kept because every pong tells it.
-    pub(crate) last_retired_voiding: Option<Mark>,
+    /// For each list that has had one.
+    pub(crate) pins: Arc<BTreeMap<ListId, Pins>>,
+    /// The last few values of [`crate::Edition::voids`] that this copy has had, the latest first.
+    pub(crate) voids_held: Arc<VecDeque<u64>>,
     pub(crate) cards: Claims<Card>,
     pub(crate) profiles: Claims<EncodedProfile>,
     pub(crate) contested: BTreeSet<PublicKey>,
@@ -59,12 +63,12 @@ impl Roster {
 
     /// By slot.
     pub fn relays(&self) -> impl Iterator<Item = (Slot, &RelayEntry)> {
-        let listed = self.relays.iter().flat_map(|list| list.iter()).filter_map(|(_, relay)| relay.as_ref());
+        let listed = self.relays.iter().flat_map(|list| list.view.iter()).filter_map(|(_, relay)| relay.as_ref());
         listed.filter(|relay| !self.contested.contains(&relay.entry.key)).map(|relay| (relay.slot, &relay.entry))
     }
 
     pub fn relay(&self, slot: Slot) -> Option<&RelayEntry> {
-        let relay = self.relays.get(usize::from(slot.operator.0))?.get(slot.index.into())?.as_ref()?;
+        let relay = self.relays.get(usize::from(slot.operator.0))?.view.get(slot.index.into())?.as_ref()?;
         (!self.contested.contains(&relay.entry.key)).then_some(&relay.entry)
     }
 
@@ -77,6 +81,7 @@ impl Roster {
     /// By id, revoked ones included.
     pub fn offices(&self) -> impl Iterator<Item = (OfficeId, &OfficeEntry)> {
         self.offices
+            .view
             .iter()
             .map(|(id, enrolled)| (OfficeId(id), self.cards.get(OfficeId(id)).map_or(enrolled, |held| &held.view)))
     }
@@ -98,7 +103,7 @@ impl Roster {
 
     /// The entry as the delegate signed it, without the office's own card.
     pub fn enrolled_office(&self, id: OfficeId) -> Option<&OfficeEntry> {
-        self.offices.get(id.0)
+        self.offices.view.get(id.0)
     }
 
     /// The one office that a name means, in any ordinary [`spelling`](names::spelling).
@@ -107,14 +112,21 @@ impl Roster {
     /// hold, each answers only to its own characters, in any letter case.
     pub fn find_office(&self, name: &str) -> Result<OfficeId, NameError> {
         let name: String = name.chars().take(LONGEST_LOOKUP).collect();
-        let alike: Vec<_> = self.offices_spelt_like(&name).map(|(id, office)| (id, &office.name)).collect();
+        // Of two ids that were given to one key, the lower is the office's.
+        let is_first = |(id, office): &(OfficeId, &OfficeEntry)| {
+            let first = self.offices.view.with_key(office.key).filter(|first| *first != id.0);
+            first.is_none_or(|first| !self.offices_spelt_like(&name).any(|(other, _)| other.0 == first))
+        };
+        let alike: Vec<_> =
+            self.offices_spelt_like(&name).filter(is_first).map(|(id, office)| (id, &office.name)).collect();
         let exact: Vec<_> = alike.iter().filter(|(_, own)| own.to_lowercase() == name.to_lowercase()).collect();
         match (&alike[..], &exact[..]) {
             (_, [(id, _)]) | ([(id, _)], _) => Ok(*id),
             ([], _) => {
-                let known = self.offices.spellings().iter().map(|(spelling, place)| (spelling, *place));
+                let known = self.offices.view.spellings().iter().map(|(spelling, place)| (spelling, *place));
                 let nearest = names::nearest(&names::spelling(&name), known).into_iter();
-                let suggestions = nearest.filter_map(|place| Some(self.offices.get(place)?.name.clone())).collect();
+                let suggestions =
+                    nearest.filter_map(|place| Some(self.offices.view.get(place)?.name.clone())).collect();
                 Err(NameError::Unknown { name, suggestions })
             }
             _ => {
@@ -124,9 +136,10 @@ impl Roster {
     }
 
     /// The offices, as enrolled, whose names have the same [`spelling`](names::spelling): one at most, but for twins.
-    pub fn offices_spelt_like(&self, name: &str) -> impl Iterator<Item = (OfficeId, &OfficeEntry)> {
-        let places = index::places(self.offices.spellings(), names::spelling(name));
-        places.filter_map(|place| Some((OfficeId(place), self.offices.get(place)?)))
+    pub fn offices_spelt_like(&self, name: &str) -> impl Iterator<Item = (OfficeId, &OfficeEntry)> + use<'_> {
+        let spelling = names::spelling(name);
+        let places = self.offices.view.spellings().range((spelling.clone(), 0)..=(spelling, u32::MAX));
+        places.filter_map(|&(_, place)| Some((OfficeId(place), self.offices.view.get(place)?)))
     }
 
     /// [`Self::find_office`], for callers that need no reason.
@@ -143,7 +156,8 @@ impl Roster {
 
     /// The id that the next office to be enrolled gets.
     pub fn next_office_id(&self) -> OfficeId {
-        OfficeId(self.offices.end().max(self.new_ids(self.charter().delegate.epoch).start))
+        let end = self.offices.view.places().next_back().map_or(0, |last| last + 1);
+        OfficeId(end.max(self.new_ids(self.charter().delegate.epoch).start))
     }
 
     /// The ids that the delegate's key of this epoch gives out. Each key has its own, since none can know all that the
@@ -160,7 +174,7 @@ impl Roster {
         match self.slots_of(*key).next() {
             Some(slot) => self.relay(slot).map(|_| Member::Relay(slot)),
             None => {
-                let id = OfficeId(self.offices.with_key(*key)?);
+                let id = OfficeId(self.offices.view.with_key(*key)?);
                 (!self.enrolled_office(id)?.revoked).then_some(Member::Office(id))
             }
         }
@@ -168,31 +182,53 @@ impl Roster {
 
     /// The office that has the key, revoked or not, or else one that had it before its successor's.
     pub fn office_ever_with(&self, key: PublicKey) -> Option<(OfficeId, &OfficeEntry)> {
-        let former = || self.offices().find(|(_, office)| office.former_keys.contains(&key));
-        self.offices().find(|(_, office)| office.key == key).or_else(former)
-    }
-
-    /// The offices whose keys are in force here, though `other` knows that they were voided.
-    pub fn voided_only_in<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a OfficeEntry> {
-        let is_voided =
-            |(id, own): &(u32, &OfficeEntry)| other.offices.get(*id).is_some_and(|it| own.overlooks_a_voiding_in(it));
-        self.offices.iter().filter(is_voided).map(|(_, office)| office)
+        let ids = [Tie::Holds, Tie::Voids, Tie::Held].into_iter().flat_map(|tie| self.offices.view.tied(key, tie));
+        ids.map(OfficeId).find_map(|id| Some((id, self.office(id)?)))
     }
 
     /// Whether the key was an office's, and no longer is.
     pub fn was_revoked(&self, key: &PublicKey) -> bool {
-        let has_lost = |office: &OfficeEntry| office.revoked && office.key == *key || office.former_keys.contains(key);
-        self.member(key).is_none() && self.offices.ever_with_key(*key).any(|(_, office)| has_lost(office))
+        self.member(key).is_none() && (self.is_void(*key) || self.office_ever_with(*key).is_some())
     }
 
-    /// Relay keys that countersigned for two operators. They hold no slot while both list them.
+    /// Whether a statement voids this key of an office. Only the root can then bring it back.
+    pub fn is_void(&self, key: PublicKey) -> bool {
+        self.offices.view.is_void(key)
+    }
+
+    pub fn void_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.offices.view.void_keys()
+    }
+
+    /// Whether only a retired key has enrolled it, and the present one has yet to adopt that.
+    pub fn awaits_adoption(&self, id: OfficeId) -> bool {
+        self.office(id).is_some_and(|office| !self.is_void(office.key)) && self.claimants(id).next().is_none()
+    }
+
+    /// The ids and slots that copies of one signer have given to different keys. None of those keys is in force.
+    pub fn disputes(&self) -> impl Iterator<Item = Member> {
+        let slots = self.charter().operators().zip(self.relays.iter()).flat_map(|((operator, _), list)| {
+            list.view.disputed().map(move |place| Member::Relay(Slot { operator, index: place as u16 }))
+        });
+        self.offices.view.disputed().map(|id| Member::Office(OfficeId(id))).chain(slots)
+    }
+
+    /// The entries that have been signed for an id and may still matter, the latest first. Several, if it is disputed.
+    pub fn claimants(&self, id: OfficeId) -> impl Iterator<Item = &OfficeEntry> {
+        let voices = self.offices.voices(id.0, Reading::AsItIs).into_iter();
+        voices.filter(|voice| voice.trust == Trust::Full).map(|voice| voice.item)
+    }
+
+    /// Relay keys that countersigned for two slots. They hold neither while both list them.
     pub fn contested_keys(&self) -> impl Iterator<Item = PublicKey> {
         self.contested.iter().copied()
     }
 
     /// The slots whose operators list this key.
     pub fn slots_of(&self, key: PublicKey) -> impl Iterator<Item = Slot> {
-        self.relays.iter().filter_map(move |list| Some(list.get(list.with_key(key)?)?.as_ref()?.slot))
+        self.relays.iter().flat_map(move |list| {
+            list.view.tied(key, Tie::Holds).filter_map(|place| Some(list.view.get(place)?.as_ref()?.slot))
+        })
     }
 
     /// The list that this key signs: the delegate's, or an operator's.
@@ -200,15 +236,6 @@ impl Roster {
         let operator = self.charter().operators().find(|(_, entry)| entry.signer.key == key && !entry.removed);
         let delegate = (self.charter().delegate.key == key).then_some(Signer::Delegate);
         delegate.or(operator.map(|(id, _)| Signer::Operator(id)))
-    }
-
-    /// Whether the signer has a new key, and its list still stands on the old key's signatures.
-    pub fn awaits_reissue(&self, signer: Signer) -> bool {
-        match signer {
-            Signer::Delegate => self.offices.awaits_reissue() || self.roles.awaits_reissue(),
-            Signer::Operator(id) => self.relays.get(usize::from(id.0)).is_some_and(|list| list.awaits_reissue()),
-            Signer::Root | Signer::Office(_) => false,
-        }
     }
 
     /// Equal rosters have equal digests. The low bits stand for the offices' own claims, and the rest for all else.

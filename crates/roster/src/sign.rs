@@ -1,13 +1,17 @@
 //! Making updates. Each builds on this copy of the roster, and leaves it to the caller to apply them.
 
 use crate::claims::{Claim, Claims, Content, SignedClaim};
+use crate::delta::Ending;
+use crate::entry::FORMER_KEYS_KEPT;
 use crate::error::require;
+use crate::item::Item;
+use crate::list::{List, Pen};
 use crate::names::{Twins, check_new_name};
 use crate::profile::{LoneSpell, Profile};
 use crate::signed::Signed;
 use crate::update::Kind;
 use crate::{Card, Enrolment, Error, Identity, MAX_OFFICES, Member, OfficeEntry, OfficeId, Roster, Signer, Update};
-use crate::{Epoch, NamedMailbox};
+use crate::{Epoch, NamedMailbox, PublicKey};
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,7 +46,7 @@ impl Roster {
     }
 
     fn sign_profile(&self, identity: &Identity, change: impl FnOnce(&mut Profile)) -> Result<Update, Error> {
-        let held = self.offices.with_key(identity.public()).and_then(|office| self.profiles.get(OfficeId(office)));
+        let held = self.offices.view.with_key(identity.public()).and_then(|office| self.profiles.get(OfficeId(office)));
         let mut profile = held.map(|held| held.view.clone()).unwrap_or_default();
         change(&mut profile);
         self.sign_claim(identity, &self.profiles, profile.encode()).map(Kind::Profile).map(Update::new)
@@ -71,7 +75,7 @@ impl Roster {
         if let Some(slot) = self.slots_of(key).find(|slot| *slot != relay.slot) {
             return Err(Error::KeyInTwoSlots { key, slot });
         }
-        require!(self.offices.with_key(key).is_none(), "the key {key} is an office's");
+        require!(self.offices.view.with_key(key).is_none(), "the key {key} is an office's");
         self.sign_slot(operator, relay.slot, Some(relay))
     }
 
@@ -91,33 +95,53 @@ impl Roster {
         id: OperatorId,
         items: BTreeMap<u32, Option<Enrolment>>,
     ) -> Result<Vec<Update>, Error> {
-        let signer = self.as_signer(identity, Signer::Operator(id))?;
+        let list = self.relays.get(usize::from(id.0)).ok_or(Error::NotASigner(identity.public()))?;
+        let mut pen = self.pen(list, identity, Signer::Operator(id))?;
         let operator = &self.charter().operators[usize::from(id.0)];
         let (name, last) = (&operator.name, operator.slots - 1);
         require!(items.keys().all(|&index| index <= last.into()), "operator {name:?} has only slots 0 to {last}");
-        let deltas = self.relays[usize::from(id.0)].sign(signer, self.network, items)?;
+        let deltas = pen.sign(items, Ending::Open)?;
         Ok(deltas.into_iter().map(Kind::Relays).map(Update::new).collect())
     }
 
-    /// Enrols, changes or revokes offices: each entry takes the place of the one with its id.
+    /// Enrols, changes or revokes offices: each entry voids its former keys, and its own if it is revoked.
     pub fn sign_offices(
         &self,
         delegate: &Identity,
         entries: BTreeMap<OfficeId, OfficeEntry>,
     ) -> Result<Vec<Update>, Error> {
         self.refuse_new_twins(&entries)?;
-        let signer = self.as_signer(delegate, Signer::Delegate)?;
+        let mut pen = self.pen(&self.offices, delegate, Signer::Delegate)?;
         self.check_offices(&entries)?;
         let items = entries.into_iter().map(|(id, entry)| (id.0, entry)).collect();
-        Ok(self.offices.sign(signer, self.network, items)?.into_iter().map(Kind::Offices).map(Update::new).collect())
+        Ok(pen.sign(items, Ending::Open)?.into_iter().map(Kind::Offices).map(Update::new).collect())
+    }
+
+    /// The entry that gives an id to this key, or with `None` to no key, and voids all others that it was given to.
+    pub fn entry_for(&self, id: OfficeId, key: Option<PublicKey>) -> Option<OfficeEntry> {
+        let shown = self.enrolled_office(id)?;
+        let own = self.claimants(id).find(|office| Some(office.key) == key && office.key != shown.key);
+        let mut entry = match key {
+            Some(key) if own.is_none() && key != shown.key => shown.succeeded_by(key),
+            _ => OfficeEntry { revoked: key.is_none(), ..own.unwrap_or(shown).clone() },
+        };
+        if self.disputes().any(|disputed| disputed == Member::Office(id)) {
+            for rival in self.claimants(id) {
+                if rival.key != entry.key && !entry.former_keys.contains(&rival.key) {
+                    entry.former_keys.push(rival.key);
+                }
+            }
+            entry.former_keys.drain(..entry.former_keys.len().saturating_sub(FORMER_KEYS_KEPT));
+        }
+        Some(entry)
     }
 
     /// Twins that are enrolled already can still be revoked, succeeded and renamed.
     fn refuse_new_twins(&self, entries: &BTreeMap<OfficeId, OfficeEntry>) -> Result<(), Error> {
-        let is_new = |id: u32, entry: &OfficeEntry| self.offices.get(id).is_none_or(|old| old.name != entry.name);
+        let is_new = |id: u32, entry: &OfficeEntry| self.offices.view.get(id).is_none_or(|old| old.name != entry.name);
         let is_renamed = |id: u32| entries.get(&OfficeId(id)).is_some_and(|entry| is_new(id, entry));
         let mut twins = Twins::default();
-        for (_, office) in self.offices.iter().filter(|(id, _)| !is_renamed(*id)) {
+        for (_, office) in self.offices.view.iter().filter(|(id, _)| !is_renamed(*id)) {
             twins.add(&office.name, office.name.as_str());
         }
         for name in entries.iter().filter(|(id, entry)| is_new(id.0, entry)).map(|(_, entry)| entry.name.as_str()) {
@@ -126,30 +150,36 @@ impl Roster {
         Ok(())
     }
 
-    pub(crate) fn check_offices(&self, entries: &BTreeMap<OfficeId, OfficeEntry>) -> Result<(), Error> {
-        let untouched = || self.offices.iter().filter(|(id, _)| !entries.contains_key(&OfficeId(*id)));
-        let mut names: BTreeSet<_> = untouched().map(|(_, office)| office.name.to_lowercase()).collect();
-        let mut keys: BTreeSet<_> = untouched().map(|(_, office)| office.key).collect();
-        let ids = self.new_ids(self.charter().delegate.epoch);
-        let has_room = untouched().count() + entries.len() <= MAX_OFFICES as usize;
+    fn check_offices(&self, entries: &BTreeMap<OfficeId, OfficeEntry>) -> Result<(), Error> {
+        let (view, ids) = (&self.offices.view, self.new_ids(self.charter().delegate.epoch));
+        let has_room =
+            view.iter().count() + entries.keys().filter(|id| view.get(id.0).is_none()).count() <= MAX_OFFICES as usize;
+        let mut new_keys = BTreeSet::new();
         for (id, office) in entries {
             let (name, key) = (&office.name, office.key);
             require!(has_room && id.0 < ids.end, "a network has at most {MAX_OFFICES} offices");
             office.validate()?;
-            require!(names.insert(name.to_lowercase()), "there is already an office named {name:?}");
-            require!(keys.insert(key), "the key of office {name:?} is already another office's");
-            let is_new_key = self.offices.get(id.0).is_none_or(|enrolled| enrolled.key != key);
-            require!(!is_new_key || self.slots_of(key).next().is_none(), "the key of office {name:?} is a relay's");
+            require!(office.revoked || !view.is_void(key), "the key of office {name:?} was revoked");
+            if view.get(id.0).is_none_or(|enrolled| enrolled.key != key) {
+                let is_free = view.with_key(key).is_none() && new_keys.insert(key);
+                require!(is_free, "the key of office {name:?} is already another office's");
+                require!(self.slots_of(key).next().is_none(), "the key of office {name:?} is a relay's");
+            }
         }
         Ok(())
     }
 
-    pub(crate) fn as_signer<'a>(
+    pub(crate) fn pen<'a, T: Item>(
         &self,
+        list: &List<T>,
         identity: &'a Identity,
         signer: Signer,
-    ) -> Result<(&'a Identity, Signer), Error> {
+    ) -> Result<Pen<'a>, Error> {
         let key = identity.public();
-        if self.signer_with(key) == Some(signer) { Ok((identity, signer)) } else { Err(Error::NotASigner(key)) }
+        if self.signer_with(key) == Some(signer) {
+            Ok(list.pen(identity, signer, self.network))
+        } else {
+            Err(Error::NotASigner(key))
+        }
     }
 }

@@ -1,23 +1,29 @@
 //! Finding what another copy of the roster lacks.
 
 use crate::claims::Buckets;
-use crate::delta::Mark;
+use crate::delta::ListId;
+use crate::layer::Summary;
+use crate::pin::Progress;
 use crate::update::Kind;
-use crate::{Charter, Roster, Update};
+use crate::{Roster, Update};
 use serde::{Deserialize, Serialize};
-use splitmesh_flow::OperatorId;
+use std::collections::BTreeMap;
+
+/// By epoch.
+type Summaries = BTreeMap<u32, Summary>;
 
 /// The part of a roster's digest that stands for the offices' own claims.
 pub(crate) const CLAIM_BITS: u64 = u32::MAX as u64;
 
-/// How far a roster has come with each signer: about 2 bytes an operator, and at most 7 KiB for all claims.
+/// How far a roster has come with each signer: about 15 bytes an operator, and at most 7 KiB for all claims.
 /// The default is that of a roster with nothing in it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
     charter: u32,
-    offices: Mark,
-    roles: Mark,
-    relays: Vec<Mark>,
+    offices: Summaries,
+    roles: Summaries,
+    relays: Vec<Summaries>,
+    pins: BTreeMap<ListId, Progress>,
     /// `None` if claims are not to be compared.
     claims: Option<Buckets>,
 }
@@ -26,8 +32,9 @@ impl Default for Versions {
     fn default() -> Self {
         Self {
             charter: 0,
-            offices: Mark::default(),
-            roles: Mark::default(),
+            offices: Summaries::new(),
+            roles: Summaries::new(),
+            pins: BTreeMap::new(),
             relays: Vec::new(),
             claims: Some(Buckets::new()),
         }
@@ -52,9 +59,10 @@ impl Roster {
     fn versions_with(&self, claims: bool) -> Versions {
         Versions {
             charter: self.charter().version,
-            offices: self.offices.mark(),
-            roles: self.roles.mark(),
-            relays: self.relays.iter().map(|list| list.mark()).collect(),
+            offices: self.offices.summaries(),
+            roles: self.roles.summaries(),
+            relays: self.relays.iter().map(|list| list.summaries()).collect(),
+            pins: self.progress_of_pins(),
             claims: claims.then(|| self.buckets()),
         }
     }
@@ -72,36 +80,27 @@ impl Roster {
         profiles.chain(self.cards.unlike(&ours, theirs).map(Kind::Card)).collect()
     }
 
-    pub fn charters_alone(&self) -> Self {
-        let charters: Vec<_> = self.charters.iter().cloned().map(Kind::Charter).map(Update::new).collect();
-        Self::trusted(&charters).expect("they made this roster")
+    pub(crate) fn progress_of_pins(&self) -> BTreeMap<ListId, Progress> {
+        self.pins.iter().map(|(list, pins)| (*list, pins.progress())).collect()
     }
 
-    /// What a roster at those versions may lack, in an order that applies.
+    pub fn latest_charter(&self) -> Update {
+        Update::new(Kind::charter(self.charters[self.charters.len() - 1].clone()))
+    }
+
+    /// What a roster at those versions may lack, in an order that applies. It may take a second round to find all.
     pub fn updates_since(&self, theirs: &Versions) -> Vec<Update> {
-        let marks = theirs.relays.iter().copied().chain(std::iter::repeat(Mark::default()));
-        let charters = self.charters.iter().skip(theirs.charter as usize).cloned().map(Kind::Charter);
-        let offices = self.offices.since(theirs.offices).into_iter().map(Kind::Offices);
-        let roles = self.roles.since(theirs.roles).into_iter().map(Kind::Roles);
-        let relays = self.relays.iter().zip(marks).flat_map(|(list, mark)| list.since(mark)).map(Kind::Relays);
+        let (no_summaries, no_progress) = (Summaries::new(), Progress::default());
+        let summaries = theirs.relays.iter().chain(std::iter::repeat(&no_summaries));
+        let charters = self.charters.iter().skip(theirs.charter as usize).cloned().map(Kind::charter);
+        let offices = self.offices.lacked_by(&theirs.offices).into_iter().map(Kind::Offices);
+        let roles = self.roles.lacked_by(&theirs.roles).into_iter().map(Kind::Roles);
+        let relays = self.relays.iter().zip(summaries).flat_map(|(list, theirs)| list.lacked_by(theirs));
+        // After the statements, so that what a new key has adopted is never out of force.
+        let pins =
+            self.pins.iter().flat_map(|(list, pins)| pins.lacked_by(theirs.pins.get(list).unwrap_or(&no_progress)));
         let claims = theirs.claims.iter().flat_map(|theirs| self.claims_unlike(theirs));
-        let mut kinds: Vec<_> = charters.chain(offices).chain(roles).chain(relays).chain(claims).collect();
-        kinds.sort_by_key(|kind| self.last_charter_for(kind));
-        kinds.into_iter().map(Update::new).collect()
-    }
-
-    /// The last charter under which an update is taken. What a retired key signed must go before its retirement.
-    pub(crate) fn last_charter_for(&self, kind: &Kind) -> u32 {
-        let holds = |charter: &Charter| match kind {
-            Kind::Charter(proposal) => charter.version == proposal.charter.version,
-            Kind::Offices(delta) => charter.delegate.epoch == delta.body.epoch,
-            Kind::Roles(delta) => charter.delegate.epoch == delta.body.epoch,
-            Kind::Relays(delta) => {
-                let operator = charter.operator(OperatorId(delta.body.list));
-                operator.is_some_and(|operator| operator.signer.epoch == delta.body.epoch)
-            }
-            Kind::Card(_) | Kind::Profile(_) => true,
-        };
-        self.charters.iter().rfind(|held| holds(&held.charter)).map_or(0, |held| held.charter.version)
+        let statements = offices.chain(roles).chain(relays.map(Kind::Relays));
+        charters.chain(statements).chain(pins).chain(claims).map(Update::new).collect()
     }
 }

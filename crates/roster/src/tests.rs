@@ -54,8 +54,28 @@ fn card_with(links: u16) -> Card {
     Card { links: Some(links), ..Card::default() }
 }
 
-fn reissue(roster: &Roster, signer: &Identity) -> Vec<Update> {
-    roster.reissue(signer, Reissue::default()).unwrap().updates
+fn everything(roster: &Roster) -> Vec<Update> {
+    roster.updates_since(&Versions::default())
+}
+
+const ROUTINE: Undoing = Undoing { stolen_since: None, named: &[], is_all_but_named: false };
+
+fn theft<'a>(trusted: &'a Roster, named: &'a [String]) -> Undoing<'a> {
+    Undoing { stolen_since: Some(trusted), named, ..ROUTINE }
+}
+
+/// The root's file, for a rotation that was drafted on `file`.
+fn rotation(
+    net: &Founded,
+    file: &Roster,
+    (signer, key): (Signer, &Identity),
+    undoing: Undoing,
+) -> Result<Vec<Update>, Error> {
+    let mut charter = file.charter().next();
+    let enclosed = file.draft_rotation(&mut charter, (signer, key.public()), undoing, [7; 32])?;
+    let mut proposal = Proposal::new(charter);
+    proposal.sign(&net.root);
+    Ok([vec![proposal.into_update()], enclosed].concat())
 }
 
 fn catch_up(roster: &mut Roster, peer: &Roster) {
@@ -78,5 +98,6 @@ fn assert_same(a: &Roster, b: &Roster) {
     assert_eq!(a.offices().collect::<Vec<_>>(), b.offices().collect::<Vec<_>>());
     assert!(a.offices().all(|(id, _)| a.epoch(id) == b.epoch(id)));
     assert!(a.observers().eq(b.observers()));
-    assert_eq!(a.digest(), b.digest());
+    assert!(a.void_keys().eq(b.void_keys()) && a.disputes().eq(b.disputes()));
+    assert_eq!((a.digest(), a.edition()), (b.digest(), b.edition()));
 }

@@ -1,7 +1,10 @@
 //! The signed changes that travel between nodes.
 
 use crate::claims::SignedClaim;
-use crate::delta::{Item, SignedDelta};
+use crate::delta::{Ending, SignedDelta};
+use crate::identity::encode;
+use crate::item::Item;
+use crate::pin::{Closing, Page};
 use crate::profile::EncodedProfile;
 use crate::roles::Roles;
 use crate::{Card, Enrolment, Member, OfficeEntry, OfficeId, Proposal, PublicKey, Signer};
@@ -28,6 +31,17 @@ pub(crate) enum Kind {
     Card(SignedClaim<Card>),
     Profile(SignedClaim<EncodedProfile>),
     Roles(SignedDelta<Roles>),
+    CharterWithTerms(#[serde(with = "crate::charter::with_terms")] Arc<Proposal>),
+    Page(Arc<Page>),
+    Closing(Closing),
+    /// A closing in the root's file. No roster takes it or passes it on.
+    HeldBack(Closing),
+}
+
+impl Kind {
+    pub fn charter(proposal: Arc<Proposal>) -> Self {
+        if proposal.charter.has_terms() { Self::CharterWithTerms(proposal) } else { Self::Charter(proposal) }
+    }
 }
 
 impl Update {
@@ -39,12 +53,16 @@ impl Update {
     pub fn may_change(&self, key: PublicKey, was: Option<Member>) -> bool {
         match (&self.kind, was) {
             (Kind::Card(_) | Kind::Profile(_) | Kind::Roles(_), _) => false,
-            (Kind::Charter(_), _) | (_, None) => true,
             (Kind::Offices(_), Some(member)) => matches!(member, Member::Office(_)),
-            (Kind::Relays(delta), Some(member)) => {
+            (Kind::Relays(delta), Some(member)) if delta.body.ending == Ending::Open => {
                 matches!(member, Member::Relay(slot) if slot.operator.0 == delta.body.list) || self.enrols(key)
             }
+            _ => true,
         }
+    }
+
+    pub(crate) fn fits(&self) -> bool {
+        encode(self).len() <= MAX_UPDATE
     }
 
     /// Whether it lists this key as a relay's or an office's.
@@ -61,20 +79,31 @@ impl Update {
         items.iter().map(|(id, office)| (OfficeId(*id), office))
     }
 
-    /// Whether it is a charter, or does nothing but revoke and succeed offices.
+    /// Whether it is the root's, or does nothing but revoke and succeed offices.
     pub fn may_end_rules(&self) -> bool {
         match &self.kind {
-            Kind::Offices(delta) => delta.body.items.iter().all(|(_, office)| office.has_void_key()),
-            kind => matches!(kind, Kind::Charter(_)),
+            Kind::Offices(delta) => delta.body.items.iter().all(|(id, office)| !office.void_keys(*id).is_empty()),
+            // They are large, and whoever has their charter asks for them.
+            Kind::Page(_) => false,
+            _ => self.signer() == Signer::Root,
         }
     }
 
-    pub fn hash(&self) -> [u8; 32] {
-        blake3::hash(&crate::identity::encode(self)).into()
+    pub fn is_vacancy(&self) -> bool {
+        matches!(&self.kind, Kind::Relays(delta) if matches!(delta.body.items[..], [(_, None)]))
+    }
+
+    /// Whether a draft carries it behind its charter, and if so for whose list.
+    pub fn enclosed_for(&self) -> Option<Signer> {
+        match &self.kind {
+            Kind::Page(page) => Some(page.list.signer()),
+            Kind::HeldBack(closing) => Some(closing.list.signer()),
+            _ => None,
+        }
     }
 
     pub fn as_proposal(&self) -> Option<&Proposal> {
-        if let Kind::Charter(proposal) = &self.kind { Some(proposal) } else { None }
+        if let Kind::Charter(proposal) | Kind::CharterWithTerms(proposal) = &self.kind { Some(proposal) } else { None }
     }
 
     /// Whether this is an office's claim of an epoch, which its mail may be waiting for, rather than its card.
@@ -84,7 +113,9 @@ impl Update {
 
     pub fn signer(&self) -> Signer {
         match &self.kind {
-            Kind::Charter(_) => Signer::Root,
+            Kind::Charter(_) | Kind::CharterWithTerms(_) | Kind::Page(_) | Kind::Closing(_) | Kind::HeldBack(_) => {
+                Signer::Root
+            }
             Kind::Relays(delta) => Signer::Operator(splitmesh_flow::OperatorId(delta.body.list)),
             Kind::Offices(_) | Kind::Roles(_) => Signer::Delegate,
             Kind::Card(card) => Signer::Office(card.body.office),
@@ -95,6 +126,6 @@ impl Update {
 
 impl Proposal {
     pub fn into_update(self) -> Update {
-        Update::new(Kind::Charter(Arc::new(self)))
+        Update::new(Kind::charter(Arc::new(self)))
     }
 }

@@ -1,6 +1,6 @@
-"""A bulletin waits for three offices that are off. A reissue from an older folder drops them, and the bulletin is
-cancelled. Its report and its cancel cover only as many rows as the roster now has offices. `reissue --as-in` brings
-the three back, and they get the cancelled bulletin. Control: the cancel comes before the reissue.
+"""A bulletin waits for three offices that are off. A rotation that was drafted on an older file leaves them out, and
+the bulletin is cancelled. The new key then adopts the three, and they must not get it. Control: the cancel comes before
+the rotation.
 """
 
 import time
@@ -18,7 +18,6 @@ def test():
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
     for folder in late:
         net.enrol(folder, "--office", "HQ")
-    net.cli("roster", "export", "--dir", "HQ", "all.roster")
     status, receipt = api("HQ", "POST", "/v1/bulletins", b"withdrawn")
     say(status, receipt)
     until(lambda: net.recv("Bunia"), 20, "Bunia got nothing", 0.3)
@@ -29,7 +28,7 @@ def test():
     net.cli("roster", "update", "--dir", "HQ", "new-delegate", must=False, show=True)
     say(api("HQ", "GET", f"/v1/bulletins/{receipt['id']}"))
     net.cli("cancel", "--dir", "HQ", receipt["id"], must=False, show=True)
-    net.cli("delegate", "reissue", "--dir", "new-delegate", "--as-in", "all.roster", "--office", "HQ", show=True)
+    net.cli("delegate", "reissue", "--dir", "new-delegate", "--office", "HQ", show=True)
     for folder in late:
         net.start(folder)
     time.sleep(30)

@@ -21,17 +21,17 @@ def test():
     time.sleep(10)
     sh("ip", "link", "set", "v0", "down")
     time.sleep(30)
-    first = net.cli("delegate", "revoke", "--dir", "delegate", "Goma", "--office", "HQ", show=True)
-    need("Not published" in first.out, "the first was published")
+    first = net.cli("delegate", "revoke", "--dir", "delegate", "Goma", "--office", "HQ", must=False, show=True)
+    need("Not published" in first.out and first.returncode == 5, "the first was published")
     until(lambda: net.office_in("Bunia", "Goma")["revoked"], 30, "Bunia did not hear", 0.3)
     through = "HQ" if CONTROL else "Bunia"
-    second = net.cli("delegate", "revoke", "--dir", "delegate", "Goma", "--office", through, show=True)
+    second = net.cli("delegate", "revoke", "--dir", "delegate", "Goma", "--office", through, must=False, show=True)
     holders = [relay for relay in net.all_relays() if net.office_in(relay, "Goma")["revoked"]]
     say("relays that have it:", holders)
     time.sleep(10)
     net.send("Juba", "Goma", b"secret")
     read = within(lambda: net.recv("Goma"), 20, 0.5)
-    if "Published through" in second.out and read:
+    if ("Published through" in second.out or second.returncode == 0) and read:
         return f'"Published" with {len(holders)} of 24 relays, and 10 s later the seized office read new mail'
 
 

@@ -1,6 +1,6 @@
 """Goma gets a real successor, is renamed Goma Nord, and the successor is seized and revoked. The delegate's key is then
-found stolen, and the new key reissues with --as-in a roster from before all that. The agency's sheet is imported again.
-With --succeed: no rename and no import, but the guide's "run `succeed` again". Control: the reissue has no --as-in.
+found stolen, and disowned since a roster from before all that. The agency's sheet is imported again. With --succeed: no
+rename and no import, but `succeed` is run again. Control: a routine rotation.
 """
 
 import sys
@@ -26,9 +26,9 @@ def test():
     net.cli("roster", "update", "--dir", "seized", "delegate")
     net.cli("delegate", "revoke", *old, name, show=True)
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.rotate("change.roster")
+    net.rotate("change.roster", *(() if CONTROL else ("--stolen-since", "good.roster")))
     new = "--dir", "new-delegate", "--office", "HQ"
-    net.cli("delegate", "reissue", *new, *(() if CONTROL else ("--as-in", "good.roster")), show=True)
+    net.cli("delegate", "reissue", *new, show=True)
     Path("offices.csv").write_text(f"name,key\n{name},{key}\n")
     net.cli("delegate", "import", *new, "offices.csv", must=False, show=True)
     if not BY_IMPORT:

@@ -1,6 +1,6 @@
-"""Goma was seized and revoked, and mail waits for its successor. Later the delegate's key is stolen, and the guide is
-followed: `reissue --as-in --office`, then "revoke again" ten seconds later. The seized key reads the mail in
-between. Control: the roster is from after the revocation.
+"""Goma was seized and revoked, and mail waits for its successor. Later the delegate's key is disowned since a roster
+from before that, and Goma is revoked again ten seconds later. The seized key must not read the mail in between.
+Control: the roster is from after the revocation.
 """
 
 import time
@@ -21,22 +21,8 @@ def test():
     secret = b"not for the thief"
     net.send("Bunia", "Goma", secret)
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.cli("network", "rotate-delegate", "change.roster", "--key", net.key("key", "new", "--dir", "new-delegate"))
-    net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
-    net.cli("roster", "update", "--dir", "HQ", "change.roster")
-    net.cli("roster", "update", "--dir", "new-delegate", "change.roster")
-    net.cli(
-        "delegate",
-        "reissue",
-        "--dir",
-        "new-delegate",
-        "--as-in",
-        "after.roster" if CONTROL else "before.roster",
-        "--office",
-        "HQ",
-        must=False,
-        show=True,
-    )
+    net.rotate("change.roster", "--stolen-since", "after.roster" if CONTROL else "before.roster")
+    net.cli("delegate", "take-over", "--dir", "new-delegate", "--office", "HQ", show=True)
     time.sleep(10)
     net.cli("delegate", "revoke", "--dir", "new-delegate", "Goma", "--office", "HQ", must=False, show=True)
     if net.recv("Goma") == secret:

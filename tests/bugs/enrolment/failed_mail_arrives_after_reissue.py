@@ -1,5 +1,5 @@
-"""Mail is held for Goma. A stolen delegate key revokes Goma, the mail is cancelled and reads `failed`, and `reissue
---as-in` brings Goma back. The mailbox then delivers it. Control: no revocation, so the cancel reads `overdue` until
+"""Mail is held for Goma. A stolen delegate key revokes Goma, the mail is cancelled and reads `failed`, and the root
+brings Goma back. The mailbox then delivers it. Control: no revocation, so the cancel reads `overdue` until
 Goma has answered.
 """
 
@@ -31,12 +31,7 @@ def test():
     told = state("Bunia", id)
     print(told)
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.cli("network", "rotate-delegate", "change.roster", "--key", net.key("key", "new", "--dir", "new-delegate"))
-    net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
-    net.cli("roster", "update", "--dir", "HQ", "change.roster")
-    net.cli("roster", "update", "--dir", "new-delegate", "change.roster")
-    terms = "--as-in", "good.roster", "--bring-back", "Goma"
-    net.cli("delegate", "reissue", "--dir", "new-delegate", *terms, "--office", "HQ")
+    net.rotate("change.roster", "--stolen-since", "good.roster", "--bring-back", "Goma")
     time.sleep(6)
     net.start("Goma")
     net.ready("Goma")

@@ -1,5 +1,5 @@
 """A stolen delegate key enrols an office while the draft of `rotate-delegate` is with the root, and that office sends
-mail. `reissue --as-in` drops it, and its mail is not marked `sender_revoked`. Control: it is enrolled before the
+mail. The rotation drops it, and its mail is not marked `sender_revoked`. Control: it is enrolled before the
 export, so it is disowned and its mail is marked.
 """
 
@@ -19,19 +19,14 @@ def test():
     if CONTROL:
         net.enrol("Finance", "--office", "HQ")
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.cli("network", "rotate-delegate", "change.roster", "--key", net.key("key", "new", "--dir", "new-delegate"))
+    net.draft_rotation("change.roster", "--stolen-since", "good.roster")
     if not CONTROL:
         net.enrol("Finance", "--office", "HQ")
     net.start("Finance")
     net.ready("Finance")
     net.send("Finance", "Goma", b"pay this account")
     until(lambda: inbox("Goma"), 30, "not delivered", step=0.2)
-    net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
-    net.cli("roster", "update", "--dir", "new-delegate", "change.roster")
-    reissue = "delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster"
-    net.cli(*reissue, "--out", "reissued.roster", show=True)
-    if net.cli("roster", "update", "--dir", "HQ", "reissued.roster", must=False, show=True).returncode:
-        net.cli(*reissue, "--office", "HQ", show=True)
+    net.cli("roster", "update", "--dir", "HQ", "change.roster", show=True)
     until(lambda: not net.office_in("Goma", "Finance"), 20, "Goma did not hear", step=0.2)
     time.sleep(2)
     entry = inbox("Goma")[0]

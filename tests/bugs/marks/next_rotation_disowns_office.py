@@ -1,8 +1,6 @@
-"""The old key enrols Goma after the trusted roster was made. The new key reissues `--as-in` that roster, imports the
-same sheet, and repeats the reissue with --office, as HQ advises. Goma works. At the next, routine rotation the root
-drafts on its own last file, and the third key runs a plain `reissue --office`. That must leave Goma alone.
-
---control: the root drafts on a fresh export.
+"""The old key enrols Goma after the trusted roster was made, and is disowned. The new key imports the same sheet, and
+Goma works. At the next, routine rotation the root drafts on its own last file. That must leave Goma alone. Control: the
+root drafts on a fresh export.
 """
 
 from pathlib import Path
@@ -20,8 +18,8 @@ def test():
         net.cli("roster", "export", "--dir", "HQ", file)
     Path("offices.csv").write_text(f"name,key\nGoma,{net.init_office('Goma')}\n")
     net.cli("delegate", "import", "--dir", "delegate", "offices.csv", "--office", "HQ")
-    net.rotate("change.roster")
-    reissue = "delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster"
+    net.rotate("change.roster", "--stolen-since", "good.roster")
+    reissue = "delegate", "reissue", "--dir", "new-delegate"
     net.cli(*reissue)
     net.cli("delegate", "import", "--dir", "new-delegate", "offices.csv")
     net.cli(*reissue, "--office", "HQ", show=True)

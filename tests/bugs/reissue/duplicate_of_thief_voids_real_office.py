@@ -1,6 +1,5 @@
-"""The thief of the old key enrols "Uvira" under a key of its own. The new key reissues --as-in without --office, and
-enrols the real Uvira. HQ refuses that, and the reissue is repeated with the same file and --office, as advised.
-Control: the thief enrols another name.
+"""The thief of the old key enrols "Uvira" under a key of its own, and is disowned. The new key enrols the real Uvira
+without --office, and then takes over with it. Control: the thief enrols another name.
 """
 
 from rig.deployment import Deployment
@@ -25,14 +24,14 @@ def test():
         "--office",
         "HQ",
     )
-    net.rotate("change.roster")
+    net.rotate("change.roster", "--stolen-since", "good.roster")
     new, key = ("--dir", "new-delegate"), net.init_office("Uvira")
-    net.cli("delegate", "reissue", *new, "--as-in", "good.roster", show=True)
+    net.cli("delegate", "reissue", *new, show=True)
     net.cli("delegate", "enrol", *new, "Uvira", "--key", key, show=True)
     net.cli("roster", "update", "--dir", "HQ", "new-delegate", must=False, show=True)
-    done = net.cli("delegate", "reissue", *new, "--as-in", "good.roster", "--office", "HQ", must=False, show=True)
+    done = net.cli("delegate", "reissue", *new, "--office", "HQ", must=False, show=True)
     say([(it["id"], it["name"], it["revoked"]) for it in net.json("roster", "show", "HQ")["offices"]])
-    if not net.office_in("HQ", "Uvira"):
+    if (net.office_in("HQ", "Uvira") or {}).get("key") != key:
         again = net.cli("delegate", "enrol", *new, "Uvira", "--key", key, must=False, show=True)
         return f"the repeat dropped the new key's Uvira: {done.out} Enrolling it again: {again.err}"
 

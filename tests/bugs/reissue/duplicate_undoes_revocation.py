@@ -1,6 +1,6 @@
 """While the rotation is with the root, the old key imports Goma. The new key works without --office: it reissues from
-the older file and imports the same sheet. Goma is seized, and the new key revokes it. HQ refuses that roster and
-advises `reissue --office`, which is run. --carried: an office that was off carries the roster in first, so that the
+the older file and imports the same sheet. Goma is seized, and the new key revokes it. HQ is handed that roster, and
+`reissue --office` is run. --carried: an office that was off carries the roster in first, so that the
 revocation is in force. --succeed: Goma gets a successor too. Control: the old key imports nothing.
 """
 
@@ -20,16 +20,22 @@ def test():
     net.run("HQ")
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
     Path("offices.csv").write_text(f"name,key\nGoma,{net.init_office('Goma')}\n")
+
+    def start_goma(source):
+        net.cli("roster", "update", "--dir", "Goma", source)
+        net.start("Goma")
+        net.ready("Goma")
+
     if not CONTROL:
         net.cli("delegate", "import", "--dir", "delegate", "offices.csv", "--office", "HQ")
+        start_goma("delegate")
     net.rotate("change.roster")
     new = "--dir", "new-delegate"
     net.cli("delegate", "reissue", *new, show=True)
     net.cli("delegate", "import", *new, "offices.csv", show=True)
-    net.cli("roster", "update", "--dir", "Goma", "new-delegate" if CONTROL else "delegate")
-    net.start("Goma")
-    net.ready("Goma")
-    net.cli("delegate", "revoke", *new, "Goma", "--out", "new.roster", show=True)
+    if CONTROL:
+        start_goma("new-delegate")
+    net.revoke_unpublished(*new, "Goma", "--out", "new.roster")
     if "--succeed" in sys.argv:
         net.cli(
             "delegate", "succeed", *new, "Goma", "--key", net.init_office("goma2"), "--out", "new.roster", show=True

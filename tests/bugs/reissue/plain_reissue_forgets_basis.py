@@ -1,6 +1,5 @@
-"""The thief revoked Bunia. The new key reissues --as-in, enrols Uvira and gives the seized Goma a successor. A plain
-`reissue --office` follows, as nodes and `doctor` advise. The first is then repeated with the same file and --bring-back
-Bunia, as it advised. Control: no plain reissue.
+"""The thief revoked Bunia, and is disowned. The new key enrols Uvira, gives the seized Goma a successor, and takes over
+again. The root then brings Bunia back, which must undo none of that. Control: no second take-over.
 """
 
 from rig.deployment import Deployment
@@ -16,14 +15,17 @@ def test():
     net.cli("roster", "export", "--dir", "HQ", "good.roster")
     net.cli("delegate", "revoke", "--dir", "delegate", "Bunia", "--office", "HQ")
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.rotate("change.roster")
+    net.rotate("change.roster", "--stolen-since", "good.roster")
     new = "--dir", "new-delegate", "--office", "HQ"
-    net.cli("delegate", "reissue", *new, "--as-in", "good.roster", show=True)
+    net.cli("delegate", "reissue", *new, show=True)
     net.cli("delegate", "enrol", *new, "Uvira", "--key", net.init_office("Uvira"))
     net.cli("delegate", "succeed", *new, "Goma", "--key", successor := net.init_office("goma2"))
     if not CONTROL:
         net.cli("delegate", "reissue", *new, show=True)
-    net.cli("delegate", "reissue", *new, "--as-in", "good.roster", "--bring-back", "Bunia", must=False, show=True)
+    net.cli("roster", "export", "--dir", "HQ", "change.roster")
+    net.rotate("change.roster", "--bring-back", "Bunia", folder="third")
+    if net.office_in("HQ", "Bunia")["revoked"]:
+        return "Bunia is not back"
     if net.office_in("HQ", "Goma")["key"] != successor or not net.office_in("HQ", "Uvira"):
         return f"a repeat has undone the new key's work: {net.json('roster', 'show', 'HQ')['offices']}"
 

@@ -28,7 +28,7 @@ def test():
     if twins:
         net.cli("delegate", "enrol", *new, "N'Djamena" if CONTROL else "Ndjamena", "--key", net.init_office("second"))
     elif not CONTROL:
-        net.cli("delegate", "revoke", *new, "Goma", show=True)
+        net.revoke_unpublished(*new, "Goma")
     net.cli("delegate", "reissue", *new, "--office", "HQ", show=True)
     if twins:
         return " ".join(net.json("roster", "show", "HQ")["warnings"])

@@ -70,12 +70,21 @@ class Deployment:
         Path("offices.csv").write_text("name,key\n" + "".join(f"Camp {n},{any_key()}\n" for n in range(count)))
         self.cli("delegate", "import", "--dir", "delegate", *more, "offices.csv")
 
-    def rotate(self, draft):
-        """Appoints the key in `new-delegate`, on a roster that was exported earlier, and hands that to HQ."""
-        self.cli("network", "rotate-delegate", draft, "--key", self.key("key", "new", "--dir", "new-delegate"))
+    def draft_rotation(self, draft, *terms, folder="new-delegate"):
+        """Has the root appoint a new delegate key, on an earlier export, and gives that key the file."""
+        key = self.key("key", "new", "--dir", folder)
+        self.cli("network", "rotate-delegate", draft, "--key", key, *terms, show=True)
         self.cli("network", "sign", draft, "--dir", "root", "--yes")
-        self.cli("roster", "update", "--dir", "HQ", draft, show=True)
-        self.cli("roster", "update", "--dir", "new-delegate", draft)
+        self.cli("roster", "update", "--dir", folder, draft)
+
+    def rotate(self, draft, *terms, folder="new-delegate"):
+        """The same, and hands it to HQ."""
+        self.draft_rotation(draft, *terms, folder=folder)
+        return self.cli("roster", "update", "--dir", "HQ", draft, show=True, timeout=200)
+
+    def revoke_unpublished(self, *args):
+        done = self.cli("delegate", "revoke", *args, must=False, show=True)
+        need(done.returncode == 5, f"a revocation that is not published exited {done.returncode}: {done.err}")
 
     def start(self, folder):
         verb = "relay" if folder in self.all_relays() else "office"

@@ -1,6 +1,6 @@
 """While the rotation is with the root, the old key enrols Goma from the sheet, and revokes it when it is seized. The
 second key works without --office: it reissues, imports the same sheet, and writes its roster with --out. Its machine is
-then stolen. The third key reissues --as-in that file, with --office. Goma's key must stay void (P164).
+then stolen. It is disowned since that file, and the third key takes over. Goma's key must stay void.
 
 --control: the root drafts the second rotation on the second key's file too.
 """
@@ -25,10 +25,8 @@ def test():
     net.cli("delegate", "import", "--dir", "new-delegate", "offices.csv", "--out", "good.roster")
     if CONTROL:
         net.cli("roster", "export", "--dir", "new-delegate", "change.roster")
-    net.cli("network", "rotate-delegate", "change.roster", "--key", net.key("key", "new", "--dir", "third"))
-    net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
-    net.cli("roster", "update", "--dir", "third", "change.roster")
-    done = net.cli("delegate", "reissue", "--dir", "third", "--as-in", "good.roster", "--office", "HQ", show=True)
+    net.draft_rotation("change.roster", "--stolen-since", "good.roster", folder="third")
+    done = net.cli("delegate", "reissue", "--dir", "third", "--office", "HQ", show=True)
     if not (net.office_in("HQ", "Goma") or {"revoked": True})["revoked"]:
         net.cli("roster", "update", "--dir", "Goma", "HQ")
         net.start("Goma")

@@ -24,10 +24,8 @@ def test():
     net.cli("delegate", "import", "--dir", "new-delegate", "offices.csv", "--out", "good.roster")
     if not CONTROL:
         net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.cli("network", "rotate-delegate", "change.roster", "--key", net.key("key", "new", "--dir", "third"))
-    net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
-    net.cli("roster", "update", "--dir", "third", "change.roster")
-    done = net.cli("delegate", "reissue", "--dir", "third", "--as-in", "good.roster", "--office", "HQ", show=True)
+    net.draft_rotation("change.roster", "--stolen-since", "good.roster", folder="third")
+    done = net.cli("delegate", "reissue", "--dir", "third", "--office", "HQ", show=True)
     if not (net.office_in("HQ", "Goma") or {"revoked": True})["revoked"]:
         net.cli("roster", "update", "--dir", "Goma", "HQ")
         net.start("Goma")

@@ -1,9 +1,6 @@
-"""A thief of the delegate's key gives Goma's name to a key of its own. The agency rotates the key, and reissues with
---as-in and --bring-back Goma, as docs/deployment.md says. Goma works again. At the next, routine rotation the root
-drafts on its own last file, and the third key runs a plain `reissue --office`, which "signs the list as that office and
-the relays have it". The thief's key must not come back (P164).
-
---revoke: the thief only revoked Goma. --control: the root drafts on a fresh export.
+"""A thief of the delegate's key gives Goma's name to a key of its own. The root disowns it and brings Goma back. At the
+next, routine rotation the root drafts on its own last file. The thief's key must not come back. --revoke: the thief
+only revoked Goma. Control: the root drafts on a fresh export.
 """
 
 import sys
@@ -23,9 +20,8 @@ def test():
     theft = ["revoke"] if "--revoke" in sys.argv else ["succeed", "--key", key]
     net.cli("delegate", *theft, "--dir", "delegate", "Goma", "--office", "HQ")
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.rotate("change.roster")
-    as_in = "--as-in", "good.roster", "--bring-back", "Goma"
-    net.cli("delegate", "reissue", "--dir", "new-delegate", *as_in, "--office", "HQ", show=True)
+    net.rotate("change.roster", "--stolen-since", "good.roster", "--bring-back", "Goma")
+    net.cli("delegate", "reissue", "--dir", "new-delegate", "--office", "HQ", show=True)
     net.start("Goma")
     net.send("HQ", "Goma", b"one")
     need(within(lambda: net.recv("Goma") == b"one", 60, 0.5), "Goma gets no mail")

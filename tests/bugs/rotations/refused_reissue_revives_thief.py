@@ -1,7 +1,5 @@
-"""As rotations/next_rotation_revives_thief, but the third key first reissues without --office. HQ refuses that, and
-advises the same command with --office. The thief's key must not come back (P164).
-
---revoke: the thief only revoked Goma. --control: the first reissue has --office.
+"""As rotations/next_rotation_revives_thief, but the third key first takes over without --office, and HQ is handed that.
+--revoke: the thief only revoked Goma. Control: it has --office from the first.
 """
 
 import sys
@@ -21,9 +19,8 @@ def test():
     theft = ["revoke"] if "--revoke" in sys.argv else ["succeed", "--key", key]
     net.cli("delegate", *theft, "--dir", "delegate", "Goma", "--office", "HQ")
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.rotate("change.roster")
-    as_in = "--as-in", "good.roster", "--bring-back", "Goma"
-    net.cli("delegate", "reissue", "--dir", "new-delegate", *as_in, "--office", "HQ", show=True)
+    net.rotate("change.roster", "--stolen-since", "good.roster", "--bring-back", "Goma")
+    net.cli("delegate", "reissue", "--dir", "new-delegate", "--office", "HQ", show=True)
     net.start("Goma")
     net.send("HQ", "Goma", b"one")
     need(within(lambda: net.recv("Goma") == b"one", 60, 0.5), "Goma gets no mail")
@@ -33,7 +30,7 @@ def test():
     net.cli("roster", "update", "--dir", "third", "change.roster")
     if not CONTROL:
         net.cli("delegate", "reissue", "--dir", "third")
-        need(net.cli("roster", "update", "--dir", "HQ", "third", must=False, show=True).returncode, "not refused")
+        net.cli("roster", "update", "--dir", "HQ", "third", show=True)
     net.cli("delegate", "reissue", "--dir", "third", "--office", "HQ", show=True)
     net.send("HQ", "Goma", b"two")
     if within(lambda: net.recv("Goma") == b"two", 20, 0.5):

@@ -1,9 +1,9 @@
-"""After the root's export Goma is seized and revoked, and a thief of the delegate's key brings it back. The new key
-reissues --as-in without --office, and renames Goma. HQ refuses that, and the reissue is repeated with --office, naming
-nobody. The key must stay void "even if it was brought back meanwhile" (P164).
-
---control: the new key renames Juba.
+"""After the root's export Goma is seized and revoked, and a thief of the delegate's key signs for it again. The new key
+works without --office, and renames Goma. It then takes over, naming nobody. The key must stay void. Control: the new
+key renames Juba.
 """
+
+import shutil
 
 from rig.deployment import Deployment
 from rig.verdict import CONTROL, need, run, within
@@ -17,12 +17,13 @@ def test():
     net.run("HQ")
     for file in ("good.roster", "change.roster"):
         net.cli("roster", "export", "--dir", "HQ", file)
+    shutil.copytree("delegate", "stolen")
     net.cli("delegate", "revoke", "--dir", "delegate", "Goma", "--office", "HQ")
-    net.cli("delegate", "reissue", "--dir", "delegate")
-    net.cli("delegate", "reissue", "--dir", "delegate", "--as-in", "good.roster", "--bring-back", "Goma")
-    net.cli("roster", "update", "--dir", "HQ", "delegate")
-    net.rotate("change.roster")
-    reissue = "delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster"
+    for old, new in (("Goma", "Sake"), ("Sake", "Goma")):
+        net.cli("delegate", "rename", "--dir", "stolen", old, new)
+    net.cli("roster", "update", "--dir", "HQ", "stolen")
+    net.rotate("change.roster", "--stolen-since", "good.roster")
+    reissue = "delegate", "reissue", "--dir", "new-delegate"
     net.cli(*reissue)
     net.cli("delegate", "rename", "--dir", "new-delegate", "Juba" if CONTROL else "Goma", "Sake")
     net.cli("roster", "update", "--dir", "HQ", "new-delegate", must=False, show=True)

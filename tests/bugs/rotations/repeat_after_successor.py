@@ -1,15 +1,12 @@
-"""The thief revokes Goma, and after the root's export gives its name to a key of its own. The new key works without
---office: it reissues --as-in with --bring-back Goma, and later gives Goma a successor. HQ refuses that roster, and the
-reissue is repeated with --office, as advised. "A repeat with the same file keeps what the new key has signed since"
-(P164).
-
---plain: no revocation and no --bring-back. --control: the thief's unseen change is to Juba.
+"""The thief revokes Goma, and after the root's export gives its name to a key of its own. The root brings Goma back.
+The new key works without --office, and gives Goma a successor. Taking over must keep that. --plain: no revocation and
+no --bring-back. Control: the thief's unseen change is to Juba.
 """
 
 import sys
 
 from rig.deployment import Deployment
-from rig.verdict import CONTROL, need, run
+from rig.verdict import CONTROL, run
 
 
 def test():
@@ -25,12 +22,12 @@ def test():
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
     victim = "Juba" if CONTROL else "Goma"
     net.cli("delegate", "succeed", "--dir", "delegate", victim, "--key", net.init_office("Thief"), "--office", "HQ")
-    net.rotate("change.roster")
-    reissue = "delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster", *back
+    net.rotate("change.roster", "--stolen-since", "good.roster", *back)
+    reissue = "delegate", "reissue", "--dir", "new-delegate"
     net.cli(*reissue)
     successor = net.init_office("Successor")
     net.cli("delegate", "succeed", "--dir", "new-delegate", "Goma", "--key", successor)
-    need(net.cli("roster", "update", "--dir", "HQ", "new-delegate", must=False, show=True).returncode, "not refused")
+    net.cli("roster", "update", "--dir", "HQ", "new-delegate", show=True)
     for _ in range(2):
         done = net.cli(*reissue, "--office", "HQ", must=False, show=True)
     if done.returncode:

@@ -1,8 +1,5 @@
-"""After the root's export the thief renames Goma. The new key works without --office: it reissues --as-in, renames Goma
-to "Sake", and enrols a new Goma. HQ refuses that, and the reissue is repeated with --office, as advised. "A repeat with
-the same file keeps what the new key has signed since" (P164).
-
---control: the thief renames Juba.
+"""After the root's export the thief renames Goma. The new key works without --office: it renames Goma to "Sake", and
+enrols a new Goma. Taking over must keep both. Control: the thief renames Juba.
 """
 
 from rig.deployment import Deployment
@@ -18,13 +15,13 @@ def test():
     for file in ("good.roster", "change.roster"):
         net.cli("roster", "export", "--dir", "HQ", file)
     net.cli("delegate", "rename", "--dir", "delegate", "Juba" if CONTROL else "Goma", "Other", "--office", "HQ")
-    net.rotate("change.roster")
-    reissue = "delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster"
+    net.rotate("change.roster", "--stolen-since", "good.roster")
+    reissue = "delegate", "reissue", "--dir", "new-delegate"
     net.cli(*reissue)
     net.cli("delegate", "rename", "--dir", "new-delegate", "Goma", "Sake")
     key = net.init_office("NewGoma")
     net.cli("delegate", "enrol", "--dir", "new-delegate", "Goma", "--key", key)
-    need(net.cli("roster", "update", "--dir", "HQ", "new-delegate", must=False, show=True).returncode, "not refused")
+    net.cli("roster", "update", "--dir", "HQ", "new-delegate", show=True)
     done = net.cli(*reissue, "--office", "HQ", show=True)
     if net.office_in("HQ", "Goma")["key"] != key:
         net.send("HQ", "Goma", b"for the new Goma")

@@ -1,8 +1,5 @@
 """As marks/next_rotation_disowns_office, but the root drafts the next rotation on the file that the import wrote with
---out. The third key then knows Goma's new entry, and not the disowned one. A plain `reissue --office` must leave Goma
-alone.
-
---control: the root drafts on a fresh export.
+--out. Control: the root drafts on a fresh export.
 """
 
 from pathlib import Path
@@ -20,8 +17,8 @@ def test():
         net.cli("roster", "export", "--dir", "HQ", file)
     Path("offices.csv").write_text(f"name,key\nGoma,{net.init_office('Goma')}\n")
     net.cli("delegate", "import", "--dir", "delegate", "offices.csv", "--office", "HQ")
-    net.rotate("change.roster")
-    reissue = "delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster"
+    net.rotate("change.roster", "--stolen-since", "good.roster")
+    reissue = "delegate", "reissue", "--dir", "new-delegate"
     net.cli(*reissue)
     net.cli("delegate", "import", "--dir", "new-delegate", "offices.csv", "--out", "change.roster")
     net.cli(*reissue, "--office", "HQ", show=True)

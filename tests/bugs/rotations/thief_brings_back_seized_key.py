@@ -1,8 +1,6 @@
-"""Goma is seized, and the delegate revokes it. A copy of the delegate's key was taken too, and its holder brings Goma's
-key back with the ordinary commands. The agency rotates the key, and reissues --as-in a roster from before the seizure,
-with no --bring-back. "A key of that roster that was revoked or replaced since stays void" (docs/deployment.md, P164).
-
---succeed: Goma also had a real successor. --control: the stolen key signs nothing.
+"""Goma is seized, and the delegate revokes it. A copy of the delegate's key was taken too, and its holder signs for
+Goma's key again, under later versions. The root disowns it since a roster from before the seizure, naming nobody. The
+key must stay void. --succeed: Goma also had a real successor. Control: the stolen key signs nothing.
 """
 
 import shutil
@@ -24,13 +22,12 @@ def test():
     if "--succeed" in sys.argv:
         net.cli("delegate", "succeed", "--dir", "delegate", "Goma", "--key", net.init_office("Goma2"), "--office", "HQ")
     if not CONTROL:
-        net.cli("roster", "update", "--dir", "stolen", "delegate")
-        net.cli("delegate", "reissue", "--dir", "stolen")
-        net.cli("delegate", "reissue", "--dir", "stolen", "--as-in", "good.roster", "--bring-back", "Goma", show=True)
+        for old, new in (("Goma", "Sake"), ("Sake", "Beni"), ("Beni", "Goma")):
+            net.cli("delegate", "rename", "--dir", "stolen", old, new)
         net.cli("roster", "update", "--dir", "HQ", "stolen", show=True)
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.rotate("change.roster")
-    reissue = "delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster"
+    net.rotate("change.roster", "--stolen-since", "good.roster")
+    reissue = "delegate", "reissue", "--dir", "new-delegate"
     done = net.cli(*reissue, "--office", "HQ", show=True)
     need("Published" in done.out, "not published")
     say(net.office_in("HQ", "Goma"))

@@ -1,9 +1,6 @@
 """Goma is seized and revoked, and the root's export shows that. A thief of the delegate's key gives Goma nine
-successors, so that the entry forgets the seized key, and then that key. The new key, whose own folder holds the
-revocation, reissues --as-in a roster from before, naming nobody. The key must stay void "even if it was brought back
-meanwhile" (P164).
-
---fresh: the root exports after the theft. --control: the thief gives only the nine.
+successors, more than an entry lists, and then tries that key. The root disowns it since a roster from before, naming
+nobody. The key must stay void. --fresh: the root exports after the theft. Control: the thief gives only the nine.
 """
 
 import shutil
@@ -25,12 +22,12 @@ def test():
     shutil.copytree("delegate", "stolen")
     keys = [net.key("key", "new", "--dir", f"k{n}") for n in range(9)]
     for key in keys + ([] if CONTROL else [net.key("key", "show", "--dir", "Goma")]):
-        net.cli("delegate", "succeed", "--dir", "stolen", "Goma", "--key", key)
+        net.cli("delegate", "succeed", "--dir", "stolen", "Goma", "--key", key, must=key in keys)
     net.cli("roster", "update", "--dir", "HQ", "stolen", show=True)
     if "--fresh" in sys.argv:
         net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.rotate("change.roster")
-    reissue = "delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster"
+    net.rotate("change.roster", "--stolen-since", "good.roster")
+    reissue = "delegate", "reissue", "--dir", "new-delegate"
     done = net.cli(*reissue, "--office", "HQ", show=True)
     need("Published" in done.out, "not published")
     say(net.office_in("HQ", "Goma"))

@@ -1,4 +1,3 @@
-# Expected to fail: has revoked HQ
 """One operator is cut off with one office. The delegate's key is rotated, and that is "Published". The retired key then
 revokes HQ through the office that is cut off. When the cut heals every node takes that. Control: the cut heals first.
 """
@@ -26,7 +25,7 @@ def test():
     if CONTROL:
         sh("ip", "link", "set", "v0", "up")
         until(lambda: net.json("roster", "show", "Bunia")["charter"] == 2, 90, "Bunia did not hear", 0.5)
-    net.cli("delegate", "revoke", "--dir", "delegate", "HQ", "--out", "late.roster")
+    net.revoke_unpublished("--dir", "delegate", "HQ", "--out", "late.roster")
     net.cli("roster", "update", "--dir", "Bunia", "late.roster", show=True)
     time.sleep(5)
     sh("ip", "link", "set", "v0", "up")

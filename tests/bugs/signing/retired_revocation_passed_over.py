@@ -13,7 +13,7 @@ def test():
         net.enrol(folder)
     net.run("HQ")
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.cli("delegate", "revoke", "--dir", "delegate", "Goma", "--out", "late.roster")
+    net.revoke_unpublished("--dir", "delegate", "Goma", "--out", "late.roster")
     if CONTROL:
         net.cli("roster", "update", "--dir", "HQ", "late.roster")
     net.rotate("change.roster")

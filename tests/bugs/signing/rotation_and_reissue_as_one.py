@@ -1,6 +1,6 @@
 """One operator is cut off with one office. `reissue --office` hands in the delegate's rotation and the new list
 together, and says "Published". The retired key then revokes HQ through the office that is cut off. No node may hold
-that once the cut has healed. A rotation that is handed in alone must say that the old key is not yet retired. Control:
+that once the cut has healed. A rotation that is handed in alone must retire the old key as well. Control:
 the old key signs nothing.
 """
 
@@ -29,7 +29,7 @@ def test():
     reissue = net.cli("delegate", "reissue", "--dir", "new-delegate", "--office", "HQ", show=True, timeout=200)
     need("Published through" in reissue.out, "the reissue was not published")
     if not CONTROL:
-        net.cli("delegate", "revoke", "--dir", "delegate", "HQ", "--out", "late.roster")
+        net.revoke_unpublished("--dir", "delegate", "HQ", "--out", "late.roster")
         net.cli("roster", "update", "--dir", "Bunia", "late.roster", show=True, timeout=200)
         until(lambda: net.office_in("north-r0", "HQ")["revoked"], 60, "the cut-off relays lack the revocation", 0.5)
     sh("ip", "link", "set", "v0", "up")
@@ -45,8 +45,10 @@ def test():
 
     draft_rotation("third-delegate")
     alone = net.cli("roster", "update", "--dir", "HQ", "change.roster", show=True, timeout=200)
-    if "can still revoke" not in alone.out:
-        return "a rotation alone does not say that the old key can still revoke offices"
+    net.revoke_unpublished("--dir", "new-delegate", "HQ", "--out", "later.roster")
+    net.cli("roster", "update", "--dir", "Goma", "later.roster", must=False, show=True, timeout=200)
+    if "Published through" not in alone.out or net.office_in("Goma", "HQ")["revoked"]:
+        return "a rotation alone does not retire the old key"
 
 
 run(test)

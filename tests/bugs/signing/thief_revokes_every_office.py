@@ -1,4 +1,4 @@
-"""A thief with the delegate's key revokes every office, one after the other. The agency rotates the key and reissues as
+"""A thief with the delegate's key revokes every office, one after the other. The agency disowns the key as
 docs/deployment.md says. That must end the theft, though no relay listens to any office. Control: the thief spares
 Bunia.
 """
@@ -27,11 +27,9 @@ def test():
     net.cli("delegate", "enrol", "--dir", "delegate", "Spare", "--key", net.init_office("Spare"), "--office", "Thief")
     until(lambda: net.status(victims[-1])["refused"], 60, "the last victim was not turned away", 0.5)
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.rotate("change.roster")
     back = [word for name in victims for word in ("--bring-back", name)]
-
-    terms = "delegate", "reissue", "--dir", "new-delegate", "--as-in", "good.roster", *back
-    done = net.cli(*terms, "--office", "Bunia", must=CONTROL, show=True, timeout=200)
+    said = net.rotate("change.roster", "--stolen-since", "good.roster", *back).out
+    net.cli("roster", "update", "--dir", "Bunia", "change.roster", show=True, timeout=200)
 
     def through_relay(source):
         net.stop("north-r0")
@@ -39,14 +37,9 @@ def test():
         net.start("north-r0")
 
     if not CONTROL:
-        if "nothing was signed" not in done.err:
-            return "a reissue through an office whose key is void was not refused"
+        if "Published through" in said and net.json("roster", "show", "south-r0")["charter"] == 1:
+            return "an office whose key is void called the rotation published"
         through_relay("change.roster")
-        until(lambda: net.json("roster", "show", "south-r0")["charter"] == 2, 60, "the charter did not spread", 0.5)
-        # One from a folder that has not caught up must not spoil the next.
-        net.cli(*terms, show=True)
-        net.cli(*terms, "--catch-up", "north-r0", show=True)
-        through_relay("new-delegate")
     if not within(lambda: net.office_in("south-r0", "Thief") is None, 60, 1):
         return "the relays keep the thief's list"
     if not within(lambda: net.status("HQ")["can_send"], 150, 1):

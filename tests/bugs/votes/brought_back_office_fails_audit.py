@@ -1,4 +1,4 @@
-"""The delegate's thief gives Goma a successor that never runs. The new key brings Goma back, on its one store, which
+"""The delegate's thief gives Goma a successor that never runs. The root brings Goma back, on its one store, which
 has every ledger. Its exports fail for all days up to then. Control: the thief only revokes Goma.
 """
 
@@ -20,9 +20,7 @@ def test():
     theft = ("revoke", "Goma") if CONTROL else ("succeed", "Goma", "--key", net.init_office("thief"))
     net.cli("delegate", *theft, "--dir", "delegate", "--office", "HQ")
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.rotate("change.roster")
-    new = "--dir", "new-delegate", "--office", "HQ"
-    net.cli("delegate", "reissue", *new, "--as-in", "good.roster", "--bring-back", "Goma", show=True)
+    net.rotate("change.roster", "--stolen-since", "good.roster", "--bring-back", "Goma")
     net.cli("roster", "update", "--dir", "Goma", "new-delegate")
     until(lambda: net.status("Goma").get("can_send"), 60, "Goma is not back", 0.5)
     time.sleep(12)

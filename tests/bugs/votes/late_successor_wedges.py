@@ -1,4 +1,3 @@
-# Expected to fail: mail moves before the reissue: False, after it: True
 """During a split, the old delegate key names an office's successor on one side, and the rotation is handed in on the
 other. The split heals. Control: the old key signs nothing. With --full: 12 operators, 5 of them cut off, and the
 default policy.

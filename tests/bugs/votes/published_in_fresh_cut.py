@@ -27,7 +27,7 @@ def test():
     sh("ip", "link", "set", "v0", "down")
     say("cut")
     time.sleep(40 if CONTROL else after)
-    revoke = net.cli("delegate", "revoke", "--dir", "delegate", "#1", "--office", "HQ", show=True)
+    revoke = net.cli("delegate", "revoke", "--dir", "delegate", "#1", "--office", "HQ", must=False, show=True)
     if "Published through" not in revoke.out:
         return None
     time.sleep(70)

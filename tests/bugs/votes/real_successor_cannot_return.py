@@ -1,6 +1,5 @@
-"""Goma is seized and gets a real successor. The delegate's key is then found stolen, and the new key reissues with
---as-in a roster from before both. The guide says: "For an office that had a real successor, run `succeed` again."
-Control: the roster for --as-in is from after the succession.
+"""Goma is seized and gets a real successor. The delegate's key is then found stolen, and disowned since a roster from
+before both. The guide says to run `succeed` again. Control: that roster is from after the succession.
 """
 
 from rig.deployment import Deployment
@@ -22,9 +21,9 @@ def test():
     if CONTROL:
         net.cli("roster", "export", "--dir", "HQ", "good.roster")
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.rotate("change.roster")
+    net.rotate("change.roster", "--stolen-since", "good.roster")
     new = "--dir", "new-delegate", "--office", "HQ"
-    net.cli("delegate", "reissue", *new, "--as-in", "good.roster", show=True)
+    net.cli("delegate", "reissue", *new, show=True)
     again = net.cli("delegate", "succeed", *new, "Goma", "--key", key, must=False, show=True)
     net.stop("goma2")
     net.cli("roster", "update", "--dir", "goma2", "new-delegate", show=True)

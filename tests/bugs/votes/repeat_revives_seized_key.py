@@ -1,6 +1,5 @@
-"""The thief revoked Goma and Bunia. The new key reissues with --bring-back Goma. Goma is then seized, and the new key
-names its successor. The reissue is run again as it advised, with --bring-back Bunia added. Control: the repeat names
-only Bunia.
+"""The thief revoked Goma and Bunia, and the root brings Goma back. Goma is then seized, and the new key names its
+successor. The root then brings back Bunia, and names Goma again. Control: it names only Bunia.
 """
 
 from rig.deployment import Deployment
@@ -17,22 +16,12 @@ def test():
     for name in ("Goma", "Bunia"):
         net.cli("delegate", "revoke", "--dir", "delegate", name, "--office", "HQ")
     net.cli("roster", "export", "--dir", "HQ", "change.roster")
-    net.rotate("change.roster")
+    net.rotate("change.roster", "--stolen-since", "good.roster", "--bring-back", "Goma")
     new, goma = ("--dir", "new-delegate", "--office", "HQ"), ("--bring-back", "Goma")
-    net.cli("delegate", "reissue", *new, "--as-in", "good.roster", *goma, show=True)
     net.cli("delegate", "revoke", *new, "Goma", show=True)
     net.cli("delegate", "succeed", *new, "Goma", "--key", net.init_office("goma2"), show=True)
-    net.cli(
-        "delegate",
-        "reissue",
-        *new,
-        "--as-in",
-        "good.roster",
-        *(() if CONTROL else goma),
-        "--bring-back",
-        "Bunia",
-        show=True,
-    )
+    net.cli("roster", "export", "--dir", "HQ", "change.roster")
+    net.rotate("change.roster", *(() if CONTROL else goma), "--bring-back", "Bunia", folder="third")
     net.start("Goma")
     net.send("HQ", "Goma", b"secret")
     if within(lambda: net.recv("Goma") == b"secret", 20, 0.5):

@@ -20,7 +20,7 @@ def test():
     net.cli("delegate", "rename", "--dir", "delegate", "Bunia", "Beni", "--office", "HQ")
     net.enrol("Wau", delegate="restored")
     steps = [
-        lambda: net.cli("delegate", "revoke", "--dir", "restored", "Old"),
+        lambda: net.revoke_unpublished("--dir", "restored", "Old"),
         lambda: net.enrol("Juba", delegate="restored"),
     ]
     for step in steps[:: -1 if CONTROL else 1]:

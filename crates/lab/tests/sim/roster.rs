@@ -155,7 +155,7 @@ fn the_checker_counts_what_an_office_exposes_under_rules_that_it_should_have_hea
     }
 }
 
-/// As `delegate import` signs them: only the last carries a seal.
+/// As `delegate import` signs them.
 fn import(sim: &Sim, count: u32) -> Vec<Update> {
     let network = sim.founded();
     let entry = |id: u32| {

@@ -24,7 +24,7 @@ pub struct Notices {
 impl Notices {
     /// `roster` is what the file holds.
     pub fn new(file: OwnFile, roster: Roster) -> Result<Self> {
-        file.encrypt()?;
+        file.renew()?;
         Ok(Self {
             roster_writer: RosterWriter::start(Recorder::new(file, roster))?,
             roster_error: None,

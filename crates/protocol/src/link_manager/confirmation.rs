@@ -53,11 +53,6 @@ impl LinkManager {
         self.links.witnesses().is_published() && self.relays_of_other_versions().is_none()
     }
 
-    /// What an honest relay holds from a retired key, whether or not this office has taken it.
-    pub fn late_updates(&self) -> Vec<Update> {
-        self.links.late_updates()
-    }
-
     /// Whether more live relays than there are jammers last showed this office's own roster, with every claim.
     pub fn roster_is_confirmed(&self) -> bool {
         self.ends().iter().filter(|end| self.has_shown_own_roster(end.slot)).nth(self.jammers()).is_some()

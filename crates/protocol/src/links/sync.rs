@@ -8,7 +8,7 @@ use super::ration::Ration;
 use crate::tuning::Rate;
 use crate::wire::Frame;
 use crate::{LinkId, Time};
-use splitmesh_roster::{Holdings, Member, Update, Versions};
+use splitmesh_roster::{Member, Update, Versions};
 
 /// The page that is on its way here, in bytes.
 #[derive(Clone, Copy)]
@@ -22,7 +22,6 @@ pub(super) struct Fetch {
 /// An answer whose asker may want its next page.
 pub(super) struct Answer {
     versions: Versions,
-    held: Holdings,
     /// Counts updates. If the roster changes meanwhile, one may be passed over, and the next pong shows that.
     sent: usize,
     page_bytes: u64,
@@ -51,7 +50,7 @@ impl Links {
     }
 
     pub(super) fn ask(&mut self, link: LinkId, versions: Versions, mutual: bool) {
-        self.ask_for_page(link, &Frame::Sync { versions, mutual, held: Some(self.roster.holdings()) });
+        self.ask_for_page(link, &Frame::Sync { versions, mutual });
     }
 
     fn ask_for_page(&mut self, link: LinkId, frame: &Frame) {
@@ -83,26 +82,13 @@ impl Links {
         }
     }
 
-    pub(super) fn answer_sync(
-        &mut self,
-        now: Time,
-        link: LinkId,
-        member: Member,
-        versions: Versions,
-        mutual: bool,
-        held: Option<Holdings>,
-    ) {
+    pub(super) fn answer_sync(&mut self, now: Time, link: LinkId, member: Member, versions: Versions, mutual: bool) {
         if !self.allows(now, Ration::AnswerTo(member)) {
             return;
         }
         let own = mutual.then(|| self.roster.versions_answering(&versions));
-        let page_bytes = match self.tuning.relay.gossip.page_bytes {
-            [first, _] if held.is_some() => first,
-            _ if self.is_relay() => u64::MAX,
-            [_, largest] => largest / 2,
-        };
-        let held = held.unwrap_or_default();
-        self.send_page(now, link, member, Answer { versions, held, sent: 0, page_bytes, paused_at: now });
+        let page_bytes = self.tuning.relay.gossip.page_bytes[0];
+        self.send_page(now, link, member, Answer { versions, sent: 0, page_bytes, paused_at: now });
         if let Some(own) = own {
             let before = self.counters.upkeep_bytes;
             self.ask(link, own, false);
@@ -137,7 +123,6 @@ impl Links {
     /// This node's own enrolment comes as early as it applies, since a stranger has little time.
     fn updates_for(&self, answer: &Answer) -> Vec<Update> {
         let mut updates = self.roster.updates_since(&answer.versions);
-        updates.retain(|update| !answer.held.include(update));
         let after_charters = updates.iter().rposition(|update| update.as_proposal().is_some()).map_or(0, |at| at + 1);
         let rest = &mut updates[after_charters..];
         if let Some(at) = rest.iter().position(|update| update.enrols(self.own_key)) {

@@ -5,7 +5,7 @@ use super::{Link, LinkEvent, Links};
 use crate::tuning::Rate;
 use crate::wire::{Frame, Refusal};
 use crate::{LinkId, Notice, OfficeName, Time, Warning};
-use splitmesh_roster::{Applied, Member, PublicKey, Signer, Update};
+use splitmesh_roster::{Applied, Error, Member, PublicKey, Signer, Update};
 use std::collections::BTreeSet;
 
 impl Links {
@@ -60,6 +60,10 @@ impl Links {
         let applied = self.apply(now, update, Some(link));
         // Only an update that is taken is charged to its signer, so nobody can spend another's ration.
         match (&applied, member) {
+            // Until its pages are here, a rotation leaves the old key in force.
+            (Ok(Applied::New), Some(member)) if update.as_proposal().is_some() && self.lacks_pages() => {
+                self.sync(now, link, member, Some(self.roster.digest()), true);
+            }
             (Ok(Applied::New), _) => ration.into_iter().for_each(|ration| self.charge(now, ration, 1)),
             (Ok(Applied::Known), _) => {}
             (Err(error), Some(member)) if error.is_gap() => self.sync(now, link, member, None, false),
@@ -68,6 +72,8 @@ impl Links {
             (Err(error), _) => {
                 self.warn_sparingly(now, Warning::RosterRefused(self.explain(update.signer(), error)));
                 match member {
+                    // An honest peer may hold other parts of a thief's flood, and must be heard when it brings the cure.
+                    Some(_) if matches!(error, Error::Excessive(_)) => {}
                     Some(member) => self.charge(now, Ration::InvalidFrom(member), 1),
                     None => self.refuse(link, Refusal::Unknown),
                 }
@@ -90,8 +96,8 @@ impl Links {
         }
     }
 
-    pub fn late_updates(&self) -> Vec<Update> {
-        self.late_updates.aside().cloned().collect()
+    fn lacks_pages(&self) -> bool {
+        self.roster.partial_lists().next().is_some()
     }
 
     fn is_of_removed_relay(&self, link: LinkId) -> bool {
@@ -99,38 +105,26 @@ impl Links {
     }
 
     /// The roster's errors know an office only by its number.
-    fn explain(&self, signer: Signer, error: &splitmesh_roster::Error) -> String {
+    fn explain(&self, signer: Signer, error: &Error) -> String {
         let Signer::Office(office) = signer else { return error.to_string() };
         error.to_string().replace(&signer.to_string(), &OfficeName::of(&self.roster, office).to_string())
     }
 
-    pub fn apply(
-        &mut self,
-        now: Time,
-        update: &Update,
-        from: Option<LinkId>,
-    ) -> Result<Applied, splitmesh_roster::Error> {
+    pub fn apply(&mut self, now: Time, update: &Update, from: Option<LinkId>) -> Result<Applied, Error> {
         let contested: BTreeSet<PublicKey> = self.roster.contested_keys().collect();
-        let is_attested = match from.and_then(|link| self.table.get(&link)?.member) {
-            Some(Member::Relay(holder)) if self.roster.is_late(update) => {
-                let holders = self.late_updates.note(holder, update);
-                let has_honest_holder = holders.len() > self.jammers();
-                if has_honest_holder {
-                    self.late_updates.set_aside(update);
-                }
-                has_honest_holder && (self.roster.only_voids(update) || self.witnesses.are_a_quorum(holders))
-            }
-            _ => false,
-        };
-        let applied = if is_attested { self.roster.apply_late(update) } else { self.roster.apply(update) }?;
+        let disputed: BTreeSet<Member> = self.roster.disputes().collect();
+        let applied = self.roster.apply(update)?;
         if matches!(applied, Applied::New) {
             self.notices.push_back(Notice::RosterUpdated(update.clone()));
             self.own = self.roster.member(&self.own_key);
-            self.late_updates.forget_reissued(&self.roster);
             self.witnesses.on_roster_changed(&self.roster, update.signer(), from.is_none());
             for key in self.roster.contested_keys().filter(|key| !contested.contains(key)) {
                 let slots: Vec<String> = self.roster.slots_of(key).map(|slot| slot.to_string()).collect();
                 let cause = format!("one key is listed in slots {}, so it holds none", slots.join(" and "));
+                self.notices.push_back(Notice::Warning(Warning::RosterRefused(cause)));
+            }
+            if self.roster.disputes().any(|place| !disputed.contains(&place)) {
+                let cause = format!("{} has given one place to two keys, so neither has it", update.signer());
                 self.notices.push_back(Notice::Warning(Warning::RosterRefused(cause)));
             }
             let is_affected = |state: &Link| state.key.is_some_and(|key| update.may_change(key, state.member));

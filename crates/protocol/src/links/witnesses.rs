@@ -170,10 +170,6 @@ impl Witnesses {
         self.showing_voters(roster).filter(has_all).map(|(slot, _)| slot)
     }
 
-    pub(super) fn are_a_quorum(&self, relays: impl IntoIterator<Item = Slot>) -> bool {
-        self.quorum.is_met_by(relays.into_iter().map(|slot| self.voter(slot)))
-    }
-
     pub fn quorum(&self) -> &Quorum {
         &self.quorum
     }

@@ -27,11 +27,6 @@ use splitmesh_roster::{Identity, OfficeId, Roster};
 use std::cell::OnceCell;
 
 impl Office {
-    /// What an honest relay holds from a retired key, for that key's successor to sign again.
-    pub fn late_updates(&self) -> Vec<splitmesh_roster::Update> {
-        self.links.late_updates()
-    }
-
     /// Its first task is [`Command::Start`], which the driver must apply before any `Accept`.
     pub fn new(
         identity: &Identity,

@@ -135,7 +135,7 @@ impl Lineage {
         };
         match terms(other).last() {
             Some(last) => terms(key).next() > Some(last),
-            // The roster lists neither the oldest keys, nor the one that a key was brought back from by a reissue.
+            // The roster lists neither the oldest keys, nor the one that a key was brought back from.
             None => terms(key).count() == 1,
         }
     }

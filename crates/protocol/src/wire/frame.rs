@@ -7,7 +7,7 @@ use super::cbor::{number, optional_number, postcard_bytes};
 use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;
-use splitmesh_roster::{Edition, Holdings, OfficeId, SignedPresence, Update, Versions};
+use splitmesh_roster::{Edition, OfficeId, SignedPresence, Update, Versions};
 
 /// The longest header of a forwarding frame, and the length prefix that the link puts before it.
 const HEADER_ROOM: usize = 16;
@@ -67,15 +67,13 @@ pub enum Frame<'a> {
         votes_showing: Option<u16>,
     },
     /// Asks for the roster updates past `versions`, and with `mutual` for the other side's versions too.
+    /// The answer comes in pages, all but the last ended by `MoreUpdates`.
     #[n(5)]
     Sync {
         #[cbor(n(0), with = "postcard_bytes")]
         versions: Versions,
         #[n(1)]
         mutual: bool,
-        /// What the answer can leave out. With it the answer comes in pages, all but the last ended by `MoreUpdates`.
-        #[n(2)]
-        held: Option<Holdings>,
     },
     #[n(6)]
     Update(#[cbor(n(0), with = "postcard_bytes")] Box<Update>),

@@ -11,7 +11,7 @@ use splitmesh_roster::{Card, OfficeId, PublicKey, Versions};
 use splitmesh_sharing::Shape;
 
 fn ask_for_the_whole_roster() -> Vec<u8> {
-    Frame::Sync { versions: Versions::default(), mutual: true, held: None }.encode()
+    Frame::Sync { versions: Versions::default(), mutual: true }.encode()
 }
 
 #[test]
@@ -55,7 +55,12 @@ fn connecting_again_does_not_fetch_the_roster_again() {
     let mut fetch = || {
         let link = bench.connect(NETWORK.offices[STOLEN.0 as usize].public());
         bench.relay.on_frame(bench.now, link, &ask_for_the_whole_roster());
-        bench.turn().len()
+        let pages = std::iter::from_fn(|| {
+            let page = bench.turn().len();
+            bench.relay.on_frame(bench.now, link, &Frame::NextPage.encode());
+            (page > 0).then_some(page)
+        });
+        pages.sum::<usize>()
     };
     assert!(fetch() > 10);
     assert_eq!(fetch(), 0);

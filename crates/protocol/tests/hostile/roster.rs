@@ -34,7 +34,7 @@ fn one_key_under_two_operators_is_logged() {
 }
 
 #[test]
-fn two_lists_with_one_version_are_logged() {
+fn a_slot_that_is_given_twice_under_one_version_is_logged() {
     let causes = causes_logged([enrol(2, 7), enrol(2, 8)]);
     assert!(matches!(&causes[..], [cause] if cause.contains("operator 2")), "{causes:?}");
 }

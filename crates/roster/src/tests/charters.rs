@@ -35,7 +35,7 @@ fn charters_apply_only_in_one_chain() {
     let third = twin.amend(|charter| charter.policy.spies = 2).unwrap();
     assert!(refusal(&net.roster, &third).is_gap());
     let second = net.amend(|charter| charter.policy.spies = 30).unwrap();
-    assert!(matches!(refusal(&twin.roster, &second), Error::Fork { signer: Signer::Root, version: 2 }));
+    assert!(matches!(refusal(&twin.roster, &second), Error::Fork(2)));
     assert!(refusal(&net.roster, &third).to_string().contains("does not follow"));
 }
 

@@ -1,90 +1,272 @@
-use super::*;
-use crate::founding::OfficeSpec;
+//! Random histories with restored signers, rotations on old files and thieves. Any order gives one roster.
 
-/// Makes one change of any kind, as its signer would.
-fn change(net: &mut Founded, rng: &mut fastrand::Rng) -> Vec<Update> {
-    let (office, operator) = (rng.usize(..net.offices.len()), rng.u16(..2));
-    let (id, slot) = (net.roster.offices().nth(office).unwrap().0, slot(operator, rng.u16(..4)));
-    let new_key = Identity::from_seed(std::array::from_fn(|_| rng.u8(..)));
-    let (mut updates, before) = (Vec::new(), net.roster.clone());
-    match rng.u8(..15) {
-        0 => updates.push(net.revoke(id).unwrap()),
-        1 => {
-            let (key, update) = net.succeed(id).unwrap();
-            net.offices[office] = key;
-            updates.push(update);
-        }
-        2 => {
-            let spec = OfficeSpec { name: new_key.public().to_string(), card: Card::default() };
-            let (key, update) = net.enrol_office(&spec).unwrap();
-            net.offices.push(key);
-            updates.push(update);
-        }
-        3 | 4 => updates.extend(before.sign_card(&net.offices[office], card_with(rng.u16(1..)))),
-        5 => updates.push(before.sign_vacancy(&net.operators[usize::from(operator)], slot).unwrap()),
-        6 => {
-            updates.push(net.amend(|charter| charter.delegate = charter.appoint(new_key.public())).unwrap());
-            updates.extend(reissue(&net.roster, &new_key));
-            net.delegate = new_key;
-        }
-        7 => {
-            let at = usize::from(operator);
-            updates
-                .push(net.amend(|charter| charter.operators[at].signer = charter.appoint(new_key.public())).unwrap());
-            updates.extend(reissue(&net.roster, &new_key));
-            net.operators[at] = new_key;
-        }
-        8 => updates.push(net.amend(|charter| charter.operators[2].removed = true).unwrap()),
-        9 | 10 => {
-            updates.extend(before.sign_epoch(&net.offices[office], Epoch { number: rng.u32(..3), id: rng.u64(..) }))
-        }
-        11 => updates.extend(before.sign_observer(&net.delegate, id, rng.bool()).unwrap()),
-        _ => updates.push(net.enrol_relay(&relay_at(slot)).unwrap().1),
-    }
-    net.roster.apply_all(&updates).unwrap();
-    updates
+use super::*;
+use crate::delta::Ending;
+use crate::update::Kind;
+use std::collections::{BTreeMap, BTreeSet};
+
+const SIGNERS: [Signer; 2] = [Signer::Delegate, Signer::Operator(OperatorId(0))];
+
+/// A signing key with the roster that its holder has.
+#[derive(Clone)]
+struct Folder {
+    key: Identity,
+    roster: Roster,
+    is_thiefs: bool,
 }
 
-/// A network after 50 changes, its roster at the start, and every update between, shuffled.
-fn history(seed: u64) -> (Founded, Roster, Vec<Update>) {
-    let mut rng = fastrand::Rng::with_seed(seed);
-    let mut net = Founded::new(&Blueprint::uniform(3, 12, rng.u32(3..60)), Keys::Seeded(seed)).unwrap();
-    let start = net.roster.clone();
-    let mut updates: Vec<_> = (0..50).flat_map(|_| change(&mut net, &mut rng)).collect();
-    rng.shuffle(&mut updates);
-    (net, start, updates)
+struct History {
+    rng: fastrand::Rng,
+    /// Its roster is the one that is published.
+    net: Founded,
+    start: Roster,
+    /// Backups and retired keys too.
+    folders: Vec<Folder>,
+    exports: Vec<Roster>,
+    updates: Vec<Update>,
+    /// Those whose voiding was published, and that the root has not brought back.
+    void: BTreeSet<PublicKey>,
+    reached: BTreeSet<&'static str>,
+}
+
+fn in_force(roster: &Roster) -> BTreeSet<PublicKey> {
+    let offices = roster.offices().filter(|(_, office)| !office.revoked).map(|(_, office)| office.key);
+    offices.chain(roster.relays().map(|(_, relay)| relay.key)).collect()
+}
+
+impl History {
+    fn of(seed: u64, steps: usize) -> Self {
+        let net = Founded::new(&Blueprint::uniform(2, 6, 3), Keys::Seeded(seed)).unwrap();
+        let start = net.roster.clone();
+        let folder = |key: &Identity| Folder { key: key.clone(), roster: start.clone(), is_thiefs: false };
+        let (folders, exports) = (vec![folder(&net.delegate), folder(&net.operators[0])], vec![start.clone()]);
+        let (rng, void, reached) = (fastrand::Rng::with_seed(seed), BTreeSet::new(), BTreeSet::new());
+        let mut history = Self { rng, net, start, folders, exports, updates: Vec::new(), void, reached };
+        (0..steps).for_each(|_| history.step());
+        history
+    }
+
+    fn new_key(&mut self) -> Identity {
+        Identity::from_seed(std::array::from_fn(|_| self.rng.u8(..)))
+    }
+
+    fn step(&mut self) {
+        // Mostly one of the latest.
+        let at = self.rng.usize(..self.folders.len()).max(self.rng.usize(..self.folders.len()));
+        match self.rng.u8(..20) {
+            0 | 1 => self.folders.push(Folder { is_thiefs: self.rng.bool(), ..self.folders[at].clone() }),
+            2 => self.exports.push(self.net.roster.clone()),
+            3 | 4 => self.rotate(),
+            5 | 6 => self.take_over(at),
+            7 => _ = self.folders[at].roster.apply_all(&everything(&self.net.roster)),
+            8 => {
+                let (office, links) = (&self.net.offices[self.rng.usize(..3)], self.rng.u16(1..));
+                self.publish(self.net.roster.sign_card(office, card_with(links)).into_iter().collect());
+            }
+            _ => self.sign(at),
+        }
+    }
+
+    fn publish(&mut self, updates: Vec<Update>) {
+        self.net.roster.apply_all(&updates).unwrap();
+        self.updates.extend(updates);
+        assert!(in_force(&self.net.roster).is_disjoint(&self.void), "a key is back");
+    }
+
+    fn sign(&mut self, at: usize) {
+        let Folder { key, roster, is_thiefs } = self.folders[at].clone();
+        let (new_key, slot) = (self.new_key(), slot(0, self.rng.u16(..3)));
+        let id = self.rng.choice(Vec::from_iter(roster.offices().map(|(id, _)| id))).unwrap();
+        let office = roster.enrolled_office(id).unwrap().clone();
+        let name = format!("name-{}", self.rng.u32(..));
+        let one = |id, entry| roster.sign_offices(&key, [(id, entry)].into());
+        let signed = match (roster.signer_with(key.public()), self.rng.u8(..6)) {
+            (None, _) => return,
+            (Some(Signer::Delegate), _) if is_thiefs => Ok(self.forge(&key, &roster)),
+            (Some(Signer::Delegate), 0) => one(id, roster.entry_for(id, None).unwrap()),
+            (Some(Signer::Delegate), 1 | 2) => one(id, roster.entry_for(id, Some(new_key.public())).unwrap()),
+            (Some(Signer::Delegate), 3) => one(id, OfficeEntry { name, ..office }),
+            (Some(Signer::Delegate), 4) => roster.sign_observer(&key, id, self.rng.bool()),
+            (Some(Signer::Delegate), _) => {
+                one(roster.next_office_id(), OfficeEntry::new(name, new_key.public(), office.card))
+            }
+            (_, 0 | 1) => roster.sign_vacancy(&key, slot).map(|update| vec![update]),
+            (_, _) => roster.sign_relay(&key, enrolment(&roster, &new_key, slot)).map(|update| vec![update]),
+        };
+        let updates = signed.unwrap();
+        self.folders[at].roster.apply_all(&updates).unwrap();
+        if self.rng.u8(..4) == 0 {
+            return self.updates.extend(updates);
+        }
+        let before = self.net.roster.clone();
+        self.publish(updates.clone());
+        if !is_thiefs {
+            let is_taken = |key: &PublicKey| self.net.roster.is_void(*key) && !before.is_void(*key);
+            self.void.extend(self.net.roster.void_keys().filter(is_taken));
+            let replaced = before.relay(slot).filter(|was| self.net.roster.relay(slot) != Some(*was));
+            self.void.extend(replaced.filter(|was| roster.relay(slot) == Some(*was)).map(|was| was.key));
+        }
+    }
+
+    /// Any keys that have been seen, in any entries, with none of the signing tool's checks.
+    fn forge(&mut self, key: &Identity, roster: &Roster) -> Vec<Update> {
+        let mut keys =
+            Vec::from_iter(in_force(&self.start).into_iter().filter(|key| self.start.slots_of(*key).count() == 0));
+        keys.extend(self.void.iter().filter(|key| self.net.roster.is_void(**key)));
+        keys.push(self.new_key().public());
+        let mut entries = BTreeMap::new();
+        for _ in 0..self.rng.u8(1..4) {
+            let former_keys = (0..self.rng.u8(..3)).map(|_| *self.rng.choice(&keys).unwrap()).collect();
+            let entry = OfficeEntry::new(
+                format!("forged-{}", self.rng.u32(..)),
+                *self.rng.choice(&keys).unwrap(),
+                Card::default(),
+            );
+            entries.insert(self.rng.u32(..6), OfficeEntry { revoked: self.rng.u8(..4) == 0, former_keys, ..entry });
+        }
+        let deltas = roster.pen(&roster.offices, key, Signer::Delegate).unwrap().sign(entries, Ending::Open).unwrap();
+        deltas.into_iter().map(Kind::Offices).map(Update::new).collect()
+    }
+
+    /// The root drafts on any export that has its last charter.
+    fn rotate(&mut self) {
+        let (signer, key) = (SIGNERS[self.rng.usize(..2)], self.new_key());
+        let is_current = |export: &&Roster| export.charter() == self.net.roster.charter();
+        let file = self.rng.choice(Vec::from_iter(self.exports.iter().filter(is_current))).unwrap().clone();
+        let trusted = self.rng.choice(&self.exports).unwrap().clone();
+        let named = trusted.offices().take(usize::from(signer == Signer::Delegate && self.rng.bool())).map(|it| it.1);
+        let (names, named_keys): (Vec<_>, Vec<_>) = named.map(|office| (office.name.clone(), office.key)).unzip();
+        let is_theft = self.rng.bool();
+        let undoing = if is_theft { theft(&trusted, &names) } else { ROUTINE };
+        let Ok(updates) = rotation(&self.net, &file, (signer, &key), undoing) else { return };
+        self.void.retain(|key| !is_theft || !named_keys.contains(key));
+        self.reached.insert(if is_theft { "theft" } else { "rotation" });
+        let mut roster = file;
+        roster.apply_all(&updates).unwrap();
+        self.exports.push(roster.clone());
+        self.folders.push(Folder { key, roster, is_thiefs: false });
+        self.publish(updates.clone());
+        let closings = self.net.roster.closings_due(&updates);
+        self.reached.insert(if closings.is_empty() { "open" } else { "closed by the root" });
+        self.publish(closings);
+    }
+
+    fn take_over(&mut self, at: usize) {
+        let (Folder { key, mut roster, is_thiefs }, has_office) = (self.folders[at].clone(), self.rng.bool());
+        if has_office {
+            roster.apply_all(&everything(&self.net.roster)).unwrap();
+        }
+        let (Ok(adoptions), false) = (roster.sign_adoptions(&key, &[]), is_thiefs) else { return };
+        self.reached.extend((!adoptions.is_empty()).then_some("adopted"));
+        roster.apply_all(&adoptions).unwrap();
+        assert_eq!(roster.sign_adoptions(&key, &[]).unwrap(), [], "one round adopts all");
+        self.updates.extend(adoptions);
+        if has_office {
+            let closing = roster.sign_closing(&key, &[]).unwrap();
+            self.reached.extend((!closing.is_empty()).then_some("closed by the new key"));
+            roster.apply_all(&closing).unwrap();
+            self.publish(everything(&roster));
+        }
+        self.folders[at].roster = roster;
+    }
+
+    fn distinct_updates(&self) -> Vec<Update> {
+        let (mut seen, known) = (BTreeSet::new(), everything(&self.start));
+        let is_first = |update: &&Update| !known.contains(update) && seen.insert(identity::encode(update));
+        self.updates.iter().filter(is_first).cloned().collect()
+    }
+}
+
+/// As a node does, which fetches again what came too early.
+fn offered(mut node: Roster, mut waiting: Vec<Update>) -> Roster {
+    loop {
+        let before = waiting.len();
+        waiting.retain(|update| match node.apply(update) {
+            Err(error) if !error.is_outdated() => error.is_gap() || panic!("{error}"),
+            _ => false,
+        });
+        if waiting.len() == before {
+            return node;
+        }
+    }
+}
+
+/// A card ends whenever its key is out of force, and is fetched again.
+fn with_cards_last(start: &Roster, updates: &[Update]) -> Roster {
+    let cards = updates.iter().filter(|update| matches!(update.signer(), Signer::Office(_)));
+    offered(offered(start.clone(), updates.to_vec()), cards.cloned().collect())
 }
 
 #[test]
-fn any_order_of_updates_ends_in_the_same_roster() {
-    let mut gaps = 0;
-    for seed in 0..60 {
-        let (net, mut node, mut waiting) = history(seed);
-        loop {
-            let before = waiting.len();
-            waiting.retain(|update| match node.apply(update) {
-                Err(error) if !error.is_outdated() => error.is_gap() || panic!("seed {seed}: {error}"),
-                _ => false,
-            });
-            gaps += waiting.len();
-            if waiting.len() == before {
-                break;
-            }
+fn any_order_of_the_same_statements_gives_one_roster_and_no_key_back() {
+    let mut reached = BTreeSet::new();
+    for seed in 0..150 {
+        let mut history = History::of(seed, 60);
+        let mut updates = history.distinct_updates();
+        let whole = with_cards_last(&history.start, &updates);
+        assert!(in_force(&whole).is_disjoint(&history.void), "seed {seed}");
+        assert_same(&file::decode_own(&file::export(&whole)).unwrap(), &whole);
+        for _ in 0..3 {
+            history.rng.shuffle(&mut updates);
+            let node = with_cards_last(&history.start, &updates);
+            assert_same(&node, &whole);
+            assert!(file::export(&node) == file::export(&whole), "seed {seed}");
         }
-        assert_same(&node, &net.roster);
-        assert_eq!(node.versions(), net.roster.versions(), "seed {seed}");
+        reached.extend(history.reached.into_iter().chain(whole.disputes().map(|_| "dispute")));
     }
-    assert!(gaps > 0);
+    assert_eq!(reached.len(), 7, "{reached:?}");
+}
+
+#[test]
+fn every_order_of_a_short_history_gives_one_roster() {
+    fn each_order(node: &Roster, early: Vec<Update>, rest: &[Update], whole: &Roster) {
+        if rest.is_empty() {
+            assert_same(&offered(node.clone(), early.clone()), whole);
+        }
+        for (at, update) in rest.iter().enumerate() {
+            let (mut node, mut early) = (node.clone(), early.clone());
+            early.extend(node.apply(update).is_err_and(|error| error.is_gap()).then(|| update.clone()));
+            each_order(&node, early, &[&rest[..at], &rest[at + 1..]].concat(), whole);
+        }
+    }
+    for seed in 1_000..1_030 {
+        let history = History::of(seed, 12);
+        let is_listed = |it: &Update| !matches!(it.kind, Kind::Card(_) | Kind::HeldBack(_));
+        let updates: Vec<_> = history.distinct_updates().into_iter().filter(is_listed).collect();
+        let (earlier, last) = updates.split_at(updates.len().saturating_sub(5));
+        let start = offered(history.start, earlier.to_vec());
+        each_order(&start, Vec::new(), last, &offered(start.clone(), last.to_vec()));
+    }
+}
+
+#[test]
+fn two_copies_that_hold_any_parts_come_level_by_exchanging_versions() {
+    for seed in 2_000..2_100 {
+        let mut history = History::of(seed, 60);
+        let updates = history.distinct_updates();
+        let [mut a, mut b] = [(); 2].map(|()| {
+            offered(history.start.clone(), updates.iter().filter(|_| history.rng.u8(..5) > 0).cloned().collect())
+        });
+        let whole = with_cards_last(&a, &[everything(&b), everything(&a)].concat());
+        for _ in 0..4 {
+            a = offered(a.clone(), b.updates_since(&a.versions()));
+            b = offered(b.clone(), a.updates_since(&b.versions()));
+        }
+        assert_same(&a, &b);
+        assert!(a.has_same_lists(whole.digest()) && a.updates_since(&b.versions()).is_empty(), "seed {seed}");
+    }
 }
 
 #[test]
 fn an_update_changes_no_key_that_it_says_it_cannot() {
     let (mut changed, mut spared) = (0, 0);
     for seed in 200..220 {
-        let (net, mut node, mut updates) = history(seed);
+        let mut history = History::of(seed, 60);
+        let (mut updates, net, mut node) = (history.distinct_updates(), &history.net, history.start.clone());
         // A key that is listed already, as another operator's relay or as an office.
         let taken = if seed % 2 == 0 { &net.relays[0] } else { &net.offices[0] };
         updates.push(listed(&net.roster, &net.operators[1], slot(1, 0), enrolment(&net.roster, taken, slot(1, 0))));
+        history.rng.shuffle(&mut updates);
         for update in updates.iter().cycle().take(3 * updates.len()) {
             let before = node.clone();
             let _ = node.apply(update);
@@ -101,30 +283,36 @@ fn an_update_changes_no_key_that_it_says_it_cannot() {
 }
 
 #[test]
-fn one_exchange_with_an_honest_peer_repairs_whatever_was_withheld() {
-    for seed in 100..160 {
-        let (net, mut node, updates) = history(seed);
-        for update in updates.iter().cycle().take(3 * updates.len()).filter(|update| !updates[..9].contains(update)) {
-            let _ = node.apply(update);
-        }
-        assert_same(&Roster::trusted(&node.updates_since(&Versions::default())).unwrap(), &node);
-        for update in net.roster.updates_since(&node.versions()) {
-            node.apply(&update).unwrap();
-        }
-        assert_same(&node, &net.roster);
-        assert!(net.roster.updates_since(&node.versions()).is_empty());
-    }
-}
-
-#[test]
 fn a_withheld_revocation_cannot_hide_behind_later_versions() {
     let mut net = network();
     let mut node = net.roster.clone();
     let revocation = net.revoke(OfficeId(0)).unwrap();
     node.apply(&net.succeed(OfficeId(1)).unwrap().1).unwrap();
-    assert_ne!(node.digest(), net.roster.digest());
+    assert!(!node.covers(net.roster.edition()));
     assert!(net.roster.updates_since(&node.versions()).contains(&revocation));
-    assert!(node.reissue(&net.delegate, Reissue::default()).unwrap_err().is_gap());
+}
+
+#[test]
+fn nor_behind_another_statement_with_its_version() {
+    let (mut net, mut twin) = (network(), network());
+    let earlier = net.roster.edition();
+    let revocation = net.revoke(OfficeId(0)).unwrap();
+    twin.revoke(OfficeId(1)).unwrap();
+    assert!(!twin.roster.covers(net.roster.edition()) && twin.roster.covers(earlier));
+    assert!(net.roster.updates_since(&twin.roster.versions()).contains(&revocation));
+}
+
+#[test]
+fn churn_sends_a_peer_only_the_new_relay() {
+    let mut net = network();
+    for turn in 0..100 {
+        let versions = net.roster.versions();
+        let mut behind = net.roster.clone();
+        let update = net.enrol_relay(&relay_at(slot(turn % 3, turn % 4))).unwrap().1;
+        assert_eq!(net.roster.updates_since(&versions), std::slice::from_ref(&update));
+        assert_eq!(behind.updates_since(&net.roster.versions()), []);
+        behind.apply(&update).unwrap();
+    }
 }
 
 #[test]

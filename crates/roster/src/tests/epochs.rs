@@ -72,7 +72,8 @@ fn churn_is_fetched_without_comparing_claims() {
     let mut node = net.roster.clone();
     let churn = net.enrol_relay(&relay_at(slot(0, 0))).unwrap().1;
     let versions = node.versions_for(net.roster.digest());
-    assert!(identity::encode(&(&versions, net.roster.versions_answering(&versions))).len() < 40);
+    let bytes = identity::encode(&(&versions, net.roster.versions_answering(&versions))).len();
+    assert!(bytes < 120, "{bytes}, where the claims alone would take 3,600");
     assert_eq!(net.roster.updates_since(&versions), [churn]);
 
     claim(&mut net.roster, &net.offices[0], 2, 1);

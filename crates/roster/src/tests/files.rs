@@ -74,7 +74,7 @@ fn a_newer_format_is_refused_by_name() {
     bytes[16] += 1;
     fs::write(&path, bytes).unwrap();
     let error = file::load(&path).unwrap_err().to_string();
-    assert!(error.contains("format 2") && error.contains(path.to_str().unwrap()), "{error}");
+    assert!(error.contains("format 3") && error.contains(path.to_str().unwrap()), "{error}");
 
     let update = Update { format: 2, ..net.revoke(OfficeId(0)).unwrap() };
     assert!(matches!(refusal(&net.roster, &update), Error::Format(2)));
@@ -92,7 +92,7 @@ fn a_file_from_elsewhere_has_its_signatures_checked() {
 fn an_edit_with_good_checksums_gives_an_error_or_a_usable_roster() {
     let mut net = network();
     let mut updates = net.roster.updates_since(&Versions::default());
-    updates.push(net.amend(|charter| charter.delegate = charter.appoint(identity(9).public())).unwrap());
+    updates.extend(net.rotate_delegate(ROUTINE).unwrap());
     let mut refused = 0;
     for (at, update) in updates.iter().enumerate() {
         let bytes = identity::encode(update);
@@ -118,8 +118,8 @@ fn entries_from_an_epoch_that_has_not_begun_are_refused() {
     let mut net = network();
     let mut updates = net.roster.updates_since(&Versions::default());
     let charter = net.amend(|charter| charter.delegate = charter.appoint(identity(9).public())).unwrap();
-    let reissued = reissue(&net.roster, &identity(9));
-    updates.extend(reissued.iter().cloned().chain([charter]));
+    net.delegate = identity(9);
+    updates.extend([net.revoke(OfficeId(0)).unwrap(), charter]);
     assert!(matches!(file::decode_own(&file::encode_updates(&updates)), Err(Error::Damaged(_))));
 }
 
@@ -131,7 +131,23 @@ fn a_released_roster_and_its_cards_still_verify() {
     assert_eq!(roster.cards.get(OfficeId(0)).unwrap().signed.body.content.site, "Goma");
     assert!(roster.office(OfficeId(1)).unwrap().revoked);
     assert_eq!((roster.relays().count(), roster.epoch(OfficeId(0))), (12, None));
-    assert_eq!(file::export(&roster), bytes);
+    assert_eq!(everything(&roster), file::decode_updates(bytes).unwrap());
+}
+
+#[test]
+fn a_revocation_that_an_earlier_version_appended_is_safe_from_the_first_start() {
+    let mut net = network();
+    let (_folder, path) = saved(&net.roster);
+    let appended = file::Form::Plain.frames(&[net.revoke(OfficeId(0)).unwrap()]);
+    fs::write(&path, [fs::read(&path).unwrap(), appended].concat()).unwrap();
+    OwnFile::new(path.clone(), None).renew().unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    assert_same(&file::decode_own(&bytes).unwrap(), &net.roster);
+    for at in 21..bytes.len() {
+        bytes[at] ^= 4;
+        assert!(matches!(file::decode_own(&bytes), Err(Error::Damaged(_))), "byte {at}");
+        bytes[at] ^= 4;
+    }
 }
 
 #[test]
@@ -156,7 +172,7 @@ fn an_encrypted_file_shows_no_name_and_opens_only_with_its_key() {
     let shows_a_name = || fs::read(&path).unwrap().windows(7).any(|bytes| bytes == b"office-");
     assert_same(&own(1).load().unwrap(), &net.roster);
     assert!(shows_a_name());
-    own(1).encrypt().unwrap();
+    own(1).renew().unwrap();
     assert!(!shows_a_name());
 
     Recorder::new(own(1), net.roster.clone()).record(&[net.revoke(OfficeId(0)).unwrap()]).unwrap();

@@ -11,8 +11,11 @@ fn enrol(net: &mut Founded, name: &str) -> Result<OfficeId, Error> {
 fn enrol_unchecked(net: &mut Founded, name: &str) -> OfficeId {
     let id = net.roster.next_office_id();
     let entry = OfficeEntry::new(name.into(), identity(100 + id.0 as u8).public(), Card::default());
-    let deltas =
-        net.roster.offices.sign((&net.delegate, Signer::Delegate), net.roster.network(), [(id.0, entry)].into());
+    let deltas = net
+        .roster
+        .offices
+        .pen(&net.delegate, Signer::Delegate, net.roster.network())
+        .sign([(id.0, entry)].into(), delta::Ending::Open);
     net.roster.apply(&Update::new(Kind::Offices(deltas.unwrap().remove(0)))).unwrap();
     id
 }
@@ -103,7 +106,7 @@ fn twins_in_an_old_roster_stay_enrolled_and_are_reported_and_never_guessed_betwe
     assert!(matches!(error, NameError::Ambiguous { .. }) && error.to_string().contains(r"G\u{43e}ma"), "{error}");
 
     net.revoke(twin).unwrap();
-    reissue(&net.roster, &net.delegate);
+    net.rotate_delegate(ROUTINE).unwrap();
     let renamed = OfficeEntry { name: "Goma East".into(), ..net.roster.office(twin).unwrap().clone() };
     net.roster.apply_all(&net.roster.sign_offices(&net.delegate, [(twin, renamed)].into()).unwrap()).unwrap();
     assert!(net.roster.twins().is_empty());

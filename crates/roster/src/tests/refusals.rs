@@ -1,5 +1,6 @@
 use super::*;
 use crate::claims::Claim;
+use crate::delta::Ending;
 use crate::signed::Signed;
 use crate::update::Kind;
 
@@ -22,59 +23,30 @@ fn an_old_roster_is_refused() {
 }
 
 #[test]
-fn two_lists_with_one_version_are_refused_and_a_reissue_heals_the_fork() {
+fn two_statements_with_one_version_both_count_and_a_slot_that_both_give_is_nobodys() {
     let (mut net, mut twin) = (network(), network());
+    net.revoke(OfficeId(0)).unwrap();
     net.enrol_relay(&relay_at(slot(1, 0))).unwrap();
-    net.revoke(OfficeId(0)).unwrap();
-    let vacancy = twin.roster.sign_vacancy(&twin.operators[1], slot(1, 2)).unwrap();
-    twin.roster.apply(&vacancy).unwrap();
-    let moved = OfficeEntry { card: card_at("Kivu"), ..twin.roster.office(OfficeId(3)).unwrap().clone() };
-    let change = twin.roster.sign_offices(&twin.delegate, [(OfficeId(3), moved)].into()).unwrap().remove(0);
-    twin.roster.apply(&change).unwrap();
-    for fork in [vacancy, change] {
-        let error = refusal(&net.roster, &fork);
-        assert!(error.to_string().contains("two different lists as version"), "{error}");
-    }
-
-    for signer in [&net.operators[1], &net.delegate] {
-        let updates = reissue(&net.roster, signer);
-        net.roster.apply_all(&updates).unwrap();
-    }
-    catch_up(&mut twin.roster, &net.roster);
-    assert_same(&twin.roster, &net.roster);
-}
-
-#[test]
-fn a_reissue_by_the_same_key_undoes_no_revocation_on_the_other_side_of_a_fork() {
-    let (mut net, mut twin) = (network(), network());
-    net.revoke(OfficeId(0)).unwrap();
     twin.revoke(OfficeId(3)).unwrap();
-    assert!(matches!(refusal(&twin.roster, &reissue(&net.roster, &net.delegate)[1]), Error::Fork { .. }));
-}
-
-#[test]
-fn a_new_key_heals_a_fork_and_keeps_the_revocations_of_both_sides() {
-    let (mut net, mut twin) = (network(), network());
-    net.revoke(OfficeId(0)).unwrap();
-    let error = refusal(&net.roster, &twin.revoke(OfficeId(3)).unwrap());
-    assert!(error.to_string().contains("two different lists as version"), "{error}");
-
-    let delegate = identity(1);
-    net.amend(|charter| charter.delegate = charter.appoint(delegate.public())).unwrap();
-    let terms = Reissue { office: Some(&twin.roster), is_checked: true, ..Reissue::default() };
-    net.roster.apply_all(&net.roster.reissue(&delegate, terms).unwrap().updates).unwrap();
+    let rival = twin.roster.sign_relay(&twin.operators[1], enrolment(&twin.roster, &identity(9), slot(1, 0))).unwrap();
+    twin.roster.apply(&rival).unwrap();
+    catch_up(&mut net.roster, &twin.roster);
     catch_up(&mut twin.roster, &net.roster);
     assert_same(&twin.roster, &net.roster);
     assert_eq!([0, 3].map(|seized| net.roster.member(&net.offices[seized].public())), [None, None]);
+    assert!(net.roster.relay(slot(1, 0)).is_none() && net.roster.disputes().eq([Member::Relay(slot(1, 0))]));
+
+    net.enrol_relay(&relay_at(slot(1, 0))).unwrap();
+    assert_eq!((net.roster.relays().count(), net.roster.disputes().count()), (12, 0));
 }
 
 #[test]
-fn one_key_in_two_slots_is_refused() {
-    let net = network();
+fn one_key_in_two_slots_is_not_signed_and_holds_neither() {
+    let mut net = network();
     let second = enrolment(&net.roster, &net.relays[0], slot(0, 1));
     assert!(matches!(net.roster.sign_relay(&net.operators[0], second.clone()), Err(Error::KeyInTwoSlots { .. })));
-    let error = refusal(&net.roster, &listed(&net.roster, &net.operators[0], slot(0, 1), second));
-    assert!(error.to_string().contains("one key in two slots"), "{error}");
+    net.roster.apply(&listed(&net.roster, &net.operators[0], slot(0, 1), second)).unwrap();
+    assert_eq!((net.roster.member(&net.relays[0].public()), net.roster.relays().count()), (None, 10));
 }
 
 #[test]
@@ -104,7 +76,8 @@ fn a_relay_that_names_its_own_operator_is_refused() {
     let (relay, slot) = (identity(9), slot(0, 0));
     let items = [(0, Some(enrolment(&net.roster, &relay, slot)))].into();
     let signer = Signer::Operator(slot.operator);
-    let delta = net.roster.relays[0].sign((&relay, signer), net.roster.network(), items).unwrap().remove(0);
+    let delta =
+        net.roster.relays[0].pen(&relay, signer, net.roster.network()).sign(items, Ending::Open).unwrap().remove(0);
     let error = refusal(&net.roster, &Update::new(Kind::Relays(delta)));
     assert!(error.to_string().contains("not signed by operator 0"), "{error}");
 }

@@ -17,7 +17,7 @@ impl Checker {
         self.note_left(id);
     }
 
-    /// A reissue could let a sealed copy reach an office that is revoked, until its deadline.
+    /// The root could let a sealed copy reach an office that is revoked, until its deadline.
     pub fn may_sealed_copy_arrive(&self, id: MessageId) -> bool {
         self.messages[&id].sealed && self.is_before_deadline(id)
     }

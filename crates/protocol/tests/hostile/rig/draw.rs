@@ -11,7 +11,7 @@ use splitmesh_protocol::wire::{
 };
 use splitmesh_protocol::wire::{Control, Grant, Token, Want};
 use splitmesh_protocol::{Incarnation, Ranges, StoreId, Stream, Time};
-use splitmesh_roster::{Edition, Holdings, OfficeId, PublicKey, Update, Versions};
+use splitmesh_roster::{Edition, OfficeId, PublicKey, Update, Versions};
 use splitmesh_sharing::{Priority, SIGNATURE_LEN, Shape, Train};
 
 /// Gives zeros once its bytes run out.
@@ -263,21 +263,12 @@ impl<'a> Draw<'a> {
             7 => Frame::Pong {
                 roster_digest: self.number(),
                 clock_ms: self.maybe(Self::number),
-                edition: Edition {
-                    charter: self.number() as u32,
-                    offices: self.number() as u32,
-                    partial_sum: self.maybe(Self::number),
-                    retired: self.maybe(|draw| (draw.number() as u32, draw.number() as u32)),
-                },
+                edition: Edition { charter: self.number() as u32, voids: self.number() },
                 is_unconfirmed: self.maybe(Self::any),
                 votes_showing: self.maybe(|draw| draw.number() as u16),
                 votes_left: self.maybe(|draw| draw.number() as u16),
             },
-            8 => Frame::Sync {
-                versions: Versions::default(),
-                mutual: self.any(),
-                held: self.maybe(|_| Holdings::default()),
-            },
+            8 => Frame::Sync { versions: Versions::default(), mutual: self.any() },
             9 => Frame::Update(Box::new(self.pick(updates))),
             10 => Frame::Refused(self.pick(&[Refusal::Unknown, Refusal::Revoked])),
             11 => Frame::Space { millis: self.number() as u8 },

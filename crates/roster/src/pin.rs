@@ -1,0 +1,202 @@
+//! How the root hands a list from one key to the next.
+//!
+//! The charter that appoints the new key **pins** the list: it names, by hash, pages that hold what stands. Whatever else
+//! earlier keys have signed may be from after their retirement, or may be a revocation that was published while the draft
+//! was with the root. So it can take away and cannot give, until the handover is **closed**.
+
+use crate::delta::{ListId, Mark};
+use crate::error::require;
+use crate::identity::{encode, short_hash};
+use crate::item::Item;
+use crate::update::Kind;
+use crate::{Applied, Error, PublicKey, Signer};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// A page ends with the entry that passes this.
+const PAGE_BYTES: usize = 24_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pin {
+    pub list: ListId,
+    pub pages: Vec<[u8; 32]>,
+    pub is_theft: bool,
+    /// The hash of the [`Closing`]. `None`: the charter itself closes the handover.
+    pub closing: Option<[u8; 32]>,
+}
+
+/// What stands at one place.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Pinned<T> {
+    pub item: Option<T>,
+    pub decided: Mark,
+    /// Besides those that the item voids.
+    pub void_keys: Vec<PublicKey>,
+    /// The root has brought it back, whatever keys before this epoch say.
+    pub overrules: u32,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Page {
+    pub list: ListId,
+    pub epoch: u32,
+    entries: Vec<u8>,
+}
+
+impl Page {
+    pub fn all_of<T: Item>(list: ListId, epoch: u32, entries: &BTreeMap<u32, Pinned<T>>) -> Vec<Self> {
+        let mut pages: Vec<Self> = Vec::new();
+        for entry in entries {
+            match pages.last_mut().filter(|page| page.entries.len() < PAGE_BYTES) {
+                Some(page) => page.entries.extend(encode(&entry)),
+                None => pages.push(Self { list, epoch, entries: encode(&entry) }),
+            }
+        }
+        pages
+    }
+
+    pub fn hash(&self) -> [u8; 32] {
+        blake3::derive_key("splitmesh roster 2 page", &encode(self))
+    }
+
+    pub fn entries<T: Item>(&self) -> Result<Vec<(u32, Pinned<T>)>, Error> {
+        let (mut entries, mut rest) = (Vec::new(), &self.entries[..]);
+        while !rest.is_empty() {
+            let entry;
+            (entry, rest) = postcard::take_from_bytes(rest).map_err(|_| Error::Damaged("a page cannot be read"))?;
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+}
+
+/// The root's word that earlier keys count no more. It is given in advance, and stays in the root's file until a quorum
+/// has shown the charter and nothing that the pin lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Closing {
+    pub list: ListId,
+    pub epoch: u32,
+    pub secret: [u8; 32],
+}
+
+impl Closing {
+    pub fn hash(&self) -> [u8; 32] {
+        blake3::derive_key("splitmesh roster 2 closing", &encode(self))
+    }
+}
+
+/// What the root's pins mean for a list, each as an epoch.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Basis {
+    /// Of the latest pin whose pages are all here.
+    pub pinned: u32,
+    /// Of the next pin, if there is one.
+    pub awaited: Option<u32>,
+    pub stolen_before: u32,
+    pub closed_before: u32,
+}
+
+/// How far a copy has come with a list's pins.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pinned: u32,
+    closings: Vec<u32>,
+    /// The pages that it holds of later pins.
+    arrived: Vec<u32>,
+}
+
+/// One list's pins, and the pages of the latest.
+#[derive(Clone, Default)]
+pub(crate) struct Pins {
+    by_epoch: BTreeMap<u32, Pin>,
+    pages: BTreeMap<(u32, [u8; 32]), Arc<Page>>,
+    pinned: u32,
+    /// The latest that is in effect, and any that wait for their pages.
+    closings: BTreeMap<u32, Closing>,
+}
+
+impl Pins {
+    pub fn basis(&self) -> Basis {
+        let latest = |holds: fn(&Pin) -> bool| {
+            self.by_epoch.range(..=self.pinned).rfind(|(_, pin)| holds(pin)).map_or(0, |(epoch, _)| *epoch)
+        };
+        Basis {
+            pinned: self.pinned,
+            awaited: self.by_epoch.keys().copied().find(|epoch| *epoch > self.pinned),
+            stolen_before: latest(|pin| pin.is_theft),
+            closed_before: latest(|pin| pin.closing.is_none()).max(self.closed()),
+        }
+    }
+
+    fn closed(&self) -> u32 {
+        self.closings.range(..=self.pinned).next_back().map_or(0, |(epoch, _)| *epoch)
+    }
+
+    pub fn entries<T: Item>(&self) -> BTreeMap<u32, Arc<Pinned<T>>> {
+        let pages = self.pages.values().filter(|page| page.epoch == self.pinned);
+        let entries = pages.flat_map(|page| page.entries().expect("it was read when it was taken"));
+        entries.map(|(place, pinned)| (place, Arc::new(pinned))).collect()
+    }
+
+    pub fn judge_page(&self, page: &Page) -> Result<Applied, Error> {
+        let hash = page.hash();
+        let is_named = self.by_epoch.get(&page.epoch).is_some_and(|pin| pin.pages.contains(&hash));
+        require!(is_named, "no charter names this page");
+        if page.epoch < self.pinned {
+            return Err(Error::Outdated { signer: Signer::Root, version: page.epoch });
+        }
+        Ok(if self.pages.contains_key(&(page.epoch, hash)) { Applied::Known } else { Applied::New })
+    }
+
+    pub fn judge_closing(&self, closing: &Closing) -> Result<Applied, Error> {
+        let is_named = self.by_epoch.get(&closing.epoch).is_some_and(|pin| pin.closing == Some(closing.hash()));
+        require!(is_named, "no charter names this closing");
+        let is_new = closing.epoch > self.closed() && !self.closings.contains_key(&closing.epoch);
+        Ok(if is_new { Applied::New } else { Applied::Known })
+    }
+
+    pub fn insert_pin(&mut self, epoch: u32, pin: &Pin) {
+        self.by_epoch.insert(epoch, pin.clone());
+        self.advance_to(epoch);
+    }
+
+    pub fn insert_page(&mut self, page: &Arc<Page>) {
+        if page.epoch > self.pinned {
+            self.pages.insert((page.epoch, page.hash()), page.clone());
+            self.advance_to(page.epoch);
+        }
+    }
+
+    pub fn insert_closing(&mut self, closing: &Closing) {
+        self.closings.insert(closing.epoch, closing.clone());
+        self.forget_earlier_closings();
+    }
+
+    fn forget_earlier_closings(&mut self) {
+        self.closings = self.closings.split_off(&self.closed());
+    }
+
+    fn advance_to(&mut self, epoch: u32) {
+        let is_whole = |pin: &Pin| pin.pages.iter().all(|hash| self.pages.contains_key(&(epoch, *hash)));
+        if self.by_epoch.get(&epoch).is_some_and(is_whole) {
+            self.pinned = epoch;
+            self.pages.retain(|(of, _), _| *of >= epoch);
+            self.forget_earlier_closings();
+        }
+    }
+
+    pub fn progress(&self) -> Progress {
+        let arrived = self.pages.keys().filter(|(epoch, _)| *epoch > self.pinned);
+        let arrived = arrived.map(|(_, hash)| short_hash(*hash) as u32).collect();
+        Progress { pinned: self.pinned, closings: self.closings.keys().copied().collect(), arrived }
+    }
+
+    pub fn lacked_by(&self, theirs: &Progress) -> impl Iterator<Item = Kind> {
+        let pages = self.pages.iter().filter(|((epoch, hash), _)| {
+            *epoch > theirs.pinned && !theirs.arrived.contains(&(short_hash(*hash) as u32))
+        });
+        let closing = self.closings.values().filter(|closing| !theirs.closings.contains(&closing.epoch)).cloned();
+        pages.map(|(_, page)| Kind::Page(page.clone())).chain(closing.map(Kind::Closing))
+    }
+}

@@ -1,0 +1,349 @@
+//! Drafting the pins of a rotation, and the new key's part in closing it. See [`crate::pin`].
+
+use crate::delta::{Ending, ListId, Mark, SignedDelta};
+use crate::entry::FORMER_KEYS_KEPT;
+use crate::error::require;
+use crate::identity::encode;
+use crate::item::{Item, Standing, Trust};
+use crate::list::{List, Reading};
+use crate::pin::{Closing, Page, Pin, Pinned};
+use crate::update::Kind;
+use crate::{Charter, Error, Identity, MAX_UPDATE, OfficeEntry, Proposal, PublicKey, Roster, Signer, Update};
+use crate::{Member, OfficeId};
+use splitmesh_flow::Slot;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// What a rotation undoes of the old key's work. By default, nothing.
+#[derive(Clone, Copy, Default)]
+pub struct Undoing<'a> {
+    /// The key was stolen after this roster was made. Nothing that it has given since stands, and all that it has taken
+    /// away stays so.
+    pub stolen_since: Option<&'a Roster>,
+    /// The offices or relays that are as in that roster, whatever was signed since. Without one, the offices whose last
+    /// key is in force again.
+    pub named: &'a [String],
+    /// That goes for all but those named. It also closes the handover at once, and forgets all else that the key has signed.
+    pub is_all_but_named: bool,
+}
+
+type Entries<T> = BTreeMap<u32, Pinned<T>>;
+
+fn pinned<T: Item>(place: u32, Standing { item, decided, void_keys, .. }: Standing<T>) -> Pinned<T> {
+    let told = item.as_ref().map(|item| item.void_keys(place)).unwrap_or_default();
+    Pinned { item, decided, void_keys: void_keys.into_iter().filter(|key| !told.contains(key)).collect(), overrules: 0 }
+}
+
+/// One list, as it is and as it was before any theft.
+struct Compared<'a, T> {
+    now: &'a List<T>,
+    trusted: &'a List<T>,
+    named: &'a BTreeSet<u32>,
+    is_all_but_named: bool,
+    epoch: u32,
+}
+
+impl<T: Item> Compared<'_, T> {
+    /// `vouch` is given a place's standing before and now, and whether it is brought back.
+    fn entries(&self, vouch: impl Fn(u32, Standing<T>, Standing<T>, bool) -> Standing<T>) -> Entries<T> {
+        let later = self.now.view.places().filter(|_| !self.is_all_but_named);
+        let entry = |place: u32| {
+            let [was, now] = [self.trusted, self.now].map(|list| list.standing(place, Reading::AsItIs));
+            let comes_back = self.named.contains(&place) != self.is_all_but_named;
+            let overrules = if comes_back { self.epoch } else { 0 };
+            (place, Pinned { overrules, ..pinned(place, vouch(place, was, now, comes_back)) })
+        };
+        self.trusted.view.places().chain(later).collect::<BTreeSet<_>>().into_iter().map(entry).collect()
+    }
+
+    /// A place that was written since is left blank, even if it reads the same: a thief may have undone a change.
+    fn of_latest_writers(&self) -> Entries<T> {
+        self.entries(|place, was, now, comes_back| {
+            let is_changed = now.decided > was.decided || now.decided == was.decided && now.item != was.item;
+            if is_changed && !comes_back { Standing { item: Some(T::blank(place)), ..now } } else { was }
+        })
+    }
+}
+
+impl Compared<'_, OfficeEntry> {
+    fn of_offices(&self, is_theft: bool) -> Entries<OfficeEntry> {
+        let mut entries = self.entries(|id, mut was, now, comes_back| {
+            let blank = || OfficeEntry::blank(id);
+            if !is_theft && !comes_back {
+                return now;
+            }
+            let office = was.item.get_or_insert_with(blank);
+            office.revoked &= is_theft || office.key == blank().key;
+            if comes_back && !office.revoked && self.now.view.is_void(office.key) {
+                // Peers tell its terms apart by how often it is among its own former keys.
+                let earlier = self.now.pinned(id).and_then(|pinned| pinned.item.as_ref());
+                let returns = |it: &OfficeEntry| it.former_keys.iter().filter(|key| **key == office.key).count();
+                let unknown = earlier.map_or(0, returns).saturating_sub(returns(office));
+                (0..=unknown).for_each(|_| *office = office.succeeded_by(office.key));
+            }
+            if !(comes_back && self.is_all_but_named) {
+                was.void_keys.extend(now.void_keys);
+            }
+            was
+        });
+        let back = entries.values().filter(|it| it.overrules > 0).filter_map(|it| it.item.as_ref());
+        let back: BTreeSet<PublicKey> = back.filter(|office| !office.revoked).map(|office| office.key).collect();
+        entries.values_mut().for_each(|pinned| pinned.void_keys.retain(|key| !back.contains(key)));
+        // A key may have been voided under another id, which is not kept if all are brought back.
+        for pinned in entries.values_mut().filter(|pinned| pinned.overrules == 0) {
+            let key = pinned.item.as_ref().map(|office| office.key);
+            pinned.void_keys.extend(key.filter(|key| self.now.view.is_void(*key) && !back.contains(key)));
+        }
+        entries
+    }
+}
+
+/// The pins of one rotation, as they are drafted.
+struct Pinner<'a> {
+    charter: &'a mut Charter,
+    is_theft: bool,
+    /// `None` closes the handover at once.
+    secret: Option<[u8; 32]>,
+}
+
+impl Pinner<'_> {
+    fn pin<T: Item>(&mut self, id: ListId, list: &List<T>, mut entries: Entries<T>) -> Result<Vec<Update>, Error> {
+        if list.basis().awaited.is_some() {
+            return Err(Error::Gap(Signer::Root));
+        }
+        for (place, pinned) in &mut entries {
+            let key = |pinned: &Pinned<T>| pinned.item.as_ref().and_then(Item::key);
+            let earlier = list.pinned(*place).filter(|earlier| key(earlier) == key(pinned));
+            pinned.overrules = pinned.overrules.max(earlier.map_or(0, |earlier| earlier.overrules));
+        }
+        let epoch = self.charter.version;
+        let pages = Page::all_of(id, epoch, &entries);
+        let closing = self.secret.map(|secret| Closing {
+            list: id,
+            epoch,
+            secret: blake3::keyed_hash(&secret, &encode(&id)).into(),
+        });
+        let (hashes, is_theft) = (pages.iter().map(Page::hash).collect(), self.is_theft);
+        self.charter.terms.pins.retain(|pin| pin.list != id);
+        self.charter.terms.pins.push(Pin {
+            list: id,
+            pages: hashes,
+            is_theft,
+            closing: closing.as_ref().map(Closing::hash),
+        });
+        let kinds = pages.into_iter().map(|page| Kind::Page(Arc::new(page))).chain(closing.map(Kind::HeldBack));
+        let updates: Vec<_> = kinds.map(Update::new).collect();
+        require!(updates.iter().all(Update::fits), "an office has more void keys than {MAX_UPDATE} bytes hold");
+        Ok(updates)
+    }
+}
+
+/// The statements by which the key in force takes on what earlier keys have signed, by when each was decided.
+fn adoptions<T: Item>(list: &List<T>, left_out: &BTreeSet<u32>) -> BTreeMap<Mark, BTreeMap<u32, Standing<T>>> {
+    let mut adoptions: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
+    // A thief may have voided them under any id.
+    let spared: BTreeSet<_> =
+        left_out.iter().filter_map(|place| list.standing(*place, Reading::Closed).item?.key()).collect();
+    for place in list.places().into_iter().filter(|place| list.is_open() && !left_out.contains(place)) {
+        let adopted = Some(list.standing(place, Reading::Adopted)).filter(|adopted| !adopted.is_disputed);
+        let mut wanted = adopted.unwrap_or_else(|| list.standing(place, Reading::AsItIs));
+        let closed = list.standing(place, Reading::Closed);
+        wanted.void_keys.retain(|key| !closed.void_keys.contains(key) && !spared.contains(key));
+        if wanted.item != closed.item || !wanted.void_keys.is_empty() {
+            adoptions.entry(wanted.decided).or_default().insert(place, wanted);
+        }
+    }
+    adoptions
+}
+
+/// What a new key signs for one list.
+struct Adopter<'a> {
+    roster: &'a Roster,
+    identity: &'a Identity,
+    signer: Signer,
+    left_out: BTreeSet<u32>,
+}
+
+impl Adopter<'_> {
+    /// `voiding` makes of an item one that voids up to eight other keys.
+    fn adopt<T: Item>(
+        &self,
+        list: &List<T>,
+        kind: fn(SignedDelta<T>) -> Kind,
+        voiding: fn(&T, &[PublicKey]) -> T,
+    ) -> Result<Vec<Update>, Error> {
+        if list.basis().awaited.is_some() {
+            return Err(Error::Gap(Signer::Root));
+        }
+        let can_bring_back = self.left_out.is_empty() || list.has_pin_for_its_key();
+        require!(can_bring_back, "an earlier version drafted this rotation, so only the root can bring a key back");
+        let (mut pen, mut deltas) = (list.pen(self.identity, self.signer, self.roster.network), Vec::new());
+        for (seen, standings) in adoptions(list, &self.left_out) {
+            let (ending, mut items) = (Ending::Copy { seal: None, seen }, BTreeMap::new());
+            for (place, mut standing) in standings {
+                let item = standing.item.get_or_insert_with(|| T::blank(place)).clone();
+                for keys in pinned(place, standing).void_keys.chunks(FORMER_KEYS_KEPT) {
+                    deltas.extend(pen.sign([(place, voiding(&item, keys))].into(), ending)?);
+                }
+                items.insert(place, item);
+            }
+            deltas.extend(pen.sign(items, ending)?);
+        }
+        Ok(deltas.into_iter().map(kind).map(Update::new).collect())
+    }
+
+    fn seal<T: Item>(&self, list: &List<T>, kind: fn(SignedDelta<T>) -> Kind) -> Result<Option<Update>, Error> {
+        require!(adoptions(list, &self.left_out).is_empty(), "the old key has signed more meanwhile: run this again");
+        let seal = || list.pen(self.identity, self.signer, self.roster.network).seal();
+        Ok(list.is_open().then(seal).transpose()?.map(kind).map(Update::new))
+    }
+}
+
+impl Roster {
+    /// Appoints a key in a draft of the next charter. Returns the pages that must travel with it, and its closing, which
+    /// `secret` guards and which [`Self::closings_due`] releases.
+    pub fn draft_rotation(
+        &self,
+        charter: &mut Charter,
+        (signer, key): (Signer, PublicKey),
+        Undoing { stolen_since, named, is_all_but_named }: Undoing,
+        secret: [u8; 32],
+    ) -> Result<Vec<Update>, Error> {
+        let (trusted, epoch) = (stolen_since.unwrap_or(self), charter.version);
+        if trusted.network != self.network {
+            return Err(Error::OtherNetwork);
+        }
+        let list = if let Signer::Operator(id) = signer { ListId::Relays(id) } else { ListId::Offices };
+        let last_theft = self.pins.get(&list).map_or(0, |pins| pins.basis().stolen_before);
+        require!(
+            trusted.charter().version >= last_theft,
+            "that roster is from before an earlier theft. To bring back an office that was left void then, give no roster"
+        );
+        let (named, is_theft) = (&trusted.places_named(signer, named)?, stolen_since.is_some());
+        let needs_roster = is_all_but_named || !named.is_empty() && signer != Signer::Delegate;
+        require!(is_theft || !needs_roster, "that takes a roster from before the theft");
+        self.charter().signing_key(signer).ok_or(Error::Gap(signer))?;
+        charter.set_signing_key(signer, key);
+        let mut pinner = Pinner { charter, is_theft, secret: (!is_all_but_named).then_some(secret) };
+        if let Signer::Operator(id) = signer {
+            let (at, none) = (usize::from(id.0), Arc::new(List::new(0)));
+            let now = &*self.relays[at];
+            let stolen =
+                Compared { now, trusted: trusted.relays.get(at).unwrap_or(&none), named, is_all_but_named, epoch };
+            return pinner.pin(list, now, stolen.of_latest_writers());
+        }
+        let offices = Compared { now: &*self.offices, trusted: &*trusted.offices, named, is_all_but_named, epoch };
+        let roles = Compared { now: &*self.roles, trusted: &*trusted.roles, named, is_all_but_named, epoch };
+        let offices = offices.of_offices(is_theft);
+        let roles = pinner.pin(ListId::Roles, &self.roles, roles.of_latest_writers())?;
+        Ok([pinner.pin(ListId::Offices, &self.offices, offices)?, roles].concat())
+    }
+
+    fn places_named(&self, signer: Signer, names: &[String]) -> Result<BTreeSet<u32>, Error> {
+        let place = |name: &String| match signer {
+            Signer::Operator(id) => {
+                let list = self.relays.get(usize::from(id.0));
+                let is_named = |place: &u32| {
+                    let voices = list.map(|list| list.voices(*place, Reading::AsItIs)).unwrap_or_default();
+                    let held = voices.into_iter().find(|voice| voice.trust == Trust::Full);
+                    held.is_some_and(|held| held.item.as_ref().is_some_and(|relay| relay.entry.name == *name))
+                };
+                match Vec::from_iter(list.into_iter().flat_map(|list| list.view.places()).filter(is_named))[..] {
+                    [place] => Ok(place),
+                    _ => Err(format!("that roster has no relay named {name:?}, or several")),
+                }
+            }
+            _ => self.find_office(name).map(|id| id.0).map_err(|why| why.to_string()),
+        };
+        names.iter().map(place).collect::<Result<_, _>>().map_err(Error::Invalid)
+    }
+
+    /// The roster that a draft would give by its pins alone, for its root to review. Nothing else may use it.
+    pub fn preview(&self, charter: &Charter, enclosed: &[Update]) -> Result<Self, Error> {
+        let (mut charter_alone, mut preview) = (charter.clone(), self.clone());
+        charter.validate(Some(self.charter()))?;
+        charter_alone.terms.pins.iter_mut().for_each(|pin| pin.closing = None);
+        preview.admit(&Proposal::new(charter_alone).into_update());
+        preview.apply_all(enclosed)?;
+        let is_awaited = |pin: &Pin| preview.pins.get(&pin.list).is_some_and(|pins| pins.basis().awaited.is_some());
+        require!(!charter.terms.pins.iter().any(is_awaited), "the draft lacks pages that it pins: draft it again");
+        Ok(preview)
+    }
+
+    pub fn has_had_signing_key(&self, key: PublicKey) -> bool {
+        let names =
+            |it: &Charter| it.delegate.key == key || it.operators.iter().any(|operator| operator.signer.key == key);
+        self.charters.iter().any(|held| names(&held.charter))
+    }
+
+    /// Whether a key that the signer had before can still take anything away.
+    pub fn awaits_take_over(&self, signer: Signer) -> bool {
+        match signer {
+            Signer::Delegate => self.offices.is_open() || self.roles.is_open(),
+            Signer::Operator(id) => self.relays.get(usize::from(id.0)).is_some_and(|list| list.is_open()),
+            Signer::Root | Signer::Office(_) => false,
+        }
+    }
+
+    /// Whom earlier keys have changed since the pin, unless the signer's present key has adopted that.
+    pub fn unadopted(&self, signer: Signer) -> BTreeSet<Member> {
+        fn places<T: Item>(list: &List<T>) -> impl Iterator<Item = u32> + use<T> {
+            adoptions(list, &BTreeSet::new()).into_values().flat_map(BTreeMap::into_keys)
+        }
+        match signer {
+            Signer::Operator(operator) => {
+                (self.relays.get(usize::from(operator.0)).into_iter().flat_map(|it| places(it)))
+                    .map(|place| Member::Relay(Slot { operator, index: place as u16 }))
+                    .collect()
+            }
+            _ => places(&self.offices).chain(places(&self.roles)).map(|id| Member::Office(OfficeId(id))).collect(),
+        }
+    }
+
+    /// Of the closings that the root's file holds back, those that would drop nothing. A quorum must have shown this
+    /// roster, so that it lacks no change that was published.
+    pub fn closings_due(&self, file: &[Update]) -> Vec<Update> {
+        let is_due = |closing: &&Closing| {
+            let is_latest = self.pins.get(&closing.list).is_some_and(|pins| pins.basis().pinned == closing.epoch);
+            let signer = closing.list.signer();
+            is_latest && self.awaits_take_over(signer) && self.unadopted(signer).is_empty()
+        };
+        let held =
+            file.iter().filter_map(|it| if let Kind::HeldBack(closing) = &it.kind { Some(closing) } else { None });
+        held.filter(is_due).cloned().map(Kind::Closing).map(Update::new).collect()
+    }
+
+    fn adopter<'a>(&'a self, identity: &'a Identity, bring_back: &[String]) -> Result<Adopter<'a>, Error> {
+        let signer = self.signer_with(identity.public()).ok_or(Error::NotASigner(identity.public()))?;
+        Ok(Adopter { roster: self, identity, signer, left_out: self.places_named(signer, bring_back)? })
+    }
+
+    /// A new key signs what earlier keys have signed since the pin: all of it, or if they were stolen what takes away.
+    /// It leaves out the offices or relays in `bring_back`, which are as pinned once the handover is closed.
+    pub fn sign_adoptions(&self, identity: &Identity, bring_back: &[String]) -> Result<Vec<Update>, Error> {
+        let adopter = self.adopter(identity, bring_back)?;
+        if let Signer::Operator(id) = adopter.signer {
+            return adopter.adopt(&self.relays[usize::from(id.0)], Kind::Relays, |relay, _| relay.clone());
+        }
+        // A former key before nobody's is not read as void.
+        let voiding = |office: &OfficeEntry, keys: &[PublicKey]| {
+            let key = if office.revoked { keys[0] } else { office.key };
+            OfficeEntry { key, former_keys: keys.to_vec(), ..office.clone() }
+        };
+        let roles = adopter.adopt(&self.roles, Kind::Roles, |roles, _| *roles)?;
+        Ok([adopter.adopt(&self.offices, Kind::Offices, voiding)?, roles].concat())
+    }
+
+    /// A new key that has adopted all closes the handover. A quorum must have shown this roster.
+    pub fn sign_closing(&self, identity: &Identity, bring_back: &[String]) -> Result<Vec<Update>, Error> {
+        let adopter = self.adopter(identity, bring_back)?;
+        Ok(match adopter.signer {
+            Signer::Operator(id) => Vec::from_iter(adopter.seal(&self.relays[usize::from(id.0)], Kind::Relays)?),
+            _ => adopter
+                .seal(&self.offices, Kind::Offices)?
+                .into_iter()
+                .chain(adopter.seal(&self.roles, Kind::Roles)?)
+                .collect(),
+        })
+    }
+}

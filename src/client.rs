@@ -1,19 +1,17 @@
 //! A client of one office's HTTP API.
 
 mod connector;
-mod tls;
 
 use crate::output::plain;
 use crate::parallel::SYNCS_AT_ONCE;
 use anyhow::{Context, Result, ensure};
-use connector::{ProvenConnector, Unproven};
+use connector::FolderConnector;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitmesh_api::{
     BulletinReceipt, BulletinReport, Code, Collection, ErrorBody, InboxEntry, Message, Messages, Priority, Receipt,
 };
 use splitmesh_node::folder::Folder;
-use splitmesh_node::settings::OfficeSettings;
 use std::io::{BufRead, BufReader, Read};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
@@ -24,6 +22,8 @@ use ureq::typestate::WithBody;
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::{Agent, Body, RequestBuilder, SendBody};
 
+/// The connector pays it no heed. A name would be looked up first.
+const BASE: &str = "http://127.0.0.1";
 /// The longest that the office is asked to hold one request.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
@@ -36,21 +36,16 @@ pub struct OfficeDir {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("the office at {url} does not answer: {cause}. {}", advice(dir))]
-    Unreachable { url: String, dir: PathBuf, cause: std::io::Error },
+    #[error("the office in {} does not answer: {cause}. {}", dir.display(), advice(dir))]
+    Unreachable { dir: PathBuf, cause: std::io::Error },
     #[error("{}{}", if .0.error == Code::OutcomeUnknown { "" } else { "the office refused: " }, plain(&.0.message))]
     Refused(ErrorBody),
-    #[error(
-        "what answers at {url} is not this folder's office, so it was told nothing. Another program has that port, \
-        the office still runs an earlier version, or its TLS settings or the file `token` have changed since it started"
-    )]
-    Stranger { url: String },
 }
 
 fn advice(dir: &Path) -> String {
     match Folder::at(dir).seat_path().exists() {
         true => format!("A member answers only once it serves: see `splitmesh member list --dir {}`", dir.display()),
-        false => format!("Is `splitmesh office --dir {}` running?", dir.display()),
+        false => format!("Is `splitmesh office --dir {}` running, in this version?", dir.display()),
     }
 }
 
@@ -77,7 +72,6 @@ pub struct InboxPlace<'a> {
 pub struct Client {
     agent: Agent,
     pub dir: PathBuf,
-    pub url: String,
     pub token: String,
 }
 
@@ -89,12 +83,15 @@ pub fn local_address(mut listener: SocketAddr) -> SocketAddr {
     listener
 }
 
+pub fn local_url(listener: SocketAddr, has_tls: bool) -> String {
+    format!("{}://{}", if has_tls { "https" } else { "http" }, local_address(listener))
+}
+
 impl Client {
     pub fn open(dir: &Path) -> Result<Self> {
         let folder = Folder::at(dir);
         let not_an_office = || format!("{} is not an office's folder", dir.display());
         let token = folder.token().with_context(not_an_office)?;
-        let settings: OfficeSettings = folder.settings()?;
         // A proxy or a redirect would be handed the token.
         let config = Agent::config_builder()
             .proxy(None)
@@ -105,12 +102,8 @@ impl Client {
             .timeout_connect(Some(4 * LONGEST_WAIT))
             .timeout_per_write(Some(4 * LONGEST_WAIT))
             .timeout_recv_response(Some(4 * LONGEST_WAIT));
-        let address = local_address(settings.api);
-        let tls = settings.tls_certificate.is_some().then(tls::config).transpose()?;
-        let url = format!("{}://{address}", if tls.is_some() { "https" } else { "http" });
-        let connector = ProvenConnector { address, token: token.clone(), tls };
-        let agent = Agent::with_parts(config.build(), connector, DefaultResolver::default());
-        Ok(Self { agent, dir: dir.to_owned(), url, token })
+        let agent = Agent::with_parts(config.build(), FolderConnector(folder), DefaultResolver::default());
+        Ok(Self { agent, dir: dir.to_owned(), token })
     }
 
     /// Hands a message over, and returns the answer once it is durable.
@@ -257,7 +250,7 @@ impl Client {
     }
 
     fn url_of(&self, path: &str) -> String {
-        format!("{}/v1/{path}", self.url)
+        format!("{BASE}/v1/{path}")
     }
 
     fn authorised<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
@@ -268,9 +261,6 @@ impl Client {
         let response = match outcome {
             Ok(response) => response,
             Err(cause @ ureq::Error::Http(_)) => return Err(cause).context("an argument cannot be sent over HTTP"),
-            Err(ureq::Error::Other(cause)) if cause.is::<Unproven>() => {
-                return Err(Error::Stranger { url: self.url.clone() }.into());
-            }
             Err(cause) => return Err(self.unreachable(cause.into_io()).into()),
         };
         let status = response.status();
@@ -292,7 +282,7 @@ impl Client {
     }
 
     fn unreachable(&self, cause: std::io::Error) -> Error {
-        Error::Unreachable { url: self.url.clone(), dir: self.dir.clone(), cause }
+        Error::Unreachable { dir: self.dir.clone(), cause }
     }
 }
 

@@ -1,6 +1,6 @@
 //! `splitmesh office` and `splitmesh relay`.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -12,6 +12,7 @@ pub struct NodeDir {
 }
 
 pub fn run(args: NodeDir, node: fn(&Path) -> Result<()>) -> Result<ExitCode> {
+    splitmesh_node::http::passed::take_over().context("cannot use the socket that this process was given")?;
     let _log = splitmesh_node::logging::init()?;
     // Renewal hooks and log rotators send SIGHUP. A node has nothing to reload on it, and must not die of it.
     signal_hook::flag::register(signal_hook::consts::SIGHUP, std::sync::Arc::default())?;

@@ -1,6 +1,6 @@
 //! `splitmesh up`.
 
-use crate::client::Client;
+use crate::client::{Client, local_url};
 use crate::local::{Interrupt, Interrupted, Layout, Network, Size};
 use crate::output;
 use crate::output::count;
@@ -8,6 +8,8 @@ use anyhow::Result;
 use clap::value_parser;
 use serde_json::{Value, json};
 use splitmesh_api::Status;
+use splitmesh_node::folder::Folder;
+use splitmesh_node::settings::OfficeSettings;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -82,8 +84,10 @@ fn nodes(network: &Network) -> Result<Value> {
     let layout = &network.layout;
     let office = |name: &String| -> Result<Value> {
         let (dir, pid) = (layout.folder(name), network.pid(name));
-        let client = Client::open(&dir)?;
-        Ok(json!({ "name": name, "dir": dir.to_string_lossy(), "pid": pid, "api": client.url, "token": client.token }))
+        let folder = Folder::at(&dir);
+        let settings: OfficeSettings = folder.settings()?;
+        let api = local_url(settings.api, settings.tls_certificate.is_some());
+        Ok(json!({ "name": name, "dir": dir.to_string_lossy(), "pid": pid, "api": api, "token": folder.token()? }))
     };
     let relays = layout.relays.iter().map(|relay| {
         let (dir, pid) = (layout.folder(&relay.name), network.pid(&relay.name));

@@ -120,7 +120,7 @@ fn judge_disk(free: u64, trial: Option<io::Error>, store: Option<&StoreStatus>) 
 
 pub fn office_process(folder: &Folder, api: SocketAddr, answer: &Result<Status>) -> Finding {
     match answer {
-        Ok(_) => Finding::good("process", format!("running, with its API on {api}")),
+        Ok(status) => Finding::good("process", format!("running, with its API on {}", status.api)),
         Err(error) => silent(folder, "office", "api", api, &format!("{error:#}")),
     }
 }
@@ -157,7 +157,9 @@ fn silent(folder: &Folder, role: &str, setting: &str, address: SocketAddr, seen:
     }
     match TcpListener::bind(address).err().map(|error| error.kind()) {
         Some(ErrorKind::AddrInUse) => {
-            let advice = format!("Stop the program that has the port, or change `{setting}` in settings.toml.");
+            let advice = format!(
+                "Start its service, if systemd holds the port for it. Otherwise stop the program that has the port, or change `{setting}` in settings.toml."
+            );
             Finding::bad("process", "port_taken", format!("the {role} is not running, and {address} is taken"), advice)
         }
         Some(ErrorKind::AddrNotAvailable) => {

@@ -57,7 +57,7 @@ fn an_office_with_a_certificate_speaks_only_https() {
     assert!(answer.contains(" 200 OK") && answer.ends_with(r#"{"messages":[]}"#), "{answer}");
 
     fs::write(hq.dir.join("token"), "a-token-that-the-running-office-lacks").unwrap();
-    hq.run(&["status"]).fails_with("is not this folder's office");
+    hq.run(&["status"]).fails_with("the office refused");
 }
 
 /// It was made a year ago.

@@ -187,32 +187,29 @@ fn overheard_at(office: &Office, answer: impl Fn(&str) -> String + Sync, command
 fn another_program_on_the_offices_port_gets_neither_token_nor_mail() {
     let network = Network::up(2, 0);
     let (office, recipient) = network.pair();
-    let try_all = || {
-        for command in [&["send", "--to", &recipient.name][..], &["recv", "--peek"], &["status"], &["page"]] {
-            let ran = run(&mut office.command(command), b"the secret");
-            assert_eq!(ran.stdout(), "");
-            ran.fails_with("is not this folder's office");
-        }
-    };
-    office.kill();
+    let commands = [&["send", "--to", &recipient.name][..], &["recv", "--peek"], &["status"], &["page"]];
+    let try_all = || commands.map(|command| run(&mut office.command(command), b"the secret"));
     let agreeable = |_: &str| "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}".to_owned();
-    let mut heard = overheard_at(office, agreeable, try_all);
+    office.kill();
+    let heard = overheard_at(office, agreeable, || {
+        for ran in try_all() {
+            assert_eq!(ran.stdout(), "");
+            ran.fails_with("does not answer");
+        }
+    });
+    assert_eq!(heard, "");
 
-    // It may also pass each request on to the real office, when that listens elsewhere.
+    // The office may also listen elsewhere than its settings now say.
     let (settings, elsewhere) = (office.dir.join("settings.toml"), office.api.replace("127.0.0.1", "127.0.0.2"));
     let original = fs::read_to_string(&settings).unwrap();
     fs::write(&settings, original.replace("127.0.0.1", "127.0.0.2")).unwrap();
     let _moved = Office { api: elsewhere.clone(), ..office.clone() }.start();
     fs::write(&settings, original).unwrap();
-    let forward = |request: &str| {
-        let mut stream = TcpStream::connect(elsewhere.trim_start_matches("http://")).unwrap();
-        stream.write_all(request.as_bytes()).unwrap();
-        let mut answer = [0; 1 << 16];
-        let len = stream.read(&mut answer).unwrap();
-        String::from_utf8_lossy(&answer[..len]).into_owned()
-    };
-    heard += &overheard_at(office, forward, try_all);
-    assert!(heard.contains("HTTP/1.1") && !heard.contains(&office.token) && !heard.contains("the secret"), "{heard}");
+    let heard = overheard_at(office, agreeable, || {
+        let [.., page] = try_all();
+        assert!(page.ok().stdout().starts_with(&elsewhere));
+    });
+    assert_eq!(heard, "");
 }
 
 #[test]

@@ -9,11 +9,12 @@ use crate::state::Api;
 use crate::tls::Certificate;
 use crate::tokens::Tokens;
 use crate::{bundles, health, outbox_room};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::OptionFuture;
 use splitmesh_node::folder::Folder;
 use splitmesh_node::http::Connections;
-use splitmesh_node::http::listener::{accept, listen};
+use splitmesh_node::http::listener::{accept, accept_local, adopt, listen};
+use splitmesh_node::http::passed;
 use splitmesh_node::runtime::Handle;
 use splitmesh_node::settings::OfficeSettings;
 use splitmesh_node::traffic::Traffic;
@@ -22,6 +23,7 @@ use splitmesh_store::Clock;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use tokio::net::{TcpListener, UnixListener};
 use tokio::sync::{Semaphore, oneshot};
 
 const MAX_CONNECTIONS: u64 = 4096;
@@ -30,6 +32,7 @@ const LEAST_BUDGET: usize = 12 << 20;
 
 pub struct Server {
     address: SocketAddr,
+    folder: Folder,
     stop: oneshot::Sender<()>,
     thread: JoinHandle<()>,
 }
@@ -45,12 +48,10 @@ impl Server {
         let certificate = Certificate::load(folder, settings)?.map(Arc::new);
         let tls = certificate.clone().map(Certificate::acceptor).transpose()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let listener = runtime
-            .block_on(async { listen(settings.api) })
-            .with_context(|| format!("cannot listen on {}; check `api` in the settings", settings.api))?;
+        let _tasks_go_here = runtime.enter();
+        let (listener, local) = (open_port(settings.api)?, open_socket(folder)?);
         let address = listener.local_addr()?;
         let budget = ((settings.memory_mb as usize) << 20).div_ceil(8).max(LEAST_BUDGET);
-        let _tasks_go_here = runtime.enter();
         let outbox = Amount { messages: settings.outbox_messages, bytes: settings.outbox_mb.saturating_mul(1 << 20) };
         let uploads = Budget::new(budget, folder.data_path()).shedding_load(office.group().is_some());
         let api = Arc::new(Api {
@@ -83,10 +84,11 @@ impl Server {
         let connections = Connections::new(MAX_CONNECTIONS.min(most_files / 2) as usize);
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("api".into()).spawn(move || {
+            runtime.spawn(accept_local(local, router.clone(), connections.clone()));
             runtime.spawn(accept(listener, tls, router, connections));
             let _ = runtime.block_on(stopped);
         })?;
-        Ok(Self { address, stop, thread })
+        Ok(Self { address, folder: folder.clone(), stop, thread })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -96,5 +98,26 @@ impl Server {
     pub fn stop(self) {
         drop(self.stop);
         let _ = self.thread.join();
+        // The next start would replace it, but some ways to copy a folder stumble over a socket.
+        let _ = self.folder.remove_socket();
     }
+}
+
+fn open_port(api: SocketAddr) -> Result<TcpListener> {
+    let Some(passed) = passed::listener() else {
+        return listen(api).with_context(|| format!("cannot listen on {api}; check `api` in the settings"));
+    };
+    let held = passed.local_addr()?;
+    ensure!(
+        held == api,
+        "`api` in the settings is {api}, but the socket unit holds {held}: run `systemctl edit splitmesh-office@NAME.socket`, \
+         add the lines `[Socket]`, `ListenStream=` and `ListenStream={api}`, and restart that unit"
+    );
+    Ok(adopt(passed)?)
+}
+
+fn open_socket(folder: &Folder) -> Result<UnixListener> {
+    let listener = folder.listen().with_context(|| format!("cannot listen at {}", folder.socket_path().display()))?;
+    listener.set_nonblocking(true)?;
+    Ok(UnixListener::from_std(listener)?)
 }

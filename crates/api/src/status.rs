@@ -66,6 +66,8 @@ pub async fn gather(api: &Api) -> Result<Status> {
     Ok(Status {
         name,
         version: env!("CARGO_PKG_VERSION").into(),
+        api: api.listener.address,
+        api_has_tls: api.listener.has_tls,
         office,
         store: store_status(api).await?,
         group: api.group(),

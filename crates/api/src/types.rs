@@ -249,6 +249,9 @@ pub struct NewToken {
 pub struct Status {
     pub name: String,
     pub version: String,
+    /// Where its port listens, which the settings may no longer say.
+    pub api: std::net::SocketAddr,
+    pub api_has_tls: bool,
     #[serde(flatten)]
     pub office: OfficeStatus,
     pub store: StoreStatus,

@@ -1,7 +1,8 @@
-//! A node's folder: `identity.key`, `settings.toml`, `roster`, and for an office `token` and `data/`, and for a member `member.toml`.
+//! A node's folder: `identity.key`, `settings.toml`, `roster`, and for an office `token`, `api.sock` and `data/`, and for a member `member.toml`.
 
 mod key_file;
 mod ownership;
+mod socket;
 
 pub use key_file::{KeyPlace, Secret, encode_recovery_key, read_recovery_key};
 pub use ownership::ForeignFile;

@@ -2,5 +2,6 @@
 
 mod connections;
 pub mod listener;
+pub mod passed;
 
 pub use connections::{Connection, Connections, Holder};

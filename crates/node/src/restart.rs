@@ -73,6 +73,7 @@ fn exec(identity: &Identity) -> io::Result<Infallible> {
     let ((key, mut to_key), mut arguments) = (io::pipe()?, env::args_os());
     to_key.write_all(&identity.seed())?;
     let mut command = Command::new("/proc/self/exe");
+    crate::http::passed::pass_on(&mut command)?;
     command.arg0(arguments.next().unwrap_or_default()).args(arguments).env(DISK_FAILURES, disk_failures().to_string());
     Err(command.env(RESTARTED, fs::read_to_string(NAME)?.trim_end()).stdin(key).exec())
 }

@@ -11,8 +11,9 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UnixListener};
 use tokio::time::{sleep, timeout};
+use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
 const BACKLOG: u32 = 1024;
@@ -20,7 +21,6 @@ const LONGEST_HEAD: usize = 32 << 10;
 const CONNECTION_BUFFER: usize = 128 << 10;
 const IDLE_CONNECTION: Duration = Duration::from_secs(600);
 /// A client that stops reading holds memory, or keeps a backup open, for no longer than this.
-#[cfg(target_os = "linux")]
 const LONGEST_UNREAD: Duration = Duration::from_secs(45);
 const LINGER: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
@@ -28,15 +28,20 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     let socket = if address.is_ipv4() { tokio::net::TcpSocket::new_v4() } else { tokio::net::TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    socket.set_nodelay(true)?;
-    #[cfg(target_os = "linux")]
     tune(&socket2::SockRef::from(&socket), address)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
 
-#[cfg(target_os = "linux")]
+/// The same for one that is open already.
+pub fn adopt(listener: &std::net::TcpListener) -> std::io::Result<TcpListener> {
+    tune(&socket2::SockRef::from(listener), listener.local_addr()?)?;
+    listener.set_nonblocking(true)?;
+    TcpListener::from_std(listener.try_clone()?)
+}
+
 fn tune(socket: &socket2::Socket, address: SocketAddr) -> std::io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
     if address.ip().is_loopback() {
         // BBR now and then takes a run of small answers for a slow path, and paces the next large one over 20 to 100 ms.
         // Loopback has no congestion to control. A sandbox that refuses the choice costs only that wait.
@@ -46,13 +51,44 @@ fn tune(socket: &socket2::Socket, address: SocketAddr) -> std::io::Result<()> {
 }
 
 pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router, connections: Connections) {
+    let next = || async {
+        let (stream, client) = listener.accept().await?;
+        Ok(([client, stream.local_addr()?], (stream, tls.clone(), router.clone())))
+    };
+    let serve = |(stream, tls, router), connection| serve_once_it_speaks(stream, tls, router, connection);
+    accept_each(next, serve, connections).await
+}
+
+/// Its connections have no addresses, and no TLS.
+pub async fn accept_local(listener: UnixListener, router: Router, connections: Connections) {
+    let nowhere = SocketAddr::from(([0; 4], 0));
+    let next = || async { Ok(([nowhere; 2], (listener.accept().await?.0, router.clone()))) };
+    let serve = |(stream, router), connection: Connection| async move {
+        let mut stream = TimeoutStream::new(stream);
+        stream.set_write_timeout(Some(LONGEST_UNREAD));
+        connection.belongs_to(Holder::Stranger);
+        serve(Box::pin(stream), router, &connection).await
+    };
+    accept_each(next, serve, connections).await
+}
+
+/// `next` gives a connection's ends, the client's first.
+async fn accept_each<
+    T,
+    Next: Future<Output = std::io::Result<([SocketAddr; 2], T)>>,
+    Served: Future<Output = ()> + Send + 'static,
+>(
+    next: impl Fn() -> Next,
+    serve: impl Fn(T, Connection) -> Served,
+    connections: Connections,
+) {
     loop {
-        match listener.accept().await.and_then(|(stream, client)| Ok((stream.local_addr()?, stream, client))) {
-            Ok((office, stream, client)) => {
-                let (tls, router, (connection, evicted)) =
-                    (tls.clone(), router.clone(), connections.open(client, office));
+        match next().await {
+            Ok(([client, office], stream)) => {
+                let (connection, evicted) = connections.open(client, office);
+                let served = serve(stream, connection.clone());
                 tokio::spawn(async move {
-                    select(evicted, pin!(serve_once_it_speaks(stream, tls, router, &connection))).await;
+                    select(evicted, pin!(served)).await;
                     connection.closed();
                 });
                 // Those who have just come may then show their tokens before a crowd pushes them out.
@@ -66,15 +102,15 @@ pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, router: Rou
     }
 }
 
-async fn serve_once_it_speaks(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, connection: &Connection) {
+async fn serve_once_it_speaks(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, connection: Connection) {
     if timeout(IDLE_CONNECTION, stream.readable()).await.is_err() {
         return;
     }
     connection.belongs_to(Holder::Stranger);
     // Boxed, so that a silent connection takes no memory for it.
     match tls {
-        None => Box::pin(serve(stream, router, connection)).await,
-        Some(tls) => Box::pin(serve_over_tls(tls, stream, router, connection)).await,
+        None => Box::pin(serve(stream, router, &connection)).await,
+        Some(tls) => Box::pin(serve_over_tls(tls, stream, router, &connection)).await,
     }
 }
 

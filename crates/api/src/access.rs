@@ -1,11 +1,12 @@
 //! Whose request this is, and what it may do.
 
 use crate::error::{Error, Result};
-use crate::tokens::{Permit, Scope, Token, Tokens};
+use crate::tokens::{Permit, Scope, Token, Tokens, name_of};
 use crate::types::{Code, DEFAULT_CHANNEL, Right};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use splitmesh_protocol::store::{Account, Payer};
+use splitmesh_protocol::store::{Account, Author, Payer};
+use splitmesh_store::SentRow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -51,10 +52,19 @@ impl Access {
 
     pub fn payer(&self) -> Payer {
         let Some(token) = &self.scoped else { return Payer::default() };
-        let hash = *blake3::hash(token.owner.as_bytes()).as_bytes().first_chunk().expect("8 of 32");
-        // The top bit keeps it clear of the office's own accounts.
-        let account = Account(u64::from_le_bytes(hash) | 1 << 63);
+        let account = account_of(&token.owner);
         Payer { account, limit_bytes: token.scope.outbox_mb.map(|mb| mb.saturating_mul(1 << 20)), ..Payer::default() }
+    }
+
+    /// Those whose sent mail it may see and cancel. `None` for all.
+    ///
+    /// The second is that of the token's mail from before format 6, whose account did not show its name.
+    pub fn authors(&self) -> Option<[Author; 2]> {
+        self.owner().map(|owner| [account_of(owner).author(), Account(hash(owner) | 1 << 63).author()])
+    }
+
+    pub fn has_sent(&self, row: &SentRow) -> bool {
+        self.authors().is_none_or(|authors| authors.contains(&row.author))
     }
 
     fn scope(&self) -> Option<&Scope> {
@@ -94,6 +104,15 @@ impl Access {
         let refusal = || forbidden("this covers every channel, and this token opens only some");
         self.channels().is_none().then_some(()).ok_or_else(refusal)
     }
+}
+
+/// `owner` is as in [`Access::owner`].
+pub fn account_of(owner: &str) -> Account {
+    Account::of_token(hash(name_of(owner)), hash(owner))
+}
+
+fn hash(text: &str) -> u64 {
+    u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("8 of 32"))
 }
 
 /// An idempotency key that only this holder, a token's name or owner, can give. No header holds a zero byte, so no client's key starts with one.

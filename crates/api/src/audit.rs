@@ -25,7 +25,7 @@ pub struct AuditQuery {
 
 pub async fn export(api: App, access: Access, Query(query): Query<AuditQuery>) -> Result<Response> {
     access.require_all_channels()?;
-    let after = query.after.map(|after| messages::order_of(&api, &after)).transpose()?;
+    let after = query.after.map(|after| messages::order_of(&after, |id| messages::row(&api, id))).transpose()?;
     listing::respond("ledgers", Ledgers(api.0), after, query.limit).await
 }
 

@@ -420,9 +420,12 @@ fn rows(api: &Api, access: &Access, text: &str) -> Result<Vec<SentRow>> {
     let mut rows = match Bundle::load(api, &range.to_string())? {
         Some(Bundle { id, messages }) => {
             let all = BTreeSet::from_iter(messages.into_iter().chain(additions(api, &id)?));
-            Bundle { id, messages: all.into_iter().collect() }.rows(api)?
+            let rows = Bundle { id, messages: all.into_iter().collect() }.rows(api)?;
+            // They have one author, whom the history of some may not name.
+            if rows.iter().any(|row| access.has_sent(row)) { rows } else { Vec::new() }
         }
-        None => range.rows(api)?,
+        // A range can be made up.
+        None => range.rows(api)?.into_iter().filter(|row| access.has_sent(row)).collect(),
     };
     rows.sort_by_key(|row| row.order);
     rows.iter().try_for_each(|row| access.require_channel(row.channel.as_deref()))?;

@@ -103,13 +103,21 @@ pub async fn view(api: &Api, id: MessageId) -> Result<Message> {
 }
 
 pub fn row(api: &Api, id: MessageId) -> Result<SentRow> {
-    let unknown = || format!("this office has no record of sending {id}");
-    api.office.reader().sent(id)?.ok_or_else(|| Error::new(Code::UnknownMessage, unknown()))
+    api.office.reader().sent(id)?.ok_or_else(|| unknown(id))
 }
 
-/// A sent message, provided that the token opens its channel.
+fn unknown(id: MessageId) -> Error {
+    Error::new(Code::UnknownMessage, format!("this office has no record of sending {id}"))
+}
+
+/// Another token's message is as unknown as one that never was.
+fn own_row(api: &Api, access: &Access, id: MessageId) -> Result<SentRow> {
+    Some(row(api, id)?).filter(|row| access.has_sent(row)).ok_or_else(|| unknown(id))
+}
+
+/// A message that was sent under the token's name, on a channel that it opens.
 pub fn opened(api: &Api, access: &Access, id: MessageId) -> Result<SentRow> {
-    let row = row(api, id)?;
+    let row = own_row(api, access, id)?;
     if row.is_parcel() {
         return Err(Error::new(
             Code::UnknownMessage,
@@ -194,8 +202,9 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
         let ListQuery { state: None, to: None, channel: None, after: None, .. } = query else {
             return Err(Error::bad_request("`key` names one message, and takes no other filter"));
         };
-        let row = send::sent_under(&api, &access, key.as_bytes()).await?.map(|id| opened(&api, &access, id));
-        let row = row.transpose()?;
+        let row = send::sent_under(&api, &access, key.as_bytes()).await?.map(|id| row(&api, id)).transpose()?;
+        // A key belongs to a name, so this is its own, also where the history does not say so.
+        row.iter().try_for_each(|row| access.require_channel(row.channel.as_deref()))?;
         let copy_erased = row.as_ref().is_some_and(|row| !row.has_content());
         let mut messages = views(&api, row.as_slice()).await?;
         messages.iter_mut().for_each(|message| message.copy_erased = copy_erased);
@@ -203,7 +212,7 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
     }
     let channels = params::channels(&access, query.channel)?;
     let to = query.to.map(|name| params::office(&api, &name)).transpose()?;
-    let after = query.after.map(|after| order_of(&api, &after)).transpose()?;
+    let after = query.after.map(|after| order_of(&after, |id| own_row(&api, &access, id))).transpose()?;
     let filter = Filter {
         stage: query.state.map(stage),
         to,
@@ -211,20 +220,22 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
         newest_first: query.order == Order::Newest,
         ..Filter::default()
     };
-    listing::respond("messages", Sent { api: api.0, filter, channels, state: query.state }, after, query.limit).await
+    listing::respond("messages", Sent { api: api.0, access, filter, channels, state: query.state }, after, query.limit)
+        .await
 }
 
 /// `after` is a message's cursor or its id.
-pub fn order_of(api: &Api, after: &str) -> Result<u64> {
+pub fn order_of(after: &str, row: impl FnOnce(MessageId) -> Result<SentRow>) -> Result<u64> {
     match (after.parse(), after.parse()) {
         (Ok(order), _) => Ok(order),
-        (_, Ok(id)) => Ok(row(api, id)?.order),
+        (_, Ok(id)) => Ok(row(id)?.order),
         _ => Err(Error::bad_request("`after` must be a message's `cursor` or `id`")),
     }
 }
 
 struct Sent {
     api: Arc<Api>,
+    access: Access,
     filter: Filter<'static>,
     channels: Option<Vec<Channel>>,
     state: Option<State>,
@@ -235,9 +246,12 @@ impl Source for Sent {
 
     async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<Message>> {
         let filter = Filter { after, channels: self.channels.as_deref(), ..self.filter };
-        let rows = self.api.office.reader().list_sent(filter, asked)?;
+        let mut rows = self.api.office.reader().list_sent(filter, asked)?;
+        let resume_after = listing::resume_after(&rows, asked, |row| row.order);
+        // Not in the store's filter, where a token with little mail would have all the history read in one step.
+        rows.retain(|row| self.access.has_sent(row));
         let mut items = views(&self.api, &rows).await?;
         items.retain(|message| self.state.is_none_or(|wanted| wanted == message.state));
-        Ok(Page { items, resume_after: listing::resume_after(&rows, asked, |row| row.order) })
+        Ok(Page { items, resume_after })
     }
 }

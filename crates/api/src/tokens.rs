@@ -98,7 +98,7 @@ fn owner_of(name: &str, id: Option<&str>) -> String {
     id.map_or_else(|| name.to_owned(), |id| format!("{name}.{id}"))
 }
 
-fn name_of(owner: &str) -> &str {
+pub(crate) fn name_of(owner: &str) -> &str {
     owner.split_once('.').map_or(owner, |(name, _)| name)
 }
 

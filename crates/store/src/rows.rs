@@ -160,7 +160,9 @@ pub struct SentRow {
     /// It is pending, and its recipient's mailbox holds a sealed copy.
     #[serde(skip)]
     pub is_held: bool,
-    /// The history keeps these two beside its rows, since few have them.
+    /// The history keeps these three beside its rows, which are older.
+    #[serde(skip)]
+    pub author: splitmesh_protocol::store::Author,
     #[serde(skip)]
     pub(crate) piece: Option<Piece>,
     /// The words of a recipient that has rejected it.
@@ -216,6 +218,7 @@ impl From<OutboxRow> for SentRow {
             changed,
             content: message.has_content().then_some(content),
             is_held: (message.progress, message.carriage) == (Progress::Pending, Carriage::Held),
+            author: message.charge.account.author(),
             piece: message.piece,
             rejection,
             bytes_arrived: None,

@@ -7,6 +7,7 @@ use crate::types::{DEFAULT_CHANNEL, Right};
 use rusqlite::{Connection, OptionalExtension, Result, Row, named_params, params};
 use serde::Deserialize;
 use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::Author;
 use splitmesh_roster::OfficeId;
 
 /// An item's words are filed by part, under the row number `item * PARTS + part`.
@@ -18,7 +19,7 @@ const SCHEMA: &str = "
     PRAGMA temp_store = MEMORY;
     CREATE TABLE items (
         number INTEGER PRIMARY KEY, id TEXT UNIQUE, kind, owner, channel, place, urgent, files, level, seen, removed,
-        sender, failed DEFAULT 0);
+        author, sender, failed DEFAULT 0);
     CREATE INDEX by_place ON items (place, id);
     CREATE TABLE received (ord INTEGER PRIMARY KEY, item INTEGER, id);
     CREATE INDEX received_by_item ON received (item);
@@ -27,9 +28,11 @@ const SCHEMA: &str = "
     CREATE INDEX unsettled ON sent (checked) WHERE checked IS NOT NULL;
     CREATE VIRTUAL TABLE words USING fts5 (text, content = '', contentless_delete = 1, detail = none, tokenize = ascii);";
 
-/// The items that a token opens. Another token's sent letter is there, but not its draft or what it has removed.
+/// The items that a token opens. A letter that another has sent is there only for the office's own token, and for a
+/// later one of that name. Neither gets its draft, or what it has removed.
 const OPEN_TO_TOKEN: &str = "(:channels IS NULL OR kind = 1 OR channel IN (SELECT value FROM json_each(:channels)))
-    AND iif(kind = 0, :reads, :sends) AND (kind IN (0, 3) OR owner IS :owner OR kind = 2 AND removed < level)";
+    AND iif(kind = 0, :reads, :sends) AND (kind IN (0, 3) OR owner IS :owner OR kind = 2 AND removed < level)
+    AND (kind = 0 OR :author IS NULL OR author IN (:author, :old_author))";
 const COLUMNS: &str = "number, id, kind, place, level, seen < level, removed >= level";
 
 #[derive(Clone, Copy, Deserialize)]
@@ -55,6 +58,7 @@ pub struct Filing<'a> {
     pub id: &'a str,
     pub kind: Kind,
     pub owner: Option<&'a str>,
+    pub author: Author,
     pub channel: Option<&'a str>,
     /// Higher is nearer the top of its folder.
     pub place: i64,
@@ -118,11 +122,14 @@ impl Index {
 
     /// Returns the item's number.
     pub fn file(&self, filing: Filing) -> Result<i64> {
-        let sql = "INSERT INTO items (id, kind, owner, channel, place, urgent, files, level, seen, removed)
-            VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, 0, -1) ON CONFLICT (id) DO UPDATE
+        let sql = "INSERT INTO items (id, kind, owner, channel, place, urgent, files, level, author, seen, removed)
+            VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, 0, -1) ON CONFLICT (id) DO UPDATE
             SET place = max(place, ?5), urgent = urgent OR ?6, files = files OR ?7, level = max(level, ?8)";
-        let Filing { id, kind, owner, channel, place, urgent, files, level } = filing;
-        self.run(sql, (id, kind as u8, owner, channel.unwrap_or(DEFAULT_CHANNEL), place, urgent, files, level))?;
+        let Filing { id, kind, owner, author, channel, place, urgent, files, level } = filing;
+        self.run(
+            sql,
+            (id, kind as u8, owner, channel.unwrap_or(DEFAULT_CHANNEL), place, urgent, files, level, author.0),
+        )?;
         self.number(id)?.ok_or(rusqlite::Error::QueryReturnedNoRows)
     }
 
@@ -221,7 +228,11 @@ impl Index {
     ) -> Result<Vec<T>> {
         let channels = access.channels().map(|channels| serde_json::json!(channels).to_string());
         let (reads, sends, owner) = (access.can(Right::Read), access.can(Right::Send), access.owner());
-        let rights = named_params! { ":channels": channels, ":reads": reads, ":sends": sends, ":owner": owner };
+        let (author, old_author) = access.authors().map(|[author, old]| (author.0, old.0)).unzip();
+        let rights = named_params! {
+            ":channels": channels, ":reads": reads, ":sends": sends,
+            ":owner": owner, ":author": author, ":old_author": old_author,
+        };
         self.all(sql, &*[rights, values].concat(), read)
     }
 

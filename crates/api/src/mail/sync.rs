@@ -7,6 +7,7 @@ use super::received::{LONGEST_TEXT, Received};
 use super::sent::item_of;
 use super::view::Kind;
 use super::words::words;
+use crate::access::account_of;
 use crate::error::{Error, Result};
 use crate::types::Code;
 use splitmesh_node::runtime::Handle;
@@ -200,6 +201,7 @@ impl Catalog {
                 id: &id,
                 kind: Kind::Received,
                 owner: None,
+                author: Default::default(),
                 channel: message.row.channel.as_deref(),
                 place: order as i64,
                 urgent: envelope.priority == Priority::Urgent,
@@ -305,8 +307,18 @@ impl Catalog {
             Some(Some(first)) => (Kind::Sent, office.reader().sent(*first)?.map_or(0, |row| row.order as i64)),
         };
         let (owner, channel, files) = (owner.as_deref(), letter.channel.as_deref(), !letter.files.is_empty());
-        let item =
-            self.index.file(Filing { id, kind, owner, channel, place, urgent: letter.urgent, files, level: 0 })?;
+        let author = owner.map(|owner| account_of(owner).author()).unwrap_or_default();
+        let item = self.index.file(Filing {
+            id,
+            kind,
+            owner,
+            author,
+            channel,
+            place,
+            urgent: letter.urgent,
+            files,
+            level: 0,
+        })?;
         let names = letter.files.iter().flat_map(|file| &file.name).chain(&letter.to).chain(&letter.channel);
         let texts = names.chain([&letter.subject]).map(String::as_str).chain([self.part_to_index(&letter.text)?]);
         self.index.set_words(item, 0, &words(texts))?;
@@ -342,6 +354,7 @@ impl Catalog {
             id: &id,
             kind: Kind::SentByProgram,
             owner: None,
+            author: row.author,
             channel: row.channel.as_deref(),
             place: row.order as i64,
             urgent: row.priority == Priority::Urgent,

@@ -15,7 +15,22 @@ impl Account {
     pub const OFFICE: Self = Self(0);
     /// The parcels that this office holds as a mailbox.
     pub const MAILBOX: Self = Self(1);
+    /// The low bits, which tell the tokens of one name apart.
+    const TOKEN_BITS: u32 = 20;
+
+    /// From hashes of a token's name and of the token. The top bit keeps it clear of the office's own accounts.
+    pub fn of_token(name: u64, token: u64) -> Self {
+        Self(1 << 63 | name >> Self::TOKEN_BITS << Self::TOKEN_BITS | token >> (u64::BITS - Self::TOKEN_BITS))
+    }
+
+    pub fn author(self) -> Author {
+        Author(self.0 >> Self::TOKEN_BITS)
+    }
 }
+
+/// The name of the token that a message was sent under. The default is the office's own, or one that is not known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author(pub u64);
 
 /// Who pays for a draft.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use crate::rows::{LedgerRow, SentRow};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Lane, Ledger, OperatorId, Slot};
+use splitmesh_protocol::store::Author;
 use splitmesh_protocol::{Incarnation, Time};
 use splitmesh_sharing::{Piece, Shape};
 
@@ -32,8 +33,8 @@ pub struct Block {
     ledgers: Ledgers,
 }
 
-/// The piece that a message was, and the words of its rejection.
-type Rare = (Option<Piece>, Option<String>);
+/// A message's author, the piece that it was, and the words of its rejection.
+type Rare = (Author, Option<Piece>, Option<String>);
 
 #[derive(Serialize, Deserialize)]
 struct Keying {
@@ -55,7 +56,7 @@ impl Block {
             Some(Keying { sharing: *sharing, shape: *shape, has_next_ledger })
         });
         let keyings = Compressed::new(&keyings.collect::<Vec<_>>());
-        let rare = |row: &&SentRow| (row.piece, row.rejection.clone());
+        let rare = |row: &&SentRow| (row.author, row.piece, row.rejection.clone());
         let rare: Vec<Rare> = rows.iter().map(rare).collect();
         let has_rare = rare.iter().any(|rare| *rare != Rare::default());
         let rows = if has_rare { Compressed::of(&(rows, rare)) } else { Compressed::new(&rows) };
@@ -69,7 +70,12 @@ impl Block {
         let (rows, rest): (Vec<SentRow>, _) = postcard::take_from_bytes(&bytes).ok()?;
         let rare: Vec<Rare> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
         let rare = rare.into_iter().chain(std::iter::repeat_with(Rare::default));
-        Some(rows.into_iter().zip(rare).map(|(row, (piece, rejection))| SentRow { piece, rejection, ..row }).collect())
+        Some(
+            rows.into_iter()
+                .zip(rare)
+                .map(|(row, (author, piece, rejection))| SentRow { author, piece, rejection, ..row })
+                .collect(),
+        )
     }
 
     /// In order.

@@ -122,6 +122,7 @@ impl Heads {
         let seen = block.fleet.iter().zip(counts).map(|(&(operator, _), &count)| (operator, count as u16));
         let row = SentRow {
             is_held: false,
+            author: Default::default(),
             piece: None,
             rejection: None,
             bytes_arrived: None,

@@ -148,6 +148,7 @@ impl SentRow {
             changed,
             content,
             is_held: false,
+            author: Default::default(),
             piece: None,
             rejection: None,
             bytes_arrived: None,

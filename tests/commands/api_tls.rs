@@ -89,6 +89,7 @@ fn a_certificate_is_warned_of_ahead_and_renewed_with_no_restart() {
     assert!(diagnosis().contains("certificate_expired"));
     install(&expiring);
     assert!(diagnosis().contains("certificate_expiring"));
+    inbox_trusting(hq, &expiring.0).expect("a renewal takes effect at the next connection");
 
     fs::write(hq.dir.join("api.crt"), fresh.0.pem()).unwrap();
     inbox_trusting(hq, &expiring.0).expect("half a renewal leaves the last certificate in force");

@@ -194,7 +194,7 @@ fn another_program_on_the_offices_port_gets_neither_token_nor_mail() {
     let heard = overheard_at(office, agreeable, || {
         for ran in try_all() {
             assert_eq!(ran.stdout(), "");
-            ran.fails_with("does not answer");
+            assert!(ran.code(3).stderr().contains("does not answer"));
         }
     });
     assert_eq!(heard, "");

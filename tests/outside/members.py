@@ -104,7 +104,7 @@ class Members:
 
     def clone(self, original: Node) -> Node:
         node = self.new_node()
-        shutil.copytree(original.folder, node.folder)
+        shutil.copytree(original.folder, node.folder, ignore=shutil.ignore_patterns("api.sock"))
         change_setting(node.folder, "listen", self.listen(node), "member.toml")
         self.equip(node)
         return node

@@ -1,5 +1,5 @@
-"""Two tokens send on one channel, and so does the office's own. One must neither see nor cancel the others' mail, by any
-route of the API or the page, whether that mail waits, lies in the history, or was accepted by 0.5.
+"""Two tokens send on one channel, and so does the office's own. One must neither see nor cancel the others' mail, by
+any route of the API or the page, whether that mail waits, lies in the history, or was accepted by 0.5.
 """
 
 import json
@@ -38,17 +38,17 @@ def test():
     a, b, c = net.offices
     net.ready()
     b.stop()
-    c.stop()
     payroll, nosy = a.scoped("payroll", *SCOPE), a.scoped("nosy", *SCOPE)
     old, own_old = payroll.send(b, b"", "&subject=salaries"), nosy.send(b, b"")
     net.down()
-    for node in [a, *net.relays]:
+    for node in [a, c, *net.relays]:
         node.launch(PROGRAM)
     until(a.serves, 60, "the office did not start")
 
-    settled = payroll.batch(b, [({}, b"")] * 300)
-    for id in settled:
-        payroll.json("DELETE", f"/v1/messages/{id}")
+    settled = payroll.batch(c, [({}, b"")] * 300)
+    need(len(c.take(300, 120)) == 300, "the mail that is to settle did not arrive")
+    a.await_state(settled[-1], "collected")
+    c.stop()
     waiting, offices, own = payroll.send(b, b"", "&subject=salaries"), a.send(b, b""), nosy.send(b, b"")
     bulletins = [payroll.json("POST", "/v1/bulletins", b"", **key)["id"] for key in ({}, {"Idempotency_Key": "k"})]
     payroll.draft(b, LETTER, "salaries")
@@ -63,7 +63,11 @@ def test():
     views = listed(nosy), listed(nosy, "order=newest")[::-1], listed(nosy, f"to={b}"), sent_on_page(nosy)[::-1]
     if any(view != [own_old, own] for view in views) or listed(nosy, f"after={own_old}&limit=1") != [own]:
         return f"a token's lists are not its own two messages: {[len(view) for view in views]}"
-    if listed(nosy, "state=failed") or sent_on_page(nosy, "&search=salaries") or sent_on_page(nosy, f"&search={b}")[2:]:
+    if (
+        listed(nosy, "state=collected")
+        or sent_on_page(nosy, "&search=salaries")
+        or sent_on_page(nosy, f"&search={b}")[2:]
+    ):
         return "a filter or a search finds another token's mail"
     made_up = f"b-{own.split('-')[2]}-{a.message(offices)['cursor']}-999"
     status, answer = nosy.call("DELETE", f"/v1/bulletins/{made_up}")
@@ -78,7 +82,7 @@ def test():
         return "a token does not see all its own mail"
     must("token", "revoke", "--dir", a.dir, "payroll")
     successor = a.scoped("payroll", *SCOPE)
-    if successor.state(settled[150]) != "failed" or LETTER not in sent_on_page(successor):
+    if successor.state(settled[150]) != "collected" or LETTER not in sent_on_page(successor):
         return "a new token does not see the mail of its name"
     successor.json("DELETE", f"/v1/bulletins/{bulletins[0]}")
     successor.json("DELETE", f"/v1/messages/{waiting}")

@@ -19,7 +19,7 @@ def test():
     a, b = net.offices
     b.greet(a)
     shared, *readers = re.findall(r"(?s)```python\n(.*?)```", GUIDE.partition("## Receiving")[2])
-    shared = shared.replace("7480", b.address.split(":")[1]).replace("office/token", str(b.dir / "token"))
+    shared = shared.replace('"office/', f'"{b.dir}/')
     need(len(readers) == 2, "the guide has other readers")
     for reader in readers:
         sent = [(a.send(b, b""), 0), (File(a, b, 96).id, 96 * MIB), (a.send(b, b"after"), 5)]

@@ -9,6 +9,7 @@ import os
 import shutil
 import time
 
+from rig.disks import copy_folder
 from rig.network import Network
 from rig.program import cli, must
 from rig.verdict import CONTROL, run, until, within
@@ -46,7 +47,7 @@ def test():
 
     if CONTROL:
         add()
-    restart(lambda folder: shutil.copytree(folder, f"{folder}.snapshot"))
+    restart(lambda folder: copy_folder(folder, f"{folder}.snapshot"))
     until(lambda: all(it.serves() for it in members + [fourth] * CONTROL), 40, "the group does not serve")
     if not CONTROL:
         add()

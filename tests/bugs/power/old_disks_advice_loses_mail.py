@@ -10,6 +10,7 @@ import os
 import shutil
 import time
 
+from rig.disks import copy_folder
 from rig.network import Network
 from rig.program import cli, must
 from rig.verdict import CONTROL, run, until, within
@@ -38,7 +39,7 @@ def test():
             it.launch()
 
     before = send()
-    restart(voters, lambda folder: shutil.copytree(folder, f"{folder}.snapshot"))
+    restart(voters, lambda folder: copy_folder(folder, f"{folder}.snapshot"))
     until(lambda: all(it.serves() for it in [*voters, fourth]), 40, "the group does not serve")
     time.sleep(3)
     after = send()

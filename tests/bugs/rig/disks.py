@@ -136,6 +136,11 @@ def faulty(folder, **faults):
     return {"LD_PRELOAD": library("faults.c"), "FAULT_DIR": str(folder)} | chosen
 
 
+def copy_folder(source, copy):
+    """`copytree` fails on the `api.sock` of an office that runs or was killed."""
+    return shutil.copytree(source, copy, ignore=shutil.ignore_patterns("api.sock"))
+
+
 def snapshot(node):
     """A copy of the data of a node that is stopped or paused."""
     copy = Path(f"{node.dir}.old")

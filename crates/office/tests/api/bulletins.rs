@@ -63,7 +63,7 @@ fn it_is_stored_once_for_a_site_and_can_be_repeated_and_cancelled() {
     office.get("/v1/bulletins/b-0-1-18446744073709551615").error(404, "unknown_message");
 
     let path = format!("/v1/bulletins/{}", text(&receipt["id"]));
-    office.scoped("hr", &[Right::Send], &["pay"]).delete(&path).error(403, "forbidden");
+    office.scoped("hr", &[Right::Send], &["pay"]).delete(&path).error(404, "unknown_message");
     let cancelled = office.delete(&path).json(200)["recipients"].take();
     assert_eq!(cancelled.as_array().unwrap().iter().filter(|each| each["reason"] == "cancelled").count(), 100);
     assert_eq!(office.list("/v1/messages?state=waiting").len(), 1);

@@ -80,7 +80,7 @@ fn a_token_neither_sees_nor_touches_other_channels() {
     writer.batch("?to=office-1&channel=pay", &multipart([("Channel: security\r\n", vec![])])).error(403, "forbidden");
     for id in [&secret, &plain] {
         for method in ["GET", "DELETE"] {
-            writer.call(method, &format!("/v1/messages/{id}"), &[], b"").error(403, "forbidden");
+            writer.call(method, &format!("/v1/messages/{id}"), &[], b"").error(404, "unknown_message");
             assert!(
                 !reader.call(method, &format!("/v1/inbox/{id}"), &[], b"").error(403, "forbidden").contains("secu")
             );
@@ -103,4 +103,6 @@ fn a_token_neither_sees_nor_touches_other_channels() {
     reader.delete(&format!("/v1/inbox/{own}")).bytes(204);
     sender.await_state(&own, "collected");
     assert_eq!(writer.get(&format!("/v1/messages/{own}")).json(200)["channel"], "pay");
+    sender.tokens().revoke("hr").unwrap();
+    sender.scoped("hr", &[Send], &["leave"]).get(&format!("/v1/messages/{own}")).error(403, "forbidden");
 }

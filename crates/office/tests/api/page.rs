@@ -78,7 +78,8 @@ fn a_file_that_a_draft_only_names_has_no_paths_made_for_it() {
 fn mail_to_the_office_itself_is_in_both_folders_and_only_a_reader_finds_its_words() {
     let network = Network::start(SAFE_FLEET);
     let office = network.office(0);
-    let (writer, id) = (office.scoped("writer", &[Right::Send], &[]), office.send("office-0", b"Zanzibar"));
+    let writer = office.scoped("writer", &[Right::Send], &[]);
+    let id = crate::harness::text(&writer.post("/v1/messages?to=office-0", &[], b"Zanzibar").json(202)["id"]);
     office.await_inbox(1);
     assert_eq!(ids(&folder(&office, "inbox&search=zanz")), [id]);
     assert_eq!((folder(&writer, "sent").len(), folder(&writer, "sent&search=zanz").len()), (1, 0));

@@ -89,11 +89,8 @@ test("a token sees no other channel's mail, and no other token's words", async (
     assert.deepEqual(await subjects(nurse, query), [], query);
   }
   const { items, unread, drafts } = await folder(nurse, "sent");
-  assert.deepEqual(
-    [unread, drafts, items.map(({ id, subject, text, files }) => [id, subject, text, files])],
-    [0, 0, [[wound.id, "", "", []]]],
-  );
-  for (const path of [secret, unsent.id, patrol.id, `${wound.id}/files/${wound.id}/0`]) {
+  assert.deepEqual([unread, drafts, items], [0, 0, []]);
+  for (const path of [secret, unsent.id, patrol.id, wound.id, `${wound.id}/files/${wound.id}/0`]) {
     assert.equal(await status(nurse, "GET", `mail/${path}`), 404, path);
   }
   for (const id of [secret, wound.id]) {

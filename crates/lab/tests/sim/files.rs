@@ -2,8 +2,8 @@
 
 use crate::mailboxes::{THIRD, await_held, day, recipient_away, shift, workload};
 use crate::support::*;
-use splitmesh_lab::sim::{Mail, Reader, Sim};
-use splitmesh_lab::workload::Action;
+use splitmesh_lab::sim::{Mail, Options, Reader, Sim, uniform_workload};
+use splitmesh_lab::workload::{Action, Node};
 use splitmesh_protocol::store::{Progress, Reason};
 use splitmesh_protocol::{Activity, MessageId};
 use std::time::Duration;
@@ -152,6 +152,54 @@ fn held_files_that_do_not_fit_together_come_in_turn() {
 }
 
 #[test]
+fn one_senders_held_files_do_not_wait_for_each_other() {
+    let mut sim = recipient_away(&workload());
+    leave_room(&mut sim, 42);
+    // With the recipient known to be away, neither is keyed, and their pieces take turns to the mailbox.
+    let note = sim.send(SENDER, RECIPIENT, 10);
+    await_held(&mut sim, &[note]);
+    sim.run_for(minutes(5));
+    let rows = [0, 1].map(|channel| sim.send_as(SENDER, RECIPIENT, 24 * MIB, in_channel(channel)));
+    await_held(&mut sim, &rows);
+    for _ in 0..3 {
+        for on in [RECIPIENT, SENDER] {
+            act(&mut sim, [Action::Stop(office(SENDER + RECIPIENT - on))]);
+            sim.run_for(minutes(1));
+            shift(&mut sim, on, minutes(5));
+        }
+    }
+    assert_eq!(rows.map(|row| sim.progress(row)), [Some(Progress::Collected); 2]);
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_revoked_senders_pieces_are_erased_at_once() {
+    let mut sim = network(2);
+    sim.send(SENDER, RECIPIENT, 4 * FILE);
+    await_pieces(&mut sim, 2);
+    act(&mut sim, [Action::Kill(office(SENDER))]);
+    sim.run_for(minutes(10));
+    let update = sim.revoke(SENDER).unwrap();
+    sim.hand_over(Node::Office(RECIPIENT), &update);
+    assert!(sim.run_until(seconds(10), |sim| sim.header(RECIPIENT).inbox_messages == 0));
+}
+
+#[test]
+fn a_sender_that_goes_back_to_the_middle_of_a_file_sends_it_once() {
+    for restored_at in [4, 5] {
+        let mut sim = Sim::new(&uniform_workload(12, 72, 2), Options::new(1)).unwrap();
+        sim.use_real_stores(minutes(600), None).unwrap();
+        sim.bring_up();
+        sim.send(SENDER, RECIPIENT, FILE);
+        await_pieces(&mut sim, 1);
+        act(&mut sim, [Action::Snapshot { office: SENDER }]);
+        assert!(sim.run_until(minutes(5), |sim| sim.header(RECIPIENT).received >= restored_at));
+        sim.restore_backup(SENDER);
+        assert_all_delivered(&mut sim, minutes(10));
+    }
+}
+
+#[test]
 fn a_cancel_ends_the_wait_of_a_held_file_that_never_fits() {
     let mut sim = recipient_away(&workload());
     leave_room(&mut sim, 20);
@@ -185,7 +233,7 @@ fn the_pieces_of_a_sender_that_has_lost_its_disk_give_way_to_its_next_file() {
 
 #[test]
 fn the_pieces_of_a_silent_sender_leave_room_for_other_mail_and_expire() {
-    let mut sim = up(&splitmesh_lab::sim::uniform_workload(12, 72, 3));
+    let mut sim = network(3);
     sim.configure(RECIPIENT, |config| {
         std::sync::Arc::make_mut(&mut config.tuning).office.unfinished_file_life = minutes(60)
     });

@@ -107,7 +107,11 @@ impl Opener {
         };
         let outcome = match outcome {
             // The copy that heals a damaged message would lie behind it, and the reader may be waiting for that.
-            Outcome::Waits(need) if mail.may_wait && !cursors.has_damage() => {
+            Outcome::Waits(need)
+                if mail.may_wait
+                    && !cursors.has_damage()
+                    && !cursors.may_block_a_file(cx, header.stream.priority(), need) =>
+            {
                 self.held_up.insert((mail.mailbox, header.stream.priority()), Some(need));
                 return outcome;
             }

@@ -117,6 +117,25 @@ fn cancelled_mail_that_never_left_is_erased_at_once_and_fails_at_its_deadline() 
     assert_eq!(message.progress, Progress::Failed { reason: Reason::Cancelled, maybe_delivered: false });
 }
 
+#[test]
+fn rejections_keep_their_words_until_they_are_heard_and_their_positions_for_longer() {
+    let mut cursor = Cursor::default();
+    for (position, words) in [(1, "a"), (2, "a"), (3, "b"), (7, "b")] {
+        cursor.reject(position, words);
+    }
+    let mut rejections = *cursor.rejections.take().unwrap();
+    assert_eq!([1, 2, 3].map(|position| rejections.words_at(position)), [("a", 3), ("a", 3), ("b", 4)]);
+    rejections.forget_heard(3);
+    assert_eq!((rejections.words_at(1), rejections.words_at(7)), (("", 3), ("b", 8)));
+    assert!(rejections.positions.contains(1) && !rejections.has_words_below(3));
+
+    (0..5000).for_each(|nth| cursor.reject(2 * nth, "no"));
+    let mut rejections = *cursor.rejections.unwrap();
+    assert_eq!((rejections.words_at(0).0, rejections.positions.range_count()), ("", 5000));
+    rejections.forget_heard(9000);
+    assert_eq!(rejections.positions.range_count(), 2048 + 500);
+}
+
 fn deliver_next(cursor: &mut Cursor) {
     cursor.deliver(Stream::DEFAULT, cursor.next, cursor.next, 1, Era::default());
 }

@@ -23,7 +23,9 @@ impl Receiver {
     pub fn take_mailbox_with_room(&mut self, cx: &Context) -> Option<OfficeId> {
         let (cursors, held_up) = (&self.cursors, &mut self.opener.as_mut()?.held_up);
         let (&(mailbox, _), _) = held_up.iter().find(|&(&(_, priority), &need)| {
-            cursors.has_damage() || need.is_none_or(|need| cursors.has_room_again(cx, priority, need))
+            let is_over =
+                |need| cursors.has_room_again(cx, priority, need) || cursors.may_block_a_file(cx, priority, need);
+            cursors.has_damage() || need.is_none_or(is_over)
         })?;
         held_up.retain(|(other, _), _| *other != mailbox);
         Some(mailbox)

@@ -53,6 +53,16 @@ impl Cursors {
         self.has_room(cx, priority, Need { disk: need.disk + margin, ..need })
     }
 
+    /// Whether one that has no room, if it waited at a mailbox, could hold up the very file that would make some.
+    pub fn may_block_a_file(&self, cx: &Context, priority: Priority, waiting: Need) -> bool {
+        let mut files = self.each_unfinished().filter(|(key, _)| key.0.priority() == priority);
+        waiting.piece.is_some()
+            && files.any(|(_, last)| {
+                let next = Piece { index: last.piece.index + 1, ..last.piece };
+                self.has_room(cx, priority, Need { disk: inbox_disk_for(next.body_len() as usize), piece: Some(next) })
+            })
+    }
+
     /// The disk that counts against mail of this priority, and how much of it is unfinished files. Other mail cannot use
     /// up urgent mail's share.
     fn held(&self, priority: Priority) -> (u64, u64) {

@@ -39,8 +39,10 @@ Pieces leave 8 MiB free, so that no unfinished file can stop a message. The firs
 A mailbox keeps all of one sender's channels in one line, which breaks the rule's argument: the file that can finish may lie behind one that waits. Two files of 24 MiB on two channels, with 42 MiB free, stopped for good
 after one piece. Such a piece is now refused, and its sender seals that channel again. A line for each channel would tell the mailbox the channels.
 
-What remains: the pieces of a sender that has gone silent keep their room for 30 days, or until it is revoked, and can meanwhile hold up another file that does not fit beside them.
+What remains: the pieces of a sender that has gone silent keep their room for 30 days or until their deadline, unless it is revoked, and can meanwhile hold up another file that does not fit beside them.
 A recipient that is restored to the middle of a file that has since settled keeps those pieces until that sender's next mail. The simulator's random test found that case: my first rule only looked at ended incarnations.
+A flat 30 days came first, but it failed a file with a longer deadline whenever either office was off for a month. So each piece says how long its deadline is. A thief can lie there, and gains only
+time for bytes that it has really sent, until it is revoked.
 
 ## Rejections
 

@@ -20,6 +20,7 @@ const PART: u8 = 8;
 const OLD_PIECE: u8 = 9;
 const STREAM: u8 = 12;
 const PIECE: u8 = 14;
+const KEEP_FOR: u8 = 15;
 
 /// Orders turns on a link. The most pressing sorts first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,6 +54,8 @@ pub struct Envelope {
     pub sent_at_ms: Option<u64>,
     pub part: Option<Part>,
     pub piece: Option<Piece>,
+    /// For a piece that is not the last: the time to its deadline when it was accepted, in seconds.
+    pub keep_for_s: Option<u64>,
     /// Version 0.5 marked its pieces so. It decides nothing, but a keyed message must keep its bytes.
     pub old_piece: Option<[u64; 3]>,
 }
@@ -96,6 +99,7 @@ impl Envelope {
             (POSITION, "position", self.position),
             (SENT_AT, "time", self.sent_at_ms),
             (STREAM, "stream", self.stream),
+            (KEEP_FOR, "time to keep", self.keep_for_s),
         ];
         for (kind, name, number) in numbers {
             number.iter().for_each(|number| visit(kind, name, &number.to_le_bytes()));
@@ -138,6 +142,7 @@ impl Envelope {
                 (PRIORITY, _) => return None,
                 (POSITION, _) => envelope.position = Some(number()?),
                 (STREAM, _) => envelope.stream = Some(number()?),
+                (KEEP_FOR, _) => envelope.keep_for_s = Some(number()?),
                 (SENT_AT, _) => envelope.sent_at_ms = Some(number()?),
                 (PART, _) => envelope.part = Some(postcard::from_bytes(value).ok()?),
                 (OLD_PIECE, _) => envelope.old_piece = Some(postcard::from_bytes(value).ok()?),

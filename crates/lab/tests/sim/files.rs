@@ -232,13 +232,13 @@ fn the_pieces_of_a_sender_that_has_lost_its_disk_give_way_to_its_next_file() {
 }
 
 #[test]
-fn the_pieces_of_a_silent_sender_leave_room_for_other_mail_and_expire() {
+fn the_pieces_of_a_silent_sender_leave_room_for_other_mail_and_expire_after_their_deadline() {
     let mut sim = network(3);
     sim.configure(RECIPIENT, |config| {
-        std::sync::Arc::make_mut(&mut config.tuning).office.unfinished_file_life = minutes(60)
+        std::sync::Arc::make_mut(&mut config.tuning).office.unfinished_file_life = minutes(30)
     });
     leave_room(&mut sim, 42);
-    sim.send(SENDER, RECIPIENT, 24 * MIB);
+    sim.send_within(SENDER, RECIPIENT, 24 * MIB, minutes(60));
     await_pieces(&mut sim, 4);
     act(&mut sim, [Action::Kill(office(SENDER))]);
     restart(&mut sim, RECIPIENT);

@@ -15,6 +15,8 @@ pub struct Unfinished {
     pub seq: u64,
     /// In network time, if that was known.
     pub came_at: Option<Time>,
+    /// Its deadline has passed by so long after that.
+    pub keep_for: Time,
 }
 
 impl Unfinished {
@@ -55,7 +57,8 @@ impl Cursor {
     /// For each message that has been delivered.
     pub(crate) fn note_piece(&mut self, position: u64, seq: u64, content: &Content, came_at: Option<Time>) {
         let inner = content.envelope.piece.filter(|piece| !piece.is_last());
-        self.unfinished = inner.map(|piece| Box::new(Unfinished { piece, position, seq, came_at }));
+        let keep_for = Time::from_secs(content.envelope.keep_for_s.unwrap_or(0));
+        self.unfinished = inner.map(|piece| Box::new(Unfinished { piece, position, seq, came_at, keep_for }));
     }
 
     /// Its pieces count as lost, so that its sender frees their spares.

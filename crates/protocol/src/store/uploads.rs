@@ -87,7 +87,7 @@ impl Command {
             if !piece.is_last() {
                 *envelope =
                     Envelope { channel: envelope.channel.take(), priority: envelope.priority, ..Envelope::default() };
-                draft.retry = None;
+                (envelope.keep_for_s, draft.retry) = (Some(draft.deadline.as_secs()), None);
             }
             envelope.piece = (piece.count() > 1).then_some(piece);
             draft

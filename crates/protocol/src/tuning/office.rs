@@ -161,7 +161,7 @@ pub struct OfficeTuning {
     /// In an offer or an ack, within the wire's limits. What does not fit follows in the next.
     pub queues_per_frame: usize,
     pub ranges_per_frame: usize,
-    /// A file's first pieces are dropped once no more has come for so long. No mailbox holds its next piece longer.
+    /// A file's first pieces are kept for at least so long after the last came, whatever its deadline. No mailbox holds its next piece longer.
     pub unfinished_file_life: Time,
     /// An offer costs its sender next to nothing, so after this many changes to cursors it waits for the disk.
     pub unsynced_skips: usize,

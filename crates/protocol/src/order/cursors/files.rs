@@ -81,7 +81,8 @@ impl Cursors {
         for key in unfinished {
             let Some(last) = self.queues.get_mut(&key).and_then(|it| it.cursor.unfinished.as_mut()) else { continue };
             last.came_at = last.came_at.or(network_time);
-            if is_revoked || last.came_at.zip(network_time).is_some_and(|(came_at, now)| came_at + life <= now) {
+            let expires_at = last.came_at.map(|came_at| came_at.saturating_add(life.max(last.keep_for)));
+            if is_revoked || expires_at.is_some_and(|at| Some(at) <= network_time) {
                 self.drop_unfinished(cx, key);
             }
         }

@@ -27,7 +27,18 @@ judge the repeat by an `Accept` with the fingerprint and an empty body. That wou
 | --- | --- |
 | A life as long as the slowest allowed piece | About 10 minutes of 507 after a crash. |
 | Name the upload after the key, so that the repeat replaces it | Two requests under one key at once could then interleave their pieces, and the message would be neither's bytes. |
-| **A life of 60 s, which a live request renews every 10 s** | Chosen. A request that ends in any other way abandons its upload at once. |
+| A life of 60 s, which a live request renews every 10 s | Built first. The outside check then found 8 MB of a killed member's upload still on three disks when its 15 s for erasing were over. |
+| A life of 10 s | A slow disk or an election would end sound uploads, again at each try. |
+| **The upload's id names its process** | Chosen. A start abandons those of its earlier runs, and the keeper those of a member that stops serving. A wrong guess costs only a 503. The 60 s stay as a backstop. |
+
+A request that ends in any other way abandons its upload at once.
+
+One `curl -T` with a key, on a busy machine of 32 cores, with the development build and `memory_mb = 64` (`FILE_MIB=2048 tests/bugs/run curl_streams`, one run each):
+
+| file | accepted and delivered after the script's start | peak memory grew, at the sender | at the recipient |
+| --- | --- | --- | --- |
+| 256 MiB | 6 s, 24 s | 43 MiB | 12 MiB |
+| 2 GiB | 27 s, 112 s | 41 MiB | 15 MiB |
 
 ## tus
 

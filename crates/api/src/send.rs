@@ -5,7 +5,7 @@ use crate::error::{Error, Result};
 use crate::multipart::{Multipart, disposition};
 use crate::office::Staged;
 use crate::params::{self, Query, Seconds};
-use crate::staging::{PIECE, Staging};
+use crate::staging::{PIECE, Staging, as_passing};
 use crate::types::{Code, LARGEST_MESSAGE, Messages, Priority, Receipt, State, is_old_piece, parse_name};
 use crate::upload::{Stretches, Upload};
 use crate::{Api, App};
@@ -117,7 +117,7 @@ pub async fn one(
         let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
         in_memory(&api, message, body, memory).await?
     } else {
-        streamed(&api, message, body).await?
+        streamed(&api, message, body).await.map_err(as_passing)?
     };
     Ok((StatusCode::ACCEPTED, Json(receipt(&api, admission).await?)))
 }

@@ -63,6 +63,7 @@ impl Server {
             founding: Default::default(),
             keyed_bulletin: Default::default(),
             uploads,
+            run: getrandom::u32().map_err(anyhow::Error::msg)?,
             downloads: Budget::new(budget, folder.data_path()),
             saved_reports: Default::default(),
             listener: Listener { address, has_tls: tls.is_some() },
@@ -75,6 +76,7 @@ impl Server {
         runtime.spawn(health::report(api.clone()));
         runtime.spawn(outbox_room::watch(api.clone()));
         runtime.spawn(super::old_pieces::join(api.clone()));
+        runtime.spawn(super::staging::sweep(api.clone()));
         runtime.spawn(bundles::sweep(api.clone()));
         runtime.spawn(super::roster::fellows::keep_level(api.clone()));
         let router = router(api.clone());

@@ -1,8 +1,9 @@
 //! A body that is too large for memory goes into the store a piece at a time. Only its acceptance makes it a message.
 
-use crate::Api;
 use crate::error::{Error, Result};
 use crate::office::Staged;
+use crate::types::Code;
+use crate::{Api, peers};
 use bytes::Bytes;
 use splitmesh_protocol::Time;
 use splitmesh_protocol::store::{Amount, Command, Content, Draft, UploadId};
@@ -10,30 +11,101 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 pub const PIECE: usize = splitmesh_sharing::Piece::LEN as usize;
-/// For so long a crash leaves a request's bytes in the room that its repeat needs.
+/// For the upload of a request whose end [`sweep`] has missed.
 const REQUESTS_LIFE: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_secs(1);
+
+pub fn random_id() -> Result<UploadId> {
+    let mut random = [0; 16];
+    getrandom::fill(&mut random).map_err(|error| Error::new(Code::Internal, error.to_string()))?;
+    Ok(UploadId(u128::from_be_bytes(random) | 1 << 127))
+}
+
+/// The process that a request's upload ends with. It is the upper half of the id, where a random one has its top bit set.
+#[derive(Clone, Copy, PartialEq)]
+struct Process {
+    /// 0 for a plain office.
+    member: u16,
+    run: u32,
+}
+
+impl Process {
+    fn this(api: &Api) -> Self {
+        Self { member: api.office.group().map_or(0, |group| group.status().borrow().member), run: api.run }
+    }
+
+    fn mark(self, UploadId(random): UploadId) -> UploadId {
+        UploadId(u128::from(self.member) << 96 | u128::from(self.run) << 64 | u128::from(random as u64))
+    }
+
+    fn of(UploadId(id): UploadId) -> Option<Self> {
+        Some(Self { member: (id >> 96).try_into().ok()?, run: (id >> 64) as u32 })
+    }
+}
+
+/// Abandons the uploads of requests that died with their process: at a start, and when a member stops serving.
+pub async fn sweep(api: Arc<Api>) {
+    let mut done_for = None;
+    loop {
+        let group = api.office.group().filter(|_| api.office.keeper_term().is_some());
+        let members = group.map(|group| group.status().borrow().members.clone()).unwrap_or_default();
+        let absent: Vec<_> = members.iter().filter(|it| !it.is_serving).map(|it| it.id).collect();
+        if done_for.as_ref() != Some(&absent) && abandon_orphans(&api, &absent).await.is_ok() {
+            done_for = Some(absent);
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+async fn abandon_orphans(api: &Api, absent: &[u16]) -> Result<()> {
+    peers::catch_up(api).await?;
+    if api.office.reader().totals()?.header.uploads == 0 {
+        return Ok(());
+    }
+    let (this, ids) = (Process::this(api), api.office.reader().upload_ids()?);
+    let has_ended = |it: Process| it != this && (it.member == this.member || absent.contains(&it.member));
+    for id in ids.into_iter().filter(|id| Process::of(*id).is_some_and(has_ended)) {
+        abandon(api, id).await?;
+    }
+    Ok(())
+}
+
+pub async fn abandon(api: &Api, id: UploadId) -> Result<()> {
+    api.office.apply(Command::AbandonUpload(id)).await?.map_err(|failure| Error::refused(failure, &api.office))
+}
+
+/// A request that has lost its upload need only be repeated.
+pub fn as_passing(error: Error) -> Error {
+    let stalled =
+        || Error::new(Code::Busy, "this office stalled while the file came, and nothing was accepted: try again");
+    if error.error == Code::UnknownUpload { stalled() } else { error }
+}
 
 /// Refuses at once what would not fit for any of `drafts`, if the length is known.
-pub async fn begin(api: &Api, len: Option<u32>, drafts: &[Draft], life: Duration, label: Bytes) -> Result<UploadId> {
+pub async fn begin(
+    api: &Api,
+    id: UploadId,
+    len: Option<u32>,
+    drafts: &[Draft],
+    life: Duration,
+    label: Bytes,
+) -> Result<()> {
     crate::send::check_can_send(api)?;
     api.office.check_can_accept(drafts).await?;
-    let mut random = [0; 16];
-    getrandom::fill(&mut random).map_err(|error| Error::new(crate::Code::Internal, error.to_string()))?;
-    let (id, payer) = (UploadId(u128::from_be_bytes(random)), crate::office::payer()?);
     let command = Command::BeginUpload {
         id,
         len,
         to: drafts.iter().map(|draft| draft.to).collect(),
         priority: drafts.first().map(|draft| draft.content.envelope.priority).unwrap_or_default(),
-        payer,
+        payer: crate::office::payer()?,
         over_spares: api.office.outbox_room.spares_give_way(),
         life: Time::from_secs(life.as_secs()),
         label: Content::of_bytes(label),
     };
-    write(api, command, len.unwrap_or(0), ()).await.map(|()| id)
+    write(api, command, len.unwrap_or(0), ()).await
 }
 
 /// `piece` is all that has come of the piece in which the `stored` bytes end.
@@ -63,8 +135,8 @@ pub struct Staging {
 
 impl Staging {
     pub async fn begin(api: &Arc<Api>, len: Option<u32>, drafts: &[Draft]) -> Result<Self> {
-        let id = begin(api, len, drafts, REQUESTS_LIFE, Bytes::new()).await?;
-        Ok(Self { api: api.clone(), id, stored: 0 })
+        let this = Self { api: api.clone(), id: Process::this(api).mark(random_id()?), stored: 0 };
+        begin(api, this.id, len, drafts, REQUESTS_LIFE, Bytes::new()).await.map(|()| this)
     }
 
     /// Only the last piece may be short.
@@ -91,8 +163,12 @@ impl Staging {
 
 impl Drop for Staging {
     fn drop(&mut self) {
-        let (api, command) = (self.api.clone(), Command::AbandonUpload(self.id));
-        // If this fails, the upload expires.
-        tokio::spawn(async move { api.office.apply(command).await.is_ok() });
+        let (api, id) = (self.api.clone(), self.id);
+        // After that it has expired.
+        tokio::spawn(timeout(REQUESTS_LIFE, async move {
+            while abandon(&api, id).await.is_err() {
+                sleep(PAUSE).await;
+            }
+        }));
     }
 }

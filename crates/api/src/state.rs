@@ -22,6 +22,8 @@ pub struct Api {
     pub keyed_bulletin: Mutex<()>,
     pub uploads: Budget,
     pub downloads: Budget,
+    /// Tells the uploads that requests to this process have begun from those that it has found.
+    pub run: u32,
     pub claims: parking_lot::Mutex<super::claim::Index>,
     pub listener: super::parts::Listener,
     pub turns: super::turn::Turns,

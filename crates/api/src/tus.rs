@@ -18,7 +18,7 @@ use axum::routing::post;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{self as store, Command, Upload, UploadId};
+use splitmesh_protocol::store::{self as store, Upload, UploadId};
 use splitmesh_roster::OfficeId;
 use splitmesh_store::staged_name;
 use std::sync::Arc;
@@ -82,7 +82,8 @@ async fn create(api: App, access: Access, headers: HeaderMap) -> Result<Response
     let metadata = send::text(&headers, "Upload-Metadata")?.unwrap_or_default();
     let Addressed { blank, key, .. } = Addressed::by(&api, &access, options(&metadata)?, &headers).await?;
     let label = postcard::to_stdvec(&Label { metadata, to: blank.to, key }).expect("plain data always encodes");
-    let id = staging::begin(&api, Some(len), &[blank], LIFE, label.into()).await?;
+    let id = staging::random_id()?;
+    staging::begin(&api, id, Some(len), &[blank], LIFE, label.into()).await?;
     let message = if len == 0 { Some(finish(&api, &access, id, 0).await?) } else { None };
     let location = [(header::LOCATION, format!("/v1/uploads/{:032x}", id.0))];
     Ok((StatusCode::CREATED, location, expiry(), progress(0, message), ()).into_response())
@@ -202,8 +203,7 @@ async fn terminate(api: App, access: Access, Named(name): Named<String>) -> Resu
     if let Some(message) = upload.accepted {
         return Err(Error::new(Code::TooLate, format!("it has been accepted as {message}: cancel that message")));
     }
-    let outcome = api.office.apply(Command::AbandonUpload(id)).await?;
-    outcome.map(|()| StatusCode::NO_CONTENT.into_response()).map_err(|failure| Error::refused(failure, &api.office))
+    staging::abandon(&api, id).await.map(|()| StatusCode::NO_CONTENT.into_response())
 }
 
 /// For clients that cannot choose their method.

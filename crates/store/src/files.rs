@@ -81,6 +81,13 @@ impl Reader {
         self.db.upload(id)
     }
 
+    /// It reads all records.
+    pub fn upload_ids(&self) -> Result<Vec<UploadId>> {
+        let mut ids = Vec::new();
+        self.db.visit(|record| ids.extend(if let Record::Upload(id, _) = record { Some(id) } else { None }))?;
+        Ok(ids)
+    }
+
     /// The rows that hold a message's bytes, in order. `None` if it has been collected since `row` was read.
     pub fn pieces(&self, row: &InboxRow) -> Result<Option<Vec<InboxRow>>> {
         let _snapshot = self.db.unchecked_transaction()?;

@@ -42,7 +42,7 @@ def test():
         net.ready()
     if len(sent := a.json("GET", "/v1/messages")["messages"]) != 3:
         return f"three files are {len(sent)} messages"
-    if not within(lambda: outbox_mib(a) == 0, 150, 1):
+    if not within(lambda: outbox_mib(a) == 0, 30, 1):
         return f"{outbox_mib(a)} MiB stay in the outbox"
 
 

@@ -27,7 +27,7 @@ def test():
             a.kill()
             a.start()
         link.close()
-        if not within(lambda: outbox_mib(a) == 0, 120 if crashes else 10):
+        if not within(lambda: outbox_mib(a) == 0, 30):
             return f"{outbox_mib(a)} MiB of an interrupted send are kept"
     if not CONTROL and (left := a.get("/v1/messages")["messages"] + b.inbox()):
         return f"an interrupted send has left {left}"

@@ -7,7 +7,7 @@ use crate::access::{Access, key_of};
 use crate::error::{Error, Result};
 use crate::params::Named;
 use crate::send::{Options, admit, blank_draft_for};
-use crate::staging::{PIECE, Staging};
+use crate::staging::{PIECE, Staging, as_passing};
 use crate::types::Code;
 use crate::{bulletins, params};
 use axum::body::Body;
@@ -300,7 +300,7 @@ async fn dispatch(
     }
     drop(writing);
     while !dispatch.is_complete() {
-        if let Err(error) = plan.accept_batch(mail, access, &mut dispatch).await {
+        if let Err(error) = plan.accept_batch(mail, access, &mut dispatch).await.map_err(as_passing) {
             let is_refusal = !matches!(error.error, Code::Busy | Code::OutcomeUnknown | Code::Internal);
             if is_refusal && is_first_try && dispatch.messages.is_empty() {
                 let _writing = mail.writing.lock().await;

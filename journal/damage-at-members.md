@@ -42,6 +42,9 @@ store came to call damage, and the office stayed stopped after the disks were ba
 start would mend it. That risks a loop of restarts, each with a new incarnation. The simpler way was there already: a snapshot copies rows and builds the rest anew, and it fails on a live row without changing anything.
 So a member's last source is itself. That took 5 lines and no new call in the store.
 
+If rows of mail are lost at all members, `repair --lose-mail` at one of them gives those up, and takes their blobs out of its catalog. An operator may run that though the others are sound, and a lost draft alone would change no
+digest. So such a repair counts as one refusal, and the count is part of every digest: the sound ones then outvote it before it serves or erases anything.
+
 **One is damaged and another is down.** The damaged one could copy the one that is left, but the two would then be a "majority" for outcomes that one machine worked out. R25 forbids it, so they wait, unless the copy of itself helps.
 
 **Refusing with one member away.** The plan was that a refusal needs no guard, since all meet it alike. `two_damaged_rows_and_an_old_disk` said otherwise within a minute: two members refuse, the third is paused, one of the two goes

@@ -18,11 +18,6 @@ impl Commit<'_> {
         u64::from_le_bytes(shorten(blake3::derive_key("splitmesh 4 effects", &secret)))
     }
 
-    /// A request or a command cannot be carried out, and has had no other effect.
-    pub fn note_refusal(&mut self) {
-        self.note_effect(&"refused");
-    }
-
     pub(crate) fn note_effect(&mut self, effect: &impl Serialize) {
         if self.store.is_replica() {
             self.effects.update(&encode(effect));

@@ -55,7 +55,7 @@ pub fn open(unchecked: Database, dir: &Path, owner: Owner, opener: Opener) -> Re
 }
 
 /// Repairs the stopped store in `dir` whether or not it has to, and passes over history that the disk cannot read. A
-/// member's stays a member's, and so cannot lose mail.
+/// member's stays a member's. If it gives up mail it differs from any sound one, and is outvoted by those.
 pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> Result<WrittenOff> {
     rebuild::resume(dir)?;
     if !crate::recover::has_database(dir)? {
@@ -63,9 +63,6 @@ pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> R
     }
     let unchecked = Database::unlock(database::connect(dir)?, key)?;
     refuse_if_wrong(&unchecked, dir, owner)?;
-    if may_lose_mail && upgrade::checkpoint(&unchecked)?.is_some() {
-        return Err(Error::Backup("a member gives up no mail: start it, and it copies another's database".into()));
-    }
     replace(unchecked, dir, if may_lose_mail { Loss::Mail } else { Loss::UnreadableHistory })
 }
 
@@ -92,16 +89,21 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<WrittenOff> {
         upgrade::to_latest(&copy, || Ok(()))?;
         history::reindex(&copy)?;
         copy.refile_live_rows()?;
-        let (mut totals, mut used, mut placed) = (copy.totals()?, RangeSet::new(), 0);
+        let (mut totals, mut used, mut placed) = (copy.totals()?, RangeSet::new(), Vec::new());
         if loss == Loss::Mail {
             written_off = write_off::write_off(&unchecked, &copy, &mut totals)?;
         }
-        let in_use = |bytes| if bodies::is_placed(&bytes) { placed += 1 } else { used.insert(bodies::blocks(bytes)) };
-        read_live_rows(&copy, &totals, in_use)?;
+        read_live_rows(&copy, &totals, |bytes| match bodies::is_placed(&bytes) {
+            true => placed.push(bytes.start),
+            false => used.insert(bodies::blocks(bytes)),
+        })?;
         if loss == Loss::Mail {
             totals.space = bodies::space(&Vec::from_iter(used));
         }
-        Survey::take(&copy, 0, Default::default(), placed)?;
+        if written_off != WrittenOff::default() {
+            write_off::write_off_in_replica(&copy, &placed)?;
+        }
+        Survey::take(&copy, 0, Default::default(), placed.len() as u64)?;
         // It is no older than the file that it replaces, and must not be taken for a copy that was put back.
         let (replaced, has_count) = (database::file_id(dir)?, !CommitCount::open(dir, totals.commits)?.is_missing);
         totals.file.take_if(|written_in| *written_in == replaced && has_count);

@@ -359,7 +359,7 @@ pub struct Replication {
     /// The number of the last view.
     pub view: u32,
     pub shard_map: ShardMap,
-    /// How many requests and commands could not be carried out.
+    /// How many requests and commands could not be carried out, and repairs gave up mail.
     pub refusals: u64,
 }
 

@@ -111,7 +111,7 @@ fn try_to_apply(
             }
         }
         commit.unlist_freed()?;
-        effects.digests.push(commit.digest());
+        effects.digests.push(commit.digest() ^ effects.replication.refusals);
     }
     effects.replication.checkpoint = progress.checkpoint(&effects.digests);
     effects.replication.shard_map.clone_from(effects.applier.shard_map());
@@ -122,11 +122,6 @@ fn try_to_apply(
 }
 
 impl Effects {
-    fn refuse(&mut self, commit: &mut Commit) {
-        commit.note_refusal();
-        self.replication.refusals += 1;
-    }
-
     fn apply_view(&mut self, commit: &mut Commit, replica: Replica, view: &View) -> Result<()> {
         self.is_in_view = Some(view.is_own);
         if view.number > self.replication.view {
@@ -160,7 +155,7 @@ impl Effects {
             let answer = if matches!(proposal.action, Action::Commands { .. } | Action::CommandsWithoutRoom { .. }) {
                 self.apply(commit, replica, &manifest, ticket, proposal, refusals)?
             } else if let Some(why) = refusals.0.get(&place) {
-                self.refuse(commit);
+                self.replication.refusals += 1;
                 Err(Failure::Damaged(why.clone()))
             } else {
                 let outcome = self.apply(commit, replica, &manifest, ticket, proposal, refusals);
@@ -207,7 +202,7 @@ impl Effects {
                     (Issuer::Member { member: from, map_version, is_own }, self.replication.position);
                 for (place, command) in (0..).map(|nth| (position, nth)).zip(&commands) {
                     if refusals.0.contains_key(&place) {
-                        self.refuse(commit);
+                        self.replication.refusals += 1;
                         if let Some(peer) = command.conversation() {
                             self.applier.on_failure(peer);
                             self.failed.insert(peer);

@@ -37,6 +37,23 @@ pub fn write_off(old: &Database, copy: &Database, totals: &mut Totals) -> Result
     })
 }
 
+/// Takes out of a member's catalog all but the blobs that rows still name. The loss counts as a refusal, so that no
+/// replica which has the mail matches this one.
+pub fn write_off_in_replica(copy: &Database, named: &[u64]) -> Result<()> {
+    let Some(mut replication) = copy.replication()? else { return Ok(()) };
+    let listed: BTreeSet<u64> = copy.numbers("SELECT address FROM copies", [])?;
+    for address in listed.difference(&named.iter().copied().collect()) {
+        copy.change("DELETE FROM copies WHERE address = ?", [address])?;
+    }
+    replication.refusals += 1;
+    rewrite(copy, &Record::Replication(replication))
+}
+
+fn rewrite(db: &Database, record: &Record) -> Result<()> {
+    let (row, key) = (db.cipher.seal(record), db.cipher.record_column(&record.key()));
+    db.change("UPDATE records SET row = ? WHERE key = ?", (row, key)).map(drop)
+}
+
 fn delete_unsound<T: Filed>(db: &Database) -> Result<()> {
     let mut unsound = Vec::<i64>::new();
     for_each(db, &format!("SELECT row, rowid FROM {}", T::TABLE), [], |columns| {
@@ -100,9 +117,7 @@ fn lose_received(old: &Database, copy: &Database, totals: &mut Totals) -> Result
         for piece in lose_from_queue(&mut cursor, queues.entry(queue).or_default(), lost) {
             copy.change("DELETE FROM inbox WHERE ord = ?", [piece.order])?;
         }
-        let record = Record::Cursor(queue, cursor);
-        let (row, key) = (copy.cipher.seal(&record), copy.cipher.record_column(&record.key()));
-        copy.change("UPDATE records SET row = ? WHERE key = ?", (row, key))?;
+        rewrite(copy, &Record::Cursor(queue, cursor))?;
     }
     let (header, left) = (&mut totals.header, || queues.values().flatten());
     header.inbox_messages = left().count() as u64;

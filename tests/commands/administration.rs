@@ -2,6 +2,7 @@
 
 use crate::agency::Agency;
 use serde_json::json;
+use splitmesh_node::folder::Folder;
 use splitmesh_ports::free_address;
 use splitmesh_roster::Identity;
 use std::os::unix::fs::PermissionsExt;
@@ -381,4 +382,51 @@ fn a_new_operator_key_takes_in_what_the_old_one_signed_after_the_draft() {
     let roster = agency.roster("hq");
     assert_eq!(roster["relays"][0]["name"], "north-1");
     assert!(roster["warnings"][0].as_str().unwrap().ends_with("can still revoke"), "nothing is left to adopt");
+}
+
+#[test]
+fn an_id_that_a_copy_of_the_delegate_gave_again_is_refused_and_can_be_settled() {
+    let agency = Agency::enrolled(1, 0, 0);
+    std::fs::create_dir(agency.path("copy")).unwrap();
+    for name in ["identity.key", "roster"] {
+        agency.write(&format!("copy/{name}"), agency.read(&format!("delegate/{name}")));
+    }
+    agency.ok(&format!("delegate enrol --dir delegate yambio --key {}", office_key(1)));
+    agency.ok(&format!("delegate enrol --dir copy zinder --key {}", office_key(2)));
+    agency.run("roster update --dir delegate copy").fails_with("office #2 was given to");
+
+    // As nodes hold it once both offices have started.
+    let [mut both, other] = ["delegate", "copy"].map(|dir| Folder::at(agency.path(dir)).roster().unwrap());
+    both.apply_all(&other.updates_since(&Default::default())).unwrap();
+    Folder::at(agency.path("delegate")).roster_file().unwrap().save(&both).unwrap();
+    assert_eq!(agency.roster("delegate")["offices"][2]["revoked"], true);
+    agency.ok(&format!("delegate succeed --dir delegate #2 --key {}", office_key(1)));
+    agency.ok("roster update --dir copy delegate");
+    let roster = agency.roster("copy");
+    let (office, warnings) = (&roster["offices"][2], &roster["warnings"]);
+    assert_eq!([&office["name"], &office["revoked"], warnings], [&json!("yambio"), &json!(false), &json!([])]);
+}
+
+#[test]
+fn the_root_can_bring_back_all_but_some_and_that_alone_retires_the_old_key() {
+    let agency = Agency::enrolled(2, 0, 0);
+    agency.write("good", agency.read("net"));
+    for name in ["hq", "goma"] {
+        agency.run(&format!("delegate revoke --dir delegate {name}")).code(5);
+    }
+    for slot in [0, 1] {
+        agency.ok(&format!("operator vacate --dir north {slot}"));
+    }
+    agency.ok("roster update --dir delegate north");
+    agency.ok("roster export --dir delegate net");
+    let all = |dir: &str| {
+        format!("--key {} --stolen-since good --bring-back-all", agency.ok(&format!("key new --dir {dir}")))
+    };
+    agency.ok(&format!("network rotate-delegate net {} --except goma", all("second")));
+    agency.ok(&format!("network change-operator net north {} --except north-0", all("heir")));
+    agency.ok("network sign net --dir root --yes");
+    agency.ok("roster update --dir delegate net");
+    let roster = agency.roster("delegate");
+    assert_eq!([0, 1].map(|id| roster["offices"][id]["revoked"] == true), [false, true]);
+    assert_eq!([&roster["relays"][0]["name"], &roster["warnings"]], [&json!("north-1"), &json!([])]);
 }

@@ -94,6 +94,10 @@ impl Guards {
         self.twins.saw_missed_start.len()
     }
 
+    pub fn lacks_witnesses(&self, links: &Links) -> bool {
+        self.twins.lacks_witnesses(links)
+    }
+
     /// Whether the sender has tagged under this office's key for so long that none of its older frames is on its way.
     pub fn knows_this_key(&self, now: Time, links: &Links, from: OfficeId) -> bool {
         self.blame.is_proved(now, links.roster(), from)
@@ -156,6 +160,8 @@ impl Guards {
             Frame::Vacancy { after_ms, has_missed_a_start, last_start } => {
                 if has_missed_a_start.is_some() || last_start.is_some_and(|last| twins.past.lacks(last)) {
                     twins.saw_missed_start.insert(slot);
+                } else if last_start.is_some_and(|last| twins.past.is_borne_out_by(last)) {
+                    twins.saw_own_start.insert(slot);
                 }
                 twins.on_vacancy(now, slot, Time::from_millis((*after_ms).into()));
             }

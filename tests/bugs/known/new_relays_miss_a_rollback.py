@@ -1,4 +1,3 @@
-# Expected to fail: shown again with no `redelivered`
 """A recipient collects held mail. Snapshots roll it and its mailbox back, and all the relays lose what they knew
 of it, as those do that are replaced.
 

@@ -88,6 +88,8 @@ struct OfficeFacts {
     starts: u32,
     started_at: Nanos,
     crashed: BTreeSet<u32>,
+    /// The last start that too few relays remembered the office for.
+    unwitnessed: Option<u32>,
     /// The last start before its disk last went back.
     went_back_after: Option<u32>,
     /// Until it has a successor.

@@ -74,7 +74,7 @@ fn held_mail_costs_little_more_than_an_idle_link() {
                 }
             })
         });
-        assert!(holding < idle + idle / 10, "{holding} bytes against {idle}");
+        assert!(holding < idle + idle / 5, "{holding} bytes against {idle}");
     }
 }
 

@@ -119,9 +119,7 @@ fn mail_that_was_accepted_on_a_spent_budget_hides_no_rollback_once_it_has_left()
     assert_eq!(count_of(&sim, "store_rolled_back"), 1);
 }
 
-/// An open bug. That mail has left the outbox, so nothing shows that a later start accepted it.
 #[test]
-#[should_panic(expected = "the rollback went unnoticed")]
 fn mail_that_expires_with_no_link_hides_no_rollback_from_the_relays() {
     let mut sim = network(2);
     introduce(&mut sim);
@@ -138,9 +136,7 @@ fn mail_that_expires_with_no_link_hides_no_rollback_from_the_relays() {
     assert_eq!(count_of(&sim, "store_rolled_back"), 1, "the rollback went unnoticed");
 }
 
-/// An open bug. The budget has no bytes to tell the relays of that mail.
 #[test]
-#[should_panic(expected = "the rollback went unnoticed")]
 fn a_crash_on_a_spent_budget_hides_no_rollback() {
     let mut sim = network(2);
     introduce(&mut sim);
@@ -271,4 +267,81 @@ fn an_incarnation_that_a_restore_revives_is_not_shown_after_a_later_one_even_to_
     assert!(sim.settle(minutes(1)));
     assert_eq!(rows_read(&sim), rows);
     assert_no_breach(&mut sim);
+}
+
+/// Returns the marks of the message that both offices go back to before, if `go_back`, and of a later one.
+fn marks_after_time_off(go_back: bool, has_new_relays: bool) -> Vec<bool> {
+    let mut sim = network(2);
+    let both = |action: fn(usize) -> Action| [SENDER, RECIPIENT].map(action);
+    introduce(&mut sim);
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    sim.set_faults(SENDER, |office| office.no_randomness = true);
+    sim.send(SENDER, RECIPIENT, 100);
+    sim.run_for(seconds(5));
+    act(&mut sim, [Action::Stop(office(SENDER))]);
+    sim.run_for(seconds(5));
+    sim.set_faults(SENDER, |office| office.no_randomness = false);
+    act(&mut sim, both(|office| Action::Snapshot { office }));
+    if go_back {
+        act(&mut sim, both(|which| Action::Start(office(which))));
+        assert!(sim.settle(minutes(1)));
+    }
+    act(&mut sim, both(|which| Action::Cut(office(which))));
+    act(&mut sim, both(|office| Action::Restore { office }));
+    act(&mut sim, both(|which| Action::Stop(office(which))));
+    for relay in (0..72).filter(|_| has_new_relays) {
+        act(&mut sim, [Action::Leave { relay }]);
+        sim.replace(relay).unwrap();
+        sim.run_for(seconds(5));
+    }
+    act(&mut sim, both(|which| Action::Heal(office(which))));
+    act(&mut sim, both(|which| Action::Start(office(which))));
+    sim.run_for(minutes(1));
+    sim.send(SENDER, RECIPIENT, 100);
+    assert!(sim.settle(minutes(1)));
+    assert_no_breach(&mut sim);
+    sim.record().received.iter().rev().take(2).rev().map(|reading| reading.redelivered).collect()
+}
+
+#[test]
+fn mail_that_both_offices_may_have_forgotten_is_marked_unless_relays_remember_them() {
+    assert_eq!(marks_after_time_off(true, true), [true, false]);
+    assert_eq!(marks_after_time_off(false, false), [false, false]);
+}
+
+/// Returns the marks of all that is read. The copies are of running offices, and the message is collected within seconds.
+fn marks_after_live_snapshots(has_untold_mail: bool) -> Vec<bool> {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    sim.run_for(minutes(1));
+    // The mail the other way begins a pause between rounds of news at both ends.
+    sim.set_faults(SENDER, |office| office.no_randomness = true);
+    sim.send(SENDER, RECIPIENT, 100);
+    sim.run_for(minutes(1));
+    sim.send(RECIPIENT, SENDER, 100);
+    sim.run_for(seconds(2));
+    if has_untold_mail {
+        sim.send(RECIPIENT, SENDER, 100);
+        sim.run_for(seconds(1));
+    }
+    act(&mut sim, [Action::Snapshot { office: SENDER }, Action::Snapshot { office: RECIPIENT }]);
+    sim.set_faults(SENDER, |office| office.no_randomness = false);
+    assert!(sim.settle(seconds(15)));
+    let before = sim.record().received.len();
+    act(&mut sim, [Action::Restore { office: SENDER }, Action::Restore { office: RECIPIENT }]);
+    sim.run_for(minutes(1));
+    assert_eq!(count_of(&sim, "store_rolled_back"), 0);
+    sim.record().received[before..].iter().map(|reading| reading.redelivered).collect()
+}
+
+#[test]
+fn mail_is_marked_if_both_disks_show_that_the_relays_had_not_heard_the_latest() {
+    assert_eq!(marks_after_live_snapshots(true), [true]);
+}
+
+/// An open bug. Both disks, and all that the relays hold, are as after two crashes.
+#[test]
+#[should_panic(expected = "it came again unmarked")]
+fn mail_is_marked_though_both_rollbacks_undo_only_what_no_relay_had_heard_of() {
+    assert_eq!(marks_after_live_snapshots(false), [true], "it came again unmarked");
 }

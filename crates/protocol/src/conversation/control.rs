@@ -67,11 +67,7 @@ impl Conversation {
             Heard::Adopted => {
                 (self.their_links, self.they_knew) = (PeerLinks::default(), greeting.knew);
                 self.receiver.on_new_incarnation(cx);
-                self.sender.on_new_recipient(
-                    cx,
-                    (frame.serial.incarnation, self.session.count()),
-                    greeting.vouches_for,
-                );
+                self.sender.on_new_recipient(cx, (frame.serial.incarnation, self.session.count()), &greeting);
                 frame.greeting.iter().for_each(|greeting| self.sender.on_store_named(greeting.store));
                 self.disowned = None;
             }
@@ -86,6 +82,7 @@ impl Conversation {
             && self.disowned != self.sender.losses().own
         {
             cx.emit(Event::StoreIsBehind(last));
+            self.sender.on_unknown_incarnation(cx);
         }
         if greeting.disowns.is_some() && greeting.disowns == self.receiver.last_received().map(|last| last.incarnation)
         {
@@ -236,6 +233,7 @@ impl Conversation {
             last_received: self.receiver.last_received(),
             disowns: self.disowned,
             store: cx.lineage.store,
+            has_no_gap: (!cx.lineage.has_gap_since(they_knew[0])).then_some(true),
         }
     }
 

@@ -62,6 +62,7 @@ impl Conversation {
                     content,
                     mailbox,
                     sender_key,
+                    in_doubt: parcel.in_doubt,
                     may_wait,
                     disowned: self.sender.losses().theirs,
                 };

@@ -42,6 +42,8 @@ pub(super) struct Twins {
     is_start_stored: bool,
     /// The relays that have seen another start serve, which was no earlier.
     pub saw_missed_start: BTreeSet<Slot>,
+    /// The relays whose word shows that the store lacks nothing.
+    pub saw_own_start: BTreeSet<Slot>,
     pub news: News,
     role: Role,
     /// It has stood down, and not served since.
@@ -67,6 +69,7 @@ impl Twins {
             past: Past::default(),
             is_start_stored: false,
             saw_missed_start: BTreeSet::new(),
+            saw_own_start: BTreeSet::new(),
             news: News::default(),
             role: Role::Asking(Inquiry::default()),
             has_yielded: false,
@@ -123,6 +126,11 @@ impl Twins {
 
     pub fn serves(&self) -> bool {
         matches!(self.role, Role::Serving { .. })
+    }
+
+    /// Too few relays have yet said that they saw no start which the store lacks.
+    pub fn lacks_witnesses(&self, links: &Links) -> bool {
+        !self.past.is_empty() && self.saw_own_start.len() <= links.jammers()
     }
 
     pub fn is_standing_down(&self) -> bool {
@@ -259,10 +267,11 @@ impl Twins {
 
     /// `has_linked` says that the office has most of the links that it will get. Returns when to be called again.
     pub fn advance(&mut self, now: Time, links: &mut Links, rng: &mut fastrand::Rng, has_linked: bool) -> Time {
+        let awaits_witnesses = self.past.ended_cleanly() && self.lacks_witnesses(links);
         match &mut self.role {
             Role::Serving { .. } => return self.tell_of_deliveries(now, links),
             Role::Asking(inquiry) => {
-                let (ends_at, repeat_at) = (inquiry.ends_at(links, has_linked), inquiry.repeat_at);
+                let (ends_at, repeat_at) = (inquiry.ends_at(links, has_linked, awaits_witnesses), inquiry.repeat_at);
                 if now >= ends_at {
                     self.serve(now, links);
                 } else if now >= repeat_at {

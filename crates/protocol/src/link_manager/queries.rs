@@ -67,6 +67,11 @@ impl LinkManager {
         self.serves() && self.guards.witnesses_of_missed_start() > self.jammers()
     }
 
+    /// It has begun to serve, and too few relays remembered the office to show that its store lacks no start.
+    pub fn is_unwitnessed(&self) -> bool {
+        self.serves() && self.guards.lacks_witnesses(&self.links)
+    }
+
     /// Whether a message should be keyed on the present links, and not wait for a cheaper plan.
     pub fn is_ready_for(&self, payload_len: usize, theirs: &LinkReport) -> bool {
         self.is_settled() && !theirs.is_partial || self.is_usable() && payload_len <= self.tuning.office.small_message

@@ -18,6 +18,8 @@ pub(crate) struct SealedMail {
     pub mailbox: OfficeId,
     /// [`Era::key_hash`] of the key that sealed it.
     pub sender_key: u64,
+    /// The mailbox may have handed it to a run that this store has lost.
+    pub in_doubt: bool,
     /// It can stay at the mailbox, and hold up no other sender's mail.
     pub may_wait: bool,
     /// The last of its sender's incarnations that that one's store did not know.
@@ -87,7 +89,8 @@ impl Opener {
             Item::Message { seq, in_doubt } => {
                 let is_unvouched =
                     header.needs_vouching.and(header.knew).is_some_and(|it| !cx.lineage.accounts_for(it));
-                release(cx, cursors, &mail, seq, in_doubt || is_unvouched)
+                let may_be_lost_to_both = header.may_have_gone_back.is_some() && cx.lineage.has_gap_since(header.knew);
+                release(cx, cursors, &mail, seq, in_doubt || mail.in_doubt || is_unvouched || may_be_lost_to_both)
             }
             Item::Inquiry if header.reopens.and(header.predecessor).is_some_and(can_reopen) => Outcome::Refused,
             Item::Inquiry if cursors.has_predecessor(header) && !cursors.has_damage_in(header.stream) => Outcome::Noted,

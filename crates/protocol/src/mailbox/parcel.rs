@@ -79,6 +79,9 @@ pub struct SealedHeader {
     /// Its key has been brought back so many times, and the queue's incarnation has run since.
     #[n(16)]
     pub key_returns: Option<u8>,
+    /// A run that its sender has lost may have sent it. It is in doubt if the recipient may have lost one too since `knew`.
+    #[n(17)]
+    pub may_have_gone_back: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

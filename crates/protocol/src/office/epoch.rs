@@ -184,6 +184,9 @@ impl Claims {
         lineage: &mut Lineage,
         events: &mut Events,
     ) {
+        if links.is_unwitnessed() && !std::mem::replace(&mut lineage.living.is_unwitnessed, true) {
+            events.apply(Command::MarkUnwitnessed);
+        }
         let is_ready_to_ask = signer.is_some() && (self.lone_spell.is_some() || !self.is_lone_member);
         let hears_relays_first =
             !self.has_heard_relays && is_ready_to_ask && links.can_reach_roster() && links.roster_is_confirmed();

@@ -90,8 +90,7 @@ impl Office {
         if row.id.incarnation != self.lineage.incarnation() {
             return;
         }
-        let has_budget = !self.is_budget_spent || row.stream.priority() == Priority::Urgent;
-        let due = if has_budget { self.now + self.tuning.office.heartbeat / 2 } else { Time::MAX };
+        let due = self.now + self.tuning.office.heartbeat / 2;
         self.untold = Some((row.order, due.min(self.untold_due())));
         if self.is_stopping {
             self.tell_of_accepted();
@@ -150,7 +149,6 @@ impl Office {
     /// While the month's budget of bytes is spent, only urgent mail leaves, and senders are asked for no other.
     pub fn set_budget_spent(&mut self, is_spent: bool) {
         if std::mem::replace(&mut self.is_budget_spent, is_spent) != is_spent {
-            self.tell_of_accepted();
             self.agenda.wake_all(self.conversations.peers());
         }
     }

@@ -37,7 +37,7 @@ impl Office {
         now: Time,
     ) -> Result<Self, StartError> {
         let key = short_hash(&identity.public().0);
-        let living = Start::after(stored.header.start, incarnation, key);
+        let living = Start::after(&stored.header, incarnation, key);
         let mut office = Self::empty(identity, roster, config, living, incarnation.0, &stored, now)?;
         office.events.apply(Command::Start { key });
         office.handle_events(office.id());

@@ -78,8 +78,23 @@ impl Lineage {
     pub fn may_have_gone_back_since(&self, incarnation: Incarnation) -> bool {
         self.ended.get(&incarnation).is_some_and(|start| {
             let has_crashed = || self.ended.values().any(|it| it.number >= start.number && !it.stopped_cleanly);
-            !self.is_current || self.living.era != start.era || has_crashed()
+            !self.is_current || self.living.era != start.era || has_crashed() || self.has_gap_since(Some(incarnation))
         })
+    }
+
+    /// As that, but a crash that the relays have borne out does not count.
+    pub fn has_lost_or_gap_since(&self, incarnation: Incarnation) -> bool {
+        let start = self.ended.get(&incarnation);
+        start.is_some_and(|start| self.living.era != start.era || self.has_gap_since(Some(incarnation)))
+    }
+
+    /// Whether a run, or the end of one, may have been undone unnoticed since `incarnation` began, or ever. Only relays can
+    /// tell a snapshot from time off or a crash, and only while enough of them remember.
+    pub fn has_gap_since(&self, incarnation: Option<Incarnation>) -> bool {
+        let Some(since) = incarnation.map_or(Some(0), |known| self.start(known).map(|start| start.number)) else {
+            return true;
+        };
+        self.ended.values().chain([&self.living]).any(|it| it.number > since && it.is_unwitnessed)
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -153,6 +168,8 @@ mod tests {
             era: Era { key, epoch },
             had_mail: true,
             stopped_cleanly: false,
+            is_unwitnessed: false,
+            accepted_before: None,
         };
         let stored = Stored { starts: vec![start(0, 1, 5), start(1, 2, 0), start(2, 2, 1)], ..Stored::default() };
         let lineage = Lineage { former_keys: vec![7, 1], ..Lineage::new(OfficeId(0), &stored, start(3, 2, 0)) };

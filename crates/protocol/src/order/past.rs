@@ -9,9 +9,12 @@ use std::cmp::Reverse;
 #[derive(Default)]
 pub(crate) struct Past {
     epoch: u32,
+    living: Option<Incarnation>,
     ends: Vec<End>,
     /// The orders of the messages that had no ledger.
     unkeyed: Ranges,
+    /// How many messages it had been delivered.
+    received: u64,
 }
 
 /// One of its last few starts.
@@ -20,20 +23,51 @@ struct End {
     incarnation: Incarnation,
     /// The store had accepted no more when it ended. Mail since then must not make up for any that is lost.
     accepted: u64,
+    stopped_cleanly: bool,
 }
 
 impl Past {
     pub fn new(lineage: &Lineage, stored: &Stored) -> Self {
-        let before = |start: &Start| stored.first_orders.get(&start.incarnation).map_or(u64::MAX, |first| first - 1);
+        let before = |start: &Start| start.accepted_before.unwrap_or(u64::MAX);
         let mut starts: Vec<_> = lineage.last_starts().collect();
         starts.sort_unstable_by_key(|start| Reverse(start.number));
         let mut accepted = stored.header.accepted.min(before(&lineage.living));
         let ends = starts.into_iter().map(|start| {
-            let end = End { number: start.number, incarnation: start.incarnation, accepted };
+            let end = End {
+                number: start.number,
+                incarnation: start.incarnation,
+                accepted,
+                stopped_cleanly: start.stopped_cleanly,
+            };
             accepted = accepted.min(before(start));
             end
         });
-        Self { epoch: lineage.living.era.epoch, ends: ends.collect(), unkeyed: stored.unkeyed_orders.clone() }
+        let (epoch, unkeyed) = (lineage.living.era.epoch, stored.unkeyed_orders.clone());
+        Self {
+            epoch,
+            living: Some(lineage.incarnation()),
+            ends: ends.collect(),
+            unkeyed,
+            received: stored.header.received,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    /// Any relay that it was linked to can then vouch for it. After a crash only those can that were told of its mail.
+    pub fn ended_cleanly(&self) -> bool {
+        self.ends.first().is_some_and(|last| last.stopped_cleanly)
+    }
+
+    /// Whether a relay whose last word is this would have heard of a later run, or of more of that one, had there been any.
+    /// If it names the living start, another member has asked already.
+    pub fn is_borne_out_by(&self, served: StartRank) -> bool {
+        let has_all_news =
+            |end: &End| served.received.1 == self.received && served.accepted.is_some_and(|it| it.1 == end.accepted);
+        let end = self.ends.iter().find(|end| Some(end.incarnation) == served.incarnation);
+        served.incarnation == self.living || end.is_some_and(|end| end.stopped_cleanly || has_all_news(end))
     }
 
     /// Whether the store lacks that start, or some of what it did. A later epoch has already made up for that.

@@ -158,10 +158,10 @@ impl Offices {
         let has_senders = assignment.is_none_or(|assignment| assignment.shards != 0);
         let own =
             links.roster().office(id).zip(start).map(|(entry, start)| Served { key: entry.key, incarnation, start });
-        let is_other_start =
-            |last: &&Served| own.is_some_and(|own| last.key == own.key && last.incarnation != own.incarnation);
-        let last_start = self.last_served.get(&id).filter(is_other_start).map(|last| last.start);
-        let has_missed_a_start = start.zip(last_start).is_some_and(|(start, last)| !start.follows(last));
+        let last = self.last_served.get(&id).filter(|last| own.is_some_and(|own| last.key == own.key));
+        let has_missed_a_start =
+            start.zip(last).is_some_and(|(start, last)| last.incarnation != incarnation && !start.follows(last.start));
+        let last_start = last.map(|last| last.start);
         if let Some(mut own) = own.filter(|_| serves && has_senders) {
             // A member that has restarted knows of no keying.
             let same_start = self.last_served.get(&id).filter(|last| last.incarnation == incarnation);

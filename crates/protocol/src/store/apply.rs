@@ -2,8 +2,8 @@
 
 use super::accept::Spares;
 use super::{
-    Change, Command, Context, EpochState, Era, MAX_REJECTION, Start, Tables, Upload, accept, claims, inbox, leases,
-    outbox, parcels, uploads,
+    Change, Command, Context, EpochState, Era, Header, MAX_REJECTION, Start, Tables, Upload, accept, claims, inbox,
+    leases, outbox, parcels, uploads,
 };
 
 /// A start that accepted no mail is remembered for this many more, to vouch for its clean stop.
@@ -65,6 +65,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
 
         Command::Start { key } => start(tables, context, *key)?,
         Command::Stop => tables.header().start.iter_mut().for_each(|start| start.stopped_cleanly = true),
+        Command::MarkUnwitnessed => tables.header().start.iter_mut().for_each(|start| start.is_unwitnessed = true),
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
         Command::SetClock { network_time } => {
             let (header, now) = (tables.header(), context.now);
@@ -101,7 +102,7 @@ fn start<T: Tables>(tables: &mut T, context: &Context, key: u64) -> Result<(), T
     tables.header().outbox_bytes = tables.usage().bytes();
     let header = tables.header();
     let last = header.start;
-    let start = Start::after(last, context.incarnation, key);
+    let start = Start::after(header, context.incarnation, key);
     header.start = Some(start);
     header.clock_offset = header.clock_offset.map(|(offset, _)| (offset, false));
     if let Some(last) = last {
@@ -125,9 +126,18 @@ fn set_epoch_state<T: Tables>(tables: &mut T, epoch_state: EpochState) {
 
 impl Start {
     /// A plain restart stays within its epoch. A new key begins afresh.
-    pub(crate) fn after(last: Option<Start>, incarnation: crate::Incarnation, key: u64) -> Start {
+    pub(crate) fn after(header: &Header, incarnation: crate::Incarnation, key: u64) -> Start {
+        let (last, accepted_before) = (header.start, Some(header.accepted));
         let era = last.map(|last| last.era).filter(|era| era.key == key).unwrap_or(Era { key, epoch: 0 });
         let number = last.map_or(0, |last| last.number + 1);
-        Start { number, incarnation, era, had_mail: false, stopped_cleanly: false }
+        Start {
+            number,
+            incarnation,
+            era,
+            had_mail: false,
+            stopped_cleanly: false,
+            is_unwitnessed: false,
+            accepted_before,
+        }
     }
 }

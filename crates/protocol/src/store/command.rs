@@ -31,6 +31,8 @@ pub enum Command {
     },
     /// An incarnation's last command, once the office has been dropped and all that it issued is applied.
     Stop,
+    /// See [`Start::is_unwitnessed`](super::Start::is_unwitnessed).
+    MarkUnwitnessed,
     SetEpochState(EpochState),
     /// It was heard a moment ago, or by a member that is behind. So it only moves the incarnation's clock forward.
     SetClock {
@@ -240,7 +242,7 @@ impl Command {
             Self::AbandonUpload(_) | Self::ExpireUploads | Self::DropUnfinished(_) | Self::JoinPieces(..) => {}
             Self::Reject(..) | Self::SettleRejected(..) | Self::ForgetRejections(..) => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
-            Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => {}
+            Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
             Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
@@ -296,7 +298,7 @@ impl Command {
             Self::AcceptOverSpares(_) | Self::AcceptUpload { .. } | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
-            Self::Release { .. } | Self::HandOnReceipt(..) => None,
+            Self::Release { .. } | Self::HandOnReceipt(..) | Self::MarkUnwitnessed => None,
             Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {
                 None
             }

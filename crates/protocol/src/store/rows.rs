@@ -101,6 +101,10 @@ pub struct Start {
     pub had_mail: bool,
     /// Its last command was `Stop`, so this store holds all that it did.
     pub stopped_cleanly: bool,
+    /// Too few relays remembered the office to show that no run before this one has been undone.
+    pub is_unwitnessed: bool,
+    /// How many messages the store had accepted as it began. `None` before version 0.6.
+    pub accepted_before: Option<u64>,
 }
 
 /// The office's key has been brought back, and its starts from this one on have run since.

@@ -4,7 +4,7 @@ use super::{
     Backlog, Carriage, Contact, Cursor, Header, Incoming, KeyReturn, OutboxUsage, Outgoing, Progress, Start, Watermark,
 };
 use crate::order::SeqBounds;
-use crate::{Incarnation, QueueId, Ranges};
+use crate::{QueueId, Ranges};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 
@@ -21,8 +21,7 @@ pub struct Stored {
     pub watermarks: BTreeMap<OfficeId, Watermark>,
     pub key_return: Option<KeyReturn>,
     pub outbox: BTreeMap<QueueId, StoredQueue>,
-    /// Of the unsettled messages: each incarnation's lowest order, and the orders of those with no ledger.
-    pub first_orders: BTreeMap<Incarnation, u64>,
+    /// Of the unsettled messages that have no ledger.
     pub unkeyed_orders: Ranges,
     pub inbox: BTreeMap<QueueId, StoredInbox>,
     /// For the tables to keep.
@@ -76,8 +75,6 @@ impl Stored {
         self.backlogs.entry(message.id.to).or_default().add(message);
         self.usage.add(message);
         self.outbox.entry(message.queue()).or_default().add(message);
-        let first = self.first_orders.entry(message.id.incarnation).or_insert(message.order);
-        *first = message.order.min(*first);
         if !message.keyed {
             self.unkeyed_orders.insert(message.order..message.order + 1);
         }

@@ -102,6 +102,9 @@ pub struct Greeting {
     /// The speaker's store, unless it has yet to claim an epoch.
     #[n(4)]
     pub store: Option<StoreId>,
+    /// Answers the first of `knew`: since that one began, or else ever, no run can have been undone unnoticed.
+    #[n(5)]
+    pub has_no_gap: Option<bool>,
 }
 
 /// The last delivery from a sender, in one stream or in all.

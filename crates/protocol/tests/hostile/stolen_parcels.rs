@@ -53,6 +53,7 @@ impl Carrier {
         let (round, predecessor, follows, began, epoch) = Default::default();
         let (stream, incarnation) = (Stream::DEFAULT, Incarnation(7));
         SealedHeader {
+            may_have_gone_back: None,
             deadline: None,
             key_returns: None,
             settled_below: None,
@@ -256,6 +257,7 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         settled_below: draw.maybe(Draw::number),
         withdraws_in: draw.maybe(|draw| draw.number() as u32),
         needs_vouching: draw.any(),
+        may_have_gone_back: draw.maybe(|_| true),
         deadline: draw.maybe(|draw| SealedDeadline { at_s: draw.number() }),
         key_returns: draw.maybe(|draw| draw.number() as u8),
         ..carrier.header(item)

@@ -1,10 +1,10 @@
-//! Two copies of one office. Where one comes back after the other has served, the thief plays both.
+//! Two copies of one office. Where one comes back after the other has served, the thief mostly plays both.
 
 use crate::rig::driver::{Driver, content};
 use crate::rig::thief::queue_offer;
-use crate::rig::world::World;
+use crate::rig::world::{FRIEND, VICTIM, World};
 use crate::{NETWORK, TICK};
-use splitmesh_protocol::store::{Command, Content};
+use splitmesh_protocol::store::{Command, Content, Tables};
 use splitmesh_protocol::wire::{Offer, QueueOffer, Settled};
 use splitmesh_protocol::{Incarnation, LinkAction, Machine, OfficeConfig, Stream, Time};
 use splitmesh_sharing::{Envelope, Shape};
@@ -36,11 +36,15 @@ fn write(world: &mut World, incarnation: Incarnation, seqs: Range<u64>) -> usize
     world.victim.inbox.len() - before
 }
 
-/// The original never heard of its last message's delivery, and offers it again. Then it writes a new one.
-fn assert_no_repeat_after(starts_of_the_copy: u64) {
+fn forgetful_world() -> World {
     let mut config = OfficeConfig::default();
     Arc::make_mut(&mut config.tuning).office.cursors_kept = CURSORS_KEPT;
-    let mut world = World::new(&NETWORK, config);
+    World::new(&NETWORK, config)
+}
+
+/// The original never heard of its last message's delivery, and offers it again. Then it writes a new one.
+fn assert_no_repeat_after(starts_of_the_copy: u64) {
+    let mut world = forgetful_world();
     for start in 0..=starts_of_the_copy {
         assert_eq!(write(&mut world, Incarnation(start), 0..CHANNELS), CHANNELS as usize);
     }
@@ -53,11 +57,40 @@ fn an_office_repeats_nothing_after_its_copy_has_restarted_and_used_many_channels
     (1..=CURSORS_KEPT as u64).for_each(assert_no_repeat_after);
 }
 
-/// An open bug: a recipient must forget a sender's old starts some time.
+/// A recipient must forget a sender's old starts some time, so here the original is a real office.
 #[test]
-#[should_panic(expected = "collected mail came again")]
-fn an_office_repeats_nothing_however_often_its_copy_has_restarted() {
-    assert_no_repeat_after(CURSORS_KEPT as u64 + 2);
+fn an_office_repeats_nothing_unmarked_however_often_its_copy_has_restarted() {
+    let mut world = forgetful_world();
+    let deliver = |world: &mut World, channel: Option<String>| {
+        let content = Content { envelope: Envelope { channel, ..Envelope::default() }, ..content(0, 10) };
+        let id = world.friend.accept_content(world.now, VICTIM, content);
+        world.run_for(Time::from_secs(1));
+        assert_eq!(world.victim.inbox.last().map(|(id, _)| *id), Some(id));
+        world.victim.apply(world.now, &Command::Collect(vec![id]));
+        world.run_for(Time::from_secs(1));
+        id
+    };
+    deliver(&mut world, None);
+    world.is_friend_deaf = true;
+    let unanswered = deliver(&mut world, None);
+    world.is_friend_deaf = false;
+    let restart = |world: &mut World| {
+        let next = Driver::on(world.friend.tables.clone(), &NETWORK, FRIEND.0 as usize, OfficeConfig::default());
+        let last = std::mem::replace(&mut world.friend, next);
+        world.run_for(Time::from_secs(2));
+        (0..CHANNELS).for_each(|channel| _ = deliver(world, Some(format!("c{channel}"))));
+        last
+    };
+    let original = restart(&mut world);
+    (0..CURSORS_KEPT + 2).for_each(|_| _ = restart(&mut world));
+    world.friend = original;
+    world.run_for(Time::from_secs(60));
+    let again =
+        world.victim.tables.incoming(unanswered).unwrap().expect("the recipient has not forgotten the original");
+    assert!(again.in_doubt, "collected mail came again unmarked");
+    let new = world.send(FRIEND, VICTIM, 10);
+    world.run_for(Time::from_secs(5));
+    assert!(!world.victim.tables.incoming(new).unwrap().unwrap().in_doubt);
 }
 
 /// Its line may be only a moment late, and what a copy accepts before it stands down does not leave.

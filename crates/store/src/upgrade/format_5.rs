@@ -12,7 +12,7 @@ use splitmesh_flow::Exposure;
 use splitmesh_placement::{MemberId, Members};
 pub use splitmesh_protocol::store::{
     Account, Carriage, Contact, Deadline, EpochState, Era, Floor, KeyReturn, Lease, LeaseKey, Numbering, Progress,
-    Round, Route, Start, Watermark,
+    Round, Route, Watermark,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, ShardMap, Stream, StreamKey, Time};
 use splitmesh_roster::OfficeId;
@@ -163,6 +163,15 @@ pub enum Record {
     Members(MemberId, Members),
     UnsignedUntil(Time),
     KeyReturn(KeyReturn),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Start {
+    pub number: u64,
+    pub incarnation: Incarnation,
+    pub era: Era,
+    pub had_mail: bool,
+    pub stopped_cleanly: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use crate::database::{self, Database, blob, for_each};
 use crate::rows::{Filed, InboxRow, OutboxRow, Record, Replication, StoredKeying, Totals};
 use rusqlite::Connection;
 use serde::de::DeserializeOwned;
-use splitmesh_protocol::store::{Charge, Cursor, Header, Incoming, Outgoing};
+use splitmesh_protocol::store::{Charge, Cursor, Header, Incoming, Outgoing, Start};
 
 /// What takes more than one row at a time. Each finds every row in this version's form, and keeps the totals true.
 const STEPS: &[fn(&Database, &mut Totals) -> Result<()>] = &[super::forgotten::mark];
@@ -158,6 +158,12 @@ impl From<old::InboxRow> for InboxRow {
     }
 }
 
+impl From<old::Start> for Start {
+    fn from(old::Start { number, incarnation, era, had_mail, stopped_cleanly }: old::Start) -> Self {
+        Self { number, incarnation, era, had_mail, stopped_cleanly, is_unwitnessed: false, accepted_before: None }
+    }
+}
+
 impl From<old::Cursor> for Cursor {
     fn from(old::Cursor { next, skipped, lost, known_from, rank, era, last_seq, channel }: old::Cursor) -> Self {
         Self { next, skipped, lost, known_from, rank, era, last_seq, channel, unfinished: None, rejections: None }
@@ -169,7 +175,7 @@ fn record(old: old::Record) -> Option<Record> {
     Some(match old {
         old::Record::Cursor(queue, cursor) => Record::Cursor(queue, cursor.into()),
         old::Record::Contact(peer, contact) => Record::Contact(peer, contact),
-        old::Record::Start(start) => Record::Start(start),
+        old::Record::Start(start) => Record::Start(start.into()),
         old::Record::Numbering(to, numbering) => Record::Numbering(to, numbering),
         old::Record::Replication { checkpoint, position, view, shard_map } => {
             Record::Replication(Replication { checkpoint, position, view, shard_map, refusals: 0 })

@@ -1,6 +1,6 @@
 //! When `redelivered` and `maybe_delivered` may be set, and when they may be missing.
 
-use super::Checker;
+use super::{Checker, OfficeFacts};
 use splitmesh_protocol::store::Floor;
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
@@ -57,13 +57,25 @@ impl Checker {
 
     /// Whether it was under way to a start of its recipient that crashed, or whose disk has gone back since.
     pub(super) fn may_be_in_doubt(&self, id: MessageId) -> bool {
-        if self.may_be_in_another_store(id) || self.may_have_left_unrecorded(id) {
+        if self.may_be_in_another_store(id) || self.may_have_left_unrecorded(id) || self.may_be_lost_to_both(id) {
             return true;
         }
         let (recipient, contacts) = (self.recipient(id), self.contacts.get(&(id.from, id.to)));
         let Some((first, contacts)) = self.messages[&id].keyed_for_start.zip(contacts) else { return false };
         let may_forget = |start: &u32| recipient.crashed.contains(start) || Some(*start) <= recipient.went_back_after;
         recipient.stolen || contacts.ever.range(first..).any(may_forget)
+    }
+
+    /// Each end may have lost a run, for all that it can tell: the sender since it accepted the message, and the recipient
+    /// since those two had then met. A mailbox is a sender too, whose meetings are not followed here.
+    fn may_be_lost_to_both(&self, id: MessageId) -> bool {
+        let has_gap = |office: &OfficeFacts, since: u32| {
+            office.went_back_after.max(office.rekeyed_after) >= Some(since) || office.unwitnessed > Some(since)
+        };
+        let (facts, recipient) = (&self.messages[&id], self.recipient(id));
+        let start = self.incarnations[&id.incarnation].number;
+        facts.sealed && (has_gap(recipient, 0) || !recipient.crashed.is_empty())
+            || has_gap(self.sender(id), start) && has_gap(recipient, facts.accepted_for_start)
     }
 
     /// Its recipient has had another store. Its sender accepted it before it met the present one, and has since crashed,

@@ -64,6 +64,12 @@ impl Checker {
         facts.crashed.insert(facts.starts);
     }
 
+    pub fn unwitnessed(&mut self, office: OfficeId) {
+        self.count("start unwitnessed");
+        let facts = &mut self.offices[office.0 as usize];
+        facts.unwitnessed = Some(facts.starts);
+    }
+
     pub fn took_era(&mut self, incarnation: Incarnation, era: Era) {
         self.incarnations.entry(incarnation).and_modify(|facts| facts.era = era);
     }

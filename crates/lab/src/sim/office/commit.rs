@@ -96,6 +96,7 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
                 context.report(move |checker| checker.sealed(original.id, &parcel));
             }
         }
+        Command::MarkUnwitnessed => context.report(move |checker| checker.unwitnessed(office)),
         Command::Recall(..) => context.count("sealed mail recalled"),
         Command::SetWatermark(sender, store::Watermark { floor, .. }) => {
             context.report(move |checker| checker.watermarked(sender, office, floor));

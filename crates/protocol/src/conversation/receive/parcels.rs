@@ -78,6 +78,7 @@ impl Receiver {
             if passed.is_some_and(|passed| Address::of(&content.body) != Some(address(passed))) {
                 return None;
             }
+            let offered = stream.iter().find(|queue| queue.ended.unwrap_or(living) == place.1)?;
             let parcel = Incoming {
                 id: incoming_id(cx, place, seq),
                 order: 0,
@@ -87,7 +88,7 @@ impl Receiver {
                 received_at_ms: content.envelope.sent_at_ms,
                 stored_by: cx.incarnation(),
                 sender_key: standing.era.key,
-                in_doubt: false,
+                in_doubt: Some(place.2) < offered.doubt_below,
                 damaged: false,
                 piece: None,
             };

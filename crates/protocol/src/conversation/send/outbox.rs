@@ -5,7 +5,7 @@ mod chain;
 use super::queue::{Effect, Queue};
 use crate::conversation::context::Context;
 use crate::store::{Command, Contact, Content, Losses, Message, Outgoing, Reason, StoredQueue};
-use crate::wire::{Ack, Control, Known, QueueOffer, Settled};
+use crate::wire::{Ack, Control, Greeting, QueueOffer, Settled};
 use crate::{Incarnation, QueueId, Ranges, StoreId};
 
 /// Streams that have lately had mail stay in the offer, so that their next message needs no new one.
@@ -20,6 +20,8 @@ pub(crate) struct Outbox {
     adopted: Option<Incarnation>,
     /// The store of that incarnation.
     their_store: Option<StoreId>,
+    /// That store may have gone back unnoticed since the last offer before.
+    has_their_gap: bool,
     /// Mail has been sealed for another store since that incarnation was last heard. An offer to it would put that
     /// mail in doubt, so none is made until it is heard again.
     pub awaits_word: bool,
@@ -124,12 +126,13 @@ impl Outbox {
         self.is_outdated = true;
     }
 
-    /// The recipient's living incarnation is now `theirs`, whose store holds all that `vouched_for` did.
-    pub fn on_new_recipient(&mut self, cx: &Context, theirs: Incarnation, vouched_for: Known) {
+    /// The recipient's living incarnation is now `theirs`.
+    pub fn on_new_recipient(&mut self, cx: &Context, theirs: Incarnation, greeting: &Greeting) {
         let last = self.contact.incarnation;
         // Whatever the one adopted before had forgotten is in doubt already.
         let is_enough = |vouched: &Option<Incarnation>| vouched.is_some() && [last, self.adopted].contains(vouched);
-        let may_have_forgotten = last.is_some() && last != Some(theirs) && !vouched_for.iter().any(is_enough);
+        let may_have_forgotten = last.is_some() && last != Some(theirs) && !greeting.vouches_for.iter().any(is_enough);
+        self.has_their_gap = greeting.has_no_gap.is_none();
         if self.adopted.replace(theirs) != Some(theirs) {
             self.their_store = None;
         }
@@ -142,6 +145,17 @@ impl Outbox {
             }
         }
         (self.last_withdrawal, self.is_outdated) = (self.last_withdrawal.max(self.last_settlement), true);
+    }
+
+    /// The recipient's last mail is from an incarnation that this store does not know. If the living one has made offers
+    /// before, that was a twin, and the recipient may since have taken this one for ended and forgotten it.
+    pub fn on_unknown_incarnation(&mut self, cx: &Context) {
+        let living = self.queues.iter_mut().filter(|queue| queue.id.incarnation == cx.incarnation());
+        for queue in living.filter(|queue| was_offered(cx, &self.contact, queue)) {
+            queue.doubt_keyed();
+            queue.doubt_sealed();
+            self.is_outdated = true;
+        }
     }
 
     pub fn losses(&self) -> Losses {
@@ -190,11 +204,12 @@ impl Outbox {
                 !is_same_start && (theirs.is_none() || theirs != StoreId::first(cx.links.roster(), cx.peer))
             }
         };
-        if has_lost_a_store {
-            let undone =
-                self.queues.iter_mut().filter(|queue| cx.lineage.may_have_gone_back_since(queue.id.incarnation));
-            undone.for_each(Queue::doubt_all);
-        }
+        let has_their_gap = self.has_their_gap && self.contact.incarnation != self.adopted;
+        let is_undone = |since| {
+            has_lost_a_store && cx.lineage.may_have_gone_back_since(since)
+                || has_their_gap && cx.lineage.has_lost_or_gap_since(since)
+        };
+        self.queues.iter_mut().filter(|queue| is_undone(queue.id.incarnation)).for_each(Queue::doubt_all);
     }
 
     /// Notes durably who may now show the mail, and lists each stream's queues as far as one frame has room.

@@ -16,7 +16,7 @@ use crate::conversation::routes::Routes;
 use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Losses, Outgoing, Reason, StoredQueue};
 use crate::throughput::Throughput;
-use crate::wire::{Control, Known, Offer};
+use crate::wire::{Control, Greeting, Offer};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Stream, Time};
 use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
@@ -282,8 +282,8 @@ impl Sender {
     }
 
     /// The recipient's living incarnation is now `theirs`, whose store holds all that `vouched_for` did.
-    pub fn on_new_recipient(&mut self, cx: &Context, (theirs, count): (Incarnation, u64), vouched_for: Known) {
-        self.outbox.on_new_recipient(cx, theirs, vouched_for);
+    pub fn on_new_recipient(&mut self, cx: &Context, (theirs, count): (Incarnation, u64), greeting: &Greeting) {
+        self.outbox.on_new_recipient(cx, theirs, greeting);
         // What left on the recipient's card was meant for this very incarnation.
         if self.recipient.has_met() {
             self.suspend(count);
@@ -293,6 +293,10 @@ impl Sender {
         self.window.forget_token();
         self.planning = Planning::default();
         self.note_progress(cx.now);
+    }
+
+    pub fn on_unknown_incarnation(&mut self, cx: &Context) {
+        self.outbox.on_unknown_incarnation(cx);
     }
 
     /// The recipient's report has changed.

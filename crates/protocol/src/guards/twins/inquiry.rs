@@ -42,12 +42,13 @@ impl Inquiry {
     }
 
     /// Jammers can neither delay it, nor hide a twin that is on half of the first relays.
-    pub fn ends_at(&self, links: &Links, has_linked: bool) -> Time {
+    pub fn ends_at(&self, links: &Links, has_linked: bool, awaits_witnesses: bool) -> Time {
         let jammers = jammers(links);
-        if self.answers.values().filter(|answer| answer.is_among_first && answer.is_empty).count() > 3 * jammers {
+        let empty = self.answers.values().filter(|answer| answer.is_among_first && answer.is_empty).count();
+        if empty > 3 * jammers && !awaits_witnesses {
             return Time::ZERO;
         }
-        // A busy twin has lately spoken on only some of its links, so every relay is heard.
+        // A busy twin has lately spoken on only some of its links, and after days off few relays remember the office. So every relay is heard.
         if !has_linked {
             return Time::MAX;
         }

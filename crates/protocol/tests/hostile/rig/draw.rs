@@ -102,6 +102,7 @@ impl<'a> Draw<'a> {
     pub fn greeting(&mut self) -> Greeting {
         let [knew, vouches_for] = [(); 2].map(|()| [self.maybe(Self::incarnation), self.maybe(Self::incarnation)]);
         Greeting {
+            has_no_gap: self.maybe(|_| true),
             knew,
             vouches_for,
             last_received: self.maybe(Self::latest),

@@ -53,7 +53,8 @@ impl Driver {
     }
 
     pub fn on(mut tables: MemoryTables, network: &Founded, index: usize, config: OfficeConfig) -> Self {
-        let (incarnation, roster) = (Incarnation(1000 + index as u64), network.roster.clone());
+        let starts = tables.header.start.map_or(0, |last| last.number + 1);
+        let (incarnation, roster) = (Incarnation(1000 + index as u64 + 10 * starts), network.roster.clone());
         let scratch = ScratchDisk::default();
         Self {
             office: Office::new(&network.offices[index], roster, config, incarnation, tables.open(), Time::ZERO)
@@ -84,7 +85,10 @@ impl Driver {
     }
 
     pub fn accept(&mut self, now: Time, to: OfficeId, len: usize) -> MessageId {
-        let content = content(self.accepted.len() as u64, len);
+        self.accept_content(now, to, content(self.accepted.len() as u64, len))
+    }
+
+    pub fn accept_content(&mut self, now: Time, to: OfficeId, content: Content) -> MessageId {
         self.apply(
             now,
             &Command::Accept(vec![Draft {

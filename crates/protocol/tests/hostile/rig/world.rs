@@ -22,6 +22,8 @@ pub struct World {
     pub victim: Driver,
     pub friend: Driver,
     pub thief: Thief,
+    /// Nothing that the victim says reaches the friend.
+    pub is_friend_deaf: bool,
     /// What the relays hold.
     pub roster: Roster,
     /// The relay that hostile frames come from. It forwards honestly, but answers no `Sync`.
@@ -48,6 +50,7 @@ impl World {
             victim: Driver::on(store, network, 0, OfficeConfig { key_ahead: true, ..victims_config }),
             friend: Driver::new(network, 1, OfficeConfig { key_ahead: true, ..OfficeConfig::default() }),
             thief: Thief::new(network),
+            is_friend_deaf: false,
             roster: network.roster.clone(),
             jammer: network.roster.relays().next().unwrap().0,
             in_transit: VecDeque::new(),
@@ -186,6 +189,7 @@ impl World {
                 }
                 match to {
                     STOLEN if from == VICTIM => self.thief.hear(body),
+                    FRIEND if self.is_friend_deaf => {}
                     VICTIM | FRIEND => {
                         self.enqueue(to, via.unwrap_or(slot), &Frame::Deliver { from, via: via.map(|_| slot), body });
                     }

@@ -103,7 +103,8 @@ impl Process {
         lacks_names.then(|| store.name_keys(roster)).transpose()?;
         store.add_writers(settings.threads / 2)?;
         let clock = store.clock();
-        let office = Office::new(identity, roster.clone(), config(settings), incarnation, stored, clock.now())?;
+        let start = (incarnation, u64::from_le_bytes(store::random()?));
+        let office = Office::new(identity, roster.clone(), config(settings), start, stored, clock.now())?;
         let [_, life] = config(settings).tuning.office.abandoned_after;
         let share_log =
             ShareFiles::open(&data, &key, life).with_context(|| format!("cannot use {}", data.display()))?;

@@ -61,6 +61,8 @@ pub enum Warning {
     OutboxLost { to: OfficeName, last: MessageId },
     #[error("{0} holds messages from this one that this disk has no record of sending: it was rolled back")]
     OutboxRolledBack(OfficeName),
+    #[error("{0} has had mail under this office's ids that it never wrote: its key is stolen, so have it revoked")]
+    Impersonated(OfficeName),
     #[error(
         "{from} has replaced or restored its store; its last message to arrive was {last}, and later ones may be lost"
     )]

@@ -21,6 +21,7 @@ const OLD_PIECE: u8 = 9;
 const STREAM: u8 = 12;
 const PIECE: u8 = 14;
 const KEEP_FOR: u8 = 15;
+const PASSWORD: u8 = 16;
 
 /// Orders turns on a link. The most pressing sorts first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,6 +53,8 @@ pub struct Envelope {
     pub position: Option<u64>,
     /// When its office accepted it, in milliseconds since 1970.
     pub sent_at_ms: Option<u64>,
+    /// The same in all that one start of an office accepts for one recipient. A thief of its key does not know it.
+    pub password: Option<u64>,
     pub part: Option<Part>,
     pub piece: Option<Piece>,
     /// For a piece that is not the last: the time to its deadline when it was accepted, in seconds.
@@ -100,6 +103,7 @@ impl Envelope {
             (SENT_AT, "time", self.sent_at_ms),
             (STREAM, "stream", self.stream),
             (KEEP_FOR, "time to keep", self.keep_for_s),
+            (PASSWORD, "password", self.password),
         ];
         for (kind, name, number) in numbers {
             number.iter().for_each(|number| visit(kind, name, &number.to_le_bytes()));
@@ -127,7 +131,7 @@ impl Envelope {
 
     /// `None` if a field is cut short, malformed or given twice.
     pub fn decode(mut bytes: &[u8]) -> Option<Envelope> {
-        let (mut envelope, mut seen) = (Envelope::default(), 0u16);
+        let (mut envelope, mut seen) = (Envelope::default(), 0u32);
         while let [kind, len, rest @ ..] = bytes {
             let value;
             (value, bytes) = rest.split_at_checked(usize::from(*len))?;
@@ -143,6 +147,7 @@ impl Envelope {
                 (POSITION, _) => envelope.position = Some(number()?),
                 (STREAM, _) => envelope.stream = Some(number()?),
                 (KEEP_FOR, _) => envelope.keep_for_s = Some(number()?),
+                (PASSWORD, _) => envelope.password = Some(number()?),
                 (SENT_AT, _) => envelope.sent_at_ms = Some(number()?),
                 (PART, _) => envelope.part = Some(postcard::from_bytes(value).ok()?),
                 (OLD_PIECE, _) => envelope.old_piece = Some(postcard::from_bytes(value).ok()?),

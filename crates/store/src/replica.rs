@@ -91,7 +91,7 @@ impl Commit<'_> {
         if self.totals.header.start.is_some_and(|start| start.incarnation == incarnation) {
             return Ok(());
         }
-        self.apply_in(Context { incarnation, ..self.context() }, &Command::Start { key }).map(drop)
+        self.apply_in(Context { incarnation, ..self.context() }, &Command::Start { key, salt: None }).map(drop)
     }
 
     pub fn apply_logged(

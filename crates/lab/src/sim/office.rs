@@ -274,7 +274,7 @@ impl OfficeNode {
         let (config, now) = (self.config.clone(), self.disk.running_time);
         let audience = match self.member_lag {
             None => Audience::Office(Box::new(
-                Office::new(identity, roster, config, incarnation, stored, now)?
+                Office::new(identity, roster, config, (incarnation, !incarnation.0), stored, now)?
                     .with_scratch(HeapScratch)
                     .with_share_log(self.disk.share_log.open(), self.disk.share_log.names()),
             )),
@@ -298,7 +298,7 @@ impl OfficeNode {
         let process = self.process.insert(process);
         if self.member_lag.is_some() {
             context.started_at = context.now();
-            process.issue(Issuer::Client, Command::Start { key: store::Era::key_hash(identity.public()) });
+            process.issue(Issuer::Client, Command::Start { key: store::Era::key_hash(identity.public()), salt: None });
             self.commit(context, 1);
         }
         Ok(())

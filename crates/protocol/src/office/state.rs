@@ -27,19 +27,20 @@ use splitmesh_roster::{Identity, OfficeId, Roster};
 use std::cell::OnceCell;
 
 impl Office {
-    /// Its first task is [`Command::Start`], which the driver must apply before any `Accept`.
+    /// Its first task is [`Command::Start`], which the driver must apply before any `Accept`. `salt` must be
+    /// random and secret.
     pub fn new(
         identity: &Identity,
         roster: Roster,
         config: OfficeConfig,
-        incarnation: Incarnation,
+        (incarnation, salt): (Incarnation, u64),
         stored: Stored,
         now: Time,
     ) -> Result<Self, StartError> {
         let key = short_hash(&identity.public().0);
-        let living = Start::after(&stored.header, incarnation, key);
+        let living = Start::after(&stored.header, incarnation, key, Some(salt));
         let mut office = Self::empty(identity, roster, config, living, incarnation.0, &stored, now)?;
-        office.events.apply(Command::Start { key });
+        office.events.apply(Command::Start { key, salt: Some(salt) });
         office.handle_events(office.id());
         office.restore(stored);
         Ok(office)

@@ -12,7 +12,9 @@ pub(crate) use room::Need;
 
 use super::{Place, QueueKey};
 use crate::conversation::Context;
-use crate::store::{Command, Content, Cursor, Era, Fit, Handling, Incoming, StoredInbox, Watermark, inbox_disk_for};
+use crate::store::{
+    Authors, Command, Content, Cursor, Era, Fit, Handling, Incoming, StoredInbox, Watermark, inbox_disk_for,
+};
 use crate::wire::Latest;
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
 use splitmesh_sharing::Priority;
@@ -35,6 +37,8 @@ pub(crate) struct Cursors {
     queues: BTreeMap<QueueKey, Box<Queue>>,
     /// Each channel's queue with the highest rank, sorted by [`Stream::by_name`].
     latest: Vec<(Stream, QueueKey)>,
+    /// Over all of each incarnation's queues, since a message in one can shut out another's with the same id.
+    authors: Vec<(Incarnation, Authors)>,
     watermark: Option<Box<Watermark>>,
     /// The queues of the last offer, sorted, each with whether it left out more of that stream. They are never forgotten.
     offered: Box<[(QueueKey, bool)]>,
@@ -67,6 +71,7 @@ impl Cursors {
         }
         self.rebook(key, |bytes| bytes + inbox.bytes);
         self.may_have_unfinished |= cursor.unfinished.is_some();
+        cursor.authors.into_iter().for_each(|authors| self.note_authors(id.incarnation, authors));
         self.queues.insert(key, Box::new(Queue { cursor, inbox, ..Queue::default() }));
     }
 
@@ -74,6 +79,13 @@ impl Cursors {
     pub fn restore_watermark(&mut self, watermark: Watermark) {
         self.top_rank = self.top_rank.max(watermark.floor.map_or(0, |floor| floor.rank));
         self.watermark = Some(Box::new(watermark));
+    }
+
+    fn note_authors(&mut self, incarnation: Incarnation, authors: Authors) {
+        match self.authors.iter_mut().rfind(|(known, _)| *known == incarnation) {
+            Some((_, earlier)) => *earlier = authors.and(Some(*earlier)),
+            None => self.authors.push((incarnation, authors)),
+        }
     }
 
     fn watermark(&self) -> &Watermark {
@@ -194,6 +206,8 @@ impl Cursors {
 
     pub fn deliver(&mut self, cx: &mut Context, due: Due, id: MessageId, content: Content, era: Era) {
         let (key, position) = ((due.place.0, due.place.1), due.place.2);
+        let authors = self.queues.entry(key).or_default().cursor.note_author(&content.envelope);
+        self.note_authors(id.incarnation, authors);
         let mut rank = 0;
         if self.make_way(cx, due.place, id.seq, &content.envelope, content.body.len()) == Fit::Stray {
             self.change(due.place, |queue, _| {

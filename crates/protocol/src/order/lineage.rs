@@ -170,6 +170,7 @@ mod tests {
             stopped_cleanly: false,
             is_unwitnessed: false,
             accepted_before: None,
+            secret: None,
         };
         let stored = Stored { starts: vec![start(0, 1, 5), start(1, 2, 0), start(2, 2, 1)], ..Stored::default() };
         let lineage = Lineage { former_keys: vec![7, 1], ..Lineage::new(OfficeId(0), &stored, start(3, 2, 0)) };

@@ -282,6 +282,8 @@ pub fn number<T: Tables>(
         piece: draft.content.envelope.piece,
     };
     let envelope = &mut draft.content.envelope;
+    envelope.password =
+        tables.header().start.and_then(|start| start.password_for(draft.to)).filter(|_| !stream.is_of_parcels());
     envelope.stream = stream.number_for(envelope);
     (envelope.position, envelope.sent_at_ms) = ((position != seq).then_some(position), Some(message.sent_at_ms));
     (message, draft)

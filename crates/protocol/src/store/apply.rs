@@ -63,7 +63,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Release { ids, forgets } => return outbox::release(tables, ids, *forgets),
         Command::MarkDamaged(id) => return inbox::mark_damaged(tables, *id),
 
-        Command::Start { key } => start(tables, context, *key)?,
+        Command::Start { key, salt } => start(tables, context, *key, *salt)?,
         Command::Stop => tables.header().start.iter_mut().for_each(|start| start.stopped_cleanly = true),
         Command::MarkUnwitnessed => tables.header().start.iter_mut().for_each(|start| start.is_unwitnessed = true),
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
@@ -98,11 +98,11 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
     Ok(Vec::new())
 }
 
-fn start<T: Tables>(tables: &mut T, context: &Context, key: u64) -> Result<(), T::Error> {
+fn start<T: Tables>(tables: &mut T, context: &Context, key: u64, salt: Option<u64>) -> Result<(), T::Error> {
     tables.header().outbox_bytes = tables.usage().bytes();
     let header = tables.header();
     let last = header.start;
-    let start = Start::after(header, context.incarnation, key);
+    let start = Start::after(header, context.incarnation, key, salt);
     header.start = Some(start);
     header.clock_offset = header.clock_offset.map(|(offset, _)| (offset, false));
     if let Some(last) = last {
@@ -126,8 +126,10 @@ fn set_epoch_state<T: Tables>(tables: &mut T, epoch_state: EpochState) {
 
 impl Start {
     /// A plain restart stays within its epoch. A new key begins afresh.
-    pub(crate) fn after(header: &Header, incarnation: crate::Incarnation, key: u64) -> Start {
+    pub(crate) fn after(header: &Header, incarnation: crate::Incarnation, key: u64, salt: Option<u64>) -> Start {
         let (last, accepted_before) = (header.start, Some(header.accepted));
+        let material = [&header.stream_key.0[..], &incarnation.0.to_le_bytes(), &salt.unwrap_or(0).to_le_bytes()];
+        let secret = Some(crate::ids::short_hash(&material.concat()));
         let era = last.map(|last| last.era).filter(|era| era.key == key).unwrap_or(Era { key, epoch: 0 });
         let number = last.map_or(0, |last| last.number + 1);
         Start {
@@ -138,6 +140,7 @@ impl Start {
             stopped_cleanly: false,
             is_unwitnessed: false,
             accepted_before,
+            secret,
         }
     }
 }

@@ -28,6 +28,8 @@ pub enum Command {
     /// An incarnation's first command, which must come before any `Accept`. `key` is the hash in its [`Era`].
     Start {
         key: u64,
+        /// Random, so that no earlier copy of the store gives its secret away. Members have none.
+        salt: Option<u64>,
     },
     /// An incarnation's last command, once the office has been dropped and all that it issued is applied.
     Stop,

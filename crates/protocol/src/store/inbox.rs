@@ -31,6 +31,7 @@ pub fn deliver<T: Tables>(
     if !cursor.can_deliver(position) && !is_planted(Bug::ReleaseOutOfOrder) {
         return Err(Inconsistent(format!("message {id} is not the next of its channel")).into());
     }
+    cursor.note_author(&content.envelope);
     // Only a stolen sender gives one id to two messages. The second is dropped.
     let is_second = tables.incoming(id)?.is_some();
     let fit =

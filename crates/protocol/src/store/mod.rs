@@ -7,6 +7,7 @@ mod accept;
 mod applied;
 mod applier;
 mod apply;
+mod authors;
 mod claims;
 mod command;
 mod inbox;
@@ -30,6 +31,7 @@ mod watermark;
 pub use applied::{AfterChanges, Applied};
 pub use applier::{Applier, Issuer};
 pub use apply::apply;
+pub use authors::Authors;
 pub use claims::{Candidate, Claim, DecidedClaims, Decision, LeaseEnd};
 pub use command::{
     Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, ParcelWord, Refusal, RetryKey, Secret,

@@ -1,6 +1,6 @@
 //! What the tables hold. Enums are stored by position, so new variants go at the end.
 
-use super::{Account, Amount, Charge, Rejections, Unfinished};
+use super::{Account, Amount, Authors, Charge, Rejections, Unfinished};
 use crate::ids::short_hash;
 use crate::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, StreamKey, Time};
 use bytes::Bytes;
@@ -105,6 +105,8 @@ pub struct Start {
     pub is_unwitnessed: bool,
     /// How many messages the store had accepted as it began. `None` before version 0.6.
     pub accepted_before: Option<u64>,
+    /// Its mail's passwords follow from this. `None` before version 0.6.
+    pub secret: Option<u64>,
 }
 
 /// The office's key has been brought back, and its starts from this one on have run since.
@@ -530,6 +532,8 @@ pub struct Cursor {
     pub channel: Option<Stream>,
     pub unfinished: Option<Box<Unfinished>>,
     pub rejections: Option<Box<Rejections>>,
+    /// Of all the mail that it has delivered.
+    pub authors: Option<Authors>,
 }
 
 impl Cursor {
@@ -550,6 +554,10 @@ impl Cursor {
     pub(crate) fn lose(&mut self, position: u64) {
         self.write_off(position..position + 1);
         self.lost.insert(position..position + 1);
+    }
+
+    pub(crate) fn note_author(&mut self, envelope: &Envelope) -> Authors {
+        *self.authors.insert(Authors::of(envelope.password).and(self.authors))
     }
 
     /// The first of the positions that it has skipped since its last delivery.

@@ -14,7 +14,7 @@ fn a_start_without_mail_is_remembered_for_256_more_and_one_with_mail_for_good() 
     for number in 0..300 {
         let (office, incarnation) = (OfficeId(0), Incarnation(number));
         let context = Context { office, incarnation, now: Time::ZERO, wall_clock: Time::ZERO, limits };
-        apply(&mut tables, &context, &Command::Start { key: 0 }).unwrap();
+        apply(&mut tables, &context, &Command::Start { key: 0, salt: None }).unwrap();
         if number == 3 {
             apply(&mut tables, &context, &Command::Accept(vec![draft.clone()])).unwrap();
         }

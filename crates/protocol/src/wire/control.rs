@@ -1,7 +1,7 @@
 //! The one control frame between offices. Each part states facts in full, so losing or repeating one is harmless.
 
 use super::{Bits, LinkReport, Token, TransferId};
-use crate::store::Era;
+use crate::store::{Authors, Era};
 use crate::{Incarnation, Ranges, StoreId, Stream};
 use minicbor::{Decode, Encode};
 use splitmesh_flow::{OperatorId, Slot};
@@ -340,6 +340,9 @@ pub struct QueueAck {
     /// Of the collected, those that the application did not take, with its words.
     #[n(20)]
     pub rejected: Option<Vec<(Ranges, String)>>,
+    /// Of all that it has delivered from this queue's incarnation.
+    #[n(15)]
+    pub authors: Option<Authors>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -4,10 +4,10 @@ use crate::rig::driver::content;
 use crate::rig::thief::{Thief, holding, manifest, queue_offer};
 use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::{NETWORK, TICK};
-use splitmesh_protocol::store::Progress;
+use splitmesh_protocol::store::{Command, Content, Progress, Reason};
 use splitmesh_protocol::wire::{Ack, Address, Author, Frame, Manifest, Offer, tag_key};
-use splitmesh_protocol::{Incarnation, OfficeConfig, Time};
-use splitmesh_sharing::Shape;
+use splitmesh_protocol::{Incarnation, OfficeConfig, Time, Warning};
+use splitmesh_sharing::{Envelope, Shape};
 
 const START: Incarnation = Incarnation(0);
 
@@ -100,25 +100,36 @@ fn an_offices_own_key_forges_no_offer_to_it() {
     }));
 }
 
-/// An open bug. A receipt names positions, and no content.
-#[test]
-#[should_panic(expected = "reads delivered, though the thief's came in its place")]
-fn a_senders_stolen_key_makes_none_of_its_mail_read_delivered() {
+/// The thief has the friend's key. It sends `forged` under the id of the friend's next message, and is there first.
+fn assert_not_read_delivered(forged: impl FnOnce(&Content) -> Content) {
     let (mut world, network) = (World::new(&NETWORK, OfficeConfig::default()), NETWORK.roster.network());
-    world.send(FRIEND, VICTIM, 100);
+    let first = world.send(FRIEND, VICTIM, 100);
     world.run_for(Time::from_secs(2));
     let identity = NETWORK.offices[FRIEND.0 as usize].clone();
     let secret = identity.agree(NETWORK.roster.office(VICTIM).unwrap().key).unwrap();
     world.thief.key = tag_key(&secret, network, FRIEND, VICTIM);
     world.thief.author = Author { identity, network, address: Address { from: FRIEND, to: VICTIM } };
     let id = world.send(FRIEND, VICTIM, 100);
-    for body in world.thief.message(id.incarnation, id.seq, Shape::new(3, 1, 2, 4096).unwrap(), 99) {
+    let forged = forged(&world.friend.accepted[1].1);
+    for body in world.thief.carry(id.incarnation, id.seq, Shape::new(3, 1, 2, 4096).unwrap(), &forged) {
         world.jam(&Frame::Deliver { from: FRIEND, via: None, body: &body }.encode());
     }
     world.run_for(Time::from_secs(10));
-    assert!(
-        world.victim.inbox.contains(&world.friend.accepted[1])
-            || world.friend.sent(id).message.progress != Progress::Delivered,
-        "the true message reads delivered, though the thief's came in its place"
-    );
+    assert_eq!(world.victim.inbox.last(), Some(&(id, forged)));
+    let failed = Progress::Failed { reason: Reason::Superseded, maybe_delivered: true };
+    assert_eq!(world.friend.sent(id).message.progress, failed, "the thief's came in its place");
+    assert!(world.friend.warnings.iter().any(|warning| matches!(warning, Warning::Impersonated(_))));
+    world.victim.apply(world.now, &Command::Collect(vec![first, id]));
+    world.run_for(Time::from_secs(10));
+    assert_eq!([first, id].map(|id| world.friend.sent(id).message.progress), [Progress::Collected, failed]);
+}
+
+#[test]
+fn a_senders_stolen_key_makes_none_of_its_mail_read_delivered() {
+    assert_not_read_delivered(|_| content(9, 99));
+    // All but the password is right.
+    assert_not_read_delivered(|true_one| {
+        let password = true_one.envelope.password.map(|password| !password);
+        Content { envelope: Envelope { password, ..true_one.envelope.clone() }, ..true_one.clone() }
+    });
 }

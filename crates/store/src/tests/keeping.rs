@@ -195,7 +195,7 @@ fn a_train_has_one_ledger_until_its_last_message_is_packed() {
 fn a_store_knows_whether_it_is_the_first_a_replacement_or_a_copy() {
     let epoch_state = |dir: &Path| {
         let (mut store, stored) = open(dir, 1).unwrap();
-        apply(&mut store, [Command::Start { key: 1 }]);
+        apply(&mut store, [Command::Start { key: 1, salt: None }]);
         stored.header.epoch_state
     };
     let [first, copy, empty] = [(); 3].map(|()| tempfile::tempdir().unwrap());

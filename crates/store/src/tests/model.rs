@@ -103,8 +103,11 @@ fn the_same_commands_give_the_same_changes_and_the_same_start() {
             for steps in (0..20).map(|commit| start * 100 + commit * 5..start * 100 + commit * 5 + 5) {
                 let mut commit = store.begin().unwrap();
                 for step in steps {
-                    let command =
-                        if step % 100 == 0 { Command::Start { key: 1 } } else { command(seed, step, &mut model) };
+                    let command = if step % 100 == 0 {
+                        Command::Start { key: 1, salt: Some(step) }
+                    } else {
+                        command(seed, step, &mut model)
+                    };
                     let now = Time::from_secs(step * 30);
                     let context = Context {
                         office: ME,

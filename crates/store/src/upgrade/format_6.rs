@@ -98,7 +98,7 @@ impl From<old::Totals> for Totals {
             outbox_bytes: old.header.outbox_bytes,
             inbox_messages: old.header.inbox_messages,
             inbox_bytes: old.header.inbox_bytes,
-            start: old.header.start,
+            start: old.header.start.map(Start::from),
             epoch_state: old.header.epoch_state,
             clock_offset: old.header.clock_offset,
             stream_key: old.header.stream_key,
@@ -160,13 +160,34 @@ impl From<old::InboxRow> for InboxRow {
 
 impl From<old::Start> for Start {
     fn from(old::Start { number, incarnation, era, had_mail, stopped_cleanly }: old::Start) -> Self {
-        Self { number, incarnation, era, had_mail, stopped_cleanly, is_unwitnessed: false, accepted_before: None }
+        Self {
+            number,
+            incarnation,
+            era,
+            had_mail,
+            stopped_cleanly,
+            is_unwitnessed: false,
+            accepted_before: None,
+            secret: None,
+        }
     }
 }
 
 impl From<old::Cursor> for Cursor {
     fn from(old::Cursor { next, skipped, lost, known_from, rank, era, last_seq, channel }: old::Cursor) -> Self {
-        Self { next, skipped, lost, known_from, rank, era, last_seq, channel, unfinished: None, rejections: None }
+        Self {
+            next,
+            skipped,
+            lost,
+            known_from,
+            rank,
+            era,
+            last_seq,
+            channel,
+            unfinished: None,
+            rejections: None,
+            authors: None,
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! One queue of a sender's outbox. Its messages stay on disk, and only their positions are kept here.
 
 mod copies;
+mod impostors;
 
 use crate::Task;
 use crate::conversation::context::Context;
@@ -492,6 +493,7 @@ impl Queue {
         if ack.has_gone_back == Some(true) {
             cx.warn_about_peer(Warning::RecipientRolledBack);
         }
+        let ack = &*self.discount_impostors(cx, ack);
         let (reopened, ack) = (self.reopened.clone(), &*self.reopen(ack));
         let fates = self.read(cx, ack, &self.unresolved, is_next);
         let mut effect = self.record(cx, ack, &fates);

@@ -1,7 +1,9 @@
 //! Draws hostile values from a script's bytes. Numbers are mostly small, so that they meet, and sometimes extreme.
 
+use super::thief::victims_authors;
 use arbitrary::{Arbitrary, Unstructured};
 use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_protocol::store::Authors;
 use splitmesh_protocol::store::Era;
 use splitmesh_protocol::wire::{
     Ack, Bits, Demand, Frame, Greeting, Latest, LinkReport, Manifest, Offer, QueueAck, StartRank,
@@ -158,6 +160,7 @@ impl<'a> Draw<'a> {
     /// `offer` and `transfers` are what the victim has really sent.
     pub fn ack(&mut self, offer: Option<u64>, transfers: &[TransferId]) -> Ack {
         let queues = self.some(|draw| QueueAck {
+            authors: draw.maybe(|draw| Authors(draw.number())).or(victims_authors()),
             forgotten: draw.maybe(Self::latest),
             stream: draw.stream(),
             ended: draw.maybe(Self::incarnation),

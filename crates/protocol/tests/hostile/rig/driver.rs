@@ -57,7 +57,7 @@ impl Driver {
         let (incarnation, roster) = (Incarnation(1000 + index as u64 + 10 * starts), network.roster.clone());
         let scratch = ScratchDisk::default();
         Self {
-            office: Office::new(&network.offices[index], roster, config, incarnation, tables.open(), Time::ZERO)
+            office: Office::new(&network.offices[index], roster, config, (incarnation, 7), tables.open(), Time::ZERO)
                 .unwrap()
                 .with_scratch(scratch.clone()),
             _scratch: scratch,

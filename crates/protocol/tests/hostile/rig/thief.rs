@@ -1,7 +1,9 @@
 //! Whoever holds a stolen office's key: all that it says is well tagged.
 
+use super::driver::Driver;
 use super::driver::{Seeded, content};
 use super::world::{STOLEN, VICTIM};
+use splitmesh_protocol::store::Authors;
 use splitmesh_protocol::store::Content;
 use splitmesh_protocol::wire::{
     Address, Author, Body, Control, Manifest, QueueAck, QueueOffer, Serial, ShareFrame, TransferId, tag_key,
@@ -9,6 +11,7 @@ use splitmesh_protocol::wire::{
 use splitmesh_protocol::{Incarnation, Ranges, Stream};
 use splitmesh_roster::founding::Founded;
 use splitmesh_sharing::{Key, STRIPE_LEN, Shape, Signed, TagKey, Threads, Train, hash_to_sign, split};
+use std::sync::LazyLock;
 
 pub struct Thief {
     pub key: TagKey,
@@ -55,9 +58,21 @@ pub fn queue_offer(ended: Option<u64>, owed: impl Into<Ranges>, end: u64) -> Que
     }
 }
 
+/// What the thief can read in any message that the victim's first start sends it.
+pub fn victims_authors() -> Option<Authors> {
+    static AUTHORS: LazyLock<Authors> = LazyLock::new(|| {
+        let mut victim = Driver::new(&crate::NETWORK, 0, Default::default());
+        victim.do_tasks(Default::default());
+        victim.accept(Default::default(), STOLEN, 0);
+        Authors::of(victim.accepted[0].1.envelope.password)
+    });
+    Some(*AUTHORS)
+}
+
 /// All of the default stream below `next` is in the inbox.
 pub fn holding(next: u64) -> QueueAck {
     QueueAck {
+        authors: victims_authors(),
         forgotten: None,
         reopens_from: None,
         has_gone_back: None,

@@ -167,6 +167,7 @@ impl Queue {
     /// A receipt may be old, so unlike an ack it never shows what the living recipient holds. With `is_next`, no
     /// earlier queue of its stream has pending mail.
     pub fn on_receipt(&mut self, cx: &mut Context, told: &QueueAck, is_next: bool) -> Effect {
+        let told = &*self.discount_impostors(cx, told);
         let (told, undelivered) = (&*self.reopen(told), self.rows.unsettled.difference(&self.rows.delivered));
         // Overdue mail may have arrived too. It need not be told of before what follows it, but waits for what precedes it.
         let mut fates = self.read(cx, told, &if is_next { self.pending() } else { undelivered.clone() }, is_next);

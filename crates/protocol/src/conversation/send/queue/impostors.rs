@@ -1,0 +1,34 @@
+//! Keeps the recipient's word on a thief's mail from being taken for its word on this office's.
+
+use super::Queue;
+use crate::conversation::context::Context;
+use crate::store::Authors;
+use crate::wire::QueueAck;
+use crate::{Ranges, Warning};
+use std::borrow::Cow;
+
+impl Queue {
+    /// If the recipient has had another's mail under this incarnation's ids, nobody knows which of them were this
+    /// office's. The ack then says of all that had yet to be delivered that it was skipped, and may have arrived.
+    pub(super) fn discount_impostors<'a>(&mut self, cx: &mut Context, ack: &'a QueueAck) -> Cow<'a, QueueAck> {
+        let password = cx.lineage.start(self.id.incarnation).and_then(|start| start.password_for(cx.peer));
+        if password.is_none() || self.id.stream.is_of_parcels() || ack.authors == Some(Authors::of(password)) {
+            return Cow::Borrowed(ack);
+        }
+        let arrived: Ranges =
+            [&ack.uncollected, &ack.collected].into_iter().chain(&ack.lost).flat_map(Ranges::iter).collect();
+        let doubtful = arrived.intersection(&self.rows.unsettled).difference(&self.rows.delivered);
+        if doubtful.is_empty() {
+            return Cow::Borrowed(ack);
+        }
+        cx.warn_about_peer(Warning::Impersonated);
+        self.doubt_all();
+        let mut ack = ack.clone();
+        [&mut ack.uncollected, &mut ack.collected]
+            .into_iter()
+            .chain(&mut ack.lost)
+            .for_each(|it| it.remove_all(&doubtful));
+        ack.skipped.insert_all(&doubtful);
+        Cow::Owned(ack)
+    }
+}

@@ -50,7 +50,7 @@ failed mail would still be replayed.
 
 **What is left.** A relay that is replaced takes its file with it. At 5% an hour, enough of the 25 that heard of the last deliveries are left for about a day, and of the 240 that heard of a start for about three.
 And the relays have not heard if every delivery that a snapshot undoes came in the last 30 s before a crash, just after another. Both cases also need a mailbox or another office that went back.
-`tests/bugs/known/new_relays_miss_a_rollback.py` is expected to fail.
+[Unwitnessed starts](../unwitnessed.md) later mended `tests/bugs/known/new_relays_miss_a_rollback.py`.
 
 **Set aside.** An office could take itself for rolled back whenever too few relays remember it. That would void or mark all the held mail of every office that was off for a long weekend, which is what mailboxes are for.
 Making each delivery wait for a quorum of relays would close the last 30 s, at a round trip and 25 frames for each. Neither was built.

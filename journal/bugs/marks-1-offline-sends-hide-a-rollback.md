@@ -16,5 +16,5 @@ It reads this off its outbox: the lowest order among the mail of any later start
 
 **Set aside.** The tester's guess, to ask with the counts as they were at the start. One more restart with no link would hide the rollback again.
 
-**What is left.** Offline mail that has already failed at its deadline before that restart is not in the outbox, and still counts. [Lost ledgers](marks-2-queued-mail-hides-a-rollback.md) can then hide behind it.
-That takes seven days of running with no link. The simulator's `mail_that_expires_with_no_link_hides_no_rollback_from_the_relays` is expected to fail.
+**Mended later.** Offline mail that had already failed at its deadline before that restart was not in the outbox, and still counted. [Lost ledgers](marks-2-queued-mail-hides-a-rollback.md) could then hide behind it.
+Each start now stores the count that it began with. The simulator's `mail_that_expires_with_no_link_hides_no_rollback_from_the_relays` shows it.

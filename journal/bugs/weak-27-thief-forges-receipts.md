@@ -26,5 +26,4 @@ hash of what it delivered in each queue, and signs it in its receipts. The thief
 its copies, reports that mail as in doubt, and warns of a stolen key. Salt the hash from the payload, so it confirms no guess. The cost is about 32
 bytes for each cursor and acknowledged queue. Forged mail still arrives.
 
-**That fix was not built.** It changes the stored cursor, and needs a rule for cursors from before the upgrade, for skips and for rollbacks at either end. The hostile
-`a_senders_stolen_key_makes_none_of_its_mail_read_delivered` shows the bug, and is expected to fail.
+**A simpler one was built:** [passwords](../passwords.md). The hostile `a_senders_stolen_key_makes_none_of_its_mail_read_delivered` shows it.

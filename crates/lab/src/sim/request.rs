@@ -63,8 +63,14 @@ impl Request {
 
     /// Leaves out the fields that the sender's store fills in.
     pub fn is_carried_by(&self, content: &Content) -> bool {
-        let envelope =
-            Envelope { stream: None, position: None, sent_at_ms: None, piece: None, ..content.envelope.clone() };
+        let envelope = Envelope {
+            stream: None,
+            position: None,
+            sent_at_ms: None,
+            password: None,
+            piece: None,
+            ..content.envelope.clone()
+        };
         envelope == self.envelope() && content.body == self.body()
     }
 }

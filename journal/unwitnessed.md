@@ -1,0 +1,33 @@
+# Rollbacks that no relay remembers
+
+## The problem
+
+Only relays can tell a snapshot from time off, and 5% of them leave each hour. In 0.5 their silence counted as "no rollback". So after about three days, or one after a crash, two offices that had both gone back
+showed collected mail again with no mark ([the bug](bugs/known-14-mailbox-replays-after-rollback.md)).
+
+## The design
+
+Silence now counts as doubt. A start is witnessed only if more relays than there are jammers bear its store out. Otherwise it stores that it was not.
+
+Doubt at one end marks nothing new, since the other end remembers. Mail is marked when both ends of a leg may have lost a run since they met. A mailbox is always on, so its starts are witnessed, and an
+office that was off for a month gets its held mail unmarked. A mailbox's doubt of a parcel used to be dropped when the parcel was opened. It now marks the message.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Peers and observers echo each office's commit number, and the relays' file goes, as first planned | Not built. In `mailbox_replays_after_rollback` the only peer has gone back too, and the sender is off, so nobody but relays could echo. It would have reopened that and `both_disks_go_back`. The file and its syncs stay. |
+| An unwitnessed start claims an epoch | Not built. It voids the held mail of every office that was off for a long weekend, and fails its audits. |
+| Every crash is a doubt too, at both ends | Built first. It closed the last 30 s before a crash as well. But `after_a_crash_only_what_was_under_way_is_marked` then had 13 messages marked in place of 3, and so would any two offices whose shifts end in power cuts. |
+| A crash is a doubt unless the relays had heard of all that the store holds | Kept. |
+
+## Costs
+
+- After a clean stop, a start that has too few witnesses among its first relays waits for most of its links before it serves.
+- Mail is marked that waited at its sender while both offices were off for over three days, and so is a parcel that was under way when its recipient crashed.
+
+## What is left
+
+- Both offices go back to a moment at which the relays had heard of everything, and lose only what came in the pause after it, which is 30 s at most. The simulator's
+  `mail_is_marked_though_both_rollbacks_undo_only_what_no_relay_had_heard_of` is expected to fail.
+- A mailbox that lies can replay a parcel to a recipient whose rollback went unnoticed.

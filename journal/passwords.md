@@ -19,6 +19,8 @@ The secret is stored with the start. So a start of 0.5 has none, and its mail is
 
 The ack's hash covers all the incarnation's queues. The first draft had one for each queue, and then a thief's message in another channel could shut out the true one with the same id, unseen.
 
+The second had a list of incarnations in each conversation, which broke two limits on idle memory by 19 and 60 bytes. Now the cursors compare theirs when one changes.
+
 ## Costs and limits
 
 - 10 bytes in each payload and about as many in each acknowledged queue.

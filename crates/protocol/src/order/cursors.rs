@@ -12,12 +12,10 @@ pub(crate) use room::Need;
 
 use super::{Place, QueueKey};
 use crate::conversation::Context;
-use crate::store::{
-    Authors, Command, Content, Cursor, Era, Fit, Handling, Incoming, StoredInbox, Watermark, inbox_disk_for,
-};
+use crate::store::{Command, Content, Cursor, Era, Fit, Handling, Incoming, StoredInbox, Watermark, inbox_disk_for};
 use crate::wire::Latest;
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
-use splitmesh_sharing::Priority;
+use splitmesh_sharing::{Envelope, Priority};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -29,6 +27,8 @@ struct Queue {
     skipped_below_seq: Option<u64>,
     /// The skipped positions that its last offer asks to have delivered after all.
     reopened: Option<Box<Ranges>>,
+    /// With those of its incarnation's other queues, since the start.
+    has_compared_authors: bool,
 }
 
 #[derive(Default)]
@@ -37,8 +37,6 @@ pub(crate) struct Cursors {
     queues: BTreeMap<QueueKey, Box<Queue>>,
     /// Each channel's queue with the highest rank, sorted by [`Stream::by_name`].
     latest: Vec<(Stream, QueueKey)>,
-    /// Over all of each incarnation's queues, since a message in one can shut out another's with the same id.
-    authors: Vec<(Incarnation, Authors)>,
     watermark: Option<Box<Watermark>>,
     /// The queues of the last offer, sorted, each with whether it left out more of that stream. They are never forgotten.
     offered: Box<[(QueueKey, bool)]>,
@@ -71,7 +69,6 @@ impl Cursors {
         }
         self.rebook(key, |bytes| bytes + inbox.bytes);
         self.may_have_unfinished |= cursor.unfinished.is_some();
-        cursor.authors.into_iter().for_each(|authors| self.note_authors(id.incarnation, authors));
         self.queues.insert(key, Box::new(Queue { cursor, inbox, ..Queue::default() }));
     }
 
@@ -81,11 +78,17 @@ impl Cursors {
         self.watermark = Some(Box::new(watermark));
     }
 
-    fn note_authors(&mut self, incarnation: Incarnation, authors: Authors) {
-        match self.authors.iter_mut().rfind(|(known, _)| *known == incarnation) {
-            Some((_, earlier)) => *earlier = authors.and(Some(*earlier)),
-            None => self.authors.push((incarnation, authors)),
+    /// A thief's message in one queue can shut out another's with the same id, so it taints all of that incarnation's.
+    fn note_author(&mut self, key: QueueKey, envelope: &Envelope) {
+        let queue = self.queues.entry(key).or_default();
+        let (before, authors) = (queue.cursor.authors, queue.cursor.note_author(envelope));
+        if std::mem::replace(&mut queue.has_compared_authors, true) && before == Some(authors) {
+            return;
         }
+        let siblings = self.queues.iter_mut().filter(|(other, _)| other.1 == key.1);
+        let siblings: Vec<_> = siblings.filter_map(|(_, queue)| queue.cursor.authors.as_mut()).collect();
+        let all = siblings.iter().fold(authors, |all, sibling| all.and(Some(**sibling)));
+        siblings.into_iter().for_each(|sibling| *sibling = all);
     }
 
     fn watermark(&self) -> &Watermark {
@@ -206,8 +209,7 @@ impl Cursors {
 
     pub fn deliver(&mut self, cx: &mut Context, due: Due, id: MessageId, content: Content, era: Era) {
         let (key, position) = ((due.place.0, due.place.1), due.place.2);
-        let authors = self.queues.entry(key).or_default().cursor.note_author(&content.envelope);
-        self.note_authors(id.incarnation, authors);
+        self.note_author(key, &content.envelope);
         let mut rank = 0;
         if self.make_way(cx, due.place, id.seq, &content.envelope, content.body.len()) == Fit::Stray {
             self.change(due.place, |queue, _| {

@@ -340,7 +340,7 @@ pub struct QueueAck {
     /// Of the collected, those that the application did not take, with its words.
     #[n(20)]
     pub rejected: Option<Vec<(Ranges, String)>>,
-    /// Of all that it has delivered from this queue's incarnation.
+    /// Of all that it has delivered from this queue, and from the others of its incarnation.
     #[n(15)]
     pub authors: Option<Authors>,
 }

@@ -90,7 +90,7 @@ impl Cursors {
             rejected: None,
             latest,
             forgotten: None,
-            authors: self.authors.iter().rfind(|(known, _)| *known == key.1).map(|(_, authors)| *authors),
+            authors: queue.and_then(|queue| queue.cursor.authors),
             is_overtaken: (latest.is_some() && self.is_overtaken(key)).then_some(true),
         }
     }

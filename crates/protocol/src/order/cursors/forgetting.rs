@@ -224,8 +224,6 @@ impl Cursors {
                 cx.apply(Command::ForgetCursor(queue_id(cx, *key)));
             }
         }
-        let known: BTreeSet<_> = self.queues.keys().map(|key| key.1).collect();
-        self.authors.retain(|(incarnation, _)| known.contains(incarnation));
         self.latest.retain(|(_, key)| self.queues.contains_key(key));
     }
 }

@@ -21,6 +21,9 @@ The ack's hash covers all the incarnation's queues. The first draft had one for 
 
 The second had a list of incarnations in each conversation, which broke two limits on idle memory by 19 and 60 bytes. Now the cursors compare theirs when one changes.
 
+The ten more bytes made `an_honest_sender_with_50000_messages_one_share_short_slows_nobody` fail, at 61 ms against 21. Bodies of 70, 80, 90, 110 and 120 bytes all passed. The first guess was a stale
+grant. In truth the bystander's message now tipped the recipient into spilling, that one job held over a quarter of its memory, and for 20 ms it took its disk to be behind and closed every window. One job no longer counts so.
+
 ## Costs and limits
 
 - 10 bytes in each payload and about as many in each acknowledged queue.

@@ -29,6 +29,7 @@ pub(super) struct ReceiveMemory {
     /// The sum of all accounts, and the bytes that spill jobs are writing.
     buffered: usize,
     spilling: usize,
+    spill_jobs: usize,
     largest: Line<Reverse<usize>>,
     jobs: Pool,
     /// Taken in turn, and out of turn. The second has a limit of its own, so that it holds up nobody who waits in turn.
@@ -108,11 +109,11 @@ impl ReceiveMemory {
     }
 
     pub fn begin_spill(&mut self, bytes: usize) {
-        self.spilling += bytes;
+        (self.spilling, self.spill_jobs) = (self.spilling + bytes, self.spill_jobs + 1);
     }
 
     pub fn end_spill(&mut self, bytes: usize) {
-        self.spilling -= bytes;
+        (self.spilling, self.spill_jobs) = (self.spilling - bytes, self.spill_jobs - 1);
     }
 
     fn job_limit(&self) -> usize {
@@ -179,9 +180,9 @@ impl ReceiveMemory {
         self.jobs.waiting_since().map_or(Time::ZERO, |since| now.saturating_sub(since))
     }
 
-    /// The scratch disk is behind, so more shares would only be dropped.
+    /// The scratch disk is behind, so more shares would only be dropped. One job is no backlog, though it has all of a sender's shares.
     pub fn is_spill_behind(&self) -> bool {
-        self.spilling > (self.limit / 4).max(LARGEST_JOB)
+        self.spill_jobs > 1 && self.spilling > (self.limit / 4).max(LARGEST_JOB)
     }
 }
 

@@ -26,6 +26,11 @@ office that was off for a month gets its held mail unmarked. A mailbox's doubt o
 - After a clean stop, a start that has too few witnesses among its first relays waits for most of its links before it serves.
 - Mail is marked that waited at its sender while both offices were off for over three days, and so is a parcel that was under way when its recipient crashed.
 
+## What the explorer found
+
+Of 1,200 seeds, four had a mark that the checker took for needless. Seeds 497 and 605 led to the members' record of an unwitnessed start, which was issued while they held no conversation and so could be dropped.
+In 792 a greeting answered an older question, and in 1007 a lost start's mail came late by mailbox and looked like a twin's. Those two err on the safe side, and the checker now excuses them.
+
 ## What is left
 
 - Both offices go back to a moment at which the relays had heard of everything, and lose only what came in the pause after it, which is 30 s at most. The simulator's

@@ -6,7 +6,7 @@
 use crate::conversation::Events;
 use crate::link_manager::LinkManager;
 use crate::order::Lineage;
-use crate::store::{Command, Epoch, EpochState, Stored};
+use crate::store::{Command, Epoch, EpochState, Start, Stored};
 use crate::wire::Latest;
 use crate::{Office, OfficeTuning, StoreId, Time};
 use splitmesh_roster::{Identity, LoneSpell};
@@ -30,6 +30,7 @@ pub(super) struct Claims {
     lone_spell: Option<LoneSpell>,
     has_heard_relays: bool,
     has_missed_a_start: bool,
+    has_stored_unwitnessed: bool,
     /// The roster shows that the office has gone on with members of which this folder knows nothing.
     is_outgrown: bool,
 }
@@ -99,6 +100,7 @@ impl Claims {
             lone_spell: None,
             has_heard_relays,
             has_missed_a_start,
+            has_stored_unwitnessed: false,
             is_outgrown: false,
         }
     }
@@ -137,6 +139,19 @@ impl Claims {
             self.stays = self.held_store();
             self.set(EpochState::Old, events);
         }
+    }
+
+    /// A member's commands count only while it holds conversations, so call it only then.
+    pub fn store_if_unwitnessed(&mut self, lineage: &Lineage, events: &mut Events) {
+        if lineage.living.is_unwitnessed && !std::mem::replace(&mut self.has_stored_unwitnessed, true) {
+            events.apply(Command::MarkUnwitnessed);
+        }
+    }
+
+    /// A member's conversations have changed, and its last commands may never be applied.
+    pub fn on_stored_start(&mut self, start: Option<Start>, lineage: &mut Lineage) {
+        self.has_stored_unwitnessed = start.is_some_and(|start| start.is_unwitnessed);
+        lineage.living.is_unwitnessed |= self.has_stored_unwitnessed;
     }
 
     /// Takes the epoch state that another member has stored.
@@ -184,9 +199,7 @@ impl Claims {
         lineage: &mut Lineage,
         events: &mut Events,
     ) {
-        if links.is_unwitnessed() && !std::mem::replace(&mut lineage.living.is_unwitnessed, true) {
-            events.apply(Command::MarkUnwitnessed);
-        }
+        lineage.living.is_unwitnessed |= links.is_unwitnessed();
         let is_ready_to_ask = signer.is_some() && (self.lone_spell.is_some() || !self.is_lone_member);
         let hears_relays_first =
             !self.has_heard_relays && is_ready_to_ask && links.can_reach_roster() && links.roster_is_confirmed();

@@ -21,7 +21,7 @@ impl Office {
         }
         self.announce_assignment();
         self.deadlines.look_again(&stored.header);
-        self.lineage.living.is_unwitnessed |= stored.header.start.is_some_and(|start| start.is_unwitnessed);
+        self.claims.on_stored_start(stored.header.start, &mut self.lineage);
         self.claims.adopt(stored.header.epoch_state, &mut self.lineage);
 
         for carrier in self.conversations.peers_where(|_, it| it.awaits_parcel_word()) {

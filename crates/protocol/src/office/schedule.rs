@@ -36,6 +36,7 @@ impl Office {
         let deadline = if self.owned.is_empty() {
             Time::MAX
         } else {
+            self.claims.store_if_unwitnessed(&self.lineage, &mut self.events);
             if let Some(key_return) = self.lineage.take_key_return() {
                 self.events.apply(Command::SetKeyReturn(key_return));
             }

@@ -67,15 +67,19 @@ impl Checker {
     }
 
     /// Each end may have lost a run, for all that it can tell: the sender since it accepted the message, and the recipient
-    /// since those two had then met. A mailbox is a sender too, whose meetings are not followed here.
+    /// before a start that they had not then met in. A greeting may answer an old question, so that loss may be older.
+    /// A mailbox is a sender too, whose meetings are not followed here.
     fn may_be_lost_to_both(&self, id: MessageId) -> bool {
         let has_gap = |office: &OfficeFacts, since: u32| {
             office.went_back_after.max(office.rekeyed_after) >= Some(since) || office.unwitnessed > Some(since)
         };
-        let (facts, recipient) = (&self.messages[&id], self.recipient(id));
+        let (facts, sender, recipient) = (&self.messages[&id], self.sender(id), self.recipient(id));
         let start = self.incarnations[&id.incarnation].number;
-        facts.sealed && (has_gap(recipient, 0) || !recipient.crashed.is_empty())
-            || has_gap(self.sender(id), start) && has_gap(recipient, facts.accepted_for_start)
+        // A lost start's mail that comes late by mailbox looks like a twin's.
+        let may_have_twin = sender.went_back_after.is_some() && recipient.has_had_mailbox;
+        may_have_twin
+            || facts.sealed && (has_gap(recipient, 0) || !recipient.crashed.is_empty())
+            || has_gap(sender, start) && has_gap(recipient, 0) && recipient.starts > facts.accepted_for_start
     }
 
     /// Its recipient has had another store. Its sender accepted it before it met the present one, and has since crashed,

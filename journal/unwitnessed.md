@@ -28,7 +28,7 @@ office that was off for a month gets its held mail unmarked. A mailbox's doubt o
 
 ## What the explorer found
 
-Of 1,200 seeds, four had a mark that the checker took for needless. Seeds 497 and 605 led to the members' record of an unwitnessed start, which was issued while they held no conversation and so could be dropped.
+Of 1,200 seeds, four had a mark that the checker took for needless. Seeds 497 and 605 led to the members' record of an unwitnessed start, which was issued while they held no conversation and so could be dropped. That was mended in the same step as the checker, so it is not proved to be their cause.
 In 792 a greeting answered an older question, and in 1007 a lost start's mail came late by mailbox and looked like a twin's. Those two err on the safe side, and the checker now excuses them.
 
 ## What is left

@@ -17,6 +17,8 @@ The price is that the other pieces still have rows, ledgers and history, which t
 An ack is made before its commands are durable, and only held back until then. My first plan let the store alone decide whether a piece fits, and tell the office. A stray last piece would then have been
 acknowledged as delivered. So both run one rule, `Cursor::fit`, each on its own copy of the cursor, as they do for skips.
 
+The first commit added 1,657 lines and removed 573, with uploads, rejections and their call sites in every crate. So the inside grew, and what was deleted lies mostly in the API and the commands.
+
 ## Staging
 
 Uploads needed durable, encrypted bytes that members copy and that backups, snapshots and a change of key carry. The page's documents were that already, and a bulletin's shared body was already a body that

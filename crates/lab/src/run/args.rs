@@ -16,6 +16,9 @@ pub struct Args {
     /// Leave out the workload's delays and link rates
     #[arg(long)]
     pub(super) no_shaping: bool,
+    /// The limit on each office's outbox
+    #[arg(long, default_value_t = splitmesh_node::settings::OfficeSettings::default().outbox_mb)]
+    pub(super) outbox_mb: u64,
     /// Give this node one processor, so that it can be overloaded long before the machine is
     #[arg(long, value_name = "NAME")]
     pub(super) one_core: Option<String>,

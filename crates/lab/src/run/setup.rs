@@ -52,6 +52,7 @@ impl Run<'_> {
                     threads: setup.threads,
                     mailbox: self.workload.mailbox_of(office),
                     key_ahead: true,
+                    outbox_mb: self.args.outbox_mb,
                     ..OfficeSettings::default()
                 };
                 let folder = self.folder(process);

@@ -197,7 +197,7 @@ fn a_refused_message_is_infinitely_late_and_holds_up_no_other() {
     let mut workload = two_offices(5, 0.0);
     workload.traffic[2].bytes = (8 << 20) + 1;
     let bench = Bench::new(&workload);
-    let record = bench.run("--no-shaping");
+    let record = bench.run("--no-shaping --outbox-mb 8");
     assert_eq!((record.sent[2].state, record.received.len()), (State::Refused, 4));
     let waits = &bench.report()["wait_ms"];
     assert!(waits["p50"].is_number() && waits["p99"].is_null());

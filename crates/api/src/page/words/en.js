@@ -204,6 +204,7 @@ export default {
     recipient_revoked: "The other office's key was withdrawn.",
     stranded: "Too many of the relays that it was to use are gone. A new message would use others.",
     policy_tightened: "The network's rules became stricter after it set out. A new message would meet them.",
+    incomplete: "The other office no longer has the part of the file that had arrived.",
     superseded: "The other office passed over it, usually because this computer was put back to an older copy.",
   },
 

@@ -199,6 +199,7 @@ export default {
     recipient_revoked: "Se retiró la clave de la otra oficina.",
     stranded: "Han desaparecido demasiados de los repetidores que iba a usar. Un mensaje nuevo usaría otros.",
     policy_tightened: "Las reglas de la red se endurecieron después de su salida. Un mensaje nuevo las cumpliría.",
+    incomplete: "La otra oficina ya no tiene la parte del archivo que había llegado.",
     superseded: "La otra oficina lo omitió, por lo general porque este equipo volvió a una copia más antigua.",
   },
 

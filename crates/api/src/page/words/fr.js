@@ -206,6 +206,7 @@ export default {
     recipient_revoked: "La clé de l’autre bureau a été retirée.",
     stranded: "Trop de relais prévus pour lui ont disparu. Un nouveau message en emprunterait d’autres.",
     policy_tightened: "Les règles du réseau se sont durcies après son départ. Un nouveau message les respecterait.",
+    incomplete: "L’autre bureau n’a plus la partie du fichier qui était arrivée.",
     superseded: "L’autre bureau l’a écarté, en général parce que cet ordinateur est revenu à une copie plus ancienne.",
   },
 

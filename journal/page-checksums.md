@@ -77,6 +77,11 @@ SQLite looks for `> n` on the page that has `n`.
 
 A snapshot's taker still keeps its own block of history where a tombstone comes, which the plan would have deleted. Without that, a source must either refuse for ever or spread its loss.
 
+## A sector that never reads
+
+A page that has failed to read for 10 s, on a disk that works otherwise, counts as damaged, as a body does. Our first version named a place without its database, and let only
+the connection that had failed clear it. The sweep of disk faults, which has many stores in one process, then saw `corrupt` for single failed reads.
+
 ## Size
 
 It did not come out smaller: about 1,000 more lines of product in the store, of which the VFS is 450 and the writing off of mail 140. What went is the second indexes, their triggers,

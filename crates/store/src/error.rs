@@ -75,13 +75,15 @@ impl From<Inconsistent> for Error {
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         use ErrorCode::*;
-        let failure = Failure::take();
-        match (error.sqlite_error_code(), failure) {
-            (Some(DiskFull), _) => Self::Io(io::ErrorKind::StorageFull.into()),
-            (Some(SystemIoFailure), Some(failure)) => Self::Io(failure.cause()),
-            (Some(SystemIoFailure | CannotOpen | PermissionDenied | ReadOnly | OutOfMemory), _)
-            | (Some(DatabaseBusy | DatabaseLocked | FileLockingProtocolFailed), _) => Self::Io(io::Error::other(error)),
-            (Some(DatabaseCorrupt | NotADatabase), _) => Self::damaged("the database has a bad page"),
+        // Whatever SQLite made of a call that failed, that proves nothing of the bytes.
+        if let Some(failure) = Failure::take() {
+            return Self::Io(failure.cause());
+        }
+        match error.sqlite_error_code() {
+            Some(DiskFull) => Self::Io(io::ErrorKind::StorageFull.into()),
+            Some(SystemIoFailure | CannotOpen | PermissionDenied | ReadOnly | OutOfMemory)
+            | Some(DatabaseBusy | DatabaseLocked | FileLockingProtocolFailed) => Self::Io(io::Error::other(error)),
+            Some(DatabaseCorrupt | NotADatabase) => Self::damaged("the database has a bad page"),
             _ => Self::Inconsistent(error.to_string()),
         }
     }

@@ -97,7 +97,6 @@ struct PageFile {
     /// The flags of a sync that SQLite asked for between two of those pieces.
     deferred_sync: Option<c_int>,
     checkpoint: Checkpoint,
-    has_failed_reads: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -111,17 +110,7 @@ enum Checkpoint {
 impl PageFile {
     fn new(plain: Plain, dir: PathBuf, key: Option<u32>, is_log: bool) -> Self {
         let (frame, checkpoint) = ([0; _], Checkpoint::None);
-        Self {
-            plain,
-            dir,
-            key,
-            is_log,
-            frame,
-            assembling: None,
-            deferred_sync: None,
-            checkpoint,
-            has_failed_reads: false,
-        }
+        Self { plain, dir, key, is_log, frame, assembling: None, deferred_sync: None, checkpoint }
     }
 
     fn read(&mut self, bytes: &mut [u8], offset: u64) -> Outcome {
@@ -129,21 +118,17 @@ impl PageFile {
             Some(key) => self.read_page(key, bytes, offset),
             None => self.plain.read(bytes, offset),
         };
-        let place = (u128::from(self.key.unwrap_or(0) ^ u32::from(self.is_log)).to_le_bytes(), offset);
+        let place = self.key.map(|key| ((u128::from(key) << 1 | u128::from(self.is_log)).to_le_bytes(), offset));
         match read {
-            Ok(()) if self.has_failed_reads => bad_sectors::note_read(place),
-            Ok(()) | Err(ffi::SQLITE_IOERR_SHORT_READ) => {}
+            Ok(()) => place.into_iter().for_each(bad_sectors::note_read),
+            Err(ffi::SQLITE_IOERR_SHORT_READ) => {}
             Err(ffi::SQLITE_CORRUPT) => return self.damage(offset),
             // SQLite would report EIO as a malformed file.
             Err(_) => {
-                self.has_failed_reads = true;
                 // Closing another handle of the database itself would end SQLite's locks.
-                let log = File::open(self.dir.join(database::LOG_FILE));
-                if log.is_ok_and(|log| bad_sectors::note_failure(place, &log)) {
-                    Failure::take();
-                    return self.damage(offset);
-                }
-                return Err(ffi::SQLITE_IOERR_READ);
+                let log = File::open(self.dir.join(database::LOG_FILE)).ok();
+                let lasts = place.zip(log).is_some_and(|(place, log)| bad_sectors::note_failure(place, &log));
+                return if lasts { self.damage(offset) } else { Err(ffi::SQLITE_IOERR_READ) };
             }
         }
         read
@@ -165,6 +150,7 @@ impl PageFile {
     }
 
     fn damage(&self, offset: u64) -> Outcome {
+        Failure::take();
         // A reader may outlive its database, which is then overwritten with zeros.
         let mark = self.dir.join(SUSPECT_MARK);
         if self.key.is_some() && !self.plain.has_moved() && !mark.exists() {

@@ -145,7 +145,8 @@ test("a letter goes again once, though two tabs offer to send it again", async (
 });
 
 test("a colleague's letter is not put down to a program alone", async () => {
-  const [writer, reader] = [colleague(), colleague()];
+  // Only the office's own token sees what others have sent.
+  const [writer, reader] = [colleague(), sender()];
   const first = await open(writer, writer);
   await first.write({ to: ["office-3"], text: "Mine" });
   await first.press("Send");

@@ -11,7 +11,7 @@ def test():
     net = Group(program=release("0.4"))
     until(lambda: all(member.serves() for member in net.members), 60, "the members do not serve")
     first, backup = net.members[0], net.home / "backup"
-    need(first.cli("backup", "--out", backup).returncode == 0, "no backup")
+    need(first.cli("backup", "--out", backup, program=release("0.4")).returncode == 0, "no backup")
     for member in net.members if CONTROL else [first]:
         member.stop()
     first.data.rename(first.dir / "data.old")

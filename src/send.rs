@@ -3,6 +3,7 @@
 mod bulletin;
 mod input;
 mod large;
+mod old_pieces;
 
 use crate::client::{self, Client, Draft, OfficeDir};
 use crate::output::{self, say};

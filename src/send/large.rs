@@ -1,9 +1,10 @@
 //! Hands a large file over under an idempotency key, so that neither a retry nor the same command sends it twice.
 
 use super::input::LargeFile;
+use super::old_pieces;
 use crate::client::{self, Client, Draft};
 use crate::output;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use splitmesh_api::{Code, Message, Receipt, State};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -56,7 +57,7 @@ pub fn hand_over(client: &Client, draft: &Draft, file: &mut LargeFile, note: &No
     // An office that is off from the start is not waited for.
     client.stream("token", &[])?;
     if let Some(key) = draft.key {
-        return sent_in_pieces(client, key, file.size)?.map_or_else(|| upload(client, draft, file), Ok);
+        return old_pieces::sent_earlier(client, draft, key, file)?.map_or_else(|| upload(client, draft, file), Ok);
     }
     if let Some(key) = note.recall()?
         && !client.sent_under(&key)?.as_ref().is_some_and(is_certainly_lacking)
@@ -68,15 +69,6 @@ pub fn hand_over(client: &Client, draft: &Draft, file: &mut LargeFile, note: &No
         }
     }
     upload(client, &Draft { key: Some(&note.record_new_key()?), ..*draft }, file)
-}
-
-/// Versions 0.3 to 0.5 gave each 4 MiB a key of its own, and the last one's id stands for the file.
-fn sent_in_pieces(client: &Client, key: &str, size: u64) -> Result<Option<Receipt>> {
-    const PIECE: u64 = 4 << 20;
-    let (file, last) = (&blake3::hash(key.as_bytes()).to_hex()[..32], (size - 1) / PIECE);
-    let Some(piece) = client.sent_under(&format!("piece:{file}:{last}"))? else { return Ok(None) };
-    ensure!(u64::from(piece.bytes) == size - last * PIECE, "the idempotency key was used for other bytes");
-    client.message(&piece.id, Duration::ZERO).map(|Message { id, state, .. }| Some(Receipt { id, state }))
 }
 
 fn is_certainly_lacking(message: &Message) -> bool {

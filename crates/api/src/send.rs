@@ -95,12 +95,14 @@ impl Fingerprint {
     }
 
     fn mark(self, draft: Draft) -> Draft {
-        // The same bytes on another channel are another message.
-        let bind = |retry: RetryKey, channel: &String| RetryKey {
-            fingerprint: retry_key(&retry.fingerprint, channel.as_bytes()).fingerprint,
+        // The same bytes on another channel, or as an old piece of another file, are another message.
+        let Envelope { channel, content_type, .. } = &draft.content.envelope;
+        let details = channel.iter().chain(content_type.iter().filter(|it| is_old_piece(it)));
+        let bind = |retry: RetryKey, detail: &String| RetryKey {
+            fingerprint: retry_key(&retry.fingerprint, detail.as_bytes()).fingerprint,
             ..retry
         };
-        Draft { retry: self.0.map(|it| draft.content.envelope.channel.iter().fold(it.finish(), bind)), ..draft }
+        Draft { retry: self.0.map(|it| details.fold(it.finish(), bind)), ..draft }
     }
 }
 
@@ -111,9 +113,16 @@ pub async fn one(
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    let message = Addressed::by(&api, &access, options.with_type_from(&headers)?, &headers).await?;
+    let mut options = options.with_type_from(&headers)?;
+    let old_piece = options.content_type.take_if(|it| is_old_piece(it));
+    let mut message = Addressed::by(&api, &access, options, &headers).await?;
     check_not_overloaded(&api)?;
-    let admission = if body.size_hint().exact().is_some_and(|len| len <= MAX_BODY as u64) {
+    let admission = if old_piece.is_some() {
+        // A refusal would tell a repeat that its first try, before the upgrade, was not accepted.
+        let first = first_use(&api, message.key.as_deref()).await?.ok_or_else(no_more_pieces)?;
+        message.blank.content.envelope.content_type = old_piece;
+        repeat(&api, message, first, Stretches::of(body, MAX_BODY)?).await?
+    } else if body.size_hint().exact().is_some_and(|len| len <= MAX_BODY as u64) {
         let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
         in_memory(&api, message, body, memory).await?
     } else {
@@ -132,18 +141,33 @@ async fn in_memory(
     Ok(admit(api, vec![draft], None, memory).await?.remove(0))
 }
 
+/// It needs no room, since its bytes are only compared.
+async fn repeat(
+    api: &Api,
+    message: Addressed,
+    (id, first): (MessageId, RetryKey),
+    body: Stretches,
+) -> Result<Admission> {
+    let mut fingerprint = Fingerprint::under(message.key.as_deref());
+    body.pass(|bytes| fingerprint.update(bytes)).await?;
+    let Draft { to, retry, .. } = message.draft(fingerprint);
+    let is_same = |retry: RetryKey| retry.fingerprint.starts_with(&first.fingerprint[..RetryKey::CONTENT_LEN]);
+    let conflict = || Error::refused(Failure::Refused(Refusal::KeyConflict(0)), &api.office);
+    (to == id.to && retry.is_some_and(is_same)).then_some(Admission::Repeat(id)).ok_or_else(conflict)
+}
+
+fn no_more_pieces() -> Error {
+    let way = "send the whole file, of up to 2 GiB, as the body of one `POST /v1/messages`, or by tus at /v1/uploads";
+    Error::bad_request(format!("a file is no longer sent in pieces: {way}"))
+}
+
 /// For a body that is large, or of unknown length.
 async fn streamed(api: &Arc<Api>, message: Addressed, body: Body) -> Result<Admission> {
     let (len, mut body) = (body.size_hint().exact(), Stretches::of(body, LARGEST_MESSAGE as usize)?);
-    let mut fingerprint = Fingerprint::under(message.key.as_deref());
-    // A repeat needs no room, since its bytes are only compared.
-    if let Some((id, first)) = first_use(api, message.key.as_deref()).await? {
-        body.pass(|bytes| fingerprint.update(bytes)).await?;
-        let Draft { to, retry, .. } = message.draft(fingerprint);
-        let is_same = |retry: RetryKey| retry.fingerprint.starts_with(&first.fingerprint[..RetryKey::CONTENT_LEN]);
-        let conflict = || Error::refused(Failure::Refused(Refusal::KeyConflict(0)), &api.office);
-        return (to == id.to && retry.is_some_and(is_same)).then_some(Admission::Repeat(id)).ok_or_else(conflict);
+    if let Some(first) = first_use(api, message.key.as_deref()).await? {
+        return repeat(api, message, first, body).await;
     }
+    let mut fingerprint = Fingerprint::under(message.key.as_deref());
     let mut first_piece = None;
     if len.is_none() {
         let (piece, memory) = body.next(&api.uploads, PIECE, 0).await?;
@@ -318,9 +342,7 @@ pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Resul
         return Err(Error::bad_request("only a bulletin goes to a `site`: see /v1/bulletins"));
     }
     if options.content_type.as_deref().is_some_and(is_old_piece) {
-        let way =
-            "send the whole file, of up to 2 GiB, as the body of one `POST /v1/messages`, or by tus at /v1/uploads";
-        return Err(Error::bad_request(format!("a file is no longer sent in pieces: {way}")));
+        return Err(no_more_pieces());
     }
     let channel = options.channel.map(params::channel).transpose()?.flatten();
     access.require_channel(channel.as_deref())?;

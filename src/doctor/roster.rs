@@ -63,7 +63,8 @@ pub fn spread(roster: &Roster, office: Option<&OfficeStatus>) -> Option<Finding>
                       If many are down, no quorum may be left: have them started, or else replaced or vacated.";
         ("too few relays confirm that this office has the newest charter and revocations".to_owned(), advice)
     } else if office.is_some_and(|office| !office.roster_published && crate::admin::can_publish(roster, office)) {
-        let advice = "Keep the office running. If it lasts over a minute, look for `roster_refused` in a relay's log.";
+        let advice = "Keep the office running. If it lasts over a minute, look for `other_version` in its log, and for \
+                      `roster_refused` in a relay's.";
         ("the relays' roster differs from this office's, and its changes may not be published".to_owned(), advice)
     } else {
         return None;

@@ -1,6 +1,7 @@
 """Three operators of five, HQ and the delegate are upgraded from 0.4.0, and Goma is revoked with `--office`. Nodes of
 0.4.0 hear nothing of that, and go on under the old rules. So it must not be called published until they are upgraded,
-and must then hold. Control: all are upgraded first.
+and must then hold. One operator that lags holds nothing up, since no mail can cross its relays alone. Control: all are
+upgraded first.
 """
 
 from rig.mixed import Mixed
@@ -21,9 +22,9 @@ def test():
     revoke = "delegate", "revoke", "--dir", "delegate", "Goma", "--office", "HQ"
     if "Published through" in net.cli(*revoke, must=False, show=True).out and not CONTROL:
         return 'it was called "Published" while the seized office could read new mail'
-    net.upgrade(*rest)
+    net.upgrade(*net.relays["west"], "Bunia", "Goma")
     if not within(lambda: net.status("HQ").get("roster_published"), 90, 0.5):
-        return "it is not published once all are upgraded"
+        return "it is not published once all operators but one are upgraded"
     net.ready("Bunia")
     net.cli("send", "--dir", "Bunia", "--to", "Goma", "--wait", "--timeout", "10", given=b"x", must=False, show=True)
     if net.recv("Goma"):

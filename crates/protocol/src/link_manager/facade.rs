@@ -155,9 +155,11 @@ impl LinkManager {
         &mut self.links.other_versions
     }
 
-    /// How many relays run another version, if that is more than jammers could pretend.
+    /// How many relays run another version, unless one operator and the jammers could account for them all.
     pub fn relays_of_other_versions(&self) -> Option<usize> {
-        Some(self.links.other_versions.relays(self.roster())).filter(|relays| *relays > self.jammers())
+        let by_operator = self.links.other_versions.relays(self.roster());
+        let all: usize = by_operator.iter().sum();
+        (all - by_operator.into_iter().max()? > self.jammers()).then_some(all)
     }
 
     /// On the word of more relays than there are jammers.

@@ -27,8 +27,11 @@ impl OtherVersions {
         roster.office(office).is_some_and(|entry| self.met.contains(&entry.key))
     }
 
-    pub fn relays(&self, roster: &Roster) -> usize {
-        self.met.iter().filter(|key| matches!(roster.member(key), Some(Member::Relay(_)))).count()
+    /// How many relays of each operator.
+    pub fn relays(&self, roster: &Roster) -> Vec<usize> {
+        let slot = |key| if let Some(Member::Relay(slot)) = roster.member(key) { Some(slot) } else { None };
+        let slots = Vec::from_iter(self.met.iter().filter_map(slot).collect::<BTreeSet<_>>());
+        slots.chunk_by(|a, b| a.operator == b.operator).map(<[_]>::len).collect()
     }
 
     pub fn on_word(&mut self, office: OfficeId, from: Slot) {

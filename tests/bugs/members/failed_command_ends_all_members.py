@@ -4,7 +4,6 @@ in the database stands for that. It must hold up only that sender's mail, which 
 --control: it fails nowhere.
 """
 
-
 from rig.disks import change_database
 from rig.group import Group
 from rig.verdict import CONTROL, run, until, within

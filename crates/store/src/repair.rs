@@ -63,6 +63,13 @@ pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> R
     }
     let unchecked = Database::unlock(database::connect(dir)?, key)?;
     refuse_if_wrong(&unchecked, dir, owner)?;
+    // That would upgrade it, and so give up its log.
+    if !may_lose_mail && database::format(&unchecked)? < database::FORMAT && upgrade::checkpoint(&unchecked)?.is_some()
+    {
+        return Err(Error::Backup(
+            "members upgrade their stores together: start them all with this version first".into(),
+        ));
+    }
     replace(unchecked, dir, if may_lose_mail { Loss::Mail } else { Loss::UnreadableHistory })
 }
 

@@ -33,6 +33,8 @@ def test():
     third.stop()
     if "another version" not in (said := first.cli("member list")).err:
         return f"the new command says of members of 0.5: {said.out} {said.err}"
+    if third.cli("repair").returncode == 0:
+        return "`repair` has upgraded its store without the others"
     third.launch(OLD)
     if not within(lambda: third.serves() and third.state(id) == second.state(id) == "waiting", 60):
         return f"there is no way back: {third.last_words()}"

@@ -36,3 +36,5 @@ In 792 a greeting answered an older question, and in 1007 a lost start's mail ca
 - Both offices go back to a moment at which the relays had heard of everything, and lose only what came in the pause after it, which is 30 s at most. The simulator's
   `mail_is_marked_though_both_rollbacks_undo_only_what_no_relay_had_heard_of` is expected to fail.
 - A mailbox that lies can replay a parcel to a recipient whose rollback went unnoticed.
+- A sender whose rollback no relay remembers passes its audit, until a recipient names the start that it has lost. `a_rollback_that_no_relay_remembers_fails_its_audit` is expected to fail.
+  Failing the audit at every unwitnessed start would fail it for every office that was off for some days. Recipients' exports could name the starts that they had mail from. That was not built.

@@ -345,3 +345,24 @@ fn mail_is_marked_if_both_disks_show_that_the_relays_had_not_heard_the_latest() 
 fn mail_is_marked_though_both_rollbacks_undo_only_what_no_relay_had_heard_of() {
     assert_eq!(marks_after_live_snapshots(false), [true], "it came again unmarked");
 }
+
+/// An open bug. Only a new epoch makes an audit say that ledgers are lost, and an unwitnessed start claims none.
+#[test]
+#[should_panic(expected = "its audit passes without the lost ledger")]
+fn a_rollback_that_no_relay_remembers_fails_its_audit() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Snapshot { office: SENDER }, Action::Start(office(SENDER))]);
+    sim.send(SENDER, RECIPIENT, 100);
+    assert!(sim.settle(minutes(1)));
+    act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Stop(office(SENDER))]);
+    for relay in 0..72 {
+        act(&mut sim, [Action::Leave { relay }]);
+        sim.replace(relay).unwrap();
+        sim.run_for(seconds(5));
+    }
+    act(&mut sim, [Action::Restore { office: SENDER }, Action::Start(office(SENDER))]);
+    sim.run_for(minutes(2));
+    assert_eq!(count_of(&sim, "start unwitnessed"), 1);
+    assert_eq!(count_of(&sim, "store_rolled_back"), 1, "its audit passes without the lost ledger");
+}

@@ -61,5 +61,11 @@ What is left: if both members that refused lose their disks before the third has
 
 ## Checks
 
-The group's simulator has a new fault, a bad page, which may strike all members but one. It is drawn only from seed 1,000,000,000 on, so that older seeds keep their faults. 4,000 seeds with it and 4,000 without passed.
+The group's simulator has a new fault, a bad page, which may strike all members but one. It is drawn only from seed 1,000,000,000 on, so that older seeds keep their faults. About 12,000 seeds with it and 9,000 without were run, and two failed.
+In seed 1000010057 the one sound member had been away for longer than the leader kept its log, so it could get the latest state only from damaged databases. (The other damaged member had purged a little less, and could have led it on. We do not pass the lead round for so narrow a chance.) Our fault had wrongly counted it as a source. The simulated operator now repairs the furthest member in just that case, as `doctor` advises.
+Seed 1000008538 fails, with no bad page in it. Every voter is wiped or goes back to when it was a learner, and the one member that has the log is a learner, which never campaigns. That is beyond the disks that an office tolerates, and stays open.
+
+`pages_go_bad_under_load.py` found a wait with no end in one run of five. A member copied afresh on its own only while `failures_to_spare` was above 0. But a bad page of the catalog kept it from verifying its copies, which
+held that figure at 0. It keeps its bodies while it copies, so now only the votes count.
+
 The simulator's replica is a toy, so refusals and the damaged start are tested only on real processes.

@@ -166,7 +166,7 @@ impl Survey {
             "Erase nothing. Start every member that is down, or replace one that is gone for good.".into()
         } else {
             format!(
-                "Erase nothing. If no other can, since all are damaged, stop member {furthest}, keep a copy of its \
+                "Erase nothing. If no other can, since all are damaged or far behind, stop member {furthest}, keep a copy of its \
                  `data`, run `splitmesh repair` there and start it. The others then copy it."
             )
         }

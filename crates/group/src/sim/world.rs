@@ -163,7 +163,13 @@ impl World {
         let Some(node) = self.node(site) else { return self.note((site, "is down")) };
         let (process, status) = (&node.process, node.process.status.borrow().clone());
         self.note((site, status.member, status.phase, status.leader, status.view, process.membership().voters));
-        self.note(("  log", process.log.vote(), process.log.last(), process.standing.lock().floor));
+        self.note((
+            "  log",
+            process.log.vote(),
+            process.log.purged(),
+            process.log.last(),
+            process.standing.lock().floor,
+        ));
         self.note(("  applied", process.applied().applied, process.replica.is_whole(), *process.committed.borrow()));
     }
 
@@ -294,10 +300,29 @@ impl World {
         !image.has_bad_page && !image.store.is_corrupt()
     }
 
+    /// The furthest damaged member, if those that are sound lack entries which a damaged leader has purged.
+    fn site_to_repair(&self) -> Option<Site> {
+        let nodes: Vec<_> =
+            self.members().into_iter().map(|site| Some((site, self.node(site)?))).collect::<Option<_>>()?;
+        let (damaged, sound): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|(_, node)| node.process.replica.is_damaged());
+        let purged = damaged.iter().find(|(site, _)| Some(*site) == self.leader())?.1.process.log.purged();
+        let is_behind =
+            |(_, node): &(Site, Arc<Node>)| node.process.log.last().max(node.process.applied().applied) < purged;
+        (!sound.is_empty() && sound.iter().all(is_behind)).then_some(())?;
+        damaged.iter().max_by_key(|(_, node)| node.process.applied().applied).map(|(site, _)| *site)
+    }
+
     /// As an init system and an operator would.
     async fn supervise(self: Arc<Self>) {
         loop {
             pause(50..=150).await;
+            if let Some(site) = self.site_to_repair() {
+                self.note(("repair", site));
+                self.kill(site);
+                self.computer(site).disk.0.lock().image.has_bad_page = false;
+                self.start(site);
+            }
             for (site, node) in self.members().into_iter().filter_map(|site| Some((site, self.node(site)?))) {
                 let (fate, must_restart) = (node.process.fate.borrow().clone(), node.toy.told.lock().must_restart);
                 if *node.process.is_own.borrow() && self.is_sound(site) {

@@ -2,6 +2,7 @@
 
 use super::transfers::Transfers;
 use parking_lot::Mutex;
+use splitmesh_group::{Role, Status};
 use splitmesh_store::{self as store, Error, Reader, Scrub};
 use std::collections::BTreeSet;
 use std::future::ready;
@@ -40,11 +41,8 @@ pub async fn watch_pages_and_history(transfers: Transfers, reader: SharedReader)
 }
 
 async fn watch<F: Future<Output = store::Result<()>>>(transfers: &Transfers, rest: Duration, check: impl Fn() -> F) {
-    // The member does not serve while it copies.
-    let session_if_spare = || {
-        let can_be_spared = transfers.group.status().borrow().failures_to_spare > 0;
-        transfers.shared.own_session().filter(|_| can_be_spared)
-    };
+    let session_if_spare =
+        || transfers.shared.own_session().filter(|_| can_be_spared(&transfers.group.status().borrow()));
     loop {
         sleep(LOOK_EVERY).await;
         let Some(began_in) = session_if_spare() else { continue };
@@ -54,10 +52,18 @@ async fn watch<F: Future<Output = store::Result<()>>>(transfers: &Transfers, res
             Some(error) => {
                 tracing::error!(%error, "this member's database is damaged, so it copies it afresh");
                 transfers.group.copy_afresh().await;
-                sleep(REST_BETWEEN_PASSES).await;
+                let has_failed = transfers.shared.backups.lock().has_met_damage();
+                sleep(if has_failed { REST_BETWEEN_PASSES } else { rest }).await;
             }
         }
     }
+}
+
+/// The member does not serve while it copies, but keeps its bodies. So only votes count: the damage may be what keeps it
+/// from verifying its copies.
+fn can_be_spared(status: &Status) -> bool {
+    let voters = || status.members.iter().filter(|member| member.role != Role::Learner);
+    voters().filter(|voter| voter.is_serving && voter.id != status.member).count() > voters().count() / 2
 }
 
 /// A page with a good checksum can still be wrong, if a write was lost or a bug made it.

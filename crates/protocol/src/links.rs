@@ -475,8 +475,8 @@ impl Links {
             (Some(Member::Office(_)), Frame::Space { millis }) => {
                 self.spacer.set(link, Time::from_millis(millis.into()), &mut self.actions);
             }
-            (Some(member), Frame::Sync { versions, mutual }) => {
-                self.answer_sync(now, link, member, versions, mutual);
+            (Some(member), Frame::Sync { versions, mutual, to_stranger }) => {
+                self.answer_sync(now, link, member, sync::Ask { versions, mutual, to_stranger });
             }
             (Some(member), Frame::NextPage) => self.send_next_page(now, link, member),
             (Some(member), frame) => {

@@ -19,9 +19,16 @@ pub(super) struct Fetch {
     all_news_before: u64,
 }
 
+pub(super) struct Ask {
+    pub versions: Versions,
+    pub mutual: bool,
+    pub to_stranger: bool,
+}
+
 /// An answer whose asker may want its next page.
 pub(super) struct Answer {
     versions: Versions,
+    is_as_stranger: bool,
     /// Counts updates. If the roster changes meanwhile, one may be passed over, and the next pong shows that.
     sent: usize,
     page_bytes: u64,
@@ -50,7 +57,8 @@ impl Links {
     }
 
     pub(super) fn ask(&mut self, link: LinkId, versions: Versions, mutual: bool) {
-        self.ask_for_page(link, &Frame::Sync { versions, mutual });
+        let to_stranger = self.unadmitted.contains_key(&link);
+        self.ask_for_page(link, &Frame::Sync { versions, mutual, to_stranger });
     }
 
     fn ask_for_page(&mut self, link: LinkId, frame: &Frame) {
@@ -82,13 +90,14 @@ impl Links {
         }
     }
 
-    pub(super) fn answer_sync(&mut self, now: Time, link: LinkId, member: Member, versions: Versions, mutual: bool) {
+    pub(super) fn answer_sync(&mut self, now: Time, link: LinkId, member: Member, ask: Ask) {
+        let Ask { versions, mutual, to_stranger: is_as_stranger } = ask;
         if !self.allows(now, Ration::AnswerTo(member)) {
             return;
         }
         let own = mutual.then(|| self.roster.versions_answering(&versions));
         let page_bytes = self.tuning.relay.gossip.page_bytes[0];
-        self.send_page(now, link, member, Answer { versions, sent: 0, page_bytes, paused_at: now });
+        self.send_page(now, link, member, Answer { versions, is_as_stranger, sent: 0, page_bytes, paused_at: now });
         if let Some(own) = own {
             let before = self.counters.upkeep_bytes;
             self.ask(link, own, false);
@@ -123,6 +132,11 @@ impl Links {
     /// This node's own enrolment comes as early as it applies, since a stranger has little time.
     fn updates_for(&self, answer: &Answer) -> Vec<Update> {
         let mut updates = self.roster.updates_since(&answer.versions);
+        // An asker that is ahead may lack it too. That shows only once both are level, and a stranger cannot catch up.
+        if answer.is_as_stranger && !updates.iter().any(|update| update.enrols(self.own_key)) {
+            let all = self.roster.updates_since(&Versions::default());
+            updates.extend(all.into_iter().rfind(|update| update.enrols(self.own_key)));
+        }
         let after_charters = updates.iter().rposition(|update| update.as_proposal().is_some()).map_or(0, |at| at + 1);
         let rest = &mut updates[after_charters..];
         if let Some(at) = rest.iter().position(|update| update.enrols(self.own_key)) {

@@ -74,6 +74,9 @@ pub enum Frame<'a> {
         versions: Versions,
         #[n(1)]
         mutual: bool,
+        /// The asker does not know the other's key, and wants its enrolment whatever the versions say.
+        #[n(2)]
+        to_stranger: bool,
     },
     #[n(6)]
     Update(#[cbor(n(0), with = "postcard_bytes")] Box<Update>),

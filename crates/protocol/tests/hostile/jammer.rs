@@ -11,7 +11,7 @@ use splitmesh_roster::{Card, OfficeId, PublicKey, Versions};
 use splitmesh_sharing::Shape;
 
 fn ask_for_the_whole_roster() -> Vec<u8> {
-    Frame::Sync { versions: Versions::default(), mutual: true }.encode()
+    Frame::Sync { versions: Versions::default(), mutual: true, to_stranger: false }.encode()
 }
 
 #[test]

@@ -272,7 +272,7 @@ impl<'a> Draw<'a> {
                 votes_showing: self.maybe(|draw| draw.number() as u16),
                 votes_left: self.maybe(|draw| draw.number() as u16),
             },
-            8 => Frame::Sync { versions: Versions::default(), mutual: self.any() },
+            8 => Frame::Sync { versions: Versions::default(), mutual: self.any(), to_stranger: self.any() },
             9 => Frame::Update(Box::new(self.pick(updates))),
             10 => Frame::Refused(self.pick(&[Refusal::Unknown, Refusal::Revoked])),
             11 => Frame::Space { millis: self.number() as u8 },

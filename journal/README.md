@@ -6,6 +6,23 @@ design moves on, so the last column says which later page replaces one. [The doc
 [`bugs/`](bugs) has one page for each bug: who found it, how it showed, its cause, its fix and its test. A page is named for the part that its tester took, and `known` and
 `weak` pages are for faults that the documents admitted.
 
+## The redesigns of 0.6
+
+Each replaces what earlier pages say of its subject.
+
+| page | subject |
+| --- | --- |
+| [one-path](one-path.md) | The rules that let damage, files and claims be written once for plain offices and members |
+| [page-checksums](page-checksums.md), [failed-syncs](failed-syncs.md), [damage-at-members](damage-at-members.md) | Damage is detected, and is never an outcome |
+| [assumptions-of-the-log](assumptions-of-the-log.md), [start-fence](start-fence.md) | What the log assumed of Linux and openraft; what a restarted member must hear |
+| [files](files.md), [large-files-outside](large-files-outside.md) | A large file as one message: in the store, and in the API |
+| [claims-in-one-command](claims-in-one-command.md) | The log decides a claim |
+| [roster-statements](roster-statements.md) | The roster as a function of a set of statements |
+| [deadlines](deadlines.md), [unwitnessed](unwitnessed.md), [passwords](passwords.md) | Time, rollbacks and thieves |
+| [keys-locked-by-default](keys-locked-by-default.md), [the-port-and-the-socket](the-port-and-the-socket.md), [tokens-see-their-own-mail](tokens-see-their-own-mail.md) | Defaults that leak nothing |
+| [other-versions](other-versions.md), [upgrading-members](upgrading-members.md) | One protocol at a time; an earlier version's log |
+| [quick-ci](quick-ci.md) | Where CI's time went, and the tests that failed at times |
+
 ## Sharing and planning
 
 | page | subject | superseded |

@@ -21,6 +21,7 @@ Each replaces what earlier pages say of its subject.
 | [deadlines](deadlines.md), [unwitnessed](unwitnessed.md), [passwords](passwords.md) | Time, rollbacks and thieves |
 | [keys-locked-by-default](keys-locked-by-default.md), [the-port-and-the-socket](the-port-and-the-socket.md), [tokens-see-their-own-mail](tokens-see-their-own-mail.md) | Defaults that leak nothing |
 | [other-versions](other-versions.md), [upgrading-members](upgrading-members.md) | One protocol at a time; an earlier version's log |
+| [fault-model](fault-model.md) | Attempts to refute each case that is called beyond any design |
 | [quick-ci](quick-ci.md) | Where CI's time went, and the tests that failed at times |
 
 ## Sharing and planning

@@ -14,13 +14,9 @@ mod stolen_recipient;
 mod stolen_sender;
 mod twins;
 
+use rig::NETWORK;
 use rig::world::{FRIEND, VICTIM, World};
 use splitmesh_protocol::{OfficeConfig, Time};
-use splitmesh_roster::founding::{Blueprint, Founded};
-use std::sync::LazyLock;
-
-/// With the default policy.
-static NETWORK: LazyLock<Founded> = LazyLock::new(|| rig::found(&Blueprint::uniform(12, 120, 300)));
 
 const TICK: Time = Time::from_millis(20);
 const UPLINK_BYTES_S: usize = 48_000;

@@ -13,6 +13,9 @@ use splitmesh_protocol::Time;
 use splitmesh_roster::founding::{Blueprint, Founded, Keys};
 use std::sync::LazyLock;
 
+/// With the default policy.
+pub static NETWORK: LazyLock<Founded> = LazyLock::new(|| found(&Blueprint::uniform(12, 120, 300)));
+
 /// Small, so that a script takes milliseconds.
 pub static SMALL_NETWORK: LazyLock<Founded> =
     LazyLock::new(|| found(&Blueprint { policy: Policy { spies: 2, jammers: 1 }, ..Blueprint::uniform(4, 16, 3) }));

@@ -61,7 +61,7 @@ pub fn queue_offer(ended: Option<u64>, owed: impl Into<Ranges>, end: u64) -> Que
 /// What the thief can read in any message that the victim's first start sends it.
 pub fn victims_authors() -> Option<Authors> {
     static AUTHORS: LazyLock<Authors> = LazyLock::new(|| {
-        let mut victim = Driver::new(&crate::NETWORK, 0, Default::default());
+        let mut victim = Driver::new(&super::NETWORK, 0, Default::default());
         victim.do_tasks(Default::default());
         victim.accept(Default::default(), STOLEN, 0);
         Authors::of(victim.accepted[0].1.envelope.password)

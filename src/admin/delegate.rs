@@ -113,8 +113,8 @@ pub fn run(command: Command) -> Result<Report> {
             signatory.publish_earlier_changes()?;
             let (id, office) = find(&signatory.roster, &name)?;
             ensure!(
-                !signatory.roster.awaits_adoption(id),
-                "only a retired key has enrolled {name:?}: `take-over` first"
+                !signatory.roster.awaits_adoption(id) && signatory.roster.waiting_keys(id).next().is_none(),
+                "only a retired key has given {name:?} its key: `take-over` first"
             );
             // One that is only suspended must not be voided by this.
             let entry = OfficeEntry { name: new_name, revoked: signatory.roster.is_void(office.key), ..office.clone() };
@@ -196,7 +196,8 @@ fn allow_mailbox(mut signatory: Signatory, name: &str, served: &[String], may: b
             "{} may serve every office: end that with `--for-all --remove`",
             mailbox.name
         );
-        let changed = offices.iter().copied().filter(|office| may || roster.allowed_mailbox(*office) == Some(id));
+        let changed =
+            offices.iter().copied().filter(|office| may || roster.allowed_mailbox(*office).is_none_or(|it| it == id));
         let updates = roster.sign_allowed_mailbox(identity, &Vec::from_iter(changed), may.then_some(id));
         (crate::output::some_of(served), updates)
     };

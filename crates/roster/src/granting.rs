@@ -2,6 +2,7 @@
 
 use crate::delta::Ending;
 use crate::error::require;
+use crate::list::Reading;
 use crate::roles::Roles;
 use crate::update::Kind;
 use crate::{Error, Identity, OfficeId, Roster, Signer, Update};
@@ -43,7 +44,10 @@ impl Roster {
         for office in offices {
             require!(self.office(*office).is_some(), "there is no office {}", office.0);
             let old = self.role_bits(*office);
-            changed.extend((change(old) != old).then(|| (office.0, Roles(change(old)))));
+            // A role that only a retired key has given must not come with the take-over.
+            let waiting = self.roles.standing(office.0, Reading::Adopted).item.map_or(0, |roles| roles.0);
+            let is_change = change(old) != old || change(waiting) != waiting;
+            changed.extend(is_change.then(|| (office.0, Roles(change(old)))));
         }
         self.sign_roles(delegate, changed)
     }

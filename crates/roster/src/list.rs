@@ -35,6 +35,8 @@ pub(crate) struct List<T> {
     layers: BTreeMap<u32, Layer<T>>,
     closed_before: u32,
     retired_before: u32,
+    /// The latest key that reissued without an office, as versions up to 0.5 could.
+    copied_by: u32,
 }
 
 impl<T: Item> List<T> {
@@ -48,6 +50,7 @@ impl<T: Item> List<T> {
             layers: BTreeMap::new(),
             closed_before: epoch,
             retired_before: 0,
+            copied_by: 0,
         }
     }
 
@@ -62,6 +65,11 @@ impl<T: Item> List<T> {
     /// Whether what an earlier key signs still counts.
     pub fn is_open(&self) -> bool {
         self.closed_before < self.epoch
+    }
+
+    /// Whether an earlier version rotated its key, and this copy holds no reissue.
+    pub fn lacks_reissue(&self) -> bool {
+        self.is_open() && self.retired_before < self.epoch && self.basis.awaited.is_none()
     }
 
     pub fn has_pin_for_its_key(&self) -> bool {
@@ -84,7 +92,8 @@ impl<T: Item> List<T> {
         let mut voices = Vec::new();
         for (&epoch, layer) in self.layers.range(first..) {
             let trust = match reading {
-                _ if epoch < self.basis.stolen_before => Trust::Stolen,
+                // Such a reissue does not tell whether it followed a theft.
+                _ if epoch < self.basis.stolen_before.max(self.copied_by) => Trust::Stolen,
                 Reading::AsItIs if epoch < self.retired_before => Trust::Retired,
                 _ => Trust::Full,
             };
@@ -158,17 +167,18 @@ impl<T: Item> List<T> {
 
     /// Returns whether any was retired or closed.
     fn review_earlier_keys(&mut self) -> bool {
-        let before = [self.closed_before, self.retired_before];
+        let before = [self.closed_before, self.retired_before, self.copied_by];
         // A seal relies on its key's pin.
         let sealed = |kind: usize| {
             let mut layers = self.layers.range(..self.basis.awaited.unwrap_or(u32::MAX));
             layers.rfind(|(_, layer)| layer.seals_in_effect()[kind]).map_or(0, |(epoch, _)| *epoch)
         };
         let closed_before = self.closed_before.max(self.basis.closed_before).max(sealed(0));
-        self.retired_before = self.retired_before.max(self.basis.pinned).max(sealed(1));
+        self.copied_by = self.copied_by.max(sealed(1));
+        self.retired_before = self.retired_before.max(self.basis.pinned).max(self.copied_by);
         self.closed_before = closed_before;
         self.layers.retain(|epoch, _| *epoch >= closed_before);
-        before != [self.closed_before, self.retired_before]
+        before != [self.closed_before, self.retired_before, self.copied_by]
     }
 
     fn refresh_all(&mut self) -> Vec<u32> {

@@ -205,6 +205,13 @@ impl Roster {
         self.office(id).is_some_and(|office| !self.is_void(office.key)) && self.claimants(id).next().is_none()
     }
 
+    /// The keys that only a retired key has given this id to, and that a take-over could put in force.
+    pub fn waiting_keys(&self, id: OfficeId) -> impl Iterator<Item = PublicKey> {
+        let voices = self.offices.voices(id.0, Reading::AsItIs).into_iter();
+        let keys = voices.filter(|voice| voice.trust == Trust::Retired).map(|voice| voice.item.key);
+        keys.filter(move |key| !self.is_void(*key) && self.offices.view.with_key(*key).is_none())
+    }
+
     /// The ids and slots that copies of one signer have given to different keys. None of those keys is in force.
     pub fn disputes(&self) -> impl Iterator<Item = Member> {
         let slots = self.charter().operators().zip(self.relays.iter()).flat_map(|((operator, _), list)| {

@@ -111,6 +111,12 @@ impl Pinner<'_> {
         if list.basis().awaited.is_some() {
             return Err(Error::Gap(Signer::Root));
         }
+        // The reissue may have disowned a thief, whom a pin of this file would put back.
+        require!(
+            self.is_theft || id == ListId::Roles || !list.lacks_reissue(),
+            "this file lacks the reissue of the last rotation: export afresh. If there was none, `take-over --office` first, \
+             or if that key is lost, give the export as `--stolen-since` too"
+        );
         for (place, pinned) in &mut entries {
             let key = |pinned: &Pinned<T>| pinned.item.as_ref().and_then(Item::key);
             let earlier = list.pinned(*place).filter(|earlier| key(earlier) == key(pinned));
@@ -145,7 +151,14 @@ fn adoptions<T: Item>(list: &List<T>, left_out: &BTreeSet<u32>) -> BTreeMap<Mark
     let spared: BTreeSet<_> =
         left_out.iter().filter_map(|place| list.standing(*place, Reading::Closed).item?.key()).collect();
     for place in list.places().into_iter().filter(|place| list.is_open() && !left_out.contains(place)) {
-        let adopted = Some(list.standing(place, Reading::Adopted)).filter(|adopted| !adopted.is_disputed);
+        // Whoever revoked an office later also meant a successor that was not in force yet.
+        let revocations = list
+            .voices(place, Reading::AsItIs)
+            .into_iter()
+            .filter(|voice| voice.trust == Trust::Full && voice.item.suspended().as_ref() == Some(voice.item));
+        let revoked = revocations.map(|voice| voice.decided).max().unwrap_or_default();
+        let adopted =
+            Some(list.standing(place, Reading::Adopted)).filter(|it| !it.is_disputed && it.decided >= revoked);
         let mut wanted = adopted.unwrap_or_else(|| list.standing(place, Reading::AsItIs));
         let closed = list.standing(place, Reading::Closed);
         wanted.void_keys.retain(|key| !closed.void_keys.contains(key) && !spared.contains(key));

@@ -125,14 +125,14 @@ impl Roster {
             Some(key) if own.is_none() && key != shown.key => shown.succeeded_by(key),
             _ => OfficeEntry { revoked: key.is_none(), ..own.unwrap_or(shown).clone() },
         };
-        if self.disputes().any(|disputed| disputed == Member::Office(id)) {
-            for rival in self.claimants(id) {
-                if rival.key != entry.key && !entry.former_keys.contains(&rival.key) {
-                    entry.former_keys.push(rival.key);
-                }
+        let is_disputed = self.disputes().any(|disputed| disputed == Member::Office(id));
+        let rivals = self.claimants(id).filter(|_| is_disputed).map(|rival| rival.key);
+        for other in rivals.chain(self.waiting_keys(id)) {
+            if other != entry.key && !entry.former_keys.contains(&other) {
+                entry.former_keys.push(other);
             }
-            entry.former_keys.drain(..entry.former_keys.len().saturating_sub(FORMER_KEYS_KEPT));
         }
+        entry.former_keys.drain(..entry.former_keys.len().saturating_sub(FORMER_KEYS_KEPT));
         Some(entry)
     }
 

@@ -203,6 +203,40 @@ fn a_revocation_from_an_old_roster_makes_no_node_forget_a_seized_successor() {
 }
 
 #[test]
+fn a_take_over_adopts_no_successor_of_an_office_that_the_new_key_has_revoked() {
+    for (knows_the_successor, was_revoked_before) in [(false, false), (true, false), (true, true)] {
+        let mut net = network();
+        if was_revoked_before {
+            net.revoke(GOMA).unwrap();
+        }
+        let file = net.roster.clone();
+        let seized = net.succeed(GOMA).unwrap().0.public();
+        let folder = rotate(&mut net, file, (Signer::Delegate, &identity(1)), ROUTINE);
+        let folder = if knows_the_successor { net.roster.clone() } else { folder };
+        let revoked = [(GOMA, folder.entry_for(GOMA, None).unwrap())];
+        net.roster.apply_all(&folder.sign_offices(&identity(1), revoked.into()).unwrap()).unwrap();
+        take_over(&mut net.roster, &identity(1), &[]);
+        assert_eq!((net.roster.member(&seized), net.roster.is_void(seized)), (None, knows_the_successor));
+    }
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the seized key is in force again")]
+fn whoever_holds_the_roots_file_drops_no_revocation_by_closing_early() {
+    let mut net = network();
+    let mut holder = net.roster.clone();
+    let updates = rotation(&net, &holder, (Signer::Delegate, &identity(1)), ROUTINE).unwrap();
+    net.revoke(GOMA).unwrap();
+    for roster in [&mut holder, &mut net.roster] {
+        roster.apply_all(&updates).unwrap();
+    }
+    assert!(net.roster.closings_due(&updates).is_empty(), "an honest command closes nothing");
+    net.roster.apply_all(&holder.closings_due(&updates)).unwrap();
+    assert!(net.roster.office(GOMA).unwrap().revoked, "the seized key is in force again");
+}
+
+#[test]
 fn a_restored_signer_undoes_no_revocation_of_an_office_with_many_former_keys() {
     let mut net = network();
     (0..crate::entry::FORMER_KEYS_KEPT).for_each(|_| _ = net.succeed(GOMA).unwrap());

@@ -37,4 +37,4 @@ In 792 a greeting answered an older question, and in 1007 a lost start's mail ca
   `mail_is_marked_though_both_rollbacks_undo_only_what_no_relay_had_heard_of` is expected to fail.
 - A mailbox that lies can replay a parcel to a recipient whose rollback went unnoticed.
 - A sender whose rollback no relay remembers passes its audit, until a recipient names the start that it has lost. `a_rollback_that_no_relay_remembers_fails_its_audit` is expected to fail.
-  Failing the audit at every unwitnessed start would fail it for every office that was off for some days. Recipients' exports could name the starts that they had mail from. That was not built.
+  Failing the audit at every unwitnessed start would fail it for every office that was off for some days. [Recipients' exports](audit-by-recipients.md) now show the loss, where they are checked with it.

@@ -1,6 +1,7 @@
 //! `splitmesh audit`: exports an office's ledgers, and checks exports.
 
 mod check;
+mod comparison;
 mod export;
 mod format;
 mod report;

@@ -1,5 +1,6 @@
 //! Checks one export, with no office and no network.
 
+use super::comparison::Marks;
 use super::format::{Day, FORMAT, Footer, Header, Period};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
@@ -25,6 +26,8 @@ pub struct Checked {
     pub signature: Signature,
     #[serde(skip)]
     pub breaches: Vec<Breach>,
+    #[serde(skip)]
+    pub marks: Marks,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -58,6 +61,7 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
     let office = office.transpose()?;
 
     let (mut hasher, mut ledgers, mut breaches) = (blake3::Hasher::new(), 0, Vec::new());
+    let mut marks = Marks::new(header.office, header.as_of);
     hasher.update(&first);
     let footer: Footer = loop {
         let line = next_line()?;
@@ -66,6 +70,10 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
             break footer;
         }
         hasher.update(&line);
+        if let Ok(mark) = serde_json::from_slice(&line) {
+            marks.add(mark)?;
+            continue;
+        }
         ledgers += 1;
         let entry: AuditEntry = serde_json::from_slice(&line).with_context(|| format!("line {}", ledgers + 1))?;
         let id = entry.id.clone();
@@ -88,6 +96,7 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
         ledgers,
         signature,
         breaches,
+        marks,
     })
 }
 

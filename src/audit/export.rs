@@ -1,10 +1,11 @@
 //! Writes a running office's ledgers, and signs them with its key.
 
-use super::format::{Day, FORMAT, Footer, Header, Period};
+use super::comparison::LastKeyed;
+use super::format::{Day, FORMAT, Footer, Header, Mark, Period};
 use crate::client::Client;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitmesh_api::{AuditCoverage, AuditEntry};
+use splitmesh_api::{AuditCoverage, AuditEntry, AuditReceived};
 use splitmesh_node::folder::Folder;
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -25,20 +26,35 @@ pub fn export(dir: &Path, period: Period, out: impl Write) -> Result<u64> {
     let (office, _) = own.context("the roster no longer lists this office's key")?;
     let read_coverage = || client.get::<AuditCoverage>("audit/coverage", &[]);
     let coverage = read_coverage()?;
+    let AuditReceived { as_of, received } = client.get("audit/received", &[])?;
     let mut page: Page = client.get("audit", &[PAGE])?;
 
     let mut lines = Lines { out: BufWriter::new(out), hasher: blake3::Hasher::new() };
     let network = roster.network();
     let (office, made_on) = (Some(office), Some(Day::today()));
     let (splitmesh_audit, network_id) = (FORMAT, network.to_string());
-    lines.write(&Header { splitmesh_audit, network: network_id, office, period, made_on, coverage: Some(coverage) })?;
-    let mut ledgers = 0;
+    let as_of = Some(as_of);
+    lines.write(&Header {
+        splitmesh_audit,
+        network: network_id,
+        office,
+        period,
+        made_on,
+        coverage: Some(coverage),
+        as_of,
+    })?;
+    let (mut ledgers, mut last_keyed) = (0, LastKeyed::default());
     while let Some(last) = page.ledgers.last() {
+        page.ledgers.iter().try_for_each(|entry| last_keyed.add(&entry.id))?;
         for entry in page.ledgers.iter().filter(|entry| period.takes(entry)) {
             lines.write(entry)?;
             ledgers += 1;
         }
         page = client.get("audit", &[PAGE, ("after", &last.cursor)])?;
+    }
+    last_keyed.ids().try_for_each(|id| lines.write(&Mark::Keyed(id.to_string())))?;
+    for arrival in received.into_iter().filter(|arrival| period.has_begun_by(arrival.at_ms / 1000)) {
+        lines.write(&Mark::Received(arrival))?;
     }
     match period.gap(coverage) {
         Some(gap) => eprintln!("splitmesh: this export will not pass an audit: {gap}"),

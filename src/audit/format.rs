@@ -1,14 +1,15 @@
-//! An export is lines of JSON: a header, one line for each ledger, and a footer that signs all the lines before it.
+//! An export is lines of JSON: a header, one line for each ledger, one for each [`Mark`], and a footer that signs all the
+//! lines before it.
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use splitmesh_api::{AuditCoverage, AuditEntry};
+use splitmesh_api::{AuditArrival, AuditCoverage, AuditEntry, AuditMoment};
 use splitmesh_roster::OfficeId;
 use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 const DAY_S: u64 = 24 * 3600;
 
 #[derive(Serialize, Deserialize)]
@@ -23,6 +24,17 @@ pub struct Header {
     pub made_on: Option<Day>,
     /// Version 0.4 does not say.
     pub coverage: Option<AuditCoverage>,
+    /// Format 2 does not say, and has no marks.
+    pub as_of: Option<AuditMoment>,
+}
+
+/// How far the mail from one start of a sender to one recipient has got, by the word of either.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mark {
+    /// The last that the office has a ledger for, of any date.
+    Keyed(String),
+    Received(AuditArrival),
 }
 
 /// Without it, an export that was cut short would pass.
@@ -55,11 +67,11 @@ impl Period {
 
     /// Mail that waited may have been keyed in any period from its acceptance on, so each of them takes it.
     pub fn takes(self, entry: &AuditEntry) -> bool {
-        let (since, until) = (Self { until: None, ..self }, Self { from: None, ..self });
+        let until = Self { from: None, ..self };
         let Some(keyed_by) = entry.keyed_by else { return until.holds(entry.accepted_at) };
         // An office that has reached no relay dates mail by its own clock, which may be wrong either way.
         let is_dated_ahead = entry.accepted_at / DAY_S > keyed_by / DAY_S;
-        (is_dated_ahead || until.holds(entry.accepted_at)) && since.holds(keyed_by.max(entry.accepted_at))
+        (is_dated_ahead || until.holds(entry.accepted_at)) && self.has_begun_by(keyed_by.max(entry.accepted_at))
     }
 
     /// Why an office with this coverage may lack ledgers of the period, if it may. With no first day, it
@@ -91,6 +103,10 @@ impl Period {
         }
     }
 
+    pub fn has_begun_by(self, unix_s: u64) -> bool {
+        Self { until: None, ..self }.holds(unix_s)
+    }
+
     fn holds(self, unix_s: u64) -> bool {
         let day = Day(unix_s / DAY_S);
         self.from.is_none_or(|from| from <= day) && self.until.is_none_or(|until| day <= until)
@@ -116,6 +132,10 @@ pub struct Day(u64);
 impl Day {
     pub fn today() -> Self {
         Self(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / DAY_S)
+    }
+
+    pub fn after(unix_s: u64) -> Self {
+        Self(unix_s / DAY_S + 1)
     }
 }
 

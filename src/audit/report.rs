@@ -1,6 +1,7 @@
 //! Checks many exports, and says what they show together.
 
 use super::check::{Breach, Checked, Signature, check};
+use super::comparison::Arrivals;
 use super::format::{Day, Period};
 use crate::output::{self, count, plain, say, some_of};
 use crate::parallel;
@@ -64,13 +65,16 @@ pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options, periods: Per
         Periods::Same if options.period == Period::default() => commonest_period(all.iter().flatten()),
         _ => options.period,
     };
+    let signed = all.iter().flatten().filter(|checked| checked.signature == Signature::Good);
+    let arrivals = Arrivals::in_exports(signed.map(|checked| &checked.marks));
     for (file, mut checked) in files.iter().zip(all) {
         let error = match &mut checked {
             Err(error) => Some(format!("{error:#}")),
             Ok(checked) => {
                 report.ledgers += checked.ledgers;
                 report.breaches.append(&mut checked.breaches);
-                signature_fault(checked.signature, options).map(str::to_owned).or_else(|| period_fault(checked, period))
+                let fault = signature_fault(checked.signature, options).map(str::to_owned);
+                fault.or_else(|| period_fault(checked, period, &arrivals, roster))
             }
         };
         if let Some(error) = &error {
@@ -111,12 +115,16 @@ fn commonest_period<'a>(exports: impl Iterator<Item = &'a Checked>) -> Period {
     counts.into_iter().max_by_key(|(_, count)| *count).unwrap_or_default().0
 }
 
-fn period_fault(export: &Checked, wanted: Period) -> Option<String> {
+fn period_fault(export: &Checked, wanted: Period, arrivals: &Arrivals, roster: &Roster) -> Option<String> {
     if !export.period.covers(wanted) {
         return Some(format!("it covers {}, and the audit {wanted}", export.period));
     }
     let claimed = Period { from: wanted.from.or(export.period.from), ..wanted };
     if let Some(gap) = export.coverage.and_then(|coverage| claimed.gap(coverage)) {
+        return Some(gap);
+    }
+    let whole_from = export.coverage.and_then(|coverage| coverage.whole_from);
+    if let Some(gap) = arrivals.gap(&export.marks, whole_from.unwrap_or(0), claimed, roster) {
         return Some(gap);
     }
     let last_day = wanted.until?;

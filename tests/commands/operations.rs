@@ -32,7 +32,7 @@ fn ledgers_outlive_their_messages_and_are_checked_offline() {
     check(&joined(&lines[..3]), &roster).fails_with("cut short");
     check("hello", &roster).fails_with("not an audit export");
     check(&text.replace('\n', "\r\n"), &roster).ok();
-    let one_left_out = json!({ "ledgers": 1, "signature": lines[3]["signature"] });
+    let one_left_out = json!({ "ledgers": 1, "signature": lines.last().unwrap()["signature"] });
     let verbatim: Vec<_> = text.lines().collect();
     check(&format!("{}\n{}\n{}", verbatim[0], verbatim[1], one_left_out), &roster).fails_with("did not sign it");
     let released =

@@ -5,7 +5,7 @@ use crate::error::Result;
 use crate::listing::{self, Page, Source};
 use crate::messages;
 use crate::params::Query;
-use crate::types::{AuditCoverage, AuditEntry, Message};
+use crate::types::{AuditArrival, AuditCoverage, AuditEntry, AuditMoment, AuditReceived, Message};
 use crate::{Api, App};
 use axum::Json;
 use axum::response::Response;
@@ -15,6 +15,7 @@ use splitmesh_protocol::store::EpochState;
 use splitmesh_store::{Error, Filter, SentRow, Totals};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,6 +45,16 @@ pub async fn coverage(api: App, access: Access) -> Result<Json<AuditCoverage>> {
     let whole_from = store_since.zip(kept_since).map(|(store, kept)| store.max(kept));
     let lost_ledgers = store_since.is_none_or(|store| store > kept_since.unwrap_or(0));
     Ok(Json(AuditCoverage { whole_from, lost_ledgers }))
+}
+
+pub async fn received(api: App, access: Access) -> Result<Json<AuditReceived>> {
+    access.require_all_channels()?;
+    let Totals { header, running_time, .. } = api.office.reader().totals()?;
+    let now = header.network_time(running_time).unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default());
+    let start = format!("{:016x}", header.start.map_or(0, |start| start.incarnation.0));
+    let lasts = api.office.reader().last_sharings(api.office.id)?.into_iter();
+    let received = lasts.map(|(id, at)| AuditArrival { id: id.to_string(), at_ms: at.as_millis() as u64 }).collect();
+    Ok(Json(AuditReceived { as_of: AuditMoment { start, at_ms: now.as_millis() as u64 }, received }))
 }
 
 /// Running time leaves out the time that the office was off, so the true date can only be earlier.

@@ -46,6 +46,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/tokens/{name}", bare(delete(manage::revoke)))
         .route("/v1/audit", get(audit::export))
         .route("/v1/audit/coverage", bare(get(audit::coverage)))
+        .route("/v1/audit/received", bare(get(audit::received)))
         .route("/v1/backup", bare(get(backup::stream)));
     let directory = Router::new().route("/v1/offices", bare(get(roster::offices)));
 

@@ -228,6 +228,27 @@ pub struct AuditCoverage {
     pub lost_ledgers: bool,
 }
 
+/// The body of `GET /v1/audit/received`.
+#[derive(Serialize, Deserialize)]
+pub struct AuditReceived {
+    pub as_of: AuditMoment,
+    pub received: Vec<AuditArrival>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AuditMoment {
+    /// The office's present incarnation, as in its messages' ids.
+    pub start: String,
+    pub at_ms: u64,
+}
+
+/// The last message that has come in shares from one start of a sender, which must have its ledger.
+#[derive(Serialize, Deserialize)]
+pub struct AuditArrival {
+    pub id: String,
+    pub at_ms: u64,
+}
+
 /// The body of `POST /v1/tokens`, and an item of `GET /v1/tokens`. A misspelt `channels` would open them all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

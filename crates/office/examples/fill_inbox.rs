@@ -39,7 +39,7 @@ fn main() -> Result<()> {
             Envelope { channel: Some(format!("c{channel}")), position: Some(position), ..Envelope::default() };
         let id = MessageId { from: OfficeId((FIRST_SENDER + sender) as u32), to, incarnation: Incarnation(7), seq };
         let content = Content { envelope, body: body.into() };
-        Command::Deliver { id, content, in_doubt: false, rank: 1, era: Default::default() }
+        Command::Deliver { id, content, in_doubt: false, is_direct: true, rank: 1, era: Default::default() }
     };
     for first in (0..messages).step_by(IN_A_COMMIT) {
         let mut commit = store.begin()?;

@@ -82,7 +82,14 @@ impl Layout for Reused {
             messages().map(|(id, body)| (id, Keying { key: Key::from_bytes(key_of(body).into()), ..keying.clone() }));
         self.commit([Command::Key { keyings: keyings.collect(), exposure }])?;
         let (in_doubt, rank, era) = (false, 1, Default::default());
-        self.commit(messages().map(|(id, body)| Command::Deliver { id, content: content(body), in_doubt, rank, era }))?;
+        self.commit(messages().map(|(id, body)| Command::Deliver {
+            id,
+            content: content(body),
+            in_doubt,
+            is_direct: true,
+            rank,
+            era,
+        }))?;
         let queue = QueueId { peer: ids[0].to, stream: Stream::DEFAULT, incarnation: ids[0].incarnation };
         let settle =
             |verdict| Command::Settle { queue, positions: ids.iter().map(|id| id.seq).collect::<Ranges>(), verdict };

@@ -6,15 +6,16 @@ use crate::database::{Database, blob, for_each};
 use crate::disk::Disk;
 use crate::documents::Document;
 use crate::history::{self, SPAN, Settled};
-use crate::rows::{Filed, InboxRow, LedgerRow, OutboxRow, SentRow, Totals, as_column};
+use crate::rows::{Filed, InboxRow, LedgerRow, OutboxRow, Record, SentRow, Totals, as_column};
 use crate::{Copies, Error, Filter, Locator, Peers, Result, outbox_reading};
 use rusqlite::{OptionalExtension, params};
 use splitmesh_placement::MemberId;
-use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{Content, Load, Loaded};
+use splitmesh_protocol::store::{Content, Cursor, Load, Loaded};
+use splitmesh_protocol::{MessageId, Time};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Envelope;
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -120,8 +121,21 @@ impl Reader {
     }
 
     /// Every message that settled after this running time is still known. `None` if all are.
-    pub fn forgotten_until(&self) -> Result<Option<splitmesh_protocol::Time>> {
+    pub fn forgotten_until(&self) -> Result<Option<Time>> {
         super::prune::forgotten_until(&self.db)
+    }
+
+    /// The highest-numbered message that has come in shares from each incarnation of each sender, and when it came.
+    pub fn last_sharings(&self, to: OfficeId) -> Result<Vec<(MessageId, Time)>> {
+        let mut lasts = BTreeMap::<_, (u64, Time)>::new();
+        self.db.visit(|record| {
+            if let Record::Cursor(queue, Cursor { last_sharing: Some((seq, at)), .. }) = record {
+                let last = lasts.entry((queue.peer, queue.incarnation)).or_default();
+                *last = (seq, at).max(*last);
+            }
+        })?;
+        let named = |((from, incarnation), (seq, at))| (MessageId { from, to, incarnation, seq }, at);
+        Ok(lasts.into_iter().map(named).collect())
     }
 
     pub fn sent(&self, id: MessageId) -> Result<Option<SentRow>> {

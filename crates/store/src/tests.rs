@@ -187,7 +187,7 @@ fn deliver(seq: u64) -> Command {
 }
 
 fn delivery(id: MessageId, content: Content) -> Command {
-    Command::Deliver { id, content, in_doubt: false, rank: 1, era: Default::default() }
+    Command::Deliver { id, content, in_doubt: false, is_direct: true, rank: 1, era: Default::default() }
 }
 
 fn collect(store: &mut Store, ids: &[MessageId]) -> usize {

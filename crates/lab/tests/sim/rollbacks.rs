@@ -346,7 +346,8 @@ fn mail_is_marked_though_both_rollbacks_undo_only_what_no_relay_had_heard_of() {
     assert_eq!(marks_after_live_snapshots(false), [true], "it came again unmarked");
 }
 
-/// An open bug. Only a new epoch makes an audit say that ledgers are lost, and an unwitnessed start claims none.
+/// An open bug, for an export that is checked without its recipients'. By itself it says that ledgers are lost only after a new
+/// epoch, and an unwitnessed start claims none.
 #[test]
 #[should_panic(expected = "its audit passes without the lost ledger")]
 fn a_rollback_that_no_relay_remembers_fails_its_audit() {

@@ -189,7 +189,9 @@ impl Command {
                 New::Settle { queue, positions, verdict }
             }
             Self::SetContact(peer, contact) => New::SetContact(peer, contact),
-            Self::Deliver(id, content, in_doubt, rank, era) => New::Deliver { id, content, in_doubt, rank, era },
+            Self::Deliver(id, content, in_doubt, rank, era) => {
+                New::Deliver { id, content, in_doubt, is_direct: false, rank, era }
+            }
             Self::Heal(id, content) => New::Heal { id, content },
             Self::Skip(queue, position) => New::Skip(queue, position),
             Self::WriteOff(queue, positions) => New::WriteOff(queue, positions),

@@ -93,7 +93,16 @@ fn a_claim_gets_at_most_10000_and_the_next_gets_the_rest() {
             for seq in 0..count {
                 let id = MessageId { from: OfficeId(sender), to: OfficeId(0), incarnation: Incarnation(1), seq };
                 let content = Content { envelope: Default::default(), body: Default::default() };
-                commit.apply(&Command::Deliver { id, content, in_doubt: false, rank: 1, era: Era::default() }).unwrap();
+                commit
+                    .apply(&Command::Deliver {
+                        id,
+                        content,
+                        in_doubt: false,
+                        is_direct: true,
+                        rank: 1,
+                        era: Era::default(),
+                    })
+                    .unwrap();
             }
         }
         commit.finish().unwrap();

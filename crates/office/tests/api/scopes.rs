@@ -13,9 +13,8 @@ fn rights_for(operation: &str) -> &'static [Right] {
         "createUpload" | "showUpload" | "extendUpload" | "endUpload" => &[Send],
         "listInbox" | "readMany" | "readNamed" | "claim" | "read" | "collect" | "collectMany" => &[Read],
         "release" | "listParts" | "takeTurn" | "confirmTurn" => &[Read],
-        "exportRoster" | "exportLateUpdates" | "updateRoster" | "audit" | "auditCoverage" | "backup" | "foundGroup" => {
-            &[Admin]
-        }
+        "exportRoster" | "exportLateUpdates" | "updateRoster" | "audit" | "auditCoverage" | "auditReceived"
+        | "backup" | "foundGroup" => &[Admin],
         "listOffices" => &[Send, Read, Admin],
         "metrics" => &[Metrics],
         "listTokens" | "createToken" | "revokeToken" => &[],

@@ -280,7 +280,13 @@ fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64,
         return Outcome::Refused;
     }
     cx.room.inbox -= need.map_or(0, |need| need.disk);
-    cursors.deliver(cx, Due { place, in_doubt }, id, content.clone(), Era { key: *sender_key, epoch: header.epoch });
+    cursors.deliver(
+        cx,
+        Due { place, in_doubt, is_direct: false },
+        id,
+        content.clone(),
+        Era { key: *sender_key, epoch: header.epoch },
+    );
     if need.is_none() {
         return Outcome::Noted;
     }

@@ -222,7 +222,8 @@ impl Cursors {
             self.rebook(key, |bytes| bytes + inbox_disk_for(content.body.len()));
             self.note_piece(cx, due.place, id.seq, &content);
         }
-        self.last_command = cx.apply(Command::Deliver { id, content, in_doubt: due.in_doubt, rank, era });
+        let Due { in_doubt, is_direct, .. } = due;
+        self.last_command = cx.apply(Command::Deliver { id, content, in_doubt, is_direct, rank, era });
     }
 
     /// A parcel moves its cursor as a message does, and never enters the inbox.

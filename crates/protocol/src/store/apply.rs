@@ -1,6 +1,7 @@
 //! Carries out one command.
 
 use super::accept::Spares;
+use super::inbox::Arrival;
 use super::{
     Change, Command, Context, EpochState, Era, Header, MAX_REJECTION, Start, Tables, Upload, accept, claims, inbox,
     leases, outbox, parcels, uploads,
@@ -73,8 +74,8 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             header.clock_offset = Some((latest.saturating_sub(now), true));
         }
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
-        Command::Deliver { id, content, in_doubt, rank, era } => {
-            let mut changes = inbox::deliver(tables, context, *id, content, *in_doubt, *rank, *era)?;
+        &Command::Deliver { id, ref content, in_doubt, is_direct, rank, era } => {
+            let mut changes = inbox::deliver(tables, context, id, content, Arrival { in_doubt, is_direct }, rank, era)?;
             let header = tables.header();
             changes.push(Change::Received(header.start.map_or(0, |start| start.era.epoch), header.received));
             return Ok(changes);

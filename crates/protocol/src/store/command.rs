@@ -59,6 +59,8 @@ pub enum Command {
         #[serde(with = "outline::content")]
         content: Content,
         in_doubt: bool,
+        /// It came in shares of its own, and not in a parcel.
+        is_direct: bool,
         rank: u64,
         era: Era,
     },

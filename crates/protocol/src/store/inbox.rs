@@ -16,12 +16,17 @@ pub fn change_cursor<T: Tables>(
     tables.put_cursor(queue, Some(cursor))
 }
 
+pub struct Arrival {
+    pub in_doubt: bool,
+    pub is_direct: bool,
+}
+
 pub fn deliver<T: Tables>(
     tables: &mut T,
     context: &Context,
     id: MessageId,
     content: &Content,
-    in_doubt: bool,
+    Arrival { in_doubt, is_direct }: Arrival,
     rank: u64,
     era: Era,
 ) -> Result<Vec<Change>, T::Error> {
@@ -32,6 +37,9 @@ pub fn deliver<T: Tables>(
         return Err(Inconsistent(format!("message {id} is not the next of its channel")).into());
     }
     cursor.note_author(&content.envelope);
+    if is_direct {
+        cursor.note_sharing(id.seq, tables.header(), context);
+    }
     // Only a stolen sender gives one id to two messages. The second is dropped.
     let is_second = tables.incoming(id)?.is_some();
     let fit =

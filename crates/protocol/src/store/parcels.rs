@@ -105,6 +105,7 @@ pub fn take<T: Tables>(
         return Err(Inconsistent(format!("parcel {} is not the next of its queue", parcel.id)).into());
     }
     cursor.deliver(parcel.stream, parcel.position, parcel.id.seq, rank, era);
+    cursor.note_sharing(parcel.id.seq, tables.header(), context);
     let mut changes = Vec::new();
     if let Handling::Forward(draft, quota) = handling
         && has_room(tables, context, parcel.id.from, draft, *quota)?

@@ -1,6 +1,6 @@
 //! What the tables hold. Enums are stored by position, so new variants go at the end.
 
-use super::{Account, Amount, Authors, Charge, Rejections, Unfinished};
+use super::{Account, Amount, Authors, Charge, Context, Rejections, Unfinished};
 use crate::ids::short_hash;
 use crate::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, StreamKey, Time};
 use bytes::Bytes;
@@ -534,6 +534,8 @@ pub struct Cursor {
     pub rejections: Option<Box<Rejections>>,
     /// Of all the mail that it has delivered.
     pub authors: Option<Authors>,
+    /// The number of its last message that came in shares, and when. Its sender must have a ledger for that.
+    pub last_sharing: Option<(u64, Time)>,
 }
 
 impl Cursor {
@@ -558,6 +560,10 @@ impl Cursor {
 
     pub(crate) fn note_author(&mut self, envelope: &Envelope) -> Authors {
         *self.authors.insert(Authors::of(envelope.password).and(self.authors))
+    }
+
+    pub(super) fn note_sharing(&mut self, seq: u64, header: &Header, context: &Context) {
+        self.last_sharing = Some((seq, header.network_time(context.now).unwrap_or(context.wall_clock)));
     }
 
     /// The first of the positions that it has skipped since its last delivery.

@@ -187,6 +187,7 @@ impl From<old::Cursor> for Cursor {
             unfinished: None,
             rejections: None,
             authors: None,
+            last_sharing: None,
         }
     }
 }

@@ -14,6 +14,7 @@ use splitmesh_sharing::Envelope;
 pub(crate) struct Due {
     pub place: Place,
     pub in_doubt: bool,
+    pub is_direct: bool,
 }
 
 /// What becomes of a sealed message.
@@ -96,7 +97,7 @@ impl Cursors {
                 let is_later =
                     offered.ended.is_none() || offered.after == rival || !self.is_overtaken(key) && is_past_rival;
                 let in_doubt = Some(position) < offered.doubt_below;
-                return is_later.then_some(Due { place: (key.0, key.1, position), in_doubt });
+                return is_later.then_some(Due { place: (key.0, key.1, position), in_doubt, is_direct: true });
             }
         }
         None

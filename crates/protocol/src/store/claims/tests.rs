@@ -37,7 +37,7 @@ impl Office {
         let id = MessageId { from: OfficeId(sender), to: OfficeId(0), incarnation: Incarnation(1), seq: *next };
         *next += 1;
         let content = Content { envelope: Default::default(), body: Default::default() };
-        self.apply(Command::Deliver { id, content, in_doubt: false, rank: 1, era: Era::default() });
+        self.apply(Command::Deliver { id, content, in_doubt: false, is_direct: true, rank: 1, era: Era::default() });
     }
 
     fn mail_from(&self, sender: u32) -> Vec<Incoming> {

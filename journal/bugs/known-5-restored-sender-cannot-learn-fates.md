@@ -5,7 +5,7 @@
 **How it showed.** A backup has queued mail that was later collected, and whose cursor the recipient has forgotten. It fails with `maybe_delivered`,
 or used to stay plain `delivered`.
 
-**Test.** `tests/bugs/known/restored_sender_fails_collected_mail.py` is expected to fail.
+**Test.** `tests/bugs/known/restored_sender_fails_collected_mail.py`. It passes since the fix below.
 
 **Why it is open.** The second now reads `delivered`, `unconfirmed`, so both report their doubt. An exact answer needs the recipient to remember the
 fate of every message for as long as any backup may be restored, which is without bound. Keeping the fates of a bounded number of incarnations as
@@ -26,3 +26,10 @@ mail. The cost is one bounded row for each sender, and one field in receipts.
 
 **That fix was followed through the code, and not built.** A cursor knows positions and only its last number, so the ranges cannot be made when it is forgotten. They must be written with
 every collect, or be lost at each restart of the recipient. The sender too has only positions in memory, so its store would need a new kind of verdict. The present answer is true, if less exact.
+
+**Fix, for the common case.** A count does what the ranges would, with no write of its own. Each cursor counts its deliveries, and one that is forgotten adds them to the watermark, unless it lost or rejected any.
+If those and the kept cursors' add up to the highest number plus one, every message was delivered. The restored sender sends the message again, so the recipient sees its number, and answers `collected`.
+Neither the sender nor the wire changed. The watermark is now written twice for each batch of forgotten cursors: counting in the first write would count a cursor twice after a crash, and could hide a gap.
+
+**What is left.** The answer is still `maybe_delivered`, which is true, if any mail of that start to that recipient was cancelled, expired, rejected or lost, or came before 0.6; if the message is past its deadline or goes by mailbox;
+if its channel has had mail since it was forgotten; or if the recipient has since forgotten cursors of a later start. `forgotten_mail_stays_in_doubt_if_some_of_it_never_arrived` has the first.

@@ -1,4 +1,3 @@
-# Expected to fail: was collected, and its restored sender says ('failed'
 """A sender is restored from a backup that has a waiting message. The recipient has since collected that, and mail in
 so many other channels that it has forgotten it.
 

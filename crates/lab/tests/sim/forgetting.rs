@@ -112,13 +112,18 @@ fn a_message_that_is_never_collected_does_not_stop_new_channels() {
     assert_all_delivered(&mut sim, minutes(20));
 }
 
-#[test]
-fn a_restored_sender_repeats_nothing_that_its_recipient_has_forgotten() {
+/// What a restored sender says of three messages that waited in its backup. With `cancels`, the second never arrived.
+fn fates_of_forgotten_mail(cancels: bool) -> Vec<Option<Progress>> {
     let mut sim = recipient_away(4, 64);
     act(&mut sim, [Action::Stop(office(MAILBOX))]);
     let old = send_on(&mut sim, 0..3);
     sim.run_for(seconds(1));
-    act(&mut sim, [Action::Snapshot { office: SENDER }, Action::Start(office(RECIPIENT))]);
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    if cancels {
+        sim.cancel(old[1]);
+        sim.run_for(seconds(1));
+    }
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
     for round in 1..5 {
         sim.run_for(minutes(1));
         send_on(&mut sim, round * 10..round * 10 + 10);
@@ -126,9 +131,20 @@ fn a_restored_sender_repeats_nothing_that_its_recipient_has_forgotten() {
     sim.run_for(minutes(1));
     sim.restore_backup(SENDER);
     sim.run_for(minutes(5));
-    assert_eq!(sim.readings().len(), 43);
-    let is_unknown = |row: &usize| matches!(sim.progress(*row), Some(Progress::Failed { maybe_delivered: true, .. }));
-    assert!(old.iter().all(is_unknown));
+    assert_eq!(sim.readings().len(), 43 - usize::from(cancels));
+    assert!(count_of(&sim, "cursor forgotten") >= 3);
+    old.iter().map(|row| sim.progress(*row)).collect()
+}
+
+#[test]
+fn a_restored_sender_repeats_nothing_that_its_recipient_has_forgotten() {
+    assert_eq!(fates_of_forgotten_mail(false), [Some(Progress::Collected); 3]);
+}
+
+#[test]
+fn forgotten_mail_stays_in_doubt_if_some_of_it_never_arrived() {
+    let fates = fates_of_forgotten_mail(true);
+    assert!(matches!(fates[1], Some(Progress::Failed { maybe_delivered: true, .. })), "{fates:?}");
 }
 
 #[test]

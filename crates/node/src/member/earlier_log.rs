@@ -9,12 +9,13 @@ use serde::Deserialize;
 use splitmesh_flow::Exposure;
 use splitmesh_placement::{Manifest, Report};
 use splitmesh_protocol::store::{
-    self, Contact, Content, Draft, EpochState, Era, KeyReturn, Keying, LeaseKey, Limits, Reason, Verdict, Watermark,
-    outline,
+    self, Contact, Content, Draft, EpochState, Era, Floor, KeyReturn, Keying, LeaseKey, Limits, Reason, Verdict,
+    Watermark, outline,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, Readiness, Stream, Time};
 use splitmesh_roster::OfficeId;
 use splitmesh_store::{DocumentEdit, Item, Slot};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// The entry in this version's form. `None` if it is not one of theirs.
@@ -82,7 +83,7 @@ enum Command {
     TakeParcel(Parcel, u64, Era, Handling),
     Lease(Vec<(LeaseKey, Option<u64>, Option<Lease>)>),
     Release(Vec<MessageId>, bool),
-    SetWatermark(OfficeId, Watermark),
+    SetWatermark(OfficeId, Option<Floor>, BTreeMap<Incarnation, u64>),
     PassParcel(OfficeId, Parcel, #[serde(with = "outline::content")] Content),
     TellCarrier(OfficeId, OfficeId, ParcelWord),
     StepClock(Time, u64),
@@ -196,7 +197,9 @@ impl Command {
             Self::Skip(queue, position) => New::Skip(queue, position),
             Self::WriteOff(queue, positions) => New::WriteOff(queue, positions),
             Self::ForgetCursor(queue) => New::ForgetCursor(queue),
-            Self::SetWatermark(peer, watermark) => New::SetWatermark(peer, watermark),
+            Self::SetWatermark(peer, floor, above) => {
+                New::SetWatermark(peer, Watermark { floor, above, ..Watermark::default() })
+            }
             Self::Deposit(peer, parcels) => New::Deposit(peer, parcels),
             Self::Recall(queue, positions) => New::Recall(queue, positions),
             Self::PassParcel(from, parcel, content) => New::PassParcel { from, parcel: parcel.into(), content },

@@ -12,7 +12,9 @@ pub(crate) use room::Need;
 
 use super::{Place, QueueKey};
 use crate::conversation::Context;
-use crate::store::{Command, Content, Cursor, Era, Fit, Handling, Incoming, StoredInbox, Watermark, inbox_disk_for};
+use crate::store::{
+    Authors, Command, Content, Cursor, Era, Fit, Handling, Incoming, StoredInbox, Watermark, inbox_disk_for,
+};
 use crate::wire::Latest;
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
 use splitmesh_sharing::{Envelope, Priority};
@@ -92,7 +94,7 @@ impl Cursors {
     }
 
     fn watermark(&self) -> &Watermark {
-        static NONE: Watermark = Watermark { floor: None, above: BTreeMap::new() };
+        static NONE: Watermark = Watermark { floor: None, above: BTreeMap::new(), collected: BTreeMap::new() };
         self.watermark.as_deref().unwrap_or(&NONE)
     }
 
@@ -256,15 +258,36 @@ impl Cursors {
 
     /// `None` if it must wait for the disk.
     fn skip(&mut self, cx: &mut Context, key: QueueKey, position: u64) -> Option<()> {
+        self.prepare_to_pass(cx, key, position)?.skip_to(position);
+        self.last_command = cx.apply(Command::Skip(queue_id(cx, key), position));
+        Some(())
+    }
+
+    /// For a message below the watermark, which has come again. `None` if it must wait for the disk.
+    fn pass_forgotten(
+        &mut self,
+        cx: &mut Context,
+        key: QueueKey,
+        position: u64,
+        seq: u64,
+        author: Authors,
+    ) -> Option<()> {
+        if position != self.passed_below(key) || !self.was_collected(key.1, seq, author) {
+            return self.skip(cx, key, position + 1);
+        }
+        self.prepare_to_pass(cx, key, position + 1)?.pass_collected(position, author);
+        self.last_command = cx.apply(Command::PassCollected(queue_id(cx, key), position, author));
+        Some(())
+    }
+
+    fn prepare_to_pass(&mut self, cx: &mut Context, key: QueueKey, below: u64) -> Option<&mut Cursor> {
         (!self.awaits_disk(cx)).then_some(())?;
         self.drop_unfinished(cx, key);
         self.unsynced_skips = if self.last_command <= cx.durable { 1 } else { self.unsynced_skips + 1 };
         let queue = self.queues.entry(key).or_default();
-        self.news.entry(key).or_default().insert(queue.cursor.next..position);
-        queue.cursor.skip_to(position);
+        self.news.entry(key).or_default().insert(queue.cursor.next..below);
         queue.skipped_below_seq = None;
-        self.last_command = cx.apply(Command::Skip(queue_id(cx, key), position));
-        Some(())
+        Some(&mut queue.cursor)
     }
 
     pub fn trim(&mut self) {

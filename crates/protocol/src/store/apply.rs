@@ -89,6 +89,9 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::MarkSound(id) => inbox::mark_sound(tables, *id)?,
         Command::Heal { id, content } => inbox::heal(tables, *id, content)?,
         Command::Skip(queue, position) => inbox::change_cursor(tables, *queue, |cursor| cursor.skip_to(*position))?,
+        &Command::PassCollected(queue, position, author) => {
+            inbox::change_cursor(tables, queue, |cursor| cursor.pass_collected(position, author))?;
+        }
         Command::WriteOff(queue, positions) => {
             inbox::change_cursor(tables, *queue, |cursor| cursor.write_off(positions.clone()))?;
         }

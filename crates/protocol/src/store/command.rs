@@ -180,6 +180,8 @@ pub enum Command {
     SettleRejected(QueueId, Ranges, String),
     /// The sender has heard of all rejections below this position.
     ForgetRejections(QueueId, u64),
+    /// Moves a cursor past the message at this position, which the watermark shows to have been collected.
+    PassCollected(QueueId, u64, super::Authors),
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
@@ -244,7 +246,7 @@ impl Command {
                 visit(Secret::Content(content))
             }
             Self::AbandonUpload(_) | Self::ExpireUploads | Self::DropUnfinished(_) | Self::JoinPieces(..) => {}
-            Self::Reject(..) | Self::SettleRejected(..) | Self::ForgetRejections(..) => {}
+            Self::Reject(..) | Self::SettleRejected(..) | Self::ForgetRejections(..) | Self::PassCollected(..) => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -289,6 +291,7 @@ impl Command {
             Self::Key { keyings, .. } => keyings.first().map(|(id, _)| id.to),
             Self::Withdraw { queue, .. } | Self::Settle { queue, .. } => Some(queue.peer),
             Self::Skip(queue, _) | Self::WriteOff(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
+            Self::PassCollected(queue, ..) => Some(queue.peer),
             Self::SetContact(peer, _) | Self::SetWatermark(peer, _) | Self::Deposit(peer, _) => Some(*peer),
             Self::Recall(queue, _) => Some(queue.peer),
             Self::TakeParcel { parcel, .. } | Self::PassParcel { parcel, .. } => Some(parcel.id.from),

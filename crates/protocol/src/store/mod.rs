@@ -55,4 +55,4 @@ pub(crate) use unfinished::Fit;
 pub use unfinished::Unfinished;
 pub use uploads::{MOST_PIECES, Staged, Upload, UploadId};
 pub use usage::{Account, Amount, Author, Charge, KeySize, OutboxUsage, Payer, to_key};
-pub use watermark::{Floor, Watermark};
+pub use watermark::{Floor, Tally, Watermark};

@@ -536,6 +536,8 @@ pub struct Cursor {
     pub authors: Option<Authors>,
     /// The number of its last message that came in shares, and when. Its sender must have a ledger for that.
     pub last_sharing: Option<(u64, Time)>,
+    /// How many messages it has delivered, since version 0.6.
+    pub delivered: u64,
 }
 
 impl Cursor {
@@ -546,6 +548,11 @@ impl Cursor {
         let from = self.next;
         self.next = position.max(from);
         self.write_off(from..position);
+    }
+
+    /// Moves past a message that was collected under a cursor that has since been forgotten.
+    pub(crate) fn pass_collected(&mut self, position: u64, author: Authors) {
+        (self.next, self.authors) = (self.next.max(position + 1), Some(author.and(self.authors)));
     }
 
     pub(crate) fn write_off(&mut self, positions: std::ops::Range<u64>) {
@@ -579,6 +586,7 @@ impl Cursor {
 
     pub(crate) fn deliver(&mut self, channel: Stream, position: u64, seq: u64, rank: u64, era: Era) {
         self.channel.get_or_insert(channel);
+        self.delivered += 1;
         self.skipped.remove(position..position + 1);
         (self.next, self.last_seq, self.rank, self.era) =
             (self.next + u64::from(position >= self.next), seq, rank, era);

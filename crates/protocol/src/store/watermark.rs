@@ -1,6 +1,6 @@
 //! What a recipient keeps in place of the cursors that it has forgotten.
 
-use super::Era;
+use super::{Authors, Cursor, Era};
 use crate::Incarnation;
 use crate::wire::Latest;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,34 @@ pub struct Watermark {
     pub floor: Option<Floor>,
     /// For incarnations whose cursors a full table has forgotten since: a number above all that those had passed.
     pub above: BTreeMap<Incarnation, u64>,
+    /// What the forgotten cursors of those incarnations had delivered, if all of a cursor's mail was collected.
+    pub collected: BTreeMap<Incarnation, Tally>,
+}
+
+/// Some of one incarnation's messages. It numbers them from zero, so a count can show that none is missing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    count: u64,
+    below_seq: u64,
+    authors: Option<Authors>,
+}
+
+impl Tally {
+    pub(crate) fn with(self, cursor: &Cursor) -> Self {
+        if cursor.delivered == 0 {
+            return self;
+        }
+        Self {
+            count: self.count + cursor.delivered,
+            below_seq: self.below_seq.max(cursor.last_seq.saturating_add(1)),
+            authors: cursor.authors.map(|authors| authors.and(self.authors)).or(self.authors),
+        }
+    }
+
+    /// A thief could have given one number to two messages, so all must be by the same author as this one.
+    pub(crate) fn surely_includes(self, seq: u64, author: Authors) -> bool {
+        self.count == self.below_seq && seq < self.below_seq && self.authors == Some(author)
+    }
 }
 
 /// Covers every earlier incarnation of the sender, and this one's messages below `seq`.

@@ -12,7 +12,7 @@ use splitmesh_flow::Exposure;
 use splitmesh_placement::{MemberId, Members};
 pub use splitmesh_protocol::store::{
     Account, Carriage, Contact, Deadline, EpochState, Era, Floor, KeyReturn, Lease, LeaseKey, Numbering, Progress,
-    Round, Route, Watermark,
+    Round, Route,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, ShardMap, Stream, StreamKey, Time};
 use splitmesh_roster::OfficeId;
@@ -184,6 +184,12 @@ pub struct Cursor {
     pub era: Era,
     pub last_seq: u64,
     pub channel: Option<Stream>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Watermark {
+    pub floor: Option<Floor>,
+    pub above: std::collections::BTreeMap<Incarnation, u64>,
 }
 
 /// Those under which the earlier upgrades file a record, or look for one.

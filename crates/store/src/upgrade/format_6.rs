@@ -188,6 +188,7 @@ impl From<old::Cursor> for Cursor {
             rejections: None,
             authors: None,
             last_sharing: None,
+            delivered: 0,
         }
     }
 }
@@ -203,7 +204,9 @@ fn record(old: old::Record) -> Option<Record> {
             Record::Replication(Replication { checkpoint, position, view, shard_map, refusals: 0 })
         }
         old::Record::Lease(key, lease) => Record::Lease(key, lease),
-        old::Record::Watermark(peer, watermark) => Record::Watermark(peer, watermark),
+        old::Record::Watermark(peer, old::Watermark { floor, above }) => {
+            Record::Watermark(peer, splitmesh_protocol::store::Watermark { floor, above, ..Default::default() })
+        }
         old::Record::Members(member, members) => Record::Members(member, members),
         old::Record::UnsignedUntil(_) => return None,
         old::Record::KeyReturn(key_return) => Record::KeyReturn(key_return),

@@ -7,7 +7,7 @@ use super::release::follows;
 use super::{Cursors, Queue, queue_id};
 use crate::conversation::Context;
 use crate::order::QueueKey;
-use crate::store::{Command, Floor, Watermark};
+use crate::store::{Authors, Command, Floor, Watermark};
 use crate::wire::{Latest, Offer, QueueOffer, SealedHeader};
 use crate::{Incarnation, Stream, Warning};
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +39,13 @@ impl Cursors {
     /// A cursor that has delivered since it was last forgotten is past all that it passed before.
     pub(super) fn may_be_forgotten(&self, key: QueueKey, seq: u64) -> bool {
         !self.has_delivered(key) && self.watermark().seq_in(key.1).is_some_and(|watermark| seq < watermark)
+    }
+
+    /// For a message that [may be forgotten](Self::may_be_forgotten). If it was delivered, that was by no cursor of today's.
+    pub(super) fn was_collected(&self, incarnation: Incarnation, seq: u64, author: Authors) -> bool {
+        let kept = self.each().filter(|(key, _)| key.1 == incarnation);
+        let forgotten = self.watermark().collected.get(&incarnation).copied().unwrap_or_default();
+        kept.fold(forgotten, |tally, (_, queue)| tally.with(&queue.cursor)).surely_includes(seq, author)
     }
 
     /// Whether a watermark may stand for its cursor. A floor covers earlier incarnations too, which `living` cannot be.
@@ -137,7 +144,11 @@ impl Cursors {
                 Some((other, ends.chain(self.watermark().seq_in(other)).max()?))
             };
             let above = lasts.iter().filter_map(above).collect();
-            self.forget(cx, &oldest, Watermark { floor: Some(floor), above });
+            self.forget(
+                cx,
+                &oldest,
+                Watermark { floor: Some(floor), above, collected: self.watermark().collected.clone() },
+            );
         }
     }
 
@@ -212,18 +223,31 @@ impl Cursors {
         spent.into_iter().filter(goes).take(count).map(|(key, _)| *key).collect()
     }
 
-    fn forget(&mut self, cx: &mut Context, keys: &[QueueKey], watermark: Watermark) {
-        if watermark != *self.watermark() {
-            self.watermark = Some(Box::new(watermark.clone()));
-            self.last_command = cx.apply(Command::SetWatermark(cx.peer, watermark));
-        }
+    fn forget(&mut self, cx: &mut Context, keys: &[QueueKey], mut watermark: Watermark) {
+        self.set_watermark(cx, &watermark);
+        let mut collected = std::mem::take(&mut watermark.collected);
         for key in keys {
             self.news.remove(key);
+            let Some(Queue { cursor, .. }) = self.queues.remove(key).map(|queue| *queue) else { continue };
             // One that has never changed was never stored.
-            if self.queues.remove(key).is_some_and(|queue| queue.cursor.next > 0 || !queue.cursor.skipped.is_empty()) {
+            if cursor.next > 0 || !cursor.skipped.is_empty() {
                 cx.apply(Command::ForgetCursor(queue_id(cx, *key)));
             }
+            if cursor.delivered > 0 && cursor.lost.is_empty() && cursor.rejections.is_none() {
+                let tally = collected.entry(key.1).or_default();
+                *tally = tally.with(&cursor);
+            }
         }
+        collected.retain(|incarnation, _| watermark.seq_in(*incarnation).is_some());
+        // Only now, or a crash could leave a cursor to be counted twice.
+        self.set_watermark(cx, &Watermark { collected, ..watermark });
         self.latest.retain(|(_, key)| self.queues.contains_key(key));
+    }
+
+    fn set_watermark(&mut self, cx: &mut Context, watermark: &Watermark) {
+        if watermark != self.watermark() {
+            self.watermark = Some(Box::new(watermark.clone()));
+            self.last_command = cx.apply(Command::SetWatermark(cx.peer, watermark.clone()));
+        }
     }
 }

@@ -35,4 +35,4 @@ left two quorums with no jammer. Now none of 2,357 does with fewer than four jam
 
 **What is left now.** With four to six such jammers, most of those changes still can:
 `one_more_relay_and_jammers_on_both_sides_make_no_second_quorum`, expected to fail. A margin for that would only move the bug to the second added
-relay. It ends only when the charter fixes the votes.
+relay. Votes that the charter fixes would end it for one relay, [at a price](../fixed-votes.md).

@@ -9,7 +9,7 @@ A sender whose rollback [no relay remembers](unwitnessed.md) has the disk of an 
 A cursor keeps the number and time of its last message that came in shares. An export names that message for each start of each sender, and the last that the office itself has keyed for each start and recipient.
 `audit check` fails a sender that has keyed less than a recipient has received. As after a restore, it then passes from the next day on.
 
-A cursor is written with each delivery anyway, so this adds no write, and about 14 bytes to a cursor. Forgetting already keeps the last cursor of each of a sender's last 65 starts.
+A cursor is written with each delivery anyway, so this adds no write, and about 14 bytes to a stored cursor. Kept inline in memory too, it took a quiet conversation to 6,012 bytes, past its limit of 6,000, so it is boxed, and only in the store. Forgetting already keeps the last cursor of each of a sender's last 65 starts.
 
 ## Options
 

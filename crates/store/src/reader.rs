@@ -129,9 +129,9 @@ impl Reader {
     pub fn last_sharings(&self, to: OfficeId) -> Result<Vec<(MessageId, Time)>> {
         let mut lasts = BTreeMap::<_, (u64, Time)>::new();
         self.db.visit(|record| {
-            if let Record::Cursor(queue, Cursor { last_sharing: Some((seq, at)), .. }) = record {
+            if let Record::Cursor(queue, Cursor { last_sharing: Some(sharing), .. }) = record {
                 let last = lasts.entry((queue.peer, queue.incarnation)).or_default();
-                *last = (seq, at).max(*last);
+                *last = (*sharing).max(*last);
             }
         })?;
         let named = |((from, incarnation), (seq, at))| (MessageId { from, to, incarnation, seq }, at);

@@ -71,6 +71,7 @@ impl Cursors {
         }
         self.rebook(key, |bytes| bytes + inbox.bytes);
         self.may_have_unfinished |= cursor.unfinished.is_some();
+        let cursor = Cursor { last_sharing: None, ..cursor };
         self.queues.insert(key, Box::new(Queue { cursor, inbox, ..Queue::default() }));
     }
 

@@ -535,7 +535,8 @@ pub struct Cursor {
     /// Of all the mail that it has delivered.
     pub authors: Option<Authors>,
     /// The number of its last message that came in shares, and when. Its sender must have a ledger for that.
-    pub last_sharing: Option<(u64, Time)>,
+    /// Only the store keeps it.
+    pub last_sharing: Option<Box<(u64, Time)>>,
     /// How many messages it has delivered, since version 0.6.
     pub delivered: u64,
 }
@@ -570,7 +571,7 @@ impl Cursor {
     }
 
     pub(super) fn note_sharing(&mut self, seq: u64, header: &Header, context: &Context) {
-        self.last_sharing = Some((seq, header.network_time(context.now).unwrap_or(context.wall_clock)));
+        self.last_sharing = Some(Box::new((seq, header.network_time(context.now).unwrap_or(context.wall_clock))));
     }
 
     /// The first of the positions that it has skipped since its last delivery.

@@ -1,5 +1,5 @@
-"""A snapshot rolls a sender back, and the relays have forgotten it, as those do that are replaced. Its recipient is off,
-so nobody tells it. Checked with the recipient's export, its own must fail for that day, and pass for later days.
+"""A snapshot rolls a sender back, and the relays have forgotten it, as those do that are replaced.
+Its recipient is off. Checked with the recipient's export, its own must fail for that day, and pass for later days.
 An export that was made before some mail left must pass too.
 
 --control: the sender only restarts.

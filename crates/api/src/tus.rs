@@ -124,9 +124,12 @@ async fn label(api: &Api, id: UploadId) -> Result<Label> {
 }
 
 async fn show(api: App, access: Access, Named(name): Named<String>) -> Result<Response> {
-    let (id, upload, len) = open(&api, &access, &name)?;
-    let given = [("upload-length", len.to_string()), ("upload-metadata", label(&api, id).await?.metadata)];
-    Ok((given, progress(offset(&upload, len), upload.accepted), ()).into_response())
+    // The label goes at the acceptance, so the row is read again after it.
+    let label = label(&api, open(&api, &access, &name)?.0).await;
+    let (_, upload, len) = open(&api, &access, &name)?;
+    let metadata = if upload.accepted.is_some() { None } else { Some([("upload-metadata", label?.metadata)]) };
+    Ok(([("upload-length", len.to_string())], metadata, progress(offset(&upload, len), upload.accepted), ())
+        .into_response())
 }
 
 async fn extend(
@@ -149,21 +152,36 @@ async fn extend(
     let body = Stretches::of(body, (len - at) as usize)?;
     // It goes on if the client goes away, so that what has come is kept.
     let work = async move {
-        let at = if upload.stored < len && upload.accepted.is_none() {
-            take_in(&api, id, at, body).await?
-        } else {
-            // The store has these bytes.
-            let mut at = at;
-            body.pass(|bytes| at += bytes.len() as u32).await?;
-            at
-        };
-        let message = match upload.accepted {
-            None if at == len => Some(finish(&api, &access, id, len).await?),
-            accepted => accepted,
+        let (at, message) = match advance(&api, &access, (id, upload, len), body).await {
+            // Another try may have been accepted meanwhile, which erases what was staged.
+            Err(error) if error.error == Code::UnknownUpload => {
+                (len, Some(open(&api, &access, &name)?.1.accepted.ok_or(error)?))
+            }
+            outcome => outcome?,
         };
         Ok((StatusCode::NO_CONTENT, expiry(), progress(at, message), ()).into_response())
     };
     tokio::spawn(guard::for_same_caller(work)).await?
+}
+
+/// Gives the new offset, and the message once there is one.
+async fn advance(
+    api: &Api,
+    access: &Access,
+    (id, upload, len): (UploadId, Upload, u32),
+    body: Stretches,
+) -> Result<(u32, Option<MessageId>)> {
+    let mut at = offset(&upload, len);
+    if upload.stored < len && upload.accepted.is_none() {
+        at = take_in(api, id, at, body).await?;
+    } else {
+        // The store has these bytes.
+        body.pass(|bytes| at += bytes.len() as u32).await?;
+    }
+    match upload.accepted {
+        None if at == len => Ok((at, Some(finish(api, access, id, len).await?))),
+        accepted => Ok((at, accepted)),
+    }
 }
 
 /// Gives the offset at which the body has ended.

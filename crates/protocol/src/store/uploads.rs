@@ -32,7 +32,7 @@ pub struct Upload {
     pub life: Time,
     /// In running time.
     pub expires_at: Time,
-    /// Its first recipient's message. The pieces are then that one's, and only the label is kept.
+    /// Its first recipient's message. The pieces are then that one's, and the label is erased: it names the file.
     pub accepted: Option<MessageId>,
 }
 
@@ -226,15 +226,19 @@ pub fn accept<T: Tables>(
             });
         }
     }
-    upload.pieces().try_for_each(|piece| tables.put_staged(id, piece, None))?;
+    erase_staged(tables, id, &upload)?;
     let accepted = Some(admissions[admissions.len() - recipients].id());
     renew(tables, context, id, Upload { accepted, to: Vec::new(), ..upload })?;
     accept::announce(tables, admissions, giving_way)
 }
 
+fn erase_staged<T: Tables>(tables: &mut T, id: UploadId, upload: &Upload) -> Result<(), T::Error> {
+    upload.pieces().chain([Staged::Label]).try_for_each(|staged| tables.put_staged(id, staged, None))
+}
+
 pub fn abandon<T: Tables>(tables: &mut T, id: UploadId) -> Result<(), T::Error> {
     let Some(upload) = tables.upload(id)? else { return Ok(()) };
-    upload.pieces().chain([Staged::Label]).try_for_each(|staged| tables.put_staged(id, staged, None))?;
+    erase_staged(tables, id, &upload)?;
     put(tables, id, None)
 }
 

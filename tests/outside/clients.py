@@ -75,8 +75,12 @@ def call(
     body: bytes = b"",
     headers: dict[str, str] | None = None,
     hang_up_at: int | None = None,
+    heard: dict[str, str] | None = None,
 ) -> tuple[Outcome, bytes]:
-    """One request. With `hang_up_at`, it sends that many bytes of the body and waits for no answer."""
+    """One request. With `hang_up_at`, it sends that many bytes of the body and waits for no answer.
+
+    `heard` is given the answer's headers.
+    """
     start, status, answer = monotonic(), NO_ANSWER, b""
     headers = {"Authorization": f"Bearer {office.token}", "Content-Length": str(len(body)), **(headers or {})}
     try:
@@ -88,6 +92,8 @@ def call(
             if hang_up_at is None:
                 response = connection.getresponse()
                 answer, status = response.read(), response.status
+                if heard is not None:
+                    heard.update(response.getheaders())
             elif hang_up_at < len(body):
                 status = CUT_SHORT
     except TimeoutError:
@@ -96,7 +102,7 @@ def call(
         status = NOT_SENT if isinstance(error, ConnectionRefusedError) else NO_ANSWER
     if status in (*NO_SERVICE, 507) and hang_up_at is None:
         sleep(0.05)  # The office is down or full: do not spin.
-    if status == 503 and json.loads(answer)["error"] == "outcome_unknown":
+    if status == 503 and method != "HEAD" and json.loads(answer)["error"] == "outcome_unknown":
         status = NO_ANSWER
     return (start, monotonic(), office.name, status), answer
 

@@ -146,8 +146,8 @@ def read_nodes(binary: Path, listing: Path) -> Network:
 
 
 @contextmanager
-def running_network(binary: Path, out: Path, offices: int) -> Iterator[Network]:
-    with local_network(binary, out / "network", offices=offices, relays=RELAYS, operators=OPERATORS):
+def running_network(binary: Path, out: Path, offices: int, **more_sizes: int) -> Iterator[Network]:
+    with local_network(binary, out / "network", offices=offices, relays=RELAYS, operators=OPERATORS, **more_sizes):
         network = read_nodes(binary, out / "network/nodes.json")
         try:
             yield network

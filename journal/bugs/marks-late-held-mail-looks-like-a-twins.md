@@ -1,0 +1,17 @@
+# A wiped sender's new mail is marked when its old mail comes late by mailbox
+
+**Found by.** An independent tester (a model), with `outside_check.py --seed 6103 --mailboxes`. It is open, and has no test that forces it.
+
+**How it showed.** Three messages that nobody had seen were marked `redelivered`, at a recipient that had never crashed. Their sender had been wiped a second earlier, and accepted them on its new store.
+
+**Cause,** from the record, the logs and the code. The recipient had never had mail from that sender, so its first greeting can have named none. 50 ms before the three arrived, it took the lost store's mail from its mailbox,
+and the sender then warned `outbox_lost`. `Outbox::on_unknown_incarnation` takes such news for a twin's work if the living start has made offers, and doubts all that is keyed.
+The explorer met the same in seed 1007 ([unwitnessed.md](../unwitnessed.md)), and the simulator's checker excuses it. The outside check does not.
+
+**Weight.** It errs on the safe side: nothing is lost or repeated. But a run of the outside check with `--mailboxes` can fail on it.
+
+**What did not force it.** Wiping a sender and writing at once, to recipients that were paused, restarted, sending or had mail held: about 90 tries on real processes, with no mark.
+In all of them the recipient had had mail from the sender before, which probably hid it. The held mail must arrive between two greetings of one handshake.
+
+**Options.** Skip the doubt if the unknown start's epoch is below the first that the living start held, which no field has yet. Comparing with the present epoch is not safe: an office that has heard of
+a twin from one peer has claimed a higher one before it hears from the next, and would then mark nothing there. Or admit the mark in `promises.md` and in the outside check.

@@ -147,8 +147,18 @@ impl Database {
     /// Fails only for a failed sync or a bad page. After another error the log only grows, and a commit that then has no
     /// room reports it.
     pub fn checkpoint(&self) -> Result<()> {
+        self.copy_log("PASSIVE")
+    }
+
+    /// Moves all of the log into the database, where a bad page costs only its own rows. A start would drop the log from
+    /// that page on, and lay the rest over pages that are newer.
+    pub fn empty_log_unchecked(&self, dir: &Path) -> Result<()> {
+        Self::with_cipher(connect(dir)?, self.cipher.clone()).copy_log("TRUNCATE")
+    }
+
+    fn copy_log(&self, mode: &str) -> Result<()> {
         Failure::take();
-        let copied = self.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
+        let copied = self.execute_batch(&format!("PRAGMA wal_checkpoint({mode})"));
         if let Some(failure) = Failure::take().filter(|failure| failure.is_of_sync) {
             tracing::error!(error = %failure.cause(), "a sync of the database has failed: check the disk");
             return Err(failure.cause().into());

@@ -241,7 +241,15 @@ impl Store {
     /// error. A member must start again, since its log may then lack commits that no sync has covered.
     pub fn checkpoint(&mut self) -> Result<()> {
         self.checkpointed = self.totals.commits;
-        self.db.checkpoint()
+        match self.db.checkpoint() {
+            Err(Error::Damaged(_)) if !self.is_replica() => self.db.empty_log_unchecked(&self.dir),
+            copied => copied,
+        }
+    }
+
+    /// For a plain office that stops. A bad page that it has met may lie in the log.
+    pub fn empty_suspect_log(&self) -> Result<()> {
+        if self.dir.join(SUSPECT_MARK).exists() { self.db.empty_log_unchecked(&self.dir) } else { Ok(()) }
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {

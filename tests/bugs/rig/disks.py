@@ -55,9 +55,9 @@ def own_disk(office, leave_mib):
     office.ready()
 
 
-def flip(node, at):
-    """Changes one bit of `bodies`."""
-    with open(node.data / "bodies", "r+b") as file:
+def flip(node, at, name="bodies"):
+    """Changes one bit of that file."""
+    with open(node.data / name, "r+b") as file:
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
 
 
@@ -182,3 +182,11 @@ def lossy_sync(node):
     """The environment to start the node in, and the file that makes one sync of `store.db` fail and lose its writes."""
     flag = Path(f"{node.dir}.fail")
     return {"LD_PRELOAD": library("lossy_sync.c"), "FAIL_IF": str(flag)}, flag
+
+
+def logged_pages(node):
+    """Where the latest copy of each page begins in `store.db-wal`, by the page's number."""
+    log, header = (node.data / "store.db-wal").read_bytes(), 24
+    frames = range(32, len(log) - header - PAGE + 1, header + PAGE)
+    current = (at for at in frames if log[at + 8 : at + 16] == log[16:24])
+    return {int.from_bytes(log[at : at + 4], "big"): at + header for at in current}

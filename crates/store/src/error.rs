@@ -48,6 +48,11 @@ impl Error {
         Self::Damaged(format!("{of} fails its checksum"))
     }
 
+    /// For a member's read of its database on the way to content. Its own bad page proves nothing of that content.
+    pub(crate) fn at_this_member_alone(self) -> Self {
+        if let Self::Damaged(_) = self { Self::Unavailable("a sound page of the database".into()) } else { self }
+    }
+
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Damaged(_) | Self::Lost(_))
     }

@@ -41,7 +41,11 @@ impl Reading<'_> {
             }
             key.bind_to(&shape, &content.envelope, &content.body).map_err(|error| Error::lost(error.to_string()))?;
         }
-        Ok((content, Some(Keying { sharing, shape, ledger: self.last_ledger.get(self.db, ledger)?, key })))
+        let ledger = match self.last_ledger.get(self.db, ledger) {
+            Err(error) if self.bodies.is_a_members() => return Err(error.at_this_member_alone()),
+            ledger => ledger?,
+        };
+        Ok((content, Some(Keying { sharing, shape, ledger, key })))
     }
 }
 

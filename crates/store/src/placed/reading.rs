@@ -225,7 +225,8 @@ impl Copies {
 impl Database {
     /// Content that has just been erased reads as damaged, as it does in a file.
     pub(crate) fn locate(&self, address: Address) -> Result<Locator> {
-        Locator::of(self.blob(address)?.ok_or_else(|| Error::damaged("a message's content is not in the catalog"))?)
+        let blob = self.blob(address).map_err(Error::at_this_member_alone)?;
+        Locator::of(blob.ok_or_else(|| Error::damaged("a message's content is not in the catalog"))?)
     }
 }
 

@@ -9,9 +9,10 @@ that `doctor` advises, all of those were gone. Each of five runs ended with a st
 end again, and SQLite takes the first bad frame for it. It then laid the log's beginning over a database that had some pages of its end.
 
 **Fix.** When a plain office's checkpoint meets damage, a connection that checks nothing moves the whole log into the database and empties it. The page keeps its bad checksum,
-and is then like any other bad page. An office that has met damage does the same as it stops.
+and is then like any other bad page. An office that has met damage does the same as it stops, unless the page holds the totals or records, which no repair replaces.
 
-**Test.** `tests/bugs/damage/bad_page_in_a_running_log.py`.
+**Test.** `tests/bugs/damage/bad_page_in_a_running_log.py`. A test of the store had demanded that such a page is never copied, which is what lost the mail. It now demands that of a
+member's checkpoint and of a stop, and that the page still reads as damaged once it has been copied.
 
 **What is left.** Damage that no read has met before the office stops, or that a crash follows at once, still costs the log from there on, as docs/store.md says. That is up to nine commits, or
 more during a backup. A start could go on past a bad frame, since the later ones chain from its stored sum. We did not try a sector of the log that cannot be read at all.

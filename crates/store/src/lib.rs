@@ -249,7 +249,13 @@ impl Store {
 
     /// For a plain office that stops. A bad page that it has met may lie in the log.
     pub fn empty_suspect_log(&self) -> Result<()> {
-        if self.dir.join(SUSPECT_MARK).exists() { self.db.empty_log_unchecked(&self.dir) } else { Ok(()) }
+        if !self.dir.join(SUSPECT_MARK).exists() {
+            return Ok(());
+        }
+        // No repair replaces these, so it is better to lose the end of the log.
+        let uncached = Database::open(&self.dir, self.db.cipher.clone())?;
+        ["totals", "records"].iter().try_for_each(|table| database::check_structure(&uncached, table))?;
+        self.db.empty_log_unchecked(&self.dir)
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {

@@ -55,7 +55,7 @@ fn a_sound_page_in_another_place_or_from_another_store_is_damage() {
 }
 
 #[test]
-fn a_bad_page_in_the_log_is_neither_read_nor_copied_into_the_database() {
+fn a_bad_page_in_the_log_is_never_read_and_stays_bad_in_the_database() {
     let (dir, mut store, _) = filled(10);
     store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
     accept_new(&mut store, [10]);
@@ -65,8 +65,13 @@ fn a_bad_page_in_the_log_is_neither_read_nor_copied_into_the_database() {
         log.write_all_at(b"bad", frame + 2000).unwrap();
     }
     assert!(matches!(store.reader().and_then(|reader| reader.totals()), Err(Error::Damaged(_))));
-    assert!(matches!(store.checkpoint(), Err(Error::Damaged(_))));
+    assert!(matches!(store.db.checkpoint(), Err(Error::Damaged(_))));
+    assert!(matches!(store.empty_suspect_log(), Err(Error::Damaged(_))));
     assert!(fs::read(dir.path().join(database::FILE)).unwrap().starts_with(&before));
+    // An office that goes on must not commit behind that page.
+    store.checkpoint().unwrap();
+    assert_eq!(log.metadata().unwrap().len(), 0);
+    assert!(matches!(store.reader().and_then(|reader| reader.totals()), Err(Error::Damaged(_))));
 }
 
 /// It copies the log into the database as it closes.

@@ -4,6 +4,8 @@ Under ordinary mail, member 3's `data` is put back by four seconds, so that it c
 snapshot. Mail for an office that is off is sent while it comes back. The other two disks are then wiped in turn,
 each when `member list` and all members say that one can fail. No byte is damaged by this script.
 
+Two more members are added and never started. An office of five makes no third copies, which would hide an erased one.
+
 --keep-bodies puts back all but `bodies`. Every copy is then there at the start, and member 3 itself erases some.
 --control kills and restarts member 3 in the same way, and leaves its `data` alone.
 """
@@ -29,6 +31,7 @@ def test():
     reader, sent, copy = net.offices[1], {}, net.home / "old-data"
     net.offices[2].stop()
     net.healthy()
+    must("member", "tolerate", "1", "--dir", first.dir)
 
     def keep(member, size):
         body = os.urandom(size)
@@ -62,7 +65,8 @@ def test():
         keep(third, 8_000_000)
     stop_collecting = repeat(collect, 1)
     # The log is otherwise purged every 5 s, and it is a matter of luck whether member 3 replays it.
-    net.add(start=False)
+    for _ in range(2):
+        net.add(start=False)
     stop_chat = repeat(chat, 2)
     time.sleep(2)
     third.signal(signal.SIGSTOP)
@@ -83,7 +87,6 @@ def test():
     time.sleep(0.5)
     stop_keeping()
     net.healthy()
-    must("member", "remove", "4", "--dir", first.dir)
     stop_collecting()
     time.sleep(4)
     say(len(sent), "messages wait for office-3")

@@ -20,12 +20,15 @@ def test():
     net.upgrade(*rest * CONTROL)
     net.ready("HQ")
     revoke = "delegate", "revoke", "--dir", "delegate", "Goma", "--office", "HQ"
-    if "Published through" in net.cli(*revoke, must=False, show=True).out and not CONTROL:
+    said = net.cli(*revoke, must=False, show=True)
+    if ("Published through" in said.out or said.returncode == 0) and not CONTROL:
         return 'it was called "Published" while the seized office could read new mail'
     net.upgrade(*net.relays["west"], "Bunia", "Goma")
     if not within(lambda: net.status("HQ").get("roster_published"), 90, 0.5):
         return "it is not published once all operators but one are upgraded"
     net.ready("Bunia")
+    if not within(lambda: net.office_in("Bunia", "Goma")["revoked"], 60, 0.5):
+        return 'after "Published", an office that can send has not heard of the revocation'
     net.cli("send", "--dir", "Bunia", "--to", "Goma", "--wait", "--timeout", "10", given=b"x", must=False, show=True)
     if net.recv("Goma"):
         return 'after "Published", the seized office read new mail'

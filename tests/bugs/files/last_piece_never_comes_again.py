@@ -19,8 +19,7 @@ def test():
     file = stopped_halfway(a, b, 32, 16)
     with nullcontext() if CONTROL else filled_for_a_while(b, 128 + 2):
         speed_up(a)
-        judged = [("delivered", None), ("waiting", "recipient_full")]
-        until(lambda: file.fate() in judged, 120, "the rest did not come")
+        until(lambda: CONTROL or file.fate() == ("waiting", "recipient_full"), 120, "the rest did not wait")
     if not file.arrives(120):
         return f"the room is back, and the file reads {file.fate()}"
 

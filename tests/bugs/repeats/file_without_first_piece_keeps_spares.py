@@ -23,9 +23,15 @@ def test():
         if not within(lambda: outbox_mib(a) == 0, 20) or b.inbox():
             return f"{outbox_mib(a)} MiB stay in the outbox, and the recipient lists {b.inbox()}"
         speed_up(a)
-    # A busy machine may miss the deadline again.
-    again = within(lambda: (it := a.cli(*send, show=True)).returncode == 0 and it, 200)
-    if not again or not has_whole(b, again.out, path.read_bytes()):
+
+    def is_settled():
+        """A busy machine may miss the deadline again, but only with a new message."""
+        earlier = [it["id"] for it in a.get("/v1/messages")["messages"]]
+        again = a.cli(*send, show=True)
+        return (again.returncode != 4 or again.out in earlier) and again
+
+    again = within(is_settled, 200)
+    if not again or again.returncode or len(b.inbox()) != 1 or not has_whole(b, again.out, path.read_bytes()):
         return "the same `send` does not deliver it"
 
 

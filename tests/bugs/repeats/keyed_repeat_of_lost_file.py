@@ -24,8 +24,9 @@ def test():
     if not CONTROL:
         b.wipe()
         until(lambda: a.fate(id) == ("delivered", "lost_by_recipient"), 90, "the loss is not reported")
-    if a.cli(*send, show=True).returncode == 0 and len(b.inbox()) != 1:
-        return "`send` exited 0 for a file that its recipient has lost"
+    again = a.cli(*send, show=True)
+    if (again.returncode, again.out, len(b.inbox())) != ((0, id, 1) if CONTROL else (4, id, 0)):
+        return f"`send` exits {again.returncode} with {again.out} for {id}, and the recipient has {b.inbox()}"
 
 
 run(test)

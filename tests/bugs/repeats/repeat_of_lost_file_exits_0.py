@@ -6,6 +6,7 @@ the same `send` then exits 0, the recipient must have the file (P73, P75).
 
 import os
 
+from rig.files import has_whole
 from rig.network import Network
 from rig.office import MIB
 from rig.verdict import CONTROL, need, run, until
@@ -25,7 +26,7 @@ def test():
         b.wipe()
         until(lambda: a.fate(id) == ("delivered", "lost_by_recipient"), 90, "the loss is not reported")
     need(any(a.cli(*send, show=True).returncode == 0 for _ in range(2)), "it is not sent")
-    if len(b.inbox()) != 1:
+    if [has_whole(b, it["id"], path.read_bytes()) for it in b.inbox()] != [True]:
         return "`send` exited 0 for a file that its recipient has lost"
 
 

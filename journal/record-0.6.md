@@ -1,0 +1,74 @@
+# The check of the record, for 0.6
+
+An independent tester (a model), who wrote none of the product, listed its promises, recorded clients while nodes failed under load, and held each record against them.
+It found three faults. Two, in uploads, are fixed. The third is a needless `redelivered`, and is open. No mail was lost, changed, repeated or out of order beyond what [the promises](../docs/promises.md#what-remains) admit.
+
+## The promises
+
+`O` is a check of [`outside_check.py`](../docs/outside-check.md), and `M` one of `mixed_check.py`, which was written for what that lacks.
+
+| from | promise | check |
+| --- | --- | --- |
+| brief, README 1 | Accepted mail is delivered exactly once or reported failed, across crashes. | O `nothing_lost`, `once`, `liveness`; M `settles`, `once` |
+| brief, README 2 | A recipient never gets other bytes. So too for a file, an upload and a range. | O and M `same_bytes` |
+| brief, README 3 | No 20 relays with an operator see a threshold, over all attempts. | O `cap` and the audit, **on the sender's word** |
+| brief, README 4 | Send order holds in each channel and priority, also between files and notes. | O and M `order` |
+| brief, README 5 | With no safe plan, mail waits. | O `never_weaker` |
+| promises.md | `failed` mail never arrives, and a failure has a cause. | O `failed_excludes_delivered`; M `failed_is_not_shown`; both `failures_have_causes` |
+| promises.md | A repeat is marked `redelivered`, and only mail that was under way in a crash is. | O `redelivered` |
+| api.md | A state is true, and never goes back. | O `states_are_true`; both `states_go_forward` |
+| api.md | One key gives one id. A batch is all or none. A request that breaks off leaves nothing. | O `idempotency`, `batches`, `refusals`; M `only_what_was_sent` |
+| api.md | A deadline never passes early. | M `no_early_deadline`, for 1 to 12 s; O `deadlines`, for late ones |
+| api.md | A cancel gives `overdue` or `failed`, or 409 for delivered mail. | both `cancels` |
+| api.md | A file is one message, and an upload goes on after a restart and at any member. | M, all checks; O `large_files` |
+| api.md | `rejected` reaches the sender with the recipient's words, and only after it was asked for. | M `ends_are_true` |
+| api.md, members.md | One claim at a time holds a sender's channel. A member's failure ends no lease. | M `one_holder`; O `claims`, `attempts` |
+| api.md | Every try of a keyed claim gets the same mail and `attempts`, so none waits out a lease. | M `repeats_agree`, and `settles` with leases of an hour |
+| api.md | Tokens keep to their scope, and a revoked one stops. Parts and cursors hold. | O `scopes`, `tokens`, `parts`, `cursors` |
+| members.md | Any one member can be lost with its disk. Any member answers any request. | O `--members`, where one member's fault excuses nothing |
+| store.md | Collected or failed mail is erased, and no disk shows plain text. | O `erased`, `encrypted`; M `service` |
+
+Each run of M plants one fault for each of its 14 checks in its own record, and all were caught in every run. `test_promises.py` does that for O, and passed.
+These are doctored records: no fault was planted in the product.
+
+## The runs
+
+All were on one machine, with a debug build, at a load of 30 to 270 on 32 cores. Build A is `df8977bb`, B adds the two fixes, and C is `8bd36401`, with other testers' fixes up to then.
+
+| build | check | seconds | messages | result |
+| --- | --- | --- | --- | --- |
+| A | O `--seed 6101` | 60 | 7,790 | passed |
+| A | O `--seed 6102 --members` | 60 | 8,428 | passed |
+| A | O `--seed 6103 --mailboxes` | 60 | 11,367 | **3 needless marks** |
+| A | O `--seed 6104 --members --mailboxes` | 60 | 3,104 | passed |
+| A | O `--seed 3 --members` | 30 | 1,783 | passed |
+| A | M `--seed 1` | 45 | 2,108, with 33 files | **bytes not erased** |
+| A | M `--seed 2` | 120 | 5,661, with 95 files | **the same, and a 404** |
+| A | M `--seed 3` | 120 | 6,449, with 110 files | **the same, and a 404** |
+| B | M `--seed 2` | 120 | 3,717, with 64 files | passed |
+| B | M `--seed 4` | 120 | 3,692, with 67 files | passed |
+| B | M `--seed 5` | 240 | 11,277, with 201 files | passed |
+| B | M `--seed 6 --mailboxes` | 120 | 5,069, with 85 files | passed |
+| B | O `--seed 6106 --members` | 40 | 2,409 | passed |
+| B | O `--seed 6103 --mailboxes` | 25 | 2,382 | passed. It was a try at seeing the marks again, and does not clear them. |
+| C | O `--seed 6109` | 45 | 2,949 | passed |
+| C | O `--seed 6107 --members` | 45 | 2,032 | passed |
+| C | O `--seed 6108 --mailboxes` | 45 | 3,332 | passed |
+| C | M `--seed 7 --mailboxes` | 90 | 3,278, with 68 files | passed |
+
+The longest run of M moved 5.5 GiB of files under 108 faults, with 8,434 claims, 1,208 cancels, 2,553 rejections and 524 passed deadlines.
+
+## The breaches
+
+| breach | cause | state |
+| --- | --- | --- |
+| Bytes not erased | [An upload kept its file's name, subject and key](bugs/uploads-1-upload-keeps-its-file-name.md) for a day. | fixed |
+| A 404 | [A repeated `PATCH` called an accepted upload unknown](bugs/uploads-2-accepted-upload-reads-unknown.md). | fixed |
+| Needless marks | [A wiped sender's old mail came late by mailbox](bugs/marks-late-held-mail-looks-like-a-twins.md), and looked like a twin's. | open, with no test that forces it |
+| `erased`, in a run of `--seed 3 --members` on an earlier build | Each member kept 8 MiB. The record has a `send` of a file that was under way while members were struck, and two pieces have that size. `6c07574a` has since made the office erase such a request's upload. | probably fixed: not seen in any run here |
+| `waits`, in another such run | Six messages waited 62 to 75 s, at a load of 200 to 300. Each of the five that were printed shared its pair with a large file that was saved later still, and mail kept arriving throughout. | probably [slowness](../docs/known-issues.md), not a stop. The check is unchanged, so a busy machine can breach it again. |
+
+## Not checked
+
+What relays observe; jammers and churn; power cuts, since a killed process loses no written data; wrong clocks, which are what could make a deadline early; damaged or full disks;
+lost disks under M's load; files over 100 MiB; more than three members; a release build.

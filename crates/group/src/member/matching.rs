@@ -162,7 +162,7 @@ pub async fn run(process: Arc<Process>) {
         }
         // A batch that is done does not wait for the one behind it.
         let entry = process.applied().applied.filter(|&applied| Some(applied) > matched).or(matching.applying());
-        let Some(entry) = entry else { continue };
+        let Some(entry) = entry.filter(|&entry| !is_replayed(&process, entry)) else { continue };
         installs.mark_unchanged();
         tokio::select! {
             biased;
@@ -171,6 +171,11 @@ pub async fn run(process: Arc<Process>) {
             () = compare(&process, entry) => {}
         }
     }
+}
+
+/// This member has [applied it alone](super::replay), and another's digest there is an earlier version's.
+fn is_replayed(process: &Process, entry: LogId) -> bool {
+    Some(entry) < process.log.alone_until()
 }
 
 /// Ends with a verdict, or once a later entry is more likely to give one.
@@ -330,6 +335,7 @@ pub async fn testify(process: &Process, entry: LogId) -> Reply {
     Reply::Testimony(match process.matching.digest_at(entry) {
         // It will take another's outcomes, which after a repair may even differ from those that it had.
         _ if process.is_damaged() || process.matching.state.lock().has_given_way => Testimony::Lacking,
+        Some(_) if is_replayed(process, entry) => Testimony::Forgotten,
         Some(digest) => Testimony::Digest(digest),
         None if process.applied().applied >= Some(entry) => Testimony::Forgotten,
         None if process.log.contains(entry) == Some(true) => Testimony::NotYet,

@@ -47,6 +47,8 @@ struct MessageFacts {
     damaged_in_inbox: bool,
     keyed_at: Option<Nanos>,
     sealed: bool,
+    /// Its recipient's latest start when it was first sealed.
+    sealed_in_start: Option<u32>,
     /// It was sealed, and its recipient then went back to a disk that did not know itself to be old.
     sealed_before_copy_back: bool,
     /// The earliest start of its recipient that its sender had last met when it keyed it. Zero for none.

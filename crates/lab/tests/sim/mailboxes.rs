@@ -461,3 +461,18 @@ fn a_train_does_not_leave_if_one_of_its_messages_was_collected_while_it_was_spli
         assert_all_delivered(&mut sim, minutes(5));
     }
 }
+
+#[test]
+fn mail_that_a_mailbox_takes_after_its_recipients_power_cut_is_not_marked() {
+    let mut sim = recipient_away(&workload());
+    for _ in 0..3 {
+        let rows = send_many(&mut sim, 5, 4_000);
+        await_held(&mut sim, &rows);
+        shift(&mut sim, RECIPIENT, minutes(1));
+        act(&mut sim, [Action::Kill(office(RECIPIENT)), Action::Start(office(SENDER))]);
+        sim.run_for(minutes(5));
+    }
+    let marks: Vec<_> = sim.record().received.iter().map(|reading| reading.redelivered).collect();
+    assert_eq!(marks, [false; 15]);
+    assert_no_breach(&mut sim);
+}

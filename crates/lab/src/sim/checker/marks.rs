@@ -1,6 +1,6 @@
 //! When `redelivered` and `maybe_delivered` may be set, and when they may be missing.
 
-use super::{Checker, OfficeFacts};
+use super::{Checker, MessageFacts, OfficeFacts};
 use splitmesh_protocol::store::Floor;
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
@@ -76,9 +76,20 @@ impl Checker {
         let (facts, sender, recipient) = (&self.messages[&id], self.sender(id), self.recipient(id));
         let start = self.incarnations[&id.incarnation].number;
         // A lost start's mail that comes late by mailbox looks like a twin's.
-        let may_have_twin = sender.went_back_after.is_some() && recipient.has_had_mailbox;
-        may_have_twin
-            || facts.sealed && (has_gap(recipient, 0) || !recipient.crashed.is_empty())
+        let is_lost_and_held = |(other, facts): (&MessageId, &MessageFacts)| {
+            (other.from, other.to) == (id.from, id.to) && facts.sealed && facts.forgotten
+        };
+        // So may that of a mailbox, which is any third office that has offered the recipient mail.
+        let is_renewed_mailbox = |&(from, to): &(OfficeId, OfficeId)| {
+            from != id.from && to == id.to && self.offices[from.0 as usize].went_back_after.is_some()
+        };
+        let may_doubt_parcel = |sealed_in| {
+            recipient.crashed.last() >= Some(&sealed_in)
+                || has_gap(recipient, 0)
+                || self.contacts.keys().any(is_renewed_mailbox)
+        };
+        facts.sealed_in_start.is_some_and(may_doubt_parcel)
+            || self.messages.iter().any(is_lost_and_held)
             || has_gap(sender, start) && has_gap(recipient, 0) && recipient.starts > facts.accepted_for_start
     }
 

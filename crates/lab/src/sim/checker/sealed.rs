@@ -13,7 +13,11 @@ impl Checker {
         if body.first_chunk::<SAMPLE>().is_some_and(|sample| parcel.windows(SAMPLE).any(|bytes| bytes == sample)) {
             self.breach(Promise::Secrecy, format_args!("the mailbox can read {id}"));
         }
-        self.messages.entry(id).and_modify(|facts| facts.sealed = true);
+        let start = self.recipient(id).starts;
+        self.messages.entry(id).and_modify(|facts| {
+            facts.sealed = true;
+            facts.sealed_in_start.get_or_insert(start);
+        });
         self.note_left(id);
     }
 

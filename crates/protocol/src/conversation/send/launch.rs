@@ -106,6 +106,7 @@ impl Sender {
             // Until the recipient has said what it holds, only what it cannot have may go.
             let is_all_new = || {
                 queue.id.incarnation == cx.incarnation()
+                    && !queue.id.stream.is_of_one_senders_parcels()
                     && queue.is_next_unkeyed()
                     && self.outbox.earlier(*at).all(Queue::is_resolved)
             };

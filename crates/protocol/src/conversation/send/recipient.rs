@@ -51,6 +51,11 @@ impl Recipient {
         self.awaits_answer_to = Some(count + 1);
     }
 
+    /// Any answer will do, since it need only show that the recipient is there.
+    pub fn await_answer(&mut self) {
+        self.awaits_answer_to.get_or_insert(0);
+    }
+
     pub fn on_absence(&mut self) {
         self.parcels.iter_mut().for_each(|parcels| parcels.back_at = None);
     }

@@ -204,6 +204,11 @@ impl Sender {
             self.waiting_since = cx.now;
             self.window.reopen(cx.now, cx.tuning);
         }
+        // What is keyed for a recipient that has since crashed is marked, and a mailbox's are seldom on.
+        let is_held_mail = |queue: &Queue| queue.id.stream.is_of_one_senders_parcels() && queue.has_work();
+        if row.stream.is_of_one_senders_parcels() && !self.outbox.queues().iter().any(is_held_mail) {
+            self.recipient.await_answer();
+        }
         self.outbox.add(row, content);
     }
 

@@ -89,8 +89,9 @@ fn a_failed_read_of_a_queued_message_is_tried_again() {
         for _ in 0..60 {
             sender.batch("", &crate::harness::multipart((0..60).map(|_| ("To: office-2\r\n", vec![1])))).json(202);
         }
-        sender.restart();
+        sender.stop();
         fail_once(&disk, move |call| call.is(Kind::Read, file) && std::thread::current().name() == Some("loads"));
+        sender.start().unwrap();
         let recipient = network.office(1);
 
         let outcome = sender.get(&format!("/v1/messages/{id}?wait_s=60")).json(200);

@@ -186,6 +186,10 @@ fn send_table(
             }
             Ok(())
         }
+        // A plain office's is empty, and a repair fails if its copy lacks a blob that a row names.
+        "copies" if !salvage.trusts_pages => {
+            salvage.unless_bad(stream.send_table(db, table, name, |_| Ok(()))).map(drop)
+        }
         // A start checks the rows of the others.
         "sent" | "ledgers" => stream.send_table(db, table, name, |row| salvage.check_row(db, name, row)),
         _ => stream.send_table(db, table, name, |_| Ok(())),

@@ -102,6 +102,9 @@ impl Error {
             Failure::Refused(Refusal::TooManyUploads) => {
                 Self::new(Code::OutboxFull, "this token has too many unfinished uploads")
             }
+            Failure::Refused(Refusal::UploadAccepted(message)) => {
+                Self::new(Code::TooLate, format!("it has been accepted as {message}: cancel that message"))
+            }
             Failure::Outdated => Self::new(Code::IdempotencyConflict, "another request changed it at the same moment"),
             Failure::Disk(cause) => {
                 Self::new(Code::DiskError, format!("this office's disk failed ({cause}), and nothing was changed"))

@@ -18,7 +18,7 @@ use axum::routing::post;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{self as store, Upload, UploadId};
+use splitmesh_protocol::store::{self as store, Command, Upload, UploadId};
 use splitmesh_roster::OfficeId;
 use splitmesh_store::staged_name;
 use std::sync::Arc;
@@ -217,11 +217,9 @@ async fn finish(api: &Api, access: &Access, id: UploadId, len: u32) -> Result<Me
 }
 
 async fn terminate(api: App, access: Access, Named(name): Named<String>) -> Result<Response> {
-    let (id, upload, _) = open(&api, &access, &name)?;
-    if let Some(message) = upload.accepted {
-        return Err(Error::new(Code::TooLate, format!("it has been accepted as {message}: cancel that message")));
-    }
-    staging::abandon(&api, id).await.map(|()| StatusCode::NO_CONTENT.into_response())
+    let (id, ..) = open(&api, &access, &name)?;
+    api.office.apply(Command::TerminateUpload(id)).await?.map_err(|failure| Error::refused(failure, &api.office))?;
+    Ok(StatusCode::NO_CONTENT.into_response())
 }
 
 /// For clients that cannot choose their method.

@@ -1,5 +1,7 @@
 """Requests of tus, whose answers are in their headers."""
 
+import base64
+import contextlib
 import http.client
 
 from .verdict import need
@@ -19,3 +21,26 @@ def tus(office, method, path, body=None, **headers):
     answer = begin(office, method, path, body, **headers).getresponse()
     need(answer.status < 300, f"{method} gave {answer.status}")
     return answer.headers
+
+
+def call(office, method, path, body=None, **headers):
+    """The status and the headers."""
+    with contextlib.closing(begin(office, method, path, body, **headers)) as link:
+        answer = link.getresponse()
+        return answer.status, answer.headers
+
+
+def try_create(office, to, length, **headers):
+    metadata = f"to {base64.b64encode(to.name.encode()).decode()}"
+    return call(office, "POST", "/v1/uploads", Upload_Length=length, Upload_Metadata=metadata, **headers)
+
+
+def create(office, to, length, **headers):
+    """The upload's path."""
+    status, answer = try_create(office, to, length, **headers)
+    need(status == 201, f"a new upload gets {status}")
+    return answer["Location"]
+
+
+def patch(office, path, at, body):
+    return call(office, "PATCH", path, body, Upload_Offset=at)

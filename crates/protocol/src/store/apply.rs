@@ -81,6 +81,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             return Ok(changes);
         }
         Command::AbandonUpload(id) => uploads::abandon(tables, *id)?,
+        Command::TerminateUpload(id) => return uploads::terminate(tables, *id),
         Command::ExpireUploads => uploads::expire(tables, context)?,
         Command::JoinPieces(ids, file_len) => inbox::join(tables, ids, *file_len)?,
         Command::ForgetRejections(queue, below) => inbox::change_cursor(tables, *queue, |cursor| {

@@ -182,6 +182,8 @@ pub enum Command {
     ForgetRejections(QueueId, u64),
     /// Moves a cursor past the message at this position, which the watermark shows to have been collected.
     PassCollected(QueueId, u64, super::Authors),
+    /// From a client. As `AbandonUpload`, but refused once the upload is a message.
+    TerminateUpload(UploadId),
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
@@ -247,6 +249,7 @@ impl Command {
             }
             Self::AbandonUpload(_) | Self::ExpireUploads | Self::DropUnfinished(_) | Self::JoinPieces(..) => {}
             Self::Reject(..) | Self::SettleRejected(..) | Self::ForgetRejections(..) | Self::PassCollected(..) => {}
+            Self::TerminateUpload(_) => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -301,7 +304,7 @@ impl Command {
                 Some(queue.peer)
             }
             Self::BeginUpload { .. } | Self::Stage { .. } | Self::AbandonUpload(_) | Self::ExpireUploads => None,
-            Self::JoinPieces(..) | Self::Reject(..) => None,
+            Self::JoinPieces(..) | Self::Reject(..) | Self::TerminateUpload(_) => None,
             Self::AcceptOverSpares(_) | Self::AcceptUpload { .. } | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
@@ -480,4 +483,6 @@ pub enum Refusal {
     /// Past the length that it declared, the largest file, or [`MOST_PIECES`](super::MOST_PIECES).
     TooLarge,
     TooManyUploads,
+    /// The upload has become this message.
+    UploadAccepted(MessageId),
 }

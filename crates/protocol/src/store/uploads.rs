@@ -242,6 +242,13 @@ pub fn abandon<T: Tables>(tables: &mut T, id: UploadId) -> Result<(), T::Error> 
     put(tables, id, None)
 }
 
+pub fn terminate<T: Tables>(tables: &mut T, id: UploadId) -> Result<Vec<Change>, T::Error> {
+    match tables.upload(id)?.and_then(|upload| upload.accepted) {
+        Some(message) => refused(Refusal::UploadAccepted(message)),
+        None => abandon(tables, id).map(|()| Vec::new()),
+    }
+}
+
 pub fn expire<T: Tables>(tables: &mut T, context: &Context) -> Result<(), T::Error> {
     tables.usage().uploads_expired_by(context.now).into_iter().try_for_each(|id| abandon(tables, id))
 }

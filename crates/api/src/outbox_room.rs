@@ -18,7 +18,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Spares give way for this fraction of a limit at a time, since each search reads all that have given way before.
 const STEPS: u64 = 64;
@@ -243,12 +243,23 @@ pub fn amount_of(drafts: &[Draft]) -> Amount {
 pub async fn watch(api: Arc<Api>) {
     let office = &api.office;
     loop {
-        sleep(WATCH_EVERY).await;
+        let _ = timeout(WATCH_EVERY, until_mail_waits_for_spares(office)).await;
         if office.keeper_term().is_some() && office.reader().totals().is_ok_and(|it| it.header.uploads > 0) {
             // The next round tries again.
             let _ = office.apply(Command::ExpireUploads).await;
         }
         while office.outbox_room.spares_give_way() && relieve(office).await.unwrap_or(false) {}
+    }
+}
+
+/// Each spare that gives way may let only one more message go, so a queue must not wait a whole round for each.
+async fn until_mail_waits_for_spares(office: &Office) {
+    loop {
+        sleep(SEARCH_PAUSE).await;
+        let lacks_room = office.signals.stall.borrow().as_ref().is_some_and(|stall| stall.is_lack_of_room);
+        if lacks_room && office.outbox_room.spares_give_way() {
+            return;
+        }
     }
 }
 

@@ -55,4 +55,5 @@ pub use spool::{Replay, Spool};
 use state::{Api, App};
 pub use tls::{Certificate, Expiry};
 pub use tokens::{Scope, TokenFiles, check_name as check_token_name};
+pub use tus::subject_in_metadata;
 pub use types::*;

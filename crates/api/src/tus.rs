@@ -72,6 +72,12 @@ fn options(metadata: &str) -> Result<Options> {
     serde_urlencoded::from_str(&query.finish()).map_err(|error| wrong(&error))
 }
 
+/// The subject that `Upload-Metadata` gives, or `None` if it is refused. For the fuzzer.
+#[doc(hidden)]
+pub fn subject_in_metadata(metadata: &str) -> Option<Option<String>> {
+    options(metadata).ok().map(|options| options.subject)
+}
+
 fn number(headers: &HeaderMap, name: &str) -> Result<u64> {
     let number = send::text(headers, name)?.and_then(|text| text.parse().ok());
     number.ok_or_else(|| Error::bad_request(format!("`{name}` must be a number of bytes")))

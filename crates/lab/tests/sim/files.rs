@@ -331,10 +331,7 @@ fn files_outlast_random_crashes_rollbacks_and_cancels() {
         assert!(sim.settle(minutes(10)), "seed {seed}");
         assert_eq!((sim.header(SENDER).outbox_bytes, sim.header(RECIPIENT).inbox_messages), (0, 0), "seed {seed}");
         assert!(sim.breaches().is_empty(), "seed {seed}: {:#?}", sim.breaches());
-        // A mailbox may replay mail unmarked after an unnoticed rollback, and only the simulator's checker knows when.
-        if is_noticed {
-            assert_no_breach(&mut sim);
-        }
+        assert_no_breach(&mut sim);
         dropped += count_of(&sim, "unfinished file dropped");
     }
     assert!(dropped > 0);

@@ -93,7 +93,7 @@ pub enum Command {
         #[arg(long)]
         remove: bool,
     },
-    /// With a new key: adopt what the old one has signed since the root's draft, and end its say
+    /// With a new key: adopt what the old one has taken away since the root's draft, list what it has granted, and end its say
     #[command(alias = "reissue")]
     TakeOver(TakeOverArgs),
 }

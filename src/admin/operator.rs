@@ -48,7 +48,7 @@ pub enum Command {
         /// The slot's number, or the name of the relay in it
         slot: String,
     },
-    /// With a new key: adopt what the old one has signed since the root's draft, and end its say
+    /// With a new key: adopt what the old one has taken away since the root's draft, list what it has granted, and end its say
     #[command(alias = "reissue")]
     TakeOver(TakeOverArgs),
 }

@@ -129,9 +129,13 @@ fn refuse_retired_keys_voidings(before: &Roster, offered: &Roster, after: &Roste
     let names: Vec<_> = at_risk.map(|(_, office)| office.name.clone()).collect();
     ensure!(
         names.is_empty(),
-        "that roster voids the key of {}, but a retired key signed that, so it does NOT last. The rest was taken. If it \
+        "that roster voids the key of {}, but a retired key signed that, so it does NOT last{}. The rest was taken. If it \
          is meant, revoke again with the delegate's present key",
-        some_of(&names)
+        some_of(&names),
+        match after.awaits_take_over(Signer::Delegate) {
+            true => " unless `take-over` adopts it. That adopts a voiding unasked, and a successor only if told to",
+            false => "",
+        }
     );
     Ok(())
 }

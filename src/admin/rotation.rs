@@ -7,7 +7,8 @@ use super::{Report, files};
 use crate::output::some_of;
 use anyhow::{Result, ensure};
 use serde_json::json;
-use splitmesh_roster::{PublicKey, Roster, Signer, Undoing};
+use splitmesh_roster::{Choice, Grant, PublicKey, Roster, Signer, Undoing};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 /// An old key that is still signing can keep a take-over from ever closing.
@@ -67,6 +68,15 @@ pub struct TakeOverArgs {
 
 #[derive(clap::Args)]
 pub struct TakeOver {
+    /// Adopt what the old key has granted to this office or relay, by name or key, as a run without this lists it. Give it once for each
+    #[arg(long, value_name = "NAME")]
+    adopt: Vec<String>,
+    /// Adopt all that it has granted. Read the list first: it may have signed any of that after its retirement
+    #[arg(long, conflicts_with_all = ["adopt", "drop_rest"])]
+    adopt_all: bool,
+    /// Close the handover without its other grants, which are then gone for good
+    #[arg(long, requires = "office")]
+    drop_rest: bool,
     /// An office or relay that a thief of the old key has voided since the root's draft. Give it once for each
     #[arg(long, value_name = "NAME", requires = "office")]
     bring_back: Vec<String>,
@@ -76,6 +86,20 @@ pub struct TakeOver {
 }
 
 impl TakeOver {
+    fn chosen(&self, mut grants: Vec<Grant>) -> Result<Vec<Grant>> {
+        let is_named = |grant: &Grant, name: &String| grant.name == *name || grant.key.to_string() == *name;
+        for name in &self.adopt {
+            let places: BTreeSet<_> = grants.iter().filter(|it| is_named(it, name)).map(|it| it.place).collect();
+            ensure!(
+                places.len() == 1,
+                "nothing was signed. {name:?} names no office or relay with a grant that waits, or several: run this \
+                 without `--adopt` for the list"
+            );
+        }
+        grants.retain(|grant| self.adopt_all || self.adopt.iter().any(|name| is_named(grant, name)));
+        Ok(grants)
+    }
+
     pub fn run(&self, mut signatory: Signatory) -> Result<Report> {
         ensure!(
             self.as_in.is_none(),
@@ -83,12 +107,23 @@ impl TakeOver {
              `--stolen-since FILE`"
         );
         let (signer, mut adopted) = (signatory.signer, Vec::new());
-        let mut is_shown = false;
+        // Chosen once, so that nothing is adopted that arrives while this runs.
+        let chosen = self.chosen(signatory.roster.grants(signer, &self.bring_back)?)?;
+        let choice = Choice { adopted: &chosen, drops_rest: self.drop_rest, bring_back: &self.bring_back };
+        let (mut is_shown, mut rest, mut dropped) = (false, Vec::new(), BTreeSet::new());
         for _ in 0..=MOST_ROUNDS {
             let before = signatory.roster.unadopted(signer);
-            let adoptions = signatory.roster.sign_adoptions(&signatory.identity, &self.bring_back)?;
+            rest = signatory.roster.grants(signer, &self.bring_back)?;
+            rest.retain(|grant| !chosen.contains(grant));
+            if self.drop_rest {
+                dropped.extend(rest.drain(..));
+            }
+            let adoptions = signatory.roster.sign_adoptions(&signatory.identity, choice)?;
             if is_shown && adoptions.is_empty() {
-                signatory.record(signatory.roster.sign_closing(&signatory.identity, &self.bring_back))?;
+                if !rest.is_empty() {
+                    break;
+                }
+                signatory.record(signatory.roster.sign_closing(&signatory.identity, choice))?;
             }
             signatory.record(Ok(adoptions))?;
             let left = signatory.roster.unadopted(signer);
@@ -104,16 +139,41 @@ impl TakeOver {
         let is_closed = !signatory.roster.awaits_take_over(signer);
         let outcome = match is_closed {
             true => "What the old key signs counts no more.",
+            false if !rest.is_empty() => "The handover is NOT closed, and the old key can still take away.",
             false => {
                 "The old key can still take away, until this is run with an `--office` that a quorum of relays answers."
             }
         };
         let mut report = Report::new(outcome, json!({ "changed": adopted, "closed": is_closed }));
         if !adopted.is_empty() {
-            report.lines.push(format!("Adopted its changes since the root's draft, to {}.", some_of(&adopted)));
+            report.lines.push(format!("Settled its changes since the root's draft, to {}.", some_of(&adopted)));
+        }
+        list(&mut report, "adopted", "Adopted these grants:", &chosen);
+        let heading = match is_closed {
+            true => "Dropped these for good. Sign any honest one again with this key:",
+            false => "These are not adopted, and are gone for good once the handover is closed:",
+        };
+        list(&mut report, "dropped", heading, &Vec::from_iter(dropped));
+        list(
+            &mut report,
+            "waiting",
+            "It has granted these, perhaps after its retirement. They are NOT adopted:",
+            &rest,
+        );
+        if !rest.is_empty() {
+            let advice = "Check each key with its holder. Then run this again with `--adopt NAME` for each honest one, or \
+                          `--adopt-all`. `--drop-rest` closes the handover without the others.";
+            report.lines.push(advice.into());
         }
         signatory.hand_out(report)
     }
+}
+
+fn list(report: &mut Report, field: &str, heading: &str, grants: &[Grant]) {
+    report.json[field] =
+        grants.iter().map(|it| json!({ "name": it.name, "key": it.key.to_string(), "what": it.what })).collect();
+    report.lines.extend((!grants.is_empty()).then(|| heading.into()));
+    report.lines.extend(grants.iter().map(|it| format!("  {:?}, key {}: {}", it.name, it.key, it.what)));
 }
 
 /// One for each signer whose handover is not closed.

@@ -155,7 +155,7 @@ fn a_running_network_follows_the_roots_decisions() {
     agency.ok("roster update --dir hq net");
     assert_delivers(&hq, &goma, 1);
     agency.ok("roster update --dir second net");
-    agency.ok("delegate reissue --dir second --office hq --out net");
+    agency.ok("delegate reissue --dir second --adopt late --office hq --out net");
     assert_eq!(agency.roster("net")["offices"][2]["name"], "late");
 
     assert_eq!(decide("remove-operator net west", "heir"), 0);

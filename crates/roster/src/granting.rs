@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 /// Every office reports to each observer, on a link that may be thin.
 pub const MAX_OBSERVERS: usize = 16;
-const OBSERVER: u64 = 1;
+pub(crate) const OBSERVER: u64 = 1;
 
 impl Roster {
     /// The offices to which all others report their health. One that is revoked is left out until it is succeeded.

@@ -16,6 +16,7 @@ mod entry;
 mod error;
 pub mod file;
 pub mod founding;
+mod grant;
 mod granting;
 mod identity;
 mod ids;
@@ -47,6 +48,7 @@ pub use entry::{
     Card, Enrolment, MAX_OFFICES, MAX_OPERATORS, Member, OfficeEntry, RelayEntry, check_address, check_name,
 };
 pub use error::{Error, Signer};
+pub use grant::{Choice, Grant};
 pub use granting::MAX_OBSERVERS;
 pub use identity::{Identity, NetworkId};
 pub use ids::{OfficeId, PublicKey};

@@ -5,7 +5,7 @@ use crate::roles::MAILBOX_SHIFT;
 use crate::{Error, Identity, NamedMailbox, OfficeId, Roster, Update};
 
 /// In a mailbox's roles.
-const SERVES_ALL: u64 = 2;
+pub(crate) const SERVES_ALL: u64 = 2;
 
 impl Roster {
     /// The office's own word, which the delegate may not have allowed.

@@ -3,6 +3,7 @@
 use crate::delta::{Ending, ListId, Mark, SignedDelta};
 use crate::entry::FORMER_KEYS_KEPT;
 use crate::error::require;
+use crate::grant::{Choice, adopted, granted};
 use crate::identity::encode;
 use crate::item::{Item, Standing, Trust};
 use crate::list::{List, Reading};
@@ -145,21 +146,23 @@ impl Pinner<'_> {
 }
 
 /// The statements by which the key in force takes on what earlier keys have signed, by when each was decided.
-fn adoptions<T: Item>(list: &List<T>, left_out: &BTreeSet<u32>) -> BTreeMap<Mark, BTreeMap<u32, Standing<T>>> {
+/// At the places in `refused` it takes on only what they take away.
+fn adoptions<T: Item>(
+    list: &List<T>,
+    left_out: &BTreeSet<u32>,
+    refused: &BTreeSet<u32>,
+) -> BTreeMap<Mark, BTreeMap<u32, Standing<T>>> {
     let mut adoptions: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
     // A thief may have voided them under any id.
     let spared: BTreeSet<_> =
         left_out.iter().filter_map(|place| list.standing(*place, Reading::Closed).item?.key()).collect();
     for place in list.places().into_iter().filter(|place| list.is_open() && !left_out.contains(place)) {
-        // Whoever revoked an office later also meant a successor that was not in force yet.
-        let revocations = list
-            .voices(place, Reading::AsItIs)
-            .into_iter()
-            .filter(|voice| voice.trust == Trust::Full && voice.item.suspended().as_ref() == Some(voice.item));
-        let revoked = revocations.map(|voice| voice.decided).max().unwrap_or_default();
-        let adopted =
-            Some(list.standing(place, Reading::Adopted)).filter(|it| !it.is_disputed && it.decided >= revoked);
-        let mut wanted = adopted.unwrap_or_else(|| list.standing(place, Reading::AsItIs));
+        let mut wanted = adopted(list, place);
+        if refused.contains(&place) && granted(list, place).is_some() {
+            wanted = list.standing(place, Reading::AsItIs);
+            // Mail may wait under a new office's id, so it is not given out again.
+            wanted.item.get_or_insert_with(|| T::blank(place));
+        }
         let closed = list.standing(place, Reading::Closed);
         wanted.void_keys.retain(|key| !closed.void_keys.contains(key) && !spared.contains(key));
         if wanted.item != closed.item || !wanted.void_keys.is_empty() {
@@ -175,6 +178,9 @@ struct Adopter<'a> {
     identity: &'a Identity,
     signer: Signer,
     left_out: BTreeSet<u32>,
+    /// The places with a grant that was not chosen.
+    refused: BTreeSet<u32>,
+    drops_rest: bool,
 }
 
 impl Adopter<'_> {
@@ -191,7 +197,12 @@ impl Adopter<'_> {
         let can_bring_back = self.left_out.is_empty() || list.has_pin_for_its_key();
         require!(can_bring_back, "an earlier version drafted this rotation, so only the root can bring a key back");
         let (mut pen, mut deltas) = (list.pen(self.identity, self.signer, self.roster.network), Vec::new());
-        for (seen, standings) in adoptions(list, &self.left_out) {
+        for (seen, mut standings) in adoptions(list, &self.left_out, &self.refused) {
+            // What they take away is in force while the handover is open, and the grant can still be chosen.
+            standings.retain(|place, _| self.drops_rest || !self.refused.contains(place));
+            if standings.is_empty() {
+                continue;
+            }
             let (ending, mut items) = (Ending::Copy { seal: None, seen }, BTreeMap::new());
             for (place, mut standing) in standings {
                 let item = standing.item.get_or_insert_with(|| T::blank(place)).clone();
@@ -206,7 +217,11 @@ impl Adopter<'_> {
     }
 
     fn seal<T: Item>(&self, list: &List<T>, kind: fn(SignedDelta<T>) -> Kind) -> Result<Option<Update>, Error> {
-        require!(adoptions(list, &self.left_out).is_empty(), "the old key has signed more meanwhile: run this again");
+        require!(self.drops_rest || self.refused.is_empty(), "closing would drop what the old key has granted");
+        require!(
+            adoptions(list, &self.left_out, &self.refused).is_empty(),
+            "the old key has signed more meanwhile: run this again"
+        );
         let seal = || list.pen(self.identity, self.signer, self.roster.network).seal();
         Ok(list.is_open().then(seal).transpose()?.map(kind).map(Update::new))
     }
@@ -252,7 +267,7 @@ impl Roster {
         Ok([pinner.pin(ListId::Offices, &self.offices, offices)?, roles].concat())
     }
 
-    fn places_named(&self, signer: Signer, names: &[String]) -> Result<BTreeSet<u32>, Error> {
+    pub(crate) fn places_named(&self, signer: Signer, names: &[String]) -> Result<BTreeSet<u32>, Error> {
         let place = |name: &String| match signer {
             Signer::Operator(id) => {
                 let list = self.relays.get(usize::from(id.0));
@@ -301,7 +316,7 @@ impl Roster {
     /// Whom earlier keys have changed since the pin, unless the signer's present key has adopted that.
     pub fn unadopted(&self, signer: Signer) -> BTreeSet<Member> {
         fn places<T: Item>(list: &List<T>) -> impl Iterator<Item = u32> + use<T> {
-            adoptions(list, &BTreeSet::new()).into_values().flat_map(BTreeMap::into_keys)
+            adoptions(list, &BTreeSet::new(), &BTreeSet::new()).into_values().flat_map(BTreeMap::into_keys)
         }
         match signer {
             Signer::Operator(operator) => {
@@ -326,15 +341,18 @@ impl Roster {
         held.filter(is_due).cloned().map(Kind::Closing).map(Update::new).collect()
     }
 
-    fn adopter<'a>(&'a self, identity: &'a Identity, bring_back: &[String]) -> Result<Adopter<'a>, Error> {
+    fn adopter<'a>(&'a self, identity: &'a Identity, choice: Choice) -> Result<Adopter<'a>, Error> {
         let signer = self.signer_with(identity.public()).ok_or(Error::NotASigner(identity.public()))?;
-        Ok(Adopter { roster: self, identity, signer, left_out: self.places_named(signer, bring_back)? })
+        let (left_out, grants) =
+            (self.places_named(signer, choice.bring_back)?, self.grants(signer, choice.bring_back)?);
+        let chosen = BTreeSet::from_iter(choice.adopted);
+        let refused = grants.iter().filter(|grant| !chosen.contains(grant)).map(|grant| grant.place).collect();
+        Ok(Adopter { roster: self, identity, signer, left_out, refused, drops_rest: choice.drops_rest })
     }
 
-    /// A new key signs what earlier keys have signed since the pin: all of it, or if they were stolen what takes away.
-    /// It leaves out the offices or relays in `bring_back`, which are as pinned once the handover is closed.
-    pub fn sign_adoptions(&self, identity: &Identity, bring_back: &[String]) -> Result<Vec<Update>, Error> {
-        let adopter = self.adopter(identity, bring_back)?;
+    /// A new key signs what earlier keys have signed since the pin: what takes away, and the grants that were chosen.
+    pub fn sign_adoptions(&self, identity: &Identity, choice: Choice) -> Result<Vec<Update>, Error> {
+        let adopter = self.adopter(identity, choice)?;
         if let Signer::Operator(id) = adopter.signer {
             return adopter.adopt(&self.relays[usize::from(id.0)], Kind::Relays, |relay, _| relay.clone());
         }
@@ -347,9 +365,9 @@ impl Roster {
         Ok([adopter.adopt(&self.offices, Kind::Offices, voiding)?, roles].concat())
     }
 
-    /// A new key that has adopted all closes the handover. A quorum must have shown this roster.
-    pub fn sign_closing(&self, identity: &Identity, bring_back: &[String]) -> Result<Vec<Update>, Error> {
-        let adopter = self.adopter(identity, bring_back)?;
+    /// A new key that has adopted or dropped all closes the handover. A quorum must have shown this roster.
+    pub fn sign_closing(&self, identity: &Identity, choice: Choice) -> Result<Vec<Update>, Error> {
+        let adopter = self.adopter(identity, choice)?;
         Ok(match adopter.signer {
             Signer::Operator(id) => Vec::from_iter(adopter.seal(&self.relays[usize::from(id.0)], Kind::Relays)?),
             _ => adopter

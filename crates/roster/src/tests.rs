@@ -101,3 +101,11 @@ fn assert_same(a: &Roster, b: &Roster) {
     assert!(a.void_keys().eq(b.void_keys()) && a.disputes().eq(b.disputes()));
     assert_eq!((a.digest(), a.edition()), (b.digest(), b.edition()));
 }
+
+fn adopting_all(roster: &Roster, key: &Identity, bring_back: &[String]) -> Result<Vec<Update>, Error> {
+    let signer = roster.signer_with(key.public()).ok_or(Error::NotASigner(key.public()))?;
+    roster.sign_adoptions(
+        key,
+        crate::Choice { adopted: &roster.grants(signer, bring_back)?, drops_rest: false, bring_back },
+    )
+}

@@ -33,7 +33,7 @@ def test():
     net.cli("network", "rotate-delegate", "change.roster", "--key", net.key("key", "new", "--dir", "third"))
     net.cli("network", "sign", "change.roster", "--dir", "root", "--yes")
     net.cli("roster", "update", "--dir", "third", "change.roster")
-    net.cli("delegate", "reissue", "--dir", "third", "--office", "HQ", show=True)
+    net.cli("delegate", "reissue", "--dir", "third", "--adopt", "Goma", "--office", "HQ", show=True)
     sent = net.cli("send", "--dir", "HQ", "--to", "Goma", given=b"two", must=False, show=True)
     if sent.returncode or not within(lambda: net.recv("Goma") == b"two", 30, 0.5):
         return f"a plain reissue has disowned Goma, whose key nobody revoked: {sent.err}"

@@ -34,7 +34,7 @@ def test():
         return "the rotation brought a replaced relay back"
     for source in ("change.roster", "south-r0"):
         net.cli("roster", "update", "--dir", "new", source)
-    net.cli("operator", "take-over", "--dir", "new", "--out", "adopted.roster", show=True)
+    net.cli("operator", "take-over", "--adopt-all", "--dir", "new", "--out", "adopted.roster", show=True)
     for file in ("adopted.roster", "change.roster"):
         net.cli("roster", "update", "--dir", "HQ", file, show=True, timeout=200)
     if not within(lambda: net.status("Goma")["links_up"] == 18 and holder("Goma") == wanted, 120, 0.5):

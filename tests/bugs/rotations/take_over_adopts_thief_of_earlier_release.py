@@ -31,7 +31,7 @@ def test():
         net.start("Bunia")
     for office in ("HQ", "Bunia"):
         net.ready(office)
-    net.cli("delegate", "take-over", "--dir", "new-delegate", "--office", "Bunia", show=True)
+    net.cli("delegate", "take-over", "--adopt-all", "--dir", "new-delegate", "--office", "Bunia", show=True)
     offices = net.json("roster", "show", "new-delegate")["offices"]
     if back := [it["name"] for it in offices if it["key"] in keys and not it["revoked"]]:
         return f"the thief's keys are in force again, as {back}"

@@ -18,10 +18,10 @@ def test():
     net.rotate("change.roster")
     new = "--dir", "new-delegate", "--office", "HQ"
     if CONTROL:
-        net.cli("delegate", "take-over", *new, show=True)
+        net.cli("delegate", "take-over", "--adopt-all", *new, show=True)
     net.cli("delegate", "revoke", *new, "Goma", show=True)
     net.send("HQ", "Goma", b"for the next successor")
-    net.cli("delegate", "take-over", *new, show=True)
+    net.cli("delegate", "take-over", "--adopt-all", *new, show=True)
     if not net.office_in("HQ", "Goma")["revoked"]:
         net.cli("roster", "update", "--dir", "Seized", "HQ")
         net.start("Seized")

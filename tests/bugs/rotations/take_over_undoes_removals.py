@@ -22,8 +22,8 @@ def test():
     delegate, operator = (("--dir", folder, "--office", "HQ") for folder in ("new-delegate", "new"))
 
     def take_over():
-        net.cli("delegate", "take-over", *delegate, show=True)
-        net.cli("operator", "take-over", *operator, show=True)
+        net.cli("delegate", "take-over", "--adopt-all", *delegate, show=True)
+        net.cli("operator", "take-over", "--adopt-all", *operator, show=True)
 
     if CONTROL:
         take_over()

@@ -41,7 +41,8 @@ def test():
         return is_delivered
 
     def reissue(office):
-        net.cli("delegate", "reissue", "--dir", "new-delegate", "--office", office, must=False, show=True, timeout=200)
+        terms = "reissue", "--adopt-all", "--dir", "new-delegate", "--office", office
+        net.cli("delegate", *terms, must=False, show=True, timeout=200)
 
     until(lambda: net.status("HQ")["links_up"] == len(net.all_relays()), 90, "the cut did not heal", 1)
     time.sleep(40)

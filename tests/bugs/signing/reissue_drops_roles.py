@@ -26,9 +26,9 @@ def test():
     until(lambda: net.message("Bunia", first)["state"] == "held", 60, "not held", 0.5)
     net.rotate("change.roster")
     if not CONTROL:
-        net.cli("delegate", "reissue", "--dir", "new-delegate", "--out", "re.roster", show=True)
+        net.cli("delegate", "reissue", "--adopt-all", "--dir", "new-delegate", "--out", "re.roster", show=True)
         net.cli("roster", "update", "--dir", "HQ", "re.roster", must=False, show=True)
-    net.cli("delegate", "reissue", "--dir", "new-delegate", "--office", "HQ", show=True)
+    net.cli("delegate", "reissue", "--adopt-all", "--dir", "new-delegate", "--office", "HQ", show=True)
     second = net.send("Bunia", "Goma", b"two")
     is_held = within(lambda: net.message("Bunia", second)["state"] == "held", 40, 0.5)
     say([(it["state"], it["reason"]) for it in (net.message("Bunia", id) for id in (first, second))])

@@ -1,6 +1,7 @@
 //! Random histories with restored signers, rotations on old files and thieves. Any order gives one roster.
 
 use super::*;
+use crate::Choice;
 use crate::delta::Ending;
 use crate::update::Kind;
 use std::collections::{BTreeMap, BTreeSet};
@@ -156,13 +157,13 @@ impl History {
         if has_office {
             roster.apply_all(&everything(&self.net.roster)).unwrap();
         }
-        let (Ok(adoptions), false) = (roster.sign_adoptions(&key, &[]), is_thiefs) else { return };
+        let (Ok(adoptions), false) = (adopting_all(&roster, &key, &[]), is_thiefs) else { return };
         self.reached.extend((!adoptions.is_empty()).then_some("adopted"));
         roster.apply_all(&adoptions).unwrap();
-        assert_eq!(roster.sign_adoptions(&key, &[]).unwrap(), [], "one round adopts all");
+        assert_eq!(adopting_all(&roster, &key, &[]).unwrap(), [], "one round adopts all");
         self.updates.extend(adoptions);
         if has_office {
-            let closing = roster.sign_closing(&key, &[]).unwrap();
+            let closing = roster.sign_closing(&key, Choice::default()).unwrap();
             self.reached.extend((!closing.is_empty()).then_some("closed by the new key"));
             roster.apply_all(&closing).unwrap();
             self.publish(everything(&roster));

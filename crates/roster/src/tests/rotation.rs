@@ -1,4 +1,5 @@
 use super::*;
+use crate::Choice;
 use crate::delta::Ending;
 use crate::founding::OfficeSpec;
 use crate::update::Kind;
@@ -28,8 +29,34 @@ fn rotate(net: &mut Founded, mut file: Roster, new: (Signer, &Identity), undoing
 }
 
 fn take_over(roster: &mut Roster, key: &Identity, bring_back: &[String]) {
-    roster.apply_all(&roster.sign_adoptions(key, bring_back).unwrap()).unwrap();
-    roster.apply_all(&roster.sign_closing(key, bring_back).unwrap()).unwrap();
+    roster.apply_all(&adopting_all(roster, key, bring_back).unwrap()).unwrap();
+    roster.apply_all(&roster.sign_closing(key, Choice { bring_back, ..Choice::default() }).unwrap()).unwrap();
+}
+
+#[test]
+fn a_grant_outside_the_pin_waits_until_it_is_chosen_or_dropped() {
+    let (mut net, key) = (network(), identity(1));
+    let (file, id) = (net.roster.clone(), net.roster.next_office_id());
+    let (successor, yambio) = (net.succeed(GOMA).unwrap().0.public(), enrol(&mut net, "Yambio"));
+    net.roster.apply_all(&net.roster.sign_observer(&net.delegate, OfficeId(2), true).unwrap()).unwrap();
+    net.revoke(OfficeId(0)).unwrap();
+    rotate(&mut net, file, (Signer::Delegate, &key), ROUTINE);
+    let mut roster = net.roster;
+    roster.apply_all(&roster.sign_adoptions(&key, Choice::default()).unwrap()).unwrap();
+    assert!(roster.sign_closing(&key, Choice::default()).is_err());
+    let grants = roster.grants(Signer::Delegate, &[]).unwrap();
+    assert!(grants.iter().map(|it| it.key).eq([successor, yambio, net.offices[2].public()]));
+
+    for chosen in 0..3 {
+        let (mut roster, choice) =
+            (roster.clone(), Choice { adopted: &grants[chosen..=chosen], drops_rest: true, bring_back: &[] });
+        roster.apply_all(&roster.sign_adoptions(&key, choice).unwrap()).unwrap();
+        roster.apply_all(&roster.sign_closing(&key, choice).unwrap()).unwrap();
+        let [has_successor, has_yambio] = [successor, yambio].map(|key| roster.member(&key).is_some());
+        assert_eq!([has_successor, has_yambio, roster.observers().next().is_some()], [0, 1, 2].map(|at| at == chosen));
+        assert!(net.offices[..2].iter().all(|office| roster.is_void(office.public())));
+        assert!(!roster.awaits_take_over(Signer::Delegate) && roster.next_office_id() > id);
+    }
 }
 
 #[test]
@@ -80,9 +107,9 @@ fn a_closing_takes_effect_only_after_what_was_adopted() {
     net.revoke(GOMA).unwrap();
     rotate(&mut net, file, (Signer::Delegate, &identity(1)), ROUTINE);
     let mut node = net.roster.clone();
-    assert!(net.roster.sign_closing(&identity(1), &[]).is_err());
-    net.roster.apply_all(&net.roster.sign_adoptions(&identity(1), &[]).unwrap()).unwrap();
-    node.apply_all(&net.roster.sign_closing(&identity(1), &[]).unwrap()).unwrap();
+    assert!(net.roster.sign_closing(&identity(1), Choice::default()).is_err());
+    net.roster.apply_all(&adopting_all(&net.roster, &identity(1), &[]).unwrap()).unwrap();
+    node.apply_all(&net.roster.sign_closing(&identity(1), Choice::default()).unwrap()).unwrap();
     assert!(node.office(GOMA).unwrap().revoked && node.awaits_take_over(Signer::Delegate));
 }
 
@@ -164,10 +191,10 @@ fn a_third_key_that_starts_from_a_refused_reissue_brings_no_relay_back() {
     vacate(&mut net);
     let mut folder = rotate(&mut net, file, (OPERATOR, &identity(1)), ROUTINE);
     catch_up(&mut folder, &stale);
-    folder.apply_all(&folder.sign_adoptions(&identity(1), &[]).unwrap()).unwrap();
+    folder.apply_all(&adopting_all(&folder, &identity(1), &[]).unwrap()).unwrap();
     assert!(folder.member(&voided).is_some(), "this copy cannot know better");
     let mut third = rotate(&mut net, folder, (OPERATOR, &identity(2)), ROUTINE);
-    third.apply_all(&third.sign_adoptions(&identity(2), &[]).unwrap()).unwrap();
+    third.apply_all(&adopting_all(&third, &identity(2), &[]).unwrap()).unwrap();
     net.roster.apply_all(&everything(&third)).unwrap();
     assert!(net.roster.member(&voided).is_none());
     take_over(&mut net.roster, &identity(2), &[]);

@@ -22,6 +22,8 @@ Each replaces what earlier pages say of its subject.
 | [keys-locked-by-default](keys-locked-by-default.md), [the-port-and-the-socket](the-port-and-the-socket.md), [tokens-see-their-own-mail](tokens-see-their-own-mail.md) | Defaults that leak nothing |
 | [other-versions](other-versions.md), [upgrading-members](upgrading-members.md) | One protocol at a time; an earlier version's log |
 | [fault-model](fault-model.md) | Attempts to refute each case that is called beyond any design |
+| [audit-by-recipients](audit-by-recipients.md), [fixed-votes](fixed-votes.md) | Recipients as witnesses of a rollback; why the charter alone cannot prevent a second quorum |
+| [record-0.6](record-0.6.md), [figures-0.6](figures-0.6.md), [changed-checks-0.6](changed-checks-0.6.md) | The check of the record; what the redesigns cost; each test that was replaced |
 | [quick-ci](quick-ci.md) | Where CI's time went, and the tests that failed at times |
 
 ## Sharing and planning

@@ -149,6 +149,12 @@ Scripts, same name, ported because the API has no pieces. "Halfway" is now a slo
 - hostile `connecting_again_does_not_fetch_the_roster_again` follows the pages, since the unpaged answer for old programs is gone.
 - The scripts' docstrings say what each now does. New: roster/every_release_opens_whole, rotations/operator_rotates_during_churn, two tests in administration.rs.
 
+When `take-over` stopped adopting grants unasked (nobody else has read these):
+
+- Honest set-ups got the option: `marks/next_rotation_disowns_office`, `signing/{reissue_drops_roles,late_grant_wedges}`, `votes/late_successor_wedges`, `rotations/operator_rotates_during_churn`, `deployment::a_running_network_follows_the_roots_decisions`, and the roster crate's `take_over` helpers.
+- `rotations/take_over_{revives_revoked_successor,undoes_removals,adopts_thief_of_earlier_release}` got `--adopt-all`, so that they still try the adoption.
+- `take_over_adopts_grant_after_retirement` also checks the list, `--adopt` and `--drop-rest`. New: `a_grant_outside_the_pin_waits_until_it_is_chosen_or_dropped`. The convergence property test adopts all, and never drops.
+
 ### Time, rollbacks and thieves
 
 - `known/held_mail_expires_first.py` (still expected to fail): the mailbox is stopped before the days pass, not restarted after. Else the jump of the clocks could come before the parcel's stamp and hide the bug.

@@ -5,6 +5,7 @@ their host is. The step that spans the pause must not earn a rest of nine times 
 """
 
 import os
+import shutil
 import signal
 import time
 
@@ -24,11 +25,10 @@ def test():
         first.insist(away, os.urandom(MIB))
     for member in first, third:
         member.stop()
+    shutil.rmtree(third.data)  # Before the second is back, which would be given third copies.
     for member in net.members:
         member.env |= faulty(member.dir, slow_ms=100)
         member.launch()
-    net.healthy()
-    third.wipe()
     until(lambda: third.said("lacks copies"), 60, "the loss was not found")
     time.sleep(1.5)
     if not CONTROL:

@@ -78,7 +78,9 @@ fn members_on_hosts_of_their_own_form_one_office_that_outlives_one_host() {
     let hosts = Vec::from_iter((11..16).map(|host| format!("127.{high}.{low}.{host}"))).join(",");
     let start = SystemTime::now() + HEAD_START;
     let start_at = start.duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
-    let shared = format!("--hosts {hosts} --member-hosts 4 --start-at {start_at} --seed 1 --drain-s 10");
+    // Ports of its own: the test above may draw the same loopback subnet.
+    let shared =
+        format!("--hosts {hosts} --member-hosts 4 --base-port 12001 --start-at {start_at} --seed 1 --drain-s 10");
     let run = |host| bench.command(&format!("run workload --no-shaping --out out/{host} --host {host} {shared}"));
     let mut labs: Vec<_> = (0..5).map(|host| run(host).spawn().unwrap()).collect();
 

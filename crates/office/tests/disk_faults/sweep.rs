@@ -185,6 +185,20 @@ impl<'a> Life<'a> {
         });
     }
 
+    /// One message takes about as many commits as a checkpoint needs, so only some lives would have one.
+    fn reach_a_checkpoint(&mut self) {
+        let (victim, mut tries) = (self.case.victim, 0);
+        eventually("the log is copied", || {
+            tries += 1;
+            let key = tries.to_string();
+            self.until("a claim", |offices| {
+                Some(offices[victim].post("/v1/inbox/claim", &[("Idempotency-Key", &key)], b""))
+            });
+            // No call is recorded after the crash.
+            self.has_crashed || self.calls.lock().iter().any(|call| call.is(Kind::Sync, "store.db"))
+        });
+    }
+
     fn live(mut self) -> Vec<Call> {
         let (id, number) = self.send(0);
         let path = format!("/v1/inbox/{id}");
@@ -194,6 +208,7 @@ impl<'a> Life<'a> {
         self.until("it is collected", |offices| (offices[RECIPIENT].delete(&path).status == 204).then_some(()));
         assert_eq!(self.listed(RECIPIENT, "/v1/inbox"), [""; 0]);
         self.await_state(&id, "collected", &["delivered"]);
+        self.reach_a_checkpoint();
 
         // All that was said must outlast a power cut.
         self.offices[self.case.victim].stop();

@@ -1,0 +1,54 @@
+# A quicker CI
+
+`.ci/run` took 2,902 s on 32 cores, and every change waited for it. Most of its steps wait for timers and sockets, and they ran one after another.
+
+## Where the time went
+
+Measured on 32 cores while other builds ran, so each figure is an upper bound.
+
+| part | finding |
+| --- | --- |
+| The scripts in `tests/bugs` | 404 scripts wait for 10,600 s in all, and use 660 s of CPU beside their nodes'. Sixteen at once cannot take under 660 s. |
+| The Rust tests | 32 programs run in turn, each with its own slowest test at the end. With a process for each test they took 396 s. |
+| Packaging | Two release builds with link-time optimisation, in turn, each on one core at its end. |
+| Earlier releases | Four release builds, in turn, before the first script. |
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Steps side by side, one for each six cores | Kept. On two cores they still run in turn. |
+| One test program for the command, where there were 19 | Kept: one link, and one slow end. |
+| A script for each core, where there was one for two; earlier releases built side by side | Kept |
+| One release build, with the install from git in the development profile beside it | Kept. The two differ in their source and settings, which is what the check is for. |
+| `cargo nextest` | Not kept. The README's command is `cargo test`, and the scripts end later than it does anyway. |
+
+They were measured together. A whole run took **1,085 s** on a quiet machine with no build folder and no cached tool or release. The scripts end last, after 836 s.
+
+**A wrong guess:** that a new commit from git always builds afresh. Cargo goes by files' times, so the second run in one folder linked an earlier run's crates, as the release build once had. Both profiles are now cleaned.
+
+## Tests that failed at times
+
+Side by side the machine is busier, which brought these out.
+
+| test | cause | cure |
+| --- | --- | --- |
+| The page's `a double click on Remove…` | A real bug. The guard against a second click rested on a timer, which a busy machine outran. A finger's click always comes after it, which is one reason why a double tap sent drafts. | No timer |
+| `one_key_at_two_members` | A real bug, by reading: a new member's first snapshot zeroed `store.db` under readers that were still opening. | Mended at the member. No test forces it. |
+| `a_failed_read_of_a_queued_message…` | The first load could come before the fault was armed. | Armed before the start |
+| `each_call_fails_in_one_way` | One message takes 8 to 11 commits, and a checkpoint needs 9. Two of 20 senders had one. If the life that listed the calls had it, the case that aimed at its sync seldom did. | Every life goes on to a checkpoint, so its calls always fail too |
+| `pause_puts_off_repair` | Early third copies often left nothing to repair: 7 of 12 runs. | The disk is lost before the second member is back |
+| The lab's `members_on_hosts_of_their_own…` | Two tests' labs drew one of 254 loopback subnets, and had the same port. | Ports of its own |
+
+Two other set-ups for `pause_puts_off_repair` failed. An office of five, with two never started, cannot come back from a stop of all. With the second member's disk too full for third
+copies, 4 of 12 runs never said that one member can fail, and the other 8 did not say so again within 90 s of the pause. That may be only what a short disk reports. Nobody has looked.
+
+## Not cured
+
+These failed only with 200 to 300 runnable threads on 32 cores, which no run by itself reaches.
+
+- The lab's two tests of stock need the pair to fall idle within 1.2 s.
+- The outside check's bound of 60 s on a wait, with `--members`.
+- `full_sender_wedges` needs 34 of its 60 s on a quiet machine. Four other scripts about large files or the page's index timed out.
+
+The outside check with `--mailboxes` can also fail on [a needless mark](bugs/marks-late-held-mail-looks-like-a-twins.md), which was seen once.

@@ -191,6 +191,6 @@ When `take-over` stopped adopting grants unasked (nobody else has read these):
 - `packaging/check` installs from git with the development profile, where it made a second release build. The install from a path, the package and all three demos remain. A fault that shows only in a release build from git would now pass.
 - `rig/power.py` leaves `api.sock` as it is. Set-up alone.
 - `a_failed_read_of_a_queued_message_is_tried_again` arms its fault before the start. Same assertions.
-- `each_call_fails_in_one_way`: every life now reaches a checkpoint. More calls fail, and the assertions are the same.
-- `pause_puts_off_repair`: the third member's disk is lost while all are stopped, and not after they are back. Same verdict. It was not run with its old bug planted.
+- `each_call_fails_in_one_way`: the life that lists the calls, and the cases that aim at a checkpoint, go on until there is one. All others are as they were. At first every life did, and a reader saw that the further commits would hide a collect that was answered before its sync.
+- `pause_puts_off_repair`: the third member's disk is lost while all are stopped, and not after they are back. Same verdict. A reader planted its old bug, and it caught that 3 times of 3.
 - `members_on_hosts_of_their_own…` has its own ports. Set-up alone.

@@ -23,7 +23,7 @@ Measured on 32 cores while other builds ran, so each figure is an upper bound.
 | One release build, with the install from git in the development profile beside it | Kept. The two differ in their source and settings, which is what the check is for. |
 | `cargo nextest` | Not kept. The README's command is `cargo test`, and the scripts end later than it does anyway. |
 
-They were measured together. A whole run took **1,085 s** on a quiet machine with no build folder and no cached tool or release. The scripts end last, after 836 s.
+They were measured together. A whole run took **1,085 s** on a quiet machine with no build folder and no cached tool or release. The scripts end last, after 836 s. With those caches it took 571 s.
 
 **A wrong guess:** that a new commit from git always builds afresh. Cargo goes by files' times, so the second run in one folder linked an earlier run's crates, as the release build once had. Both profiles are now cleaned.
 
@@ -36,7 +36,7 @@ Side by side the machine is busier, which brought these out.
 | The page's `a double click on Remove…` | A real bug. The guard against a second click rested on a timer, which a busy machine outran. A finger's click always comes after it, which is one reason why a double tap sent drafts. | No timer |
 | `one_key_at_two_members` | A real bug, by reading: a new member's first snapshot zeroed `store.db` under readers that were still opening. | Mended at the member. No test forces it. |
 | `a_failed_read_of_a_queued_message…` | The first load could come before the fault was armed. | Armed before the start |
-| `each_call_fails_in_one_way` | One message takes 8 to 11 commits, and a checkpoint needs 9. Two of 20 senders had one. If the life that listed the calls had it, the case that aimed at its sync seldom did. | Every life goes on to a checkpoint, so its calls always fail too |
+| `each_call_fails_in_one_way` | One message takes 8 to 11 commits, and a checkpoint needs 9. Two of 20 senders had one. If the life that listed the calls had it, the case that aimed at its sync seldom did. | Those lives go on to a checkpoint, so its calls always fail too |
 | `pause_puts_off_repair` | Early third copies often left nothing to repair: 7 of 12 runs. | The disk is lost before the second member is back |
 | The lab's `members_on_hosts_of_their_own…` | Two tests' labs drew one of 254 loopback subnets, and had the same port. | Ports of its own |
 

@@ -62,6 +62,11 @@ impl Case {
         Self { victim, nth: calls[..place].iter().filter(|call| are_alike(call, &like)).count(), like, fault }
     }
 
+    /// Only the life that lists the calls, and those that aim at a checkpoint's. Its commits would hide a missing sync.
+    fn needs_a_checkpoint(&self) -> bool {
+        self.nth == usize::MAX || self.like.is(Kind::Write, "store.db") || self.like.is(Kind::Sync, "store.db")
+    }
+
     fn place_in(&self, calls: &[Call]) -> Option<usize> {
         (0..calls.len()).filter(|place| are_alike(&calls[*place], &self.like)).nth(self.nth)
     }
@@ -208,7 +213,9 @@ impl<'a> Life<'a> {
         self.until("it is collected", |offices| (offices[RECIPIENT].delete(&path).status == 204).then_some(()));
         assert_eq!(self.listed(RECIPIENT, "/v1/inbox"), [""; 0]);
         self.await_state(&id, "collected", &["delivered"]);
-        self.reach_a_checkpoint();
+        if self.case.needs_a_checkpoint() {
+            self.reach_a_checkpoint();
+        }
 
         // All that was said must outlast a power cut.
         self.offices[self.case.victim].stop();

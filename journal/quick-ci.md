@@ -51,4 +51,4 @@ These failed only with 200 to 300 runnable threads on 32 cores, which no run by 
 - The outside check's bound of 60 s on a wait, with `--members`.
 - `full_sender_wedges` needs 34 of its 60 s on a quiet machine. Four other scripts about large files or the page's index timed out.
 
-The outside check with `--mailboxes` can also fail on [a needless mark](bugs/marks-late-held-mail-looks-like-a-twins.md), which was seen once.
+The outside check with `--mailboxes` can also fail on [a needless mark](bugs/marks-late-held-mail-looks-like-a-twins.md). It did so in one of the five runs of CI that reached it.

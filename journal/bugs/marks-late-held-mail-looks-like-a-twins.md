@@ -15,3 +15,7 @@ In all of them the recipient had had mail from the sender before, which probably
 
 **Options.** Skip the doubt if the unknown start's epoch is below the first that the living start held, which no field has yet. Comparing with the present epoch is not safe: an office that has heard of
 a twin from one peer has claimed a higher one before it hears from the next, and would then mark nothing there. Or admit the mark in `promises.md` and in the outside check.
+
+**Seen again** in CI's `--seed 4 --mailboxes`, with two marks. The recipient came back from a shift off at the time when the sender was wiped, and the sender wrote to it 1.4 s later.
+The recipient logged `sender_replaced` for two of the sender's lost starts, 2.5 s apart, and the marked mail was delivered at about the second. So it had had mail from the sender before:
+what matters is probably that a lost start's held mail arrives after the living one's first offer. A sender that is rolled back several times while its recipient is off may force it.

@@ -26,6 +26,7 @@ HERE = Path(__file__).resolve().parent
 Figures = dict[str, float]
 # An office whose link has this much delay one way is on a satellite.
 SATELLITE_MS = 250
+SMALL_BYTES = 65_536
 
 
 class Run:
@@ -45,6 +46,7 @@ class Run:
         sent = floor.table(record, "sent")
         self.read = [first_read.get(row["id"], inf) for row in sent]
         self.accepted = [float(row["accepted_ms"] or inf) for row in sent]
+        self.failed = sum(row["state"] == "failed" for row in sent)
         self.faults = floor.table(workload, "faults")
         self.waits = [read - due for read, due in zip(self.read, self.due, strict=True)]
         self.floor = floor.floor_waits(workload)
@@ -70,6 +72,23 @@ class Run:
 
     def wait(self, rows: Iterable[int], fraction: float) -> float:
         return floor.percentile([self.waits[row] for row in rows], fraction)
+
+    def stalls(self) -> Figures:
+        """p99 for each 10 s, and the longest wait beyond the floor: of any pair, and of those with small mail alone."""
+        steps = groupby(self.rows, key=lambda row: 10 * int(self.due[row] // 10_000))
+        figures = {f"p99_ms_from_{start}_s": self.wait(rows, 0.99) for start, rows in steps}
+        large = {self.pair(row) for row in self.rows if int(self.traffic[row]["bytes"]) > SMALL_BYTES}
+        for label, rows in (("", self.rows), ("small_", [row for row in self.rows if self.pair(row) not in large])):
+            figures[f"{label}longest_stall_ms"] = max((self.waits[row] - self.floor[row] for row in rows), default=0)
+        return figures
+
+    def pair(self, row: int) -> tuple[str, str]:
+        return self.traffic[row]["from"], self.traffic[row]["to"]
+
+    def blackout(self) -> tuple[float, float]:
+        """From the first fault to the last, but for jammers and churn."""
+        times = [float(fault["at_ms"]) for fault in self.faults if fault["action"] not in ("leave", "join")]
+        return min(filter(None, times)), max(times)
 
     def costs(self) -> Figures:
         offices = set(self.offices)
@@ -146,7 +165,7 @@ class Bench:
 
 def waits(bench: Bench) -> Figures:
     run = bench.play()
-    return run.costs() | run.over_floor(run.rows)
+    return run.costs() | run.stalls() | run.over_floor(run.rows)
 
 
 def hub_part(bench: Bench) -> Figures:
@@ -162,7 +181,7 @@ def hub_part(bench: Bench) -> Figures:
 
 def second_half(bench: Bench) -> Figures:
     run = bench.play()
-    return run.costs() | run.over_floor(row for row in run.rows if 2 * run.due[row] >= run.due[-1])
+    return run.costs() | run.stalls() | run.over_floor(row for row in run.rows if 2 * run.due[row] >= run.due[-1])
 
 
 def cpu(bench: Bench) -> Figures:
@@ -184,7 +203,7 @@ def around_outages(bench: Bench) -> Figures:
         return not any(run.due[row] < end and begin <= run.due[row] + run.floor[row] for begin, end in spans)
 
     rows = list(filter(both_up, run.rows))
-    figures = run.costs() | run.over_floor(run.rows) | run.over_floor(rows, "both_up_")
+    figures = run.costs() | run.stalls() | run.over_floor(run.rows) | run.over_floor(rows, "both_up_")
     return figures | {"both_up_p99_over_calm": run.wait(rows, 0.99) / bench.play_calm().wait(rows, 0.99)}
 
 
@@ -195,6 +214,33 @@ def operator_crash(bench: Bench) -> Figures:
     windows = ([row for row in run.rows if start <= run.due[row] < start + 10_000] for start in starts)
     added = max(run.wait(rows, 0.5) - calm.wait(rows, 0.5) for rows in windows)
     return run.costs() | {"p99_over_calm": run.wait(run.rows, 0.99) / calm.wait(run.rows, 0.99), "added_p50_ms": added}
+
+
+def against(run: Run, control: Run, name: str) -> Figures:
+    """The stalls, and p99 from 10 s into the blackout until its end, over that of the same messages in `control`."""
+    begin, end = run.blackout()
+    rows = [row for row in run.rows if begin + 10_000 <= run.due[row] < end]
+    figures = {f"{name}_{label}": value for label, value in control.stalls().items() if "stall" in label}
+    figures[f"p99_over_{name}"] = run.wait(rows, 0.99) / control.wait(rows, 0.99)
+    return run.costs() | {"failed": run.failed} | figures | run.stalls()
+
+
+def blackout(bench: Bench) -> Figures:
+    return against(bench.play(), bench.play("--survivors"), "survivors")
+
+
+def flapping(bench: Bench) -> Figures:
+    return against(bench.play(), replace(bench, variant=["operators-out", *bench.variant[1:]]).play(), "staying_out")
+
+
+def too_few(bench: Bench) -> Figures:
+    """From the relays' return until each pair that waited has had a message read, less that message's floor."""
+    run = bench.play()
+    _, end = run.blackout()
+    first_waiting = {run.pair(row): row for row in reversed(run.rows) if run.due[row] < end <= run.read[row]}
+    moved = [run.read[row] - end - run.floor[row] for row in first_waiting.values()]
+    figures = {"failed": run.failed, "moves_p50_ms": floor.percentile(moved, 0.5), "moves_longest_ms": max(moved)}
+    return run.costs() | run.stalls() | figures
 
 
 def office_hours(bench: Bench) -> Figures:
@@ -326,6 +372,13 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "large-operator": (waits, "large-operator --seconds 120", LARGE),
     "outages": (around_outages, "outages --seconds 120", LARGE),
     "operator-crash": (operator_crash, "operator-crash --seconds 60", LARGE),
+    "operators-out": (blackout, "operators-out --seconds 340", LARGE),
+    "region-out": (blackout, "region-out --seconds 340 --operators 6", LARGE),
+    "half-out": (blackout, "half-out --seconds 340", LARGE),
+    "country-blocked": (blackout, "country-blocked --seconds 340", LARGE),
+    "blips": (blackout, "blips --seconds 120", LARGE),
+    "flapping": (flapping, "flapping --seconds 120 --operators 1", LARGE),
+    "too-few": (too_few, "too-few --seconds 120", LARGE),
     "office-hours": (office_hours, "office-hours", f"{LARGE} --drain-s 0"),
     "urgent": (urgent, "urgent --mbit-s 8", "--drain-s 15"),
     "urgent-restart": (urgent, "urgent --mbit-s 8 --restart", "--drain-s 15"),

@@ -23,6 +23,10 @@ MESH_MS = 5_000
 FILE_BYTES = 2_097_152
 # (share of the field offices, up Mbit/s, down Mbit/s, one-way delay in ms)
 SLOW_LINKS = [(0.1, 0.384, 1, 300), (0.2, 1, 4, 150), (0.3, 3, 10, 40), (0.4, 8, 30, 25)]
+# A blackout begins this long after the start, and ends this long before the end.
+CALM_MS = 20_000
+UNDO = {"kill": "start", "pause": "resume", "cut": "heal"}
+STEADY_PAIRS, STEADY_GAP_MS = 12, 500
 
 
 @dataclass
@@ -36,6 +40,7 @@ class Draft:
     traffic: list[Row]
     faults: list[Row]
     mailboxes: dict[str, str] = field(default_factory=dict)
+    blocked: dict[str, str] = field(default_factory=dict)
 
     @property
     def end_ms(self) -> int:
@@ -310,6 +315,91 @@ def office_hours(draft: Draft) -> None:
         draft.mailboxes = {office.name: draft.offices[office.parent].name for office in part_time}
 
 
+def prepare_blackout(draft: Draft, struck: list[Row], talkers: list[Office]) -> None:
+    """Puts the jammers among the relays that are spared, and adds steady conversations of 4 KB notes."""
+    lost = {relay[0] for relay in struck}
+    draft.faults = [fault for fault in draft.faults if fault[0] > 0 and fault[2].removesuffix("-next") not in lost]
+    spared = [relay[0] for relay in draft.untouched_relays() if relay[0] not in lost]
+    jammers = zip(draft.rng.sample(spared, len(spared)), mission.JAMMERS, strict=False)
+    draft.faults += [(0, action, name, arg) for name, (action, arg) in jammers]
+    for turn in range(STEADY_PAIRS):
+        one = draft.rng.choice(talkers)
+        other = draft.rng.choice([office for office in draft.offices if office is not one])
+        pair = (one.name, other.name) if turn % 2 else (other.name, one.name)
+        draft.traffic = [row for row in draft.traffic if row[1:3] != pair]
+        times = range(draft.rng.randrange(STEADY_GAP_MS), draft.end_ms, STEADY_GAP_MS)
+        draft.traffic += [(at, *pair, 4_096) for at in times]
+
+
+def blackout(draft: Draft, struck: list[Row], spans: list[tuple[int, int]] | None = None) -> None:
+    """For each span the relays go within a second, an operator's all together, and come back at once."""
+    prepare_blackout(draft, struck, draft.offices)
+    if draft.args.survivors:
+        draft.relays = [relay for relay in draft.relays if relay not in struck]
+        return
+    lag = {operator: draft.rng.randrange(1000) for operator in sorted({relay[1] for relay in struck})}
+    for begin, end in spans or [(CALM_MS, draft.end_ms - CALM_MS)]:
+        for name, operator, *_ in struck:
+            draft.faults += [(begin + lag[operator], draft.args.how, name, ""), (end, UNDO[draft.args.how], name, "")]
+
+
+def relays_of_operators(draft: Draft, count: int) -> list[Row]:
+    operators = draft.rng.sample(sorted({relay[1] for relay in draft.relays}), count)
+    return [relay for relay in draft.relays if relay[1] in operators]
+
+
+def operators_out(draft: Draft) -> None:
+    """A blackout of --operators."""
+    blackout(draft, relays_of_operators(draft, draft.args.operators))
+
+
+def region_out(draft: Draft) -> None:
+    """A blackout of the relays that --operators have in Europe, where each has a third or more."""
+    blackout(draft, [relay for relay in relays_of_operators(draft, draft.args.operators) if relay[2] == "europe"])
+
+
+def half_out(draft: Draft) -> None:
+    """A blackout of half the relays, drawn at random."""
+    blackout(draft, draft.rng.sample(draft.relays, len(draft.relays) // 2))
+
+
+def too_few(draft: Draft) -> None:
+    """A blackout of all but 30 relays, which allow no safe plan."""
+    blackout(draft, draft.rng.sample(draft.relays, max(0, len(draft.relays) - 30)))
+
+
+def flapping(draft: Draft) -> None:
+    """As operators-out, with the same operators on the same seed, but they go and come every 2 to 5 s."""
+    rng = random.Random(draft.args.seed)
+    turns = itertools.accumulate((rng.randint(2_000, 5_000) for _ in itertools.count()), initial=CALM_MS)
+    times = list(itertools.takewhile(lambda at: at <= draft.end_ms - CALM_MS, turns))
+    blackout(draft, relays_of_operators(draft, draft.args.operators), list(zip(times[::2], times[1::2], strict=False)))
+
+
+def country_blocked(draft: Draft) -> None:
+    """A blackout of all but four operators, for one country office and its field offices alone."""
+    struck = relays_of_operators(draft, mission.OPERATORS - 4)
+    country = [office for place, office in enumerate(draft.offices) if 1 in (place, office.parent)]
+    prepare_blackout(draft, struck, country)
+    operators = " ".join(sorted({relay[1] for relay in struck}))
+    for office in country:
+        if draft.args.survivors:
+            draft.blocked[office.name] = operators
+        else:
+            draft.faults.append((CALM_MS + draft.rng.randrange(1000), "block", office.name, operators))
+            draft.faults.append((draft.end_ms - CALM_MS, "block", office.name, ""))
+
+
+def blips(draft: Draft) -> None:
+    """The links of a fifth of the offices, which have steady conversations, drop for a second every 15 s."""
+    struck = draft.rng.sample(draft.offices, max(1, len(draft.offices) // 5))
+    prepare_blackout(draft, [], struck)
+    for office in [] if draft.args.survivors else struck:
+        for at in range(CALM_MS + draft.rng.randrange(15_000), draft.end_ms - CALM_MS, 15_000):
+            draft.faults += [(at, "cut", office.name, ""), (at + 1000, "heal", office.name, "")]
+
+
+BLACKOUTS = (operators_out, region_out, half_out, too_few, flapping, country_blocked, blips)
 VARIANTS: dict[str, Callable[[Draft], None]] = {
     variant.__name__.replace("_", "-"): variant
     for variant in (
@@ -317,6 +407,7 @@ VARIANTS: dict[str, Callable[[Draft], None]] = {
         *(hub_part, hub_ramp, bulletin, bursts, one_pair, idle, fixed_size, thin_links),
         *(field_links, long_bursts, bulletins, large_operator, outages, queued_notes, regular_files, pair_bursts),
         *(cold_start, urgent, fan_in, cunning_jammers, office_hours, operator_crash),
+        *BLACKOUTS,
     )
 }
 
@@ -345,7 +436,13 @@ def parse_args() -> argparse.Namespace:
     parser.add_argument("--restart", action="store_true", help="for `urgent`")
     parser.add_argument("--no-mailboxes", action="store_true", help="for `office-hours`")
     parser.add_argument("--no-faults", action="store_true", help="the same traffic with no faults")
+    blackouts = parser.add_argument_group("blackouts", "They last for all but the first and last 20 s.")
+    blackouts.add_argument("--how", choices=UNDO, default="cut", help="default: %(default)s")
+    blackouts.add_argument("--operators", type=int, choices=range(1, mission.OPERATORS), default=4, metavar="N")
+    blackouts.add_argument("--survivors", action="store_true", help="a network that only ever had what is spared")
     args = parser.parse_args()
+    if VARIANTS[args.variant] in BLACKOUTS and args.seconds < 55:
+        parser.error("a blackout takes --seconds 55 or more")
     if min(args.seconds, args.load, args.rate, args.links, args.mbit_s) <= 0:
         parser.error("--seconds, --load, --rate, --links and --mbit-s must be above 0")
     if min(args.bytes, args.churn) < 0 or args.relays < 12:
@@ -381,7 +478,10 @@ def main() -> None:
     args.out.mkdir(parents=True, exist_ok=True)
     mission.write(args.out / "regions.csv", "a,b,delay_ms", mission.make_regions())
     write_padded(args.out / "relays.csv", "name,operator,region,mbit_s,claimed_site,claimed_mbit_s", relays, 4)
-    rows: list[Row] = [(o.name, o.region, o.up * args.links, o.down * args.links, o.delay, "") for o in draft.offices]
+    rows: list[Row] = [
+        (o.name, o.region, o.up * args.links, o.down * args.links, o.delay, draft.blocked.get(o.name, ""))
+        for o in draft.offices
+    ]
     if args.members > 1 or draft.mailboxes:
         rows = [(*row, args.members if row is rows[0] else 1, draft.mailboxes.get(row[0], "")) for row in rows]
     if args.tolerates:

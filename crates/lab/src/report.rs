@@ -4,6 +4,7 @@ mod chart;
 pub mod figures;
 mod floor;
 mod html;
+mod stalls;
 
 use crate::check::{self, Verdict};
 use crate::record::{Record, parts};

@@ -148,6 +148,11 @@ pub enum Action {
         office: usize,
         ms: i64,
     },
+    /// From now on the office cannot reach these operators, one bit each, besides those that it never could.
+    Block {
+        office: usize,
+        operators: u64,
+    },
     /// To one member of an office, counted from 0, and not to the office.
     OnMember {
         office: usize,
@@ -191,6 +196,11 @@ impl Action {
             _ => return None,
         })
     }
+}
+
+/// Whether the bits of an [`Action::Block`] name this operator.
+pub fn is_among(operators: u64, operator: usize) -> bool {
+    operator < u64::BITS as usize && operators >> operator & 1 == 1
 }
 
 /// One way for a relay to misbehave.

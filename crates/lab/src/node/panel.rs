@@ -2,6 +2,7 @@
 //! Using one costs no system call, and both kinds outlive the node.
 
 use crate::jammer::Jamming;
+use crate::workload::is_among;
 use memmap2::MmapRaw;
 use splitmesh_roster::OfficeId;
 use std::fs::File;
@@ -33,6 +34,7 @@ struct Cells {
     jammed: AtomicU64,
     cut: AtomicU64,
     isolated: AtomicU64,
+    blocked_operators: AtomicU64,
     skew_ms: AtomicI64,
     /// Two `f32`s.
     drop_and_alter: AtomicU64,
@@ -77,6 +79,15 @@ impl Panel {
 
     pub fn is_isolated(&self) -> bool {
         self.cells().isolated.load(Relaxed) != 0
+    }
+
+    /// One bit for each operator.
+    pub fn set_blocked(&self, operators: u64) {
+        self.cells().blocked_operators.store(operators, Relaxed);
+    }
+
+    pub fn blocks(&self, operator: u16) -> bool {
+        is_among(self.cells().blocked_operators.load(Relaxed), operator.into())
     }
 
     /// How far the node's wall clock is from the machine's.

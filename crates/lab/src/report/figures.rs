@@ -1,6 +1,7 @@
 //! The numbers of `report.json`. JSON has no infinity, so an infinitely late percentile is `null` there.
 
 use super::floor;
+use super::stalls::{Stall, Stalls};
 use crate::check::{Breach, Excused, Exposure, Marks, Promise, Verdict};
 use crate::record::{NodeUse, Record, RunFacts, State};
 use crate::workload::{Fault, Node, Office, Workload};
@@ -33,6 +34,9 @@ pub struct Figures {
     pub wait_ms: Percentiles,
     pub floor_ms: Percentiles,
     pub wait_over_floor: Percentiles,
+    pub longest_stall: Stalls,
+    /// By when they were due, each labelled with its start in milliseconds.
+    pub each_10_s: Vec<Group<f64>>,
     pub to_accepted_ms: Percentiles,
     pub message_bytes: u64,
     pub office_up_bytes: u64,
@@ -176,6 +180,8 @@ impl Figures {
         let duration_ms = record.run.end_ms.max(workload.last_due_ms());
         let kbit_s_each = |bytes: f64| bytes * 8.0 / duration_ms / workload.offices.len() as f64;
         let step_ms = (workload.last_due_ms() / TIME_STEPS / 1e3).ceil().max(1.0) * 1e3;
+        let in_steps_of =
+            |step_ms: f64| waits.grouped(|row| (traffic[row].at_ms / step_ms) as u64, |&step| step as f64 * step_ms);
 
         Self {
             run: record.run.clone(),
@@ -191,6 +197,8 @@ impl Figures {
             wait_ms,
             floor_ms,
             wait_over_floor: wait_ms.over(floor_ms),
+            longest_stall: Stalls::of(workload, &waits.actual, &waits.floor),
+            each_10_s: in_steps_of(10e3),
             to_accepted_ms: Percentiles::of(sent.map(|sent| since_due(sent.row, sent.accepted_ms))),
             message_bytes,
             office_up_bytes: up_bytes as u64,
@@ -210,7 +218,7 @@ impl Figures {
                 |&touched| if touched { "an office was down" } else { "both offices were up" }.to_owned(),
             ),
             step_ms,
-            over_time: waits.grouped(|row| (traffic[row].at_ms / step_ms) as u64, |&step| step as f64 * step_ms),
+            over_time: in_steps_of(step_ms),
             faults: marks(workload),
             relay_load: relay_load(workload, &record.nodes, duration_ms),
             exposure: tally(verdict.exposures.iter().copied())
@@ -229,11 +237,16 @@ impl Figures {
         let memory: Vec<_> =
             self.nodes.iter().map(|(kind, used)| format!("{kind} {}", number(used.peak_rss_mb))).collect();
         let [up, down] = [self.office_up_kbit_s, self.office_down_kbit_s].map(number);
+        let stall = |stall: &Option<Stall>| stall.as_ref().map_or_else(|| "none".to_owned(), Stall::words);
+        let p99s: Vec<_> = self.each_10_s.iter().map(|group| number(group.wait_ms.p99)).collect();
         let mut lines = vec![
             ("messages", format!("{} of {} read ({})", self.read, self.messages, states.join(", "))),
             ("wait, ms", self.wait_ms.words()),
             ("floor, ms", self.floor_ms.words()),
             ("wait / floor", self.wait_over_floor.words()),
+            ("longest stall", stall(&self.longest_stall.of_any_pair)),
+            ("of small messages", stall(&self.longest_stall.of_small_pairs)),
+            ("p99 each 10 s, ms", p99s.join(" ")),
             ("to accepted, ms", self.to_accepted_ms.words()),
             ("uplink bytes a byte", number(self.uplink_bytes_per_message_byte)),
             ("mean office, kbit/s", format!("{up} up, {down} down")),

@@ -73,6 +73,10 @@ impl<'a> Network<'a> {
                 self.shift(&only(relay), &[Life::Running, Life::Paused, Life::Stopped, Life::ShutDown], Life::Absent)?
             }
             Action::Join { relay } => self.join(relay)?,
+            Action::Block { office, operators } => {
+                let processes: Vec<_> = self.run.workload.processes_of(Node::Office(office)).collect();
+                self.switch(&processes, |rig| rig.set_blocked(operators));
+            }
             _ => {
                 let (processes, fault) = self.run.workload.processes_struck_by(action).context("it has no target")?;
                 // A whole office's cut is of its access link, and leaves its members together.

@@ -3,6 +3,7 @@
 use super::chunk::{self, Chunk};
 use super::sockets::FAR;
 use super::{Place, Shaper, monotonic_now, wire_bytes};
+use crate::node::Panel;
 use splitmesh_node::net::{Event, SocketId, Transport};
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
@@ -24,7 +25,18 @@ pub enum Peer {
     Known {
         delay: Duration,
         same_clock: bool,
+        operator: Option<u16>,
     },
+}
+
+impl Peer {
+    /// For bytes that are about to pass. A connection that has lost some to a block never recovers.
+    pub fn meet_block(&mut self, panel: &Panel) -> Self {
+        if matches!(*self, Self::Known { operator: Some(operator), .. } if panel.blocks(operator)) {
+            *self = Self::Blocked;
+        }
+        *self
+    }
 }
 
 /// Bytes that reach the far end of the downlink `at` a time. No bytes is the end of the stream.
@@ -118,10 +130,10 @@ impl Shaper {
         let now = monotonic_now();
         while let Some((chunk, rest)) = Chunk::split_off(stream) {
             stream = rest;
-            match self.connections[id.0].peer {
+            match self.connections[id.0].peer.meet_block(&self.panel) {
                 Peer::Unknown => self.meet(id, &chunk, now)?,
                 Peer::Blocked => {}
-                Peer::Known { delay, same_clock } => {
+                Peer::Known { delay, same_clock, .. } => {
                     let written_at = if same_clock { chunk.written_at } else { now };
                     self.schedule(id, now.max(written_at + chunk.leaves_after + delay), chunk.bytes.to_vec());
                 }
@@ -141,7 +153,8 @@ impl Shaper {
 
         let connection = &mut self.connections[id.0];
         let blocked = blocks(here, &there) || blocks(&there, here);
-        connection.peer = if blocked { Peer::Blocked } else { Peer::Known { delay, same_clock } };
+        connection.peer =
+            if blocked { Peer::Blocked } else { Peer::Known { delay, same_clock, operator: there.operator } };
         if !connection.dialled {
             // TCP's own handshake takes a round trip before the first byte can leave.
             connection.inbound.last_arrival = if same_clock { greeting.written_at } else { now } + 3 * delay;

@@ -1,6 +1,7 @@
 //! The sending half: the uplink, which busy connections take in turns.
 
 use super::chunk::{self, Chunk};
+use super::receive::Peer;
 use super::{Shaper, monotonic_now, wire_bytes};
 use splitmesh_node::net::{Event, SocketId};
 use std::io::{self, ErrorKind};
@@ -95,6 +96,9 @@ impl Shaper {
 
     fn write_scratch(&mut self, id: SocketId) {
         let connection = &mut self.connections[id.0];
+        if let Peer::Blocked = connection.peer.meet_block(&self.panel) {
+            return connection.outbound.unsent.clear();
+        }
         let written = match self.sockets.write(connection.socket, &self.scratch) {
             Ok(written) => written,
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,

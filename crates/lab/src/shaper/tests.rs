@@ -178,3 +178,22 @@ fn a_blocked_operator_never_hears_the_office_even_without_shaping() {
     run_for(&mut office, &mut blocked, ms(100));
     assert_eq!((blocked.accepted.len(), blocked.rig.counters().down_bytes, office.hung_up), (0, 0, 0));
 }
+
+#[test]
+fn a_block_silences_open_connections_both_ways_and_new_ones_pass_once_it_is_lifted() {
+    let placed = |operator| Node::new(Spec { place: Place { operator, ..Place::default() }, ..spec(0, FAST, FAST) });
+    let (mut office, mut relay) = (placed(None), placed(Some(4)));
+    let open = office.dial_and_send(&relay, b"1");
+    run_until(&mut office, &mut relay, |_, relay| relay.received == b"1");
+    relay.send(relay.accepted[0], b"2");
+    run_until(&mut office, &mut relay, |office, _| office.received == b"2");
+
+    office.rig.set_blocked(1 << 4);
+    office.send(open, b"3");
+    relay.send(relay.accepted[0], b"4");
+    run_for(&mut office, &mut relay, ms(100));
+    office.rig.set_blocked(1 << 5);
+    office.dial_and_send(&relay, b"5");
+    run_until(&mut office, &mut relay, |_, relay| relay.received == b"15");
+    assert_eq!((&office.received[..], office.hung_up), (&b"2"[..], 0));
+}

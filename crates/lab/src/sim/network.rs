@@ -1,7 +1,7 @@
 //! What lies between the hosts. It changes only while they stand still, so they can all read it at once.
 
 use super::events::{MICROSECOND, MILLISECOND, Nanos};
-use crate::workload::Node;
+use crate::workload::{Node, is_among};
 use rustc_hash::FxHashMap;
 use splitmesh_flow::Slot;
 use splitmesh_protocol::wire::Frame;
@@ -45,6 +45,14 @@ pub struct Site {
     pub present: bool,
     pub cut_outward: bool,
     pub cut_inward: bool,
+    /// Those of the office's last `block`, one bit each.
+    pub cut_operators: u64,
+}
+
+impl Site {
+    fn is_cut_from(&self, relay: &Self) -> bool {
+        relay.slot.is_some_and(|slot| is_among(self.cut_operators, slot.operator.0.into()))
+    }
 }
 
 #[derive(Default)]
@@ -79,7 +87,8 @@ impl Network {
     }
 
     pub fn is_cut(&self, from: HostIndex, to: HostIndex) -> bool {
-        self.sites[from].cut_outward || self.sites[to].cut_inward
+        let (from, to) = (&self.sites[from], &self.sites[to]);
+        from.cut_outward || to.cut_inward || from.is_cut_from(to) || to.is_cut_from(from)
     }
 
     /// An address leads to a relay that is present if it can, and otherwise to a closed port.

@@ -184,6 +184,7 @@ impl Sim {
             present: true,
             cut_outward,
             cut_inward,
+            cut_operators: 0,
         })
     }
 

@@ -187,7 +187,7 @@ impl Reader {
     fn add_fault(&mut self, [at_ms, action, target, arg]: [&str; 4]) -> Result<()> {
         let at_ms = time_after(at_ms, self.workload.faults.last().map_or(0.0, |fault| fault.at_ms))?;
         let takes_arg =
-            matches!(action, "drop" | "alter" | "hold" | "drop-control" | "pick" | "kill" | "join" | "skew");
+            matches!(action, "drop" | "alter" | "hold" | "drop-control" | "pick" | "kill" | "join" | "skew" | "block");
         let parsed = match target.rsplit_once('#').filter(|_| action != "join" && !self.names.contains_key(target)) {
             Some((office, number)) => self.action_on_member(action, office, number, arg)?,
             None => self.action(action, target, arg)?,
@@ -252,6 +252,7 @@ impl Reader {
             "restore" => Action::Restore { office: self.office(target)? },
             "wipe" => Action::Wipe { office: self.office(target)? },
             "skew" => Action::Skew { office: self.office(target)?, ms: parse("the skew", arg)? },
+            "block" => Action::Block { office: self.office(target)?, operators: self.operator_bits(arg)? },
             _ => bail!("there is no action {action:?}"),
         })
     }
@@ -283,6 +284,13 @@ impl Reader {
     fn operator(&self, name: &str) -> Result<usize> {
         let Some(&Target::Operator(operator)) = self.names.get(name) else { bail!("no operator is named {name:?}") };
         Ok(operator)
+    }
+
+    fn operator_bits(&self, names: &str) -> Result<u64> {
+        names.split_whitespace().try_fold(0, |bits, name| {
+            let bit = 1_u64.checked_shl(self.operator(name)? as u32);
+            Ok(bits | bit.context("only the first 64 operators can be blocked")?)
+        })
     }
 
     fn relay(&self, name: &str) -> Result<usize> {

@@ -57,6 +57,11 @@ impl Workload {
                 let (operator, region) = (&self.operators[new.operator].name, &self.regions[new.region]);
                 (("join", format!("{operator} {region} {}", new.mbit_s)), relay(r))
             }
+            Action::Block { office, operators } => {
+                let blocked = self.operators.iter().enumerate().filter(|(place, _)| super::is_among(operators, *place));
+                let names: Vec<_> = blocked.map(|(_, operator)| operator.name.as_str()).collect();
+                (("block", names.join(" ")), self.offices[office].name.clone())
+            }
             Action::OnMember { office, member, fault } => {
                 (describe_fault(fault), self.name_of_process(Process { node: Node::Office(office), member }))
             }

@@ -8,6 +8,7 @@ mod impact;
 mod import;
 mod init;
 mod key;
+mod listed;
 mod network;
 mod operator;
 mod publishing;

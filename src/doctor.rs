@@ -97,6 +97,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     ];
     findings.extend(survey.iter().flat_map(|survey| members::examine(folder, survey)));
     findings.extend(machine::tls(folder, &settings));
+    findings.extend(roster::returns(&roster));
     findings.extend(roster::names(&roster));
     findings.extend(roster::signers(&roster));
     findings.extend(roster::spread(&roster, status.map(|status| &status.office)));

@@ -10,7 +10,7 @@ static SIGNED: LazyLock<Vec<Update>> = LazyLock::new(|| {
     let mut updates = SMALL_NETWORK.roster.updates_since(&Versions::default());
     let mut network = SMALL_NETWORK.clone();
     let rotation = network.rotate_delegate(Default::default()).unwrap();
-    updates.extend(rotation.iter().cloned().chain(network.roster.closings_due(&rotation)));
+    updates.extend(rotation.iter().cloned().chain(network.roster.closings_due(&rotation, &network.offices[0])));
     updates.push(network.amend(|charter| charter.policy.spies += 1).unwrap());
     updates.extend(UPDATES.iter().cloned());
     updates

@@ -7,7 +7,7 @@ started, and Goma was revoked at every node. Nothing warned. Its mail waits, and
 
 **Cause.** Bunia held the first reissue, which voids the key, and a voiding now always wins. Any file or backup from between the two holds it too.
 
-**Fix.** None. The root rotates with `--bring-back Goma`. To let a later statement of the same key win would let a thief undo revocations again. An option is for `doctor`
-to advise that rotation in advance, wherever an office's key is among its own former keys and no pin has it.
+**Fix.** None. The root rotates with `--bring-back Goma`. To let a later statement of the same key win would let a thief undo revocations again. [No design tells the two apart](../roster-last-leaks.md). `doctor`
+advises that rotation in advance, wherever an office's key is among its own former keys and no pin has it.
 
 **Test.** `tests/bugs/rotations/late_office_undoes_earlier_bring_back.py`, expected to fail.

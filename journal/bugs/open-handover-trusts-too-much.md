@@ -13,10 +13,10 @@
 **Fix.** For the first, `take-over` adopts unasked only what takes away. It lists each grant with its key, and adopts those that `--adopt` or `--adopt-all` chooses.
 While any other waits it does not close, since closing would lose an honest one for good: that takes `--drop-rest`. A place with a waiting grant is not signed at all.
 What the old key took away there is in force anyway, and a blank entry for a new office would dispute its later adoption. The choice is made once, before the
-rounds with the quorum, so nothing is adopted that arrives meanwhile. A grant can still change between two runs, which is why `--adopt` also takes a key.
+rounds with the quorum, so nothing is adopted that arrives meanwhile. Between two runs, the key's folder keeps a digest of what was listed.
 `roster update` now says that the voiding lasts if `take-over` adopts it.
 
-The second is open. The secret could be sealed to the new key, which must then be at hand.
+For the second, [the exporting office signs the closing](../roster-last-leaks.md).
 
 **Tests.** `tests/bugs/rotations/take_over_adopts_grant_after_retirement.py` and `a_grant_outside_the_pin_waits_until_it_is_chosen_or_dropped`.
-`whoever_holds_the_roots_file_drops_no_revocation_by_closing_early` is expected to fail.
+Also `rotations/grant_changes_after_listing.py` and `whoever_holds_the_roots_file_drops_no_revocation_by_closing_early`.

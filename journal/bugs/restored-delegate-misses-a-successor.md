@@ -7,7 +7,6 @@
 
 **Cause.** A revocation voids a key, and that folder knew only the one that was void already.
 
-**Fix.** None. `roster update` could fail when the latest statement of an office is a new revocation and the office stays in force. That misses one under a lower version,
-which reads like the revocation that came before the succession.
+**Fix.** A revocation has [a random stamp](../roster-last-leaks.md), and holds for every successor that does not repeat it.
 
-**Test.** `tests/bugs/roster/restored_delegate_misses_successor.py`, expected to fail.
+**Tests.** `tests/bugs/roster/restored_delegate_misses_successor.py` and `a_revocation_holds_for_every_successor_whose_signer_did_not_know_it`.

@@ -7,7 +7,7 @@ use super::signatory::{Signatory, SignatoryArgs};
 use super::sites::{NewSites, Sites};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use splitmesh_roster::{OfficeEntry, OfficeId, PublicKey, Roster, Signer};
+use splitmesh_roster::{OfficeEntry, OfficeId, PublicKey, Roster, Signer, Stamp};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
@@ -106,8 +106,8 @@ pub fn run(command: Command) -> Result<Report> {
         Command::Import { signatory, csv, dry_run, new_sites } => {
             import::run(open(signatory)?, &csv, dry_run, new_sites)
         }
-        Command::Revoke { signatory, name } => give(open(signatory)?, &name, None, "is revoked"),
-        Command::Succeed { signatory, name, key } => give(open(signatory)?, &name, Some(key), "has its new key"),
+        Command::Revoke { signatory, name } => revoke(open(signatory)?, &name),
+        Command::Succeed { signatory, name, key } => succeed(open(signatory)?, &name, key),
         Command::Rename { signatory, name, new_name } => {
             let signatory = open(signatory)?;
             signatory.publish_earlier_changes()?;
@@ -148,16 +148,24 @@ fn enrol(signatory: Signatory, application: &Application, new_sites: NewSites) -
     Ok(report)
 }
 
-/// Gives an office's id to this key, or to none.
-fn give(signatory: Signatory, name: &str, key: Option<PublicKey>, outcome: &str) -> Result<Report> {
-    let (roster, (id, _)) = (&signatory.roster, find(&signatory.roster, name)?);
-    let is_claimant = |key: PublicKey| !roster.is_void(key) && roster.claimants(id).any(|office| office.key == key);
-    let waits =
-        |key: PublicKey| roster.awaits_adoption(id) && roster.office(id).is_some_and(|office| office.key == key);
-    let is_usable = key.is_none_or(|key| !roster.was_revoked(&key) || is_claimant(key) || waits(key));
+fn revoke(signatory: Signatory, name: &str) -> Result<Report> {
+    let (roster, (id, office)) = (&signatory.roster, find(&signatory.roster, name)?);
+    // With no office to catch up from, it may have had a successor since.
+    let entry = match roster.is_void(office.key) && signatory.has_office() {
+        true => roster.entry_for(id, None),
+        false => roster.revocation_of(id, Stamp(getrandom::u64()?.to_le_bytes())),
+    };
+    sign(signatory, id, entry.with_context(|| format!("there is no office {name}"))?, "is revoked")
+}
+
+fn succeed(signatory: Signatory, name: &str, key: PublicKey) -> Result<Report> {
+    let (roster, (id, office)) = (&signatory.roster, find(&signatory.roster, name)?);
+    let is_claimant = !roster.is_void(key) && roster.claimants(id).any(|office| office.key == key);
+    let waits = roster.awaits_adoption(id) && office.key == key;
+    let is_usable = !roster.was_revoked(&key) || is_claimant || waits;
     ensure!(is_usable, "that key was revoked: make a new one with `splitmesh init office`");
-    let entry = roster.entry_for(id, key).with_context(|| format!("there is no office {name}"))?;
-    sign(signatory, id, entry, outcome)
+    let entry = roster.entry_for(id, Some(key)).with_context(|| format!("there is no office {name}"))?;
+    sign(signatory, id, entry, "has its new key")
 }
 
 /// Twins can be hard to type, so an office also goes by `#` and the number that `roster show` gives it.

@@ -5,7 +5,7 @@
 
 use super::files;
 use anyhow::{Context, Result, ensure};
-use splitmesh_roster::{Charter, Proposal, PublicKey, Roots, Roster, Signer, Undoing, Update, Versions, file};
+use splitmesh_roster::{Charter, Closer, Proposal, PublicKey, Roots, Roster, Signer, Undoing, Update, Versions, file};
 use std::path::Path;
 
 pub struct Draft {
@@ -14,11 +14,13 @@ pub struct Draft {
     pub proposal: Proposal,
     /// The pages and closings of its rotations, which follow it in the file.
     enclosed: Vec<Update>,
+    /// The office that the file was exported from.
+    origin: Option<PublicKey>,
 }
 
 impl Draft {
     pub fn first(charter: Charter) -> Self {
-        Self { base: None, proposal: Proposal::new(charter), enclosed: Vec::new() }
+        Self { base: None, proposal: Proposal::new(charter), enclosed: Vec::new(), origin: None }
     }
 
     /// The draft in the file, or if all in it is signed, a new one with no changes.
@@ -26,23 +28,24 @@ impl Draft {
         files::refuse_own_roster(path)?;
         let updates = file::read_updates(path)?;
         let last = updates.iter().rposition(|update| update.enclosed_for().is_none()).unwrap_or(0);
+        let origin = updates.iter().find_map(Update::as_origin);
         let draft = || match updates.get(last).and_then(Update::as_proposal) {
             Some(proposal) => {
                 let base = (last > 0).then(|| Roster::verified(&updates[..last])).transpose()?;
-                Self { base, proposal: proposal.clone(), enclosed: updates[last + 1..].to_vec() }.or_next()
+                Self { base, proposal: proposal.clone(), enclosed: updates[last + 1..].to_vec(), origin }.or_next()
             }
-            None => Ok(Self::after(Roster::verified(&updates)?)),
+            None => Ok(Self::after(Roster::verified(&updates)?, origin)),
         };
         draft().with_context(|| path.display().to_string())
     }
 
-    fn after(base: Roster) -> Self {
-        Self { proposal: Proposal::new(base.charter().next()), base: Some(base), enclosed: Vec::new() }
+    fn after(base: Roster, origin: Option<PublicKey>) -> Self {
+        Self { proposal: Proposal::new(base.charter().next()), base: Some(base), enclosed: Vec::new(), origin }
     }
 
     fn or_next(self) -> Result<Self> {
         if self.signatures_missing() == 0 {
-            return self.signed_roster().map(Self::after);
+            return Ok(Self::after(self.signed_roster()?, self.origin));
         }
         self.check()?;
         Ok(self)
@@ -77,8 +80,9 @@ impl Draft {
         ensure!(!base.has_had_signing_key(key), "that key signs a list already, or once did: make a new one");
         let mut secret = [0; 32];
         getrandom::fill(&mut secret)?;
+        let closer = self.origin.map(|office| Closer { office, secret });
         self.enclosed.retain(|update| update.enclosed_for() != Some(signer));
-        self.enclosed.extend(base.draft_rotation(charter, (signer, key), undoing, secret)?);
+        self.enclosed.extend(base.draft_rotation(charter, (signer, key), undoing, closer)?);
         Ok(())
     }
 
@@ -101,6 +105,7 @@ impl Draft {
             self.signed_roster()?;
         }
         let mut updates = self.base.as_ref().map_or_else(Vec::new, |base| base.updates_since(&Versions::default()));
+        updates.extend(self.origin.map(Update::origin));
         updates.push(self.proposal.clone().into_update());
         updates.extend(self.enclosed.iter().cloned());
         Ok(file::save_updates(path, &updates)?)

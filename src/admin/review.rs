@@ -77,7 +77,12 @@ fn pin_changes(charter: &Charter, base: &Roster, pinned: &Roster, signer: Signer
         listed("but these get other details or roles", differences.altered),
         (freed > 0).then(|| format!("  but NO LONGER VOID: {}", count(freed, "key"))),
     ];
-    changes.into_iter().flatten().collect()
+    let closers = charter.closers(signer).into_iter().map(|key| {
+        let office = base.office_ever_with(key).filter(|(_, office)| office.key == key);
+        let name = office.map_or_else(|| format!("the UNKNOWN key {key}"), |(_, office)| office.name.clone());
+        format!("  this file can retire the old key at {name}")
+    });
+    changes.into_iter().flatten().chain(closers).collect()
 }
 
 fn operator_changes(charter: &Charter, now: &OperatorEntry, was: Option<&OperatorEntry>) -> Vec<String> {

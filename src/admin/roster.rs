@@ -49,9 +49,14 @@ pub fn run(command: Command) -> Result<Report> {
     match command {
         Command::Show { source, all } => Ok(show(&files::read(&source)?, all)),
         Command::Export { dir, file } => {
-            let roster = files::held_by(&Folder::at(dir))?;
+            let folder = Folder::at(dir);
+            let roster = files::held_by(&folder)?;
             files::check_replaceable(&file, &roster)?;
-            file::save(&file, &roster)?;
+            let mut updates = roster.updates_since(&Default::default());
+            if folder.token_path().exists() {
+                updates.push(Update::origin(folder.identity()?.public()));
+            }
+            file::save_updates(&file, &updates)?;
             Ok(Report::new(format!("Wrote {}.", file.display()), json!({ "network": roster.network().to_string() })))
         }
         Command::Update { dir, source, network, removed_are_stopped } => {
@@ -71,13 +76,15 @@ pub fn update(folder: &Folder, offered: &Roster, removed_are_stopped: bool) -> R
 
 /// `enclosed` may have closings that the root's file holds back.
 fn take(folder: &Folder, offered: &Roster, enclosed: &[Update], removed_are_stopped: bool) -> Result<Report> {
-    let key = folder.identity()?.public();
+    let identity = folder.identity()?;
+    let key = identity.public();
     let lock = folder.lock();
     let is_first = !folder.roster_path().exists();
     let before = if is_first { offered.clone() } else { folder.roster()? };
     let mut roster = before.clone();
     let new = files::merge(&mut roster, offered)?;
     files::refuse_new_disputes(&before, &roster)?;
+    refuse_revoked_closer(&before, offered, &roster, folder)?;
     let is_old = new == 0 && roster.digest() != offered.digest();
     let (is_running, mut published) = (lock.is_err() && folder.token_path().exists(), false);
     if is_running {
@@ -89,7 +96,7 @@ fn take(folder: &Folder, offered: &Roster, enclosed: &[Update], removed_are_stop
         );
         published = office.publish(&roster, &[Signer::Root, Signer::Delegate])?;
         roster = office.roster()?;
-        if published && roster.apply_all(&roster.closings_due(enclosed))? > 0 {
+        if published && roster.apply_all(&roster.closings_due(enclosed, &identity))? > 0 {
             published = office.publish(&roster, &[Signer::Root])?;
         }
     } else {
@@ -115,6 +122,23 @@ fn take(folder: &Folder, offered: &Roster, enclosed: &[Update], removed_are_stop
     let mut lines = vec![outcome, format!("This folder's key is {role}.")];
     lines.extend(open_handovers(&roster).into_iter().filter(|_| is_running));
     Ok(Report { lines, json })
+}
+
+/// Whoever has seized the office that a rotation was exported from may have its file too, and so could close the handover.
+fn refuse_revoked_closer(before: &Roster, offered: &Roster, after: &Roster, folder: &Folder) -> Result<()> {
+    let would_spread = before.charter().delegate != after.charter().delegate && folder.settings_path().exists();
+    let is_at_risk = |key: PublicKey| {
+        let is_unadopted = |(id, _)| after.unadopted(Signer::Delegate).contains(&Member::Office(id));
+        offered.member(&key).is_some()
+            && after.member(&key).is_none()
+            && after.office_ever_with(key).is_some_and(is_unadopted)
+    };
+    ensure!(
+        !would_spread || !after.charter().closers(Signer::Delegate).into_iter().any(is_at_risk),
+        "nothing was taken. The office that this rotation was exported from has been revoked since, and could undo that. \
+         Have the new key hand it in with `take-over`"
+    );
+    Ok(())
 }
 
 /// One that comes after the rotation is dropped, or may be once the handover is closed, so it is never published.

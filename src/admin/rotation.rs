@@ -2,6 +2,7 @@
 
 use super::differences::{self, member_name, signer_name};
 use super::draft::Draft;
+use super::listed::Listed;
 use super::signatory::{Signatory, SignatoryArgs};
 use super::{Report, files};
 use crate::output::some_of;
@@ -109,6 +110,8 @@ impl TakeOver {
         let (signer, mut adopted) = (signatory.signer, Vec::new());
         // Chosen once, so that nothing is adopted that arrives while this runs.
         let chosen = self.chosen(signatory.roster.grants(signer, &self.bring_back)?)?;
+        let listed = Listed::open(signatory.dir())?;
+        listed.check(&chosen)?;
         let choice = Choice { adopted: &chosen, drops_rest: self.drop_rest, bring_back: &self.bring_back };
         let (mut is_shown, mut rest, mut dropped) = (false, Vec::new(), BTreeSet::new());
         for _ in 0..=MOST_ROUNDS {
@@ -135,6 +138,11 @@ impl TakeOver {
             if !is_shown {
                 break;
             }
+        }
+        let only_lists = self.adopt.is_empty() && !self.adopt_all;
+        // Whoever adopts in several runs does not read the rest again each time.
+        if only_lists || listed.is_absent() && !rest.is_empty() {
+            listed.replace(&rest)?;
         }
         let is_closed = !signatory.roster.awaits_take_over(signer);
         let outcome = match is_closed {

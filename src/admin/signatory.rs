@@ -2,12 +2,12 @@
 
 use super::publishing::{Publisher, publication};
 use super::{Report, files};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use splitmesh_node::folder::Folder;
-use splitmesh_roster::{Error, Identity, Roster, Signer, Update, file};
+use splitmesh_roster::{Error, Identity, OfficeEntry, Roster, Signer, Update, file};
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct SignatoryArgs {
@@ -53,6 +53,14 @@ impl Signatory {
             format!("the key in {dir} signs nothing: its roster is older than its appointment, or it was retired")
         })?;
         Ok(Self { identity, roster, signer, args, _turn: turn })
+    }
+
+    pub fn has_office(&self) -> bool {
+        self.args.office.is_some()
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.args.dir
     }
 
     /// Whether this key has signed anything that the office lacks.
@@ -111,6 +119,14 @@ impl Signatory {
             held.signer_with(self.identity.public()).is_some(),
             "the change is not published, since this key was retired meanwhile: make it again with the new key"
         );
+        let is_back =
+            |(id, office): &(_, &OfficeEntry)| office.revoked && held.office(*id).is_some_and(|it| !it.revoked);
+        if let Some((_, office)) = self.roster.offices().find(is_back).filter(|_| self.signer == Signer::Delegate) {
+            bail!(
+                "the change is signed, but the office has just heard of a new key for {}: run this again",
+                office.name
+            );
+        }
         report.json["published"] = json!(is_published);
         report.lines.push(match held.member(&Folder::at(office).identity()?.public()) {
             Some(_) => publication(is_published).into(),

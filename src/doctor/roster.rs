@@ -103,6 +103,13 @@ pub fn signers(roster: &Roster) -> Option<Finding> {
     (!unfinished.is_empty()).then(|| Finding::warning("roster", "roster_unfinished", unfinished.join("\n"), advice))
 }
 
+pub fn returns(roster: &Roster) -> Option<Finding> {
+    let names = Vec::from_iter(roster.brought_back_without_root().map(|office| office.name.as_str())).join(", ");
+    let text = format!("an earlier version brought back {names}, and a node or file that missed that would undo it");
+    let advice = "Have the root confirm it: splitmesh network rotate-delegate FILE --key NEW_KEY --bring-back NAME";
+    (!names.is_empty()).then(|| Finding::warning("roster", "roster_unfinished", text, advice))
+}
+
 pub fn names(roster: &Roster) -> Option<Finding> {
     let twins = crate::admin::twin_warnings(roster);
     let advice = "Have the delegate rename one of each pair: splitmesh delegate rename --dir DIR '#NUMBER' NEW_NAME";

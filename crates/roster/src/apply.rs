@@ -92,8 +92,8 @@ impl Roster {
             Kind::Card(card) => self.cards.judge(card, self.network, &self.offices.view),
             Kind::Profile(profile) => self.profiles.judge(profile, self.network, &self.offices.view),
             Kind::Page(page) => self.pins_of(page.list, page.epoch)?.judge_page(page),
-            Kind::Closing(closing) => self.pins_of(closing.list, closing.epoch)?.judge_closing(closing),
-            Kind::HeldBack(_) => Ok(Applied::Known),
+            Kind::Closing(it) => self.pins_of(it.body.list, it.body.epoch)?.judge_closing(it, self.network),
+            Kind::HeldBack(_) | Kind::Origin(_) => Ok(Applied::Known),
         }?;
         if applied == Applied::New {
             require!(update.fits(), "an update takes at most {MAX_UPDATE} bytes");
@@ -189,7 +189,7 @@ impl Roster {
             Kind::Card(signed) => signed.body.content.validate(),
             Kind::Profile(signed) => signed.body.content.validate(),
             Kind::Page(page) => self.check_page(page),
-            Kind::Closing(_) | Kind::HeldBack(_) => Ok(()),
+            Kind::Closing(_) | Kind::HeldBack(_) | Kind::Origin(_) => Ok(()),
         }
     }
 
@@ -241,8 +241,8 @@ impl Roster {
             Kind::Card(card) => self.cards.insert(card, &self.offices.view),
             Kind::Profile(profile) => self.profiles.insert(profile, &self.offices.view),
             Kind::Page(page) => self.change_pins(page.list, |pins| pins.insert_page(page)),
-            Kind::Closing(closing) => self.change_pins(closing.list, |pins| pins.insert_closing(closing)),
-            Kind::Relays(_) | Kind::HeldBack(_) => {}
+            Kind::Closing(closing) => self.change_pins(closing.body.list, |pins| pins.insert_closing(closing)),
+            Kind::Relays(_) | Kind::HeldBack(_) | Kind::Origin(_) => {}
         }
         Vec::new()
     }

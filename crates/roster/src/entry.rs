@@ -2,6 +2,7 @@
 
 use crate::error::require;
 use crate::identity::{Signature, Statement};
+use crate::stamp::{ANSWERS_KEPT, Stamp};
 use crate::{Error, Identity, NetworkId, OfficeId, PublicKey};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{OperatorId, Slot};
@@ -120,6 +121,7 @@ impl Card {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "SignedOfficeEntry", into = "SignedOfficeEntry")]
 pub struct OfficeEntry {
     pub name: String,
     pub key: PublicKey,
@@ -129,11 +131,39 @@ pub struct OfficeEntry {
     pub card: Card,
     /// The last few keys that were voided, oldest first. One that the root has brought back stays here.
     pub former_keys: Vec<PublicKey>,
+    /// Those of the last few revocations that its signer knew. If it is revoked, the last is its own.
+    pub stamps: Vec<Stamp>,
+}
+
+/// Stamps follow the former keys in one field, so that an entry with none keeps its signature.
+#[derive(Serialize, Deserialize)]
+struct SignedOfficeEntry {
+    name: String,
+    key: PublicKey,
+    revoked: bool,
+    card: Card,
+    past: Vec<PublicKey>,
+}
+
+impl From<OfficeEntry> for SignedOfficeEntry {
+    fn from(OfficeEntry { name, key, revoked, card, former_keys: mut past, stamps }: OfficeEntry) -> Self {
+        past.extend(stamps.into_iter().map(Stamp::as_key));
+        Self { name, key, revoked, card, past }
+    }
+}
+
+impl From<SignedOfficeEntry> for OfficeEntry {
+    fn from(SignedOfficeEntry { name, key, revoked, card, mut past }: SignedOfficeEntry) -> Self {
+        let mut stamps: Vec<_> = past.iter().rev().map_while(Stamp::from_key).collect();
+        stamps.reverse();
+        past.truncate(past.len() - stamps.len());
+        Self { name, key, revoked, card, former_keys: past, stamps }
+    }
 }
 
 impl OfficeEntry {
     pub fn new(name: String, key: PublicKey, card: Card) -> Self {
-        Self { name, key, revoked: false, card, former_keys: Vec::new() }
+        Self { name, key, revoked: false, card, former_keys: Vec::new(), stamps: Vec::new() }
     }
 
     /// Whether it has had a key other than its present one.
@@ -152,6 +182,9 @@ impl OfficeEntry {
     pub fn validate(&self) -> Result<(), Error> {
         check_name(&self.name)?;
         require!(self.former_keys.len() <= FORMER_KEYS_KEPT, "an entry keeps at most {FORMER_KEYS_KEPT} former keys");
+        require!(self.stamps.len() <= ANSWERS_KEPT + 1, "an entry has too many stamps");
+        let mut keys = self.former_keys.iter().chain([&self.key]);
+        require!(keys.all(|key| Stamp::from_key(key).is_none()), "a stamp is not a key");
         self.card.validate()
     }
 }

@@ -201,11 +201,12 @@ impl Founded {
         Ok((identity, update))
     }
 
-    /// Has the root give the delegate a new key. The handover stays open until [`Roster::closings_due`] is applied.
+    /// Has the root give the delegate a new key. The handover stays open until the first office closes it.
     pub fn rotate_delegate(&mut self, undoing: Undoing) -> Result<Vec<Update>, Error> {
         let (mut charter, key) = (self.roster.charter().next(), self.maker.make()?);
         let secret = self.maker.make()?.public().0;
-        let enclosed = self.roster.draft_rotation(&mut charter, (Signer::Delegate, key.public()), undoing, secret)?;
+        let closer = self.offices.first().map(|office| crate::Closer { office: office.public(), secret });
+        let enclosed = self.roster.draft_rotation(&mut charter, (Signer::Delegate, key.public()), undoing, closer)?;
         self.delegate = key;
         [signed_by(&self.root, charter)].into_iter().chain(enclosed).map(|update| self.applied(update)).collect()
     }

@@ -1,6 +1,7 @@
 //! What a retired key has given outside the pin. It may have signed that after its retirement, so a person decides.
 
 use crate::granting::OBSERVER;
+use crate::identity::encode;
 use crate::item::{Item, Standing, Trust};
 use crate::list::{List, Reading};
 use crate::mailboxes::SERVES_ALL;
@@ -16,6 +17,8 @@ pub struct Grant {
     pub key: PublicKey,
     /// In words.
     pub what: String,
+    /// Of all that adopting it would give.
+    pub digest: [u8; 32],
 }
 
 /// What the holder of a new key has decided. By default, no grant is adopted and none is dropped.
@@ -37,20 +40,24 @@ pub(crate) fn adopted<T: Item>(list: &List<T>, place: u32) -> Standing<T> {
         .into_iter()
         .filter(|voice| voice.trust == Trust::Full && voice.item.suspended().as_ref() == Some(voice.item));
     let revoked = revocations.map(|voice| voice.decided).max().unwrap_or_default();
-    let adopted = Some(list.standing(place, Reading::Adopted)).filter(|it| !it.is_disputed && it.decided >= revoked);
-    adopted.unwrap_or_else(|| list.standing(place, Reading::AsItIs))
+    let adopted = Some(list.lasting(place, Reading::Adopted)).filter(|it| !it.is_disputed && it.decided >= revoked);
+    adopted.unwrap_or_else(|| list.lasting(place, Reading::AsItIs))
 }
 
 /// The item that adopting would put there, if it gives anything that is not in force.
 pub(crate) fn granted<T: Item>(list: &List<T>, place: u32) -> Option<T> {
     let item = adopted(list, place).item?;
-    let now = list.standing(place, Reading::AsItIs).item.unwrap_or_else(|| T::blank(place));
+    let now = list.lasting(place, Reading::AsItIs).item.unwrap_or_else(|| T::blank(place));
     let only_revokes = item.suspended().as_ref() == Some(&item) && item.name() == now.name();
     (item != now && !only_revokes).then_some(item)
 }
 
 fn all_granted<T: Item>(list: &List<T>) -> impl Iterator<Item = (u32, T)> {
     list.places().into_iter().filter(|_| list.is_open()).filter_map(|place| Some((place, granted(list, place)?)))
+}
+
+fn digest(place: u32, given: impl serde::Serialize) -> [u8; 32] {
+    blake3::derive_key("splitmesh roster 2 grant", &encode(&(place, given)))
 }
 
 impl Roster {
@@ -61,7 +68,7 @@ impl Roster {
             let relays = self.relays.get(usize::from(id.0)).into_iter().flat_map(|list| all_granted(list));
             for (place, relay) in relays.filter_map(|(place, relay)| Some((place, relay?.entry))) {
                 let what = format!("a relay in slot {place}, at {}", Vec::from_iter(relay.addresses()).join(" and "));
-                grants.push(Grant { place, name: relay.name, key: relay.key, what });
+                grants.push(Grant { place, digest: digest(place, &relay), name: relay.name, key: relay.key, what });
             }
         } else {
             grants.extend(all_granted(&self.offices).map(|(id, office)| self.grant_of_entry(id, office)));
@@ -72,23 +79,26 @@ impl Roster {
         Ok(grants)
     }
 
-    fn grant_of_entry(&self, place: u32, OfficeEntry { name, key, .. }: OfficeEntry) -> Grant {
+    fn grant_of_entry(&self, place: u32, office: OfficeEntry) -> Grant {
+        let (digest, OfficeEntry { name, key, .. }) = (digest(place, &office), office);
         let what = match self.offices.standing(place, Reading::AsItIs).item {
             None => "a new office".into(),
             Some(now) if now.key != key => format!("a successor, which gets the mail of {:?}", now.name),
             Some(now) if now.name != name => format!("a new name for {:?}", now.name),
             Some(_) => "a new card".into(),
         };
-        Grant { place, name, key, what }
+        Grant { place, name, key, what, digest }
     }
 
     fn grant_of_roles(&self, place: u32, Roles(bits): Roles) -> Grant {
         let office = |id| adopted(&self.offices, id).item.unwrap_or_else(|| OfficeEntry::blank(id));
         let mailbox = ((bits >> MAILBOX_SHIFT) as u32).checked_sub(1).map(office);
+        let mailbox_key = mailbox.as_ref().map(|it| it.key);
         let mut roles = Vec::from_iter(mailbox.map(|it| format!("its mail may be held by {:?} ({})", it.name, it.key)));
         let named = [(OBSERVER, "observer"), (SERVES_ALL, "mailbox for all")];
         roles.extend(named.into_iter().filter(|(bit, _)| bits & bit != 0).map(|(_, role)| role.into()));
         let OfficeEntry { name, key, .. } = office(place);
-        Grant { place, name, key, what: format!("roles: {}", roles.join(", ")) }
+        let digest = digest(place, (bits, key, mailbox_key));
+        Grant { place, name, key, what: format!("roles: {}", roles.join(", ")), digest }
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::delta::Mark;
 use crate::entry::FORMER_KEYS_KEPT;
+use crate::stamp::unanswered;
 use crate::{Enrolment, OfficeEntry, PublicKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,6 +34,15 @@ pub(crate) struct Standing<T> {
     pub void_keys: BTreeSet<PublicKey>,
     /// Two statements give it to different keys, so neither has it.
     pub is_disputed: bool,
+}
+
+impl<T: Item> Standing<T> {
+    pub fn of(place: u32, voices: &[Voice<T>], void_keys: BTreeSet<PublicKey>) -> Self {
+        match T::resolve(place, voices, &void_keys) {
+            Some((item, decided, is_disputed)) => Self { item: Some(item), decided, void_keys, is_disputed },
+            None => Self { item: None, decided: Mark::default(), void_keys, is_disputed: false },
+        }
+    }
 }
 
 /// The defaults are for an item that the latest statement decides.
@@ -149,10 +159,14 @@ impl Item for OfficeEntry {
 
     fn needed(id: u32, items: &[(Mark, &Self)]) -> Vec<bool> {
         let (mut void, mut granted) = (BTreeSet::new(), BTreeSet::new());
+        let (mut stamped, mut answered) = (BTreeSet::new(), BTreeSet::new());
         let is_needed = |(_, office): &(Mark, &Self)| {
-            let (grants_anew, known) = (!void.contains(&office.key) && granted.insert(office.key), void.len());
+            let grants_anew = !void.contains(&office.key) && granted.insert(office.key);
+            let known = void.len() + stamped.len() + answered.len();
             void.extend(office.void_keys(id));
-            grants_anew || void.len() > known
+            stamped.extend(office.stamps.iter().copied());
+            answered.extend(office.answers().iter().copied());
+            grants_anew || void.len() + stamped.len() + answered.len() > known
         };
         items.iter().map(is_needed).collect()
     }
@@ -165,7 +179,8 @@ impl Item for OfficeEntry {
         // Mail may wait under this id for an office that is void by now, and must not go to a stranger.
         let is_rival = |other: &Self| other.key != office.key && (is_live(other) || !office.is_related_to(other));
         let is_disputed = live.is_some() && trusted().any(|other| is_rival(other.item));
-        Some((Self { revoked: live.is_none() || is_disputed, ..office.clone() }, decided, is_disputed))
+        let revoked = live.is_none() || is_disputed || unanswered(voices).next().is_some();
+        Some((Self { revoked, ..office.clone() }, decided, is_disputed))
     }
 }
 

@@ -10,7 +10,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 /// Each succession past the eighth needs one. It bounds the work that a thief can cause with one statement.
-const MOST_FOR_A_PLACE: usize = 64;
+pub(crate) const MOST_FOR_A_PLACE: usize = 64;
 /// What a statement, and each of its items, weighs beyond its bytes.
 const OVERHEAD: usize = 64;
 

@@ -35,6 +35,7 @@ mod roster;
 mod rotation;
 mod sign;
 mod signed;
+mod stamp;
 mod sync;
 #[cfg(test)]
 mod tests;
@@ -57,6 +58,7 @@ pub use own_file::{OwnFile, Recorder};
 pub use presence::{Presence, SignedPresence};
 pub use profile::{Epoch, LoneSpell, NamedMailbox};
 pub use roster::Roster;
-pub use rotation::Undoing;
+pub use rotation::{Closer, Undoing};
+pub use stamp::Stamp;
 pub use sync::Versions;
 pub use update::{MAX_UPDATE, Update};

@@ -118,10 +118,20 @@ impl<T: Item> List<T> {
                 |key: &PublicKey| self.returned.get(key).is_some_and(|epoch| voice.signed.epoch < *epoch);
             void_keys.extend(voice.item.void_keys(place).into_iter().filter(|key| !is_overruled(key)));
         }
-        match T::resolve(place, &voices, &void_keys) {
-            Some((item, decided, is_disputed)) => Standing { item: Some(item), decided, void_keys, is_disputed },
-            None => Standing { item: None, decided: Mark::default(), void_keys, is_disputed: false },
+        Standing::of(place, &voices, void_keys)
+    }
+
+    /// For carrying past a handover, which a stamp may not outlast: the keys that only a stamp has revoked are void.
+    pub fn lasting(&self, place: u32, reading: Reading) -> Standing<T> {
+        let mut standing = self.standing(place, reading);
+        let revoked = standing.item.as_ref().filter(|it| it.suspended().as_ref() == Some(it) && !standing.is_disputed);
+        if revoked.and_then(Item::key).is_some_and(|key| !standing.void_keys.contains(&key)) {
+            let voices = self.voices(place, reading);
+            let honest = voices.iter().filter(|voice| voice.trust != Trust::Stolen);
+            standing.void_keys.extend(honest.filter_map(|voice| voice.item.key()));
+            return Standing::of(place, &voices, standing.void_keys);
         }
+        standing
     }
 
     /// Decides whether a statement is news. The signature is checked only if the answer depends on it.

@@ -6,12 +6,13 @@
 
 use crate::delta::{ListId, Mark};
 use crate::error::require;
-use crate::identity::{encode, short_hash};
+use crate::identity::{Statement, encode, short_hash};
 use crate::item::Item;
+use crate::signed::Signed;
 use crate::update::Kind;
-use crate::{Applied, Error, PublicKey, Signer};
+use crate::{Applied, Charter, Error, NetworkId, PublicKey, Signer};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// A page ends with the entry that passes this.
@@ -22,8 +23,27 @@ pub(crate) struct Pin {
     pub list: ListId,
     pub pages: Vec<[u8; 32]>,
     pub is_theft: bool,
-    /// The hash of the [`Closing`]. `None`: the charter itself closes the handover.
-    pub closing: Option<[u8; 32]>,
+    pub closed_by: ClosedBy,
+}
+
+/// The new key can always close the handover too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ClosedBy {
+    Charter,
+    NewKey,
+    /// It signs the [`Closing`] that has this hash.
+    Office {
+        key: PublicKey,
+        closing: [u8; 32],
+    },
+}
+
+impl Charter {
+    /// The key of the office through which the root's file can close this signer's handover.
+    pub fn closers(&self, signer: Signer) -> BTreeSet<PublicKey> {
+        let pins = self.terms.pins.iter().filter(|pin| pin.list.signer() == signer);
+        pins.filter_map(|pin| if let ClosedBy::Office { key, .. } = pin.closed_by { Some(key) } else { None }).collect()
+    }
 }
 
 /// What stands at one place.
@@ -72,12 +92,18 @@ impl Page {
 }
 
 /// The root's word that earlier keys count no more. It is given in advance, and stays in the root's file until a quorum
-/// has shown the charter and nothing that the pin lacks.
+/// has shown the charter and nothing that the pin lacks. The office that has seen that signs it, so the file alone closes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Closing {
     pub list: ListId,
     pub epoch: u32,
     pub secret: [u8; 32],
+}
+
+pub(crate) type SignedClosing = Arc<Signed<Closing>>;
+
+impl Statement for Closing {
+    const PURPOSE: &'static str = "splitmesh roster 2 release of a closing";
 }
 
 impl Closing {
@@ -113,7 +139,7 @@ pub(crate) struct Pins {
     pages: BTreeMap<(u32, [u8; 32]), Arc<Page>>,
     pinned: u32,
     /// The latest that is in effect, and any that wait for their pages.
-    closings: BTreeMap<u32, Closing>,
+    closings: BTreeMap<u32, SignedClosing>,
 }
 
 impl Pins {
@@ -125,7 +151,7 @@ impl Pins {
             pinned: self.pinned,
             awaited: self.by_epoch.keys().copied().find(|epoch| *epoch > self.pinned),
             stolen_before: latest(|pin| pin.is_theft),
-            closed_before: latest(|pin| pin.closing.is_none()).max(self.closed()),
+            closed_before: latest(|pin| pin.closed_by == ClosedBy::Charter).max(self.closed()),
         }
     }
 
@@ -149,11 +175,18 @@ impl Pins {
         Ok(if self.pages.contains_key(&(page.epoch, hash)) { Applied::Known } else { Applied::New })
     }
 
-    pub fn judge_closing(&self, closing: &Closing) -> Result<Applied, Error> {
-        let is_named = self.by_epoch.get(&closing.epoch).is_some_and(|pin| pin.closing == Some(closing.hash()));
-        require!(is_named, "no charter names this closing");
-        let is_new = closing.epoch > self.closed() && !self.closings.contains_key(&closing.epoch);
-        Ok(if is_new { Applied::New } else { Applied::Known })
+    pub fn closer_of(&self, offered: &Closing) -> Option<PublicKey> {
+        let ClosedBy::Office { key, closing } = self.by_epoch.get(&offered.epoch)?.closed_by else { return None };
+        (closing == offered.hash()).then_some(key)
+    }
+
+    pub fn judge_closing(&self, signed: &SignedClosing, network: NetworkId) -> Result<Applied, Error> {
+        let closer =
+            self.closer_of(&signed.body).ok_or_else(|| Error::Invalid("no charter names this closing".into()))?;
+        if signed.body.epoch <= self.closed() || self.closings.contains_key(&signed.body.epoch) {
+            return Ok(Applied::Known);
+        }
+        signed.verify(network, closer, Signer::Root).map(|()| Applied::New)
     }
 
     pub fn insert_pin(&mut self, epoch: u32, pin: &Pin) {
@@ -168,8 +201,8 @@ impl Pins {
         }
     }
 
-    pub fn insert_closing(&mut self, closing: &Closing) {
-        self.closings.insert(closing.epoch, closing.clone());
+    pub fn insert_closing(&mut self, closing: &SignedClosing) {
+        self.closings.insert(closing.body.epoch, closing.clone());
         self.forget_earlier_closings();
     }
 
@@ -196,7 +229,7 @@ impl Pins {
         let pages = self.pages.iter().filter(|((epoch, hash), _)| {
             *epoch > theirs.pinned && !theirs.arrived.contains(&(short_hash(*hash) as u32))
         });
-        let closing = self.closings.values().filter(|closing| !theirs.closings.contains(&closing.epoch)).cloned();
+        let closing = self.closings.values().filter(|closing| !theirs.closings.contains(&closing.body.epoch)).cloned();
         pages.map(|(_, page)| Kind::Page(page.clone())).chain(closing.map(Kind::Closing))
     }
 }

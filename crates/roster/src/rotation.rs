@@ -7,7 +7,8 @@ use crate::grant::{Choice, adopted, granted};
 use crate::identity::encode;
 use crate::item::{Item, Standing, Trust};
 use crate::list::{List, Reading};
-use crate::pin::{Closing, Page, Pin, Pinned};
+use crate::pin::{ClosedBy, Closing, Page, Pin, Pinned};
+use crate::signed::Signed;
 use crate::update::Kind;
 use crate::{Charter, Error, Identity, MAX_UPDATE, OfficeEntry, Proposal, PublicKey, Roster, Signer, Update};
 use crate::{Member, OfficeId};
@@ -26,6 +27,13 @@ pub struct Undoing<'a> {
     pub named: &'a [String],
     /// That goes for all but those named. It also closes the handover at once, and forgets all else that the key has signed.
     pub is_all_but_named: bool,
+}
+
+/// The office through which the root's file can close the handover, and the secret that the file holds for that.
+#[derive(Clone, Copy)]
+pub struct Closer {
+    pub office: PublicKey,
+    pub secret: [u8; 32],
 }
 
 type Entries<T> = BTreeMap<u32, Pinned<T>>;
@@ -49,7 +57,7 @@ impl<T: Item> Compared<'_, T> {
     fn entries(&self, vouch: impl Fn(u32, Standing<T>, Standing<T>, bool) -> Standing<T>) -> Entries<T> {
         let later = self.now.view.places().filter(|_| !self.is_all_but_named);
         let entry = |place: u32| {
-            let [was, now] = [self.trusted, self.now].map(|list| list.standing(place, Reading::AsItIs));
+            let [was, now] = [self.trusted, self.now].map(|list| list.lasting(place, Reading::AsItIs));
             let comes_back = self.named.contains(&place) != self.is_all_but_named;
             let overrules = if comes_back { self.epoch } else { 0 };
             (place, Pinned { overrules, ..pinned(place, vouch(place, was, now, comes_back)) })
@@ -103,8 +111,8 @@ impl Compared<'_, OfficeEntry> {
 struct Pinner<'a> {
     charter: &'a mut Charter,
     is_theft: bool,
-    /// `None` closes the handover at once.
-    secret: Option<[u8; 32]>,
+    closes_at_once: bool,
+    closer: Option<Closer>,
 }
 
 impl Pinner<'_> {
@@ -125,7 +133,7 @@ impl Pinner<'_> {
         }
         let epoch = self.charter.version;
         let pages = Page::all_of(id, epoch, &entries);
-        let closing = self.secret.map(|secret| Closing {
+        let closing = self.closer.filter(|_| !self.closes_at_once).map(|Closer { secret, .. }| Closing {
             list: id,
             epoch,
             secret: blake3::keyed_hash(&secret, &encode(&id)).into(),
@@ -136,7 +144,11 @@ impl Pinner<'_> {
             list: id,
             pages: hashes,
             is_theft,
-            closing: closing.as_ref().map(Closing::hash),
+            closed_by: match self.closer.zip(closing.as_ref()) {
+                Some((Closer { office, .. }, closing)) => ClosedBy::Office { key: office, closing: closing.hash() },
+                None if self.closes_at_once => ClosedBy::Charter,
+                None => ClosedBy::NewKey,
+            },
         });
         let kinds = pages.into_iter().map(|page| Kind::Page(Arc::new(page))).chain(closing.map(Kind::HeldBack));
         let updates: Vec<_> = kinds.map(Update::new).collect();
@@ -159,7 +171,7 @@ fn adoptions<T: Item>(
     for place in list.places().into_iter().filter(|place| list.is_open() && !left_out.contains(place)) {
         let mut wanted = adopted(list, place);
         if refused.contains(&place) && granted(list, place).is_some() {
-            wanted = list.standing(place, Reading::AsItIs);
+            wanted = list.lasting(place, Reading::AsItIs);
             // Mail may wait under a new office's id, so it is not given out again.
             wanted.item.get_or_insert_with(|| T::blank(place));
         }
@@ -228,14 +240,14 @@ impl Adopter<'_> {
 }
 
 impl Roster {
-    /// Appoints a key in a draft of the next charter. Returns the pages that must travel with it, and its closing, which
-    /// `secret` guards and which [`Self::closings_due`] releases.
+    /// Appoints a key in a draft of the next charter. Returns the pages that must travel with it, and with a `closer`
+    /// the closing that [`Self::closings_due`] releases.
     pub fn draft_rotation(
         &self,
         charter: &mut Charter,
         (signer, key): (Signer, PublicKey),
         Undoing { stolen_since, named, is_all_but_named }: Undoing,
-        secret: [u8; 32],
+        closer: Option<Closer>,
     ) -> Result<Vec<Update>, Error> {
         let (trusted, epoch) = (stolen_since.unwrap_or(self), charter.version);
         if trusted.network != self.network {
@@ -252,7 +264,7 @@ impl Roster {
         require!(is_theft || !needs_roster, "that takes a roster from before the theft");
         self.charter().signing_key(signer).ok_or(Error::Gap(signer))?;
         charter.set_signing_key(signer, key);
-        let mut pinner = Pinner { charter, is_theft, secret: (!is_all_but_named).then_some(secret) };
+        let mut pinner = Pinner { charter, is_theft, closes_at_once: is_all_but_named, closer };
         if let Signer::Operator(id) = signer {
             let (at, none) = (usize::from(id.0), Arc::new(List::new(0)));
             let now = &*self.relays[at];
@@ -290,7 +302,7 @@ impl Roster {
     pub fn preview(&self, charter: &Charter, enclosed: &[Update]) -> Result<Self, Error> {
         let (mut charter_alone, mut preview) = (charter.clone(), self.clone());
         charter.validate(Some(self.charter()))?;
-        charter_alone.terms.pins.iter_mut().for_each(|pin| pin.closing = None);
+        charter_alone.terms.pins.iter_mut().for_each(|pin| pin.closed_by = ClosedBy::Charter);
         preview.admit(&Proposal::new(charter_alone).into_update());
         preview.apply_all(enclosed)?;
         let is_awaited = |pin: &Pin| preview.pins.get(&pin.list).is_some_and(|pins| pins.basis().awaited.is_some());
@@ -328,17 +340,27 @@ impl Roster {
         }
     }
 
-    /// Of the closings that the root's file holds back, those that would drop nothing. A quorum must have shown this
-    /// roster, so that it lacks no change that was published.
-    pub fn closings_due(&self, file: &[Update]) -> Vec<Update> {
+    /// Of the closings that the root's file holds back, those that are this office's and would drop nothing. A quorum
+    /// must have shown this roster, so that it lacks no change that was published.
+    pub fn closings_due(&self, file: &[Update], office: &Identity) -> Vec<Update> {
         let is_due = |closing: &&Closing| {
-            let is_latest = self.pins.get(&closing.list).is_some_and(|pins| pins.basis().pinned == closing.epoch);
+            let pins = self.pins.get(&closing.list).filter(|pins| pins.basis().pinned == closing.epoch);
+            let is_its_own = pins.and_then(|pins| pins.closer_of(closing)) == Some(office.public());
             let signer = closing.list.signer();
-            is_latest && self.awaits_take_over(signer) && self.unadopted(signer).is_empty()
+            is_its_own && self.awaits_take_over(signer) && self.unadopted(signer).is_empty()
         };
         let held =
             file.iter().filter_map(|it| if let Kind::HeldBack(closing) = &it.kind { Some(closing) } else { None });
-        held.filter(is_due).cloned().map(Kind::Closing).map(Update::new).collect()
+        let sign = |closing: &Closing| Kind::Closing(Signed::new(office, self.network, closing.clone()));
+        held.filter(is_due).map(sign).map(Update::new).collect()
+    }
+
+    /// The offices that a version up to 0.5 has brought back. A node that missed that would revoke them again, since only the
+    /// root's word outlasts a voiding.
+    pub fn brought_back_without_root(&self) -> impl Iterator<Item = &OfficeEntry> {
+        let is_pinned = |id| self.offices.pinned(id).is_some_and(|pinned| pinned.overrules > 0);
+        let back = self.offices.view.iter().filter(|(_, it)| !it.revoked && it.former_keys.contains(&it.key));
+        back.filter(move |(id, _)| !is_pinned(*id)).map(|(_, office)| office)
     }
 
     fn adopter<'a>(&'a self, identity: &'a Identity, choice: Choice) -> Result<Adopter<'a>, Error> {

@@ -5,10 +5,11 @@ use crate::delta::Ending;
 use crate::entry::FORMER_KEYS_KEPT;
 use crate::error::require;
 use crate::item::Item;
-use crate::list::{List, Pen};
+use crate::list::{List, Pen, Reading};
 use crate::names::{Twins, check_new_name};
 use crate::profile::{LoneSpell, Profile};
 use crate::signed::Signed;
+use crate::stamp::unanswered;
 use crate::update::Kind;
 use crate::{Card, Enrolment, Error, Identity, MAX_OFFICES, Member, OfficeEntry, OfficeId, Roster, Signer, Update};
 use crate::{Epoch, NamedMailbox, PublicKey};
@@ -133,6 +134,7 @@ impl Roster {
             }
         }
         entry.former_keys.drain(..entry.former_keys.len().saturating_sub(FORMER_KEYS_KEPT));
+        entry.add_stamps(unanswered(&self.offices.voices(id.0, Reading::AsItIs)));
         Some(entry)
     }
 

@@ -72,7 +72,8 @@ fn rotation(
     undoing: Undoing,
 ) -> Result<Vec<Update>, Error> {
     let mut charter = file.charter().next();
-    let enclosed = file.draft_rotation(&mut charter, (signer, key.public()), undoing, [7; 32])?;
+    let closer = Closer { office: net.offices[0].public(), secret: [7; 32] };
+    let enclosed = file.draft_rotation(&mut charter, (signer, key.public()), undoing, Some(closer))?;
     let mut proposal = Proposal::new(charter);
     proposal.sign(&net.root);
     Ok([vec![proposal.into_update()], enclosed].concat())

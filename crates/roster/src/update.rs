@@ -4,7 +4,7 @@ use crate::claims::SignedClaim;
 use crate::delta::{Ending, SignedDelta};
 use crate::identity::encode;
 use crate::item::Item;
-use crate::pin::{Closing, Page};
+use crate::pin::{Closing, Page, SignedClosing};
 use crate::profile::EncodedProfile;
 use crate::roles::Roles;
 use crate::{Card, Enrolment, Member, OfficeEntry, OfficeId, Proposal, PublicKey, Signer};
@@ -33,9 +33,11 @@ pub(crate) enum Kind {
     Roles(SignedDelta<Roles>),
     CharterWithTerms(#[serde(with = "crate::charter::with_terms")] Arc<Proposal>),
     Page(Arc<Page>),
-    Closing(Closing),
+    Closing(SignedClosing),
     /// A closing in the root's file. No roster takes it or passes it on.
     HeldBack(Closing),
+    /// The office that a file was exported from. No roster takes it either.
+    Origin(PublicKey),
 }
 
 impl Kind {
@@ -102,6 +104,15 @@ impl Update {
         }
     }
 
+    /// Says in a file which office it was exported from.
+    pub fn origin(office: PublicKey) -> Self {
+        Self::new(Kind::Origin(office))
+    }
+
+    pub fn as_origin(&self) -> Option<PublicKey> {
+        if let Kind::Origin(office) = self.kind { Some(office) } else { None }
+    }
+
     pub fn as_proposal(&self) -> Option<&Proposal> {
         if let Kind::Charter(proposal) | Kind::CharterWithTerms(proposal) = &self.kind { Some(proposal) } else { None }
     }
@@ -113,9 +124,12 @@ impl Update {
 
     pub fn signer(&self) -> Signer {
         match &self.kind {
-            Kind::Charter(_) | Kind::CharterWithTerms(_) | Kind::Page(_) | Kind::Closing(_) | Kind::HeldBack(_) => {
-                Signer::Root
-            }
+            Kind::Charter(_)
+            | Kind::CharterWithTerms(_)
+            | Kind::Page(_)
+            | Kind::Closing(_)
+            | Kind::HeldBack(_)
+            | Kind::Origin(_) => Signer::Root,
             Kind::Relays(delta) => Signer::Operator(splitmesh_flow::OperatorId(delta.body.list)),
             Kind::Offices(_) | Kind::Roles(_) => Signer::Delegate,
             Kind::Card(card) => Signer::Office(card.body.office),

@@ -1,4 +1,3 @@
-# Expected to fail: Goma is in force
 """The delegate's folder is restored from before Goma got its successor. That is seized, and the delegate revokes Goma
 without --office, and carries the file to HQ. Either the successor must be void, or `roster update` must fail. Control:
 the folder is updated first.

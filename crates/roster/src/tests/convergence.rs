@@ -28,6 +28,8 @@ struct History {
     /// Those whose voiding was published, and that the root has not brought back.
     void: BTreeSet<PublicKey>,
     reached: BTreeSet<&'static str>,
+    /// Revocations of versions up to 0.5 have no stamp.
+    is_stamping: bool,
 }
 
 fn in_force(roster: &Roster) -> BTreeSet<PublicKey> {
@@ -37,12 +39,16 @@ fn in_force(roster: &Roster) -> BTreeSet<PublicKey> {
 
 impl History {
     fn of(seed: u64, steps: usize) -> Self {
+        Self::new(seed, steps, true)
+    }
+
+    fn new(seed: u64, steps: usize, is_stamping: bool) -> Self {
         let net = Founded::new(&Blueprint::uniform(2, 6, 3), Keys::Seeded(seed)).unwrap();
         let start = net.roster.clone();
         let folder = |key: &Identity| Folder { key: key.clone(), roster: start.clone(), is_thiefs: false };
         let (folders, exports) = (vec![folder(&net.delegate), folder(&net.operators[0])], vec![start.clone()]);
         let (rng, void, reached) = (fastrand::Rng::with_seed(seed), BTreeSet::new(), BTreeSet::new());
-        let mut history = Self { rng, net, start, folders, exports, updates: Vec::new(), void, reached };
+        let mut history = Self { rng, net, start, folders, exports, updates: Vec::new(), void, reached, is_stamping };
         (0..steps).for_each(|_| history.step());
         history
     }
@@ -80,10 +86,12 @@ impl History {
         let id = self.rng.choice(Vec::from_iter(roster.offices().map(|(id, _)| id))).unwrap();
         let office = roster.enrolled_office(id).unwrap().clone();
         let name = format!("name-{}", self.rng.u32(..));
+        let stamp = Stamp(*new_key.public().0.first_chunk().unwrap());
         let one = |id, entry| roster.sign_offices(&key, [(id, entry)].into());
         let signed = match (roster.signer_with(key.public()), self.rng.u8(..6)) {
             (None, _) => return,
             (Some(Signer::Delegate), _) if is_thiefs => Ok(self.forge(&key, &roster)),
+            (Some(Signer::Delegate), 0) if self.is_stamping => one(id, roster.revocation_of(id, stamp).unwrap()),
             (Some(Signer::Delegate), 0) => one(id, roster.entry_for(id, None).unwrap()),
             (Some(Signer::Delegate), 1 | 2) => one(id, roster.entry_for(id, Some(new_key.public())).unwrap()),
             (Some(Signer::Delegate), 3) => one(id, OfficeEntry { name, ..office }),
@@ -147,7 +155,7 @@ impl History {
         self.exports.push(roster.clone());
         self.folders.push(Folder { key, roster, is_thiefs: false });
         self.publish(updates.clone());
-        let closings = self.net.roster.closings_due(&updates);
+        let closings = self.net.roster.closings_due(&updates, &self.net.offices[0]);
         self.reached.insert(if closings.is_empty() { "open" } else { "closed by the root" });
         self.publish(closings);
     }
@@ -201,8 +209,8 @@ fn with_cards_last(start: &Roster, updates: &[Update]) -> Roster {
 #[test]
 fn any_order_of_the_same_statements_gives_one_roster_and_no_key_back() {
     let mut reached = BTreeSet::new();
-    for seed in 0..150 {
-        let mut history = History::of(seed, 60);
+    for (seed, is_stamping) in (0..150).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut history = History::new(seed, 60, is_stamping);
         let mut updates = history.distinct_updates();
         let whole = with_cards_last(&history.start, &updates);
         assert!(in_force(&whole).is_disjoint(&history.void), "seed {seed}");

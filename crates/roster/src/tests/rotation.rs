@@ -24,7 +24,7 @@ fn rotate(net: &mut Founded, mut file: Roster, new: (Signer, &Identity), undoing
     let updates = rotation(net, &file, new, undoing).unwrap();
     file.apply_all(&updates).unwrap();
     net.roster.apply_all(&updates).unwrap();
-    net.roster.apply_all(&net.roster.closings_due(&updates)).unwrap();
+    net.roster.apply_all(&net.roster.closings_due(&updates, &net.offices[0])).unwrap();
     file
 }
 
@@ -74,7 +74,7 @@ fn a_routine_rotation_needs_no_signature_of_the_new_key_and_drops_no_member_at_a
             );
         }
         assert!(net.roster.awaits_take_over(signer), "the closing is held back");
-        net.roster.apply_all(&net.roster.closings_due(&updates)).unwrap();
+        net.roster.apply_all(&net.roster.closings_due(&updates, &net.offices[0])).unwrap();
         assert!(!net.roster.awaits_take_over(signer));
     }
     assert_eq!((net.roster.relays().count(), net.roster.offices().count()), (12, 2_000));
@@ -247,9 +247,7 @@ fn a_take_over_adopts_no_successor_of_an_office_that_the_new_key_has_revoked() {
     }
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the seized key is in force again")]
 fn whoever_holds_the_roots_file_drops_no_revocation_by_closing_early() {
     let mut net = network();
     let mut holder = net.roster.clone();
@@ -258,9 +256,45 @@ fn whoever_holds_the_roots_file_drops_no_revocation_by_closing_early() {
     for roster in [&mut holder, &mut net.roster] {
         roster.apply_all(&updates).unwrap();
     }
-    assert!(net.roster.closings_due(&updates).is_empty(), "an honest command closes nothing");
-    net.roster.apply_all(&holder.closings_due(&updates)).unwrap();
+    assert!(net.roster.closings_due(&updates, &net.offices[0]).is_empty(), "an honest command closes nothing");
+    let closings = holder.closings_due(&updates, &net.offices[0]);
+    assert_eq!(closings.len(), 2);
+    for key in net.offices[1..].iter().chain([&net.delegate, &net.operators[0], &net.relays[0]]) {
+        for closing in &closings {
+            let Kind::Closing(closing) = &closing.kind else { unreachable!() };
+            let forged = crate::signed::Signed::new(key, holder.network(), closing.body.clone());
+            assert!(matches!(net.roster.apply(&Update::new(Kind::Closing(forged))), Err(Error::BadSignature(_))));
+        }
+    }
     assert!(net.roster.office(GOMA).unwrap().revoked, "the seized key is in force again");
+}
+
+#[test]
+fn a_revocation_holds_for_every_successor_whose_signer_did_not_know_it() {
+    let (mut net, mut stamps) = (network(), (0u64..).map(|it| Stamp(it.to_le_bytes())));
+    let sign = |roster: &mut Roster, entry: Option<OfficeEntry>| {
+        roster.apply_all(&roster.sign_offices(&net.delegate, [(GOMA, entry.unwrap())].into()).unwrap()).unwrap();
+    };
+    let mut revoke = |roster: &mut Roster| sign(roster, roster.revocation_of(GOMA, stamps.next().unwrap()));
+    let (mut backups, mut good) = (vec![net.roster.clone()], net.roster.clone());
+    for turn in 0..20 {
+        revoke(&mut net.roster);
+        backups.push(net.roster.clone());
+        let successor = identity(100 + turn).public();
+        let entry = net.roster.entry_for(GOMA, Some(successor));
+        sign(&mut net.roster, entry);
+        backups.iter().for_each(|backup| _ = net.roster.apply_all(&everything(backup)).unwrap());
+        assert!(net.roster.member(&successor).is_some(), "an old revocation holds for a later successor");
+
+        good = net.roster.clone();
+        let restored = &mut backups[usize::from(turn / 2)];
+        revoke(restored);
+        net.roster.apply_all(&everything(restored)).unwrap();
+        assert!(net.roster.member(&successor).is_none(), "the seized successor is in force");
+    }
+    let file = net.roster.clone();
+    rotate(&mut net, file, (Signer::Delegate, &identity(1)), theft(&good, &[]));
+    assert!(net.roster.office(GOMA).unwrap().revoked && !net.roster.awaits_take_over(Signer::Delegate));
 }
 
 #[test]
@@ -356,7 +390,7 @@ fn only_the_roots_own_pages_and_closing_are_taken() {
     net.roster.apply(&updates[0]).unwrap();
     assert!(net.roster.partial_lists().eq([Signer::Delegate]) && !net.roster.covers(whole.edition()));
     let pages = updates.iter().filter(|update| matches!(update.kind, Kind::Page(_)));
-    for update in pages.chain(&whole.closings_due(&updates)) {
+    for update in pages.chain(&whole.closings_due(&updates, &net.offices[0])) {
         let bytes = identity::encode(update);
         for at in 0..bytes.len() {
             let altered = [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat();

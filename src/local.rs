@@ -103,7 +103,7 @@ impl Network {
             member::add(
                 &folder,
                 Some((&own_address, None)),
-                &Newcomer { out, address, listen: None, api: Some(member.api) },
+                &Newcomer { out, address, listen: None, api: Some(member.api), zone: None },
             )?;
             self.spawn("office", &member.name)?;
         }

@@ -9,7 +9,7 @@ pub use survey::{Concern, Survey};
 use crate::client::OfficeDir;
 use crate::output::{self, say};
 use anyhow::{Context, Result};
-use splitmesh_group::{Connector, MemberId, Seat, admin};
+use splitmesh_group::{Connector, MemberId, Seat, admin, zone_name};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::member_connector;
 use std::net::SocketAddr;
@@ -61,6 +61,16 @@ pub enum Command {
         #[arg(value_parser = clap::value_parser!(u8).range(1..=2))]
         losses: u8,
     },
+    /// Say which data centre a member is in. Copies and votes are then spread, so that a whole one can be lost
+    Zone {
+        #[command(flatten)]
+        office: OfficeDir,
+        /// Its number, as `member list` shows it
+        member: MemberId,
+        /// The same name for all members that can be lost together
+        #[arg(value_parser = zone_name)]
+        zone: String,
+    },
     /// Show each member, and how many more can fail
     List {
         #[command(flatten)]
@@ -91,11 +101,14 @@ pub struct NewFolder {
     /// Where its API listens [default: as in this member's settings]
     #[arg(long, value_name = "IP:PORT")]
     api: Option<SocketAddr>,
+    /// The data centre that it is in [default: none, or that of the member which it replaces]
+    #[arg(long, value_parser = zone_name)]
+    zone: Option<String>,
 }
 
 impl NewFolder {
     fn at(self, address: String) -> Newcomer {
-        Newcomer { out: self.out, address, listen: self.listen, api: self.api }
+        Newcomer { out: self.out, address, listen: self.listen, api: self.api, zone: self.zone }
     }
 }
 
@@ -128,8 +141,9 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Replace { office, old, address, new } => {
             let folder = Folder::at(office.dir);
             let credentials = Credentials::required(&folder)?;
-            let old_address = Survey::take(&credentials)?.address_of(old.member)?;
-            let new = new.at(address.unwrap_or(old_address));
+            let survey = Survey::take(&credentials)?;
+            let mut new = new.at(address.unwrap_or(survey.address_of(old.member)?));
+            new.zone = new.zone.or(survey.zone_of(old.member));
             let seat = joining::replace(&folder, &credentials, &old, &new)?;
             say!("Member {} is removed. If its machine comes back, erase its folder.", old.member);
             announce(&seat, &new)?;
@@ -149,6 +163,11 @@ pub fn run(command: Command) -> Result<ExitCode> {
             admin::tolerate(&credentials.seat, &credentials.connector, losses)?;
             say!("The office is to bear the loss of {} at once.", output::count(losses, "member"));
             say!("`splitmesh member list` shows that once the members have made the copies.");
+        }
+        Command::Zone { office, member, zone } => {
+            let credentials = Credentials::required(&Folder::at(office.dir))?;
+            admin::zone(&credentials.seat, &credentials.connector, member, &zone)?;
+            say!("Member {member} is in zone {zone}. `splitmesh member list` shows when a zone can be lost.");
         }
         Command::List { office, json } => {
             let survey = Survey::take(&Credentials::required(&Folder::at(&office.dir))?)?;

@@ -23,6 +23,7 @@ pub struct Newcomer {
     pub address: String,
     pub listen: Option<SocketAddr>,
     pub api: Option<SocketAddr>,
+    pub zone: Option<String>,
 }
 
 pub fn address(text: &str) -> Result<String> {
@@ -100,6 +101,9 @@ fn with_folder(from: &Folder, new: &Newcomer, take_seat: impl FnOnce() -> Result
             copy(&from.path().join(path), &to.path().join(path))?;
         }
         let seat = Seat { listen: new.listen, ..take_seat()? };
+        if let Some(zone) = &new.zone {
+            admin::zone(&seat, &member_connector(&from.identity()?)?, seat.member, zone)?;
+        }
         to.create_seat(&seat)?;
         copy(&from.identity_path(), &to.identity_path()).map(|()| seat)
     };

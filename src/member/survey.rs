@@ -1,5 +1,7 @@
 //! What the members say of themselves, and what an administrator should do about it.
 
+mod zones;
+
 use super::Credentials;
 use crate::output::{count, plain, say};
 use anyhow::{Context, Result, ensure};
@@ -19,6 +21,10 @@ pub struct Survey {
     failures_to_spare: u16,
     /// How many members may be lost at once, when all serve.
     tolerates: u8,
+    /// Any one zone can now be lost with its disks, and no mail with it.
+    mail_outlives_zone: bool,
+    /// The office would go on, too.
+    zone_can_be_lost: bool,
     members: Vec<Row>,
     #[serde(skip)]
     answers: Vec<GroupStatus>,
@@ -28,6 +34,9 @@ pub struct Survey {
     next_member: MemberId,
     #[serde(skip)]
     last_removed: Option<(MemberId, String)>,
+    /// Also of a member that has just been removed.
+    #[serde(skip)]
+    zones: Vec<(MemberId, String)>,
 }
 
 #[derive(Serialize)]
@@ -86,10 +95,24 @@ impl Survey {
         let members = best_informed.iter().flat_map(|it| &it.members).map(row).collect();
         let tolerates = best_informed.map_or(0, |it| it.tolerates);
         let serving = best_informed.filter(|it| it.phase == Phase::Serving);
+        let mail_outlives_zone = serving.is_some_and(|it| it.mail_outlives_zone);
+        let zone_can_be_lost = serving.is_some_and(|it| it.zone_can_be_lost);
         let (serving, failures_to_spare) = (serving.is_some(), serving.map_or(0, |it| it.failures_to_spare));
         let best = best_informed.and_then(|best| statuses.into_iter().find(|it| it.member == best.member));
-        let Status { next_member, last_removed, .. } = best.unwrap_or_default();
-        Self { serving, failures_to_spare, tolerates, members, answers, own, next_member, last_removed }
+        let Status { next_member, last_removed, view, .. } = best.unwrap_or_default();
+        Self {
+            serving,
+            failures_to_spare,
+            tolerates,
+            mail_outlives_zone,
+            zone_can_be_lost,
+            members,
+            answers,
+            own,
+            next_member,
+            last_removed,
+            zones: view.zones,
+        }
     }
 
     fn find(&self, id: MemberId) -> Option<&MemberStatus> {
@@ -123,6 +146,7 @@ impl Survey {
         let outlook = match (self.serving, self.failures_to_spare) {
             (false, _) => "the office has stopped".to_owned(),
             (true, 0) => "one more failure would stop the office".to_owned(),
+            (true, spare) if self.zone_can_be_lost => format!("{spare} more can fail, or a whole zone can be lost"),
             (true, spare) => format!("{spare} more can fail"),
         };
         format!("{serving} of {} serving; {outlook}", count(self.members.len(), "member"))
@@ -130,18 +154,22 @@ impl Survey {
 
     pub fn show(&self, dir: &Path) -> Result<()> {
         let width = self.members.iter().map(|row| row.status.address.len()).fold(7, usize::max);
-        say!("member  {:width$}  role     version  state", "address");
-        for Row { status: MemberStatus { id, address, role, lag, leaving, .. }, phase, version, .. } in &self.members {
+        say!("member  {:width$}  {}role     version  state", "address", self.zone_column("zone"));
+        for Row { status: MemberStatus { id, address, zone, role, lag, leaving, slow, .. }, phase, version, .. } in
+            &self.members
+        {
             let state = match (phase, lag) {
                 (None, _) if self.runs_other_version(*id) => "another version".to_owned(),
                 (None, _) => "no answer".to_owned(),
                 (Some(phase @ Phase::CatchingUp), Some(lag)) => format!("{phase}, {lag} behind"),
                 (Some(phase), _) if *leaving => format!("{phase}, and being removed"),
+                (Some(phase), _) if *slow => format!("{phase}, with a slow disk"),
                 (Some(phase), _) => phase.to_string(),
             };
             say!(
-                "{id:>6}  {:width$}  {:7}  {:7}  {}",
+                "{id:>6}  {:width$}  {}{:7}  {:7}  {}",
                 plain(address),
+                self.zone_column(&plain(zone.as_deref().unwrap_or("-"))),
                 role.to_string(),
                 plain(version.as_deref().unwrap_or_default()),
                 state.replace('_', " ")
@@ -172,6 +200,25 @@ impl Survey {
         }
     }
 
+    fn disk_concerns(&self) -> Vec<Concern> {
+        let mut concerns = Vec::new();
+        for MemberStatus { id, .. } in self.members.iter().map(|row| &row.status).filter(|it| it.disk_full) {
+            let detail = format!(
+                "member {id} is short of disk or cannot write to it, so the others hold new mail and carry its conversations"
+            );
+            let advice = "Free some space on it, or see its log. It takes its part again by itself.".to_owned();
+            concerns.push(Concern { name: "member_disk_full", is_problem: false, detail, advice });
+        }
+        for MemberStatus { id, .. } in self.members.iter().map(|row| &row.status).filter(|it| it.slow) {
+            let detail =
+                format!("member {id} has a slow disk, so the others lead, hold new mail and carry its conversations");
+            let advice =
+                "Check that machine's disk, and what else uses it. It takes its part again by itself.".to_owned();
+            concerns.push(Concern { name: "member_slow", is_problem: false, detail, advice });
+        }
+        concerns
+    }
+
     pub fn concerns(&self, dir: &Path) -> Vec<Concern> {
         let declare_dead = |id: MemberId| {
             if self.runs_other_version(id) {
@@ -195,6 +242,7 @@ impl Survey {
                 (Phase::Waiting, absent) => {
                     ("waiting_for_member", absent.iter().map(|&id| declare_dead(id)).collect::<Vec<_>>().join(" ; "))
                 }
+                (Phase::CutOff, _) if self.zone_sizes().len() == 2 => ("no_majority", zones::REMAKE_A_ZONE.into()),
                 (Phase::CutOff, _) => {
                     ("no_majority", "Start the other members, or mend the network between them.".into())
                 }
@@ -243,13 +291,8 @@ impl Survey {
             };
             concerns.push(Concern { name: "member_down", is_problem: false, detail, advice: declare_dead(*id) });
         }
-        for MemberStatus { id, .. } in self.members.iter().map(|row| &row.status).filter(|it| it.disk_full) {
-            let detail = format!(
-                "member {id} is short of disk or cannot write to it, so the others hold new mail and carry its conversations"
-            );
-            let advice = "Free some space on it, or see its log. It takes its part again by itself.".to_owned();
-            concerns.push(Concern { name: "member_disk_full", is_problem: false, detail, advice });
-        }
+        concerns.extend(self.disk_concerns());
+        concerns.extend(self.zone_concern(dir));
         if is_forgotten(self.own) {
             let detail = format!("the others do not know of this folder's member {}, so their disks are old", self.own);
             let advice = "Erase nothing: this folder may have the only trace of later mail. Stop this member, keep \

@@ -18,6 +18,10 @@ pub struct GroupStatus {
     pub failures_to_spare: u16,
     /// How many members may be lost at once, when all serve.
     pub tolerates: u8,
+    /// Any one zone can now be lost with its disks, and no mail with it.
+    pub mail_outlives_zone: bool,
+    /// The office would go on, too.
+    pub zone_can_be_lost: bool,
     /// How often since its start this member's database was damaged, or differed from the majority's.
     pub times_outvoted: u32,
     /// While it is `disputed`, whether its database passes its own check. `None` until that is known.
@@ -43,12 +47,15 @@ pub enum Phase {
 pub struct MemberStatus {
     pub id: MemberId,
     pub address: String,
+    pub zone: Option<String>,
     pub role: Role,
     pub serving: bool,
     /// It is removed once what it holds has been copied away.
     pub leaving: bool,
     /// It is short of disk, so the others hold new mail and carry its conversations.
     pub disk_full: bool,
+    /// Its disk syncs much more slowly than the others', so they do its work.
+    pub slow: bool,
     /// Entries of the log that it has yet to apply.
     pub lag: Option<u64>,
     pub silent_s: Option<u64>,
@@ -78,6 +85,7 @@ impl From<group::Status> for GroupStatus {
         let member = |member: group::Member| MemberStatus {
             id: member.id,
             address: member.address,
+            zone: member.zone,
             role: match member.role {
                 group::Role::Leader => Role::Leader,
                 group::Role::Voter => Role::Voter,
@@ -86,6 +94,7 @@ impl From<group::Status> for GroupStatus {
             serving: member.is_serving,
             leaving: member.is_leaving,
             disk_full: member.is_disk_full,
+            slow: member.is_slow,
             lag: member.lag,
             silent_s: member.silence.map(|silence| silence.as_secs()),
         };
@@ -97,6 +106,8 @@ impl From<group::Status> for GroupStatus {
             refusal,
             failures_to_spare: status.failures_to_spare,
             tolerates: status.tolerates,
+            mail_outlives_zone: status.mail_outlives_zone,
+            zone_can_be_lost: status.zone_can_be_lost,
             intact: status.is_intact,
             times_outvoted: status.times_outvoted,
             members: status.members.into_iter().map(member).collect(),
@@ -155,6 +166,7 @@ impl GroupStatus {
                 "member",
                 each(|it| Some(it.disk_full.into())),
             )
+            .gauges("splitmesh_member_slow", "1 if its disk is slow.", "member", each(|it| Some(it.slow.into())))
             .gauges(
                 "splitmesh_member_leader",
                 "1 if it leads.",

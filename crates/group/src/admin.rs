@@ -41,6 +41,11 @@ pub fn tolerate(seat: &Seat, connector: &Connector, losses: u8) -> Result<()> {
     operate(seat, connector, async |operator| operator.tolerate(losses).await)
 }
 
+/// Returns once it is logged. [`Status::zone_can_be_lost`] follows when the voters and the copies are spread.
+pub fn zone(seat: &Seat, connector: &Connector, member: MemberId, zone: &str) -> Result<()> {
+    operate(seat, connector, async |operator| operator.zone(member, zone).await)
+}
+
 pub fn replace(
     seat: &Seat,
     connector: &Connector,

@@ -122,6 +122,9 @@ impl Checkpoint {
             members: self.membership.addresses.keys().copied().collect(),
             leaving: self.roll.leaving().collect(),
             copies: self.roll.copies(),
+            zones: self.roll.zones.0.clone().into_iter().collect(),
+            least_zones: self.roll.spread().least_zones,
+            slow: self.roll.slow.iter().copied().collect(),
         }
     }
 
@@ -196,6 +199,11 @@ impl Checkpoint {
                 self.roll.retire(member, is_dead, is_written_off)
             }
             Command::Tolerate(losses) => self.roll.ask(losses),
+            Command::Zone(member, zone) => {
+                self.roll.zones.0.insert(member, zone);
+                self.roll.zones.0.retain(|&member, _| is_member(member));
+            }
+            Command::Slow(members) => self.roll.slow = members,
             Command::Stop(session, running) if self.next_sequence(session).is_some() => {
                 self.place(session.member, None);
                 self.places.entry(session.member).and_modify(|place| place.has_stopped = true);

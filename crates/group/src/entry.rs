@@ -189,6 +189,12 @@ pub enum Command {
     /// still elect anybody.
     #[n(7)]
     Fence,
+    /// An operator says where the member stands.
+    #[n(8)]
+    Zone(#[n(0)] MemberId, #[n(1)] String),
+    /// These members, and no others, are to be spared what waits for a disk.
+    #[n(9)]
+    Slow(#[n(0)] BTreeSet<MemberId>),
 }
 
 impl Command {

@@ -22,6 +22,7 @@ mod task;
 mod tuning;
 mod unopened;
 mod upgrade;
+mod zones;
 
 pub use config::{Config, Connector, Dial, MemberId, PeerCheck, Seat, Socket, Wrap};
 pub use error::{Error, NotServing, ProposeError, Result};
@@ -31,3 +32,4 @@ pub use status::{Member, OUTDATED, Phase, Role, Status};
 pub use storage::unapplied::Standing;
 pub use unopened::Unopened;
 pub use upgrade::{Agreement, agree_to_upgrade};
+pub use zones::zone_name;

@@ -11,6 +11,7 @@ mod failover;
 mod following;
 mod health;
 mod leading;
+mod margin;
 mod matching;
 mod outbox;
 mod presence;

@@ -47,6 +47,12 @@ pub struct View {
     pub leaving: Vec<MemberId>,
     /// How many members are to hold each body.
     pub copies: u8,
+    /// Of those that have been given one.
+    pub zones: Vec<(MemberId, String)>,
+    /// In how many zones each new body must lie.
+    pub least_zones: u8,
+    /// Those whose disks sync much more slowly than the others'.
+    pub slow: Vec<MemberId>,
 }
 
 /// Of all that a delivery changed or answered. It is keyed, and equal on replicas that are alike.
@@ -92,6 +98,8 @@ pub struct Holdings {
     pub view: u32,
     /// Of any body, on members that serve.
     pub fewest_copies: u8,
+    /// The fewest zones that those copies of any body lie in.
+    pub fewest_zones: u8,
     /// Of any body, on members that serve or not.
     pub fewest_made: u8,
     /// Those who are leaving, and hold something that has yet to be copied away.
@@ -110,6 +118,7 @@ impl Holdings {
         Self {
             view,
             fewest_copies: u8::MAX,
+            fewest_zones: u8::MAX,
             fewest_made: u8::MAX,
             needed: Vec::new(),
             last_holders: Vec::new(),

@@ -1,7 +1,8 @@
-//! Who has joined, who is leaving, and how many of them may be lost at once.
+//! Who has joined, who is leaving, where each stands, and how many of them may be lost at once.
 
 use crate::config::MemberId;
 use crate::entry::Membership;
+use crate::zones::{Spread, Zones};
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +22,12 @@ pub struct Roll {
     /// Dead members that are to go even with the last copy of something.
     #[cbor(n(3), default)]
     written_off: BTreeSet<MemberId>,
+    /// A removed member's stays until the next is set, for the one that replaces it.
+    #[cbor(n(4), default)]
+    pub zones: Zones,
+    /// Those whose disks sync much more slowly than the others'.
+    #[cbor(n(5), default)]
+    pub slow: BTreeSet<MemberId>,
 }
 
 /// What an operator who removes a member has found it to be.
@@ -61,16 +68,28 @@ impl Roll {
     }
 
     pub fn staying(&self) -> usize {
-        self.joined.iter().filter(|&&member| !self.is_leaving(member)).count()
+        self.stayers().count()
+    }
+
+    fn stayers(&self) -> impl Iterator<Item = MemberId> {
+        self.joined.iter().copied().filter(|&member| !self.is_leaving(member))
     }
 
     pub fn is_last(&self, member: MemberId) -> bool {
         self.staying() == 1 && self.has_joined(member) && !self.is_leaving(member)
     }
 
-    /// The losses to aim for: as many as were asked for and the group's size allows.
+    pub fn spread(&self) -> Spread {
+        self.spread_for(self.asked.unwrap_or(MOST_TOLERATED))
+    }
+
+    pub fn spread_for(&self, losses: u8) -> Spread {
+        Spread::over(&self.zones.sizes(self.stayers()), losses)
+    }
+
+    /// The losses to aim for: as many as were asked for, and the group's size and zones allow.
     pub fn tolerance(&self) -> u8 {
-        self.asked.unwrap_or(MOST_TOLERATED).min((self.staying().saturating_sub(1) / 2) as u8)
+        self.spread().tolerance
     }
 
     /// Two members bear no failure, but each still keeps a copy.
@@ -79,7 +98,7 @@ impl Roll {
     }
 
     pub fn most_voters(&self) -> usize {
-        2 * usize::from(self.tolerance().max(1)) + 1
+        self.spread().voters
     }
 
     pub fn follow(&mut self, membership: &Membership) {

@@ -14,6 +14,7 @@ mod seeds;
 mod store;
 mod workload;
 mod world;
+mod zones;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

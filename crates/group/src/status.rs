@@ -23,6 +23,10 @@ pub struct Status {
     pub failures_to_spare: u16,
     /// How many members may be lost at once, when all serve.
     pub tolerates: u8,
+    /// Any one zone can now be lost with its disks, and no mail with it.
+    pub mail_outlives_zone: bool,
+    /// The office would go on, too.
+    pub zone_can_be_lost: bool,
     /// How often this process has found that its replica was damaged, or differed from the majority's.
     pub times_outvoted: u32,
     /// While it is `Disputed`: whether its replica passes its own check, once that is known.
@@ -55,12 +59,15 @@ pub enum Phase {
 pub struct Member {
     pub id: MemberId,
     pub address: String,
+    pub zone: Option<String>,
     pub role: Role,
     pub is_serving: bool,
     pub is_leaving: bool,
     /// It is behind the log for longer than a member may be silent, or is overloaded.
     pub is_strained: bool,
     pub is_disk_full: bool,
+    /// Its disk syncs much more slowly than the others', so they do its work.
+    pub is_slow: bool,
     /// Log entries that it has yet to apply, as of the last contact.
     pub lag: Option<u64>,
     /// Time since the last contact, in whole seconds. `None` if there has been none.

@@ -12,6 +12,8 @@ pub struct Census(BTreeMap<Vec<MemberId>, u64>);
 pub struct Holdings {
     /// Verified copies on members that serve.
     pub fewest_copies: u8,
+    /// Zones that have such a copy.
+    pub fewest_zones: u8,
     /// Copies on members that have not been removed, whether they serve or not.
     pub fewest_made: u8,
     /// Leaving members that hold something which has yet to be copied away.
@@ -50,16 +52,20 @@ impl Census {
         let sets = || self.sets().filter(|set| set.iter().any(|id| members.has(*id)));
         let count = |set: &[MemberId], counts: &dyn Fn(MemberId) -> bool| set.iter().filter(|id| counts(**id)).count();
         let fewest = |counts: &dyn Fn(MemberId) -> bool| sets().map(|set| count(set, counts) as u8).min();
-        let is_safe_place = |id| members.is_verified(id) && !members.is_leaving(id);
-        let leaving_with_fewer_than = |copies| {
-            let is_needed = |id| sets().any(|set| set.contains(&id) && count(set, &is_safe_place) < copies);
+        let verified = |set: &[MemberId]| set.iter().copied().filter(|id| members.is_verified(*id)).collect::<Vec<_>>();
+        let leaving_unless = |is_safe_on: &dyn Fn(&[MemberId]) -> bool| {
+            let is_safe =
+                |set| is_safe_on(&Vec::from_iter(verified(set).into_iter().filter(|id| !members.is_leaving(*id))));
+            let is_needed = |id| sets().any(|set| set.contains(&id) && !is_safe(set));
             members.ids().filter(|id| members.is_leaving(*id) && is_needed(*id)).collect()
         };
+        let zones = sets().map(|set| members.count_zones(verified(set).into_iter()) as u8);
         Holdings {
             fewest_copies: fewest(&|id| members.is_verified(id)).unwrap_or(u8::MAX),
+            fewest_zones: zones.min().unwrap_or(u8::MAX),
             fewest_made: fewest(&|id| members.has(id)).unwrap_or(u8::MAX),
-            needed: leaving_with_fewer_than(members.copies_wanted()),
-            last_holders: leaving_with_fewer_than(1),
+            needed: leaving_unless(&|others| members.are_enough(others.iter().copied())),
+            last_holders: leaving_unless(&|others| !others.is_empty()),
         }
     }
 }

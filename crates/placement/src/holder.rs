@@ -205,7 +205,14 @@ mod tests {
     /// Frees the two claims on the first block in the order given, and after each asks where a new blob would go.
     fn offsets_given(is_listed_later: bool, unadopted_goes_first: bool) -> [u64; 2] {
         let (first, mut members) = (RangeSet::from_iter(Some(0..BLOCK)), Members::default());
-        members.on_view(View { number: 1, incarnation: 0, serving: &[(1, 1)], members: &[1], leaving: &[], copies: 2 });
+        members.on_view(View {
+            number: 1,
+            incarnation: 0,
+            serving: &[(1, 1)],
+            members: &[1],
+            copies: 2,
+            ..View::default()
+        });
         let listed = Claims::from_iter((!is_listed_later).then_some(0..BLOCK));
         let (mut holder, copy) =
             (Holder::new(1, Named { listed, unadopted: first }), Location { member: 1, offset: 0 });
@@ -231,7 +238,14 @@ mod tests {
     #[test]
     fn a_block_that_two_listed_blobs_share_is_free_only_once_both_have_gone() {
         let (mut members, mut holder) = (Members::default(), Holder::new(1, Named::default()));
-        members.on_view(View { number: 1, incarnation: 0, serving: &[(1, 1)], members: &[1], leaving: &[], copies: 2 });
+        members.on_view(View {
+            number: 1,
+            incarnation: 0,
+            serving: &[(1, 1)],
+            members: &[1],
+            copies: 2,
+            ..View::default()
+        });
         let (copy, session) = (Some(vec![Location { member: 1, offset: 0 }]), members.session_of(1).unwrap());
         for len in [BLOCK, 2 * BLOCK] {
             holder.on_event(&Event::Moved { len, before: None, after: copy.clone() });

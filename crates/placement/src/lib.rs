@@ -28,7 +28,7 @@ pub use claims::Claims;
 pub use delay::QueueDelay;
 pub use holder::{Holder, Named, Put, Refusal};
 pub use manifest::{Manifest, Receipt, Turn, Written};
-pub use members::{MemberId, Members, Room, Session, View};
+pub use members::{EarlierMembers, MemberId, Members, Room, Session, View};
 pub use repair::{Repairer, Step};
 pub use scrub::Scrubber;
 pub use space::{BLOCK, Space, blocks};

@@ -1,7 +1,7 @@
 //! Which members can hold copies, and whose copies count. The log changes it, so it is the same at every member.
 
 use crate::catalog::{Address, FIRST_ADDRESS, Location};
-use crate::manifest::{Manifest, Receipt, Turn};
+use crate::manifest::{Manifest, Receipt, Turn, Written};
 use serde::{Deserialize, Serialize};
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::BTreeMap;
@@ -18,7 +18,7 @@ pub struct Session {
 }
 
 /// The log's word on the members.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct View<'a> {
     pub number: u32,
     pub incarnation: u64,
@@ -28,6 +28,28 @@ pub struct View<'a> {
     pub members: &'a [MemberId],
     pub leaving: &'a [MemberId],
     pub copies: u8,
+    /// A member that is not listed is alone in its zone.
+    pub zones: &'a [(MemberId, String)],
+    /// In how many zones each new blob must lie.
+    pub least_zones: u8,
+    pub slow: &'a [MemberId],
+}
+
+/// Where copies had best go.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// A zone goes by the id of its first member.
+    zones: BTreeMap<MemberId, MemberId>,
+    least_zones: u8,
+    slow: Vec<MemberId>,
+}
+
+impl Layout {
+    fn of(view: View) -> Self {
+        let first_in = |zone| view.zones.iter().find(|(_, other)| other == zone).map(|(first, _)| *first);
+        let zones = view.zones.iter().filter_map(|(id, zone)| Some((*id, first_in(zone)?))).collect();
+        Self { zones, least_zones: view.least_zones, slow: view.slow.to_vec() }
+    }
 }
 
 /// What a member's disk can take. It is stored by position, and version 0.4 stored the first two as a flag.
@@ -53,14 +75,25 @@ struct Member {
     next_turn: u64,
 }
 
+pub type Members = MembersWith<Layout>;
+/// As versions up to 0.5 stored them.
+pub type EarlierMembers = MembersWith<()>;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Members {
+pub struct MembersWith<L> {
     incarnation: u64,
     view: u32,
     /// Those that have served. One that was added and never started must not hold up the writes.
     members: BTreeMap<MemberId, Member>,
     copies: u8,
     bytes_addressed: u64,
+    layout: L,
+}
+
+impl From<EarlierMembers> for Members {
+    fn from(EarlierMembers { incarnation, view, members, copies, bytes_addressed, .. }: EarlierMembers) -> Self {
+        Self { incarnation, view, members, copies, bytes_addressed, layout: Layout::default() }
+    }
 }
 
 impl Members {
@@ -81,6 +114,10 @@ impl Members {
             member.is_leaving = view.leaving.contains(id);
         }
         (self.incarnation, self.view, self.copies) = (view.incarnation, view.number, view.copies);
+        self.layout = Layout::of(view);
+        // The log also counts a voter that has yet to serve.
+        let zones = self.count_zones(self.ids().filter(|id| !self.is_leaving(*id)));
+        self.layout.least_zones = view.least_zones.min(zones as u8);
         // The member that stays will have the only copies, and its disk may have failed since it last read them.
         if wanted_before > 1 && self.copies_wanted() == 1 {
             self.members.values_mut().for_each(|member| member.is_verified = false);
@@ -95,6 +132,30 @@ impl Members {
     /// How many copies a body is to have. Two members keep two, though either one's failure stops them.
     pub fn copies_wanted(&self) -> usize {
         usize::from(self.copies.max(2)).min(self.members.values().filter(|member| !member.is_leaving).count()).max(1)
+    }
+
+    /// In how many zones a new body's copies must lie.
+    pub fn zones_wanted(&self) -> usize {
+        self.layout.least_zones.into()
+    }
+
+    /// Whether the same copies are enough for both.
+    pub(crate) fn wants_as(&self, other: &Self) -> bool {
+        (self.copies_wanted(), self.zones_wanted()) == (other.copies_wanted(), other.zones_wanted())
+            && self.layout.zones == other.layout.zones
+    }
+
+    pub(crate) fn zone_of(&self, id: MemberId) -> MemberId {
+        self.layout.zones.get(&id).copied().unwrap_or(id)
+    }
+
+    pub(crate) fn count_zones(&self, ids: impl Iterator<Item = MemberId> + Clone) -> usize {
+        let zones = ids.map(|id| self.zone_of(id));
+        zones.clone().enumerate().filter(|(at, zone)| !zones.clone().take(*at).any(|other| other == *zone)).count()
+    }
+
+    pub fn is_slow(&self, id: MemberId) -> bool {
+        self.layout.slow.contains(&id)
     }
 
     pub fn session_of(&self, member: MemberId) -> Option<Session> {
@@ -114,7 +175,7 @@ impl Members {
         session.incarnation != self.incarnation || session.view <= self.view && !self.is_current(session)
     }
 
-    pub fn ids(&self) -> impl Iterator<Item = MemberId> {
+    pub fn ids(&self) -> impl Iterator<Item = MemberId> + Clone {
         self.members.keys().copied()
     }
 
@@ -140,7 +201,13 @@ impl Members {
 
     /// Whether too few are left for a body's copies, but for those that are full.
     pub fn are_short_of_room(&self) -> bool {
-        self.ids().filter(|id| !self.is_full(*id) && !self.is_leaving(*id)).count() < self.copies_wanted()
+        let with_room = self.ids().filter(|id| !self.is_full(*id) && !self.is_leaving(*id));
+        !self.are_enough(with_room)
+    }
+
+    /// Whether copies on these members are all that a body must have.
+    pub(crate) fn are_enough(&self, holders: impl Iterator<Item = MemberId> + Clone) -> bool {
+        holders.clone().count() >= self.copies_wanted() && self.count_zones(holders) >= self.zones_wanted()
     }
 
     pub fn is_leaving(&self, id: MemberId) -> bool {
@@ -150,16 +217,19 @@ impl Members {
     /// Keeps the copies that may still be read, best first. With none left, the blob is lost.
     pub fn sort_sources(&self, copies: &mut Vec<Location>, reader: MemberId) {
         copies.retain(|copy| self.has(copy.member));
-        copies.sort_by_key(|copy| (copy.member != reader, self.session_of(copy.member).is_none()));
+        copies.sort_by_key(|&Location { member, .. }| {
+            let is_far = self.zone_of(member) != self.zone_of(reader);
+            (member != reader, self.session_of(member).is_none(), self.is_slow(member), is_far)
+        });
     }
 
     /// Whether an entry takes effect. A holder whose session has ended may have given the space to other bytes.
     pub(crate) fn admit(&mut self, manifest: &Manifest) -> bool {
-        let is_unchecked = is_planted(Bug::LoggedBeforeSecondCopy);
-        let least = if manifest.turn == Turn::Repair || is_unchecked { 0 } else { self.copies_wanted() };
+        let is_unchecked = manifest.turn == Turn::Repair || is_planted(Bug::LoggedBeforeSecondCopy);
+        let has_enough =
+            |blob: &Written| is_unchecked || self.are_enough(blob.receipts.iter().map(|it| it.holder.member));
         let counts = |receipt: &Receipt| self.is_current(receipt.holder) && !self.is_leaving(receipt.holder.member);
-        let is_held =
-            manifest.blobs.iter().all(|blob| blob.receipts.len() >= least && blob.receipts.iter().all(counts));
+        let is_held = manifest.blobs.iter().all(|blob| has_enough(blob) && blob.receipts.iter().all(counts));
         let is_sound = self.is_current(manifest.writer) && is_held;
         match (manifest.turn, self.members.get_mut(&manifest.writer.member)) {
             (Turn::InOrder(turn), Some(writer)) if is_sound && turn == writer.next_turn => {

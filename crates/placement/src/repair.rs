@@ -1,4 +1,4 @@
-//! Makes more copies of the blobs that have too few, from this member's own.
+//! Makes more copies of the blobs that have too few, or have all in one zone, from this member's own.
 
 use crate::catalog::{Address, Blob, Reading, Report, Shelf};
 use crate::census::Census;
@@ -74,7 +74,7 @@ impl Repairer {
     ) -> Result<Step, S::Error> {
         let absent = members.ids().filter(|id| members.session_of(*id).is_none());
         self.absent_since = absent.map(|id| (id, *self.absent_since.get(&id).unwrap_or(&now))).collect();
-        if !census.sets().any(|set| set.contains(&self.me) && self.missing(now, members, set) > 0) {
+        if !census.sets().any(|set| set.contains(&self.me) && self.plan(now, members, set).is_some()) {
             (self.is_at_outgoing, self.next) = (true, 0);
             return self.add_third_copies(now, members, census, shelf);
         }
@@ -89,12 +89,7 @@ impl Repairer {
         }
         let mut next = self.next;
         let step = self.copy(members, page, &mut next, shelf, |blob, listed| {
-            let missing = self.missing(now, members, &listed);
-            (missing > 0 && blob.is_outgoing == self.is_at_outgoing).then(|| Write {
-                listed,
-                missing,
-                ..Write::default()
-            })
+            self.plan(now, members, &listed).filter(|_| blob.is_outgoing == self.is_at_outgoing)
         });
         self.next = next;
         step
@@ -138,8 +133,9 @@ impl Repairer {
         let mut next = self.rested.start;
         let step = self.copy(members, page, &mut next, shelf, |_, mut listed| {
             lacks_third(&listed).then_some(())?;
+            let kept = listed.clone();
             listed.extend(members.ids().filter(|id| !has_room(*id)));
-            Some(Write { listed, missing: 1, leaves_room: self.room_for_keys, ..Write::default() })
+            Some(Write { listed, kept, missing: 1, leaves_room: self.room_for_keys, ..Write::default() })
         });
         self.rested.start = next;
         step
@@ -178,13 +174,22 @@ impl Repairer {
         Ok(if writes.is_empty() { Step::Again } else { Step::Report(Report::Copied(addresses), writes) })
     }
 
-    /// How many more copies a blob with these holders needs, as far as there are members to take them.
-    fn missing(&self, now: Duration, members: &Members, listed: &[MemberId]) -> usize {
+    /// The further copies that a blob with these holders needs, as far as there are members to take them.
+    fn plan(&self, now: Duration, members: &Members, listed: &[MemberId]) -> Option<Write> {
         let is_overdue = |id| self.absent_since.get(&id).is_some_and(|since| *since + GRACE <= now);
-        let stays = |id| members.has(id) && !members.is_leaving(id) && !is_overdue(id);
+        let kept = listed.iter().copied().filter(|&id| members.has(id) && !members.is_leaving(id) && !is_overdue(id));
         let can_take = |id| !listed.contains(&id) && !members.is_leaving(id) && !members.is_full(id);
-        let lacking = members.copies_wanted().saturating_sub(listed.iter().filter(|id| stays(**id)).count());
-        lacking.min(members.sessions().filter(|session| can_take(session.member)).count())
+        let takers = members.ids().filter(|&id| members.session_of(id).is_some() && can_take(id));
+        let lacking = members.copies_wanted().saturating_sub(kept.clone().count()).min(takers.clone().count());
+        let zones = members.count_zones(kept.clone().chain(takers)).min(2);
+        let missing = lacking.max(zones.saturating_sub(members.count_zones(kept.clone())));
+        (missing > 0).then(|| Write {
+            listed: listed.to_vec(),
+            kept: kept.collect(),
+            missing,
+            zones,
+            ..Write::default()
+        })
     }
 
     /// The holders that serve share the work. This gives the offset of this member's copy, if the blob falls to it.

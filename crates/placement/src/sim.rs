@@ -28,6 +28,12 @@ fn seeds_pass_and_reach_every_rare_case() {
 }
 
 #[test]
+fn a_zone_is_lost_with_no_blob() {
+    let run = |seed| world::run(seed).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
+    assert!((world::WITH_ZONES..).take(100).filter(|&seed| run(seed).contains("zone lost")).count() > 50);
+}
+
+#[test]
 fn planted_bugs_are_caught() {
     for (bug, sign) in [
         (Bug::LoggedBeforeSecondCopy, "logged with too few copies"),

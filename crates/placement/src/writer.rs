@@ -1,5 +1,6 @@
 //! Takes a member's entries to the log, each once enough holders have synced its blobs.
 
+mod copies;
 mod line;
 
 use crate::delay::QueueDelay;
@@ -7,6 +8,7 @@ use crate::holder::{Put, Refusal};
 use crate::manifest::{Manifest, Receipt, Turn, Written};
 use crate::members::{MemberId, Members, Session};
 use bytes::Bytes;
+use copies::Copies;
 use line::{Line, Slot};
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -55,6 +57,9 @@ pub struct Write {
     /// For a repair: the members that are listed already, and how many more are to be.
     pub listed: Vec<MemberId>,
     pub missing: usize,
+    /// For a repair: the holders that stay, and in how many zones they and the new ones are to be.
+    pub kept: Vec<MemberId>,
+    pub zones: usize,
 }
 
 pub enum Action {
@@ -91,14 +96,6 @@ struct Open {
     unfinished: usize,
     starved_since: Option<Duration>,
     lacks_room: bool,
-}
-
-#[derive(Clone, Default)]
-struct Copies {
-    needed: usize,
-    receipts: Vec<Receipt>,
-    asked: Vec<MemberId>,
-    refused_by: Vec<MemberId>,
 }
 
 pub struct Writer {
@@ -155,7 +152,7 @@ impl Writer {
 
     /// `is_in_view` says whether the member's session is this very process's.
     pub fn on_members(&mut self, now: Duration, members: &Members, is_in_view: bool) {
-        let has_new_count = self.members.copies_wanted() != members.copies_wanted();
+        let has_new_rule = !self.members.wants_as(members);
         self.members.clone_from(members);
         let session = members.session_of(self.me).filter(|_| is_in_view);
         if std::mem::replace(&mut self.session, session) != session {
@@ -170,7 +167,7 @@ impl Writer {
         for (member, line) in ended {
             self.ask_others(now, member, line.into_slots());
         }
-        let outdated = self.placing.extract_if(.., |_, open| has_new_count && open.job.kind != Kind::Repair);
+        let outdated = self.placing.extract_if(.., |_, open| has_new_rule && open.job.kind != Kind::Repair);
         outdated.collect::<Vec<_>>().into_iter().for_each(|(_, open)| self.begin(now, open.job, open.turn));
     }
 
@@ -250,10 +247,13 @@ impl Writer {
             return self.actions.push_back(Action::Fail { ticket: job.ticket, why: Failure::NotServing });
         };
         let wanted = if is_planted(Bug::LoggedBeforeSecondCopy) { 1 } else { self.members.copies_wanted() };
-        let needed = |write: &Write| if job.kind == Kind::Repair { write.missing } else { wanted };
-        let copies: Vec<_> = job.writes.iter().map(|it| Copies { needed: needed(it), ..Copies::default() }).collect();
+        let needed = |write: &Write| match job.kind {
+            Kind::Repair => Copies::new(write.missing, write.zones),
+            Kind::Commands | Kind::Request => Copies::new(wanted, self.members.zones_wanted().min(wanted)),
+        };
+        let copies: Vec<_> = job.writes.iter().map(needed).collect();
         let (number, writes) = (self.next_job, copies.len());
-        let unfinished = copies.iter().filter(|copies| copies.needed > 0).count();
+        let unfinished = copies.iter().filter(|copies| !copies.is_done).count();
         self.next_job += 1;
         let open = Open { job, writer, turn, since: now, copies, unfinished, starved_since: None, lacks_room: false };
         self.placing.insert(number, open);
@@ -264,20 +264,21 @@ impl Writer {
         self.propose_if_ready(number);
     }
 
-    /// Asks as many more holders as one write lacks: this member and its reader first, and then the least busy.
+    /// Asks as many more holders as one write lacks, each in another zone if it can: this member and its reader first,
+    /// and then the least busy. One that is full or slow comes last.
     fn ask_holders(&mut self, now: Duration, job: u64, index: usize) {
         let Some(open) = self.placing.get_mut(&job) else { return };
-        let (write, copies) = (&open.job.writes[index], &mut open.copies[index]);
-        while copies.receipts.len() + copies.asked.len() < copies.needed {
+        let (write, copies, members) = (&open.job.writes[index], &mut open.copies[index], &self.members);
+        while !copies.has_asked_enough(write, members) {
             let is_candidate = |(id, line): &(&MemberId, &mut Line)| {
-                let is_taken = [&write.listed, &copies.asked, &copies.refused_by].iter().any(|ids| ids.contains(id));
-                let holds = copies.receipts.iter().any(|receipt| receipt.holder.member == **id);
-                !is_taken && !holds && !self.members.is_leaving(**id) && line.is_ready(now)
+                copies.can_use(**id, write, members) && !members.is_leaving(**id) && line.is_ready(now)
             };
             let best = self.lines.iter_mut().filter(is_candidate).min_by_key(|(id, line)| {
                 (
-                    self.members.is_full(**id),
-                    !self.members.takes_new_mail(**id),
+                    members.is_full(**id),
+                    !members.takes_new_mail(**id),
+                    members.is_slow(**id),
+                    !copies.adds_zone(**id, write, members),
                     **id != self.me,
                     Some(**id) != write.reader,
                     line.load(),
@@ -315,11 +316,8 @@ impl Writer {
 
     fn take_receipt(&mut self, slot: Slot, receipt: Receipt) {
         let Some(open) = self.placing.get_mut(&slot.job) else { return };
-        let (copies, member) = (&mut open.copies[slot.write], receipt.holder.member);
-        copies.asked.retain(|id| *id != member);
-        if copies.receipts.len() < copies.needed && copies.receipts.iter().all(|it| it.holder.member != member) {
-            copies.receipts.push(receipt);
-            open.unfinished -= usize::from(copies.receipts.len() == copies.needed);
+        if open.copies[slot.write].is_finished_by(receipt, &open.job.writes[slot.write], &self.members) {
+            open.unfinished -= 1;
             self.propose_if_ready(slot.job);
         }
     }

@@ -74,6 +74,11 @@ class Group(Network):
             member.launch()
         return member
 
+    def set_zones(self, zones):
+        """Each letter is one member's zone."""
+        for number, zone in enumerate(zones, 1):
+            must("member", "zone", str(number), zone, "--dir", self.members[0].dir)
+
     def keep_from_third_copies(self, member):
         """Gives it a disk that takes 12 MiB of new mail, and is too full for third copies. The other office is off."""
         member.stop()

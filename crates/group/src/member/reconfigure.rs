@@ -75,7 +75,8 @@ fn next_step(process: &Process, membership: &Membership, absent: &BTreeSet<Membe
     })
 }
 
-/// Voters stay while they serve. A learner that serves takes the place of one that does not.
+/// Voters stay while they serve. A learner that serves takes the place of one that does not, unless its zone would then
+/// have too many votes: a zone that is away must still be able to return and outvote one that is lost.
 fn choose_voters(
     process: &Process,
     membership: &Membership,
@@ -83,6 +84,7 @@ fn choose_voters(
     going: &BTreeSet<MemberId>,
 ) -> BTreeSet<MemberId> {
     let applied = process.applied();
+    let roll = &applied.roll;
     let can_be_promoted = |member| {
         (applied.session_of(member).is_some() || !membership.has_enough_voters())
             && is_ready(process, membership, member)
@@ -93,9 +95,15 @@ fn choose_voters(
     candidates.sort_by_key(|&member| {
         let is_me = member == process.me;
         let is_present = is_me || !absent.contains(&member);
-        Reverse((is_present, !applied.roll.is_leaving(member), membership.is_voter(member), is_me))
+        let is_quick = !roll.slow.contains(&member);
+        Reverse((is_present, !roll.is_leaving(member), is_quick, membership.is_voter(member), is_me))
     });
-    candidates.into_iter().take(applied.roll.most_voters()).collect()
+    let (mut seated, mut surplus, per_zone) = (Vec::new(), Vec::new(), roll.spread().voters_per_zone);
+    for member in candidates {
+        let neighbours = seated.iter().filter(|&&voter| roll.zones.are_together(voter, member)).count();
+        if neighbours < per_zone { seated.push(member) } else { surplus.push(member) }
+    }
+    seated.into_iter().chain(surplus).take(roll.most_voters()).collect()
 }
 
 /// A voter that still runs gives up its vote only to a majority that lacks nothing.

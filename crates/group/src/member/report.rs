@@ -1,5 +1,6 @@
 //! What a member says of itself: its pulse for the other members, and its status for people.
 
+use super::margin::Margin;
 use super::matching::Dispute;
 use super::process::Process;
 use crate::entry::next_index;
@@ -69,6 +70,7 @@ fn status(process: &Process) -> Status {
         Member {
             id,
             address: address.clone(),
+            zone: applied.roll.zones.0.get(&id).cloned(),
             role: match () {
                 () if leader == Some(id) => Role::Leader,
                 () if membership.is_voter(id) => Role::Voter,
@@ -76,6 +78,7 @@ fn status(process: &Process) -> Status {
             },
             is_serving: is_serving(id),
             is_disk_full: holdings.full.contains(&id),
+            is_slow: applied.roll.slow.contains(&id),
             is_strained: pulse.is_none_or(|pulse| pulse.is_strained),
             is_leaving: applied.roll.is_leaving(id),
             lag: pulse.map(|pulse| {
@@ -85,13 +88,7 @@ fn status(process: &Process) -> Status {
                 .map(|silence| Duration::from_secs(if health.is_silent(id) { silence.as_secs() } else { 0 })),
         }
     });
-    let spare = membership.voters.iter().map(|voters| {
-        voters.iter().filter(|&&voter| is_serving(voter)).count().saturating_sub(voters.len() / 2 + 1) as u16
-    });
-    let can_write = |id| is_serving(id) && !applied.roll.is_leaving(id) && !holdings.full.contains(&id);
-    let writers = membership.addresses.keys().filter(|&&id| can_write(id)).count();
-    let spare_writers = writers.saturating_sub(applied.roll.copies().into()) as u16;
-    let spare_copies = if holdings.view == applied.view { holdings.fewest_copies.saturating_sub(1).into() } else { 0 };
+    let margin = Margin { applied: &applied, membership: &membership, holdings: &holdings, is_serving: &is_serving };
     let voters_bear = membership.voters.iter().map(|voters| (voters.len() as u8 - 1) / 2).min().unwrap_or(0);
     Status {
         member: process.me,
@@ -102,7 +99,9 @@ fn status(process: &Process) -> Status {
         members: members.collect(),
         next_member: applied.next_member,
         last_removed: applied.last_removed.as_deref().cloned(),
-        failures_to_spare: spare.min().unwrap_or(0).min(spare_writers).min(spare_copies),
+        failures_to_spare: margin.failures_to_spare(),
+        mail_outlives_zone: margin.mail_outlives_zone(),
+        zone_can_be_lost: margin.zone_can_be_lost(),
         tolerates: applied.roll.tolerance().min(voters_bear).min(holdings.fewest_made.saturating_sub(1)),
         times_outvoted: process.matching.times_outvoted() + process.damage.lock().times_replaced,
         is_intact: process.matching.is_intact(),

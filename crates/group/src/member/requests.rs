@@ -9,6 +9,7 @@ use crate::config::MemberId;
 use crate::entry::{Command, is_majority, next_index};
 use crate::net::wire::Reply;
 use crate::roll::{Condition, MOST_TOLERATED};
+use crate::zones::zone_name;
 use openraft::{BasicNode, ChangeMembers};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -110,5 +111,25 @@ pub async fn tolerate(process: &Arc<Process>, losses: u8) -> Option<Reply> {
         let why = format!("to tolerate {losses} takes {needed} members that have joined, and there are {staying}");
         return Some(Reply::Refused(why));
     }
+    if losses > 1 && process.applied().roll.spread_for(losses).tolerance < losses {
+        let why = format!("to tolerate {losses}, one zone would need most of the votes: add members in the others");
+        return Some(Reply::Refused(why));
+    }
     submit(process, Command::Tolerate(losses)).await.then_some(Reply::Done)
+}
+
+pub async fn set_zone(process: &Arc<Process>, member: MemberId, zone: String) -> Option<Reply> {
+    let membership = process.leading().and(settled(process))?;
+    if !membership.addresses.contains_key(&member) {
+        return Some(Reply::Refused(format!("there is no member {member}")));
+    }
+    if let Err(why) = zone_name(&zone) {
+        return Some(Reply::Refused(why));
+    }
+    submit(process, Command::Zone(member, zone)).await.then_some(())?;
+    // What the operator reads next must not be the verdict on the old zones.
+    let committed = (*process.committed.borrow())?;
+    timeout(process.tuning.longest_retry, process.has_applied(committed)).await.ok()?;
+    super::report::publish(process);
+    Some(Reply::Done)
 }

@@ -125,6 +125,7 @@ fn answer_operator(process: &Arc<Process>, request: Request) -> Answering<'_> {
         }
         Request::Add(address) => later(requests::add(process, address)),
         Request::Remove(member, condition) => later(requests::remove(process, member, condition)),
+        Request::Zone(member, zone) => later(requests::set_zone(process, member, zone)),
         Request::Tolerate(losses) => later(requests::tolerate(process, losses)),
         _ => at_once(Reply::Unable),
     }

@@ -39,6 +39,10 @@ impl Operator {
         self.ask_leader(Request::Tolerate(losses)).await.map(drop)
     }
 
+    pub async fn zone(&self, member: MemberId, zone: &str) -> Result<()> {
+        self.ask_leader(Request::Zone(member, zone.into())).await.map(drop)
+    }
+
     pub async fn replace(&self, member: MemberId, address: &str, may_lose_bodies: bool) -> Result<Seat> {
         check_address(address)?;
         let statuses = self.list().await?;

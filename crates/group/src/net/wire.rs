@@ -76,6 +76,8 @@ pub enum Request {
     /// The leader has synced its log up to this entry. It has no reply.
     #[n(18)]
     Synced(#[n(0)] LogId),
+    #[n(19)]
+    Zone(#[n(0)] MemberId, #[n(1)] String),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -125,13 +125,23 @@ impl Effects {
     fn apply_view(&mut self, commit: &mut Commit, replica: Replica, view: &View) -> Result<()> {
         self.is_in_view = Some(view.is_own);
         if view.number > self.replication.view {
-            let View { number, incarnation, serving, members, leaving, copies, .. } = view;
+            let View { number, incarnation, serving, members, leaving, copies, zones, slow, .. } = view;
             commit.start_incarnation(Incarnation(*incarnation), replica.key)?;
             if view.has_stopped {
                 commit.apply(&Command::Stop)?;
             }
-            let (number, incarnation, copies) = (*number, *incarnation, *copies);
-            commit.on_view(splitmesh_placement::View { number, incarnation, serving, members, leaving, copies });
+            let (number, incarnation, copies, least_zones) = (*number, *incarnation, *copies, view.least_zones);
+            commit.on_view(splitmesh_placement::View {
+                number,
+                incarnation,
+                serving,
+                members,
+                leaving,
+                copies,
+                zones,
+                least_zones,
+                slow,
+            });
             self.replication.view = number;
             self.applier.on_view(serving);
         }

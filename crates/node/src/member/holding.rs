@@ -298,7 +298,14 @@ mod tests {
     #[test]
     fn another_members_backup_holds_space_back_until_its_hold_lapses() {
         let (dir, mut members) = (tempfile::tempdir().unwrap(), Members::default());
-        members.on_view(View { number: 1, incarnation: 0, serving: &[(1, 1)], members: &[1], leaving: &[], copies: 2 });
+        members.on_view(View {
+            number: 1,
+            incarnation: 0,
+            serving: &[(1, 1)],
+            members: &[1],
+            copies: 2,
+            ..View::default()
+        });
         let (session, first) = (members.session_of(1).unwrap(), std::iter::once(0..BLOCK));
         let named = Named { unadopted: first.clone().collect(), ..Named::default() };
         let holding = Holding::start(1, dir.path(), named, Pins::default()).unwrap();

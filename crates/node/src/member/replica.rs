@@ -80,10 +80,12 @@ impl Replica for StoreReplica {
         if self.shared.has_unadopted.load(Relaxed) {
             held.needed = members.ids().filter(|id| members.is_leaving(*id)).collect();
             (held.fewest_copies, held.last_holders) = (held.fewest_copies.min(1), held.needed.clone());
+            held.fewest_zones = held.fewest_zones.min(1);
         }
         Holdings {
             view: members.view(),
             fewest_copies: held.fewest_copies,
+            fewest_zones: held.fewest_zones,
             fewest_made: held.fewest_made,
             needed: held.needed,
             last_holders: held.last_holders,

@@ -95,9 +95,9 @@ pub enum Proposed {
 }
 
 impl Placement {
-    /// A member holds what it takes delivery of, so one that is full or leaving gives its conversations up.
+    /// A member holds what it takes delivery of, so one that is full, slow or leaving gives its conversations up.
     pub fn can_own_conversations(&self, member: MemberId) -> bool {
-        !self.members.is_full(member) && !self.members.is_leaving(member)
+        !self.members.is_full(member) && !self.members.is_slow(member) && !self.members.is_leaving(member)
     }
 }
 

@@ -39,7 +39,14 @@ impl Office {
     }
 
     fn on_view(&mut self, number: u32, serving: &[(MemberId, u32)]) {
-        self.members.on_view(View { number, incarnation: 0, serving, members: &[1, 2, 3], leaving: &[], copies: 2 });
+        self.members.on_view(View {
+            number,
+            incarnation: 0,
+            serving,
+            members: &[1, 2, 3],
+            copies: 2,
+            ..View::default()
+        });
     }
 
     fn add(&mut self) -> Address {

@@ -48,7 +48,7 @@ impl Shelf for Copies {
 /// Two that serve, and whose copies count.
 fn verified_members() -> Members {
     let (mut members, serving) = (Members::default(), &[(1, 1), (2, 1)]);
-    members.on_view(View { number: 1, incarnation: 0, serving, members: &[1, 2], leaving: &[], copies: 2 });
+    members.on_view(View { number: 1, incarnation: 0, serving, members: &[1, 2], copies: 2, ..View::default() });
     [1, 2].into_iter().for_each(|id| members.set_verified(id, true));
     members
 }

@@ -68,6 +68,9 @@ impl World {
             }
         }
         let fewest = usize::from(census.holdings(members).fewest_copies);
+        if usize::from(census.holdings(members).fewest_zones) < members.zones_wanted() {
+            return Err(format!("repair has left copies in one zone: {members:?}"));
+        }
         if fewest < members.copies_wanted() || !self.group.leaving.is_empty() || self.miscounted(|_| false).is_some() {
             return Err(format!("repair has stopped at {fewest} copies: {members:?}"));
         }

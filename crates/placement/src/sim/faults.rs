@@ -10,6 +10,10 @@ impl World {
         let Some(member) = self.rng.choice(&self.group.members).copied() else { return Ok(()) };
         let longest = [1_000, 5_000, 45_000][self.rng.usize(..3)];
         let back_at = self.now + Duration::from_millis(self.rng.u64(..longest));
+        if self.has_zones && self.rng.u8(..3) == 0 {
+            self.move_or_lose_zone(member, back_at);
+            return Ok(());
+        }
         match self.rng.u8(..16) {
             0 | 1 => self.cut_power(member, back_at),
             2 => (self.machine(member).process, self.machine(member).back_at) = (None, back_at),
@@ -42,6 +46,19 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    fn move_or_lose_zone(&mut self, member: MemberId, back_at: Duration) {
+        let members = self.truth.members.clone();
+        let zones = usize::from(self.truth.census().holdings(&members).fewest_zones).min(members.zones_wanted());
+        if self.rng.bool() {
+            self.group.zones.insert(member, self.rng.char('a'..='c').into());
+            self.log_view();
+        } else if zones > 1 && !self.has_unnoticed_loss() {
+            self.reached.insert("zone lost");
+            let zone = members.ids().filter(|id| members.zone_of(*id) == members.zone_of(member));
+            zone.for_each(|member| self.lose_disk(member, back_at));
+        }
     }
 
     fn machine(&mut self, member: MemberId) -> &mut Machine {

@@ -25,6 +25,7 @@ pub struct Group {
     pub members: Vec<MemberId>,
     pub leaving: Vec<MemberId>,
     pub copies: u8,
+    pub zones: BTreeMap<MemberId, String>,
 }
 
 pub enum Entry {
@@ -61,10 +62,21 @@ impl Database {
     pub fn apply(&mut self, entry: &Entry, events: &mut Vec<Event>) -> bool {
         self.applied += 1;
         let (manifest, operation) = match entry {
-            Entry::View(Group { view, incarnation, serving, members, leaving, copies }) => {
+            Entry::View(Group { view, incarnation, serving, members, leaving, copies, zones }) => {
                 let serving: Vec<_> = serving.iter().map(|(member, (since, _))| (*member, *since)).collect();
                 let (number, incarnation, copies) = (*view, *incarnation, *copies);
-                self.members.on_view(View { number, incarnation, serving: &serving, members, leaving, copies });
+                let (serving, zones) = (&serving[..], &Vec::from_iter(zones.clone())[..]);
+                self.members.on_view(View {
+                    number,
+                    incarnation,
+                    serving,
+                    members,
+                    leaving,
+                    copies,
+                    zones,
+                    least_zones: 2,
+                    slow: &[],
+                });
                 return true;
             }
             Entry::Proposal { manifest, operation, .. } => (manifest, operation),

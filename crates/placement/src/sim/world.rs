@@ -10,6 +10,8 @@ use std::time::Duration;
 
 pub type Verdict<T = ()> = Result<T, String>;
 
+/// Seeds from here on put the members in zones, move them, and lose whole zones.
+pub const WITH_ZONES: u64 = 1_000_000_000;
 const TICK: Duration = Duration::from_millis(250);
 const FAULTS_END: Duration = Duration::from_secs(70);
 const LONGEST_HEALING: Duration = Duration::from_secs(150);
@@ -57,6 +59,7 @@ pub struct World {
     blobs_made: u64,
     /// Of a hundred messages between members, so many take long or are lost.
     pub bad_percent: u8,
+    pub has_zones: bool,
 }
 
 /// Gives the rare cases that the run reached.
@@ -100,6 +103,7 @@ impl World {
             serial,
             blobs_made,
             bad_percent,
+            has_zones: seed >= WITH_ZONES,
         };
         (0..size).for_each(|_| world.add_member());
         world.choose_copies();
@@ -111,6 +115,7 @@ impl World {
         let id = self.machines.keys().next_back().map_or(1, |last| last + 1);
         self.machines.insert(id, Machine::default());
         self.group.members.push(id);
+        self.group.zones.extend(self.has_zones.then(|| (id, self.rng.char('a'..='c').into())));
         let delay = Duration::from_millis(self.rng.u64(..250));
         self.post(delay, (id, 0), Event::Tick);
     }

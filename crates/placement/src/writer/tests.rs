@@ -7,7 +7,7 @@ const MS: Duration = Duration::from_millis(1);
 fn writer() -> Writer {
     let (mut members, mut writer) = (Members::default(), Writer::new(1));
     let serving = &[(1, 1), (2, 1), (3, 1)];
-    members.on_view(View { number: 1, incarnation: 0, serving, members: &[1, 2, 3], leaving: &[], copies: 2 });
+    members.on_view(View { number: 1, incarnation: 0, serving, members: &[1, 2, 3], copies: 2, ..View::default() });
     writer.on_members(Duration::ZERO, &members, true);
     writer
 }

@@ -9,7 +9,7 @@ use crate::{Owner, Result};
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Exposure;
-use splitmesh_placement::{MemberId, Members};
+use splitmesh_placement::{EarlierMembers, MemberId};
 pub use splitmesh_protocol::store::{
     Account, Carriage, Contact, Deadline, EpochState, Era, Floor, KeyReturn, Lease, LeaseKey, Numbering, Progress,
     Round, Route,
@@ -160,7 +160,7 @@ pub enum Record {
     Replication { checkpoint: Vec<u8>, position: u64, view: u32, shard_map: ShardMap },
     Lease(LeaseKey, Lease),
     Watermark(OfficeId, Watermark),
-    Members(MemberId, Members),
+    Members(MemberId, EarlierMembers),
     UnsignedUntil(Time),
     KeyReturn(KeyReturn),
 }

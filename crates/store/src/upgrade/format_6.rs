@@ -207,7 +207,7 @@ fn record(old: old::Record) -> Option<Record> {
         old::Record::Watermark(peer, old::Watermark { floor, above }) => {
             Record::Watermark(peer, splitmesh_protocol::store::Watermark { floor, above, ..Default::default() })
         }
-        old::Record::Members(member, members) => Record::Members(member, members),
+        old::Record::Members(member, members) => Record::Members(member, members.into()),
         old::Record::UnsignedUntil(_) => return None,
         old::Record::KeyReturn(key_return) => Record::KeyReturn(key_return),
     })

@@ -5,8 +5,10 @@ use super::format::{Day, FORMAT, Footer, Header, Period};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use splitmesh_api::{AuditCoverage, AuditEntry};
+use splitmesh_flow::Ledger;
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::{OfficeEntry, OfficeId, PublicKey, Roster};
+use splitmesh_sharing::Shape;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
@@ -22,7 +24,9 @@ pub struct Checked {
     pub made_on: Option<Day>,
     #[serde(skip)]
     pub coverage: Option<AuditCoverage>,
+    /// Those of rescues too.
     pub ledgers: u64,
+    pub rescues: u64,
     pub signature: Signature,
     #[serde(skip)]
     pub breaches: Vec<Breach>,
@@ -60,7 +64,7 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
     let office = header.office.map(|id| roster.office(id).context("the roster lacks its office; use a newer roster"));
     let office = office.transpose()?;
 
-    let (mut hasher, mut ledgers, mut breaches) = (blake3::Hasher::new(), 0, Vec::new());
+    let (mut hasher, mut ledgers, mut rescues, mut breaches) = (blake3::Hasher::new(), 0, 0, Vec::new());
     let mut marks = Marks::new(header.office, header.as_of);
     hasher.update(&first);
     let footer: Footer = loop {
@@ -76,9 +80,8 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
         }
         ledgers += 1;
         let entry: AuditEntry = serde_json::from_slice(&line).with_context(|| format!("line {}", ledgers + 1))?;
-        let id = entry.id.clone();
-        let fault = judge(entry, header.office, roster).err();
-        breaches.extend(fault.map(|reason| Breach { id, reason: reason.to_string() }));
+        rescues += entry.rescues.len() as u64;
+        breaches.extend(judge(entry, header.office, roster));
     };
     ensure!(footer.ledgers == ledgers, "it should hold {} ledgers, and holds {ledgers}", footer.ledgers);
     let goes_on = source.bytes().find(|byte| !byte.as_ref().is_ok_and(u8::is_ascii_whitespace)).transpose()?.is_some();
@@ -93,7 +96,8 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
         period: header.period,
         made_on: header.made_on,
         coverage: header.coverage,
-        ledgers,
+        ledgers: ledgers + rescues,
+        rescues,
         signature,
         breaches,
         marks,
@@ -110,13 +114,29 @@ fn signer_among(office: &OfficeEntry, is_by: impl Fn(&PublicKey) -> bool) -> Sig
 }
 
 /// The office's own figure for the exposure is not used.
-fn judge(entry: AuditEntry, exporter: Option<OfficeId>, roster: &Roster) -> Result<()> {
-    let id: MessageId = entry.id.parse().map_err(|_| anyhow!("its id is malformed"))?;
+fn judge(entry: AuditEntry, exporter: Option<OfficeId>, roster: &Roster) -> Vec<Breach> {
+    let id = match judge_id(&entry.id, exporter, roster) {
+        Ok(id) => id,
+        Err(reason) => return vec![Breach { id: entry.id, reason: reason.to_string() }],
+    };
+    let rescues = entry.rescues.into_iter().map(|rescue| Some((rescue.ledger, rescue.shape)));
+    let breach = |(rescue, sharing)| {
+        let reason = judge_sharing(sharing, roster).err()?.to_string();
+        Some(Breach { id: id.name_of_rescue(rescue), reason })
+    };
+    [entry.ledger.zip(entry.shape)].into_iter().chain(rescues).enumerate().filter_map(breach).collect()
+}
+
+fn judge_id(id: &str, exporter: Option<OfficeId>, roster: &Roster) -> Result<MessageId> {
+    let id: MessageId = id.parse().map_err(|_| anyhow!("its id is malformed"))?;
     ensure!(exporter.is_none_or(|exporter| exporter == id.from), "it is not from the office that exported it");
     let both_listed = roster.office(id.from).is_some() && roster.office(id.to).is_some();
     ensure!(both_listed, "the roster does not list its sender or recipient; use a newer roster");
-    let (ledger, shape) =
-        entry.ledger.zip(entry.shape).context("the office's copy is damaged, so it proves nothing")?;
+    Ok(id)
+}
+
+fn judge_sharing(sharing: Option<(Ledger, Shape)>, roster: &Roster) -> Result<()> {
+    let (ledger, shape) = sharing.context("the office's copy is damaged, so it proves nothing")?;
     let fits = (shape.n, shape.z, shape.k) == (ledger.n(), ledger.z(), ledger.k());
     ensure!(fits, "the message was shared with another n, z or k than its ledger's");
     ledger.check(roster.rules())?;

@@ -5,14 +5,14 @@ use crate::error::Result;
 use crate::listing::{self, Page, Source};
 use crate::messages;
 use crate::params::Query;
-use crate::types::{AuditArrival, AuditCoverage, AuditEntry, AuditMoment, AuditReceived, Message};
+use crate::types::{AuditArrival, AuditCoverage, AuditEntry, AuditMoment, AuditReceived, AuditRescue, Message};
 use crate::{Api, App};
 use axum::Json;
 use axum::response::Response;
 use serde::Deserialize;
 use splitmesh_protocol::Time;
 use splitmesh_protocol::store::EpochState;
-use splitmesh_store::{Error, Filter, SentRow, Totals};
+use splitmesh_store::{Error, Filter, LedgerRow, SentRow, Totals};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -69,14 +69,23 @@ impl Ledgers {
         let Message { id, to, state, cursor, accepted_at, exposure: Some(exposure), .. } = view else {
             return Ok(None);
         };
-        let stored = match self.0.office.reader().ledger(row) {
-            Err(Error::Damaged(_) | Error::Lost(_)) => None,
+        let stored = match self.0.office.reader().ledgers(row) {
+            Err(Error::Damaged(_) | Error::Lost(_)) => Vec::new(),
             stored => stored?,
         };
-        let sharing = stored.as_ref().map(|stored| format!("{:016x}", stored.sharing.0));
-        let (shape, ledger) = stored.map(|stored| (stored.shape, stored.ledger)).unzip();
+        let view = |LedgerRow { sharing, shape, ledger, .. }| AuditRescue {
+            sharing: format!("{:016x}", sharing.0),
+            shape,
+            ledger,
+        };
+        let mut sharings = stored.into_iter().map(view);
+        let (sharing, shape, ledger) = sharings
+            .next()
+            .map(|first| (Some(first.sharing), Some(first.shape), Some(first.ledger)))
+            .unwrap_or_default();
+        let rescues = sharings.collect();
         let keyed_by = latest_date(totals, row.settled_at().unwrap_or(totals.running_time));
-        Ok(Some(AuditEntry { id, to, state, cursor, accepted_at, keyed_by, exposure, sharing, shape, ledger }))
+        Ok(Some(AuditEntry { id, to, state, cursor, accepted_at, keyed_by, exposure, sharing, shape, ledger, rescues }))
     }
 }
 

@@ -142,6 +142,7 @@ fn sending_metrics(metrics: &mut Metrics, office: &OfficeStatus) {
         .counter("splitmesh_keyed_messages_total", "Messages given a key and a ledger.", counters.messages_keyed)
         .counter("splitmesh_received_messages_total", "Messages rebuilt from shares.", counters.messages_received)
         .counter("splitmesh_repairs_total", "Rounds of sending missing shares.", counters.repairs)
+        .counter("splitmesh_rescues_total", "Messages shared afresh, as their lanes had gone.", counters.rescues)
         .counter("splitmesh_evictions_total", "Partial messages dropped to make room.", counters.evictions);
 }
 

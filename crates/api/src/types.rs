@@ -204,7 +204,7 @@ pub struct Collection {
     pub rejected: Option<String>,
 }
 
-/// `sharing`, `shape` and `ledger` are null if the stored ledger fails its checksum.
+/// `sharing`, `shape` and `ledger` are null if a stored ledger fails its checksum.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AuditEntry {
     pub id: String,
@@ -218,6 +218,16 @@ pub struct AuditEntry {
     pub sharing: Option<String>,
     pub shape: Option<Shape>,
     pub ledger: Option<Ledger>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rescues: Vec<AuditRescue>,
+}
+
+/// A further sharing of a message, under a key of its own.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AuditRescue {
+    pub sharing: String,
+    pub shape: Shape,
+    pub ledger: Ledger,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -28,6 +28,7 @@ const SAMPLES_AT_FULL_RATE: u64 = 128;
 pub struct Observation {
     pub id: MessageId,
     pub sharing: Incarnation,
+    pub rescue: u8,
     pub index: u16,
     pub n: u16,
     pub z: u16,
@@ -175,10 +176,22 @@ impl<M: Machine + KnowsMembers> Tap<M> {
             let end = width.min(column + share_len as usize).max(column);
             let fresh = in_stock.clamp(column, end);
             let bytes = data.get(fresh.saturating_sub(left_out)..end.saturating_sub(left_out)).unwrap_or(data);
-            let (sharing, stocked) = (manifest.sharing, (fresh - column) as u16);
+            let (sharing, rescue, stocked) = (manifest.sharing, manifest.rescue, (fresh - column) as u16);
             let digest = FxBuildHasher.hash_one(bytes) as u32;
             let head = bytes.first_chunk().copied().filter(|_| index < KEY_SHARES);
-            self.observations.push_back(Observation { id, sharing, index, n, z, k, stripe, stocked, digest, head });
+            self.observations.push_back(Observation {
+                id,
+                sharing,
+                rescue,
+                index,
+                n,
+                z,
+                k,
+                stripe,
+                stocked,
+                digest,
+                head,
+            });
         }
     }
 

@@ -152,6 +152,13 @@ pub struct MessageId {
     pub seq: u64,
 }
 
+impl MessageId {
+    /// Its own id for its first sharing, which is rescue zero.
+    pub fn name_of_rescue(self, rescue: usize) -> String {
+        if rescue == 0 { self.to_string() } else { format!("{self}-r{rescue}") }
+    }
+}
+
 impl fmt::Display for MessageId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}-{:016x}-{}", self.from.0, self.to.0, self.incarnation.0, self.seq)

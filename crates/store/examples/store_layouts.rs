@@ -193,7 +193,10 @@ fn plan() -> Result<(Keying, Exposure)> {
     let request = Request { rules, sender: &ends, recipient: &ends, payload_len, kbit_s: None, seed: 1 };
     let Ok(ledger) = Planner::default().plan(&request) else { bail!("120 relays have no plan") };
     let (shape, exposure) = (Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len)?, ledger.exposure(rules));
-    Ok((Keying { sharing: Incarnation(1), shape, ledger: ledger.into(), key: Key::from_bytes(Vec::new()) }, exposure))
+    Ok((
+        Keying { sharing: Incarnation(1), rescue: 0, shape, ledger: ledger.into(), key: Key::from_bytes(Vec::new()) },
+        exposure,
+    ))
 }
 
 /// The mission's sizes: log-normal around 32 KB, from 4 KB to 2 MB.

@@ -45,7 +45,7 @@ impl Reading<'_> {
             Err(error) if self.bodies.is_a_members() => return Err(error.at_this_member_alone()),
             ledger => ledger?,
         };
-        Ok((content, Some(Keying { sharing, shape, ledger, key })))
+        Ok((content, Some(Keying { sharing, rescue: row.message.rescues, shape, ledger, key })))
     }
 }
 

@@ -56,7 +56,7 @@ pub enum Subject {
     Outgoing(MessageId),
     SharedBody(MessageId),
     /// With its sharing.
-    Key(MessageId, Incarnation),
+    Key(MessageId, Incarnation, u8),
     Incoming(MessageId),
     Document(String),
 }
@@ -65,7 +65,7 @@ impl fmt::Display for Subject {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Outgoing(id) | Self::SharedBody(id) => write!(out, "sent message {id}"),
-            Self::Key(id, _) => write!(out, "the key of sent message {id}"),
+            Self::Key(id, ..) => write!(out, "the key of sent message {id}"),
             Self::Incoming(id) => write!(out, "received message {id}"),
             Self::Document(name) => write!(out, "document {name}"),
         }
@@ -101,7 +101,9 @@ impl HasPieces for OutboxRow {
         }
         move_content(&mut self.content, Subject::Outgoing(id), mover)?;
         self.shared_body.iter_mut().try_for_each(|body| move_bytes(body, Subject::SharedBody(id), mover))?;
-        self.keying.iter_mut().try_for_each(|it| move_bytes(&mut it.key, Subject::Key(id, it.sharing), mover))
+        self.keying
+            .iter_mut()
+            .try_for_each(|it| move_bytes(&mut it.key, Subject::Key(id, it.sharing, self.message.rescues), mover))
     }
 }
 
@@ -172,7 +174,7 @@ impl Database {
             Ok(piece.body)
         };
         match wanted {
-            Subject::Outgoing(id) | Subject::SharedBody(id) | Subject::Key(id, _) => {
+            Subject::Outgoing(id) | Subject::SharedBody(id) | Subject::Key(id, ..) => {
                 self.sent(*id)?.map(|mut row| row.move_pieces(look))
             }
             Subject::Incoming(id) => self.in_inbox(*id)?.map(|mut row| row.move_pieces(look)),

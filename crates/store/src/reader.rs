@@ -6,7 +6,7 @@ use crate::database::{Database, blob, for_each};
 use crate::disk::Disk;
 use crate::documents::Document;
 use crate::history::{self, SPAN, Settled};
-use crate::rows::{Filed, InboxRow, LedgerRow, OutboxRow, Record, SentRow, Totals, as_column};
+use crate::rows::{Filed, InboxRow, LastLedger, LedgerRow, OutboxRow, Record, SentRow, Totals, as_column};
 use crate::{Copies, Error, Filter, Locator, Peers, Result, outbox_reading};
 use rusqlite::{OptionalExtension, params};
 use splitmesh_placement::MemberId;
@@ -191,16 +191,21 @@ impl Reader {
         self.sent_envelope(row)?.filename
     }
 
-    pub fn ledger(&self, of: &SentRow) -> Result<Option<LedgerRow>> {
+    /// A message's first ledger, and then each rescue's.
+    pub fn ledgers(&self, of: &SentRow) -> Result<Vec<LedgerRow>> {
         let _snapshot = self.db.unchecked_transaction()?;
         if let Some(row) = self.db.sent_by_order(of.order)? {
-            return self.db.ledger_of(&row);
+            return LastLedger::default().all_of(&self.db, &row);
         }
         let mut unpacked = self.last_unpacked.borrow_mut();
         if unpacked.iter().all(|message| message.row.id != of.id) {
             *unpacked = history::messages(&self.db, of.order / SPAN)?;
         }
-        Ok(unpacked.iter().find(|message| message.row.id == of.id).and_then(|message| message.ledger.clone()))
+        Ok(unpacked
+            .iter()
+            .find(|message| message.row.id == of.id)
+            .map(|message| message.ledgers.clone())
+            .unwrap_or_default())
     }
 
     pub fn list_inbox(&self, filter: InboxFilter, limit: usize) -> Result<Vec<InboxRow>> {

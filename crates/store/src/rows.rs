@@ -83,10 +83,28 @@ pub struct OutboxRow {
 pub struct StoredKeying {
     pub sharing: Incarnation,
     pub shape: Shape,
+    /// Of the message's first sharing.
     pub exposure: Exposure,
     pub key: Extent,
     /// Its train's row in `ledgers`.
     pub ledger: u64,
+    /// If this is a rescue, the sharings before it. Their keys are erased.
+    pub earlier: Vec<StoredSharing>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StoredSharing {
+    pub sharing: Incarnation,
+    pub shape: Shape,
+    pub ledger: u64,
+}
+
+impl StoredKeying {
+    /// The first, and then each rescue.
+    pub fn sharings(&self) -> impl Iterator<Item = StoredSharing> {
+        let Self { sharing, shape, ledger, .. } = *self;
+        self.earlier.iter().copied().chain([StoredSharing { sharing, shape, ledger }])
+    }
 }
 
 impl OutboxRow {
@@ -259,6 +277,14 @@ impl LastLedger {
         let last = self.0.take().filter(|(last, _)| *last == number);
         let ledger = last.map_or_else(|| db.ledger(number).map(Arc::new), |(_, ledger)| Ok(ledger))?;
         Ok(self.0.insert((number, ledger)).1.clone())
+    }
+
+    /// The first, and then each rescue's.
+    pub fn all_of(&mut self, db: &Database, row: &OutboxRow) -> Result<Vec<LedgerRow>> {
+        let read = |StoredSharing { sharing, shape, ledger }| {
+            Ok(LedgerRow { id: row.message.id, sharing, shape, ledger: (*self.get(db, ledger)?).clone() })
+        };
+        row.keying.iter().flat_map(StoredKeying::sharings).map(read).collect()
     }
 }
 
@@ -519,15 +545,10 @@ impl Database {
         found.map(|(_, ledger)| ledger).ok_or_else(|| Error::lost("a ledger is missing"))
     }
 
-    /// It is numbered by the order of the first of its `users`.
+    /// It is numbered by the order of the first of its `users`, with a rescue's number above that.
     pub fn insert_ledger(&self, number: u64, users: usize, ledger: &Ledger) -> Result<()> {
         let row = self.cipher.seal(&(number, ledger));
         self.change("INSERT INTO ledgers VALUES (?, ?, ?)", (number, users, row)).map(drop)
-    }
-
-    pub fn ledger_of(&self, row: &OutboxRow) -> Result<Option<LedgerRow>> {
-        let Some(StoredKeying { sharing, shape, ledger, .. }) = row.keying else { return Ok(None) };
-        Ok(Some(LedgerRow { id: row.message.id, sharing, shape, ledger: self.ledger(ledger)? }))
     }
 
     pub fn insert<T: Filed>(&self, row: &T) -> Result<()> {

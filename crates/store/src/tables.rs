@@ -181,14 +181,17 @@ impl Tables for Commit<'_> {
 
     fn insert_keyings(&mut self, keyed: Vec<(OutboxRow, &Keying)>, exposure: &Exposure) -> Result<()> {
         let Some((first, keying)) = keyed.first() else { return Ok(()) };
-        let ledger = first.message.order;
+        let ledger = u64::from(keying.rescue) << 55 | first.message.order;
         self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
         for (mut row, Keying { sharing, shape, key, .. }) in keyed {
             self.note_outgoing(&row.message);
             let kept = row.message.has_content().then(|| self.write_bytes(Bytes::from_owner(key.clone())));
             let key = kept.transpose()?.unwrap_or_default();
-            row.keying =
-                Some(StoredKeying { sharing: *sharing, shape: *shape, exposure: exposure.clone(), key, ledger });
+            let last = row.keying.take();
+            self.freed.extend(last.as_ref().filter(|_| row.message.has_content()).map(|last| last.key.bytes()));
+            let earlier = last.iter().flat_map(StoredKeying::sharings).collect();
+            let exposure = last.map_or_else(|| exposure.clone(), |last| last.exposure);
+            row.keying = Some(StoredKeying { sharing: *sharing, shape: *shape, exposure, key, ledger, earlier });
             self.rewrite(&row)?;
         }
         Ok(())

@@ -146,7 +146,7 @@ fn pass(store: &mut Store, time: Duration) {
 fn everything(store: &Store) -> Vec<super::history::Settled> {
     let reader = store.reader().unwrap();
     let rows = reader.list_sent(Filter::default(), 1 << 20).unwrap();
-    rows.into_iter().map(|row| super::history::Settled::new(row.clone(), reader.ledger(&row).unwrap())).collect()
+    rows.into_iter().map(|row| super::history::Settled::new(row.clone(), reader.ledgers(&row).unwrap())).collect()
 }
 
 fn key_bytes(id: MessageId) -> Vec<u8> {
@@ -169,8 +169,13 @@ fn key_train(ids: &[MessageId]) -> Command {
     });
     let (ledger, exposure) = PLAN.clone();
     let shape = Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len(&Envelope::default(), 0)).unwrap();
-    let keying =
-        |id| Keying { sharing: sharing(id), shape, ledger: ledger.clone(), key: Key::from_bytes(key_bytes(id)) };
+    let keying = |id| Keying {
+        sharing: sharing(id),
+        rescue: 0,
+        shape,
+        ledger: ledger.clone(),
+        key: Key::from_bytes(key_bytes(id)),
+    };
     Command::Key { keyings: ids.iter().map(|&id| (id, keying(id))).collect(), exposure }
 }
 

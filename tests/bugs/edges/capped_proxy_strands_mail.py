@@ -1,4 +1,3 @@
-# Expected to fail at times: failed as `stranded`
 """An office's proxy allows it 42 connections, of 120 relays. Mail is sent to it just after each of its restarts.
 
 --control: the proxy has no limit.
@@ -17,9 +16,8 @@ def test():
     for _ in range(12):
         a.restart()
         ids = [b.send(a, os.urandom(size)) for size in (10, 5000, 70000)]
-        if not within(lambda: all(b.state(id) == "delivered" for id in ids), 10):
-            within(lambda: all(b.state(id) in ("delivered", "failed") for id in ids), 150)
-            return ("failed", "stranded") in b.fates(ids) and "mail failed as `stranded`, though all relays are up"
+        if not within(lambda: all(b.state(id) == "delivered" for id in ids), 160):
+            return f"mail reads {b.fates(ids)}, though all relays are up"
 
 
 run(test)

@@ -15,6 +15,8 @@ const JAMMERS: usize = 6;
 const COALITION_RELAYS: usize = 20 + JAMMERS;
 /// The least that a safe plan needs outside its largest owner: the coalition's, the jammers' and one piece of message.
 const FEWEST_RELAYS: usize = COALITION_RELAYS + JAMMERS + 1;
+/// Each rescue waits twice as long as the last, so this many take a month.
+const MOST_RESCUES: usize = 24;
 
 pub fn check(rows: &Rows, record: &Record, history: &History, verdict: &mut Verdict) {
     let Some(owners) = owners_of_relays(rows.workload, record, verdict) else { return };
@@ -39,7 +41,12 @@ pub fn check(rows: &Rows, record: &Record, history: &History, verdict: &mut Verd
     }
     let mut judge = Judge { rows, record, history, verdict, usable_relays: FxHashMap::default() };
     messages.iter().for_each(|(id, seen)| judge.check_message(id, seen));
-    judge.check_coverage(&messages);
+    judge.check_rescues();
+    let mut with_rescues: BTreeMap<&str, Vec<Seen>> = BTreeMap::new();
+    for (id, seen) in messages {
+        with_rescues.entry(record.observed.message_of(id)).or_default().extend(seen);
+    }
+    judge.check_coverage(&with_rescues);
 }
 
 /// The most shares of one sharing that a coalition holds. `owners` is by `RelayRef`.
@@ -118,7 +125,7 @@ struct Judge<'a> {
 
 impl Judge<'_> {
     fn check_message(&mut self, id: &str, seen: &[Seen]) {
-        let row = self.rows.by_id.get(id).copied();
+        let row = self.rows.by_id.get(self.record.observed.message_of(id)).copied();
         self.check_shared_once(id, row, seen);
         let was_read = row.is_some_and(|row| self.verdict.read_ms[row].is_some());
         seen.iter().for_each(|seen| self.check_width(seen, was_read));
@@ -135,12 +142,27 @@ impl Judge<'_> {
         let message = row.map(|row| self.rows.message(row));
         let restores = match message {
             Some(message) => self.history.times_restored_with(message.from, message.at_ms),
-            None => self.ends_of_parcel(id).map_or(0, |(from, _)| self.history.times_restored_with(from, 0.0)),
+            None => self
+                .ends_of_parcel(self.record.observed.message_of(id))
+                .map_or(0, |(from, _)| self.history.times_restored_with(from, 0.0)),
         };
         if keys - 1 > restores {
             self.verdict.breach(Promise::Secrecy, format!("{id} was shared under {keys} keys"));
         } else {
             self.verdict.excused.shared_again += keys - 1;
+        }
+    }
+
+    fn check_rescues(&mut self) {
+        let (rescues, mut counts) = (self.record.observed.rescues(), BTreeMap::<_, usize>::new());
+        for (id, of) in rescues {
+            *counts.entry(of).or_default() += 1;
+            if rescues.contains_key(of) {
+                self.verdict.breach(Promise::WholeRecord, format!("{id} is a rescue of {of}, which is itself one"));
+            }
+        }
+        for (id, count) in counts.into_iter().filter(|(_, count)| *count > MOST_RESCUES) {
+            self.verdict.breach(Promise::Secrecy, format!("{id} was rescued {count} times"));
         }
     }
 

@@ -257,6 +257,33 @@ fn only_a_senders_restore_excuses_a_second_sharing() {
     expect(&[Promise::Secrecy], "", |case| case.see(&Sharing { z: 31, ..sharing(0, "first") }, "r0", 0));
 }
 
+/// The taps see too little of the first sharing to rebuild the message, and so many shares of its rescue.
+fn rescue(case: &mut Case, shares: u16) -> Sharing {
+    let rescue = Sharing { id: "m0-r1".into(), ..sharing(0, "first") };
+    case.observe_only(&sharing(0, "first"), 48);
+    case.record.observed.note_rescue(&rescue.id, "m0");
+    (0..shares).for_each(|index| case.see(&rescue, &format!("r{}", index + 1), index));
+    rescue
+}
+
+#[test]
+fn a_rescue_is_judged_as_a_sharing_of_its_own() {
+    assert_eq!(expect(&[], "", |case| _ = rescue(case, 72)).exposures.len(), 2);
+    expect(&[Promise::WholeRecord], "", |case| _ = rescue(case, 48));
+    let spoil = |promise, fault: fn(&mut Case, Sharing)| {
+        expect(&[promise], "", |case| {
+            let rescue = rescue(case, 72);
+            fault(case, rescue);
+        })
+    };
+    spoil(Promise::Secrecy, |case, rescue| case.see(&rescue, "r1", 1));
+    spoil(Promise::Secrecy, |case, rescue| case.spread(&Sharing { sharing: "second".into(), ..rescue }, 72));
+    spoil(Promise::Secrecy, |case, _| {
+        (2..30).for_each(|nth| case.record.observed.note_rescue(&format!("m0-r{nth}"), "m0"))
+    });
+    spoil(Promise::WholeRecord, |case, rescue| case.record.observed.note_rescue("child", &rescue.id));
+}
+
 /// Shows the taps the first shares of `row`, as the real code makes them from the key that `key_seed` gives.
 fn share_out(case: &mut Case, row: usize, n: u16, key_seed: u64) {
     let (shape, mut body) = (Shape::new(n, 32, 34, 5000).unwrap(), [0; 4000]);
@@ -295,7 +322,8 @@ fn a_key_used_twice_or_a_share_that_changes_breaks_promise_3_in_either_codec() {
 fn spend(case: &mut Case, seq: u64, start: u64) -> Spending {
     let (id, sharing) = (format!("0-1-0000000000000007-{seq}").parse().unwrap(), Incarnation(7));
     let spending = Spending { id, sharing, n: 72, z: 32, k: 34, start, columns: 100, rows: (1..=32).collect() };
-    (32..72).for_each(|index| case.see(&Sharing::new(id, sharing, [72, 32, 34]), &format!("r{index}"), index));
+    let seen = Sharing { id: spending.id.to_string(), ..self::sharing(0, "0000000000000007") };
+    (32..72).for_each(|index| case.see(&seen, &format!("r{index}"), index));
     let relay = case.record.observed.relay("r32").unwrap();
     case.record.observed.note_stock(relay, StockEvent::Spent(spending.clone()));
     spending

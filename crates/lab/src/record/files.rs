@@ -17,6 +17,7 @@ const MAYBE_DELIVERED: [&str; 1] = ["maybe_delivered"];
 const REDELIVERED: [&str; 1] = ["redelivered"];
 const OBSERVED: [&str; 6] = ["relay", "id", "sharing", "index", "z", "k"];
 const SHARINGS: [&str; 3] = ["id", "sharing", "n"];
+const RESCUES: [&str; 2] = ["id", "of"];
 const SHARES: [&str; 7] = ["id", "sharing", "index", "stripe", "stocked", "digest", "head"];
 const STOCK: [&str; 8] = ["relay", "from", "to", "incarnation", "start", "columns", "row", "head"];
 const SPENT: [&str; 8] = ["id", "sharing", "n", "z", "k", "start", "columns", "rows"];
@@ -111,6 +112,7 @@ fn write_observed(observed: &Observed, dir: &Path) -> Result<()> {
         (id, sharing, bytes.index, bytes.stripe, bytes.stocked, bytes.digest, bytes.head.map(hex::encode))
     });
     table::write(&dir.join("shares.csv"), &SHARES, shares)?;
+    table::write(&dir.join("rescues.csv"), &RESCUES, observed.rescues())?;
     write_stock(observed, dir)?;
     let samples = observed.samples().iter().map(|sample| (sample.kind, hex::encode(&sample.bytes)));
     table::write(&dir.join("samples.csv"), &SAMPLES, samples)?;
@@ -142,6 +144,12 @@ fn read_observed(dir: &Path) -> Result<Observed> {
             Ok(())
         })?;
         observed.set_widths(|each| widths.get(&(each.id.clone(), each.sharing.clone())).copied());
+    }
+    if dir.join("rescues.csv").exists() {
+        table::read(&dir.join("rescues.csv"), RESCUES, |[id, of]| {
+            observed.note_rescue(id, of);
+            Ok(())
+        })?;
     }
     if dir.join("shares.csv").exists() {
         read_share_bytes(&dir.join("shares.csv"), &mut observed)?;

@@ -7,6 +7,7 @@ use anyhow::Context;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::{Incarnation, MessageId};
+use std::collections::BTreeMap;
 
 /// One message under one key.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -17,12 +18,6 @@ pub struct Sharing {
     pub k: u16,
     /// How many shares there are. `observed.csv` has no such column, so it is kept in `sharings.csv`.
     pub n: Option<u16>,
-}
-
-impl Sharing {
-    pub fn new(id: MessageId, sharing: Incarnation, [n, z, k]: [u16; 3]) -> Self {
-        Self { id: id.to_string(), sharing: format!("{:016x}", sharing.0), z, k, n: Some(n) }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,6 +42,8 @@ pub struct ShareBytes {
 pub struct Observed {
     relays: Vec<String>,
     sharings: Vec<Sharing>,
+    /// By each rescue's id, that of its message.
+    rescues: BTreeMap<String, String>,
     sightings: Vec<Sighting>,
     share_bytes: Vec<ShareBytes>,
     samples: Vec<Sample>,
@@ -78,6 +75,34 @@ impl Observed {
         self.sharings.push(sharing.clone());
         self.sharing_refs.insert(sharing.clone(), new);
         new
+    }
+
+    /// A rescue has an id of its own.
+    pub fn sharing_of(
+        &mut self,
+        message: MessageId,
+        keyed_by: Incarnation,
+        rescue: u8,
+        [n, z, k]: [u16; 3],
+    ) -> SharingRef {
+        let id = message.name_of_rescue(rescue.into());
+        if rescue > 0 {
+            self.note_rescue(&id, &message.to_string());
+        }
+        self.sharing(&Sharing { id, sharing: format!("{:016x}", keyed_by.0), z, k, n: Some(n) })
+    }
+
+    pub fn note_rescue(&mut self, id: &str, of: &str) {
+        self.rescues.insert(id.to_owned(), of.to_owned());
+    }
+
+    pub fn rescues(&self) -> &BTreeMap<String, String> {
+        &self.rescues
+    }
+
+    /// The message that a sharing with this id carries.
+    pub fn message_of<'a>(&'a self, id: &'a str) -> &'a str {
+        self.rescues.get(id).map_or(id, String::as_str)
     }
 
     /// Repeats are kept, to count attempts.
@@ -121,6 +146,7 @@ impl Observed {
             self.stock.rows.insert((*row, *relays.get(usize::from(relay.0)).context("stock names no known relay")?));
         }
         self.stock.spendings.extend(other.stock.spendings.iter().cloned());
+        self.rescues.extend(other.rescues.clone());
         self.samples.extend_from_slice(&other.samples);
         Ok(())
     }
@@ -129,7 +155,7 @@ impl Observed {
     fn list_stock_under_its_messages(&mut self) {
         let (stock, mut spent) = (std::mem::take(&mut self.stock), FxHashSet::default());
         for spending @ &Spending { id, sharing, n, z, k, .. } in &stock.spendings {
-            let sharing = self.sharing(&Sharing::new(id, sharing, [n, z, k]));
+            let sharing = self.sharing_of(id, sharing, 0, [n, z, k]);
             spent.extend(stock.seen_of(spending).map(|(relay, index)| Sighting { sharing, relay, index }));
         }
         self.sightings.iter().for_each(|seen| _ = spent.remove(seen));

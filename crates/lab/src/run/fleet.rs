@@ -2,7 +2,7 @@
 
 use super::usage::{self, Usage};
 use crate::node::{Counters, Rig};
-use crate::record::{NodeUse, Record, Sharing};
+use crate::record::{NodeUse, Record};
 use crate::tap::{Entry, Observation};
 use crate::workload::{Node, Process, Workload};
 use anyhow::{Context, Result, bail};
@@ -175,9 +175,9 @@ impl Fleet {
             let relay = observed.relay(&node.name)?;
             for entry in node.rig.tapped().with_context(|| format!("cannot read the tap of {}", node.name))? {
                 match entry {
-                    Entry::Share(seen @ Observation { id, sharing, n, z, k, .. }) => {
-                        let name = || observed.sharing(&Sharing::new(id, sharing, [n, z, k]));
-                        let sharing = *known.entry((id, sharing, n, z, k)).or_insert_with(name);
+                    Entry::Share(seen @ Observation { id, sharing, rescue, n, z, k, .. }) => {
+                        let name = || observed.sharing_of(id, sharing, rescue, [n, z, k]);
+                        let sharing = *known.entry((id, sharing, rescue, n, z, k)).or_insert_with(name);
                         observed.observe(sharing, relay, &seen);
                     }
                     Entry::Stock(event) => observed.note_stock(relay, event),

@@ -147,7 +147,7 @@ pub struct Checker {
     furthest: FxHashMap<Channel, MessageId>,
     /// The serial of the latest that each queue has keyed, and the start of its recipient that was last met by then.
     furthest_keyed: FxHashMap<(Channel, Incarnation), (usize, u32)>,
-    sharings: FxHashMap<(MessageId, Incarnation), secrecy::Sharing>,
+    sharings: FxHashMap<secrecy::SharingId, secrecy::Sharing>,
     /// Samples of every key that was ever stored.
     key_samples: FxHashSet<u128>,
     stock: BTreeMap<OfficeId, stock::Stock>,

@@ -55,7 +55,9 @@ impl Thief {
         let incarnation = start.map_or(Incarnation(0), |start| start.incarnation);
         let (train, seqs) = (Train::new(vec![shape]).ok()?, vec![self.next_seq]);
         self.next_seq += 1;
-        Some(Manifest { incarnation, sharing: incarnation, seqs, train, spends: None, waiver: None }.encode())
+        Some(
+            Manifest { incarnation, sharing: incarnation, rescue: 0, seqs, train, spends: None, waiver: None }.encode(),
+        )
     }
 
     /// Sends about `bytes` of messages that decode, and asks for no credit.

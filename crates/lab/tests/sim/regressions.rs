@@ -170,17 +170,20 @@ fn a_cancelled_message_that_a_restore_revives_is_not_taken_for_one_that_needs_no
     sim.cancel(revived);
     act(&mut sim, [Action::Heal(office(SENDER))]);
     sim.run_for(seconds(30));
+    // A share that outlived the filter would finish the first message under the offer that leaves the second out.
+    act(&mut sim, [Action::Kill(office(SENDER))]);
+    sim.run_for(ms(200));
     act(&mut sim, [Action::Restore { office: SENDER }]);
     sim.set_filter(None);
     assert_all_delivered(&mut sim, minutes(1));
 }
 
 #[test]
-fn a_message_keyed_after_others_were_stranded_gets_its_own_wait_though_its_recipient_restarts() {
+fn a_message_keyed_behind_one_that_has_long_stalled_arrives_though_its_recipient_restarts() {
     let mut sim = network(2);
     keep_one_share_short(&mut sim);
-    let stranded = sim.send(SENDER, RECIPIENT, 100);
-    assert!(sim.run_until(minutes(5), |sim| sim.progress(stranded).is_some_and(Progress::is_settled)));
+    sim.send(SENDER, RECIPIENT, 100);
+    sim.run_for(minutes(2));
     let row = sim.send(SENDER, RECIPIENT, 100);
     sim.run_for(seconds(1));
     restart(&mut sim, RECIPIENT);

@@ -153,25 +153,3 @@ fn a_ledger_that_a_merger_breaks_sends_nothing_more_and_the_conversation_moves_o
     assert_eq!(rows_read(&sim), [first, last]);
     assert_no_breach(&mut sim);
 }
-
-#[test]
-fn messages_stranded_by_the_loss_of_two_operators_wait_once_for_all_and_later_mail_flows() {
-    let mut sim = up(&uniform_workload(12, 240, 2));
-    introduce(&mut sim);
-    keep_one_share_short(&mut sim);
-    let rows = send_many(&mut sim, 20, 100_000);
-    sim.run_for(seconds(5));
-    assert!(sim.unsettled(SENDER).all(|message| message.keyed));
-    act(&mut sim, [0, 1].map(Target::Operator).map(Action::Kill));
-    restart(&mut sim, RECIPIENT);
-    sim.set_filter(None);
-    let later = sim.send(SENDER, RECIPIENT, 1_000);
-    sim.run_for(minutes(1));
-    assert_eq!(sim.activity(rows[0]), Some(Activity::Waiting(Reason::Stalled)));
-    assert!(count_of(&sim, "stalled") > 0);
-    assert_read_within(&mut sim, later, minutes(3));
-    assert!(
-        rows.iter().all(|&row| matches!(sim.progress(row), Some(Progress::Failed { reason: Reason::Stranded, .. })))
-    );
-    assert_no_breach(&mut sim);
-}

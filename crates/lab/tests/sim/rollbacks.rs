@@ -225,7 +225,11 @@ fn retries_across_restarts_and_a_restore_expose_no_more_than_the_ledger() {
     assert_eq!(sim.readings().len(), 1);
     sim.set_filter(None);
     assert_all_delivered(&mut sim, minutes(2));
-    assert_eq!(sim.record().observed.sharings().len(), rows.len() + 1);
+    let observed = sim.record().observed;
+    let firsts = observed.sharings().iter().filter(|sharing| !observed.rescues().contains_key(&sharing.id));
+    assert_eq!(firsts.count(), rows.len() + 1);
+    // No start lasts the 24 s that a fourth rescue waits.
+    assert!(observed.rescues().len() <= 3 * rows.len());
 }
 
 #[test]

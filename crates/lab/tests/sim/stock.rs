@@ -203,3 +203,15 @@ fn a_machine_that_is_resumed_twice_uses_no_key_twice() {
     assert_eq!(key_bytes_in_common(OfficeConfig::default().key_ahead), 0);
     assert!(key_bytes_in_common(true) > 0, "the test cannot see stock that serves twice");
 }
+
+#[test]
+fn a_message_that_spent_stock_is_rescued_without_it() {
+    let mut sim = thin_network(120);
+    stock_up(&mut sim);
+    let spent = count_of(&sim, "message keyed with stock") + 1;
+    sim.send(SENDER, RECIPIENT, 300_000);
+    assert!(sim.run_until(seconds(1), |sim| count_of(sim, "message keyed with stock") == spent));
+    act(&mut sim, (0..4).map(Target::Operator).map(Action::Kill));
+    assert_all_delivered(&mut sim, seconds(5));
+    assert_eq!((count_of(&sim, "rescue"), count_of(&sim, "message keyed with stock")), (1, spent));
+}

@@ -2,8 +2,7 @@
 
 use crate::mailboxes::{await_held, recipient_away, workload};
 use crate::support::*;
-use splitmesh_lab::sim::uniform_workload;
-use splitmesh_lab::workload::{Action, Node, Target};
+use splitmesh_lab::workload::{Action, Node};
 
 #[test]
 #[should_panic(expected = "one machine held all of it")]
@@ -44,20 +43,4 @@ fn nothing_is_keyed_just_after_too_many_relays_have_fallen_silent() {
     sim.send(SENDER, RECIPIENT, 2_000);
     sim.run_for(seconds(1));
     assert!(sim.unsettled(SENDER).all(|message| !message.keyed), "it was keyed for dead relays");
-}
-
-#[test]
-#[should_panic(expected = "though a new plan works")]
-fn mail_under_way_outlasts_the_loss_of_two_operators() {
-    let mut sim = up(&uniform_workload(12, 240, 2));
-    introduce(&mut sim);
-    keep_one_share_short(&mut sim);
-    let row = sim.send(SENDER, RECIPIENT, 100_000);
-    sim.run_for(seconds(5));
-    act(&mut sim, [0, 1].map(Target::Operator).map(Action::Kill));
-    restart(&mut sim, RECIPIENT);
-    sim.set_filter(None);
-    let later = sim.send(SENDER, RECIPIENT, 1_000);
-    assert_read_within(&mut sim, later, minutes(5));
-    assert!(sim.wait_of(row).is_some(), "it failed, though a new plan works");
 }

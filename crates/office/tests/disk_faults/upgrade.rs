@@ -28,7 +28,10 @@ fn contents(dir: &Path) -> String {
     let (store, stored) = open(dir).unwrap();
     let (reader, mut found) = (store.reader().unwrap(), format!("{stored:?}"));
     for row in reader.list_sent(Filter::default(), 999).unwrap() {
-        found += &format!("{:?}", (row.id, row.progress, reader.ledger(&row).unwrap().map(|ledger| ledger.sharing)));
+        found += &format!(
+            "{:?}",
+            (row.id, row.progress, reader.ledgers(&row).unwrap().first().map(|ledger| ledger.sharing))
+        );
     }
     for &queue in stored.outbox.keys() {
         let loaded =

@@ -51,6 +51,7 @@ pub struct OfficeCounters {
     pub messages_keyed: u64,
     pub messages_received: u64,
     pub repairs: u64,
+    pub rescues: u64,
     pub evictions: u64,
     pub dropped_frames: u64,
 }

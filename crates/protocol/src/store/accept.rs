@@ -276,6 +276,7 @@ pub fn number<T: Tables>(
         sent_at_ms: network_time.unwrap_or(context.wall_clock).as_millis() as u64,
         deadline: Deadline::Running(context.now.saturating_add(draft.deadline)),
         keyed: false,
+        rescues: 0,
         progress: Progress::Pending,
         carriage: Carriage::Direct,
         charge,

@@ -33,20 +33,25 @@ pub fn key<T: Tables>(
         if matches!(before.progress, Progress::Withheld(_)) {
             continue;
         }
-        if before.keyed {
-            return Err(Inconsistent(format!("message {id} already has a ledger")).into());
+        if u16::from(keying.rescue) != u16::from(before.keyed) + u16::from(before.rescues) {
+            return Err(Inconsistent(format!(
+                "message {id} already has a ledger of this number, or lacks the one before"
+            ))
+            .into());
         }
         if !has_room {
             return Ok(vec![Change::NoRoomToKey(before.queue(), before.position)]);
         }
         let charge = Charge { key_len: keying.shape.key_len() as u32, ..before.charge };
-        *row.borrow_mut() = Outgoing { keyed: true, charge, ..before };
+        *row.borrow_mut() = Outgoing { keyed: true, rescues: keying.rescue, charge, ..before };
         recount(tables, Some(&before), row.borrow());
         keyed.push((row, keying));
     }
-    let Some(order) = keyed.last().map(|(row, _)| row.borrow().order) else { return Ok(Vec::new()) };
+    let Some(Outgoing { order, rescues, .. }) = keyed.last().map(|(row, _)| *row.borrow()) else {
+        return Ok(Vec::new());
+    };
     tables.insert_keyings(keyed, exposure)?;
-    Ok(vec![Change::Keyed(order)])
+    Ok(Vec::from_iter((rescues == 0).then_some(Change::Keyed(order))))
 }
 
 /// Brings all that is derived from the rows up to date with a new or changed one.

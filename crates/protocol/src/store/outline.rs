@@ -44,15 +44,21 @@ pub mod keyings {
     type Keyings = Vec<(MessageId, Keying)>;
 
     pub fn serialize<S: Serializer>(keyings: &Keyings, serializer: S) -> Result<S::Ok, S::Error> {
-        let each: Vec<_> = keyings.iter().map(|(id, keying)| (id, keying.sharing, keying.shape)).collect();
+        let each: Vec<_> =
+            keyings.iter().map(|(id, keying)| (id, keying.sharing, keying.rescue, keying.shape)).collect();
         keyings.first().map(|(_, first)| (&*first.ledger, each)).serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Keyings, D::Error> {
-        let train = Option::<(Ledger, Vec<(MessageId, Incarnation, Shape)>)>::deserialize(deserializer)?;
+        let train = Option::<(Ledger, Vec<(MessageId, Incarnation, u8, Shape)>)>::deserialize(deserializer)?;
         let Some((ledger, each)) = train.map(|(ledger, each)| (Arc::new(ledger), each)) else { return Ok(Vec::new()) };
-        let keying =
-            |sharing, shape| Keying { sharing, shape, ledger: ledger.clone(), key: Key::from_bytes(Vec::new()) };
-        Ok(each.into_iter().map(|(id, sharing, shape)| (id, keying(sharing, shape))).collect())
+        let keying = |sharing, rescue, shape| Keying {
+            sharing,
+            rescue,
+            shape,
+            ledger: ledger.clone(),
+            key: Key::from_bytes(Vec::new()),
+        };
+        Ok(each.into_iter().map(|(id, sharing, rescue, shape)| (id, keying(sharing, rescue, shape))).collect())
     }
 }

@@ -130,6 +130,8 @@ pub struct Outgoing {
     pub sent_at_ms: u64,
     pub deadline: Deadline,
     pub keyed: bool,
+    /// How often it has been keyed afresh since.
+    pub rescues: u8,
     pub progress: Progress,
     pub carriage: Carriage,
     pub charge: Charge,
@@ -251,7 +253,7 @@ pub enum Reason {
     Cancelled,
     Corrupt,
     RecipientRevoked,
-    /// The slots in its ledger could not finish it, though a new plan would work.
+    /// Only from before version 0.6: the slots in its ledger could not finish it.
     Stranded,
     /// Its ledger no longer passes the policy.
     PolicyTightened,
@@ -322,11 +324,12 @@ impl std::fmt::Debug for Content {
     }
 }
 
-/// All that fixes a message's shares and who may see them. It is written once.
+/// All that fixes the shares of one sharing and who may see them. It never changes, though a rescue's takes its place.
 #[derive(Clone, Debug)]
 pub struct Keying {
-    /// The incarnation that keyed it, which tells one sharing of a message from another.
+    /// The incarnation that keyed it, and which rescue it is, if not zero. They tell one sharing of a message from another.
     pub sharing: Incarnation,
+    pub rescue: u8,
     pub shape: Shape,
     /// The messages of a train have the same one.
     pub ledger: Arc<Ledger>,

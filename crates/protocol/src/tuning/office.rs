@@ -108,9 +108,9 @@ pub struct OfficeTuning {
     pub turn_bytes: usize,
     /// A plan that makes a message this many times its size waits for more links.
     pub wasteful_copies: usize,
-    /// A transfer that gains no share for this long fails, if a new plan would work.
-    pub stranded_after: Time,
-    /// It is said to be stalled after this long, and its peer is asked at least this often.
+    /// What a transfer waits for its rescue, before that is doubled for each earlier one: if little of it has arrived, and at most.
+    pub rescue_pauses: [Time; 2],
+    /// A transfer that gains no share for this long is said to be stalled, and its peer is asked at least this often.
     pub stalled_after: Time,
     /// After a failed read of the disk or of the random source.
     pub retry_pause: Time,
@@ -181,14 +181,14 @@ impl OfficeTuning {
         self.stall + self.queue_target
     }
 
-    /// The most queueing that a late answer is taken to show. It leaves time for a repair.
+    /// The most queueing that a late answer is taken to show.
     pub(crate) fn longest_lag(&self) -> Time {
-        self.stranded_after / 2
+        self.stalled_after * 6
     }
 
     /// The longest that a wasteful plan waits for more links.
     pub(crate) fn longest_wait_for_links(&self) -> Time {
-        self.stranded_after / 4
+        self.stalled_after * 3
     }
 
     /// A peer that does not know this office will not greet it on its return, so it is probed nearly as often as one
@@ -325,7 +325,7 @@ impl Default for OfficeTuning {
             turn_costs: [1, 16, 64],
             turn_bytes: 4096 * KIB,
             wasteful_copies: 6,
-            stranded_after: seconds(120),
+            rescue_pauses: [ms(125), seconds(3)],
             stalled_after: seconds(10),
             retry_pause: seconds(1),
 

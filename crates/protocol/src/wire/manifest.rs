@@ -24,6 +24,8 @@ pub struct Manifest {
     /// The sender's incarnation that accepted the messages, and the one that keyed them.
     pub incarnation: Incarnation,
     pub sharing: Incarnation,
+    /// Which rescue of theirs it is, or zero for their first sharing.
+    pub rescue: u8,
     /// The numbers in the messages' ids, rising, with one for each of the train's shapes.
     pub seqs: Vec<u64>,
     pub train: Train,
@@ -70,6 +72,8 @@ struct Fields {
     spends: Option<Spend>,
     #[n(10)]
     waiver: Option<ByteArray<SIGNATURE_LEN>>,
+    #[n(11)]
+    rescue: Option<u8>,
 }
 
 impl Manifest {
@@ -110,6 +114,7 @@ impl Manifest {
                 sharing,
                 spends: self.spends.clone(),
                 waiver: self.waiver.as_deref().copied().map(ByteArray::from),
+                rescue: (self.rescue > 0).then_some(self.rescue),
             },
             &mut bytes,
         );
@@ -117,7 +122,7 @@ impl Manifest {
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing, spends, waiver } =
+        let Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing, spends, waiver, rescue } =
             minicbor::decode(bytes).map_err(|_| Malformed)?;
         let (mut seqs, mut shapes, mut next) = (Vec::new(), Vec::new(), first_seq);
         for step in std::iter::once(first_share_len.into()).chain(more.unwrap_or_default()) {
@@ -135,11 +140,12 @@ impl Manifest {
                 && spend.rows.count() <= z.into()
                 && spend.start < u64::MAX / 2
         };
+        let (sharing, rescue) = (sharing.unwrap_or(incarnation), rescue.unwrap_or(0));
         let waiver = waiver.map(|waiver| Box::new(waiver.into()));
         spends
             .as_ref()
             .is_none_or(fits)
-            .then(|| Self { incarnation, sharing: sharing.unwrap_or(incarnation), seqs, train, spends, waiver })
+            .then_some(Self { incarnation, sharing, rescue, seqs, train, spends, waiver })
             .ok_or(Malformed)
     }
 }
@@ -155,6 +161,7 @@ mod tests {
             Manifest {
                 incarnation: Incarnation(u64::MAX),
                 sharing: Incarnation(u64::MAX),
+                rescue: 0,
                 seqs,
                 train,
                 spends: None,
@@ -162,7 +169,9 @@ mod tests {
             }
         };
         assert_eq!(manifest((5..25).collect()).encode().len() - manifest((5..15).collect()).encode().len(), 20);
-        for sent in [manifest(vec![3]), Manifest { sharing: Incarnation(1), ..manifest(vec![3, 4, 900, 1 << 40]) }] {
+        for sent in
+            [manifest(vec![3]), Manifest { sharing: Incarnation(1), rescue: 2, ..manifest(vec![3, 4, 900, 1 << 40]) }]
+        {
             assert_eq!(Manifest::decode(&sent.encode()), Ok(sent));
         }
     }
@@ -171,10 +180,23 @@ mod tests {
     fn impossible_sizes_and_numbers_are_refused() {
         let Shape { codec, n, z, k, share_len } = Shape::new(60, 40, 1, 8 << 20).unwrap();
         let decodes = |first_seq, first_share_len, n, k| {
-            let (incarnation, (more, sharing, spends, waiver), mut bytes) =
+            let (incarnation, (more, sharing, spends, waiver, rescue), mut bytes) =
                 (Incarnation(1), Default::default(), Vec::new());
             append(
-                &Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing, spends, waiver },
+                &Fields {
+                    incarnation,
+                    first_seq,
+                    first_share_len,
+                    codec,
+                    n,
+                    z,
+                    k,
+                    more,
+                    sharing,
+                    spends,
+                    waiver,
+                    rescue,
+                },
                 &mut bytes,
             );
             Manifest::decode(&bytes).is_ok()

@@ -13,14 +13,15 @@ use splitmesh_sharing::{Piece, Shape};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settled {
     pub row: SentRow,
-    pub ledger: Option<LedgerRow>,
+    /// The first, and then each rescue's.
+    pub ledgers: Vec<LedgerRow>,
 }
 
 impl Settled {
     /// Leaves out what only the outbox needed, and rounds the time of settling up to a second.
-    pub fn new(row: SentRow, ledger: Option<LedgerRow>) -> Self {
+    pub fn new(row: SentRow, ledgers: Vec<LedgerRow>) -> Self {
         let changed = Time::from_secs(row.changed.as_secs() + u64::from(row.changed.subsec_nanos() > 0));
-        Self { row: SentRow { changed, content: None, ..row }, ledger }
+        Self { row: SentRow { changed, content: None, ..row }, ledgers }
     }
 }
 
@@ -40,22 +41,29 @@ type Rare = (Author, Option<Piece>, Option<String>);
 struct Keying {
     sharing: Incarnation,
     shape: Shape,
-    /// Otherwise it has the ledger of the last keyed message.
+    /// Otherwise it has the ledger of the keying before it.
     has_next_ledger: bool,
 }
+
+/// Its message's place in the block.
+type Rescue = (usize, Keying);
 
 impl Block {
     /// `messages` are in order.
     pub fn pack(span: u64, messages: &[Settled]) -> Self {
         let rows: Vec<_> = messages.iter().map(|message| &message.row).collect();
         let mut ledgers = Vec::new();
-        let keyings = messages.iter().map(|message| {
-            let LedgerRow { sharing, shape, ledger, .. } = message.ledger.as_ref()?;
+        let mut keying_of = |at: usize, rescue: usize| {
+            let LedgerRow { sharing, shape, ledger, .. } = messages[at].ledgers.get(rescue)?;
             let has_next_ledger = ledgers.last() != Some(&ledger);
             ledgers.extend(has_next_ledger.then_some(ledger));
             Some(Keying { sharing: *sharing, shape: *shape, has_next_ledger })
-        });
-        let keyings = Compressed::new(&keyings.collect::<Vec<_>>());
+        };
+        let firsts: Vec<_> = (0..messages.len()).map(|at| keying_of(at, 0)).collect();
+        let most = messages.iter().map(|message| message.ledgers.len()).max().unwrap_or(0);
+        let places = (1..most).flat_map(|rescue| (0..messages.len()).map(move |at| (at, rescue)));
+        let rescues: Vec<Rescue> = places.filter_map(|(at, rescue)| Some((at, keying_of(at, rescue)?))).collect();
+        let keyings = if rescues.is_empty() { Compressed::new(&firsts) } else { Compressed::of(&(firsts, rescues)) };
         let rare = |row: &&SentRow| (row.author, row.piece, row.rejection.clone());
         let rare: Vec<Rare> = rows.iter().map(rare).collect();
         let has_rare = rare.iter().any(|rare| *rare != Rare::default());
@@ -65,10 +73,7 @@ impl Block {
 
     /// In order.
     pub fn rows(&self) -> Option<Vec<SentRow>> {
-        let bytes = self.rows.bytes()?;
-        // Most blocks end with their rows.
-        let (rows, rest): (Vec<SentRow>, _) = postcard::take_from_bytes(&bytes).ok()?;
-        let rare: Vec<Rare> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
+        let (rows, rare) = self.rows.open_with_rare::<SentRow, Rare>()?;
         let rare = rare.into_iter().chain(std::iter::repeat_with(Rare::default));
         Some(
             rows.into_iter()
@@ -81,16 +86,17 @@ impl Block {
     /// In order.
     pub fn unpack(&self) -> Option<Vec<Settled>> {
         let (mut ledgers, mut last) = (self.ledgers.open()?.into_iter(), None);
-        let unpack = |(row, keying): (SentRow, _)| {
-            let Some(Keying { sharing, shape, has_next_ledger }) = keying else {
-                return Some(Settled { row, ledger: None });
-            };
+        let (firsts, rescues) = self.keyings.open_with_rare::<Option<Keying>, Rescue>()?;
+        let mut messages: Vec<_> = self.rows()?.into_iter().map(|row| Settled { row, ledgers: Vec::new() }).collect();
+        let firsts = firsts.into_iter().enumerate().filter_map(|(at, keying)| Some((at, keying?)));
+        for (at, Keying { sharing, shape, has_next_ledger }) in firsts.chain(rescues) {
             if has_next_ledger {
                 last = ledgers.next();
             }
-            Some(Settled { ledger: Some(LedgerRow { id: row.id, sharing, shape, ledger: last.clone()? }), row })
-        };
-        self.rows()?.into_iter().zip(self.keyings.open()?).map(unpack).collect()
+            let message = messages.get_mut(at)?;
+            message.ledgers.push(LedgerRow { id: message.row.id, sharing, shape, ledger: last.clone()? });
+        }
+        Some(messages)
     }
 }
 
@@ -147,6 +153,13 @@ impl Compressed {
 
     fn bytes(&self) -> Option<Vec<u8>> {
         zstd::decode_all(&self.0[..]).ok()
+    }
+
+    /// A column, and a second that most blocks leave out.
+    fn open_with_rare<T: DeserializeOwned, R: DeserializeOwned>(&self) -> Option<(Vec<T>, Vec<R>)> {
+        let bytes = self.bytes()?;
+        let (column, rest) = postcard::take_from_bytes(&bytes).ok()?;
+        Some((column, if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? }))
     }
 
     fn open<T: DeserializeOwned>(&self) -> Option<Vec<T>> {

@@ -3,7 +3,7 @@
 use super::{Block, SPAN, Settled, Table, orders};
 use crate::database::{Database, blob, for_each};
 use crate::error::unless_damaged;
-use crate::rows::{Filed, LastLedger, LedgerRow, OutboxRow, SentRow, Stage, StoredKeying};
+use crate::rows::{Filed, LastLedger, OutboxRow, SentRow, Stage, StoredKeying};
 use crate::{Commit, Result};
 use rusqlite::params;
 use splitmesh_protocol::Time;
@@ -44,12 +44,11 @@ impl Commit<'_> {
         let indexed = index(&messages);
         let (mut added, mut ledger_users, mut last_ledger) = (Vec::new(), BTreeMap::new(), LastLedger::default());
         for row in rows {
-            let mut stored = None;
-            if let Some(StoredKeying { sharing, shape, ledger, .. }) = row.keying {
-                *ledger_users.entry(ledger).or_insert(0) += 1;
-                let (id, ledger) = (row.message.id, unless_damaged(last_ledger.get(&self.store.db, ledger))?);
-                stored = ledger.map(|ledger| LedgerRow { id, sharing, shape, ledger: (*ledger).clone() });
+            for sharing in row.keying.iter().flat_map(StoredKeying::sharings) {
+                *ledger_users.entry(sharing.ledger).or_insert(0) += 1;
             }
+            // With one of them damaged it keeps none, or an audit would pass without that one.
+            let stored = unless_damaged(last_ledger.all_of(&self.store.db, &row))?.unwrap_or_default();
             self.execute("DELETE FROM sent WHERE ord = ?", [row.message.order])?;
             added.push(Settled::new(row.into(), stored));
         }

@@ -26,7 +26,7 @@ fn varied_key(outgoing: &Outgoing) -> Command {
     let ledger = Planner::default().plan(&request).unwrap();
     let shape = Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len).unwrap();
     let (exposure, sharing) = (ledger.exposure(rules), Incarnation(draw("sharing", seed)));
-    let keying = Keying { sharing, shape, ledger: Arc::new(ledger), key: Key::from_bytes(vec![1]) };
+    let keying = Keying { sharing, rescue: 0, shape, ledger: Arc::new(ledger), key: Key::from_bytes(vec![1]) };
     Command::Key { keyings: vec![(id, keying)], exposure }
 }
 
@@ -147,16 +147,16 @@ fn a_block_keeps_odd_ledgers_and_extreme_numbers_exactly() {
         vec![lane(slot(1, 0), None)],
     ];
     for (message, lanes) in messages.iter_mut().zip(odd_lanes) {
-        let (stored, ledger) = (message.ledger.as_mut().unwrap(), Ledger::propose(u16::MAX, 0, 7, lanes, |_| 3));
+        let (stored, ledger) = (&mut message.ledgers[0], Ledger::propose(u16::MAX, 0, 7, lanes, |_| 3));
         stored.shape = Shape { codec: 9, n: ledger.n(), z: u16::MAX, k: 0, share_len: u32::MAX };
         message.row.exposure = Some(ledger.exposure(&Default::default()));
         stored.ledger = ledger;
     }
-    messages[6].ledger = None;
+    messages[6].ledgers.clear();
     messages[7].row.exposure.as_mut().unwrap().by_operator[0].1 += 1;
     messages[8].row.accepted_at = u64::MAX;
     messages[9].row.id = MessageId { to: OfficeId(u32::MAX), seq: 1 << 63, ..messages[9].row.id };
-    messages[9].ledger.as_mut().unwrap().id = messages[9].row.id;
+    messages[9].ledgers[0].id = messages[9].row.id;
     assert_eq!(Block::pack(0, &messages).unpack().unwrap(), messages);
 }
 
@@ -249,7 +249,7 @@ fn a_settled_message_takes_little_more_than_its_lanes() {
     let sent = send(&mut store, SPAN, 3000);
     apply(&mut store, sent.iter().flat_map(|outgoing| [varied_key(outgoing), settle(outgoing.id)]));
     let messages = everything(&store);
-    let lanes = messages.iter().flat_map(|message| message.ledger.as_ref().unwrap().ledger.lanes());
+    let lanes = messages.iter().flat_map(|message| message.ledgers[0].ledger.lanes());
     let slots = lanes.flat_map(|lane| lane.slots()).count();
     let bytes = store.db.cipher.seal(&Block::pack(0, &messages)).len();
     assert!(bytes < slots * 5 / 4 + 25 * messages.len(), "{bytes} bytes for {slots} slots");
@@ -287,7 +287,7 @@ fn bytes_of_a_hubs_history() {
     report(&store, "packed");
     pass(&mut store, DAY);
     report(&store, "without keys");
-    let shares = everything(&store).into_iter().map(|message| u64::from(message.ledger.unwrap().shape.n));
+    let shares = everything(&store).into_iter().map(|message| u64::from(message.ledgers[0].shape.n));
     println!("shares: {}", shares.sum::<u64>() / (100 * SPAN));
 }
 

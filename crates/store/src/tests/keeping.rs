@@ -108,6 +108,41 @@ fn a_second_ledger_is_never_stored() {
     assert!(store.begin().unwrap().apply(&key(sent[0])).is_err());
 }
 
+fn rescue(ids: &[MessageId], rescue: u8) -> Command {
+    let Command::Key { mut keyings, exposure } = key_train(ids) else { unreachable!() };
+    for (id, keying) in &mut keyings {
+        let (ledger, mut lanes) = (&keying.ledger, keying.ledger.lanes().to_vec());
+        lanes.rotate_left(rescue.into());
+        let ledger = splitmesh_flow::Ledger::propose(ledger.z(), ledger.k(), ledger.first_wave(), lanes, |_| 10).into();
+        *keying = Keying { rescue, ledger, key: Key::from_bytes(noise(&format!("{id} {rescue}"), 5000)), ..*keying };
+    }
+    Command::Key { keyings, exposure }
+}
+
+#[test]
+fn a_rescue_erases_the_last_key_and_keeps_every_ledger() {
+    let (dir, mut store, sent) = filled(4);
+    let first_key = ciphertexts(&store, sent[1]).pop().unwrap();
+    apply(&mut store, [rescue(&sent[1..], 1), rescue(&sent[1..3], 2)]);
+    erase_all(&mut store);
+    assert!(!is_on_disk(dir.path(), &first_key));
+    for out_of_turn in [0, 2, 4] {
+        assert!(store.begin().unwrap().apply(&rescue(&sent[1..2], out_of_turn)).is_err());
+    }
+    drop(store);
+
+    let mut store = open(dir.path(), 2).unwrap().0;
+    let keying = load(&mut store, sent[1]).unwrap().keying.unwrap();
+    assert!(keying.rescue == 2 && keying.key.as_bytes() == noise(&format!("{} 2", sent[1]), 5000));
+    let ledgers = |store: &Store| Vec::from_iter(everything(store).into_iter().map(|message| message.ledgers));
+    let unpacked = ledgers(&store);
+    assert_eq!(Vec::from_iter(unpacked.iter().map(Vec::len)), [1, 3, 3, 2]);
+    assert_eq!(unpacked[1][2].ledger, *keying.ledger);
+    apply(&mut store, sent.into_iter().map(settle));
+    pass(&mut store, 13 * HOUR);
+    assert!(count(&store, "ledgers") == 0 && ledgers(&store) == unpacked);
+}
+
 #[test]
 fn collecting_erases_bodies_names_and_keys_even_across_a_crash() {
     let (dir, mut store, sent) = filled(20);
@@ -125,7 +160,7 @@ fn collecting_erases_bodies_names_and_keys_even_across_a_crash() {
     assert!(!doomed.iter().any(|secret| is_on_disk(dir.path(), secret)));
     assert_eq!(sent.iter().filter(|&&id| is_intact(&mut store, id)).count(), 18);
     let reader = store.reader().unwrap();
-    assert!(reader.ledger(&reader.sent(sent[3]).unwrap().unwrap()).unwrap().is_some());
+    assert!(reader.ledgers(&reader.sent(sent[3]).unwrap().unwrap()).unwrap().len() == 1);
 }
 
 #[test]
@@ -188,7 +223,7 @@ fn a_train_has_one_ledger_until_its_last_message_is_packed() {
     apply(&mut store, [settle(sent[9])]);
     pass(&mut store, 13 * HOUR);
     assert_eq!(count(&store, "ledgers"), 0);
-    assert!(everything(&store).iter().all(|message| message.ledger.is_some()));
+    assert!(everything(&store).iter().all(|message| message.ledgers.len() == 1));
 }
 
 #[test]

@@ -133,7 +133,7 @@ impl Fixture {
             assert!(content.body == self.body(n) && added == Envelope::default(), "its shares would change");
             assert_eq!(
                 keying.map(|keying| (*keying.ledger).clone()),
-                kept[n].ledger.clone().map(|stored| stored.ledger)
+                kept[n].ledgers.first().cloned().map(|stored| stored.ledger)
             );
         }
         let starts: Vec<_> = stored.starts.iter().chain(&stored.header.start).filter(|start| start.had_mail).collect();
@@ -157,7 +157,7 @@ impl Fixture {
         let audit =
             self.listed("audit.json", "ledgers").into_iter().map(|entry| serde_json::from_value(entry).unwrap());
         let audit: Vec<AuditEntry> = audit.collect();
-        assert_eq!(audit.len(), kept.iter().filter(|message| message.ledger.is_some()).count());
+        assert_eq!(audit.len(), kept.iter().filter(|message| message.ledgers.len() == 1).count());
         for (n, (message, listed)) in kept.iter().zip(listed).enumerate() {
             let row = &message.row;
             let state = format!("{:?}", Stage::from(row.progress)).to_lowercase().replace("pending", "waiting");
@@ -174,7 +174,7 @@ impl Fixture {
             assert!(matches!(again[..], [Admission::Repeat(id)] if id == row.id));
         }
         for (message, audited) in kept.iter().zip(audit) {
-            let (row, stored) = (&message.row, message.ledger.clone().unwrap());
+            let (row, stored) = (&message.row, message.ledgers[0].clone());
             assert_eq!(
                 (row.id.to_string(), row.order.to_string(), row.accepted_at),
                 (audited.id, audited.cursor, audited.accepted_at)
@@ -361,7 +361,7 @@ fn a_key_that_version_0_3_stored_serves_only_its_own_message() {
     let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
     let (mut store, _) = fixture.open(&dir).unwrap();
     let kept = everything(&store);
-    let keyed = fixture.unsettled.iter().find(|&&n| kept[n].ledger.is_some()).unwrap();
+    let keyed = fixture.unsettled.iter().find(|&&n| !kept[n].ledgers.is_empty()).unwrap();
     let store::Message { content, keying, .. } = load(&mut store, kept[*keyed].row.id).unwrap();
     let keying = keying.unwrap();
     let split = |body: &[u8]| splitmesh_sharing::split(&keying.shape, &keying.key, &content.envelope, body);

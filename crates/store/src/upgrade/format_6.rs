@@ -123,6 +123,7 @@ impl From<old::OutboxRow> for OutboxRow {
             sent_at_ms: old.sent_at_ms,
             deadline: old.deadline,
             keyed: old.keyed,
+            rescues: 0,
             progress: old.progress,
             carriage: old.carriage,
             charge: Charge { account, shared_body, key_len, is_released },
@@ -135,7 +136,7 @@ impl From<old::OutboxRow> for OutboxRow {
 
 impl From<old::StoredKeying> for StoredKeying {
     fn from(old::StoredKeying { sharing, shape, exposure, key, ledger }: old::StoredKeying) -> Self {
-        Self { sharing, shape, exposure, key, ledger }
+        Self { sharing, shape, exposure, key, ledger, earlier: Vec::new() }
     }
 }
 

@@ -42,9 +42,13 @@ impl Block {
             let (row, shape) = heads.row(&self, &counts)?;
             let first_wave = heads.last[Field::FirstWave as usize] as u16;
             let ledger = Ledger::propose(shape.z, shape.k, first_wave, lanes.next(shape.n, counts)?, slots_of);
-            messages.push(Settled { ledger: Some(LedgerRow { id: row.id, sharing, shape, ledger }), row });
+            messages.push(Settled { ledgers: vec![LedgerRow { id: row.id, sharing, shape, ledger }], row });
         }
-        messages.extend(self.uncoded.into_iter().map(|(row, ledger)| Settled { row: row.settled(), ledger }));
+        messages.extend(
+            self.uncoded
+                .into_iter()
+                .map(|(row, ledger)| Settled { row: row.settled(), ledgers: Vec::from_iter(ledger) }),
+        );
         messages.sort_by_key(|message| message.row.order);
         Some(history::Block::pack(self.span, &messages))
     }

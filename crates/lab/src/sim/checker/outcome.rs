@@ -6,12 +6,9 @@ use crate::sim::events::{Nanos, SECOND};
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Progress, Reason};
 
-const STRANDED_AFTER: Nanos = 120 * SECOND;
-/// Once faults have stopped every ledger can finish, and by this time its sender must have found that out.
-const RECOVERY: Nanos = 120 * SECOND;
 /// Network time is read from pongs, which take a while to come.
 const CLOCK_ERROR: Nanos = 2 * SECOND;
-const UNSENDABLE: [Reason; 4] = [Reason::Corrupt, Reason::PolicyTightened, Reason::Stranded, Reason::Superseded];
+const UNSENDABLE: [Reason; 3] = [Reason::Corrupt, Reason::PolicyTightened, Reason::Superseded];
 
 impl Checker {
     pub fn progressed(&mut self, id: MessageId, before: Progress, progress: Progress) {
@@ -106,10 +103,6 @@ impl Checker {
                     || self.recipient(id).went_back_after.is_some()
                     || self.sender(id).ever_revoked
                     || self.has_no_proof_of_order(id)
-            }
-            Reason::Stranded => {
-                facts.keyed_at.is_some_and(|keyed| self.now >= keyed + STRANDED_AFTER)
-                    && self.faults_ended_at.is_none_or(|ended| self.now < ended + RECOVERY)
             }
             _ => false,
         }

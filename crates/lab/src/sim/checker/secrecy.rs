@@ -2,7 +2,8 @@
 
 use super::{Checker, Report};
 use crate::check::{Promise, worst_coalition};
-use crate::record::{self, RelayRef, SharingRef};
+use crate::record::{RelayRef, SharingRef};
+use crate::sim::events::{Nanos, SECOND};
 use crate::tap::Observation;
 use crate::workload::Workload;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -14,6 +15,28 @@ use splitmesh_roster::{OfficeId, Roster};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
+
+/// Once faults have stopped every ledger can finish, and by this time its sender must have found that out.
+const RECOVERY: Nanos = 120 * SECOND;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct SharingId {
+    message: MessageId,
+    keyed_by: Incarnation,
+    rescue: u8,
+}
+
+impl SharingId {
+    pub fn of(message: MessageId, keying: &Keying) -> Self {
+        Self { message, keyed_by: keying.sharing, rescue: keying.rescue }
+    }
+}
+
+impl std::fmt::Display for SharingId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.message.name_of_rescue(self.rescue.into()))
+    }
+}
 
 pub struct Sharing {
     ledger: Arc<Ledger>,
@@ -38,8 +61,8 @@ struct Part {
 
 /// A key and a ledger that are being written.
 pub struct Keyed {
-    /// The message has no other.
-    pub is_first: bool,
+    /// How many the message has had.
+    pub earlier: usize,
     pub keying: Keying,
     /// `None` if it is damaged.
     pub content: Option<Content>,
@@ -79,7 +102,8 @@ fn report_of_shares(from: OfficeId, to: OfficeId, roster: Roster, shares: ShareF
         let (own, stocked) = (shape.share_len as usize, left_out.min(shape.share_len as usize));
         let bytes;
         ((bytes, rest), left_out) = (rest.split_at(rest.len().min(own - stocked)), left_out - stocked);
-        let id = MessageId { from, to, incarnation: manifest.incarnation, seq };
+        let message = MessageId { from, to, incarnation: manifest.incarnation, seq };
+        let id = SharingId { message, keyed_by: manifest.sharing, rescue: manifest.rescue };
         (id, Part { index: shares.index, stripe: shares.stripe, stocked }, FxBuildHasher.hash_one(bytes))
     };
     let parts: Vec<_> = manifest.seqs.iter().zip(manifest.train.shapes()).map(part).collect();
@@ -87,40 +111,48 @@ fn report_of_shares(from: OfficeId, to: OfficeId, roster: Roster, shares: ShareF
     let bytes = shares.data.len() as u64;
     Some(Box::new(move |checker| {
         checker.share_bytes += bytes;
-        let first = (parts[0].0, manifest.sharing);
+        let first = parts[0].0;
         if checker.sharings.get(&first).is_some_and(|sharing| sharing.stocked.is_some_and(|stocked| stocked < rows)) {
-            checker.breach(Promise::SameBytes, format_args!("{} does not begin with the stock that it names", first.0));
+            checker.breach(Promise::SameBytes, format_args!("{first} does not begin with the stock that it names"));
         }
         let rules = checker.rules_in_force(from, to, &roster);
-        parts.into_iter().for_each(|(id, part, hash)| checker.sent(id, manifest.sharing, part, hash, &rules));
+        parts.into_iter().for_each(|(id, part, hash)| checker.sent(id, part, hash, &rules));
     }))
 }
 
 impl Checker {
-    pub fn keyed(&mut self, id: MessageId, Keyed { is_first, keying, content, claimed }: Keyed, rules: &Rules) {
+    pub fn keyed(&mut self, message: MessageId, Keyed { earlier, keying, content, claimed }: Keyed, rules: &Rules) {
+        let id = SharingId::of(message, &keying);
         let (key, ledger) = (keying.key.as_bytes(), keying.ledger.clone());
         let mut ends = key.first_chunk().into_iter().chain(key.last_chunk().filter(|_| key.len() >= 32));
         if !ends.all(|sample| self.key_samples.insert(u128::from_le_bytes(*sample))) {
             self.breach(Promise::Secrecy, format_args!("{id} has a key that has served before"));
         }
-        if !is_first {
+        if usize::from(keying.rescue) != earlier {
             self.breach(Promise::Secrecy, format_args!("{id} was keyed, and had a key already"));
         }
         let jammers = usize::from(rules.policy.jammers);
         if surviving_shares(&ledger, jammers) < keying.shape.needed() {
             self.breach(Promise::NeverWeaker, format_args!("{jammers} jammers can stop the first wave of {id}"));
         }
-        if self.messages.get_mut(&id).is_some_and(|facts| facts.keyed_at.replace(self.now).is_some()) {
+        if keying.rescue > 0 {
+            self.count("rescue");
+            if self.faults_ended_at.is_some_and(|ended| self.now >= ended + RECOVERY) {
+                self.breach(Promise::Secrecy, format_args!("{id} was keyed with only the jammers at work"));
+            }
+        } else if self.messages.get_mut(&message).is_some_and(|facts| facts.keyed_at.replace(self.now).is_some()) {
             self.count("shared afresh after a restore");
         }
         let wave_bytes = u64::from(ledger.first_wave()) * u64::from(keying.shape.share_len);
-        self.messages.entry(id).and_modify(|facts| facts.wave_bytes = wave_bytes);
-        self.note_left(id);
+        self.messages.entry(message).and_modify(|facts| facts.wave_bytes = wave_bytes);
+        if keying.rescue == 0 {
+            self.note_left(message);
+        }
         let rules = self.number_of(rules);
         let sharing = Sharing { ledger, claimed, rules, stocked: None, in_record: None, frames: FxHashMap::default() };
-        self.sharings.insert((id, keying.sharing), sharing);
-        let stocked = content.map(|content| self.find_stock(id, &keying, &content));
-        self.sharings.entry((id, keying.sharing)).and_modify(|sharing| sharing.stocked = stocked);
+        self.sharings.insert(id, sharing);
+        let stocked = content.map(|content| self.find_stock(message, &keying, &content));
+        self.sharings.entry(id).and_modify(|sharing| sharing.stocked = stocked);
     }
 
     fn number_of(&mut self, rules: &Rules) -> usize {
@@ -130,9 +162,9 @@ impl Checker {
         })
     }
 
-    fn sent(&mut self, id: MessageId, keyed_by: Incarnation, part: Part, hash: u64, rules: &Rules) {
+    fn sent(&mut self, id: SharingId, part: Part, hash: u64, rules: &Rules) {
         let rules = self.number_of(rules);
-        let Some(sharing) = self.sharings.get_mut(&(id, keyed_by)) else {
+        let Some(sharing) = self.sharings.get_mut(&id) else {
             return self.breach(Promise::Secrecy, format_args!("a share of {id} left before its ledger was durable"));
         };
         sharing.rules = sharing.rules.max(rules);
@@ -146,10 +178,11 @@ impl Checker {
     }
 
     pub fn sighted(&mut self, relay: RelayRef, slot: Slot, seen: &Observation) {
-        let Observation { id, index, .. } = *seen;
-        self.record_sighting(id, seen.sharing, relay, index);
-        let Some(sharing) = self.sharings.get(&(id, seen.sharing)) else {
-            if !self.sender(id).stolen {
+        let Observation { id: message, sharing: keyed_by, rescue, index, .. } = *seen;
+        let id = SharingId { message, keyed_by, rescue };
+        self.record_sighting(id, relay, index);
+        let Some(sharing) = self.sharings.get(&id) else {
+            if !self.sender(message).stolen {
                 self.breach(Promise::Secrecy, format_args!("slot {slot} saw a share of {id}, which has no ledger"));
             }
             return;
@@ -166,11 +199,10 @@ impl Checker {
         }
     }
 
-    pub(super) fn record_sighting(&mut self, id: MessageId, keyed_by: Incarnation, relay: RelayRef, index: u16) {
-        let Some(Sharing { ledger, in_record, .. }) = self.sharings.get_mut(&(id, keyed_by)) else { return };
+    pub(super) fn record_sighting(&mut self, id: SharingId, relay: RelayRef, index: u16) {
+        let Some(Sharing { ledger, in_record, .. }) = self.sharings.get_mut(&id) else { return };
         let in_record = *in_record.get_or_insert_with(|| {
-            let (id, sharing) = (id.to_string(), format!("{:016x}", keyed_by.0));
-            self.observed.sharing(&record::Sharing { id, sharing, z: ledger.z(), k: ledger.k(), n: Some(ledger.n()) })
+            self.observed.sharing_of(id.message, id.keyed_by, id.rescue, [ledger.n(), ledger.z(), ledger.k()])
         });
         self.observed.see(in_record, relay, index);
     }
@@ -179,8 +211,8 @@ impl Checker {
     pub fn check_coalitions(&mut self, workload: &Workload) {
         let mut sightings = self.observed.sightings().to_vec();
         sightings.sort_unstable();
-        let sharings = self.sharings.iter().filter_map(|((id, _), sharing)| Some((sharing.in_record?, (*id, sharing))));
-        let sharings: BTreeMap<SharingRef, (MessageId, &Sharing)> = sharings.collect();
+        let sharings = self.sharings.iter().filter_map(|(id, sharing)| Some((sharing.in_record?, (*id, sharing))));
+        let sharings: BTreeMap<SharingRef, (SharingId, &Sharing)> = sharings.collect();
         let owners: Vec<Vec<usize>> = self.rules.iter().map(|rules| owners_of_relays(workload, rules)).collect();
         let mut excesses = Vec::new();
         for seen in sightings.chunk_by_mut(|a, b| a.sharing == b.sharing) {

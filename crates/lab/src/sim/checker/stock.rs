@@ -3,6 +3,7 @@
 //! Which message spends which is found from the bytes alone, so nothing that a manifest says is believed.
 
 use super::Checker;
+use super::secrecy::SharingId;
 use crate::check::Promise;
 use crate::record::RelayRef;
 use crate::sim::events::{Nanos, SECOND};
@@ -74,7 +75,9 @@ impl Checker {
                         self.breach(Promise::Secrecy, format_args!("{id} spends stock that has served before"));
                     }
                     row.spent.insert(columns);
-                    row.seen_by.iter().for_each(|(_, relay)| self.record_sighting(id, keying.sharing, *relay, index));
+                    row.seen_by
+                        .iter()
+                        .for_each(|(_, relay)| self.record_sighting(SharingId::of(id, keying), *relay, index));
                     rest = &rest[len..];
                 }
             }

@@ -79,9 +79,10 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
                 let Some(sent) = disk.tables.sent.get(id).filter(|sent| !sent.message.progress.is_settled()) else {
                     continue;
                 };
-                let (is_first, claimed) = (!sent.message.keyed, exposure.worst_coalition);
+                let earlier = usize::from(sent.message.keyed) + usize::from(sent.message.rescues);
+                let claimed = exposure.worst_coalition;
                 let (id, keyed) =
-                    (*id, Keyed { is_first, keying: keying.clone(), content: sent.content.clone(), claimed });
+                    (*id, Keyed { earlier, keying: keying.clone(), content: sent.content.clone(), claimed });
                 let roster = roster.clone();
                 context.report(move |checker| checker.keyed(id, keyed, roster.rules()));
             }

@@ -183,10 +183,10 @@ impl Transfers {
     pub fn discard(&mut self, place: Place) -> Option<(u64, Content)> {
         let Whole { seq, envelope, transfer, nth, .. } = self.whole.remove(&place)?;
         let (body, has_more) = self.partials.get_mut(&transfer)?.take_body(nth);
-        if !has_more {
-            self.partials.remove(&transfer);
-        }
         self.note_finished(place.1, seq..seq + 1);
+        if !has_more && self.partials.remove(&transfer).is_some_and(|partial| partial.manifest.rescue > 0) {
+            self.drop_finished();
+        }
         Some((seq, Content { envelope, body: body? }))
     }
 

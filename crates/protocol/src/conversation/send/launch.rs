@@ -5,12 +5,12 @@ use super::queue::Queue;
 use super::stock::OwnStock;
 use super::transfer::{LastSent, Transfer};
 use super::{Path, Sender};
-use crate::conversation::context::{Context, Event};
+use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::peer_links::Basis;
 use crate::conversation::routes::Routes;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Load, Loaded, Reason};
-use crate::wire::{Manifest, TransferId};
+use crate::wire::{Control, Manifest, TransferId};
 use crate::{QueueId, Stream, Time, Warning};
 use splitmesh_sharing::{Error, Key, Priority, Shares};
 
@@ -29,6 +29,7 @@ impl Sender {
         self.hold_back(cx);
         self.paused.take_if(|(until, _)| cx.now >= *until);
         let may_launch = cx.room.may_send && self.paused.is_none() && path.links.basis != Basis::Guess;
+        let rescue_at = if may_launch { self.rescue(cx, path) } else { Time::MAX };
         for priority in Priority::ALL.into_iter().filter(|_| may_launch) {
             self.reload(cx, priority);
             while self.launch(cx, path, priority).is_some() {}
@@ -49,17 +50,22 @@ impl Sender {
         let train_due = if has_unsent { self.departures.next_at() } else { Time::MAX };
         let pauses = self.outbox.queues().iter().map(|queue| queue.paused_until);
         let retry_at = pauses
-            .chain([self.planning.retry_at(), stock_due, train_due, self.notes_first_until(cx)])
+            .chain([self.planning.retry_at(), stock_due, train_due, rescue_at, self.notes_first_until(cx)])
             .filter(|at| cx.now < *at);
         self.paused.map(|(until, _)| until).into_iter().chain(retry_at).min().unwrap_or(Time::MAX)
     }
 
     /// The store has refused the keys of the train with this message. That train must be gone before its command counts
     /// as durable, which would give it a permit. The later ones of its queue could not be delivered without it.
-    pub fn on_no_room_to_key(&mut self, cx: &Context, id: QueueId, position: u64) {
+    pub fn on_no_room_to_key(&mut self, cx: &mut Context, id: QueueId, position: u64) {
         let Some(queue) = self.outbox.get_mut(id) else { return };
         let refused = self.transfers.iter().find(|it| it.queue == id && it.positions.contains(&position));
-        refused.into_iter().for_each(|transfer| queue.note_unkeyed(&transfer.positions));
+        match refused {
+            // The last ledger stands, and its lanes may come back.
+            Some(transfer) if transfer.manifest.rescue > 0 => cx.emit(Event::Links(LinkHint::NeedMore)),
+            Some(transfer) => queue.note_unkeyed(&transfer.positions),
+            None => {}
+        }
         queue.paused_until = cx.now + cx.tuning.retry_pause;
         queue.awaits_room = Some(queue.awaits_room.map_or(position, |first| first.min(position)));
         self.drop_transfers(|transfer| transfer.queue == id && transfer.positions.last() >= Some(&position));
@@ -139,11 +145,24 @@ impl Sender {
         is_short && queue.id.stream.priority() != Priority::Urgent && queue.is_next_unkeyed() && earlier.any(is_late)
     }
 
+    /// Where a queue's next transfer belongs. Mail that goes again passes the later mail of its stream, which waits for it.
+    fn place_for(&self, at: usize) -> usize {
+        let queue = &self.outbox.queues()[at];
+        let is_later = |it: &Transfer| match it.queue == queue.id {
+            true => it.positions.first().copied() > queue.next(),
+            false => {
+                it.queue.stream == queue.id.stream && self.outbox.earlier(at).all(|earlier| earlier.id != it.queue)
+            }
+        };
+        self.transfers.iter().position(is_later).unwrap_or(self.transfers.len())
+    }
+
     /// Starts one transfer, or the load that it needs. `None` if no more can start now.
     fn launch(&mut self, cx: &mut Context, path: &Path, priority: Priority) -> Option<()> {
         let at = self.next_queue(cx, path, priority)?;
         let (tuning, rate) = (cx.tuning, self.assumed_kbit_s(cx));
-        let own = || self.transfers.iter().filter(|transfer| transfer.priority() == priority);
+        let ahead = &self.transfers[..self.place_for(at)];
+        let own = || ahead.iter().filter(|transfer| transfer.priority() == priority);
         let unsent: usize = own().map(Transfer::unsent_bytes).sum();
         let (queue, train_bytes) = (&self.outbox.queues()[at], train_limit(cx, rate));
         // Without a first window, a transfer asks for its grant while the one before it is still leaving.
@@ -167,9 +186,11 @@ impl Sender {
             && priority != Priority::Urgent
             && queue.ready_bytes() < tuning.prompt_train;
         let is_due = (is_link_short && !awaits_company || fills_pipeline)
-            && self.transfers.len() < tuning.transfers_at(self.downlink.kbit_s(), priority)
+            && ahead.len() < tuning.transfers_at(self.downlink.kbit_s(), priority)
+            && self.transfers.len() < Control::MAX_TRANSFERS
             && self.window.may_begin(priority, tuning);
-        let is_futile = queue.is_next_unkeyed() && self.planning.is_futile(cx, path.links);
+        let is_futile =
+            (queue.is_next_unkeyed() || queue.is_next_to_rescue()) && self.planning.is_futile(cx, path.links);
         let is_empty = queue.ready.is_empty();
         // Shares take more memory than their messages, so a load leaves room for them.
         let load_bytes = (pipeline_room.min(cx.room.to_send) / 2).max(train_bytes).max(queue.next_len);
@@ -220,9 +241,9 @@ impl Sender {
     }
 
     fn plan(&mut self, cx: &mut Context, path: &Path, at: usize) -> Option<Result<Plan, Reason>> {
-        let ready = &self.outbox.queues()[at].ready;
-        if ready.front()?.keying.is_some() {
-            return Some(stored_plan(cx, ready));
+        let queue = &self.outbox.queues()[at];
+        if queue.next_keying(queue.ready.front()?).is_none() {
+            return Some(stored_plan(cx, queue));
         }
         let (was_waiting, kbit_s) = (self.planning.awaits_links(), self.kbit_s(cx));
         let plan = self.planning.plan(cx, path.links, &self.outbox.queues()[at], kbit_s, self.rng.u64(..));
@@ -232,25 +253,35 @@ impl Sender {
     }
 
     fn start(&mut self, cx: &mut Context, path: &Path, at: usize, plan: Plan) {
-        let bytes = plan.share_bytes();
+        let (bytes, place) = (plan.share_bytes(), self.place_for(at));
         let queue = &mut self.outbox.queues_mut()[at];
-        let messages = queue.take_ready(plan.train.shapes().len());
-        let sharing = messages[0].keying.as_ref().map_or(cx.incarnation(), |keying| keying.sharing);
-        let seqs = messages.iter().map(|message| message.seq).collect();
-        if messages[0].keying.is_none() {
+        let mut messages = queue.take_ready(plan.train.shapes().len());
+        let new_keying = queue.next_keying(&messages[0]);
+        let rescue = new_keying.or(messages[0].keying.as_ref().map(|keying| keying.rescue)).unwrap_or(0);
+        if new_keying.is_some() {
+            messages.iter_mut().for_each(|message| message.keying = None);
             queue.keyed_at = cx.now;
         }
-        let (checked, spends, stock) = match messages[0].keying {
-            None => self.stock.get_or_insert_with(|| Box::new(OwnStock::new(self.term))).spend(
+        let sharing = messages[0].keying.as_ref().map_or(cx.incarnation(), |keying| keying.sharing);
+        let seqs = messages.iter().map(|message| message.seq).collect();
+        let (checked, spends, stock) = match new_keying {
+            Some(0) => self.stock.get_or_insert_with(|| Box::new(OwnStock::new(self.term))).spend(
                 cx,
                 path.links,
                 (&plan.train, self.transfers.is_empty()),
                 plan.checked,
             ),
-            Some(_) => (plan.checked, None, Vec::new()),
+            _ => (plan.checked, None, Vec::new()),
         };
-        let mut manifest =
-            Manifest { incarnation: queue.id.incarnation, sharing, seqs, train: plan.train, spends, waiver: None };
+        let mut manifest = Manifest {
+            incarnation: queue.id.incarnation,
+            sharing,
+            rescue,
+            seqs,
+            train: plan.train,
+            spends,
+            waiver: None,
+        };
         // One incarnation keyed them all, so they have one signer.
         if messages[0].keying.as_ref().is_some_and(|keying| !cx.author().has_signed(&keying.key, &keying.shape)) {
             manifest.waiver = Some(cx.author().waive(&manifest));
@@ -269,7 +300,7 @@ impl Sender {
         }
         self.window.on_begin();
         self.departures.on_launch(cx.now, queue.id.stream, cx.tuning);
-        self.transfers.push(transfer);
+        self.transfers.insert(place, transfer);
         self.note_progress(cx.now);
     }
 

@@ -11,6 +11,7 @@ mod polling;
 mod queue;
 mod recipient;
 mod repair;
+mod rescue;
 mod sender;
 mod stock;
 mod transfer;
@@ -50,7 +51,6 @@ pub(crate) struct Sender {
     paused: Option<(Time, Reason)>,
     /// The memory that it waits for.
     wanted: Option<(Priority, usize)>,
-    stranded_at: Option<Time>,
     please_link: Vec<Slot>,
     waiting_since: Time,
     rng: fastrand::Rng,

@@ -8,9 +8,9 @@ use crate::conversation::routes::Routes;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Message, Reason};
 use crate::wire::Manifest;
-use splitmesh_flow::{Checked, End, Request, wire_bytes};
+use splitmesh_flow::{Checked, End, Request, Slot, wire_bytes};
 use splitmesh_sharing::{Shape, Train, signed_payload_len};
-use std::collections::VecDeque;
+use std::borrow::Cow;
 use std::sync::Arc;
 
 /// The first so many of a queue's ready messages, and how they travel.
@@ -38,6 +38,8 @@ enum State {
 #[derive(Default)]
 pub(super) struct Planning {
     state: State,
+    /// Slots that seem live and have lost shares, in order, and until when plans do without them if they can.
+    shunned: Option<Box<(Vec<Slot>, Time)>>,
 }
 
 fn payload(message: &Message) -> usize {
@@ -70,12 +72,13 @@ fn longest_train(shapes: impl Iterator<Item = Shape>) -> Option<Train> {
 }
 
 /// For messages that were keyed before: those at the front that have the same ledger, if it still passes.
-pub(super) fn stored_plan(cx: &Context, ready: &VecDeque<Message>) -> Result<Plan, Reason> {
-    let first = ready.front().and_then(|message| message.keying.as_ref()).ok_or(Reason::Corrupt)?;
-    let keyings = ready.iter().map_while(|message| message.keying.as_ref());
+pub(super) fn stored_plan(cx: &Context, queue: &Queue) -> Result<Plan, Reason> {
+    let first = queue.ready.front().and_then(|message| message.keying.as_ref()).ok_or(Reason::Corrupt)?;
+    let keyings = queue.ready.iter().map_while(|it| it.keying.as_ref().filter(|_| queue.next_keying(it).is_none()));
     let is_alike = |keying: &&crate::store::Keying| {
         let has_same_ledger = Arc::ptr_eq(&keying.ledger, &first.ledger) || keying.ledger == first.ledger;
-        has_same_ledger && (keying.sharing, keying.shape.codec) == (first.sharing, first.shape.codec)
+        has_same_ledger
+            && (keying.sharing, keying.rescue, keying.shape.codec) == (first.sharing, first.rescue, first.shape.codec)
     };
     let (ledger, shape) = (&first.ledger, first.shape);
     let train = longest_train(keyings.take_while(is_alike).map(|keying| keying.shape));
@@ -90,6 +93,7 @@ pub(super) fn find_ledger(
     cx: &mut Context,
     theirs: &PeerLinks,
     (payload_len, kbit_s): (usize, Option<u32>),
+    shunned: &[Slot],
     seed: u64,
 ) -> Option<Checked> {
     let (links, on_card) = (cx.links, theirs.basis == Basis::Card);
@@ -107,9 +111,10 @@ pub(super) fn find_ledger(
         0..=2 => vec![&sure, &reported],
         _ => vec![&reported],
     };
-    let (rules, sender) = (links.roster().rules(), links.ends());
+    let (rules, sender) = (links.roster().rules(), &*without(links.ends(), shunned));
     let loss = [links.report(), &theirs.report].map(|it| f64::from(it.loss_per_mille.unwrap_or(0)) / 1e3).iter().sum();
     let plan = |recipient: &Vec<End>| {
+        let recipient = &*without(recipient, shunned);
         cx.planner.plan_for_loss(&Request { rules, sender, recipient, payload_len, kbit_s, seed }, loss).ok()
     };
     let ledger = choices.into_iter().find_map(plan);
@@ -120,7 +125,40 @@ pub(super) fn find_ledger(
     ledger.filter(|ledger| !on_card || ledger.survives_any_operator(rules))?.check(rules).ok()
 }
 
+fn without<'a>(ends: &'a [End], shunned: &[Slot]) -> Cow<'a, [End]> {
+    if shunned.is_empty() {
+        return ends.into();
+    }
+    ends.iter().filter(|end| shunned.binary_search(&end.slot).is_err()).copied().collect()
+}
+
 impl Planning {
+    pub fn shun(&mut self, cx: &Context, mut slots: Vec<Slot>) {
+        slots.extend(self.shunned.take().into_iter().flat_map(|shunned| shunned.0));
+        slots.sort_unstable();
+        slots.dedup();
+        self.shunned = Some(Box::new((slots, cx.now + cx.tuning.path_memory)));
+    }
+
+    /// The fault may have been the recipient's, so no slot is shunned at the price of a wasteful plan.
+    fn find_ledger(
+        &mut self,
+        cx: &mut Context,
+        theirs: &PeerLinks,
+        load: (usize, Option<u32>),
+        seed: u64,
+    ) -> Option<Checked> {
+        let shunned = self.shunned.as_deref().filter(|(_, until)| cx.now < *until);
+        let wary = shunned.and_then(|(slots, _)| find_ledger(cx, theirs, load, slots, seed)).filter(|checked| {
+            let copies = usize::from(checked.ledger().first_wave() / checked.ledger().k());
+            load.0 <= cx.tuning.small_message || copies < cx.tuning.wasteful_copies
+        });
+        wary.or_else(|| {
+            self.shunned = None;
+            find_ledger(cx, theirs, load, &[], seed)
+        })
+    }
+
     pub fn has_no_plan(&self) -> bool {
         matches!(self.state, State::NoPlan(_))
     }
@@ -138,7 +176,7 @@ impl Planning {
         if let State::AwaitingLinks { until, .. } = self.state { until } else { Time::MAX }
     }
 
-    /// For the unkeyed messages at the front of the queue.
+    /// For the messages at the front of the queue that need a new key.
     pub fn plan(
         &mut self,
         cx: &mut Context,
@@ -156,8 +194,10 @@ impl Planning {
             total += if joins { *len } else { 0 };
             joins
         };
-        let unkeyed = ready.iter().take(Manifest::MAX_MESSAGES).take_while(|message| message.keying.is_none());
-        let lens: Vec<usize> = unkeyed.map(payload).take_while(joins).collect();
+        let keying = queue.next_keying(ready.front()?);
+        let alike =
+            ready.iter().take(Manifest::MAX_MESSAGES).take_while(|message| queue.next_keying(message) == keying);
+        let lens: Vec<usize> = alike.map(payload).take_while(joins).collect();
         if !cx.links.is_ready_for(total, &theirs.report) {
             self.state = State::AwaitingLinks { since: cx.now, until: cx.now + cx.tuning.retry_pause };
             return None;
@@ -165,7 +205,7 @@ impl Planning {
         // Each byte holds up the mail for all others too, so a bulletin takes leaner plans than a lone message.
         let others = cx.room.recipients.saturating_sub(1).max(1) as u32;
         let kbit_s = kbit_s.into_iter().chain(cx.links.uplink().kbit_s().map(|kbit_s| kbit_s / others)).min();
-        let plan = find_ledger(cx, theirs, (total, kbit_s), seed).and_then(|checked| {
+        let plan = self.find_ledger(cx, theirs, (total, kbit_s), seed).and_then(|checked| {
             let ledger = checked.ledger();
             let train =
                 longest_train(lens.iter().map_while(|len| Shape::new(ledger.n(), ledger.z(), ledger.k(), *len).ok()))?;

@@ -40,6 +40,8 @@ pub(crate) struct Queue {
     pub reserved: usize,
     /// It has had to give messages back since its last launch, so reading ahead would only repeat that.
     pub was_unloaded: bool,
+    /// Their ledgers cannot finish them, so they are to be keyed afresh.
+    to_rescue: Option<Box<Ranges>>,
     /// When this process last keyed any of it.
     pub keyed_at: Time,
     /// Nothing of it is loaded or launched before then.
@@ -108,6 +110,7 @@ impl Queue {
             launch_bytes: 0,
             reserved: 0,
             was_unloaded: false,
+            to_rescue: None,
             keyed_at: Time::ZERO,
             paused_until: Time::ZERO,
             awaits_room: None,
@@ -214,7 +217,7 @@ impl Queue {
     }
 
     /// The position that it would send next.
-    fn next(&self) -> Option<u64> {
+    pub fn next(&self) -> Option<u64> {
         self.ready.front().map(|message| message.position).or(self.unloaded.first())
     }
 
@@ -226,6 +229,25 @@ impl Queue {
     /// Unlike the last, this holds also if it has been sealed.
     pub fn next_needs_key(&self) -> bool {
         self.next().is_some_and(|next| next >= self.rows.keyed_below || self.rows.unkeyed.contains(next))
+    }
+
+    pub fn mark_for_rescue(&mut self, positions: &[u64]) {
+        let owed: Ranges = positions.iter().copied().filter(|position| self.owes(*position)).collect();
+        self.to_rescue.get_or_insert_default().insert_all(&owed);
+    }
+
+    fn is_to_rescue(&self, position: u64) -> bool {
+        self.to_rescue.as_ref().is_some_and(|it| it.contains(position))
+    }
+
+    pub fn is_next_to_rescue(&self) -> bool {
+        self.next().is_some_and(|next| self.is_to_rescue(next))
+    }
+
+    /// If it needs a new key: the number of the rescue that this makes, or zero for its first.
+    pub fn next_keying(&self, message: &Message) -> Option<u8> {
+        let Some(keying) = &message.keying else { return Some(0) };
+        keying.rescue.checked_add(1).filter(|_| self.is_to_rescue(message.position))
     }
 
     pub fn is_next_damaged(&self) -> bool {
@@ -251,6 +273,7 @@ impl Queue {
         for position in positions {
             self.rows.keyed_below = self.rows.keyed_below.max(position + 1);
             self.rows.unkeyed.remove(*position..position + 1);
+            self.to_rescue.iter_mut().for_each(|it| it.remove(*position..position + 1));
         }
     }
 
@@ -399,6 +422,7 @@ impl Queue {
     fn stop_sending(&mut self, positions: &Ranges) {
         self.unloaded.remove_all(positions);
         self.damaged.remove_all(positions);
+        self.to_rescue.iter_mut().for_each(|it| it.remove_all(positions));
         let is_hit = |(first, last): (&Message, &Message)| {
             positions.within(first.position..u64::MAX).next().is_some_and(|hit| hit.start <= last.position)
         };
@@ -629,6 +653,7 @@ impl Queue {
 
     pub fn trim(&mut self) {
         self.ready.shrink_to_fit();
+        self.to_rescue.take_if(|it| it.is_empty());
         let StoredQueue { unsettled, offered, delivered, unkeyed, .. } = &mut self.rows;
         let sets =
             [unsettled, offered, delivered, unkeyed, &mut self.unresolved, &mut self.unloaded, &mut self.damaged];

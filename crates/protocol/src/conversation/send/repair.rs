@@ -1,14 +1,11 @@
-//! Acts on the recipient's acks: sends again what it lacks, and gives up on ledgers that cannot finish.
+//! Acts on the recipient's acks, and sends again what it lacks.
 
-use super::planning::find_ledger;
 use super::transfer::{LastSent, Transfer};
 use super::{Path, Sender};
-use crate::conversation::context::{Context, Event, LinkHint};
+use crate::conversation::context::{Context, Event};
 use crate::pacer::time_to_send;
-use crate::store::Reason;
 use crate::wire::{Ack, TransferAck};
-use crate::{Ranges, Time, Warning};
-use splitmesh_sharing::{Envelope, payload_len};
+use crate::{Time, Warning};
 
 impl Sender {
     /// `count` is that of the frame that brought it.
@@ -81,46 +78,9 @@ impl Sender {
                 cx.emit(Event::Repaired);
             }
         }
-        self.give_up_stranded(cx, path);
-    }
-
-    /// Transfers under way wait together. One that is launched just after others were given up has had that wait too.
-    fn give_up_stranded(&mut self, cx: &mut Context, path: &Path) {
-        let (now, tuning) = (cx.now, cx.tuning);
-        let Some(longest) = self.transfers.iter().filter_map(|transfer| transfer.stalled_since).min() else { return };
-        if now >= longest + tuning.stall {
-            cx.emit(Event::Links(LinkHint::NeedMore));
+        if self.transfers.iter().any(|transfer| transfer.is_stalled(cx.now, cx.tuning)) {
+            cx.warn_about_peer(Warning::Stalled);
         }
-        if now < longest + tuning.stalled_after {
-            return;
-        }
-        cx.warn_about_peer(Warning::Stalled);
-        let follows_others = self.stranded_at.is_some_and(|at| now < at + tuning.stranded_after / 2);
-        let is_stranded = |transfer: &Transfer| {
-            let has_waited =
-                self.outbox.get(transfer.queue).is_some_and(|queue| now >= queue.keyed_at + tuning.stranded_after);
-            let patience = if follows_others && has_waited { tuning.stalled_after } else { tuning.stranded_after };
-            transfer.stalled_since.is_some_and(|since| now >= since + patience)
-        };
-        // Only time in which a new plan would work counts, so relays that come back get their full time to finish it.
-        let payload = payload_len(&Envelope::default(), 0);
-        if find_ledger(cx, path.links, (payload, self.kbit_s(cx)), self.rng.u64(..)).is_none() {
-            self.stranded_at = None;
-            return self.restart_stalls(now - tuning.stalled_after);
-        }
-        let stranded = self.transfers.iter().filter(|transfer| is_stranded(transfer));
-        // A copy for a damaged inbox holds up no later delivery, and nothing else can heal it.
-        let undelivered = |transfer: &Transfer| {
-            let positions: Ranges = transfer.positions.iter().copied().collect();
-            Some((transfer.queue, positions.difference(self.outbox.get(transfer.queue)?.damaged())))
-        };
-        let stranded: Vec<_> =
-            stranded.filter_map(undelivered).filter(|(_, positions)| !positions.is_empty()).collect();
-        for (queue, positions) in stranded {
-            self.outbox.withdraw(cx, queue, positions, Reason::Stranded);
-            self.stranded_at = Some(now);
-        }
-        self.land();
     }
 
     /// Waiting for credit or for its turn, since the last ack, is not the fault of a transfer's ledger.
@@ -128,12 +88,5 @@ impl Sender {
         for transfer in self.transfers.iter_mut().filter(|it| it.awaits_its_turn() || it.credit.awaits_first_grant()) {
             transfer.stalled_since = transfer.stalled_since.map(|since| (since + waited).min(now));
         }
-    }
-
-    fn restart_stalls(&mut self, from: Time) {
-        self.transfers
-            .iter_mut()
-            .filter_map(|transfer| transfer.stalled_since.as_mut())
-            .for_each(|since| *since = from.max(*since));
     }
 }

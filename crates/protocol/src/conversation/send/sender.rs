@@ -60,7 +60,6 @@ impl Sender {
             paused: None,
             wanted: None,
             departures: Departures::default(),
-            stranded_at: None,
             please_link: Vec::new(),
             polling: Polling::default(),
             waiting_since: now,
@@ -147,7 +146,7 @@ impl Sender {
     }
 
     pub fn awaits_links(&self) -> bool {
-        self.planning.awaits_links()
+        self.planning.awaits_links() || self.has_stuck_mail()
     }
 
     /// Parcels are left out, since those of a mailbox are meant to wait.
@@ -189,6 +188,7 @@ impl Sender {
         match self.paused {
             _ if !self.recipient.has_budget_for(priority) => Reason::RecipientBudgetSpent,
             _ if self.planning.has_no_plan() && links.basis == Basis::Report => Reason::NoSafePlan,
+            _ if self.has_no_plan_for_rescue() => Reason::NoSafePlan,
             _ if self.transfers.iter().any(|transfer| transfer.is_stalled(now, tuning)) => Reason::Stalled,
             _ if !self.recipient.has_disk_for(priority) => Reason::RecipientFull,
             _ if self.outbox.queues().iter().any(awaits_their_room) => Reason::RecipientFull,

@@ -139,7 +139,7 @@ impl OwnStock {
         }
         if self.batches.is_empty() {
             // The narrowest plan has the fewest key shares, so every message can spend all of its rows.
-            let checked = find_ledger(cx, links, (payload_len(&Envelope::default(), 0), kbit_s), rng.u64(..));
+            let checked = find_ledger(cx, links, (payload_len(&Envelope::default(), 0), kbit_s), &[], rng.u64(..));
             self.permit = checked.map(|checked| Box::new(StockPermit::new(checked)));
         }
         if self.rows() > 0 && self.rows() * width <= self.their_room {

@@ -2,6 +2,7 @@
 
 use super::credit::Credit;
 use super::keyings::Keyings;
+use super::rescue::{Plight, Stuck};
 use super::wave::Wave;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::routes::Routes;
@@ -10,9 +11,9 @@ use crate::links::backoff;
 use crate::store::{Command, Keying, Load, Message};
 use crate::wire::{Bits, Manifest, OutgoingFrame, Progress, ShareHead, Token, TransferAck, TransferId, UnsealedShare};
 use crate::{MessageId, OfficeTuning, QueueId, Task, Time};
-use splitmesh_flow::{Checked, Permit, Slot, Unsynced};
+use splitmesh_flow::{Checked, Lane, Permit, Slot, Unsynced};
 use splitmesh_sharing::{Key, Priority, Shares, TagKey};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// How far its ledger has got. Only a permit lets a share leave.
@@ -36,8 +37,10 @@ enum Cache {
     Some(BTreeMap<(usize, u16), Vec<u8>>),
 }
 
-/// After an eviction, sending the stripes again counts as gain. Past this many, a message that never fits is stranded.
+/// After an eviction, sending the stripes again counts as gain. Past this many, a message that never fits is stalled.
 const FORGIVEN_SETBACKS: u8 = 3;
+/// So many repairs in a row that gain nothing have sent several times what jammers can stop.
+const TELLING_REPAIRS: u8 = 3;
 
 /// The last share that left.
 #[derive(Clone, Copy, Default)]
@@ -75,6 +78,10 @@ pub(super) struct Transfer {
     pub stalled_since: Option<Time>,
     /// How often the recipient has lost stripes that were complete.
     setbacks: u8,
+    repairs_since_gain: u8,
+    pub stuck: Option<Stuck>,
+    /// The versions of the links by which that was judged, if no ack has come since. It is too dear for every step.
+    pub judged_on: Option<[u64; 3]>,
 }
 
 /// A frame, the slot to hand it to, and its share's bytes.
@@ -121,6 +128,9 @@ impl Transfer {
             most_arrived: 0,
             stalled_since: None,
             setbacks: 0,
+            repairs_since_gain: 0,
+            stuck: None,
+            judged_on: None,
         }
     }
 
@@ -152,6 +162,15 @@ impl Transfer {
     /// All its shares.
     pub fn whole_bytes(&self) -> usize {
         usize::from(self.manifest.train.shape().n) * self.manifest.train.width()
+    }
+
+    pub fn payload_bytes(&self) -> usize {
+        usize::from(self.manifest.train.shape().k) * self.manifest.train.width()
+    }
+
+    pub fn arrived_bytes(&self) -> usize {
+        let bytes = |(stripe, wave): (usize, &Wave)| wave.arrived() * self.manifest.train.columns(stripe).len();
+        self.waves.iter().enumerate().map(bytes).sum()
     }
 
     pub fn memory(&self) -> usize {
@@ -221,7 +240,10 @@ impl Transfer {
 
     /// Returns whether they are still the messages that it was made of.
     pub fn on_reloaded(&mut self, cx: &mut Context, messages: Vec<Message>) -> bool {
-        let shapes = messages.iter().map(|message| message.keying.as_ref().map(|keying| &keying.shape));
+        // A rescue's key may have the same shape, and must never serve under this ledger.
+        let is_own =
+            |keying: &&Keying| (keying.sharing, keying.rescue) == (self.manifest.sharing, self.manifest.rescue);
+        let shapes = messages.iter().map(|message| message.keying.as_ref().filter(is_own).map(|keying| &keying.shape));
         let is_same = shapes.eq(self.manifest.train.shapes().iter().map(Some));
         if is_same {
             self.cache = split(cx, &self.manifest, messages, Vec::new());
@@ -247,7 +269,8 @@ impl Transfer {
         let mut command = 0;
         if let Stage::Checked(checked, true) = &self.stage {
             let (ledger, sharing) = (Arc::new(checked.ledger().clone()), self.manifest.sharing);
-            let keying = |(key, &shape)| Keying { sharing, shape, ledger: ledger.clone(), key };
+            let rescue = self.manifest.rescue;
+            let keying = |(key, &shape)| Keying { sharing, rescue, shape, ledger: ledger.clone(), key };
             let keyings = keys.into_iter().zip(self.manifest.train.shapes()).map(keying);
             let keyings = self.message_ids(cx.lineage.office).zip(keyings).collect();
             command = cx.apply(Command::Key { keyings, exposure: ledger.exposure(cx.links.roster().rules()) });
@@ -334,6 +357,7 @@ impl Transfer {
 
     /// `None` if the recipient has none of it.
     pub fn on_ack(&mut self, ack: Option<&TransferAck>) {
+        self.judged_on = None;
         let complete = |waves: &[Wave]| waves.iter().filter(|wave| wave.is_complete()).count();
         let (nothing, before) = (Bits::default(), complete(&self.waves));
         (0..).zip(&mut self.waves).for_each(|(stripe, wave)| wave.on_ack(have(ack, stripe, &nothing)));
@@ -346,7 +370,7 @@ impl Transfer {
     pub fn note_gain(&mut self) -> bool {
         let has_gained = self.arrived() > self.most_arrived;
         if has_gained {
-            (self.most_arrived, self.stalled_since) = (self.arrived(), None);
+            (self.most_arrived, self.stalled_since, self.repairs_since_gain) = (self.arrived(), None, 0);
         }
         has_gained
     }
@@ -380,7 +404,45 @@ impl Transfer {
             }
         }
         self.last_sent = None;
+        self.repairs_since_gain = self.repairs_since_gain.saturating_add(is_repaired.into());
         is_repaired
+    }
+
+    pub fn has_met_trouble(&self) -> bool {
+        self.waves.iter().any(Wave::has_met_trouble)
+    }
+
+    pub fn plight(&self, routes: &Routes, jammers: usize) -> Option<Plight> {
+        let permit = self.permit().filter(|_| self.has_met_trouble() && !self.is_complete())?;
+        let (shape, mut any) = (self.manifest.train.shape(), fastrand::Rng::with_seed(0));
+        let has_lane: Vec<_> =
+            (0..shape.n).map(|index| routes.clear_share(permit, index, true, &mut any).is_some()).collect();
+        if self.waves.iter().any(|wave| wave.lacks_lanes(&has_lane, shape.needed(), jammers)) {
+            return Some(Plight::LacksLanes);
+        }
+        (self.repairs_since_gain >= TELLING_REPAIRS).then_some(Plight::LosesShares)
+    }
+
+    /// Repairs that had no lanes prove nothing, and the next is due.
+    pub fn on_lanes_back(&mut self) {
+        self.repairs_since_gain = 0;
+        self.last_sent.iter_mut().for_each(|last| last.ack_due = last.at);
+    }
+
+    /// The slots of the shares that the recipient lacks, and all those of an operator that has brought it none.
+    pub fn failed_slots(&self, cx: &Context) -> Vec<Slot> {
+        let lacking = self.waves.iter().find(|wave| !wave.is_complete());
+        let Some((permit, wave)) = self.permit().zip(lacking) else { return Vec::new() };
+        let slots = |has_arrived| {
+            let lanes = (0..)
+                .zip(permit.ledger().lanes())
+                .filter(move |(index, _)| wave.have().contains(*index) == has_arrived);
+            lanes.flat_map(|(_, lane)| Lane::slots(*lane))
+        };
+        let operators = |has_arrived| slots(has_arrived).map(|slot| slot.operator).collect::<BTreeSet<_>>();
+        let failed = &operators(false) - &operators(true);
+        let all = cx.links.fleet().ends().iter().map(|end| end.slot);
+        all.filter(|slot| wave.arrived() > 0 && failed.contains(&slot.operator)).chain(slots(false)).collect()
     }
 }
 

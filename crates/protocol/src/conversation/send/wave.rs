@@ -7,15 +7,18 @@ use std::collections::VecDeque;
 
 pub(super) struct Wave {
     tries: Vec<u8>,
+    in_stock: u16,
     /// In order of preference. `quota` more of them are to be sent.
     candidates: VecDeque<u16>,
     quota: usize,
     /// Shares that the recipient is known to have.
     arrived: usize,
+    have: Bits,
     /// The lanes that the first wave took, less those that the reserve has made up for.
     first_lanes: Vec<Lane>,
     /// Candidates that had no lane.
     unroutable: Vec<u16>,
+    has_lacked_a_lane: bool,
     repairs: u32,
     resends: u8,
     is_complete: bool,
@@ -26,11 +29,14 @@ impl Wave {
     pub fn new(n: u16, first_wave: u16, in_stock: u16) -> Self {
         Self {
             tries: vec![0; n.into()],
+            in_stock,
             candidates: (in_stock..n).collect(),
             quota: (first_wave - in_stock).into(),
             arrived: in_stock.into(),
+            have: Bits::default(),
             first_lanes: Vec::new(),
             unroutable: Vec::new(),
+            has_lacked_a_lane: false,
             repairs: 0,
             resends: 0,
             is_complete: false,
@@ -67,9 +73,29 @@ impl Wave {
     pub fn on_ack(&mut self, have: Option<&Bits>) {
         let arrived = have.map_or(self.tries.len(), Bits::count);
         (self.is_complete, self.arrived) = (have.is_none(), arrived);
+        self.have = have.cloned().unwrap_or_default();
         if self.is_complete {
             self.quota = 0;
         }
+    }
+
+    pub fn has_met_trouble(&self) -> bool {
+        self.has_lacked_a_lane || self.is_repair()
+    }
+
+    /// Whether too few shares have arrived or still can. Those of a first wave may be on their way, whatever has become of
+    /// their lanes. A repair that jammers could stop gets one try.
+    pub fn lacks_lanes(&self, has_lane: &[bool], needed: usize, jammers: usize) -> bool {
+        let is_on_its_way =
+            |index: u16| !self.is_repair() && (index < self.in_stock || self.tries[usize::from(index)] > 0);
+        let can_arrive =
+            |(index, has_lane): &(u16, &bool)| **has_lane || self.have.contains(*index) || is_on_its_way(*index);
+        let spare = if self.repairs > 1 { jammers } else { 0 };
+        !self.is_complete && (0..).zip(has_lane).filter(can_arrive).count() < needed + spare
+    }
+
+    pub fn have(&self) -> &Bits {
+        &self.have
     }
 
     /// What is not among `have` is lost. Returns the slots where those shares began their lanes.
@@ -110,6 +136,7 @@ impl Wave {
         let tries = &mut self.tries[usize::from(index)];
         let Some(clearance) = routes.clear_share(permit, index, *tries == 0, rng) else {
             self.unroutable.push(index);
+            self.has_lacked_a_lane = true;
             return None;
         };
         (self.resends, *tries) = (self.resends.max(*tries), tries.saturating_add(1));

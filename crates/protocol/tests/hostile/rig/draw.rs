@@ -222,6 +222,7 @@ impl<'a> Draw<'a> {
         let (first, step) = (self.number().min(u64::MAX - 20), self.pick(&[1, 1, 3]));
         let seqs = (0..train.shapes().len() as u64).map(|at| first + at * step).collect();
         Manifest {
+            rescue: 0,
             incarnation: self.incarnation(),
             sharing: self.incarnation(),
             seqs,

@@ -29,6 +29,7 @@ pub struct Thief {
 /// Of one message.
 pub fn manifest(incarnation: Incarnation, seq: u64, shape: Shape) -> Manifest {
     Manifest {
+        rescue: 0,
         incarnation,
         sharing: incarnation,
         seqs: vec![seq],

@@ -181,7 +181,10 @@ impl World {
                         // A train may still be on its way when the first of its messages has settled.
                         let sent =
                             self.driver(from).sent(MessageId { from, to, incarnation: manifest.incarnation, seq });
-                        assert!(sent.message.keyed, "a share left before its ledger was durable");
+                        assert!(
+                            sent.message.keyed && sent.message.rescues >= manifest.rescue,
+                            "a share left before its ledger was durable"
+                        );
                         let is_allowed =
                             |slot| sent.keying.iter().all(|keying| keying.ledger.share_at(slot) == Some(shares.index));
                         assert!(is_allowed(slot) && via.is_none_or(is_allowed), "a share left its ledger");

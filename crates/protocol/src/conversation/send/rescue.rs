@@ -1,0 +1,103 @@
+//! Finds the transfers that their ledgers cannot finish, and has their messages keyed afresh.
+//!
+//! A rescue is the whole payload again, so it rests on nothing that the recipient holds. Once it is launched, it is a
+//! transfer like any other.
+
+use super::planning::find_ledger;
+use super::transfer::Transfer;
+use super::{Path, Sender};
+use crate::Time;
+use crate::conversation::context::Context;
+use crate::conversation::routes::Routes;
+use crate::pacer::time_to_send;
+use splitmesh_sharing::{Envelope, payload_len};
+
+/// Why a transfer may need a rescue.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Plight {
+    /// Too few of the shares that the recipient lacks have a lane. Jammers are too few to bring that about.
+    LacksLanes,
+    /// Its lanes seem open, and repairs gain nothing.
+    LosesShares,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Stuck {
+    plight: Plight,
+    /// Since when a new plan would have worked. Relays that come back thus get their time to finish it.
+    has_plan_since: Option<Time>,
+}
+
+impl Sender {
+    /// Returns when to be called again, if the links stay as they are and no ack comes.
+    pub(super) fn rescue(&mut self, cx: &mut Context, path: &Path) -> Time {
+        if !self.transfers.iter().any(Transfer::has_met_trouble) {
+            return Time::MAX;
+        }
+        self.find_stuck(cx, path);
+        while let Some(at) = self.transfers.iter().position(|it| self.rescue_at(cx, path, it) <= cx.now) {
+            self.give_way_to_rescue(cx, at);
+        }
+        self.transfers.iter().map(|it| self.rescue_at(cx, path, it)).min().unwrap_or(Time::MAX)
+    }
+
+    fn find_stuck(&mut self, cx: &mut Context, path: &Path) {
+        let (routes, kbit_s, mut has_plan) = (Routes::new(cx, &path.links.report), self.kbit_s(cx), None);
+        let links = Some(path.links.versions(cx.links));
+        for transfer in self.transfers.iter_mut().filter(|it| it.judged_on != links) {
+            transfer.judged_on = links;
+            let (plight, before) = (transfer.plight(&routes, cx.jammers()), transfer.stuck);
+            if before.is_some_and(|it| it.plight == Plight::LacksLanes && plight != Some(it.plight)) {
+                transfer.on_lanes_back();
+                self.polling.end_backoff();
+            }
+            transfer.stuck = plight.map(|plight| {
+                let least = (payload_len(&Envelope::default(), 0), kbit_s);
+                let can_go = cx.links.is_ready_for(transfer.payload_bytes(), &path.links.report)
+                    && *has_plan.get_or_insert_with(|| find_ledger(cx, path.links, least, &[], 0).is_some());
+                let since = before.and_then(|it| it.has_plan_since).unwrap_or(cx.now);
+                Stuck { plight, has_plan_since: can_go.then_some(since) }
+            });
+        }
+    }
+
+    /// A rescue throws away what has arrived, so lanes get as long to come back as that took to send. Each rescue of
+    /// a message doubles the wait for the next, so that nobody can set off more than a few dozen in its life.
+    fn rescue_at(&self, cx: &Context, path: &Path, transfer: &Transfer) -> Time {
+        let Some(Stuck { plight, has_plan_since: Some(since) }) = transfer.stuck else { return Time::MAX };
+        let [least, most] = cx.tuning.rescue_pauses;
+        let doubled = |pause: Time| pause.saturating_mul(2_u32.saturating_pow(transfer.manifest.rescue.into()));
+        match plight {
+            Plight::LacksLanes => {
+                let spent = time_to_send(transfer.arrived_bytes(), self.assumed_kbit_s(cx));
+                since + doubled(spent.clamp(least, most))
+            }
+            // Only an ack shows that it has still gained nothing.
+            Plight::LosesShares => {
+                let due = transfer.stalled_since.map(|stalled| stalled.max(since) + doubled(most + path.lag * 4));
+                due.filter(|due| *due <= self.recipient.acked_at()).unwrap_or(Time::MAX)
+            }
+        }
+    }
+
+    fn give_way_to_rescue(&mut self, cx: &Context, at: usize) {
+        let transfer = &self.transfers[at];
+        let (queue, positions) = (transfer.queue, transfer.positions.clone());
+        if transfer.stuck.is_some_and(|it| it.plight == Plight::LosesShares) {
+            self.planning.shun(cx, transfer.failed_slots(cx));
+        }
+        self.outbox.get_mut(queue).into_iter().for_each(|queue| queue.mark_for_rescue(&positions));
+        // A message that was asked for again can be in two transfers, and has only one next rescue.
+        self.drop_transfers(|it| {
+            it.queue == queue && it.positions.iter().any(|at| positions.binary_search(at).is_ok())
+        });
+    }
+
+    pub(super) fn has_stuck_mail(&self) -> bool {
+        self.transfers.iter().any(|transfer| transfer.stuck.is_some())
+    }
+
+    pub(super) fn has_no_plan_for_rescue(&self) -> bool {
+        self.transfers.iter().any(|transfer| transfer.stuck.is_some_and(|it| it.has_plan_since.is_none()))
+    }
+}

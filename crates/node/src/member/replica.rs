@@ -45,7 +45,9 @@ impl StoreReplica {
 
 /// `old` reads the store that it is to replace, unless that is too damaged.
 pub fn take_snapshot(dir: &Path, key: &DiskKey, stream: &mut dyn Read, old: Option<&Reader>) -> io::Result<Snapshot> {
-    let snapshot = Snapshot::receive(dir, key, stream).map_err(io::Error::other)?;
+    let snapshot = Snapshot::receive(dir, key, &mut *stream).map_err(io::Error::other)?;
+    // All its bytes have come. But its source ends the stream only once no voter can contest what it holds (R25).
+    io::copy(stream, &mut io::sink())?;
     old.map_or(Ok(()), |old| snapshot.mend_history_from(old)).map_err(io::Error::other)?;
     Ok(snapshot)
 }

@@ -3,6 +3,8 @@
 pub mod check;
 pub mod deployment;
 pub mod jammer;
+#[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+pub mod lockstep;
 pub mod node;
 mod place;
 pub mod record;

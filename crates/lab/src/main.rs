@@ -17,6 +17,9 @@ enum Command {
     Sim(sim::SimArgs),
     /// Simulate small networks under faults drawn from seeds, checking the promises at every step
     Explore(sim::ExploreArgs),
+    /// Run real members, relays and clients one thread at a time, under faults drawn from seeds
+    #[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+    Lockstep(splitmesh_lab::lockstep::Args),
     /// Simulate months of a small network, checking that what its offices keep, spend and wait levels off
     Age(sim::AgeArgs),
     /// Hold a record against the five promises, merging the hosts' records if there are several
@@ -55,6 +58,8 @@ fn execute(command: Command) -> Result<bool> {
     match command {
         Command::Sim(args) => sim::simulate(&args),
         Command::Explore(args) => sim::explore(&args),
+        #[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+        Command::Lockstep(args) => splitmesh_lab::lockstep::run(&args),
         Command::Age(args) => sim::age(&args),
         Command::Run(args) => run::run(&args),
         Command::Jam(args) => node::jamming_relay::run(&args).map(|()| true),

@@ -39,8 +39,7 @@ pub fn run(args: &Args) -> Result<()> {
         core.set(rustix::thread::sched_getcpu());
         rustix::thread::sched_setaffinity(None, &core)?;
     }
-    // Only a build for the tests has bugs to plant.
-    std::env::var("SPLITMESH_LAB_PLANT").into_iter().for_each(splitmesh_planted::plant_in_process);
+    plant_chosen_bug();
     skew::follow(panel.clone());
     let _log = logging::init()?;
     let shape = |tcp| Shaper::new(tcp, spec.clone(), panel.clone());
@@ -53,6 +52,11 @@ pub fn run(args: &Args) -> Result<()> {
             Ok(Rigged { machine, file: TapFile::open(&rig.tap_path())?, panel: panel.clone(), counted: 0 })
         }),
     }
+}
+
+/// Only a build for the tests has bugs to plant.
+pub(crate) fn plant_chosen_bug() {
+    std::env::var("SPLITMESH_LAB_PLANT").into_iter().for_each(splitmesh_planted::plant_in_process);
 }
 
 struct Rigged {

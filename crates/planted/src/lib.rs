@@ -46,6 +46,16 @@ pub enum Bug {
     CopyUnmatched,
     /// Proposals of a member that has left the view are delivered.
     DeposedMemberCarriesOn,
+    /// A member takes its database for durable though a sync of it has failed.
+    FailedSyncIgnored,
+    /// The same for its file of bodies.
+    FailedSyncOfBodiesIgnored,
+    /// A member whose incarnation has ended takes the ordinary stop, and serves meanwhile.
+    DismissedMemberServes,
+    /// A claim is granted every queue that its proposer took for free.
+    HeldQueueGranted,
+    /// A member refuses a command that meets a bad page, as if all would.
+    DamageIsAnOutcome,
     /// Every start draws the same stock, as if a restore had brought it back.
     StockComesBack,
     /// Stock is kept when its recipient restarts.
@@ -91,4 +101,11 @@ pub fn is_planted(bug: Bug) -> bool {
 #[cfg(not(feature = "armed"))]
 pub const fn is_planted(_: Bug) -> bool {
     false
+}
+
+/// While a file of this name lies in a member's current folder, it carries commands out wrongly, and sees no error.
+pub const FAULTY_MEMORY: &str = "faulty-memory";
+
+pub fn has_faulty_memory() -> bool {
+    cfg!(feature = "armed") && std::path::Path::new(FAULTY_MEMORY).exists()
 }

@@ -66,7 +66,7 @@ pub struct ExploreArgs {
     pub lift: Vec<String>,
 }
 
-fn parse_seeds(text: &str) -> Result<Range<u64>> {
+pub fn parse_seeds(text: &str) -> Result<Range<u64>> {
     let number = |text: &str| text.parse::<u64>().context("give a seed such as 7, or a range such as 0..1000");
     let seeds = match text.split_once("..") {
         Some((first, end)) => number(first)?..number(end)?,

@@ -1,6 +1,7 @@
 //! The lab's commands, on real processes.
 
 mod hosts;
+mod lockstep;
 mod members;
 mod planted;
 mod reports;

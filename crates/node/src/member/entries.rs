@@ -6,7 +6,8 @@ use super::stand_ins;
 use crate::runtime::{Answer, Failure};
 use splitmesh_group::{Delivery, Digest, Progress, View};
 use splitmesh_placement::{Manifest, Outcome, Turn};
-use splitmesh_protocol::store::{Applier, Change, Command, Deadline, Issuer};
+use splitmesh_planted::{Bug, has_faulty_memory, is_planted};
+use splitmesh_protocol::store::{Admission, Applier, Change, Command, Deadline, Issuer};
 use splitmesh_protocol::{Incarnation, MessageId, ShardMap};
 use splitmesh_roster::OfficeId;
 use splitmesh_store::{Commit, Error, Placements, Replication, Result, Staged, Store};
@@ -58,6 +59,10 @@ type Place = (u64, usize);
 
 impl Refusals {
     fn note<T>(&mut self, place: Place, outcome: Result<T>) -> Result<T> {
+        let outcome = outcome.map_err(|error| match error {
+            Error::Damaged(why) if is_planted(Bug::DamageIsAnOutcome) => Error::Lost(why),
+            error => error,
+        });
         if let Err(Error::Lost(why) | Error::Inconsistent(why)) = &outcome {
             tracing::error!(error = why, "a change cannot be stored, so it is refused");
             self.0.insert(place, why.clone());
@@ -233,6 +238,12 @@ impl Effects {
                     self.applier
                         .apply(Issuer::Client { is_own }, command, |shard_map| apply(commit, command, shard_map))
                 })?;
+                if has_faulty_memory()
+                    && let Ok([Admission::New(message, _)]) = answer.as_deref_mut()
+                {
+                    commit.apply_logged(context, &Command::Cancel(message.id))?;
+                    message.id.seq ^= 1 << 20;
+                }
             }
         }
         commit.stall(None);

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use parking_lot::Mutex;
 use splitmesh_placement::{BLOCK, Holder, MemberId, Members, Named, Put, Refusal};
+use splitmesh_planted::{Bug, is_planted};
 use splitmesh_store::{BodyDisk, Disk, Error, Pins, Placements};
 use std::collections::BTreeMap;
 use std::io;
@@ -155,9 +156,9 @@ fn open(dir: &Path, signals: &Arc<Signals>) -> io::Result<(BodyDisk, mpsc::Sende
     let sync = move || {
         while let Ok(first) = written.recv() {
             let batch: Vec<_> = std::iter::once(first).chain(written.try_iter()).collect();
-            let synced = own.file().sync_data();
-            signals.failed_syncs.fetch_add(synced.is_err().into(), SeqCst);
-            signals.note_write(synced.err().map(Into::into).as_ref());
+            let failure = own.file().sync_data().err().filter(|_| !is_planted(Bug::FailedSyncOfBodiesIgnored));
+            signals.failed_syncs.fetch_add(failure.is_some().into(), SeqCst);
+            signals.note_write(failure.map(Into::into).as_ref());
             let failed = signals.failed_syncs.load(SeqCst);
             for (offsets, reply, failed_before) in batch {
                 let _ = reply.send(if failed == failed_before { Ok(offsets) } else { Err(Refusal::Unable) });

@@ -11,6 +11,7 @@ use crate::net::Waker;
 use crate::runtime::{Announcement, Event, Mailbox, Signals, Stall, ViewState};
 use parking_lot::Mutex;
 use splitmesh_group::{Delivery, Digest, Progress};
+use splitmesh_planted::{Bug, is_planted};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Applier, Change, Stored};
 use splitmesh_store::{DiskKey, Error, Reader, Replication, Result, Store, Survey, Upkeep};
@@ -354,11 +355,14 @@ impl StoreThread {
         if let Some(Audience { driver, signals, .. }) = self.audience.as_ref().filter(|_| !self.is_current()) {
             let why = "most members have restarted, so the office has a new incarnation";
             tracing::warn!("{why}, and this one starts again");
-            self.shared.writing.group().inspect(|group| group.resign(why));
             signals.restart(None);
-            signals.is_dismissed.store(true, Relaxed);
+            if !is_planted(Bug::DismissedMemberServes) {
+                self.shared.writing.group().inspect(|group| group.resign(why));
+                signals.is_dismissed.store(true, Relaxed);
+                self.is_in_view = false;
+            }
             driver.stop();
-            (self.audience, self.is_in_view) = (None, false);
+            self.audience = None;
         }
     }
 

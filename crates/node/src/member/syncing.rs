@@ -2,6 +2,7 @@
 
 use super::shared::Shared;
 use super::store_thread::Work;
+use splitmesh_planted::{Bug, is_planted};
 use splitmesh_store::{Result, Syncer};
 use std::io;
 use std::sync::Arc;
@@ -22,6 +23,10 @@ impl Syncing {
             loop {
                 let is_last = stopped.recv_timeout(SYNC_EVERY) != Err(RecvTimeoutError::Timeout);
                 match sync(&syncer, &shared) {
+                    Err(_) if is_planted(Bug::FailedSyncIgnored) && !is_last => {
+                        let checkpoints = &mut *shared.checkpoints.lock();
+                        checkpoints.durable.clone_from(&checkpoints.applied);
+                    }
                     Err(error) => return drop(store_thread.send(Work::Fail(error))),
                     Ok(()) if is_last => return,
                     Ok(()) => {}

@@ -6,6 +6,7 @@ use super::leases::count_attempt;
 use super::{Change, Context, InboxQueue, Incoming, Lease, LeaseKey, Tables};
 use crate::{Incarnation, MessageId, Time};
 use serde::{Deserialize, Serialize};
+use splitmesh_planted::{Bug, is_planted};
 use std::borrow::Borrow;
 
 /// Keys are filed in so many rows of so many each, so they need no sweep and take bounded room.
@@ -101,7 +102,8 @@ fn grant<T: Tables>(tables: &mut T, context: &Context, claim: &Claim) -> Result<
     for Candidate { queue, head, last } in &claim.candidates {
         let Some(Incoming { order: head, .. }) = incoming(tables, *head)? else { continue };
         let earlier = tables.lease(&LeaseKey::Queue(queue.clone()))?;
-        if earlier.as_ref().is_some_and(|lease| lease.holds(head, context.incarnation, context.now)) {
+        let is_held = earlier.as_ref().is_some_and(|lease| lease.holds(head, context.incarnation, context.now));
+        if is_held && !is_planted(Bug::HeldQueueGranted) {
             continue;
         }
         let lapsed_through = earlier.as_ref().map_or(0, |lease| lease.lapsed_once_over(context.incarnation));

@@ -1,0 +1,338 @@
+//! Draws faults, and undoes them. They overlap, and never cost more disks than the office tolerates.
+
+use super::network::{FIELD, Network, Office};
+use clap::ValueEnum;
+use futures_util::future::join_all;
+use splitmesh_lockstep::{DiskFaults, Machine};
+use splitmesh_planted::FAULTY_MEMORY;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::Duration;
+
+const PAGE: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    Kill,
+    /// SIGTERM
+    Stop,
+    PowerCut,
+    /// Kill just over half of the members
+    KillMost,
+    /// Cut the power of all members
+    Blackout,
+    Pause,
+    /// Cut a member off from the others, but not from clients or relays
+    Isolate,
+    /// Cut some paths between members, each in one direction
+    CutPaths,
+    SlowDisk,
+    FullDisk,
+    /// Fail a member's syncs, and perhaps cut its power after that
+    FailSyncs,
+    /// The same at all members
+    FailAllSyncs,
+    EmptyDisk,
+    OldDisk,
+    /// Put back an old disk at the one follower that has the latest entries, and then cut the leader off
+    Ambush,
+    /// Flip bits in a member's database
+    BadPages,
+    BadBodies,
+    /// Cut the field office's power, perhaps after failed syncs
+    FieldCrash,
+    /// Have a member carry commands out wrongly for a while, in a build with planted bugs
+    FaultyMemory,
+    /// The same at the leader, while a follower needs its database. That is one fault too many, so it is drawn only if named
+    WrongSource,
+}
+
+/// The files under a folder.
+type Image = BTreeMap<PathBuf, Vec<u8>>;
+
+pub struct Nemesis {
+    network: Rc<Network>,
+    old_disks: RefCell<BTreeMap<Machine, Image>>,
+    /// A member is here once for each fault that has cost it data which it may not have back yet.
+    weak: RefCell<Vec<Machine>>,
+}
+
+impl Nemesis {
+    /// Returns once every fault is over. With no `kinds` it draws a few, so that they meet each other often.
+    pub async fn rage(network: &Rc<Network>, mut kinds: Vec<Fault>) {
+        let (nemesis, mut rng) = (
+            &Self { network: network.clone(), old_disks: Default::default(), weak: Default::default() },
+            network.world.rng(),
+        );
+        if kinds.is_empty() {
+            let count = rng.usize(2..=6);
+            kinds = rng
+                .choose_multiple(Fault::value_variants().iter().copied().filter(|it| *it != Fault::WrongSource), count);
+        }
+        let (count, longest_gap, mut at) = (rng.usize(3..=8), [1_500, 4_000, 8_000][rng.usize(..3)], 1_000);
+        let strikes = (0..count).map(|_| {
+            at += rng.u64(..longest_gap);
+            let fault = kinds[rng.usize(..kinds.len())];
+            async move {
+                network.world.sleep(Duration::from_millis(at)).await;
+                nemesis.strike(fault).await.expect("the real disk works");
+            }
+        });
+        join_all(strikes).await;
+    }
+
+    async fn strike(&self, fault: Fault) -> io::Result<()> {
+        let (network, world, members) = (&self.network, &self.network.world, &self.network.members[..]);
+        let (mut rng, leader) = (world.rng(), network.leader().await);
+        let member = leader.filter(|_| rng.bool()).unwrap_or(network.any_of(Office::Hq));
+        world.note(format!("FAULT {fault:?} at {member}"));
+        network.checker().count(format!("fault: {fault:?}"));
+        match fault {
+            Fault::Kill => self.kill(&[member]).await,
+            Fault::KillMost => self.kill(&rng.choose_multiple(members.iter().copied(), members.len() / 2 + 1)).await,
+            Fault::Stop => {
+                if let Some(process) = network.process(member) {
+                    world.terminate(process);
+                    network.in_time("a member to stop", async { _ = world.ended(process).await }).await;
+                    self.revive(&[member]).await;
+                }
+            }
+            Fault::PowerCut => self.cut_power(&[member]).await,
+            Fault::Blackout => self.cut_power(members).await,
+            Fault::Pause => {
+                if let Some(process) = network.process(member) {
+                    world.set_paused(process, true);
+                    self.a_while().await;
+                    world.set_paused(process, false);
+                }
+            }
+            Fault::Isolate => world.cut(&both_ways(&[member], members), self.a_while()).await,
+            Fault::CutPaths => {
+                let paths = both_ways(members, members).into_iter().filter(|_| rng.u8(..6) == 0);
+                world.cut(&paths.collect::<Vec<_>>(), self.a_while()).await;
+            }
+            Fault::SlowDisk => {
+                let slow = Duration::from_millis([200, 1_500, 8_000][rng.usize(..3)]);
+                let set =
+                    |disk: &mut DiskFaults, is_on| disk.longest_sync = if is_on { slow } else { network.usual_sync };
+                self.spoil_disks(&[member], set, self.a_while()).await;
+            }
+            Fault::FullDisk => self.spoil_disks(&[member], |disk, is_on| disk.is_full = is_on, self.a_while()).await,
+            Fault::FailSyncs => self.fail_syncs(&[member]).await,
+            Fault::FailAllSyncs => self.fail_syncs(members).await,
+            Fault::FieldCrash if rng.bool() => self.fail_syncs(&[FIELD]).await,
+            Fault::FieldCrash => self.cut_power(&[FIELD]).await,
+            Fault::EmptyDisk | Fault::OldDisk => {
+                let image = if fault == Fault::OldDisk { self.old_disk(member).await? } else { Image::new() };
+                if self.swap_disk(member, &image)? {
+                    self.revive(&[member]).await;
+                    self.until_mended(member).await;
+                }
+            }
+            Fault::Ambush => self.ambush(leader.unwrap_or(member)).await?,
+            // Nothing shows when such damage has all been found, so the member stays weak.
+            Fault::BadPages => {
+                let member = if self.weaken(member) { Some(member) } else { self.weaken_further() };
+                member.map(|member| self.flip_bits(member, |name| name.contains(".db"))).transpose()?;
+                // A running member has most pages in its cache.
+                self.kill(member.filter(|_| rng.bool()).as_slice()).await;
+            }
+            Fault::BadBodies if self.weaken(member) => self.flip_bits(member, |name| name == "bodies")?,
+            Fault::FaultyMemory if self.weaken(member) => self.spoil_memory(member, self.a_while()).await?,
+            Fault::BadBodies | Fault::FaultyMemory => {}
+            Fault::WrongSource => self.offer_wrong_source(leader.unwrap_or(member)).await?,
+        }
+        world.note(format!("FAULT {fault:?} at {member} is over"));
+        Ok(())
+    }
+
+    async fn a_while(&self) {
+        self.network.pause([50, 1_000, 3_000, 8_000][self.network.world.rng().usize(..4)]).await;
+    }
+
+    async fn kill(&self, machines: &[Machine]) {
+        machines.iter().filter_map(|it| self.network.process(*it)).for_each(|process| self.network.world.kill(process));
+        self.revive(machines).await;
+    }
+
+    async fn cut_power(&self, machines: &[Machine]) {
+        self.network.world.note(format!("FAULT: {machines:?} lose power"));
+        machines.iter().for_each(|machine| self.network.world.cut_power(*machine));
+        self.revive(machines).await;
+    }
+
+    async fn revive(&self, machines: &[Machine]) {
+        self.a_while().await;
+        for &machine in machines {
+            self.network.pause(300).await;
+            self.network.start(machine);
+        }
+    }
+
+    async fn spoil_disks(
+        &self,
+        machines: &[Machine],
+        set: impl Fn(&mut DiskFaults, bool),
+        spell: impl Future<Output = ()>,
+    ) {
+        let set_all =
+            |is_on| machines.iter().for_each(|it| self.network.world.change_disk(*it, |disk| set(disk, is_on)));
+        set_all(true);
+        spell.await;
+        set_all(false);
+    }
+
+    async fn fail_syncs(&self, machines: &[Machine]) {
+        let mut rng = self.network.world.rng();
+        let (percent, files) = ([10, 40, 100, 100][rng.usize(..4)], ["", "/store.db", "/bodies"][rng.usize(..3)]);
+        let set = |disk: &mut DiskFaults, is_on| {
+            (disk.failed_syncs_percent, disk.failing_files) = (if is_on { percent } else { 0 }, files);
+        };
+        // Long enough, at times, for the log to be purged meanwhile.
+        self.spoil_disks(machines, set, self.network.pause(12_000)).await;
+        if rng.bool() {
+            self.a_while().await;
+        }
+        if rng.u8(..4) > 0 {
+            self.cut_power(machines).await;
+        }
+    }
+
+    async fn spoil_memory(&self, member: Machine, spell: impl Future<Output = ()>) -> io::Result<()> {
+        let mark = self.network.data(member).with_file_name(FAULTY_MEMORY);
+        self.network.checker().may_differ = true;
+        fs::write(&mark, "")?;
+        spell.await;
+        // Another fault may have ended first.
+        if mark.exists() { fs::remove_file(mark) } else { Ok(()) }
+    }
+
+    async fn offer_wrong_source(&self, leader: Machine) -> io::Result<()> {
+        let network = &self.network;
+        let follower = network.members.iter().copied().find(|it| *it != leader);
+        let Some(follower) = follower.filter(|it| self.weak.borrow().is_empty() && self.weaken(*it)) else {
+            return Ok(());
+        };
+        let give_fresh_database = |member| {
+            network.world.cut_power(member);
+            let mut image = read_image(&network.data(member))?;
+            image.retain(|path, _| path.ends_with("bodies"));
+            write_image(&network.data(member), &image).map(|()| network.start(member))
+        };
+        give_fresh_database(follower)?;
+        self.spoil_memory(leader, network.world.sleep(Duration::from_secs(1))).await?;
+        // With no majority, all stop. The guide then says to do this at the machine that is trusted least.
+        if network.world.within(Duration::from_secs(15), network.until_whole()).await.is_none() {
+            give_fresh_database(leader)?;
+        }
+        self.until_mended(follower).await;
+        Ok(())
+    }
+
+    /// `false` if the office could not bear that.
+    fn weaken(&self, member: Machine) -> bool {
+        let mut weak = self.weak.borrow_mut();
+        let is_bearable = weak.iter().chain([&member]).collect::<BTreeSet<_>>().len() <= self.network.tolerates();
+        weak.extend(is_bearable.then_some(member));
+        self.network.checker().count(if is_bearable { "disks harmed" } else { "disks spared" });
+        is_bearable
+    }
+
+    fn weaken_further(&self) -> Option<Machine> {
+        let weak = self.weak.borrow().first().copied();
+        weak.filter(|member| self.weaken(*member))
+    }
+
+    async fn until_mended(&self, member: Machine) {
+        let mending = async {
+            self.network.until_serving(member).await;
+            self.network.until_whole().await;
+        };
+        self.network.in_time("a member with an old or empty disk to catch up", mending).await;
+        let mut weak = self.weak.borrow_mut();
+        let place = weak.iter().position(|it| *it == member).expect("it was weakened");
+        weak.swap_remove(place);
+    }
+
+    /// The disk as a fault before this one has seen it, or as it was a while ago.
+    async fn old_disk(&self, member: Machine) -> io::Result<Image> {
+        let present = read_image(&self.network.data(member))?;
+        let earlier = self.old_disks.borrow_mut().insert(member, present.clone());
+        self.a_while().await;
+        Ok(earlier.unwrap_or(present))
+    }
+
+    fn swap_disk(&self, member: Machine, image: &Image) -> io::Result<bool> {
+        if !self.weaken(member) {
+            return Ok(false);
+        }
+        self.network.world.note(format!("FAULT: {member} gets a disk of {} files", image.len()));
+        self.network.world.cut_power(member);
+        write_image(&self.network.data(member), image).map(|()| true)
+    }
+
+    async fn ambush(&self, leader: Machine) -> io::Result<()> {
+        let (network, world) = (&self.network, &self.network.world);
+        let mut followers: Vec<_> = network.members.iter().copied().filter(|it| *it != leader).collect();
+        world.rng().shuffle(&mut followers);
+        let (behind, ahead @ [victim, ..]) = followers.split_at(followers.len() / 2) else { return Ok(()) };
+        let (image, mut is_swapped) = (read_image(&network.data(*victim))?, Ok(false));
+        let plot = async {
+            network.pause(4_000).await;
+            is_swapped = self.swap_disk(*victim, &image);
+            network.start(*victim);
+            // It has to hear from the leader, but not to catch up.
+            network.pause(300).await;
+            world.cut(&both_ways(&[leader], ahead), world.sleep(Duration::from_secs(6))).await;
+        };
+        world.cut(&both_ways(&[leader], behind), plot).await;
+        if is_swapped? {
+            self.until_mended(*victim).await;
+        }
+        Ok(())
+    }
+
+    fn flip_bits(&self, member: Machine, is_chosen: impl Fn(&str) -> bool) -> io::Result<()> {
+        let mut rng = self.network.world.rng();
+        let one_in = [2, 30, 1_000][rng.usize(..3)];
+        for (path, bytes) in read_image(&self.network.data(member))? {
+            if path.file_name().is_some_and(|name| is_chosen(&name.to_string_lossy())) && rng.u8(..3) > 0 {
+                let file = File::options().write(true).open(&path)?;
+                for _ in 0..bytes.len().div_ceil(PAGE * one_in) {
+                    let at = rng.usize(..bytes.len());
+                    file.write_all_at(&[bytes[at] ^ 1 << rng.u8(..8)], at as u64)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read_image(dir: &Path) -> io::Result<Image> {
+    let mut image = Image::new();
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        image.extend(if path.is_dir() { read_image(&path)? } else { [(path.clone(), fs::read(path)?)].into() });
+    }
+    Ok(image)
+}
+
+fn write_image(dir: &Path, image: &Image) -> io::Result<()> {
+    let create = |dir: &Path| DirBuilder::new().recursive(true).mode(0o700).create(dir);
+    fs::remove_dir_all(dir)?;
+    for (path, bytes) in image {
+        path.parent().map_or(Ok(()), create)?;
+        File::options().write(true).create_new(true).mode(0o600).open(path)?.write_all(bytes)?;
+    }
+    create(dir)
+}
+
+fn both_ways(near: &[Machine], far: &[Machine]) -> Vec<(Machine, Machine)> {
+    let pairs = near.iter().flat_map(|near| far.iter().map(|far| (*near, *far)));
+    pairs.filter(|(near, far)| near != far).flat_map(|(near, far)| [(near, far), (far, near)]).collect()
+}

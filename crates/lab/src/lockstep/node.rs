@@ -1,0 +1,34 @@
+//! What runs on a simulated machine: the production office or relay, in the current folder.
+
+use anyhow::Result;
+use splitmesh_group::admin;
+use splitmesh_node::folder::Folder;
+use splitmesh_node::net::member_connector;
+use splitmesh_node::{logging, relay};
+use std::path::Path;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Node {
+    #[command(hide = true)]
+    Office,
+    #[command(hide = true)]
+    Relay,
+    /// Gives the folder a seat in the group of `first`, which is a seat in JSON.
+    #[command(hide = true)]
+    Join { first: String, address: String },
+}
+
+impl Node {
+    pub fn run(&self) -> Result<()> {
+        crate::node::plant_chosen_bug();
+        let (_log, here) = (logging::init()?, Path::new("."));
+        match self {
+            Self::Office => splitmesh_office::run(here),
+            Self::Relay => relay::run(here),
+            Self::Join { first, address } => {
+                let (folder, first) = (Folder::at(here), serde_json::from_str(first)?);
+                folder.create_seat(&admin::add(&first, &member_connector(&folder.identity()?)?, address)?)
+            }
+        }
+    }
+}

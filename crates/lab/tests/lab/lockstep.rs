@@ -1,0 +1,81 @@
+//! Real members under faults that seeds draw, and bugs planted in them that clients' answers must give away.
+#![cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+
+use splitmesh_planted::Bug;
+use std::process::{Command, Output};
+
+#[track_caller]
+fn run(bug: Option<Bug>, options: &str) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_splitmesh-lab"));
+    command.args(["lockstep", "--jobs", "2", "--until-breach"]).args(options.split(' '));
+    command.envs(bug.map(|bug| ("SPLITMESH_LAB_PLANT", format!("{bug:?}"))));
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    let said = String::from_utf8_lossy(&[stdout, stderr].concat()).into_owned();
+    assert_eq!(status.code(), Some(bug.is_some().into()), "{said}");
+    said
+}
+
+/// Any change to the product gives a seed another run, so it tries far more than it usually needs. The seed that
+/// fails must pass without the bug.
+#[track_caller]
+fn assert_caught(bug: Bug, faults: &str) {
+    let said = run(Some(bug), &format!("--seeds 0..100 --members 3 --faults {faults}"));
+    let seed = said.lines().find_map(|line| line.strip_prefix("seed ")?.split(':').next()).unwrap();
+    run(None, &format!("--seeds {seed} --members 3 --faults {faults}"));
+}
+
+#[test]
+fn promises_hold_under_faults() {
+    run(None, "--seeds 0..8");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let replay = || run(None, "--seeds 1 --members 3 --faults blackout,old-disk,bad-pages --trace");
+    assert!(replay() == replay());
+}
+
+#[test]
+fn a_database_that_a_voter_may_contest_is_not_copied() {
+    run(None, "--seeds 0..4 --members 3 --faults wrong-source");
+}
+
+#[test]
+fn an_ignored_failed_sync_of_the_database_is_caught() {
+    assert_caught(Bug::FailedSyncIgnored, "fail-all-syncs");
+}
+
+#[test]
+fn an_ignored_failed_sync_of_bodies_is_caught() {
+    assert_caught(Bug::FailedSyncOfBodiesIgnored, "fail-all-syncs");
+}
+
+#[test]
+fn a_dismissed_member_that_serves_is_caught() {
+    assert_caught(Bug::DismissedMemberServes, "kill-most");
+}
+
+#[test]
+fn two_workers_that_hold_the_same_mail_are_caught() {
+    assert_caught(Bug::HeldQueueGranted, "pause");
+}
+
+#[test]
+fn damage_that_is_taken_for_an_outcome_is_caught() {
+    assert_caught(Bug::DamageIsAnOutcome, "bad-pages");
+}
+
+#[test]
+fn confirming_what_no_majority_has_matched_is_caught() {
+    assert_caught(Bug::ConfirmUnmatched, "faulty-memory");
+}
+
+#[test]
+fn a_snapshot_that_no_majority_has_matched_is_caught() {
+    assert_caught(Bug::CopyUnmatched, "wrong-source");
+}
+
+#[test]
+fn a_vote_from_an_old_disk_is_caught() {
+    assert_caught(Bug::VoteFromOldDisk, "ambush");
+}

@@ -1,0 +1,54 @@
+//! Calls that change what a power cut would leave of a file.
+
+use super::{Caller, Outcome, fails};
+use crate::disk::Disk;
+use crate::kernel::Wait;
+
+const BLOCK: u64 = 4096;
+const BLOCKS: u64 = 1 << 20;
+
+impl Caller<'_> {
+    fn disk(&mut self) -> &mut Disk {
+        let machine = self.kernel.process(self.process).machine;
+        self.kernel.disks.entry(machine).or_default()
+    }
+
+    pub fn write_file(&mut self, descriptor: u64, offset: u64, len: u64) -> Outcome {
+        let path = self.tracee.path_of(descriptor);
+        self.disk().before_write(&path, offset..offset + len).map_or_else(fails, |()| Outcome::LeftToLinux)
+    }
+
+    pub fn write_parts(&mut self, descriptor: u64, offset: u64, (parts, count): (u64, u64)) -> Outcome {
+        let len = self.memory().read_words(parts, 2 * count).chunks(2).map(|part| part[1]).sum();
+        self.write_file(descriptor, offset, len)
+    }
+
+    /// It takes effect at some moment of the call, so a power cut or another write can come on either side of that.
+    pub fn sync(&mut self, descriptor: u64) -> Outcome {
+        let (path, longest) = (self.tracee.path_of(descriptor), self.disk().faults.longest_sync);
+        let (until, mut rng) = (self.kernel.now + self.kernel.up_to(longest / 2), self.kernel.rng.fork());
+        let synced = self.kernel.thread(self.thread).has_waited.then(|| self.disk().sync(&path, &mut rng));
+        Outcome::Waits(Wait::Time, Some((until, synced.map(|synced| -i64::from(synced.err().unwrap_or(0))))))
+    }
+
+    pub fn truncate(&mut self, descriptor: u64, len: u64) -> Outcome {
+        let path = self.tracee.path_of(descriptor);
+        self.disk().before_truncation(&path, len);
+        Outcome::LeftToLinux
+    }
+
+    pub fn advise(&mut self, descriptor: u64, advice: i32) -> Outcome {
+        if advice == libc::POSIX_FADV_DONTNEED {
+            let path = self.tracee.path_of(descriptor);
+            self.disk().forget_cache(&path);
+        }
+        Outcome::Returns(0)
+    }
+
+    pub fn describe_disk(&mut self, buffer: u64) -> Outcome {
+        let free = if self.disk().faults.is_full { 0 } else { BLOCKS };
+        // A `struct statfs`, with no type, counts of files, id or flags.
+        self.memory().write_words(buffer, &[0, BLOCK, BLOCKS, free, free, 0, 0, 0, 255, BLOCK, 0, 0, 0, 0, 0]);
+        Outcome::Returns(0)
+    }
+}

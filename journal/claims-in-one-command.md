@@ -35,7 +35,7 @@ finds nothing costs one commit, and a key that is used again within its `lease_s
 
 - A plain office's claim was free, and is now one commit. In return its `attempts` outlast a restart, and it has no path of its own. That a full disk
   could then lock workers out was the worry: `workers_drain_a_full_disk` claims 800 queues with no byte free, from the room that the database keeps.
-- With no undoing, the mail of a claim without a key waits out its lease if the client hangs up during the commit. Entries are still read before the commit, so that window is short.
+- With no undoing, the mail of a claim without a key waits out its lease if the client hangs up during the commit. Entries are still read before the commit, so that window is short. [It is now taken back](bugs/claims-1-hung-up-claim-holds-mail.md).
 - The lease's row is as in 0.5, with the claim's id where the version was, so the migration has nothing to do (`upgrade_keeps_attempts`).
 - The study guessed 150 lines fewer. The product's code grew by about 100, since the decisions moved and did not vanish.
 

@@ -7,7 +7,9 @@ At three members, of claims that were dropped after 0.2 to 8 ms, 15 of 24 kept t
 
 **Cause.** [The log now decides a claim](../claims-in-one-command.md), and nothing takes one back. The undoing went because it raced with a keyed repeat. A claim with no key has no repeat.
 
-**Test.** `tests/bugs/claims/hung_up_claim_holds_mail.py` is expected to fail.
+**Fix.** When a request with no key ends without an answer, `TakeBackClaim` ends the leases under its id, which is random. The plan was to use `EndLeases`, as a worker would. But that counts the attempt, so mail that nobody
+had seen would read `redelivered`, and it does nothing to a lease that has lapsed in its own commit. The undoing waits for the claim's commit, since one that came first would do nothing. A claim that is answered costs no task and no command more.
 
-**Options.** When a request with no key ends before its answer, propose `EndLeases` under its claim's id. That id is random, so it can end no other lease, and one that comes too early does nothing.
-It is the release that a worker would send, but it is also a second command for one request, which the new design set out to avoid. Until then, give claims a key.
+An answer that has been handed to the socket may have been read, so it is never taken back.
+
+**Test.** `tests/bugs/claims/hung_up_claim_holds_mail.py`.

@@ -6,7 +6,9 @@
 
 **Cause.** Version 0.4 did not record the name that a request gave.
 
-**Test.** `tests/bugs/clients/key_of_04_after_rename.py` is expected to fail.
+**Fix.** The upgrade gives each key its recipient's name of that day.
 
-**Why it is open.** No code was tried. Nothing stored tells that repeat from the same bytes and key for another, misspelt office. Answering 202 to that one would say that mail is accepted which never goes.
-Noting all offices' names at the upgrade would narrow it to renames before the upgrade. The case ends a day after 0.4's last mail has settled.
+**What no design mends.** A rename from before the upgrade. A roster drops an entry that is overtaken, so "called X, and renamed Z" leaves the same disks as "called Y, and renamed Z". The same key and bytes for X
+are a repeat in the first. In the second they are mail for another, misspelt office, and 202 would say that mail is accepted which never goes. So the office says what it knows: 409, with the first message and its recipient.
+
+**Tests.** `tests/bugs/clients/key_of_04_after_rename.py`. `clients/key_of_04_after_earlier_rename.py` is expected to fail.

@@ -7,7 +7,10 @@ With 300 rejections all read `rejected`, most of them with no words.
 
 **Cause.** The recipient keeps 2,048 runs of the rejections that a queue's sender has heard. An ack calls whatever was delivered, and is in no other list, collected.
 
-**Options.** Open. The cursor could keep the position below which it has dropped runs, and the ack could give it, so that the sender says `delivered`, `unconfirmed` there. That is a field in the store and one on the wire.
-Keeping all runs would let a cursor grow for ever.
+**Fix.** The cursor keeps the position below which it has dropped runs, and an ack gives it. The sender settles what is called collected below it as `delivered`, `unconfirmed`.
+Keeping all runs would let a cursor, which each delivery rewrites, grow for ever.
 
-**Test.** `files/restored_sender_reads_rejected_as_collected.py` is expected to fail.
+I guessed at a second way, since delivered mail whose whole cursor is forgotten is taken for collected, and built a bit in the watermark against it. But its script passed on the old code:
+a sender that has gone back doubts all its mail, and reads `unconfirmed`. So the bit went.
+
+**Tests.** `files/restored_sender_reads_rejected_as_collected.py` and `files/forgotten_channel_reads_rejected_as_collected.py`.

@@ -6,6 +6,7 @@
 mod index;
 mod queues;
 mod release;
+mod unanswered;
 
 pub use index::Index;
 pub use release::release;
@@ -26,14 +27,16 @@ use futures_util::future::select;
 use index::Reservation;
 use queues::{Free, Ready};
 use serde::Deserialize;
-use splitmesh_protocol::store::{Candidate, Claim, Command, Decision, InboxQueue, Incoming, Lease, LeaseKey};
+use splitmesh_protocol::store::{Candidate, Claim, Decision, InboxQueue, Incoming, Lease, LeaseKey};
 use splitmesh_protocol::{OfficeName, Warning};
 use splitmesh_store::InboxRow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::num::NonZeroUsize;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
+use unanswered::Unanswered;
 
 const DEFAULT_LIMIT: usize = 100;
 const LARGEST_LIMIT: usize = 10_000;
@@ -56,7 +59,7 @@ pub struct ClaimQuery {
 
 /// One try of a claim.
 struct Request<'a> {
-    api: &'a Api,
+    api: &'a Arc<Api>,
     selection: Selection,
     limit: usize,
     /// It names no queues yet.
@@ -112,7 +115,7 @@ pub async fn claim(
 }
 
 impl<'a> Request<'a> {
-    fn new(api: &'a Api, access: &Access, key: Option<&[u8]>, query: ClaimQuery) -> Result<Self> {
+    fn new(api: &'a Arc<Api>, access: &Access, key: Option<&[u8]>, query: ClaimQuery) -> Result<Self> {
         let selection = Selection::new(api, access, query.channel, query.from, query.part)?;
         let limit = query.limit.map_or(DEFAULT_LIMIT, NonZeroUsize::get).min(LARGEST_LIMIT);
         let lease = query.lease_s.map_or(DEFAULT_LEASE, |seconds| seconds.0);
@@ -182,7 +185,7 @@ impl<'a> Request<'a> {
         let entries = inbox::entries(self.api, &Vec::from_iter(takes.iter().flat_map(|it| it.rows.clone()))).await?;
         let (candidates, finished) =
             (takes.iter().map(Take::candidate).collect(), self.api.claims.lock().queues.take_finished());
-        leases::apply(self.api, Command::Claim(Claim { candidates, finished, ..self.claim.clone() })).await?;
+        let unanswered = Unanswered::commit(self.api, Claim { candidates, finished, ..self.claim.clone() }).await?;
         let (decided, mut holdings) = (self.decision()?, Vec::new());
         let takes = BTreeMap::from_iter(takes.iter().map(|take| (&take.queue, take)));
         let granted = decided.iter().flat_map(|decision| &decision.queues).collect::<BTreeSet<_>>();
@@ -195,6 +198,7 @@ impl<'a> Request<'a> {
             }
         }
         let answer = self.answer(holdings, entries).await?;
+        unanswered.note_answer();
         Ok((!answer.is_empty() || decided.is_some() || takes.is_empty()).then_some(answer))
     }
 

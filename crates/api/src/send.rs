@@ -76,8 +76,8 @@ impl Addressed {
     }
 
     /// For a body that is not in it.
-    pub fn draft(self, fingerprint: Fingerprint) -> Draft {
-        addressed_as(&self.name, fingerprint.mark(self.blank))
+    pub fn draft(self, of_body: Option<RetryKey>) -> Draft {
+        addressed_as(&self.name, Fingerprint::mark(of_body, self.blank))
     }
 }
 
@@ -94,7 +94,11 @@ impl Fingerprint {
         self.0.iter_mut().for_each(|hasher| hasher.update(bytes));
     }
 
-    fn mark(self, draft: Draft) -> Draft {
+    pub fn finish(self) -> Option<RetryKey> {
+        self.0.map(RetryKeyHasher::finish)
+    }
+
+    fn mark(of_body: Option<RetryKey>, draft: Draft) -> Draft {
         // The same bytes on another channel, or as an old piece of another file, are another message.
         let Envelope { channel, content_type, .. } = &draft.content.envelope;
         let details = channel.iter().chain(content_type.iter().filter(|it| is_old_piece(it)));
@@ -102,7 +106,7 @@ impl Fingerprint {
             fingerprint: retry_key(&retry.fingerprint, detail.as_bytes()).fingerprint,
             ..retry
         };
-        Draft { retry: self.0.map(|it| details.fold(it.finish(), bind)), ..draft }
+        Draft { retry: of_body.map(|it| details.fold(it, bind)), ..draft }
     }
 }
 
@@ -150,7 +154,7 @@ async fn repeat(
 ) -> Result<Admission> {
     let mut fingerprint = Fingerprint::under(message.key.as_deref());
     body.pass(|bytes| fingerprint.update(bytes)).await?;
-    let Draft { to, retry, .. } = message.draft(fingerprint);
+    let Draft { to, retry, .. } = message.draft(fingerprint.finish());
     let is_same = |retry: RetryKey| retry.fingerprint.starts_with(&first.fingerprint[..RetryKey::CONTENT_LEN]);
     let conflict = || Error::refused(Failure::Refused(Refusal::KeyConflict(0)), &api.office);
     (to == id.to && retry.is_some_and(is_same)).then_some(Admission::Repeat(id)).ok_or_else(conflict)
@@ -186,7 +190,9 @@ async fn streamed(api: &Arc<Api>, message: Addressed, body: Body) -> Result<Admi
         fingerprint.update(&piece);
         staging.append(piece.into(), memory).await?;
         if is_last {
-            return Ok(admit(api, vec![message.draft(fingerprint)], Some(staging.staged()), ()).await?.remove(0));
+            return Ok(admit(api, vec![message.draft(fingerprint.finish())], Some(staging.staged()), ())
+                .await?
+                .remove(0));
         }
     }
 }
@@ -253,7 +259,7 @@ fn unpacked(bytes: &[u8]) -> HeaderMap {
 }
 
 /// The message that was accepted under a key, if that is in force. A member may have yet to hear of it.
-async fn first_use(api: &Api, key: Option<&[u8]>) -> Result<Option<(MessageId, RetryKey)>> {
+pub async fn first_use(api: &Api, key: Option<&[u8]>) -> Result<Option<(MessageId, RetryKey)>> {
     let Some(key) = key else { return Ok(None) };
     peers::catch_up(api).await?;
     Ok(api.office.reader().first_use(retry_key(key, &[]))?)
@@ -373,7 +379,7 @@ pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
     let mut fingerprint = Fingerprint::under(key);
     fingerprint.update(&body);
     draft.content.body = body.into();
-    fingerprint.mark(draft)
+    Fingerprint::mark(fingerprint.finish(), draft)
 }
 
 /// Before the body is read, so that a refusal costs the office nothing.

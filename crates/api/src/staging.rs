@@ -90,6 +90,7 @@ pub async fn begin(
     id: UploadId,
     len: Option<u32>,
     drafts: &[Draft],
+    is_repeat: bool,
     life: Duration,
     label: Bytes,
 ) -> Result<()> {
@@ -102,6 +103,7 @@ pub async fn begin(
         priority: drafts.first().map(|draft| draft.content.envelope.priority).unwrap_or_default(),
         payer: crate::office::payer()?,
         over_spares: api.office.outbox_room.spares_give_way(),
+        is_repeat,
         life: Time::from_secs(life.as_secs()),
         label: Content::of_bytes(label),
     };
@@ -120,6 +122,12 @@ pub async fn stage(
     write(api, Command::Stage { id, stored, piece: Content::of_bytes(piece) }, len, memory).await
 }
 
+/// For a repeat, whose `label` has all that is kept of its bytes.
+pub async fn pass_over(api: &Api, id: UploadId, bytes: std::ops::Range<u32>, label: Bytes) -> Result<()> {
+    write(api, Command::PassOver { id, stored: bytes.start, end: bytes.end, label: Content::of_bytes(label) }, 0, ())
+        .await
+}
+
 async fn write(api: &Api, command: Command, bytes: u32, memory: impl Send + Sync + 'static) -> Result<()> {
     let needed = Amount { messages: 1, bytes: bytes.into() };
     let outcome = api.office.take_room(|| command.clone(), needed, None, memory).await?;
@@ -136,7 +144,7 @@ pub struct Staging {
 impl Staging {
     pub async fn begin(api: &Arc<Api>, len: Option<u32>, drafts: &[Draft]) -> Result<Self> {
         let this = Self { api: api.clone(), id: Process::this(api).mark(random_id()?), stored: 0 };
-        begin(api, this.id, len, drafts, REQUESTS_LIFE, Bytes::new()).await.map(|()| this)
+        begin(api, this.id, len, drafts, false, REQUESTS_LIFE, Bytes::new()).await.map(|()| this)
     }
 
     /// Only the last piece may be short.

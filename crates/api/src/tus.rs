@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{self as store, Command, Upload, UploadId};
 use splitmesh_roster::OfficeId;
-use splitmesh_store::staged_name;
+use splitmesh_store::{ResumableHasher, staged_name};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -56,6 +56,14 @@ struct Label {
     /// Its name may pass to another office meanwhile.
     to: OfficeId,
     key: Option<Vec<u8>>,
+    /// For a repeat, in place of its bytes.
+    compared: Option<ResumableHasher>,
+}
+
+impl Label {
+    fn encode(&self) -> bytes::Bytes {
+        postcard::to_stdvec(self).expect("plain data always encodes").into()
+    }
 }
 
 /// `Upload-Metadata` is `NAME BASE64`, with commas between.
@@ -87,9 +95,11 @@ async fn create(api: App, access: Access, headers: HeaderMap) -> Result<Response
     let len = upload::checked_len(number(&headers, "Upload-Length")?)?;
     let metadata = send::text(&headers, "Upload-Metadata")?.unwrap_or_default();
     let Addressed { blank, key, .. } = Addressed::by(&api, &access, options(&metadata)?, &headers).await?;
-    let label = postcard::to_stdvec(&Label { metadata, to: blank.to, key }).expect("plain data always encodes");
+    let is_repeat = send::first_use(&api, key.as_deref()).await?.is_some();
+    let compared = key.as_deref().filter(|_| is_repeat).map(ResumableHasher::new);
+    let label = Label { metadata, to: blank.to, key, compared };
     let id = staging::random_id()?;
-    staging::begin(&api, id, Some(len), &[blank], LIFE, label.into()).await?;
+    staging::begin(&api, id, Some(len), &[blank], is_repeat, LIFE, label.encode()).await?;
     let message = if len == 0 { Some(finish(&api, &access, id, 0).await?) } else { None };
     let location = [(header::LOCATION, format!("/v1/uploads/{:032x}", id.0))];
     Ok((StatusCode::CREATED, location, expiry(), progress(0, message), ()).into_response())
@@ -179,7 +189,7 @@ async fn advance(
 ) -> Result<(u32, Option<MessageId>)> {
     let mut at = offset(&upload, len);
     if upload.stored < len && upload.accepted.is_none() {
-        at = take_in(api, id, at, body).await?;
+        at = if upload.is_repeat { compare(api, id, at, body).await? } else { take_in(api, id, at, body).await? };
     } else {
         // The store has these bytes.
         body.pass(|bytes| at += bytes.len() as u32).await?;
@@ -209,16 +219,29 @@ async fn take_in(api: &Api, id: UploadId, mut at: u32, mut body: Stretches) -> R
     Ok(at)
 }
 
+/// The same for a repeat.
+async fn compare(api: &Api, id: UploadId, at: u32, body: Stretches) -> Result<u32> {
+    let (mut label, mut end) = (label(api, id).await?, at);
+    let hasher = label.compared.as_mut().ok_or_else(unknown)?;
+    let hash = |bytes: &[u8]| {
+        hasher.update(bytes);
+        end += bytes.len() as u32;
+    };
+    let outcome = body.pass(hash).await;
+    staging::pass_over(api, id, at..end, label.encode()).await.and(outcome).map(|()| end)
+}
+
 async fn finish(api: &Api, access: &Access, id: UploadId, len: u32) -> Result<MessageId> {
-    let Label { metadata, to, key } = label(api, id).await?;
+    let Label { metadata, to, key, compared } = label(api, id).await?;
     let options = options(&metadata)?;
     let (name, mut fingerprint) = (options.to.clone().unwrap_or_default(), Fingerprint::under(key.as_deref()));
-    for number in (0..len.div_ceil(PIECE as u32)).filter(|_| key.is_some()) {
+    for number in (0..len.div_ceil(PIECE as u32)).filter(|_| key.is_some() && compared.is_none()) {
         let _memory = api.uploads.reserve(PIECE).await?;
         fingerprint.update(&stored(api, id, store::Staged::Piece(number as u16)).await?);
         tokio::task::yield_now().await;
     }
-    let draft = Addressed { blank: send::blank_draft_for(to, access, options)?, name, key }.draft(fingerprint);
+    let of_body = compared.map(ResumableHasher::finish).or(fingerprint.finish());
+    let draft = Addressed { blank: send::blank_draft_for(to, access, options)?, name, key }.draft(of_body);
     Ok(send::admit(api, vec![draft], Some(Staged { upload: id, len }), ()).await?[0].id())
 }
 

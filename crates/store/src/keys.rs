@@ -3,6 +3,10 @@
 //! A key that is lost leaves an empty row under its prefix, which refuses its repeats until it would have expired. If the
 //! prefix is lost too, the row has none, and stands for any key that is not known.
 
+mod resumable;
+
+pub use resumable::ResumableHasher;
+
 use crate::cipher::{ColumnKey, shorten};
 use crate::database::{Database, blob, for_each, misfiled};
 use crate::{Error, Reader, Result, SentRow, history};

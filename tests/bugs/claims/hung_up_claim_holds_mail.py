@@ -1,4 +1,3 @@
-# Expected to fail: waits out the lease of a worker that had hung up
 """A worker claims with no key, as in the guide's example, and hangs up while a slow disk commits the claim. The office
 knows that no answer has left, so the next worker must get the mail.
 
@@ -23,8 +22,11 @@ def test():
     key = {"Idempotency_Key": "k"} if CONTROL else {}
     need(b.call("POST", CLAIM, timeout=2, **key)[0] == 0, "the claim was answered in time")
     time.sleep(10)
-    if [it["id"] for it in b.json("POST", f"{CLAIM}&wait_s=20", timeout=90, **key)["messages"]] != [id]:
+    claimed = b.json("POST", f"{CLAIM}&wait_s=20", timeout=90, **key)["messages"]
+    if [it["id"] for it in claimed] != [id]:
         return "mail waits out the lease of a worker that had hung up"
+    if claimed[0]["attempts"] != 1:
+        return "a claim that nobody saw counts as an attempt"
 
 
 run(test)

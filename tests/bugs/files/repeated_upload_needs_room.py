@@ -1,4 +1,3 @@
-# Expected to fail: the repeat of an accepted upload gets 507
 """A file that takes over half of its recipient's part of the outbox is uploaded by tus, and then again under the same
 key, as by a program that has crashed. The repeat must give the same id, as that of a plain send does.
 
@@ -25,6 +24,14 @@ def test():
         status, answer = tus.patch(a, answer["Location"], 0, body)
     if answer["Message-Id"] != id:
         return f"the repeat of an accepted upload gets {status}"
+    for last_byte, wanted in ((body[-1], (204, id)), (body[-1] ^ 1, (409, None))):
+        location = tus.create(a, b, len(body), Idempotency_Key="k")
+        tus.patch(a, location, 0, body[:5_000_001])
+        a.restart()
+        a.ready()
+        status, answer = tus.patch(a, location, 5_000_001, body[5_000_001:-1] + bytes([last_byte]))
+        if (status, answer["Message-Id"]) != wanted:
+            return f"a repeat that was resumed gets {status}, and not {wanted}"
 
 
 run(test)

@@ -1,4 +1,3 @@
-# Expected to fail: rejected messages read `collected`
 """A recipient rejects every other one of 9,000 messages. Their sender hears of that, and then goes back to a disk from
 before. No rejected message may then read `collected`.
 
@@ -32,9 +31,13 @@ def test():
     shutil.rmtree(a.data)
     old.rename(a.data)
     a.start()
-    await_settled()
+    until(lambda: a.get("/v1/status")["store"]["outbox_messages"] == 0, 120, "not settled")
     if wrong := sum(a.state(id) == "collected" for id in ids[::2]):
         return f"{wrong} of {len(ids[::2])} rejected messages read `collected`"
+    if set(a.fates(ids[1::2])) - {("collected", None), ("delivered", "unconfirmed")}:
+        return f"collected messages read {set(a.fates(ids[1::2]))}"
+    if [a.state(id) for id in ids[-1000:]] != ["rejected", "collected"] * 500:
+        return "the latest messages have lost their states"
 
 
 run(test)

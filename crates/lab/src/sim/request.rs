@@ -53,6 +53,7 @@ impl Request {
             priority: self.priority,
             payer: draft.payer,
             over_spares: false,
+            is_repeat: false,
             life: Duration::from_secs(3600),
             label: Content::of_bytes(Vec::new()),
         };

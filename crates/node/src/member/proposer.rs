@@ -155,6 +155,7 @@ impl Proposer {
 fn room_to_leave(operation: &Operation, signals: &Signals) -> u64 {
     let Operation::Apply(command) = operation else { return signals.room_for_keys(0) };
     let (announced, unkeyed) = match &**command {
+        Command::BeginUpload { is_repeat: true, .. } | Command::PassOver { .. } => return 0,
         Command::BeginUpload { len: Some(len), to, .. } => (*len, u64::from(*len) * to.len() as u64),
         Command::AcceptUpload { len, drafts, .. } => {
             (0, u64::from(*len) * drafts.len() as u64 / u64::from(Piece::count_for(*len)))

@@ -24,12 +24,27 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
     match command {
         Command::Accept(drafts) => return accept::accept(tables, context, drafts, Spares::Stay),
         Command::AcceptOverSpares(drafts) => return accept::accept(tables, context, drafts, Spares::GiveWay),
-        &Command::BeginUpload { id, len, ref to, priority, payer, over_spares, life, ref label } => {
+        &Command::BeginUpload { id, len, ref to, priority, payer, over_spares, is_repeat, life, ref label } => {
             let (to, expires_at) = (to.clone(), context.now);
-            let upload = Upload { len, stored: 0, to, priority, payer, over_spares, life, expires_at, accepted: None };
+            let upload = Upload {
+                len,
+                stored: 0,
+                to,
+                priority,
+                payer,
+                over_spares,
+                is_repeat,
+                life,
+                expires_at,
+                accepted: None,
+            };
             return uploads::begin(tables, context, id, upload, label);
         }
         Command::Stage { id, stored, piece } => return uploads::stage(tables, context, *id, *stored, piece),
+        &Command::PassOver { id, stored, end, ref label } => {
+            return uploads::pass_over(tables, context, id, stored..end, label);
+        }
+        Command::TakeBackClaim(claim, queues) => return claims::take_back(tables, *claim, queues),
         Command::AcceptUpload { id, len, drafts } => return uploads::accept(tables, context, *id, *len, drafts),
         Command::Cancel(id) => return outbox::cancel(tables, context, *id),
         Command::Expire { revoked, stamp } => return outbox::expire(tables, context, revoked, *stamp),

@@ -1,4 +1,4 @@
-//! Grants and ends the leases on the inbox's queues. Nothing here is ever undone.
+//! Grants and ends the leases on the inbox's queues. A keyed claim is never undone, since its repeat may have been answered.
 //!
 //! A proposer only searches for queues, so a stale view can cost it a try, and never gives two claims one queue.
 
@@ -156,6 +156,19 @@ pub fn end<T: Tables>(tables: &mut T, context: &Context, ends: &[LeaseEnd]) -> R
         if is_callers && lease.holds(message.order, context.incarnation, context.now) {
             changes.push(put(tables, queue, Some(Lease { until: None, holder: None, ..lease }))?);
         }
+    }
+    Ok(changes)
+}
+
+/// For a claim whose answer never left. Nobody has seen its mail, so it neither lapses nor counts as an attempt.
+pub fn take_back<T: Tables>(tables: &mut T, claim: u64, queues: &[InboxQueue]) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
+    for queue in queues {
+        let lease = tables.lease(&LeaseKey::Queue(queue.clone()))?;
+        let Some(mut lease) = lease.filter(|it| it.claim == claim && it.until.is_some()) else { continue };
+        let counted = lease.attempts.iter_mut().filter(|(order, _)| *order <= lease.last);
+        counted.for_each(|(_, count)| *count = count.saturating_sub(1));
+        changes.push(put(tables, queue, Some(Lease { until: None, holder: None, ..lease }))?);
     }
     Ok(changes)
 }

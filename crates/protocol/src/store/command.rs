@@ -130,6 +130,8 @@ pub enum Command {
         payer: Payer,
         /// As for `AcceptOverSpares`.
         over_spares: bool,
+        /// Its idempotency key is in use, so its bytes are only compared, and need no room.
+        is_repeat: bool,
         /// It expires so long after its last command.
         life: Time,
         /// Whatever its client must know to go on with it, as the body.
@@ -184,6 +186,16 @@ pub enum Command {
     PassCollected(QueueId, u64, super::Authors),
     /// From a client. As `AbandonUpload`, but refused once the upload is a message.
     TerminateUpload(UploadId),
+    /// From a client. Ends the leases on these queues of a claim that has no key, and whose answer never left.
+    TakeBackClaim(u64, Vec<super::InboxQueue>),
+    /// From a client, in place of `Stage` for a repeat. Its bytes up to `end` have come, and only its label tells of them.
+    PassOver {
+        id: UploadId,
+        stored: u32,
+        end: u32,
+        #[serde(with = "outline::content")]
+        label: Content,
+    },
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
@@ -244,12 +256,12 @@ impl Command {
                 visit(Secret::Content(&mut draft.content))
             }
             Self::PassParcel { content, .. } => visit(Secret::Content(content)),
-            Self::BeginUpload { label: content, .. } | Self::Stage { piece: content, .. } => {
-                visit(Secret::Content(content))
-            }
+            Self::BeginUpload { label: content, .. }
+            | Self::Stage { piece: content, .. }
+            | Self::PassOver { label: content, .. } => visit(Secret::Content(content)),
             Self::AbandonUpload(_) | Self::ExpireUploads | Self::DropUnfinished(_) | Self::JoinPieces(..) => {}
             Self::Reject(..) | Self::SettleRejected(..) | Self::ForgetRejections(..) | Self::PassCollected(..) => {}
-            Self::TerminateUpload(_) => {}
+            Self::TerminateUpload(_) | Self::TakeBackClaim(..) => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -305,6 +317,7 @@ impl Command {
             }
             Self::BeginUpload { .. } | Self::Stage { .. } | Self::AbandonUpload(_) | Self::ExpireUploads => None,
             Self::JoinPieces(..) | Self::Reject(..) | Self::TerminateUpload(_) => None,
+            Self::TakeBackClaim(..) | Self::PassOver { .. } => None,
             Self::AcceptOverSpares(_) | Self::AcceptUpload { .. } | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,

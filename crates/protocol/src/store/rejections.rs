@@ -17,6 +17,8 @@ pub struct Rejections {
     pub(crate) positions: Ranges,
     /// By the first position of each run, with its end.
     words: BTreeMap<u64, (u64, String)>,
+    /// Below this it no longer knows which were rejected.
+    pub(crate) known_from: u64,
 }
 
 impl Rejections {
@@ -36,7 +38,8 @@ impl Rejections {
     pub(crate) fn forget_heard(&mut self, position: u64) {
         self.words.retain(|_, (end, _)| *end > position);
         let unheard = self.positions.within(position..u64::MAX).count();
-        self.positions.keep_highest(HEARD_RANGES_KEPT + unheard);
+        let dropped_below = self.positions.keep_highest(HEARD_RANGES_KEPT + unheard);
+        self.known_from = self.known_from.max(dropped_below.unwrap_or(0));
     }
 }
 

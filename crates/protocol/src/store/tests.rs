@@ -134,6 +134,7 @@ fn rejections_keep_their_words_until_they_are_heard_and_their_positions_for_long
     assert_eq!((rejections.words_at(0).0, rejections.positions.range_count()), ("", 5000));
     rejections.forget_heard(9000);
     assert_eq!(rejections.positions.range_count(), 2048 + 500);
+    assert_eq!(Some(rejections.known_from + 1), rejections.positions.first());
 }
 
 fn deliver_next(cursor: &mut Cursor) {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, Piece, Priority};
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 /// A file's pieces times its recipients, which one commit must hold. Their keys alone would fill an outbox of the default size.
 pub const MOST_PIECES: usize = 16_384;
@@ -29,6 +30,8 @@ pub struct Upload {
     pub payer: Payer,
     /// The office's spares give way.
     pub over_spares: bool,
+    /// None of its bytes are kept, so it can only turn out to be an earlier message.
+    pub is_repeat: bool,
     pub life: Time,
     /// In running time.
     pub expires_at: Time,
@@ -47,12 +50,15 @@ pub enum Staged {
 impl Upload {
     /// What it takes of its account's part of the outbox.
     pub(super) fn charge(&self) -> u64 {
-        if self.accepted.is_some() { 0 } else { inbox_disk_for(self.stored as usize) }
+        if self.accepted.is_some() { 0 } else { inbox_disk_for(self.kept() as usize) }
+    }
+
+    fn kept(&self) -> u32 {
+        if self.accepted.is_some() || self.is_repeat { 0 } else { self.stored }
     }
 
     fn pieces(&self) -> impl Iterator<Item = Staged> + use<> {
-        let stored = if self.accepted.is_some() { 0 } else { self.stored };
-        (0..stored.div_ceil(Piece::LEN) as u16).map(Staged::Piece)
+        (0..self.kept().div_ceil(Piece::LEN) as u16).map(Staged::Piece)
     }
 
     /// For a file of `len` bytes, beyond what it is charged already.
@@ -73,7 +79,7 @@ impl Upload {
         if len > Piece::LARGEST_FILE || usize::from(Piece::count_for(len)) * self.to.len() > MOST_PIECES {
             return Ok(Some(Refusal::TooLarge));
         }
-        Ok(self.demand(len).judge(tables, context)?.err())
+        Ok(if self.is_repeat { None } else { self.demand(len).judge(tables, context)?.err() })
     }
 }
 
@@ -152,7 +158,7 @@ pub fn stage<T: Tables>(
     }
     let index = stored / Piece::LEN;
     let end = u64::from(index * Piece::LEN) + piece.body.len() as u64;
-    if upload.accepted.is_some() || stored != upload.stored || end <= stored.into() {
+    if upload.accepted.is_some() || upload.is_repeat || stored != upload.stored || end <= stored.into() {
         return refused(Refusal::WrongOffset);
     }
     if piece.body.len() > Piece::LEN as usize || end > upload.len.unwrap_or(Piece::LARGEST_FILE).into() {
@@ -163,6 +169,21 @@ pub fn stage<T: Tables>(
     }
     tables.put_staged(id, Staged::Piece(index as u16), Some(piece))?;
     renew(tables, context, id, Upload { stored: end as u32, ..upload }).map(|()| Vec::new())
+}
+
+pub fn pass_over<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    id: UploadId,
+    bytes: Range<u32>,
+    label: &Content,
+) -> Result<Vec<Change>, T::Error> {
+    let Some(upload) = find(tables, context, id)? else { return refused(Refusal::NoSuchUpload) };
+    if upload.accepted.is_some() || !upload.is_repeat || bytes.start != upload.stored {
+        return refused(Refusal::WrongOffset);
+    }
+    tables.put_staged(id, Staged::Label, Some(label))?;
+    renew(tables, context, id, Upload { stored: bytes.end, ..upload }).map(|()| Vec::new())
 }
 
 /// `drafts` are as [`Command::accept_upload`] makes them.
@@ -190,6 +211,10 @@ pub fn accept<T: Tables>(
         Err(refusal) => return refused(refusal),
     };
     let new: Vec<usize> = (0..recipients).filter(|nth| originals[*nth] == Err(*nth)).collect();
+    // Its key has lapsed meanwhile.
+    if upload.is_repeat && !new.is_empty() {
+        return refused(Refusal::NoSuchUpload);
+    }
     let mut demand = Upload { to: new.iter().map(|nth| files[*nth].to).collect(), ..upload.clone() }.demand(len);
     for &nth in &new {
         let (stream, of_recipient) =

@@ -340,6 +340,9 @@ pub struct QueueAck {
     /// Of the collected, those that the application did not take, with its words.
     #[n(20)]
     pub rejected: Option<Vec<(Ranges, String)>>,
+    /// It has forgotten rejections. What it calls collected below this may have been one.
+    #[n(21)]
+    pub rejections_from: Option<u64>,
     /// Of all that it has delivered from this queue, and from the others of its incarnation.
     #[n(15)]
     pub authors: Option<Authors>,

@@ -12,7 +12,17 @@ static FILE: LazyLock<Vec<u8>> = LazyLock::new(|| noise("file", LEN));
 pub fn begin(id: UploadId, len: Option<usize>) -> Command {
     let (len, label) = (len.map(|len| len as u32), Content::of_bytes(noise("label", 9)));
     let (priority, payer) = Default::default();
-    Command::BeginUpload { id, len, to: vec![PEER], priority, payer, over_spares: false, life: HOUR, label }
+    Command::BeginUpload {
+        id,
+        len,
+        to: vec![PEER],
+        priority,
+        payer,
+        over_spares: false,
+        is_repeat: false,
+        life: HOUR,
+        label,
+    }
 }
 
 /// Adds the file's bytes from `stored` to `end`, which lie in one piece.

@@ -593,7 +593,12 @@ impl Queue {
             present.iter().chain(lost.iter()).chain(collected.within(0..present.end().max(lost.end()))).collect();
         self.settle(cx, arrived.difference(&self.rows.delivered), Verdict::Delivered);
         effect.withdrawal = effect.withdrawal.max(self.settle(cx, lost.clone(), Verdict::Skipped { in_doubt: false }));
-        let mut collected = collected.clone();
+        let mut unsure: Ranges = collected.within(0..ack.rejections_from.unwrap_or(0)).collect();
+        ack.rejected.iter().flatten().for_each(|(rejected, _)| unsure.remove_all(rejected));
+        let arrived: Ranges = collected.within(0..unsure.end()).collect();
+        self.settle(cx, arrived.difference(&self.rows.delivered), Verdict::Delivered);
+        self.settle(cx, unsure.clone(), Verdict::Forgotten);
+        let mut collected = collected.difference(&unsure);
         for (positions, words) in ack.rejected.iter().flatten() {
             let rejected = positions.intersection(&collected);
             self.has_rejections = true;

@@ -72,6 +72,7 @@ impl Cursors {
     fn bare_ack(&self, key: QueueKey, living: Incarnation) -> QueueAck {
         let (queue, ended) = (self.queues.get(&key), (key.1 != living).then_some(key.1));
         let latest = self.rival(key.0).filter(|rival| ended.is_some_and(|ended| ended != rival.incarnation));
+        let rejections_from = queue.and_then(|it| it.cursor.rejections.as_ref()).map_or(0, |it| it.known_from);
         QueueAck {
             stream: key.0,
             ended,
@@ -88,6 +89,7 @@ impl Cursors {
                 .unwrap_or_default(),
             lost: None,
             rejected: None,
+            rejections_from: (rejections_from > 0).then_some(rejections_from),
             latest,
             forgotten: None,
             authors: queue.and_then(|queue| queue.cursor.authors),

@@ -176,6 +176,7 @@ impl<'a> Draw<'a> {
             is_overtaken: draw.any(),
             reopens_from: draw.maybe(Self::number),
             has_gone_back: draw.any(),
+            rejections_from: draw.maybe(|draw| draw.any()),
             rejected: draw.maybe(|draw| draw.some(|draw| (draw.ranges(), "é".repeat(draw.any::<u8>().into())))),
         });
         let ids = [transfers, &[TransferId(0)]].concat();

@@ -78,6 +78,7 @@ pub fn holding(next: u64) -> QueueAck {
         reopens_from: None,
         has_gone_back: None,
         rejected: None,
+        rejections_from: None,
         stream: Stream::DEFAULT,
         ended: None,
         next,

@@ -1,4 +1,4 @@
-"""Two operators of twelve are killed while a bulletin is under way. Two more are paused in the middle of a large file
+"""Three operators of twelve are killed while a bulletin is under way. One more is paused in the middle of a large file
 with a note behind it, and the sender and one recipient crash.
 
 --control: the operators stay.
@@ -26,7 +26,7 @@ def test():
     copies = [it["id"] for it in a.json("GET", f"/v1/bulletins/{bulletin}")["recipients"]]
     for copy in copies:
         await_keyed(a, copy)
-    lose_operators(net, () if CONTROL else (0, 1))
+    lose_operators(net, () if CONTROL else (0, 1, 2))
     for office in (b, c):
         office.signal(SIGCONT)
     if not CONTROL and not within(lambda: rescues(a) >= 2, 60):
@@ -34,7 +34,7 @@ def test():
     file = File(a, b, 12)
     ids = [*copies, file.id, a.send(b, b"a note")]
     await_part(a, file.id)
-    lose_operators(net, () if CONTROL else (2, 3), SIGSTOP)
+    lose_operators(net, () if CONTROL else (3,), SIGSTOP)
     for office in (a, c):
         office.kill()
         office.start()

@@ -82,6 +82,10 @@ A snapshot's taker still keeps its own block of history where a tombstone comes,
 A page that has failed to read for 10 s, on a disk that works otherwise, counts as damaged, as a body does. Our first version named a place without its database, and let only
 the connection that had failed clear it. The sweep of disk faults, which has many stores in one process, then saw `corrupt` for single failed reads.
 
+## Since then
+
+[The parity](parity.md) gives back most bad pages before any of this is needed. That page also has what changed in the tombstones for sent and received mail.
+
 ## Size
 
 It did not come out smaller: about 1,000 more lines of product in the store, of which the VFS is 450 and the writing off of mail 140. What went is the second indexes, their triggers,

@@ -4,7 +4,7 @@ use crate::client::OfficeDir;
 use crate::output::{self, say};
 use anyhow::Result;
 use splitmesh_node::folder::Folder;
-use splitmesh_store::WrittenOff;
+use splitmesh_store::{Repaired, WrittenOff};
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
@@ -19,12 +19,23 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let folder = Folder::at(&args.office.dir);
     let progress = output::spinner("repairing");
-    let WrittenOff { sent, received, documents } = splitmesh_office::repair(&folder, args.lose_mail)?;
+    let Repaired { mended_pages, written_off, lost_sent, lost_blocks, lost_keys } =
+        splitmesh_office::repair(&folder, args.lose_mail)?;
     drop(progress);
+    if mended_pages > 0 {
+        say!("Mended {mended_pages} bad pages, with no loss.");
+    }
+    let WrittenOff { sent, received, documents } = written_off;
     if sent + received + documents > 0 {
         say!(
             "Gave up {sent} sent messages, which now read as `corrupt`, {received} received ones, which their senders \
              see as `lost_by_recipient`, and {documents} drafts, copies or marks of the staff page."
+        );
+    }
+    if lost_sent + lost_blocks + lost_keys > sent {
+        say!(
+            "In all, {lost_sent} sent messages, {lost_blocks} blocks of up to 128 settled ones, and {lost_keys} \
+             idempotency keys are lost, and read as `corrupt`."
         );
     }
     say!("Repaired {}. Check that disk. The office can be started now.", folder.data_path().display());

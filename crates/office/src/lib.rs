@@ -255,10 +255,10 @@ pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey
 }
 
 /// Copies all that is sound of the stopped office's database, and puts that in its place.
-pub fn repair(folder: &Folder, may_lose_mail: bool) -> Result<store::WrittenOff> {
-    let mut written_off = Default::default();
+pub fn repair(folder: &Folder, may_lose_mail: bool) -> Result<store::Repaired> {
+    let mut repaired = Default::default();
     change_data(folder, "a successor takes it over with `splitmesh key adopt`", |dir, owner, key| {
-        written_off = store::repair(dir, owner, key, may_lose_mail).map_err(|error| {
+        repaired = store::repair(dir, owner, key, may_lose_mail).map_err(|error| {
             let advice = match may_lose_mail {
                 _ if !error.is_damage() => "",
                 false => ": to give up the mail whose rows are damaged, add `--lose-mail`",
@@ -268,7 +268,7 @@ pub fn repair(folder: &Folder, may_lose_mail: bool) -> Result<store::WrittenOff>
         })?;
         Ok(())
     })?;
-    Ok(written_off)
+    Ok(repaired)
 }
 
 /// Takes over the data folder of a former key.

@@ -32,6 +32,7 @@ pub struct Schema {
 }
 
 /// `row` is the truth, encrypted. The other columns only find it, and those that would name anyone are blinded.
+/// The inbox's index by id has each message's position too, so that a repair knows just which it has lost.
 pub const SCHEMA: Schema = Schema {
     format: FORMAT,
     tables: &[
@@ -61,8 +62,8 @@ const LIVE_TABLES: &str = "
     CREATE INDEX sent_by_queue ON sent (queue, position) WHERE queue IS NOT NULL;
     CREATE INDEX sent_by_deadline ON sent (deadline) WHERE deadline IS NOT NULL;
     CREATE TABLE ledgers (number INTEGER PRIMARY KEY, users INTEGER, row BLOB);
-    CREATE TABLE inbox (ord INTEGER PRIMARY KEY, conversation INTEGER, seq INTEGER, channel INTEGER, sender INTEGER,
-                        row BLOB, UNIQUE (conversation, seq));
+    CREATE TABLE inbox (ord INTEGER PRIMARY KEY, conversation INTEGER, seq INTEGER, queue INTEGER, position INTEGER,
+                        channel INTEGER, sender INTEGER, row BLOB, UNIQUE (conversation, seq, queue, position));
     CREATE INDEX inbox_by_channel ON inbox (channel);
     CREATE INDEX inbox_by_channel_and_sender ON inbox (channel, sender);
     CREATE TABLE records (key INTEGER PRIMARY KEY, row BLOB);
@@ -135,9 +136,12 @@ impl Database {
     }
 
     /// Up to the end of the last commit.
+    pub fn log_frames(&self) -> Result<u64> {
+        Ok(self.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?)
+    }
+
     fn log_bytes(&self) -> Result<u64> {
-        let frames: u64 = self.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
-        Ok(LOG_HEADER_BYTES + frames * FRAME_BYTES as u64)
+        Ok(LOG_HEADER_BYTES + self.log_frames()? * FRAME_BYTES as u64)
     }
 
     pub fn has_long_log(&self) -> bool {
@@ -297,7 +301,7 @@ fn open_file(path: &Path, key: Option<u32>) -> Result<Connection> {
     Ok(Connection::open_with_flags_and_vfs(format!("file:{path}?psow=0{key}"), flags, pages::vfs_name())?)
 }
 
-fn checksum_key(db: &Connection) -> Result<u32> {
+pub fn checksum_key(db: &Connection) -> Result<u32> {
     Ok(db.pragma_query_value(None, "application_id", |row| row.get::<_, i32>(0))? as u32)
 }
 

@@ -71,6 +71,10 @@ pub(crate) fn is_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge)
 }
 
+pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::EIO)
+}
+
 impl From<Inconsistent> for Error {
     fn from(Inconsistent(what): Inconsistent) -> Self {
         Self::Inconsistent(what)

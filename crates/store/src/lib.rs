@@ -5,6 +5,7 @@
 //! | `store.db` | SQLite: outbox, inbox, ledgers and conversations, and no content |
 //! | `bodies` | Bodies, envelopes, keys and documents, overwritten with zeros once they are done with |
 //! | `commits` | The number of the last commit, which exposes a database that has lost its end |
+//! | `parity` | Sums over a plain office's pages, which give back bad ones |
 //! | `ballast` | Nothing. A plain office gives its room up when the disk is full |
 //!
 //! One thread owns the [`Store`] and changes it a [`Commit`] at a time. Others look through a [`Reader`].
@@ -34,6 +35,7 @@ mod leases;
 mod old_pieces;
 mod outbox_reading;
 mod pages;
+mod parity;
 mod pieces;
 mod placed;
 mod prune;
@@ -81,7 +83,7 @@ pub use placed::{
 pub use reader::{HistoryUse, InboxFilter, Reader};
 pub use recover::FIRST_STORE_MARK;
 pub use rekey::rekey;
-pub use repair::{WrittenOff, repair};
+pub use repair::{Repaired, WrittenOff, repair};
 pub use restore::Restored;
 pub use rows::Owner;
 pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};
@@ -132,6 +134,8 @@ pub struct Store {
     limits: Limits,
     clock: Clock,
     db: Database,
+    /// `None` for a member, which copies another's database.
+    parity: Option<parity::Parity>,
     file: BodyFile,
     pins: Pins,
     history_watchers: history::Watchers,
@@ -241,10 +245,15 @@ impl Store {
     /// error. A member must start again, since its log may then lack commits that no sync has covered.
     pub fn checkpoint(&mut self) -> Result<()> {
         self.checkpointed = self.totals.commits;
+        self.cover_with_parity();
         match self.db.checkpoint() {
             Err(Error::Damaged(_)) if !self.is_replica() => self.db.empty_log_unchecked(&self.dir),
             copied => copied,
         }
+    }
+
+    fn cover_with_parity(&mut self) {
+        self.parity.iter_mut().for_each(|parity| parity.cover(&self.db));
     }
 
     /// For a plain office that stops. A bad page that it has met may lie in the log.

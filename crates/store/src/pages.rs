@@ -21,6 +21,8 @@ use vfs::Plain;
 pub const PAGE_BYTES: usize = 4096;
 /// The checksum, and two words that cancel it in the sum which SQLite keeps over its log.
 const TRAILER_BYTES: usize = 12;
+/// Up to the end of the checksum.
+pub const CHECKED_BYTES: usize = PAGE_BYTES - TRAILER_BYTES + 4;
 /// The parameter of a database's URI that has the key of its checksums. One of format 5 or earlier has none.
 pub const KEY_PARAMETER: &std::ffi::CStr = c"checksum_key";
 /// A file that says that a bad page has been read since the last start.
@@ -28,8 +30,10 @@ pub const SUSPECT_MARK: &str = "suspect";
 
 /// Of SQLite's log, and of each page in it. The latter begins with the page's number.
 pub const LOG_HEADER_BYTES: u64 = 32;
-const FRAME_HEADER_BYTES: usize = 24;
+pub const FRAME_HEADER_BYTES: usize = 24;
 pub const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
+
+pub type Page = [u8; PAGE_BYTES];
 
 /// The error is a code of SQLite's.
 type Outcome = Result<(), c_int>;
@@ -63,8 +67,12 @@ fn checksum(key: u32, number: u32, page: &[u8]) -> [u8; 4] {
     sum.finalize().to_be_bytes()
 }
 
-fn is_sound(key: u32, number: u32, page: &[u8]) -> bool {
-    page[PAGE_BYTES - TRAILER_BYTES..].starts_with(&checksum(key, number, page))
+pub fn stored_checksum(page: &[u8]) -> [u8; 4] {
+    std::array::from_fn(|at| page[PAGE_BYTES - TRAILER_BYTES + at])
+}
+
+pub fn is_sound(key: u32, number: u32, page: &[u8]) -> bool {
+    stored_checksum(page) == checksum(key, number, page)
 }
 
 /// SQLite sums a frame of its log before it hands it over. That sum must still hold, also for any other program.

@@ -144,6 +144,9 @@ impl Reader {
             Some(row) => Some(self.db.view_of(row)?),
             None => history::by_id(&self.db, id)?,
         };
+        if row.is_none() {
+            super::repair::fail_if_ids_are_lost(&self.db)?;
+        }
         Ok(row.filter(|row| !row.is_inner_piece()))
     }
 

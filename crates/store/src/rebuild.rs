@@ -10,7 +10,7 @@ use crate::database::{self, Database, NewDatabase, Schema, for_each, sync_folder
 use crate::error::unless_damaged;
 use crate::pages::SUSPECT_MARK;
 use crate::upgrade::FIRST_ENCRYPTED;
-use crate::{Error, Result, commit_count};
+use crate::{Error, Result, commit_count, parity};
 use rangemap::RangeSet;
 use rusqlite::types::Value;
 use rusqlite::{Connection, params_from_iter};
@@ -103,6 +103,7 @@ pub fn resume(dir: &Path) -> Result<()> {
         shred(&replaced)?;
         shred(&dir.join(database::LOG_FILE))?;
         shred(&dir.join(commit_count::FILE))?;
+        shred(&dir.join(parity::FILE))?;
         // A reader of the old database may still have its index mapped, so the new one must get another.
         shred(&dir.join(database::LOG_INDEX_FILE))?;
         for file in [bodies::FILE, database::FILE] {

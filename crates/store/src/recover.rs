@@ -7,6 +7,7 @@ use crate::cipher::DiskKey;
 use crate::commit_count::{self, CommitCount};
 use crate::database::{self, Database, NewDatabase, blob, misfiled};
 use crate::documents::Document;
+use crate::parity::Parity;
 use crate::repair::Opener;
 use crate::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
 use crate::{Error, Limits, Result, Role, Store, Survey, group_log, rebuild, rekey, repair, restore, upgrade};
@@ -83,9 +84,11 @@ impl Store {
         restore::refuse_if_unfinished(dir)?;
         rebuild::resume(dir)?;
         ensure_database(dir, owner, key)?;
-        let db = Database::unlock(upgrade::connect(dir, owner, key, EpochState::First)?, key)?;
-        check_log(&db, dir, key)?;
-        repair::open(db, dir, owner, opener)
+        let unchecked = || {
+            let db = Database::unlock(upgrade::connect(dir, owner, key, EpochState::First)?, key)?;
+            check_log(&db, dir, key).map(|()| db)
+        };
+        repair::open(unchecked, dir, owner, opener)
     }
 
     /// `role` is given the blocks that rows name in the file, and how many blobs they name in the catalog.
@@ -122,6 +125,7 @@ impl Store {
             Role::Replica { .. } => (BodyFile::open(dir, db.cipher.clone())?, Default::default()),
         };
         let store = Self {
+            parity: matches!(role, Role::Plain { .. }).then(|| Parity::open(dir, &db)).transpose()?,
             dir: dir.to_owned(),
             key: key.clone(),
             pins,

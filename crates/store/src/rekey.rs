@@ -23,8 +23,10 @@ const ONLY_A_PART: &str = "this is one member's store, and other members hold so
 /// Makes the store in `dir`, which `recovery_key` opens, one that only `key` does. A member's becomes a plain one.
 pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) -> Result<()> {
     rebuild::resume(dir)?;
-    let unchecked = Database::unlock(database::connect(dir)?, recovery_key)?;
-    group_log::refuse_if_behind(&unchecked, dir, recovery_key)?;
+    let unchecked = || {
+        let db = Database::unlock(database::connect(dir)?, recovery_key)?;
+        group_log::refuse_if_behind(&db, dir, recovery_key).map(|()| db)
+    };
     let old = repair::open(unchecked, dir, owner, Opener::Successor)?;
     let mut totals = old.totals()?;
     read_live_rows(&old, &totals, drop)?;
@@ -51,6 +53,7 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
         })?;
         scan(&old, totals.records, |record: Record| new.db.insert(&record))?;
         copy_history(&old, new)?;
+        repair::bury_without_ids(&new.db, &mut totals)?;
         Ok(Totals { file: None, space: new.space, ..totals })
     })?;
     group_log::erase(dir)

@@ -3,23 +3,38 @@
 //! The copy is made as a backup is, but past the checksums of pages, so that a flipped bit costs one row at most. It
 //! trusts only the rows, which are sealed. All that finds them is made afresh, and what is gone leaves a tombstone.
 
+mod burial;
 mod write_off;
 
+pub(crate) use burial::{bury_without_ids, fail_if_ids_are_lost};
 pub use write_off::WrittenOff;
 
 use crate::backup::{Loss, unpack, write_rows};
 use crate::commit_count::CommitCount;
 use crate::database::{self, Database, NewDatabase};
+use crate::error::is_bad_sector;
 use crate::pages::SUSPECT_MARK;
 use crate::recover::read_live_rows;
-use crate::{DiskKey, Error, Owner, Result, Survey, bodies, history, rebuild, upgrade};
+use crate::{DiskKey, Error, Owner, Result, Survey, bodies, history, parity, rebuild, upgrade};
 use rangemap::RangeSet;
 use std::fs;
 use std::io::{self, BufWriter};
 use std::path::Path;
 
 /// Each start reads the history too in a database of up to so many bytes, which a slow disk does in a second or two.
-const CHECKED_WHOLE: u64 = 64 << 20;
+pub const CHECKED_WHOLE: u64 = 64 << 20;
+
+/// What a repair has done, and what reads as lost after it, also from earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Repaired {
+    /// From the parity, with no loss.
+    pub mended_pages: usize,
+    pub written_off: WrittenOff,
+    pub lost_sent: u64,
+    /// Each had up to 128 settled messages.
+    pub lost_blocks: u64,
+    pub lost_keys: u64,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Opener {
@@ -30,17 +45,41 @@ pub enum Opener {
     Successor,
 }
 
-/// Opens the database that `unchecked` reads, in this version's format. If it has a bad page it is repaired first, and
-/// failing that opened as it is. Another office's, or one that has lost its end, is refused.
-pub fn open(unchecked: Database, dir: &Path, owner: Owner, opener: Opener) -> Result<Database> {
-    let cipher = refuse_if_wrong(&unchecked, dir, owner).map(|()| unchecked.cipher.clone())?;
-    if database::format(&unchecked)? < database::FORMAT || !database::has_checksums(&unchecked)? {
-        replace(unchecked, dir, Loss::History)?;
-        return Database::open(dir, cipher);
+/// Opens the database that `connect` reads unchecked, in this version's format. If it has bad pages they are mended from
+/// the parity. Failing that it is repaired, and failing that opened as it is. Another office's, or one that has lost
+/// its end, is refused.
+pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, opener: Opener) -> Result<Database> {
+    let examine = || {
+        let unchecked = connect()?;
+        refuse_if_wrong(&unchecked, dir, owner)?;
+        let is_latest = database::format(&unchecked)? == database::FORMAT && database::has_checksums(&unchecked)?;
+        let checked = is_latest.then(|| {
+            Database::open(dir, unchecked.cipher.clone()).and_then(|db| check_pages(&db, dir, opener).map(|()| db))
+        });
+        Ok((unchecked, checked))
+    };
+    let mend = || parity::mend(dir).map_or_else(|error| tracing::error!(%error, "cannot mend the database"), drop);
+    // No other check reads a free page, and a bad one takes up the parity as any does.
+    let is_small = dir.join(database::FILE).metadata()?.len() <= CHECKED_WHOLE;
+    is_small.then(mend);
+    let mut examined = examine();
+    // A bad first page can pass for that of any format.
+    let may_have_bad_page = match &examined {
+        Ok((_, Some(Ok(_)))) | Err(Error::Foreign | Error::WrongKey) => false,
+        Ok((_, Some(Err(Error::Io(error))))) | Err(Error::Io(error)) => is_bad_sector(error),
+        _ => true,
+    };
+    if !is_small && may_have_bad_page && dir.join(parity::FILE).try_exists()? {
+        drop(examined);
+        mend();
+        examined = examine();
     }
-    match Database::open(dir, cipher.clone()).and_then(|db| check_pages(&db, dir, opener).map(|()| db)) {
-        Ok(db) => return rebuild::shred(&dir.join(SUSPECT_MARK)).map(|()| db).map_err(Into::into),
-        Err(error @ Error::Damaged(_)) => {
+    let (unchecked, checked) = examined?;
+    let cipher = unchecked.cipher.clone();
+    match checked {
+        None => drop(replace(unchecked, dir, Loss::History)?),
+        Some(Ok(db)) => return rebuild::shred(&dir.join(SUSPECT_MARK)).map(|()| db).map_err(Into::into),
+        Some(Err(error @ Error::Damaged(_))) => {
             tracing::error!(%error, "the database is being repaired");
             let loss = if opener == Opener::Member { Loss::Nothing } else { Loss::History };
             if let Err(error) = replace(unchecked, dir, loss) {
@@ -49,18 +88,19 @@ pub fn open(unchecked: Database, dir: &Path, owner: Owner, opener: Opener) -> Re
                 rebuild::resume(dir)?;
             }
         }
-        Err(error) => tracing::warn!(%error, "cannot check the database"),
+        Some(Err(error)) => tracing::warn!(%error, "cannot check the database"),
     }
     Database::open(dir, cipher)
 }
 
 /// Repairs the stopped store in `dir` whether or not it has to, and passes over history that the disk cannot read. A
 /// member's stays a member's. If it gives up mail it differs from any sound one, and is outvoted by those.
-pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> Result<WrittenOff> {
+pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> Result<Repaired> {
     rebuild::resume(dir)?;
     if !crate::recover::has_database(dir)? {
         return Err(Error::Backup(format!("{} has no database to repair", dir.display())));
     }
+    let mended_pages = parity::mend(dir)?;
     let unchecked = Database::unlock(database::connect(dir)?, key)?;
     refuse_if_wrong(&unchecked, dir, owner)?;
     // That would upgrade it, and so give up its log.
@@ -70,7 +110,8 @@ pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> R
             "members upgrade their stores together: start them all with this version first".into(),
         ));
     }
-    replace(unchecked, dir, if may_lose_mail { Loss::Mail } else { Loss::UnreadableHistory })
+    let loss = if may_lose_mail { Loss::Mail } else { Loss::UnreadableHistory };
+    Ok(Repaired { mended_pages, ..replace(unchecked, dir, loss)? })
 }
 
 fn refuse_if_wrong(db: &Database, dir: &Path, owner: Owner) -> Result<()> {
@@ -88,18 +129,20 @@ fn check_pages(db: &Database, dir: &Path, opener: Opener) -> Result<()> {
     }
 }
 
-fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<WrittenOff> {
-    let mut written_off = WrittenOff::default();
+fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<Repaired> {
+    let (mut written_off, mut lost) = Default::default();
     rebuild::replace_database(dir, |folder| {
         let unchecked = unchecked;
         let (new, copy) = copy_rows(&unchecked, folder, loss)?;
         upgrade::to_latest(&copy, || Ok(()))?;
-        history::reindex(&copy)?;
         copy.refile_live_rows()?;
         let (mut totals, mut used, mut placed) = (copy.totals()?, RangeSet::new(), Vec::new());
         if loss == Loss::Mail {
             written_off = write_off::write_off(&unchecked, &copy, &mut totals)?;
+        } else if burial::bury_sent(&unchecked, &copy, &mut totals)? > 0 && loss == Loss::Nothing {
+            return Err(Error::damaged("a sent message is lost"));
         }
+        history::reindex(&copy)?;
         read_live_rows(&copy, &totals, |bytes| match bodies::is_placed(&bytes) {
             true => placed.push(bytes.start),
             false => used.insert(bodies::blocks(bytes)),
@@ -115,9 +158,16 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<WrittenOff> {
         let (replaced, has_count) = (database::file_id(dir)?, !CommitCount::open(dir, totals.commits)?.is_missing);
         totals.file.take_if(|written_in| *written_in == replaced && has_count);
         copy.change("UPDATE totals SET row = ?", [copy.cipher.seal(&totals)])?;
+        let [sent, blocks, keys] =
+            ["sent", "history", "keys"].map(|table| format!("SELECT count(*) FROM {table} WHERE length(row) = 0"));
+        lost = copy.query_row(&format!("SELECT ({sent}), ({blocks}), ({keys})"), [], |row| row.try_into())?;
         Ok((new, copy))
     })?;
-    Ok(written_off)
+    let (lost_sent, lost_blocks, lost_keys) = lost;
+    if lost != (0, 0, 0) {
+        tracing::warn!(lost_sent, lost_blocks, lost_keys, "some rows of the database are lost, and read as corrupt");
+    }
+    Ok(Repaired { mended_pages: 0, written_off, lost_sent, lost_blocks, lost_keys })
 }
 
 fn copy_rows(from: &Database, folder: &Path, loss: Loss) -> Result<(NewDatabase, Database)> {

@@ -69,8 +69,8 @@ fn build(backup: impl Read, dir: &Path, owner: Owner, key: &DiskKey, recovery_ke
     let (new, db, mut packing) = unpack(backup, dir)?;
     if database::format(&db)? < upgrade::FIRST_ENCRYPTED {
         new.finish(db)?;
-        let db = Database::unlock(upgrade::connect(dir, owner, key, EpochState::Old)?, key)?;
-        return repair::open(db, dir, owner, Opener::Office).map(drop);
+        let unchecked = || Database::unlock(upgrade::connect(dir, owner, key, EpochState::Old)?, key);
+        return repair::open(unchecked, dir, owner, Opener::Office).map(drop);
     }
     let db = Database::unlock(db, recovery_key.unwrap_or(key))?;
     if upgrade::owner_and_commits(&db)?.0 != owner {

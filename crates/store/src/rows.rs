@@ -37,6 +37,8 @@ pub struct Totals {
     pub running_time: Time,
     pub(crate) records: u64,
     pub(crate) documents: u64,
+    /// Of the accepted messages, those that have left the table `sent`.
+    pub(crate) packed: u64,
     /// Bytes in use in the file of bodies.
     pub space: u64,
 }
@@ -51,6 +53,7 @@ impl Totals {
             running_time: Time::ZERO,
             records: 0,
             documents: 0,
+            packed: 0,
             space: 0,
         }
     }
@@ -329,13 +332,14 @@ impl InboxRow {
 
 impl Filed for InboxRow {
     const TABLE: &str = "inbox";
-    const INSERT: &str = "INSERT INTO inbox VALUES (?, ?, ?, ?, ?, ?)";
+    const INSERT: &str = "INSERT INTO inbox VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
     const WHAT: &str = "an inbox entry";
 
     fn columns(&self, cipher: &Cipher) -> Vec<Value> {
-        let Incoming { id, order, .. } = self.message;
+        let Incoming { id, order, position, .. } = self.message;
         let [conversation, seq] = cipher.id_columns(id);
-        let found_by = [order as i64, conversation, seq].map(Value::from);
+        let queue = cipher.queue_column(self.message.queue());
+        let found_by = [order as i64, conversation, seq, queue, position as i64].map(Value::from);
         found_by.into_iter().chain(self.listing_columns(cipher).map(Value::from)).collect()
     }
 }

@@ -6,8 +6,10 @@ mod history;
 mod keeping;
 mod model;
 mod pages;
+mod parity;
 mod reading;
 mod replacing;
+mod salvage;
 mod upgrade;
 
 use crate::*;

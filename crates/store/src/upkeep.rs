@@ -59,6 +59,7 @@ impl Upkeep {
 
     pub fn finish(&mut self, store: &mut Store) {
         self.prune(store);
+        store.cover_with_parity();
         // Two rounds cover all that has been freed.
         for _ in 0..2 {
             while store.erase().unwrap_or(false) {}

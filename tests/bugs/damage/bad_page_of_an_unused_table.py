@@ -2,7 +2,7 @@
 mail arrive. --control: it stays sound.
 """
 
-from rig.disks import root_page, zero_database
+from rig.disks import lose_parity, root_page, zero_database
 from rig.network import Network
 from rig.verdict import CONTROL, run, until
 
@@ -13,6 +13,7 @@ def test():
     b.stop()
     id = a.send(b, b"queued")
     a.stop()
+    lose_parity(a)
     if not CONTROL:
         zero_database(a, root_page(a, "copies"), 512)
     a.launch()

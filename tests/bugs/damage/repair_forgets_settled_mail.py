@@ -1,9 +1,8 @@
-# Expected to fail: as if it had never been sent
 """One bit flips in the count of rows on a page of settled mail that is not packed yet, so the page shows one row less.
 The start repairs the database. That message must still be known, or read as `corrupt`. --control: no bit flips.
 """
 
-from rig.disks import flip, root_page
+from rig.disks import flip, lose_parity, root_page
 from rig.network import Network
 from rig.verdict import CONTROL, need, run
 
@@ -18,6 +17,7 @@ def test():
     for id in ids:
         a.await_state(id, "collected")
     a.stop()
+    lose_parity(a)
     at = root_page(a, "sent")
     page = (a.data / "store.db").read_bytes()[at:]
     need((page[0], page[ROW_COUNT_AT]) == (LEAF, 5), "the messages are not on that page")

@@ -5,7 +5,7 @@ keep all other mail, and have each loss reported to its sender. --control: no pa
 import contextlib
 import sqlite3
 
-from rig.disks import root_page, zero_database
+from rig.disks import lose_parity, root_page, zero_database
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, until, within
 
@@ -30,6 +30,7 @@ def test():
     b.stop()
     sent = a.batch(b, notes)
     a.stop()
+    lose_parity(a)
     pages = [middle_leaf(a, table) for table in ("sent", "inbox")]
     lost_sent, lost_received = (0 if CONTROL else rows for _, rows in pages)
     if not CONTROL:

@@ -4,6 +4,7 @@ import contextlib
 import sqlite3
 import time
 
+from rig.disks import lose_parity
 from rig.network import Network
 from rig.verdict import CONTROL, need, run
 
@@ -15,6 +16,7 @@ def test():
     a.await_state(ids[-1], "collected")
     time.sleep(1)
     a.stop()
+    lose_parity(a)
     with contextlib.closing(sqlite3.connect(a.data / "store.db")) as db, db:
         first = db.execute("SELECT recipient, ord FROM history_index ORDER BY ord").fetchone()
         need(first, "nothing was packed")

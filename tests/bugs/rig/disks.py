@@ -69,6 +69,11 @@ def root_page(node, tree):
         return (root - 1) * db.execute("PRAGMA page_size").fetchone()[0]
 
 
+def lose_parity(node):
+    """What then goes bad in a stopped office's `store.db` cannot be mended, as if many pages had."""
+    (node.data / "parity").unlink(missing_ok=True)
+
+
 def seal_page(data, at):
     """Gives the page of `store.db` that begins there a good checksum, as if a bug had written it."""
     with open(Path(data, "store.db"), "r+b") as file:

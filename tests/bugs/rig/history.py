@@ -2,7 +2,7 @@
 
 import time
 
-from .disks import root_page, zero_database
+from .disks import lose_parity, root_page, zero_database
 from .network import Network
 from .verdict import need
 
@@ -23,6 +23,7 @@ def office_with_history(is_damaged, is_running=False, has_letter=False):
     a.await_state(ids[-1], "collected")
     time.sleep(1)
     a.stop()
+    lose_parity(a)
     at = root_page(a, "history")
     if is_running:
         a.start()

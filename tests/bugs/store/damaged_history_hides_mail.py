@@ -6,6 +6,7 @@ import re
 import sqlite3
 import time
 
+from rig.disks import lose_parity
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, until, within
 
@@ -22,6 +23,7 @@ def test():
     need(len(a.batch(b, [({"Channel": "old"}, b"old")] * 300)) == len(b.take(300, 30)), "not delivered")
     time.sleep(2)
     a.stop()
+    lose_parity(a)
     path = a.data / "store.db"
     with contextlib.closing(sqlite3.connect(path)) as db:  # Only to find the block, and to have the log copied in.
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")

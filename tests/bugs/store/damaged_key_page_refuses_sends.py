@@ -7,6 +7,7 @@ import os
 import sqlite3
 import time
 
+from rig.disks import lose_parity
 from rig.network import Network
 from rig.program import cli
 from rig.verdict import CONTROL, need, run, until
@@ -22,6 +23,7 @@ def test():
     need(len(b.take(50, 30)) == 50, "not delivered")
     time.sleep(1)
     a.stop()
+    lose_parity(a)
     path = a.data / "store.db"
     with contextlib.closing(sqlite3.connect(path)) as db:  # Only to find the page, and to have the log copied in.
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")

@@ -6,7 +6,7 @@ the history: no repeat may be delivered again, and no audit may pass.
 
 import time
 
-from rig.disks import bad_sector, root_page, zero_database
+from rig.disks import bad_sector, lose_parity, root_page, zero_database
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, until
 
@@ -19,6 +19,7 @@ def test():
     a.await_state(ids[-1], "collected")
     time.sleep(3)
     a.stop()
+    lose_parity(a)
     at = root_page(a, "keys")
 
     env, flag = bad_sector(a, at, "store.db")
@@ -31,6 +32,7 @@ def test():
         return f"a read error that passed cost the history of {lost} messages"
 
     a.stop()
+    lose_parity(a)
     for at in [] if CONTROL else [root_page(a, tree) for tree in ("keys", "history", "history_uncollected")]:
         zero_database(a, at, 4096)
     a.start()

@@ -5,7 +5,7 @@
 
 import os
 
-from rig.disks import free_mib, root_page, small_disk, zero_database
+from rig.disks import free_mib, lose_parity, root_page, small_disk, zero_database
 from rig.network import Network
 from rig.office import MIB
 from rig.verdict import CONTROL, need, run, until
@@ -18,6 +18,7 @@ def test():
         away.await_state(away.send(a, os.urandom(4 * MIB)), "delivered")
     away.stop()
     a.stop()
+    lose_parity(a)
     small_disk(a, 128)
     need(free_mib(a) < 64, "the disk is not half full")
     at = root_page(a, "keys_by_prefix")

@@ -57,6 +57,7 @@ impl Commit<'_> {
                 self.execute("UPDATE ledgers SET users = users - ?2 WHERE number = ?1", gone)?;
             }
         }
+        self.totals.packed += added.len() as u64;
         self.schedule_expiry(span, added.iter().map(|message| message.row.changed))?;
         messages.append(&mut added);
         messages.sort_by_key(|message| message.row.order);

@@ -1,16 +1,13 @@
 //! Makes a copy that lacks rows of mail agree with itself, so that each loss is reported and other mail goes on.
 //!
-//! The index by id says which messages are gone. Without that too, nobody could be told, and the store is refused.
+//! The index by id says which received messages are gone. Without that too, nobody could be told, and the store is refused.
 
 use crate::database::{Database, blob, for_each};
 use crate::documents::Document;
-use crate::history::SPAN;
-use crate::keys::hour_of;
-use crate::prune::Expiring;
 use crate::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
 use crate::{Error, Result};
 use splitmesh_protocol::store::{Cursor, Incoming};
-use splitmesh_protocol::{MessageId, QueueId, Ranges};
+use splitmesh_protocol::{QueueId, Ranges};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a repair has given up.
@@ -25,7 +22,7 @@ pub struct WrittenOff {
 
 pub fn write_off(old: &Database, copy: &Database, totals: &mut Totals) -> Result<WrittenOff> {
     let before = *totals;
-    bury_sent(old, copy, totals)?;
+    lose_sent(old, copy, totals)?;
     lose_received(old, copy, totals)?;
     delete_unsound::<Document>(copy)?;
     totals.documents = copy.query_row("SELECT count(*) FROM documents", [], |row| row.get(0))?;
@@ -63,39 +60,29 @@ fn delete_unsound<T: Filed>(db: &Database) -> Result<()> {
     unsound.iter().try_for_each(|row| db.change(&format!("DELETE FROM {} WHERE rowid = ?", T::TABLE), [row]).map(drop))
 }
 
-/// The order, conversation and number of each row that the old index has, and the copy lacks.
-fn missing(old: &Database, copy: &Database, table: &str) -> Result<Vec<[i64; 3]>> {
-    let (mut has, mut missing) = (copy.prepare(&format!("SELECT 1 FROM {table} WHERE ord = ?"))?, Vec::new());
-    let sql = format!("SELECT ord, conversation, seq FROM {table} INDEXED BY sqlite_autoindex_{table}_1");
-    for_each(old, &sql, [], |columns| {
-        let row = [columns.get(0)?, columns.get(1)?, columns.get(2)?];
-        missing.extend((!has.exists([row[0]])?).then_some(row));
+/// By queue, the positions that the old index has, and the copy lacks. An earlier format's index has none.
+fn missing_from_inbox(old: &Database, copy: &Database) -> Result<BTreeMap<i64, Vec<u64>>> {
+    let (mut has, mut missing) = (copy.prepare("SELECT 1 FROM inbox WHERE ord = ?")?, BTreeMap::<_, Vec<_>>::new());
+    let sql = "SELECT ord, queue, position FROM inbox INDEXED BY sqlite_autoindex_inbox_1";
+    let read = for_each(old, sql, [], |columns| {
+        if !has.exists([columns.get::<_, i64>(0)?])? {
+            missing.entry(columns.get(1)?).or_default().push(columns.get::<_, i64>(2)? as u64);
+        }
         Ok(())
-    })?;
-    Ok(missing)
+    });
+    read.or_else(|error| if error.is_lasting() { Ok(()) } else { Err(error) }).map(|()| missing)
 }
 
-/// Each reads as lost until it expires. Its recipient passes over it, as over one that was cancelled.
-fn bury_sent(old: &Database, copy: &Database, totals: &mut Totals) -> Result<()> {
+/// Their recipients pass over them, as over mail that was cancelled.
+fn lose_sent(old: &Database, copy: &Database, totals: &mut Totals) -> Result<()> {
     delete_unsound::<OutboxRow>(copy)?;
-    let missing = missing(old, copy, OutboxRow::TABLE)?;
-    for &[order, conversation, seq] in &missing {
-        copy.change(
-            "INSERT INTO sent (ord, conversation, seq, row) VALUES (?, ?, ?, x'')",
-            [order, conversation, seq],
-        )?;
-        let expiry = (Expiring::Keys as u8, hour_of(totals.running_time), order / SPAN as i64);
-        copy.change("INSERT OR IGNORE INTO expiries VALUES (?, ?, ?)", expiry)?;
-    }
+    super::burial::bury_sent(old, copy, totals)?;
     let (mut messages, mut pieces) = (0, 0);
     for_each(copy, "SELECT row FROM sent WHERE queue NOT NULL", [], |columns| {
         let row: OutboxRow = copy.cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT)?;
         (messages, pieces) = (messages + 1, pieces + u64::from(row.message.is_inner_piece()));
         Ok(())
     })?;
-    if messages + (missing.len() as u64) < totals.header.outbox_messages {
-        return Err(Error::damaged("some sent messages are lost with their ids"));
-    }
     (totals.header.outbox_messages, totals.header.outbox_pieces) = (messages, pieces);
     Ok(())
 }
@@ -103,21 +90,22 @@ fn bury_sent(old: &Database, copy: &Database, totals: &mut Totals) -> Result<()>
 /// Their senders hear that they were lost.
 fn lose_received(old: &Database, copy: &Database, totals: &mut Totals) -> Result<()> {
     delete_unsound::<InboxRow>(copy)?;
-    let (missing, mut lost) = (missing(old, copy, InboxRow::TABLE)?, BTreeMap::<i64, BTreeSet<u64>>::new());
-    missing.iter().for_each(|&[_, conversation, seq]| _ = lost.entry(conversation).or_default().insert(seq as u64));
+    let mut lost = missing_from_inbox(old, copy)?;
     let (mut queues, mut cursors) = (BTreeMap::<QueueId, Vec<Incoming>>::new(), Vec::new());
     copy.visit(|InboxRow { message, .. }| queues.entry(message.queue()).or_default().push(message))?;
-    if (queues.values().flatten().count() + missing.len()) as u64 != totals.header.inbox_messages {
+    if (queues.values().flatten().count() + lost.values().flatten().count()) as u64 != totals.header.inbox_messages {
         return Err(Error::damaged("some received messages are lost with their ids"));
     }
     copy.visit(|record| cursors.extend(if let Record::Cursor(queue, it) = record { Some((queue, it)) } else { None }))?;
     for (queue, mut cursor) in cursors {
-        let id = MessageId { from: queue.peer, to: totals.owner.office, incarnation: queue.incarnation, seq: 0 };
-        let Some(lost) = lost.get(&copy.cipher.id_columns(id)[0]) else { continue };
-        for piece in lose_from_queue(&mut cursor, queues.entry(queue).or_default(), lost) {
+        let Some(lost) = lost.remove(&copy.cipher.queue_column(queue)) else { continue };
+        for piece in lose_from_queue(&mut cursor, queues.entry(queue).or_default(), &lost) {
             copy.change("DELETE FROM inbox WHERE ord = ?", [piece.order])?;
         }
         rewrite(copy, &Record::Cursor(queue, cursor))?;
+    }
+    if !lost.is_empty() {
+        return Err(Error::damaged("some received messages are lost with their channels"));
     }
     let (header, left) = (&mut totals.header, || queues.values().flatten());
     header.inbox_messages = left().count() as u64;
@@ -126,17 +114,10 @@ fn lose_received(old: &Database, copy: &Database, totals: &mut Totals) -> Result
     Ok(())
 }
 
-/// `lost` has numbers of the queue's conversation. Only a row knew its position, so each stands for all that lie between
-/// its neighbours. Takes out of `left`, and gives, the pieces of files that are not whole.
-fn lose_from_queue(cursor: &mut Cursor, left: &mut Vec<Incoming>, lost: &BTreeSet<u64>) -> Vec<Incoming> {
-    left.sort_by_key(|message| message.position);
-    let (mut positions, mut after) = (Ranges::default(), (0, 0));
-    for (position, seq) in left.iter().map(|it| (it.position, it.id.seq)).chain([(cursor.next, cursor.last_seq + 1)]) {
-        if after.1 < seq && lost.range(after.1..seq).next().is_some() {
-            positions.insert(after.0..position);
-        }
-        after = (position + 1, seq + 1);
-    }
+/// Takes out of `left`, and gives, the pieces of files that are not whole.
+fn lose_from_queue(cursor: &mut Cursor, left: &mut Vec<Incoming>, lost: &[u64]) -> Vec<Incoming> {
+    let mut positions = Ranges::default();
+    lost.iter().for_each(|&position| positions.insert(position..position.saturating_add(1)));
     let by_id = BTreeMap::from_iter(left.iter().map(|message| (message.id, *message)));
     let mut whole = BTreeSet::new();
     for last in left.iter().filter(|message| !message.is_inner_piece()) {

@@ -12,7 +12,13 @@ use serde::de::DeserializeOwned;
 use splitmesh_protocol::store::{Charge, Cursor, Header, Incoming, Outgoing, Start};
 
 /// What takes more than one row at a time. Each finds every row in this version's form, and keeps the totals true.
-const STEPS: &[fn(&Database, &mut Totals) -> Result<()>] = &[super::forgotten::mark];
+const STEPS: &[fn(&Database, &mut Totals) -> Result<()>] = &[super::forgotten::mark, count_packed];
+
+fn count_packed(db: &Database, totals: &mut Totals) -> Result<()> {
+    totals.packed =
+        db.query_row("SELECT max(0, ? - count(*)) FROM sent", [totals.header.accepted], |row| row.get(0))?;
+    Ok(())
+}
 
 /// `before_steps` runs once the rows are in this version's form.
 pub fn upgrade(db: &Database, before_steps: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -107,7 +113,7 @@ impl From<old::Totals> for Totals {
             uploads: 0,
         };
         let old::Totals { commits, owner, file, running_time, records, documents, space, .. } = old;
-        Self { header, commits, owner, file, running_time, records, documents, space }
+        Self { header, commits, owner, file, running_time, records, documents, packed: 0, space }
     }
 }
 

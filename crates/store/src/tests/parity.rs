@@ -1,0 +1,218 @@
+//! Bad pages that the parity gives back.
+
+use super::*;
+use crate::pages::PAGE_BYTES;
+use std::collections::BTreeMap;
+
+/// A store that was killed, with every kind of page in use.
+struct Killed {
+    files: BTreeMap<std::ffi::OsString, Vec<u8>>,
+    rows: Vec<String>,
+    pages: usize,
+}
+
+fn all_rows(store: &Store) -> Vec<String> {
+    let mut rows = Vec::new();
+    for table in database::SCHEMA.tables {
+        let mut hash = blake3::Hasher::new();
+        let add = |row: &rusqlite::Row| {
+            for value in (0..).map_while(|at| row.get_ref(at).ok()) {
+                hash.update(&value.as_i64().unwrap_or(-1).to_le_bytes()).update(value.as_blob().unwrap_or_default());
+            }
+            Ok(())
+        };
+        database::for_each(&store.db, &format!("SELECT * FROM {table}"), [], add).unwrap();
+        rows.push(format!("{table} {}", hash.finalize()));
+    }
+    rows
+}
+
+impl Killed {
+    /// With so many commits since its last checkpoint.
+    fn after(commits: u64) -> Self {
+        let (dir, mut store, sent) = filled(400);
+        store.checkpoint().unwrap();
+        apply(&mut store, sent[..300].iter().map(|&id| settle(id)));
+        pass(&mut store, 13 * HOUR);
+        // A reader keeps one checkpoint from the end of the log.
+        let reader = store.reader().unwrap();
+        reader.db.execute_batch("BEGIN; SELECT * FROM totals").unwrap();
+        apply(&mut store, sent[300..310].iter().map(|&id| settle(id)));
+        store.checkpoint().unwrap();
+        drop(reader);
+        apply(&mut store, (40..90).map(deliver));
+        let mut commit = store.begin().unwrap();
+        commit.edit_documents(&[("long ".repeat(1000), Some(vec![1]))]).unwrap();
+        commit.finish().unwrap();
+        store.checkpoint().unwrap();
+        (90..90 + commits).for_each(|seq| drop(apply(&mut store, [deliver(seq)])));
+        assert!(count(&store, "dbstat WHERE pagetype = 'internal'") >= 4);
+        assert!(count(&store, "dbstat WHERE pagetype = 'overflow'") > 0);
+        Self::now(&dir, &store)
+    }
+
+    fn now(dir: &TempDir, store: &Store) -> Self {
+        let read = |file: fs::DirEntry| (file.file_name(), fs::read(file.path()).unwrap());
+        let files = BTreeMap::from_iter(fs::read_dir(dir).unwrap().map(|file| read(file.unwrap())));
+        let pages = dir.path().join(database::FILE).metadata().unwrap().len() as usize / PAGE_BYTES;
+        Self { files, rows: all_rows(store), pages }
+    }
+
+    fn damaged(&self, damage: impl FnOnce(&mut [u8])) -> TempDir {
+        let dir = tempfile::tempdir().unwrap();
+        self.files.iter().for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
+        change_database(&dir, damage);
+        dir
+    }
+
+    fn assert_whole(&self, dir: &TempDir, case: impl std::fmt::Debug) {
+        let store = open(dir.path(), 2).unwrap_or_else(|error| panic!("{case:?}: {error}")).0;
+        assert_eq!(all_rows(&store), self.rows, "{case:?}");
+        assert!(store.reader().unwrap().is_intact() && !store.backups().has_met_damage(), "{case:?}");
+    }
+}
+
+fn zero(pages: impl IntoIterator<Item = usize>) -> impl FnOnce(&mut [u8]) {
+    |bytes| pages.into_iter().for_each(|page| bytes[page * PAGE_BYTES..][..PAGE_BYTES].fill(0))
+}
+
+#[test]
+fn no_bad_page_loses_anything_alone_or_with_another() {
+    for killed in [0, 2].map(Killed::after) {
+        for (page, draw) in (0..killed.pages).zip(noise("others", 9999)) {
+            let other = usize::from(draw) % killed.pages;
+            let dir = killed.damaged(|bytes| {
+                zero([page])(bytes);
+                bytes[other * PAGE_BYTES + 16 * usize::from(draw)] ^= draw & 4;
+            });
+            killed.assert_whole(&dir, (page, other));
+        }
+    }
+}
+
+#[test]
+fn no_flipped_bit_in_the_header_loses_anything() {
+    // The log has the first page in one, and not in the other.
+    for commits in [0, 1] {
+        let (dir, mut store, _) = filled(40);
+        store.checkpoint().unwrap();
+        (0..commits).for_each(|seq| _ = collect(&mut store, &[incoming(seq)]));
+        let killed = Killed::now(&dir, &store);
+        // The size of a page, its trailer and the format each decide how the rest is read.
+        let decisive = [16, 17, 18, 19, 20, 63].into_iter().flat_map(|at| (0..8).map(move |bit| (at, bit)));
+        for (at, bit) in (0..108).map(|at| (at, at % 8)).chain(decisive) {
+            killed.assert_whole(&killed.damaged(|bytes| bytes[at] ^= 1 << bit), (commits, at, bit));
+        }
+    }
+}
+
+#[test]
+fn eight_bad_pages_in_a_row_lose_nothing_and_a_repair_says_so() {
+    let killed = Killed::after(2);
+    for first in [0, 9, 30, killed.pages - 8] {
+        let dir = killed.damaged(zero(first..first + 8));
+        assert_eq!(repair(dir.path(), OWNER, &KEY, false).unwrap(), Repaired { mended_pages: 8, ..Default::default() });
+        killed.assert_whole(&dir, first);
+    }
+}
+
+#[test]
+fn a_database_that_is_too_large_to_read_at_each_start_is_mended_too() {
+    let (dir, mut store, sent) = filled(40);
+    let sql = "INSERT INTO ledgers VALUES (-1, 0, randomblob(?)); DELETE FROM ledgers WHERE number = -1";
+    store.db.execute_batch(&sql.replace('?', &crate::repair::CHECKED_WHOLE.to_string())).unwrap();
+    store.checkpoint().unwrap();
+    let inbox = pages_of(&store, "inbox")[0] / PAGE_BYTES;
+    drop(store);
+    for pages in [[0, 16_000], [1, 12_345], [inbox, 2]] {
+        let file = database::open_private(&dir.path().join(database::FILE)).unwrap();
+        for page in pages {
+            std::os::unix::fs::FileExt::write_all_at(&file, &[7; PAGE_BYTES], (page * PAGE_BYTES) as u64).unwrap();
+        }
+        let (mut store, stored) = open(dir.path(), 2).unwrap();
+        assert!(uncollected(&stored).len() == 4 && sent.iter().all(|&id| is_intact(&mut store, id)));
+    }
+}
+
+#[test]
+fn keys_that_go_bad_together_with_their_index_refuse_no_send() {
+    let (dir, mut store, sent) = filled(300);
+    store.checkpoint().unwrap();
+    spoil_roots(&dir, store, &["keys", "keys_by_prefix"]);
+    let mut store = open(dir.path(), 2).unwrap().0;
+    assert_eq!(refused_repeats(&mut store, &sent), 0);
+    accept_new(&mut store, 300..320);
+}
+
+#[test]
+fn a_power_cut_that_tears_the_parity_leaves_the_one_before() {
+    let (dir, mut store, _) = filled(40);
+    for seq in [4, 5] {
+        store.checkpoint().unwrap();
+        apply(&mut store, [deliver(seq)]);
+        let killed = Killed::now(&dir, &store);
+        store.cover_with_parity();
+        let cut = killed.damaged(zero([1]));
+        let [mut torn, written] = [&cut, &dir].map(|dir| fs::read(dir.path().join(crate::parity::FILE)).unwrap());
+        let first = torn.iter().zip(&written).position(|(was, is)| was != is).unwrap();
+        torn[first..first + 512].fill(0);
+        fs::write(cut.path().join(crate::parity::FILE), torn).unwrap();
+        killed.assert_whole(&cut, seq);
+    }
+}
+
+#[test]
+fn a_page_that_goes_bad_and_is_then_written_over_leaves_the_others_covered() {
+    let (dir, mut store, _) = filled(40);
+    store.checkpoint().unwrap();
+    apply(&mut store, [deliver(4)]);
+    change_database(&dir, zero([2]));
+    store.checkpoint().unwrap();
+    let killed = Killed::now(&dir, &store);
+    killed.assert_whole(&killed.damaged(zero([1, 13])), ());
+}
+
+#[test]
+fn a_parity_that_is_behind_puts_back_no_old_page_and_a_start_brings_it_up_to_date() {
+    let (dir, mut store, _) = filled(40);
+    store.checkpoint().unwrap();
+    collect(&mut store, &[incoming(0)]);
+    // This copies the log, as another program would.
+    let inbox = pages_of(&store, "inbox")[0] / PAGE_BYTES;
+    let behind = Killed::now(&dir, &store).damaged(zero([inbox]));
+    assert_eq!(crate::parity::mend(behind.path()).unwrap(), 0);
+    drop(store);
+    let killed = Killed::now(&dir, &open(dir.path(), 2).unwrap().0);
+    killed.assert_whole(&killed.damaged(zero([inbox])), ());
+}
+
+#[test]
+fn more_bad_pages_than_it_can_give_back_are_left_as_they_are() {
+    let killed = Killed::after(2);
+    for pages in [vec![1, 5, 9], Vec::from_iter(1..10)] {
+        let dir = killed.damaged(zero(pages));
+        let before = fs::read(dir.path().join(database::FILE)).unwrap();
+        assert!(open(dir.path(), 2).is_err_and(|error| error.is_damage()));
+        assert!(fs::read(dir.path().join(database::FILE)).unwrap() == before);
+    }
+}
+
+#[test]
+#[ignore = "gives the figures of journal/parity.md"]
+fn cost_of_parity() {
+    for batch in [1, 100] {
+        for has_parity in [false, true].repeat(5) {
+            let (_dir, mut store) = fresh();
+            store.parity.take_if(|_| !has_parity);
+            let (start, mut checkpoints) = (std::time::Instant::now(), Duration::ZERO);
+            for n in 0..900 {
+                apply(&mut store, (n * batch..(n + 1) * batch).map(|seq| delivery(incoming(seq), content(0))));
+                let committed = std::time::Instant::now();
+                store.is_checkpoint_due().then(|| store.checkpoint().unwrap());
+                checkpoints += committed.elapsed();
+            }
+            let (commit, checkpoint) = (start.elapsed() / 900, checkpoints / 100);
+            println!("{batch} in a commit, parity {has_parity}: {commit:?} a commit, {checkpoint:?} a checkpoint");
+        }
+    }
+}

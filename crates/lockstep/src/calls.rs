@@ -17,7 +17,7 @@ pub const UNWATCHED: &[c_long] = &[
     SYS_open, SYS_openat, SYS_lseek, SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_access, SYS_faccessat,
     SYS_faccessat2, SYS_getdents64, SYS_getcwd, SYS_readlink, SYS_readlinkat, SYS_mkdir, SYS_mkdirat, SYS_rmdir, SYS_rename,
     SYS_renameat, SYS_renameat2, SYS_link, SYS_linkat, SYS_unlink, SYS_unlinkat, SYS_chmod, SYS_fchmod, SYS_fchmodat,
-    SYS_fchown, SYS_fchownat, SYS_umask, SYS_utimensat, SYS_flock, SYS_fallocate, SYS_sync_file_range, SYS_pipe2, SYS_dup2,
+    SYS_fchown, SYS_fchownat, SYS_umask, SYS_utimensat, SYS_flock, SYS_fallocate, SYS_sync_file_range, SYS_dup2,
     SYS_ioctl, SYS_setsockopt, SYS_clone, SYS_clone3, SYS_rseq, SYS_set_robust_list, SYS_set_tid_address, SYS_arch_prctl,
     SYS_prctl, SYS_prlimit64, SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sigaltstack, SYS_tgkill,
     SYS_getpid, SYS_gettid, SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid, SYS_uname, SYS_sched_getaffinity,
@@ -90,7 +90,11 @@ impl Caller<'_> {
                 self.kernel.close(object);
                 Outcome::LeftToLinux
             }
-            (SYS_fcntl, _) | (SYS_close | SYS_read, None) => Outcome::LeftToLinux,
+            (SYS_fcntl, _) | (SYS_close, None) => Outcome::LeftToLinux,
+            (SYS_pipe2, _) => {
+                Outcome::Returns(self.tracee.run_instead(self.call, SYS_pipe2, [first, second | O_NONBLOCK as u64, 0]))
+            }
+            (SYS_read, None) => self.pass_until_ready(),
 
             (SYS_socket, _) => self.create(Kind::Socket),
             (SYS_socketpair, _) => self.socket_pair(fourth),
@@ -145,6 +149,16 @@ impl Caller<'_> {
         assert!(descriptor >= 0, "Linux gives no descriptor: error {descriptor}");
         self.kernel.process(self.process).descriptors.insert(descriptor as i32, object);
         Outcome::LeftToLinux
+    }
+
+    /// A pipe is real, and was made not to block, since the thread at its other end could not run meanwhile.
+    fn pass_until_ready(&mut self) -> Outcome {
+        if self.tracee.run_call() != -i64::from(EAGAIN) {
+            return Outcome::LeftToLinux;
+        }
+        self.tracee.step_back(self.call);
+        self.kernel.thread(self.thread).call = None;
+        Outcome::Waits(Wait::Time, Some((self.kernel.now + Duration::from_millis(1), None)))
     }
 
     fn draw(&mut self, buffer: u64, len: u64) -> Outcome {

@@ -52,7 +52,7 @@ pub struct Process {
 pub struct Thread {
     pub process: ProcessId,
     pub tracee: Tracee,
-    /// `None` before its first.
+    /// `None` if it is not stopped at one.
     pub call: Option<Call>,
     /// What the call returns once the thread runs. With none, the call is tried then.
     pub result: Option<i64>,

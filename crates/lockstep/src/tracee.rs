@@ -14,6 +14,9 @@ use std::{io, mem};
 const WITHOUT_RDRAND: (&str, &str) = ("OPENSSL_ia32cap", "~0x4000000000000000:~0x40000");
 /// The end of the vDSO holds nothing that runs or is looked up.
 const CLOCK_FROM_END: u64 = 64;
+const SYSCALL: [u8; 2] = [0x0f, 0x05];
+/// In real seconds. A thread that blocks in Linux would hold the whole run for ever, so its process then ends by SIGALRM.
+const LONGEST_LIFE: c_uint = 1200;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tracee(pub pid_t);
@@ -65,6 +68,7 @@ impl Tracee {
         // SAFETY: between the fork and the exec this only makes system calls, with pointers to what it owns.
         unsafe {
             command.pre_exec(|| {
+                libc::alarm(LONGEST_LIFE);
                 checked(libc::personality(libc::ADDR_NO_RANDOMIZE as _))?;
                 checked(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))?;
                 checked(libc::ptrace(libc::PTRACE_TRACEME, 0, 0, 0))
@@ -85,7 +89,7 @@ impl Tracee {
         memory.write(steps_at, &filter.iter().flat_map(encode).collect::<Vec<_>>());
         memory.write_words(program_at, &[filter.len() as u64, steps_at]);
         let first_instruction = memory.read(start.0.rip, 2);
-        memory.write(start.0.rip, &[0x0f, 0x05]);
+        memory.write(start.0.rip, &SYSCALL);
         let (rax, rdi) = (libc::SYS_seccomp as u64, libc::SECCOMP_SET_MODE_FILTER.into());
         self.set(user_regs_struct { rax, rdi, rsi: 0, rdx: program_at, ..start.0 });
         let [_entered, result] = [self.run_call(), self.run_call()];
@@ -163,6 +167,11 @@ impl Tracee {
     /// Linux then skips the call.
     pub fn answer(self, call: &Call, result: i64) {
         self.set(user_regs_struct { orig_rax: u64::MAX, rax: result as u64, ..call.0 });
+    }
+
+    /// After a call has returned. The thread then makes it again.
+    pub fn step_back(self, Call(call): &Call) {
+        self.set(user_regs_struct { rip: call.rip - SYSCALL.len() as u64, rax: call.orig_rax, ..*call });
     }
 
     fn set(self, registers: user_regs_struct) {

@@ -15,7 +15,7 @@ impl Caller<'_> {
 
     pub fn write_file(&mut self, descriptor: u64, offset: u64, len: u64) -> Outcome {
         let path = self.tracee.path_of(descriptor);
-        self.disk().before_write(&path, offset..offset + len).map_or_else(fails, |()| Outcome::LeftToLinux)
+        self.disk().before_write(&path, offset..offset + len).map_or_else(fails, |()| self.pass_until_ready())
     }
 
     pub fn write_parts(&mut self, descriptor: u64, offset: u64, (parts, count): (u64, u64)) -> Outcome {

@@ -13,5 +13,6 @@ part of the tail is spoilt is dropped.
 
 **Cost.** The whole file is written for each batch of changes to the charter, the offices or the roles.
 
-**What we got wrong, and what is left.** Syncing each append would not do, since the power can fail in that sync with the same result. Until
-a file of an earlier version has been written afresh, damage in its tail can drop a revocation, which is then fetched again.
+**What we got wrong, and what is left.** Syncing each append would not do, since the power can fail in that sync with the same result. Damage in
+the tail of an earlier version's file could then drop a revocation, until it was fetched again. Such a file, of format 1, is now refused unless its tail is whole. A zeroed
+sector looks like a tear, so letting tears pass would have kept the fault. A node that is upgraded straight after a power cut tore its roster needs a fresh copy.

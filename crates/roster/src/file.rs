@@ -122,8 +122,9 @@ impl Form {
             updates.push(form.update(payload)?);
             rest = &rest[payload.len() + FRAMING_LEN..];
         }
-        // A power cut can leave any part of what was appended, all of which is fetched again.
-        if ((bytes.len() - rest.len()) as u64) < written_whole {
+        // A power cut can leave any part of what was appended, all of which is fetched again. But in format 1 that may be
+        // a revocation, and nothing tells a torn one from one that was in force.
+        if ((bytes.len() - rest.len()) as u64) < written_whole || bytes[MAGIC_LEN] < FORMAT && !rest.is_empty() {
             return Err(Error::Damaged("it is cut short, or a checksum fails"));
         }
         Ok(updates)

@@ -151,6 +151,24 @@ fn a_revocation_that_an_earlier_version_appended_is_safe_from_the_first_start() 
 }
 
 #[test]
+fn damage_at_the_end_of_an_earlier_versions_file_drops_no_revocation() {
+    let mut net = network();
+    let mut bytes = file::export(&net.roster);
+    let whole = bytes.len();
+    bytes[16] = 1;
+    bytes.extend(file::Form::Plain.frames(&[0, 1].map(|office| net.revoke(OfficeId(office)).unwrap())));
+    assert_same(&file::decode_own(&bytes).unwrap(), &net.roster);
+    for at in whole + 1..bytes.len() - 1 {
+        let (mut flipped, mut zeroed) = (bytes.clone(), bytes.clone());
+        flipped[at] ^= 4;
+        zeroed[at..].fill(0);
+        for damaged in [flipped, zeroed] {
+            assert!(matches!(file::decode_own(&damaged), Err(Error::Damaged(_))), "byte {at}");
+        }
+    }
+}
+
+#[test]
 fn a_revocation_that_could_not_be_saved_is_saved_once_the_disk_allows() {
     let mut net = network();
     let (_folder, path) = saved(&net.roster);

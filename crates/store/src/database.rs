@@ -109,7 +109,12 @@ impl Database {
     pub fn open(dir: &Path, cipher: Arc<Cipher>) -> Result<Self> {
         // It stays open meanwhile, or SQLite would read its log again.
         let unchecked = connect(dir)?;
-        Ok(Self { connection: connect_with(dir, Some(checksum_key(&unchecked)?))?, cipher })
+        Ok(Self { connection: connect_with(dir, Some(checksum_key(&unchecked)?), false)?, cipher })
+    }
+
+    /// For a member's reader. A bad page is then [`Error::Unavailable`], so that nobody takes it for damaged mail.
+    pub fn among_peers(&self, dir: &Path) -> Result<Self> {
+        Ok(Self { connection: connect_with(dir, Some(checksum_key(self)?), true)?, cipher: self.cipher.clone() })
     }
 
     pub fn with_cipher(connection: Connection, cipher: Arc<Cipher>) -> Self {
@@ -293,12 +298,13 @@ pub fn open_private(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
-fn open_file(path: &Path, key: Option<u32>) -> Result<Connection> {
+fn open_file(path: &Path, key: Option<u32>, has_peers: bool) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX | OpenFlags::SQLITE_OPEN_URI;
     let path = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
     let key = key.map(|key| format!("&{}={key}", pages::KEY_PARAMETER.to_string_lossy())).unwrap_or_default();
+    let peers = format!("&{}={has_peers}", pages::PEERS_PARAMETER.to_string_lossy());
     // A power cut can tear a block. With `psow=0`, no write shares one with an earlier commit that it could not mend.
-    Ok(Connection::open_with_flags_and_vfs(format!("file:{path}?psow=0{key}"), flags, pages::vfs_name())?)
+    Ok(Connection::open_with_flags_and_vfs(format!("file:{path}?psow=0{key}{peers}"), flags, pages::vfs_name())?)
 }
 
 pub fn checksum_key(db: &Connection) -> Result<u32> {
@@ -311,11 +317,11 @@ pub fn has_checksums(db: &Connection) -> Result<bool> {
 
 /// For a database of any format. It checks no page, and cannot write.
 pub fn connect(dir: &Path) -> Result<Connection> {
-    connect_with(dir, None)
+    connect_with(dir, None, false)
 }
 
-fn connect_with(dir: &Path, key: Option<u32>) -> Result<Connection> {
-    let db = open_file(&dir.join(FILE), key)?;
+fn connect_with(dir: &Path, key: Option<u32>, has_peers: bool) -> Result<Connection> {
+    let db = open_file(&dir.join(FILE), key, has_peers)?;
     // A store that is refused must stay as it was found.
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // Otherwise a statement with a bound LIMIT is compiled afresh for each use.
@@ -424,7 +430,7 @@ impl NewDatabase {
         let path = dir.join(Self::FILE);
         open_private(&path)?.set_len(0)?;
         let key = u32::from_ne_bytes(random()?).max(1);
-        let db = open_file(&path, Some(key))?;
+        let db = open_file(&path, Some(key), false)?;
         db.pragma_update(None, "page_size", PAGE_BYTES)?;
         pages::reserve_room_for_checksums(&db);
         // Without `secure_delete`, a page that is freed again is never written, and so has no checksum.

@@ -1,4 +1,4 @@
-use crate::pages::Failure;
+use crate::pages::{BAD_HERE_ALONE, Failure};
 use rusqlite::ErrorCode;
 use splitmesh_protocol::store::Inconsistent;
 use std::io;
@@ -87,6 +87,9 @@ impl From<rusqlite::Error> for Error {
         // Whatever SQLite made of a call that failed, that proves nothing of the bytes.
         if let Some(failure) = Failure::take() {
             return Self::Io(failure.cause());
+        }
+        if error.sqlite_error().is_some_and(|it| it.extended_code.get() == BAD_HERE_ALONE) {
+            return Self::checksum("a page").at_this_member_alone();
         }
         match error.sqlite_error_code() {
             Some(DiskFull) => Self::Io(io::ErrorKind::StorageFull.into()),

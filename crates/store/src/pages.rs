@@ -25,6 +25,10 @@ const TRAILER_BYTES: usize = 12;
 pub const CHECKED_BYTES: usize = PAGE_BYTES - TRAILER_BYTES + 4;
 /// The parameter of a database's URI that has the key of its checksums. One of format 5 or earlier has none.
 pub const KEY_PARAMETER: &std::ffi::CStr = c"checksum_key";
+/// In the URI of a member's reader. A bad page then says nothing of the mail, which another member can read.
+pub const PEERS_PARAMETER: &std::ffi::CStr = c"has_peers";
+/// SQLite's code for such a page.
+pub const BAD_HERE_ALONE: c_int = ffi::SQLITE_IOERR_DATA;
 /// A file that says that a bad page has been read since the last start.
 pub const SUSPECT_MARK: &str = "suspect";
 
@@ -98,6 +102,7 @@ struct PageFile {
     dir: PathBuf,
     key: Option<u32>,
     is_log: bool,
+    has_peers: bool,
     /// A page, with its header if it is the log's.
     frame: [u8; FRAME_BYTES],
     /// SQLite writes a frame in pieces. These are its offset, and how many of its bytes have come.
@@ -116,9 +121,9 @@ enum Checkpoint {
 }
 
 impl PageFile {
-    fn new(plain: Plain, dir: PathBuf, key: Option<u32>, is_log: bool) -> Self {
+    fn new(plain: Plain, dir: PathBuf, key: Option<u32>, is_log: bool, has_peers: bool) -> Self {
         let (frame, checkpoint) = ([0; _], Checkpoint::None);
-        Self { plain, dir, key, is_log, frame, assembling: None, deferred_sync: None, checkpoint }
+        Self { plain, dir, key, is_log, has_peers, frame, assembling: None, deferred_sync: None, checkpoint }
     }
 
     fn read(&mut self, bytes: &mut [u8], offset: u64) -> Outcome {
@@ -166,7 +171,7 @@ impl PageFile {
             tracing::error!(file, offset, "the database has a bad page: check the disk");
             let _ = database::open_private(&mark);
         }
-        Err(ffi::SQLITE_CORRUPT)
+        Err(if self.has_peers { BAD_HERE_ALONE } else { ffi::SQLITE_CORRUPT })
     }
 
     fn write(&mut self, bytes: &[u8], offset: u64) -> Outcome {

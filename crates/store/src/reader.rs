@@ -80,7 +80,8 @@ impl Reader {
 
     /// From here on it reads content wherever the members hold it.
     pub(crate) fn for_member(self, member: MemberId, peers: Arc<dyn Peers>) -> Result<Self> {
-        Ok(Self { bodies: self.bodies.for_member(&self.dir, member, Some(peers))?, ..self })
+        let db = self.db.among_peers(&self.dir)?;
+        Ok(Self { db, bodies: self.bodies.for_member(&self.dir, member, Some(peers))?, ..self })
     }
 
     /// `None` for a plain office.

@@ -11,13 +11,14 @@ import sqlite3
 import sys
 import time
 
-from rig.disks import zero_database
+from rig.disks import lose_parity, zero_database
 from rig.group import Group
 from rig.office import digest
 from rig.verdict import CONTROL, need, run, say, within
 
 
 def damage(office):
+    lose_parity(office)
     path = office.data / "store.db"
     with contextlib.closing(sqlite3.connect(path)) as db:
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")

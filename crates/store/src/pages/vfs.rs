@@ -4,7 +4,7 @@
 //! from one thread at a time, with buffers of the lengths that it gives.
 #![allow(unsafe_code)]
 
-use super::{Failure, KEY_PARAMETER, LAST_FAILURE, Outcome, PageFile, TRAILER_BYTES};
+use super::{Failure, KEY_PARAMETER, LAST_FAILURE, Outcome, PEERS_PARAMETER, PageFile, TRAILER_BYTES};
 use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use std::ffi::{CStr, OsStr, c_int, c_void};
@@ -132,7 +132,8 @@ unsafe extern "C" fn open(
         if code == ffi::SQLITE_OK {
             let dir = Path::new(OsStr::from_bytes(CStr::from_ptr(name).to_bytes())).with_file_name("");
             let key = ffi::sqlite3_uri_int64(name, KEY_PARAMETER.as_ptr(), -1).try_into().ok();
-            let file = Box::into_raw(Box::new(PageFile::new(Plain(plain), dir, key, is_log)));
+            let has_peers = ffi::sqlite3_uri_boolean(name, PEERS_PARAMETER.as_ptr(), 0) != 0;
+            let file = Box::into_raw(Box::new(PageFile::new(Plain(plain), dir, key, is_log, has_peers)));
             wrapper.cast::<Wrapper>().write(Wrapper { base: sqlite3_file { pMethods: &METHODS }, file });
         }
         code

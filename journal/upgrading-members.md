@@ -39,4 +39,13 @@ The step makes the tables follow the live schema, so nobody writes an `ALTER TAB
 
 - A member that was stopped before the others copies the whole database, history included. With two behind, the office waits for one copy. That was not measured on a large store.
 - After a power cut the replayed entries have one copy until that snapshot ends, and no majority matches their outcomes.
-- They are applied under this version's limits. A send that 0.5 had refused for a full outbox in that last half second could now be taken, and would shift the ids after it. No test has made that happen.
+
+## Sends that may have been refused
+
+The log has no outcomes, and the replay judges by this version's limits. 0.5 refused a file's piece unless the rest fitted too, and this version took it, which shifted the ids of the mail after it (`refused_send_before_upgrade`).
+
+| option | verdict |
+| --- | --- |
+| Freeze each version's limits | They rest on when a cancel or a verdict frees room, which differs too. That is the first option above again. |
+| Refuse every log that has a send | Nearly every power cut would then need the old program. |
+| **Refuse only if a limit is within reach** | Chosen, at 70 lines. It assumes that nothing was freed, and that all mail is one token's to one recipient. So with the defaults it refuses from about a fifth of the outbox on, needlessly at times. |

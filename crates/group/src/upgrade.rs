@@ -45,7 +45,7 @@ pub struct Upgrade {
 pub enum Plan {
     DropLog,
     ApplyTail,
-    /// Version 0.3's entries cannot be translated.
+    /// Version 0.3's entries cannot be translated, nor can a send that may have met a limit.
     Refuse,
 }
 
@@ -61,7 +61,7 @@ pub enum Agreement {
 pub fn agree_to_upgrade(
     config: Config,
     checkpoint: Option<Vec<u8>>,
-    translate: fn(&[u8]) -> Option<Bytes>,
+    translate: impl FnMut(&[u8]) -> Option<Bytes> + Send,
     mut wait: impl FnMut() -> io::Result<bool>,
 ) -> Result<Agreement> {
     let (disk, dir, disk_key) = (Arc::new(ReadOnly(Folder::open(&config.dir)?)), config.dir.clone(), config.disk_key);

@@ -31,5 +31,6 @@ mod without_room;
 mod writing;
 
 pub use damaged_start::copy_afresh;
+pub use earlier_log::translator;
 pub use outdated::{mark_outdated, refuse_if_outdated};
 pub use running::{Member, await_upgrade, found};

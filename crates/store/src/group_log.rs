@@ -43,6 +43,24 @@ pub(crate) fn refuse_if_behind(db: &Database, dir: &Path, key: &DiskKey) -> Resu
 pub struct EarlierReplica {
     /// `None` if it has applied nothing.
     pub checkpoint: Option<Vec<u8>>,
+    /// `None` if that cannot be read.
+    pub outbox: Option<Fullness>,
+}
+
+/// What the limits of an outbox count.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fullness {
+    pub messages: u64,
+    pub bytes: u64,
+    /// The most that one recipient has.
+    pub queues: u64,
+}
+
+fn fullness(db: &Database) -> Result<Fullness> {
+    let (messages, bytes) = upgrade::outbox(db)?;
+    let sql =
+        "SELECT coalesce(max(queues), 0) FROM (SELECT count(DISTINCT queue) AS queues FROM sent GROUP BY recipient)";
+    Ok(Fullness { messages, bytes, queues: db.query_row(sql, [], |row| row.get(0))? })
 }
 
 impl Store {
@@ -56,7 +74,8 @@ impl Store {
         if !(upgrade::FIRST_ENCRYPTED..database::FORMAT).contains(&database::format(&db)?) {
             return Ok(None);
         }
-        Ok(Some(EarlierReplica { checkpoint: upgrade::checkpoint(&Database::unlock(db, key)?)? }))
+        let db = Database::unlock(db, key)?;
+        Ok(Some(EarlierReplica { checkpoint: upgrade::checkpoint(&db)?, outbox: fullness(&db).ok() }))
     }
 }
 

@@ -47,6 +47,11 @@ pub fn accepted(db: &Database) -> Result<u64> {
     }
 }
 
+/// The messages and bytes in the outbox. The totals of each format have them next after the messages received.
+pub fn outbox(db: &Database) -> Result<(u64, u64)> {
+    totals(db).map(|[_, _, messages, bytes]: [u64; 4]| (messages, bytes))
+}
+
 /// Where a member's store stands in its log.
 pub fn checkpoint(db: &Database) -> Result<Option<Vec<u8>>> {
     match database::format(db)? {

@@ -23,7 +23,7 @@ enum Change {
 pub async fn tail(
     segments: &Segments,
     applied: Option<LogId>,
-    translate: impl Fn(&[u8]) -> Option<Bytes>,
+    mut translate: impl FnMut(&[u8]) -> Option<Bytes>,
 ) -> io::Result<Vec<Entry>> {
     let mut entries = BTreeMap::new();
     let loading = segments.load(|_, records| {

@@ -2,9 +2,12 @@
 //!
 //! Nothing here may change. The types that it borrows may only gain variants at their ends.
 
+mod headroom;
+
 use super::proposal;
 use crate::runtime::{self, Precondition};
 use bytes::Bytes;
+use headroom::Headroom;
 use serde::Deserialize;
 use splitmesh_flow::Exposure;
 use splitmesh_placement::{Manifest, Report};
@@ -14,13 +17,21 @@ use splitmesh_protocol::store::{
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, Readiness, Stream, Time};
 use splitmesh_roster::OfficeId;
+use splitmesh_store::group_log::Fullness;
 use splitmesh_store::{DocumentEdit, Item, Slot};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// The entry in this version's form. `None` if it is not one of theirs.
-pub fn translate(entry: &[u8]) -> Option<Bytes> {
-    let (_, rest): (Manifest, _) = postcard::take_from_bytes(entry).ok()?;
+/// Puts each entry in turn into this version's form, from where the store with this `outbox` stands. It gives `None` for
+/// one that is not theirs, or that they may have judged otherwise.
+pub fn translator(outbox: Option<Fullness>) -> impl FnMut(&[u8]) -> Option<Bytes> {
+    let mut headroom = Headroom::new(outbox);
+    // Once the log has an entry that cannot be applied, neither version could go on.
+    move |entry| translate(entry, &mut headroom).filter(|entry| proposal::Proposal::decode(entry).is_ok())
+}
+
+fn translate(entry: &[u8], headroom: &mut Headroom) -> Option<Bytes> {
+    let (Manifest { blobs, .. }, rest) = postcard::take_from_bytes(entry).ok()?;
     let manifest = &entry[..entry.len() - rest.len()];
     if rest.is_empty() {
         return Some(Bytes::copy_from_slice(manifest));
@@ -28,6 +39,7 @@ pub fn translate(entry: &[u8]) -> Option<Bytes> {
     let (Proposal { wall_clock, limits, action, slots }, []) = postcard::take_from_bytes(rest).ok()? else {
         return None;
     };
+    headroom.surely_fits(&action, &blobs, limits).then_some(())?;
     let proposal = action.translate().map(|action| proposal::Proposal { wall_clock, limits, action, slots }.encode());
     Some([manifest, &proposal.unwrap_or_default()].concat().into())
 }

@@ -62,13 +62,13 @@ pub fn await_upgrade(
     folder: &Folder,
     identity: &Identity,
     seat: Seat,
-    EarlierReplica { checkpoint }: EarlierReplica,
+    EarlierReplica { checkpoint, outbox }: EarlierReplica,
     transport: &mut impl Transport,
 ) -> Result<bool> {
     tracing::info!("the store is an earlier version's, and is upgraded once every member runs this one");
     let config = Config { wrap: transport.wrap_member_sockets(), ..config(folder, identity, seat)? };
     let wait = || transport.wait(LOOK_EVERY, &mut Vec::new()).map(|_| !transport.waker().is_stopped());
-    match splitmesh_group::agree_to_upgrade(config, checkpoint, super::earlier_log::translate, wait)? {
+    match splitmesh_group::agree_to_upgrade(config, checkpoint, super::translator(outbox), wait)? {
         Agreement::Reached => Ok(true),
         Agreement::CalledOff => Ok(false),
         Agreement::Refused(reason) if reason == OUTDATED => mark_outdated(&folder.data_path(), true).map(|()| false),

@@ -250,6 +250,87 @@ fn the_pieces_of_a_silent_sender_leave_room_for_other_mail_and_expire_after_thei
     assert_no_breach(&mut sim);
 }
 
+/// Gives the row of a file whose sender has been silent for over an hour.
+fn leave_half_a_file(sim: &mut Sim) -> usize {
+    leave_room(sim, 42);
+    let row = sim.send(SENDER, RECIPIENT, 24 * MIB);
+    await_pieces(sim, 3);
+    act(sim, [Action::Kill(office(SENDER))]);
+    sim.run_for(minutes(61));
+    row
+}
+
+#[test]
+fn a_silent_senders_file_gives_way_to_one_that_then_fits_and_still_arrives() {
+    for restarts in [false, true] {
+        let mut sim = Sim::new(&uniform_workload(12, 72, 3), Options::new(1)).unwrap();
+        sim.use_real_stores(minutes(600), None).unwrap();
+        sim.bring_up();
+        let first = leave_half_a_file(&mut sim);
+        let too_large = sim.send_as(2, RECIPIENT, 30 * MIB, in_channel(0));
+        sim.run_for(minutes(5));
+        assert!(sim.header(RECIPIENT).inbox_pieces >= 3);
+        let second = sim.send(2, RECIPIENT, 24 * MIB);
+        assert_read_within(&mut sim, second, minutes(5));
+        sim.cancel(too_large);
+        if restarts {
+            restart(&mut sim, RECIPIENT);
+        }
+        act(&mut sim, [Action::Start(office(SENDER))]);
+        assert_nothing_is_left(&mut sim);
+        assert_eq!((rows_read(&sim), sim.progress(first)), (vec![second, first], Some(Progress::Collected)));
+    }
+}
+
+#[test]
+fn a_file_that_gave_way_comes_again_by_mailbox_or_can_be_cancelled() {
+    for cancels in [false, true] {
+        let mut sim = up(&workload());
+        let first = leave_half_a_file(&mut sim);
+        let second = sim.send(THIRD, RECIPIENT, 24 * MIB);
+        assert_read_within(&mut sim, second, minutes(5));
+        if cancels {
+            act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Start(office(SENDER))]);
+            sim.run_for(seconds(1));
+            sim.cancel(first);
+        }
+        for on in [SENDER, RECIPIENT].repeat(3) {
+            act(&mut sim, [Action::Stop(office(SENDER + RECIPIENT - on))]);
+            sim.run_for(minutes(1));
+            shift(&mut sim, on, minutes(5));
+        }
+        assert_eq!(rows_read(&sim), [second, first][..2 - usize::from(cancels)]);
+        assert_eq!(sim.header(RECIPIENT).inbox_messages, 0);
+        assert!(sim.progress(first).is_some_and(Progress::is_settled));
+        assert_no_breach(&mut sim);
+    }
+}
+
+#[test]
+fn files_that_give_way_to_each_other_outlast_random_crashes() {
+    let mut erasures = 0;
+    for seed in 0..12 {
+        let (mut sim, mut random) = (up(&workload()), fastrand::Rng::with_seed(seed));
+        sim.configure(RECIPIENT, |config| {
+            std::sync::Arc::make_mut(&mut config.tuning).office.idle_file_patience = seconds(10)
+        });
+        leave_room(&mut sim, 34);
+        let rows = [SENDER, THIRD].map(|sender| sim.send(sender, RECIPIENT, FILE));
+        for _ in 0..8 {
+            let received = sim.header(RECIPIENT).received;
+            sim.run_until(seconds(30), |sim| sim.header(RECIPIENT).received > received);
+            let which = [SENDER, THIRD, RECIPIENT][random.usize(..3)];
+            act(&mut sim, [Action::Kill(office(which))]);
+            sim.run_until(seconds(random.u64(..90)), |sim| sim.header(RECIPIENT).received > received + 2);
+            act(&mut sim, [Action::Start(office(which))]);
+        }
+        assert_nothing_is_left(&mut sim);
+        assert_eq!(rows.map(|row| sim.progress(row)), [Some(Progress::Collected); 2], "seed {seed}");
+        erasures += count_of(&sim, "idle file gave way");
+    }
+    assert!(erasures > 0);
+}
+
 #[test]
 fn a_file_passes_between_members_that_die_halfway() {
     let mut sim = network(2);

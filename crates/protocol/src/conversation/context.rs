@@ -44,6 +44,8 @@ pub(crate) struct Headroom {
     pub disk_is_behind: bool,
     /// Disk for the inbox.
     pub inbox: u64,
+    /// Another sender's file would fit but for the files that have stopped coming.
+    pub idle_files_give_way: bool,
     /// The month's bytes that are left are kept for urgent mail.
     pub is_budget_spent: bool,
     /// Deadlines that passed while the office was off have been dealt with, and relays confirm its rules.

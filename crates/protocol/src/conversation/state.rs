@@ -31,6 +31,7 @@ pub(crate) struct Needs {
     pub idle_uplink: bool,
     pub disk: bool,
     pub inbox_room: bool,
+    pub files: super::receive::FileRoom,
     pub links: bool,
     pub sealing: SealingTurn,
     /// A parcel waits to be taken.
@@ -390,6 +391,7 @@ impl Conversation {
         let mut wake_at = self.receiver.step(cx);
         let mut needs =
             Needs { inbox_room: self.receiver.is_full(), has_parcel: self.receiver.has_parcel, ..Needs::default() };
+        needs.files = self.receiver.share_room(cx);
         if self.keys.is_some() && cx.links.is_usable() {
             self.update_their_links(cx);
             let is_stranger = self.is_stranger(cx.now, cx.tuning);

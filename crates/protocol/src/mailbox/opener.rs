@@ -276,7 +276,9 @@ fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64,
         cx.warn_about_peer(Warning::InboxFull);
         return Outcome::Waits(need);
     }
-    if cursors.skip_for(cx, header, position).is_none() {
+    if cursors.awaits_erased(place, need.and_then(|need| need.piece))
+        || cursors.skip_for(cx, header, position).is_none()
+    {
         return Outcome::Refused;
     }
     cx.room.inbox -= need.map_or(0, |need| need.disk);

@@ -4,7 +4,7 @@ use super::line::Line;
 use crate::Time;
 use crate::conversation::Needs;
 use splitmesh_roster::OfficeId;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Agenda {
@@ -15,6 +15,9 @@ pub(super) struct Agenda {
     for_inbox_room: BTreeSet<OfficeId>,
     for_links: BTreeSet<OfficeId>,
     for_idle_uplink: BTreeSet<OfficeId>,
+    /// The disk that each sender's idle files take, and the least that one of its files lacks.
+    idle_files: BTreeMap<OfficeId, u64>,
+    waiting_files: BTreeMap<OfficeId, u64>,
     /// Before this, a full outbox does not have all conversations ask again.
     pub may_ask_all_at: Time,
 }
@@ -54,11 +57,29 @@ impl Agenda {
         self.for_disk.extend(needs.disk.then_some(peer));
         self.for_inbox_room.extend(needs.inbox_room.then_some(peer));
         self.for_links.extend(needs.links.then_some(peer));
+        self.set_files(peer, Some(needs.files.idle).filter(|bytes| *bytes > 0), needs.files.lacking);
         if needs.idle_uplink {
             self.for_idle_uplink.insert(peer);
         } else {
             self.for_idle_uplink.remove(&peer);
         }
+    }
+
+    fn set_files(&mut self, peer: OfficeId, idle: Option<u64>, lacking: Option<u64>) {
+        for (files, bytes) in [(&mut self.idle_files, idle), (&mut self.waiting_files, lacking)] {
+            files.remove(&peer);
+            files.extend(bytes.map(|bytes| (peer, bytes)));
+        }
+    }
+
+    /// Nothing is erased for a file that would not fit even then.
+    pub fn wants_idle_room_of(&self, peer: OfficeId) -> bool {
+        if !self.idle_files.contains_key(&peer) {
+            return false;
+        }
+        let idle: u64 = self.idle_files.values().sum();
+        let of_others = |waiting| idle - self.idle_files.get(waiting).unwrap_or(&0);
+        self.waiting_files.iter().any(|(waiting, lacking)| *waiting != peer && *lacking <= of_others(waiting))
     }
 
     pub fn next_with_stock(&self) -> Option<OfficeId> {
@@ -75,7 +96,18 @@ impl Agenda {
     }
 
     pub fn remove(&mut self, peer: OfficeId) {
-        let Self { woken, timers, for_disk, for_inbox_room, for_links, for_idle_uplink, may_ask_all_at: _ } = self;
+        self.set_files(peer, None, None);
+        let Self {
+            woken,
+            timers,
+            for_disk,
+            for_inbox_room,
+            for_links,
+            for_idle_uplink,
+            may_ask_all_at: _,
+            idle_files: _,
+            waiting_files: _,
+        } = self;
         timers.set(peer, None);
         for set in [woken, for_disk, for_inbox_room, for_links, for_idle_uplink] {
             set.remove(&peer);

@@ -160,6 +160,7 @@ impl Office {
             receiving: self.inbound.room_for(peer, &self.tuning.office),
             disk_is_behind: self.inbound.memory().is_disk_behind(),
             inbox: self.inbound.inbox_room(),
+            idle_files_give_way: self.agenda.wants_idle_room_of(peer),
             is_budget_spent: self.is_budget_spent,
             // Mail that is delivered under an offer with no epoch could never be proved earlier than a later store's.
             may_send: !self.deadlines.is_catching_up()
@@ -276,6 +277,9 @@ impl Office {
             Task::Apply(Command::Deliver { content, .. }) => {
                 self.inbound.on_delivery(number, inbox_disk_for(content.body.len()));
                 self.counters.messages_received += 1;
+            }
+            Task::Apply(Command::Refill { content, .. }) => {
+                self.inbound.on_delivery(number, inbox_disk_for(content.body.len()));
             }
             Task::Apply(command @ (Command::TakeParcel { .. } | Command::PassParcel { .. })) => {
                 self.inbound.on_parcel(number, command.content_len())

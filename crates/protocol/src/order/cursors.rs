@@ -3,6 +3,7 @@
 mod acks;
 mod files;
 mod forgetting;
+mod giving_way;
 mod release;
 mod reopening;
 mod room;
@@ -52,6 +53,8 @@ pub(crate) struct Cursors {
     all_bytes: u64,
     /// Most senders have begun no file, and their queues need not be searched for one.
     may_have_unfinished: bool,
+    /// Erased pieces have just been called damaged, so that they come again.
+    has_asked_again: bool,
     /// Positions that the sender has yet to be told of.
     news: BTreeMap<QueueKey, Ranges>,
     /// No ack may be sent before this command is durable.
@@ -61,7 +64,9 @@ pub(crate) struct Cursors {
 
 impl Cursors {
     /// Call in order of rank.
-    pub fn restore(&mut self, id: QueueId, cursor: Cursor, inbox: StoredInbox) {
+    pub fn restore(&mut self, id: QueueId, cursor: Cursor, mut inbox: StoredInbox) {
+        cursor.unfinished.iter().for_each(|last| inbox.uncollected.insert_all(&last.erased));
+        inbox.bytes += cursor.erased_bytes();
         let key = (id.stream, id.incarnation);
         if cursor.rank > 0 {
             self.replace_latest(cursor.channel.unwrap_or(id.stream), key);
@@ -167,6 +172,7 @@ impl Cursors {
 
     pub fn is_damaged(&self, (stream, incarnation, position): Place) -> bool {
         self.queues.get(&(stream, incarnation)).is_some_and(|queue| queue.inbox.damaged.contains(position))
+            || self.is_erased((stream, incarnation, position))
     }
 
     pub fn has_damage(&self) -> bool {
@@ -206,6 +212,9 @@ impl Cursors {
     }
 
     pub fn heal(&mut self, cx: &mut Context, place: Place, id: MessageId, content: Content) {
+        if self.is_erased(place) {
+            return self.refill(cx, place, id, content);
+        }
         self.change(place, |queue, position| queue.inbox.damaged.remove(position));
         self.last_command = cx.apply(Command::Heal { id, content });
     }

@@ -174,6 +174,14 @@ pub enum Command {
     ExpireUploads,
     /// Erases the pieces of a file that can no longer become whole.
     DropUnfinished(QueueId),
+    /// Erases those of one that can, to make room for another file.
+    ErasePieces(QueueId),
+    /// One of those has come again.
+    Refill {
+        id: MessageId,
+        #[serde(with = "outline::content")]
+        content: Content,
+    },
     /// Makes one file, of this length, of the messages in which versions up to 0.5 sent it.
     JoinPieces(Vec<MessageId>, u32),
     /// From a client. As `Collect`, but the senders hear that these were not taken, and up to `MAX_REJECTION` bytes of why.
@@ -248,7 +256,9 @@ impl Command {
                 drafts.iter_mut().for_each(|draft| visit(Secret::Content(&mut draft.content)))
             }
             Self::Key { keyings, .. } => keyings.iter_mut().for_each(|(_, keying)| visit(Secret::Key(&mut keying.key))),
-            Self::Deliver { content, .. } | Self::Heal { content, .. } => visit(Secret::Content(content)),
+            Self::Deliver { content, .. } | Self::Heal { content, .. } | Self::Refill { content, .. } => {
+                visit(Secret::Content(content))
+            }
             Self::Deposit(_, parcels) => {
                 parcels.iter_mut().for_each(|(draft, _)| visit(Secret::Content(&mut draft.content)))
             }
@@ -261,7 +271,7 @@ impl Command {
             | Self::PassOver { label: content, .. } => visit(Secret::Content(content)),
             Self::AbandonUpload(_) | Self::ExpireUploads | Self::DropUnfinished(_) | Self::JoinPieces(..) => {}
             Self::Reject(..) | Self::SettleRejected(..) | Self::ForgetRejections(..) | Self::PassCollected(..) => {}
-            Self::TerminateUpload(_) | Self::TakeBackClaim(..) => {}
+            Self::TerminateUpload(_) | Self::TakeBackClaim(..) | Self::ErasePieces(_) => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -280,7 +290,9 @@ impl Command {
     pub fn content_len(&self) -> usize {
         match self {
             Self::Key { keyings, .. } => keyings.iter().map(|(_, keying)| keying.key.as_bytes().len()).sum(),
-            Self::Deliver { content, .. } | Self::Heal { content, .. } => content.body.len(),
+            Self::Deliver { content, .. } | Self::Heal { content, .. } | Self::Refill { content, .. } => {
+                content.body.len()
+            }
             Self::PassParcel { content, .. } => content.body.len(),
             Self::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.content.body.len()).sum(),
             Self::TakeParcel { parcel, handling: Handling::Forward(..), .. } => parcel.body_len as usize,
@@ -289,7 +301,7 @@ impl Command {
     }
 
     pub fn adds_to_inbox(&self) -> bool {
-        matches!(self, Self::Deliver { .. } | Self::Heal { .. } | Self::JoinPieces(..))
+        matches!(self, Self::Deliver { .. } | Self::Heal { .. } | Self::Refill { .. } | Self::JoinPieces(..))
     }
 
     /// The queue whose spares it frees, by a word that is true whatever came before it.
@@ -306,12 +318,12 @@ impl Command {
             Self::Key { keyings, .. } => keyings.first().map(|(id, _)| id.to),
             Self::Withdraw { queue, .. } | Self::Settle { queue, .. } => Some(queue.peer),
             Self::Skip(queue, _) | Self::WriteOff(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
-            Self::PassCollected(queue, ..) => Some(queue.peer),
+            Self::PassCollected(queue, ..) | Self::ErasePieces(queue) => Some(queue.peer),
             Self::SetContact(peer, _) | Self::SetWatermark(peer, _) | Self::Deposit(peer, _) => Some(*peer),
             Self::Recall(queue, _) => Some(queue.peer),
             Self::TakeParcel { parcel, .. } | Self::PassParcel { parcel, .. } => Some(parcel.id.from),
             Self::TellCarrier { from, .. } => Some(*from),
-            Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
+            Self::Deliver { id, .. } | Self::Heal { id, .. } | Self::Refill { id, .. } => Some(id.from),
             Self::DropUnfinished(queue) | Self::SettleRejected(queue, ..) | Self::ForgetRejections(queue, _) => {
                 Some(queue.peer)
             }

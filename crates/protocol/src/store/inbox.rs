@@ -1,6 +1,6 @@
 //! What becomes of a received message: it is delivered, perhaps healed, and collected or rejected.
 
-use super::{Change, Content, Context, Cursor, Era, Fit, InboxPiece, Incoming, Inconsistent, Tables};
+use super::{Change, Content, Context, Cursor, Era, Fit, InboxPiece, Incoming, Inconsistent, Tables, Unfinished};
 use crate::{MessageId, QueueId, Stream};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::Piece;
@@ -48,6 +48,9 @@ pub fn deliver<T: Tables>(
     if fit != Fit::Continues {
         changes = remove_unfinished(tables, context, queue, &mut cursor)?;
     }
+    if content.envelope.piece.is_some_and(Piece::is_last) && cursor.erased_bytes() > 0 {
+        return Err(Inconsistent(format!("the file {id} lacks pieces")).into());
+    }
     if fit == Fit::Stray {
         cursor.pass_stray(position);
         return tables.put_cursor(queue, Some(cursor)).map(|()| changes);
@@ -55,8 +58,19 @@ pub fn deliver<T: Tables>(
     cursor.deliver(Stream::by_name(&content.envelope), position, id.seq, rank, era);
     cursor.note_piece(position, id.seq, content, tables.header().network_time(context.now));
     tables.put_cursor(queue, Some(cursor))?;
+    insert(tables, context, id, content, in_doubt, era).map(|()| changes)
+}
 
-    let after = (fit == Fit::Continues).then(|| MessageId { seq: id.seq - 1, ..id });
+fn insert<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    id: MessageId,
+    content: &Content,
+    in_doubt: bool,
+    era: Era,
+) -> Result<(), T::Error> {
+    let (stream, position) = (Stream::of(&content.envelope), content.envelope.position.unwrap_or(id.seq));
+    let after = content.envelope.piece.filter(|piece| piece.index > 0).map(|_| MessageId { seq: id.seq - 1, ..id });
     let (header, body_len) = (tables.header(), content.body.len() as u32);
     header.received += 1;
     header.inbox_messages += 1;
@@ -77,7 +91,33 @@ pub fn deliver<T: Tables>(
         piece: content.envelope.piece.map(|of| InboxPiece { of, after }),
     };
     header.inbox_pieces += u64::from(message.is_inner_piece());
-    tables.insert_incoming(&message, content).map(|()| changes)
+    tables.insert_incoming(&message, content)
+}
+
+/// The file that the queue has begun gives up its room, and keeps its place.
+pub fn erase_pieces<T: Tables>(tables: &mut T, context: &Context, queue: QueueId) -> Result<(), T::Error> {
+    let Some(mut cursor) = tables.cursor(queue)? else { return Ok(()) };
+    if let Some(last) = &mut cursor.unfinished {
+        remove_pieces(tables, context, queue, last)?;
+        last.erase();
+    }
+    tables.put_cursor(queue, Some(cursor))
+}
+
+pub fn refill<T: Tables>(tables: &mut T, context: &Context, id: MessageId, content: &Content) -> Result<(), T::Error> {
+    let queue = QueueId { peer: id.from, stream: Stream::of(&content.envelope), incarnation: id.incarnation };
+    let mut cursor = tables.cursor(queue)?.unwrap_or_default();
+    if !cursor.refill(id.seq, content, tables.header().network_time(context.now)) {
+        return Ok(());
+    }
+    let era = cursor.era;
+    // Only a stolen sender can have given its id to another message meanwhile.
+    if tables.incoming(id)?.is_some() {
+        remove_unfinished(tables, context, queue, &mut cursor)?;
+        return tables.put_cursor(queue, Some(cursor));
+    }
+    tables.put_cursor(queue, Some(cursor))?;
+    insert(tables, context, id, content, false, era)
 }
 
 /// Erases the file that the queue has begun, if it has.
@@ -94,21 +134,41 @@ fn remove_unfinished<T: Tables>(
     cursor: &mut Cursor,
 ) -> Result<Vec<Change>, T::Error> {
     let Some(last) = cursor.drop_unfinished() else { return Ok(Vec::new()) };
-    let id = MessageId { from: queue.peer, to: context.office, incarnation: queue.incarnation, seq: last.seq };
-    let pieces = remove_with_pieces(tables, id)?.into_iter();
+    let pieces = remove_pieces(tables, context, queue, &last)?.into_iter();
     Ok(pieces.map(|piece| Change::Collected(Incoming { damaged: true, ..piece })).collect())
+}
+
+fn remove_pieces<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    queue: QueueId,
+    last: &Unfinished,
+) -> Result<Vec<Incoming>, T::Error> {
+    let mut removed = Vec::new();
+    for seq in last.positions().map(|position| last.seq_at(position)) {
+        let id = MessageId { from: queue.peer, to: context.office, incarnation: queue.incarnation, seq };
+        if let Some(row) = tables.incoming(id)?.filter(|row| row.borrow().queue() == queue) {
+            removed.push(remove(tables, row)?);
+        }
+    }
+    Ok(removed)
+}
+
+fn remove<T: Tables>(tables: &mut T, row: T::InboxRow) -> Result<Incoming, T::Error> {
+    let message: Incoming = *row.borrow();
+    tables.remove_incoming(row)?;
+    let header = tables.header();
+    header.inbox_messages -= 1;
+    header.inbox_pieces -= u64::from(message.is_inner_piece());
+    header.inbox_bytes -= u64::from(message.body_len);
+    Ok(message)
 }
 
 /// Removes a message and the pieces before it, and lists them in order.
 fn remove_with_pieces<T: Tables>(tables: &mut T, id: MessageId) -> Result<Vec<Incoming>, T::Error> {
     let (mut removed, mut next) = (Vec::new(), Some(id));
     while let Some(row) = next.map(|id| tables.incoming(id)).transpose()?.flatten() {
-        let message: Incoming = *row.borrow();
-        tables.remove_incoming(row)?;
-        let header = tables.header();
-        header.inbox_messages -= 1;
-        header.inbox_pieces -= u64::from(message.is_inner_piece());
-        header.inbox_bytes -= u64::from(message.body_len);
+        let message = remove(tables, row)?;
         next = message.piece.and_then(|piece| piece.after);
         removed.push(message);
     }

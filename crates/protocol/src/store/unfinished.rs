@@ -2,13 +2,13 @@
 //! copy of the cursor, so no ack tells of a file that the store would not show.
 
 use super::{Content, Cursor};
-use crate::Time;
+use crate::{Ranges, Time};
 use serde::{Deserialize, Serialize};
 use splitmesh_sharing::Piece;
 use std::ops::Range;
 
 /// The last piece that has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unfinished {
     pub piece: Piece,
     pub position: u64,
@@ -17,6 +17,9 @@ pub struct Unfinished {
     pub came_at: Option<Time>,
     /// Its deadline has passed by so long after that.
     pub keep_for: Time,
+    /// The positions whose pieces have given their room to another file. They must come again before the last does.
+    pub erased: Ranges,
+    pub times_erased: u8,
 }
 
 impl Unfinished {
@@ -24,6 +27,19 @@ impl Unfinished {
         self.position - u64::from(self.piece.index)..self.position + 1
     }
 
+    pub(crate) fn seq_at(&self, position: u64) -> u64 {
+        self.seq - (self.position - position)
+    }
+
+    pub(crate) fn erased_bytes(&self) -> u64 {
+        self.erased.count() * u64::from(Piece::LEN)
+    }
+
+    pub(crate) fn erase(&mut self) {
+        (self.erased, self.times_erased) = (self.positions().into(), self.times_erased.saturating_add(1));
+    }
+
+    /// With those that are erased.
     pub(crate) fn bytes(&self) -> u64 {
         self.piece.offset() + u64::from(Piece::LEN)
     }
@@ -58,7 +74,28 @@ impl Cursor {
     pub(crate) fn note_piece(&mut self, position: u64, seq: u64, content: &Content, came_at: Option<Time>) {
         let inner = content.envelope.piece.filter(|piece| !piece.is_last());
         let keep_for = Time::from_secs(content.envelope.keep_for_s.unwrap_or(0));
-        self.unfinished = inner.map(|piece| Box::new(Unfinished { piece, position, seq, came_at, keep_for }));
+        let (erased, times_erased) = self.unfinished.take().map(|it| (it.erased, it.times_erased)).unwrap_or_default();
+        self.unfinished =
+            inner.map(|piece| Box::new(Unfinished { piece, position, seq, came_at, keep_for, erased, times_erased }));
+    }
+
+    pub(crate) fn erased_bytes(&self) -> u64 {
+        self.unfinished.as_ref().map_or(0, |last| last.erased_bytes())
+    }
+
+    /// Returns whether this is one of the erased pieces, which then is no more.
+    pub(crate) fn refill(&mut self, seq: u64, content: &Content, came_at: Option<Time>) -> bool {
+        let position = content.envelope.position.unwrap_or(seq);
+        let Some(last) = self.unfinished.as_mut().filter(|last| last.erased.contains(position)) else { return false };
+        let piece = Piece { index: (position - last.positions().start) as u16, ..last.piece };
+        if seq != last.seq_at(position) || content.envelope.piece != Some(piece) || !piece.describes(content.body.len())
+        {
+            return false;
+        }
+        last.erased.remove(position..position + 1);
+        last.came_at = came_at;
+        self.note_author(&content.envelope);
+        true
     }
 
     /// Its pieces count as lost, so that its sender frees their spares.

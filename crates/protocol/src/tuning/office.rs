@@ -163,6 +163,8 @@ pub struct OfficeTuning {
     pub ranges_per_frame: usize,
     /// A file's first pieces are kept for at least so long after the last came, whatever its deadline. No mailbox holds its next piece longer.
     pub unfinished_file_life: Time,
+    /// After so long without a piece, they give their room to another file. A piece takes a quarter of that at 64 kbit/s.
+    pub idle_file_patience: Time,
     /// An offer costs its sender next to nothing, so after this many changes to cursors it waits for the disk.
     pub unsynced_skips: usize,
 }
@@ -353,6 +355,7 @@ impl Default for OfficeTuning {
             most_cursors: 4096,
             queues_per_frame: Control::MAX_QUEUES,
             ranges_per_frame: Control::MAX_RANGES,
+            idle_file_patience: Time::from_secs(3600),
             unfinished_file_life: Time::from_secs(30 * 24 * 3600),
             unsynced_skips: 64,
         }

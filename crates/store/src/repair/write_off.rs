@@ -128,7 +128,7 @@ fn lose_from_queue(cursor: &mut Cursor, left: &mut Vec<Incoming>, lost: &[u64]) 
     }
     let broken = Vec::from_iter(left.extract_if(.., |message| !whole.contains(&message.id)));
     broken.iter().for_each(|piece| positions.insert(piece.position..piece.position + 1));
-    cursor.unfinished = None;
+    cursor.unfinished.take().into_iter().for_each(|unfinished| positions.insert_all(&unfinished.erased));
     cursor.lost.insert_all(&positions.difference(&cursor.skipped));
     cursor.skipped.insert_all(&positions);
     broken

@@ -87,6 +87,7 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
                 context.report(move |checker| checker.keyed(id, keyed, roster.rules()));
             }
         }
+        Command::ErasePieces(_) => context.count("idle file gave way"),
         Command::DropUnfinished(_) => context.count("unfinished file dropped"),
         Command::Deposit(_, ref parcels) => {
             for (draft, (queue, position)) in parcels.iter().filter_map(|(draft, original)| Some((draft, (*original)?)))

@@ -13,7 +13,25 @@ pub(super) struct NextPiece {
     need: Need,
 }
 
+/// How one sender's files stand to the disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct FileRoom {
+    /// What the pieces take of those that have stopped coming.
+    pub idle: u64,
+    /// The least that one of them lacks.
+    pub lacking: Option<u64>,
+}
+
 impl Receiver {
+    pub fn share_room(&mut self, cx: &mut Context) -> FileRoom {
+        let idle = self.cursors.give_way(cx);
+        let direct = self.offer.iter().flat_map(|it| &it.waiting_pieces).map(|it| (it.place.0.priority(), it.need));
+        let held = self.opener.iter().flat_map(|it| &it.held_up).filter_map(|(way, need)| Some((way.1, (*need)?)));
+        let files = direct.chain(held).filter(|(_, need)| need.piece.is_some());
+        let lacks = files.map(|(priority, need)| self.cursors.lack(cx, priority, need));
+        FileRoom { idle, lacking: lacks.filter(|bytes| *bytes > 0).min() }
+    }
+
     /// The wait also ends if the piece is withdrawn, or comes by way of a mailbox.
     pub(super) fn piece_waits(
         &mut self,

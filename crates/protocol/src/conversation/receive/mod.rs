@@ -27,6 +27,7 @@ use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark};
 use crate::wire::{Ack, Demand, Latest, Offer, Serial, Token, TransferId, Want};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time, Warning};
 use allowance::Allowance;
+pub(crate) use files::FileRoom;
 use files::NextPiece;
 use grants::Grants;
 use pace::Pace;
@@ -156,6 +157,10 @@ impl Receiver {
 
     pub fn on_damaged(&mut self, cx: &Context, message: &Incoming) {
         self.cursors.on_damaged(message);
+        self.fetch_damaged(cx);
+    }
+
+    fn fetch_damaged(&mut self, cx: &Context) {
         self.transfers.forget_finished();
         self.ask_at = Some(cx.now);
     }
@@ -299,7 +304,7 @@ impl Receiver {
         let files_expire_at = self.cursors.expire_unfinished(cx);
         if self
             .full
-            .is_some_and(|(priority, disk)| self.cursors.has_room_again(cx, priority, Need { disk, piece: None }))
+            .is_some_and(|(priority, disk)| self.cursors.has_room_again(cx, priority, Need { disk, ..Need::default() }))
         {
             self.full = None;
             self.ack_by(now);
@@ -313,6 +318,9 @@ impl Receiver {
             }
             standing.waiting_pieces = waiting;
             self.offer = Some(standing);
+        }
+        if self.cursors.take_asked_again() {
+            self.fetch_damaged(cx);
         }
         self.transfers.start_jobs(cx);
         if self.cursors.has_news() && self.offer.is_some() {
@@ -381,6 +389,9 @@ impl Receiver {
         let need = self.cursors.need_of(cx, place, seq, envelope, len);
         if let Some(need) = need.filter(|need| !self.cursors.has_room(cx, place.0.priority(), *need)) {
             self.wait_for_room(cx, place, need, waiting);
+            return false;
+        }
+        if self.cursors.awaits_erased(place, need.and_then(|need| need.piece)) {
             return false;
         }
         let Some((seq, content)) = self.transfers.take(place) else { return false };

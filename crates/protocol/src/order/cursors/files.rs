@@ -51,7 +51,9 @@ impl Cursors {
         let Some(queue) = self.queues.get_mut(&key) else { return };
         let Some(dropped) = queue.cursor.drop_unfinished() else { return };
         queue.inbox.uncollected.remove(dropped.positions());
+        queue.inbox.damaged.remove_all(&dropped.erased);
         self.news.entry(key).or_default().insert(dropped.positions());
+        self.rebook(key, |bytes| bytes.saturating_sub(dropped.erased_bytes()));
         self.last_command = cx.apply(Command::DropUnfinished(queue_id(cx, key)));
     }
 
@@ -86,7 +88,7 @@ impl Cursors {
                 self.drop_unfinished(cx, key);
             }
         }
-        // Network time may step, or become known.
-        cx.now + life / 720
+        // Network time may step or become known, and another file may come to need the room.
+        cx.now + (life / 720).min(cx.tuning.idle_file_patience / 60)
     }
 }

@@ -7,7 +7,7 @@
 use super::Cursors;
 use crate::conversation::Context;
 use crate::order::Place;
-use crate::store::{Fit, inbox_disk_for};
+use crate::store::{Fit, Unfinished, inbox_disk_for};
 use splitmesh_sharing::{Envelope, MAX_BODY, Piece, Priority};
 
 /// A piece takes less than this fraction of its length beyond its bytes.
@@ -18,6 +18,16 @@ const OVERHEAD: u64 = 64;
 pub(crate) struct Need {
     pub disk: u64,
     pub piece: Option<Piece>,
+    /// Of its file's earlier pieces, which must come again.
+    pub erased: u64,
+}
+
+/// That of its next piece.
+impl From<&Unfinished> for Need {
+    fn from(last: &Unfinished) -> Self {
+        let next = Piece { index: last.piece.index + 1, ..last.piece };
+        Self { disk: inbox_disk_for(next.body_len() as usize), piece: Some(next), erased: last.erased_bytes() }
+    }
 }
 
 impl Cursors {
@@ -30,20 +40,30 @@ impl Cursors {
         envelope: &Envelope,
         body_len: usize,
     ) -> Option<Need> {
-        let need = Need { disk: inbox_disk_for(body_len), piece: envelope.piece };
-        (self.make_way(cx, place, seq, envelope, body_len) != Fit::Stray).then_some(need)
+        let fit = self.make_way(cx, place, seq, envelope, body_len);
+        let continued = (fit == Fit::Continues).then(|| self.unfinished((place.0, place.1))).flatten();
+        let erased = continued.map_or(0, Unfinished::erased_bytes);
+        (fit != Fit::Stray).then_some(Need { disk: inbox_disk_for(body_len), piece: envelope.piece, erased })
     }
 
     pub fn has_room(&self, cx: &Context, priority: Priority, need: Need) -> bool {
+        self.lack(cx, priority, need) == 0
+    }
+
+    /// How much more disk would have to be free.
+    pub fn lack(&self, cx: &Context, priority: Priority, need: Need) -> u64 {
         let (uncollected, unfinished) = self.held(priority);
-        let Some(piece) = need.piece else { return uncollected - unfinished + need.disk <= cx.room.inbox };
+        let Some(piece) = need.piece else {
+            return (uncollected - unfinished + need.disk).saturating_sub(cx.room.inbox);
+        };
         // Nobody can collect an unfinished file, so it leaves room for any message. As much again lets it outlast what
         // else grows meanwhile.
         let left_free = MAX_BODY as u64 * (u64::from(!piece.is_last()) + u64::from(piece.index == 0));
-        let needed = piece.rest() + piece.rest() / OVERHEAD + left_free;
+        let rest = piece.rest() + need.erased;
+        let needed = uncollected.saturating_sub(piece.offset()) + rest + rest / OVERHEAD + left_free;
         // A piece's own shares take disk each time that it comes. If that counted against it, it would be fetched for ever.
         let room = cx.room.inbox.saturating_add(cx.room.receiving.lent_disk);
-        need.disk <= cx.room.inbox && uncollected.saturating_sub(piece.offset()) + needed <= room
+        need.disk.saturating_sub(cx.room.inbox).max(needed.saturating_sub(room))
     }
 
     /// For mail that has waited. With a margin, or each message collected would bring a window of shares to be dropped.
@@ -56,11 +76,7 @@ impl Cursors {
     /// Whether one that has no room, if it waited at a mailbox, could hold up the very file that would make some.
     pub fn may_block_a_file(&self, cx: &Context, priority: Priority, waiting: Need) -> bool {
         let mut files = self.each_unfinished().filter(|(key, _)| key.0.priority() == priority);
-        waiting.piece.is_some()
-            && files.any(|(_, last)| {
-                let next = Piece { index: last.piece.index + 1, ..last.piece };
-                self.has_room(cx, priority, Need { disk: inbox_disk_for(next.body_len() as usize), piece: Some(next) })
-            })
+        waiting.piece.is_some() && files.any(|(_, last)| self.has_room(cx, priority, last.into()))
     }
 
     /// The disk that counts against mail of this priority, and how much of it is unfinished files. Other mail cannot use

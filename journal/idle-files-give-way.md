@@ -1,0 +1,20 @@
+# An idle file gives its room away, and still arrives
+
+**The problem.** The pieces of a silent or stolen sender kept their disk for 30 days, or for ten years by that sender's word, and another file that did not fit beside them waited. [The design of files](files.md) had
+rejected eviction, since it failed mail before its deadline whenever a sender slept overnight.
+
+| option | verdict |
+| --- | --- |
+| Drop the file after a few days | It fails mail before its deadline. |
+| Move the cursor back | A rollback within one incarnation. The sender's offers no longer owe those pieces, so the recipient would skip them. |
+| Skip them, and let the sender take the skip back | A piece whose ack the sender had missed reads as skipped, and fails the file. |
+| **Erase them, and later call them damaged** | Chosen. A sender already sends damaged mail again on both routes, so neither it nor the wire changes. |
+
+A sender repeats damaged mail even to a full recipient. So erased pieces are called damaged only while the whole file would fit, and merely uncollected before.
+
+Two rules keep this from harming a sender that is only asleep. Nothing is erased unless the waiting file would then fit. And each erasure makes that file's patience four times as long, so one whose sender
+is online once a day loses its pieces three times at most. Without that, a thief who announced a file of the right size could undo each day's progress.
+
+**What remains.** A thief who sends a piece every hour is a slow sender, and keeps its room for up to 512 hours. Among members, a file gives way only to one whose conversation is at the same member.
+
+**Tests.** `a_silent_senders_file_gives_way_to_one_that_then_fits_and_still_arrives` and `a_file_that_gave_way_comes_again_by_mailbox_or_can_be_cancelled`.

@@ -34,3 +34,17 @@ log or Raft, and deletes `Role` and the stand-ins.
 `node` had 35,500 lines. It is now `store`, `node`, `api` and `office`, which depend one way. The only imports that ran against
 that order were `Clock`, which the store needs, and the HTTP listener, which a relay's metrics share. Each moved down.
 `office` is one file, and is a crate because it needs the API while the API needs the runtime.
+
+## Content goes by its place in the command
+
+A member applies a command that has no content, and the tables must find each body among the blobs that were written ahead. Its stand-in was a slice of a leaked
+buffer, whose address gave the slot's number. A key's stand-in had the number in its first bytes. Any code that copied or trimmed a body would have stored another message's.
+
+| option | cost | verdict |
+| --- | --- | --- |
+| A reference in `Content` and in `Key` | About 60 places build one, and all but the log's would say "none" | No |
+| `Command` generic over its content | Every function of `protocol::store`, and the released logs' types | No, though only this rules out reading a body of zeros |
+| The tables are told a draft's or a keying's place in its command | Two signatures of `Tables`. The log's format stays. | Chosen |
+
+Applying also read a parcel that the log passes to this member, from another member if need be, under the lock of the reader that mends copies. A silent holder
+stopped all applying. A task now reads those in the log's order, and shows them to the office after their batch. To the office that is an entry which came a little later.

@@ -80,15 +80,23 @@ impl Commit<'_> {
         if let Some(cause) = added.map(|bytes| self.lacks_room(bytes)).transpose()?.flatten() {
             return Ok(Some(Refusal::NoRoom(cause)));
         }
+        let mut added = 0..;
         for (name, bytes) in edits {
-            let place = match bytes {
-                None => None,
-                Some(bytes) if bytes.len() <= LONGEST_IN_ROW => Some(Place::InRow(bytes.clone())),
-                Some(bytes) => Some(Place::InBodies(self.write_bytes(bytes.clone().into())?)),
-            };
-            self.put_document(name, place)?;
+            let place = bytes.iter().zip(&mut added).next().map(|(bytes, nth)| self.write_document(nth, bytes));
+            self.put_document(name, place.transpose()?)?;
         }
         Ok(None)
+    }
+
+    fn write_document(&mut self, nth: usize, bytes: &[u8]) -> Result<Place> {
+        let short = match self.store.is_replica() {
+            true => self.staged.inline(nth)?,
+            false => (bytes.len() <= LONGEST_IN_ROW).then(|| bytes.to_vec()),
+        };
+        Ok(match short {
+            Some(bytes) => Place::InRow(bytes),
+            None => Place::InBodies(self.write_bytes(nth, bytes.to_vec().into())?),
+        })
     }
 
     /// Notes hold nobody's words. So they need no room, and lie in their rows, where every member has them.

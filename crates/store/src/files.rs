@@ -3,7 +3,6 @@
 use crate::bodies::Extent;
 use crate::database::Database;
 use crate::documents::Place;
-use crate::placed::stand_in_for;
 use crate::rows::{InboxRow, OutboxRow, Record, RecordKey, SentRow, Stage};
 use crate::{Commit, Error, Reader, Result};
 use splitmesh_protocol::store::{Content, Inconsistent, Progress, Staged, Upload, UploadId};
@@ -25,10 +24,7 @@ impl Commit<'_> {
 
     pub(crate) fn replace_staged(&mut self, name: &str, content: Option<&Content>) -> Result<()> {
         let in_use = self.staged_extent(name)?.filter(|old| *self.sharers_of(*old) > 0);
-        let extent = content.map(|Content { body, .. }| match self.store.is_replica() {
-            true => self.place_slot(stand_in_for(body)),
-            false => self.write_bytes(body.clone()),
-        });
+        let extent = content.map(|content| self.write_bytes(0, content.body.clone()));
         self.put_document(name, extent.transpose()?.map(Place::InBodies))?;
         if let Some(in_use) = in_use {
             self.freed.retain(|bytes| *bytes != in_use.bytes());

@@ -78,7 +78,7 @@ pub use old_pieces::{OLD_PIECE_TYPE, OldFile, OldPiece};
 pub use pages::SUSPECT_MARK;
 pub use placed::{
     Adoption, Copies, Item, Locator, Opened, Page, Part, Peers, Placements, Sealer, Slot, Staged, Staging, Survey,
-    stand_in_for, stand_ins, wait_for,
+    wait_for,
 };
 pub use reader::{HistoryUse, InboxFilter, Reader};
 pub use recover::FIRST_STORE_MARK;

@@ -14,4 +14,4 @@ pub use adoption::{Adoption, Item, Page};
 pub use catalog::{Placements, Survey};
 pub use gathering::Gathering;
 pub use reading::{Copies, Locator, Opened, Part, Peers, wait_for};
-pub use staging::{Sealer, Slot, Staged, Staging, stand_in_for, stand_ins};
+pub use staging::{Sealer, Slot, Staged, Staging};

@@ -7,9 +7,9 @@ use bytes::Bytes;
 
 impl Commit<'_> {
     /// `None` if no other draft has this body.
-    pub(crate) fn share_body(&mut self, body: &Bytes) -> Result<Option<Extent>> {
+    pub(crate) fn share_body(&mut self, nth: usize, body: &Bytes) -> Result<Option<Extent>> {
         let Some(&written) = self.repeated_bodies.written.get(&address(body)) else { return Ok(None) };
-        let extent = written.map_or_else(|| self.write_bytes(body.clone()), Ok)?;
+        let extent = written.map_or_else(|| self.write_bytes(nth, body.clone()), Ok)?;
         self.repeated_bodies.written.insert(address(body), Some(extent));
         *self.sharers_of(extent) += 1;
         Ok(Some(extent))

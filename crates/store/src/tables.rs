@@ -16,31 +16,32 @@ use splitmesh_roster::OfficeId;
 use std::ops::{Range, RangeInclusive};
 
 impl Commit<'_> {
-    /// A member is given a stand-in here and in the next, for what has been written ahead of the entry.
-    fn write_content(&mut self, content: &Content) -> Result<StoredContent> {
-        let Some(bodies) = self.store.bodies() else { return Ok(self.place_stand_in(content, false)?.0) };
+    /// Here and in the next two, it is the `nth` of its command. A member's has been written ahead of the entry.
+    fn write_content(&mut self, nth: usize, content: &Content) -> Result<StoredContent> {
+        let Some(bodies) = self.store.bodies() else { return Ok(self.place_content(nth, &content.envelope, false)?.0) };
         let stored = bodies.write_content(content)?;
         self.written.push(stored.bytes());
         Ok(stored)
     }
 
-    pub(crate) fn write_bytes(&mut self, bytes: Bytes) -> Result<Extent> {
-        let Some(bodies) = self.store.bodies() else { return self.place_bytes(&bytes) };
+    pub(crate) fn write_bytes(&mut self, nth: usize, bytes: Bytes) -> Result<Extent> {
+        let Some(bodies) = self.store.bodies() else { return self.place_slot(nth) };
         let stored = bodies.write(&bytes)?;
         self.written.push(stored.bytes());
         Ok(stored)
     }
 
     /// Gives the draft's own content, and its body if other drafts have the same.
-    fn write_draft(&mut self, content: &Content) -> Result<(StoredContent, Option<Extent>)> {
+    fn write_draft(&mut self, order: u64, nth: usize, content: &Content) -> Result<(StoredContent, Option<Extent>)> {
         if self.store.is_replica() {
-            return self.place_stand_in(content, true);
+            self.staged.note_outgoing(order, nth)?;
+            return self.place_content(nth, &content.envelope, true);
         }
-        let (shared_body, mut own) = (self.share_body(&content.body)?, content.clone());
+        let (shared_body, mut own) = (self.share_body(nth, &content.body)?, content.clone());
         if shared_body.is_some() {
             own.body.clear();
         }
-        Ok((self.write_content(&own)?, shared_body))
+        Ok((self.write_content(nth, &own)?, shared_body))
     }
 
     /// For a change that none of its columns shows.
@@ -113,10 +114,15 @@ impl Tables for Commit<'_> {
         row.rejection = Some(words.into());
     }
 
-    fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft, staged: Option<(UploadId, Staged)>) -> Result<()> {
+    fn insert_outgoing(
+        &mut self,
+        message: &Outgoing,
+        (nth, draft): (usize, &Draft),
+        staged: Option<(UploadId, Staged)>,
+    ) -> Result<()> {
         self.note_outgoing(message);
         let ((content, shared_body), channel) =
-            (self.write_draft(&draft.content)?, draft.content.envelope.channel.clone());
+            (self.write_draft(message.order, nth, &draft.content)?, draft.content.envelope.channel.clone());
         let shared_body =
             staged.map(|(id, which)| self.share_staged(&staged_name(id, which))).transpose()?.or(shared_body);
         self.store.db.insert(&OutboxRow {
@@ -179,13 +185,13 @@ impl Tables for Commit<'_> {
         self.execute(sql, params![row.stage() as u8, row.deadline_column(), sealed, order]).map(drop)
     }
 
-    fn insert_keyings(&mut self, keyed: Vec<(OutboxRow, &Keying)>, exposure: &Exposure) -> Result<()> {
-        let Some((first, keying)) = keyed.first() else { return Ok(()) };
+    fn insert_keyings(&mut self, keyed: Vec<(OutboxRow, (usize, &Keying))>, exposure: &Exposure) -> Result<()> {
+        let Some((first, (_, keying))) = keyed.first() else { return Ok(()) };
         let ledger = u64::from(keying.rescue) << 55 | first.message.order;
         self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
-        for (mut row, Keying { sharing, shape, key, .. }) in keyed {
+        for (mut row, (nth, Keying { sharing, shape, key, .. })) in keyed {
             self.note_outgoing(&row.message);
-            let kept = row.message.has_content().then(|| self.write_bytes(Bytes::from_owner(key.clone())));
+            let kept = row.message.has_content().then(|| self.write_bytes(nth, Bytes::from_owner(key.clone())));
             let key = kept.transpose()?.unwrap_or_default();
             let last = row.keying.take();
             self.freed.extend(last.as_ref().filter(|_| row.message.has_content()).map(|last| last.key.bytes()));
@@ -200,7 +206,7 @@ impl Tables for Commit<'_> {
     fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {
         self.note_effect(message);
         let (channel, sent_at_ms) = (content.envelope.channel.clone(), content.envelope.sent_at_ms);
-        let content = self.write_content(content)?;
+        let content = self.write_content(0, content)?;
         self.store.db.insert(&InboxRow { message: *message, channel, sent_at_ms, content })
     }
 
@@ -212,7 +218,7 @@ impl Tables for Commit<'_> {
         self.note_effect(&row.message);
         if let Some(content) = content {
             self.freed.push(row.content.bytes());
-            row.content = self.write_content(content)?;
+            row.content = self.write_content(0, content)?;
         }
         let (sealed, [channel, sender]) = (self.store.db.cipher.seal(&row), row.listing_columns(&self.store.db.cipher));
         let sql = "UPDATE inbox SET channel = ?, sender = ?, row = ? WHERE ord = ?";

@@ -1,8 +1,8 @@
 //! Applies a batch of the log's entries to the store, in one commit.
 
+use super::parcels::PassedParcel;
 use super::proposal::{Action, Proposal};
 use super::shared::Shared;
-use super::stand_ins;
 use crate::runtime::{Answer, Failure};
 use splitmesh_group::{Delivery, Digest, Progress, View};
 use splitmesh_placement::{Manifest, Outcome, Turn};
@@ -30,6 +30,7 @@ pub struct Effects {
     /// This process's own entries, by ticket.
     pub answers: Vec<(u64, Answer)>,
     pub progressed: Vec<MessageId>,
+    pub parcels: Vec<PassedParcel>,
     pub placements: Placements,
     /// Of this process's own entries, by job.
     pub outcomes: Vec<(u64, Outcome)>,
@@ -197,8 +198,12 @@ impl Effects {
     ) -> Result<Answer> {
         let (context, from, is_own) =
             ((proposal.wall_clock, proposal.limits), manifest.writer.member, ticket.is_some());
-        let apply = |commit: &mut Commit, command: &Command, shard_map: &ShardMap| {
-            stand_ins::replace(commit.apply_logged(context, command)?, replica.shared, commit, shard_map, ticket)
+        let mut apply = |commit: &mut Commit, command: &Command, shard_map: &ShardMap| {
+            let mut changes = commit.apply_logged(context, command)?;
+            replica.shared.fill_in_content(ticket, &mut changes, |order| commit.slot_of_outgoing(order));
+            let is_for_here = |it: &PassedParcel| shard_map.owner_of(it.from) == Some(replica.shared.member);
+            self.parcels.extend(PassedParcel::take_from(&mut changes, commit)?.filter(is_for_here));
+            Result::Ok(changes)
         };
         let lacks_room =
             matches!(proposal.action, Action::CommandsWithoutRoom { .. } | Action::Client { has_room: false, .. });
@@ -212,10 +217,15 @@ impl Effects {
             }
             Action::Refusals(count) => self.logged_refusals = count.max(self.logged_refusals),
             Action::Adopt(items) => commit.adopt(&items)?,
-            Action::Commands { map_version, commands } | Action::CommandsWithoutRoom { map_version, commands } => {
+            Action::Commands { map_version, mut commands }
+            | Action::CommandsWithoutRoom { map_version, mut commands } => {
                 let (issuer, position) =
                     (Issuer::Member { member: from, map_version, is_own }, self.replication.position);
-                for (place, command) in (0..).map(|nth| (position, nth)).zip(&commands) {
+                let mut slots = 0..0;
+                for (place, command) in (0..).map(|nth| (position, nth)).zip(&mut commands) {
+                    slots.start = slots.end;
+                    command.visit_content(|_| slots.end += 1);
+                    commit.begin_command(slots.clone());
                     if refusals.0.contains_key(&place) {
                         self.replication.refusals += 1;
                         if let Some(peer) = command.conversation() {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_placement::{Manifest, Report};
 use splitmesh_protocol::store::{Command, Limits};
 use splitmesh_protocol::{Readiness, Time};
-use splitmesh_store::{Item, Slot, stand_ins};
+use splitmesh_store::{Item, Slot};
 use std::time::SystemTime;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -62,22 +62,10 @@ impl Proposal {
         postcard::to_stdvec(self).expect("a command's envelope was checked when it came").into()
     }
 
-    /// It has stand-ins for its content. An entry may have only a manifest.
+    /// An entry may have only a manifest.
     pub fn decode(entry: &[u8]) -> Result<(Manifest, Option<Self>), Unreadable> {
         let (manifest, rest) = postcard::take_from_bytes(entry).map_err(|_| Unreadable)?;
-        if rest.is_empty() {
-            return Ok((manifest, None));
-        }
-        let mut proposal: Self = postcard::from_bytes(rest).map_err(|_| Unreadable)?;
-        let (commands, edits): (&mut [_], &mut [_]) = match &mut proposal.action {
-            Action::Commands { commands, .. } | Action::CommandsWithoutRoom { commands, .. } => (commands, &mut []),
-            Action::Client { operation: Operation::Apply(command), has_room: true, .. } => {
-                (std::slice::from_mut(command), &mut [])
-            }
-            Action::Client { operation: Operation::EditDocuments(edits), has_room: true, .. } => (&mut [], edits),
-            _ => (&mut [], &mut []),
-        };
-        stand_ins(&proposal.slots, commands, edits).ok_or(Unreadable)?;
-        Ok((manifest, Some(proposal)))
+        let proposal = (!rest.is_empty()).then(|| postcard::from_bytes(rest));
+        Ok((manifest, proposal.transpose().map_err(|_| Unreadable)?))
     }
 }

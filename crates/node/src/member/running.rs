@@ -5,6 +5,7 @@ use super::checking;
 use super::limits::{self, OutboxSettings};
 use super::mending::{Mender, Nudge};
 use super::outdated::mark_outdated;
+use super::parcels;
 use super::proposer::Proposer;
 use super::readiness;
 use super::replica::StoreReplica;
@@ -222,10 +223,13 @@ impl Member {
         let sealer = shared.backups.lock().sealer();
         let loader =
             Loader::sharing((0..LOADERS).map(|_| new_reader(shared)).collect::<Result<_, _>>()?, driver.clone())?;
+        let (parcels, passed) = tokio::sync::mpsc::unbounded_channel();
+        self.runtime.spawn(parcels::run(passed, new_reader(shared)?, driver.clone()));
         let _ = self.to_store.send(Work::Attach(Audience {
             incarnation,
             driver: driver.clone(),
             signals: signals.clone(),
+            parcels,
         }));
         self.runtime.spawn(readiness::run(proposer.clone(), driver.clone()));
         self.runtime.spawn(backpressure::run(shared.clone(), driver.clone()));

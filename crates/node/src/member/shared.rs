@@ -11,7 +11,7 @@ use crate::runtime::{Announcement, Answer, Failure, Question, ViewState};
 use parking_lot::Mutex;
 use splitmesh_group::MemberId;
 use splitmesh_placement::{Census, Job, Kind, Members, Session};
-use splitmesh_protocol::store::{Content, Limits};
+use splitmesh_protocol::store::{Admission, Change, Content, Limits, with_secrets};
 use splitmesh_roster::LoneSpell;
 use splitmesh_store::{Backups, Reader, Result, Store, Survey};
 use std::collections::HashMap;
@@ -78,7 +78,7 @@ pub struct Placement {
     pub is_in_view: bool,
 }
 
-/// Who waits for an entry. `contents` has the body behind each of its stand-ins.
+/// Who waits for an entry. `contents` has the body in each of its slots.
 pub enum Proposed {
     /// With it, so many of the office's commands are durable.
     Office {
@@ -166,6 +166,27 @@ impl Shared {
     pub fn propose_aside(&self, action: Action) {
         let (ticket, entry) = (self.ticket(None), Proposal::new(*self.limits.lock(), action, Vec::new()).encode());
         self.writing.submit(Job::new(ticket, Kind::Request, entry, Vec::new()));
+    }
+
+    /// A new message has only its outline so far. The process that proposed it has the content at hand, and gives it to its
+    /// office. Any other loads it when it needs it.
+    pub fn fill_in_content(&self, ticket: Option<u64>, changes: &mut [Change], slot_of: impl Fn(u64) -> Option<usize>) {
+        let at_hand = |order, outline: Content| {
+            let (ticket, proposed) = (ticket?, self.proposed.lock());
+            let (Proposed::Office { contents, .. } | Proposed::Client { contents, .. }) = proposed.get(&ticket)? else {
+                return None;
+            };
+            let Content { envelope, body } = contents.get(slot_of(order)?)?.as_ref()?;
+            Some(Content { envelope: with_secrets(outline.envelope, envelope), body: body.clone() })
+        };
+        for change in changes {
+            let Change::Accepted(admissions) = change else { continue };
+            for admission in admissions {
+                if let Admission::New(message, content) = admission {
+                    *content = content.take().and_then(|outline| at_hand(message.order, outline));
+                }
+            }
+        }
     }
 
     /// Takes those who wait for the entries that have these answers. The clients among them are to be answered last.

@@ -3,6 +3,7 @@
 use super::entries::{self, Effects, Replica};
 use super::gate::Gate;
 use super::mending::Nudge;
+use super::parcels::Passed;
 use super::proposal::Action;
 use super::resting::Resting;
 use super::shared::{Checkpoints, Placement, Shared};
@@ -47,6 +48,7 @@ pub struct Audience {
     pub incarnation: Incarnation,
     pub driver: Mailbox,
     pub signals: Arc<Signals>,
+    pub parcels: tokio::sync::mpsc::UnboundedSender<Passed>,
 }
 
 pub struct StoreThread {
@@ -306,7 +308,7 @@ impl StoreThread {
         let serving = member.filter(|_| self.audience.is_some());
         let keeper_term = serving.and_then(|member| shard_map.owned_by(member).keeper_since());
         let view_state = ViewState { is_in_view: self.is_in_view, shard_map, keeper_term };
-        let (Effects { answers, progressed, .. }, mut applier) = (effects, take(&mut self.applier));
+        let (Effects { answers, progressed, parcels, .. }, mut applier) = (effects, take(&mut self.applier));
         let applied = match self.audience {
             None => Ok(applier.end_batch()),
             Some(_) => applier.end_members_batch(member, self.store.now(), self.store.totals().header, |is_gained| {
@@ -322,6 +324,11 @@ impl StoreThread {
         let office = self.audience.as_ref().map(|audience| (audience.driver.clone(), audience.signals.clone()));
         let (shared, mut announcement) =
             (self.shared.clone(), Announcement { applied, progressed, memory: Vec::new() });
+        let heard_of = self.audience.as_ref().filter(|_| !parcels.is_empty()).map(|audience| {
+            let (heard_of, is_heard_of) = oneshot::channel();
+            let _ = audience.parcels.send((parcels, is_heard_of));
+            heard_of
+        });
         let tell = move |is_matched: bool| {
             if !is_matched {
                 return;
@@ -330,6 +337,7 @@ impl StoreThread {
             shared.view_state.send_if_modified(|old| std::mem::replace(old, view_state.clone()) != view_state);
             if let Some((driver, signals)) = office {
                 announcement.make(&driver, &signals);
+                let _ = heard_of.map(|heard_of| heard_of.send(()));
                 replies.iter().for_each(|(_, answer)| signals.note_answer(answer));
             }
             replies.into_iter().for_each(|(reply, answer)| drop(reply.send(answer)));

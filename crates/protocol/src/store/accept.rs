@@ -64,7 +64,7 @@ pub fn accept<T: Tables>(
                 let is_shared = bodies[index] != index || bodies.get(index + 1) == Some(&index);
                 let order = tables.header().accepted + 1;
                 let shared_body = is_shared.then(|| *first_orders.entry(bodies[index]).or_insert(order));
-                admit(tables, context, drafts[index].clone(), Carriage::Direct, shared_body)?
+                admit(tables, context, (index, drafts[index].clone()), Carriage::Direct, shared_body)?
             }
         });
     }
@@ -239,7 +239,7 @@ fn take_numbers(backlog: &mut Backlog, living: Incarnation, stream: Stream) -> (
 pub fn admit<T: Tables>(
     tables: &mut T,
     context: &Context,
-    draft: Draft,
+    (nth, draft): (usize, Draft),
     carriage: Carriage,
     shared_body: Option<u64>,
 ) -> Result<Admission, T::Error> {
@@ -248,7 +248,7 @@ pub fn admit<T: Tables>(
         number(tables, context, draft, body_len, Charge { account, shared_body, ..Charge::default() });
     let message = Outgoing { carriage, ..message };
     outbox::recount(tables, None, &message);
-    tables.insert_outgoing(&message, &draft, None)?;
+    tables.insert_outgoing(&message, (nth, &draft), None)?;
     Ok(Admission::New(message, Some(draft.content)))
 }
 

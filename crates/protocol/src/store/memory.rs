@@ -157,7 +157,12 @@ impl Tables for MemoryTables {
         self.sent.entry(row.id).and_modify(|sent| sent.rejection = Some(words.into()));
     }
 
-    fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft, staged: Option<(UploadId, Staged)>) -> Result<()> {
+    fn insert_outgoing(
+        &mut self,
+        message: &Outgoing,
+        (_, draft): (usize, &Draft),
+        staged: Option<(UploadId, Staged)>,
+    ) -> Result<()> {
         let body = staged.map_or(Some(&draft.content.body), |staged| self.staged.get(&staged));
         let body = body.ok_or_else(|| Inconsistent("a piece of an upload is missing".into()))?.clone();
         let content = Some(Content { envelope: draft.content.envelope.clone(), body });
@@ -196,8 +201,8 @@ impl Tables for MemoryTables {
         Ok(())
     }
 
-    fn insert_keyings(&mut self, keyed: Vec<(Outgoing, &Keying)>, _: &Exposure) -> Result<()> {
-        keyed.into_iter().try_for_each(|(row, keying)| {
+    fn insert_keyings(&mut self, keyed: Vec<(Outgoing, (usize, &Keying))>, _: &Exposure) -> Result<()> {
+        keyed.into_iter().try_for_each(|(row, (_, keying))| {
             self.sent.entry(row.id).and_modify(|sent| sent.keying = Some(keying.clone()));
             self.update_outgoing(row)
         })

@@ -27,7 +27,7 @@ pub fn key<T: Tables>(
 ) -> Result<Vec<Change>, T::Error> {
     let has_room = keyings.iter().map(|(_, it)| it.shape.key_len() as u64).sum::<u64>() <= tables.room_to_send()?;
     let mut keyed = Vec::with_capacity(keyings.len());
-    for (id, keying) in keyings {
+    for (nth, (id, keying)) in keyings.iter().enumerate() {
         let Some(mut row) = tables.outgoing(*id)? else { continue };
         let before: Outgoing = *row.borrow();
         if matches!(before.progress, Progress::Withheld(_)) {
@@ -45,7 +45,7 @@ pub fn key<T: Tables>(
         let charge = Charge { key_len: keying.shape.key_len() as u32, ..before.charge };
         *row.borrow_mut() = Outgoing { keyed: true, rescues: keying.rescue, charge, ..before };
         recount(tables, Some(&before), row.borrow());
-        keyed.push((row, keying));
+        keyed.push((row, (nth, keying)));
     }
     let Some(Outgoing { order, rescues, .. }) = keyed.last().map(|(row, _)| *row.borrow()) else {
         return Ok(Vec::new());

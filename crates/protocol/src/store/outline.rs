@@ -1,6 +1,6 @@
 //! A command as a log holds it: all that decides its effect, and none of its content.
 //!
-//! What is read back has zeros for bodies, and empty keys, until `Command::visit_content` fills them in.
+//! What is read back has empty keys, and bodies of zeros, which give only their lengths.
 
 use super::{Content, Keying};
 use crate::{Incarnation, MessageId};

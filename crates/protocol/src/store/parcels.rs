@@ -38,13 +38,13 @@ pub fn deposit<T: Tables>(
         return Ok(vec![Change::NoRoomToDeposit(peer, places().next())]);
     }
     let (mut originals, mut admissions) = (originals.into_iter(), Vec::new());
-    for (draft, place) in parcels {
+    for (nth, (draft, place)) in parcels.iter().enumerate() {
         let carriage = match *place {
             None => Carriage::Direct,
             Some((queue, position)) if is_note(draft) => Carriage::TombstoneOf(queue, position),
             Some((queue, position)) => Carriage::CopyOf(queue, position),
         };
-        let admission = admit(tables, context, draft.clone(), carriage, None)?;
+        let admission = admit(tables, context, (nth, draft.clone()), carriage, None)?;
         if matches!(carriage, Carriage::CopyOf(..))
             && let Some(mut row) = originals.next()
         {
@@ -115,7 +115,7 @@ pub fn take<T: Tables>(
         if stream.is_of_one_senders_parcels() && !may_use(tables.backlog(draft.to), parcel.id.from, stream) {
             draft.content.envelope.stream = None;
         }
-        changes.push(Change::Accepted(vec![admit(tables, context, draft, carriage, None)?]));
+        changes.push(Change::Accepted(vec![admit(tables, context, (0, draft), carriage, None)?]));
     }
     let is_refused = changes.is_empty() && !matches!(handling, Handling::Opened);
     if is_refused {

@@ -16,6 +16,9 @@ use std::ops::{Range, RangeInclusive};
 pub struct Inconsistent(pub String);
 
 /// After an error, all changes since the last commit must be undone, those to the header, backlogs and usage too.
+///
+/// Content may have been written ahead of its command, which then has only [its outline](super::outline). So a draft or a
+/// keying comes with its place among the command's. A command has at most one content of any other kind.
 pub trait Tables {
     type Error: From<Inconsistent>;
     /// An [`Outgoing`], and whatever the tables need to find its content and write it back.
@@ -46,7 +49,7 @@ pub trait Tables {
     fn insert_outgoing(
         &mut self,
         message: &Outgoing,
-        draft: &Draft,
+        draft: (usize, &Draft),
         staged: Option<(UploadId, Staged)>,
     ) -> Result<(), Self::Error>;
     /// It is stored with the row's next update.
@@ -69,7 +72,7 @@ pub trait Tables {
     /// Updates the rows too. They have one ledger between them. A rescue erases the last key, and keeps all earlier ledgers.
     fn insert_keyings(
         &mut self,
-        keyed: Vec<(Self::OutboxRow, &Keying)>,
+        keyed: Vec<(Self::OutboxRow, (usize, &Keying))>,
         exposure: &Exposure,
     ) -> Result<(), Self::Error>;
 

@@ -242,7 +242,8 @@ pub fn accept<T: Tables>(
                     let charge = Charge { account: upload.payer.account, shared_body, ..Charge::default() };
                     let (message, draft) = accept::number(tables, context, draft.clone(), piece.body_len(), charge);
                     super::outbox::recount(tables, None, &message);
-                    tables.insert_outgoing(&message, &draft, (len > 0).then_some((id, Staged::Piece(index))))?;
+                    let draft = (usize::from(index) * recipients + nth, &draft);
+                    tables.insert_outgoing(&message, draft, (len > 0).then_some((id, Staged::Piece(index))))?;
                     Admission::New(message, None)
                 }
                 _ if !piece.is_last() => continue,

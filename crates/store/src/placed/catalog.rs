@@ -2,7 +2,7 @@
 
 use super::label::Label;
 use super::reading::Locator;
-use super::staging::{Staged, stand_in_for};
+use super::staging::Staged;
 use crate::bodies::{Extent, StoredContent, is_placed};
 use crate::database::{self, Database, blob};
 use crate::{Commit, Error, Result};
@@ -10,7 +10,6 @@ use rangemap::RangeSet;
 use splitmesh_placement::{
     Address, BLOCK, Blob, Catalog, Census, Event, Location, Manifest, MemberId, Named, Report, Table, View, blocks,
 };
-use splitmesh_protocol::store::Content;
 use splitmesh_sharing::Envelope;
 use std::io;
 use std::ops::Range;
@@ -139,10 +138,20 @@ impl Commit<'_> {
         self.catalog().take_report(manifest, report)
     }
 
-    /// For content that passes through the log to another member, and is never listed.
-    pub fn locate_staged(&self, stand_in: &Content) -> Result<Locator> {
-        let written = self.staged.blob(self.staged.slot(stand_in_for(&stand_in.body))?.0)?;
-        let routing = stand_in.envelope.encode().map_err(io::Error::other)?;
+    /// Call before each command of an entry that has several.
+    pub fn begin_command(&mut self, slots: Range<usize>) {
+        self.staged.of_command = slots;
+    }
+
+    /// For a message that this entry has added to the outbox.
+    pub fn slot_of_outgoing(&self, order: u64) -> Option<usize> {
+        self.staged.outgoing.get(&order).copied()
+    }
+
+    /// For the command's one content, if that passes through the log to another member, and is never listed.
+    pub fn locate_staged(&self, routing: &Envelope) -> Result<Locator> {
+        let written = self.staged.blob(self.staged.slot(0)?.0)?;
+        let routing = routing.encode().map_err(io::Error::other)?;
         Ok(Locator::of_written(Label { routing, ..Label::decode(&written.label)? }, &written))
     }
 
@@ -156,19 +165,6 @@ impl Commit<'_> {
         let (own, body) = self.staged.slot(slot)?;
         let shared = body.map(|body| self.place_shared(body)).transpose()?;
         Ok((self.place(own, routing.encode().map_err(io::Error::other)?, is_outgoing)?, shared))
-    }
-
-    pub(crate) fn place_stand_in(
-        &mut self,
-        stand_in: &Content,
-        is_outgoing: bool,
-    ) -> Result<(StoredContent, Option<Extent>)> {
-        self.place_content(stand_in_for(&stand_in.body), &stand_in.envelope, is_outgoing)
-    }
-
-    /// For a key or a document.
-    pub(crate) fn place_bytes(&mut self, stand_in: &[u8]) -> Result<Extent> {
-        self.place_slot(Staged::slot_of_bytes(stand_in)?)
     }
 
     pub(crate) fn place_slot(&mut self, slot: usize) -> Result<Extent> {

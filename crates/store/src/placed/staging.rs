@@ -1,7 +1,6 @@
-//! Takes the content out of an entry before it is proposed, and gives the entry stand-ins for it when it is applied.
+//! Takes the content out of an entry before it is proposed, and finds it again by its slot when the entry is applied.
 //!
-//! A command is applied by code that knows nothing of members. It hands the tables the bodies and keys that it was
-//! given, and from a stand-in they can tell which of the entry's blobs it stands for.
+//! Each body, key and document has one slot, in the order of the entry's commands.
 
 use super::label::Label;
 use crate::bodies::{Extent, seal};
@@ -9,20 +8,14 @@ use crate::cipher::{Cipher, random};
 use crate::documents::LONGEST_IN_ROW;
 use crate::repeated_bodies::{RepeatedBodies, address};
 use crate::{DocumentEdit, Error, Result};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitmesh_placement::{MemberId, Write, Written};
 use splitmesh_protocol::store::{Command, Content, Secret, with_secrets};
-use splitmesh_sharing::{Envelope, Key, MAX_BODY};
+use splitmesh_sharing::Envelope;
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, LazyLock};
-
-/// More than any entry has.
-const MOST_SLOTS: usize = 1 << 22;
-
-/// A body's stand-in is the slice of this that begins at the number of its slot. Nothing reads it, so it takes no memory.
-static BLANKS: LazyLock<&[u8]> = LazyLock::new(|| vec![0; MOST_SLOTS + 2 * MAX_BODY].leak());
+use std::ops::Range;
+use std::sync::Arc;
 
 /// Where one body, key or document of an entry went. Blobs go by their place in the entry's manifest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -120,56 +113,45 @@ impl<'a> Staging<'a> {
     }
 }
 
-/// Gives stand-ins to commands that were read from an entry, and to its edits of documents.
-pub fn stand_ins(slots: &[Slot], commands: &mut [Command], edits: &mut [DocumentEdit]) -> Option<()> {
-    let (mut numbers, mut fits) = (0..slots.len().min(MOST_SLOTS), true);
-    let for_bytes = |number: usize| [&number.to_le_bytes()[..], &[0; LONGEST_IN_ROW]].concat();
-    for command in commands {
-        command.visit_content(|secret| match (secret, numbers.next()) {
-            (Secret::Content(Content { body, .. }), Some(at)) => {
-                *body = Bytes::from_static(&BLANKS[at..][..body.len()])
-            }
-            (Secret::Key(key), Some(number)) => *key = Key::from_bytes(for_bytes(number)),
-            (_, None) => fits = false,
-        });
-    }
-    for bytes in edits.iter_mut().filter_map(|(_, bytes)| bytes.as_mut()) {
-        let number = numbers.next()?;
-        *bytes = if let Slot::Inline(inline) = &slots[number] { inline.clone() } else { for_bytes(number) };
-    }
-    fits.then_some(())
-}
-
-/// The number of the slot that a body stands in for.
-pub fn stand_in_for(body: &Bytes) -> usize {
-    body.as_ptr().addr().wrapping_sub(BLANKS.as_ptr().addr())
-}
-
 /// The content of the entry that is being applied, as it lies with its holders.
 #[derive(Default)]
 pub struct Staged {
     slots: Vec<Slot>,
+    /// The numbers of those that belong to the command in hand.
+    pub(super) of_command: Range<usize>,
     blobs: Vec<Written>,
     /// The shared bodies that have been put into the catalog.
     pub(super) shared: BTreeMap<usize, Extent>,
+    /// The number of each new message's slot, by its order.
+    pub(super) outgoing: BTreeMap<u64, usize>,
 }
 
 impl Staged {
     pub fn new(slots: Vec<Slot>, blobs: Vec<Written>) -> Self {
-        Self { slots, blobs, shared: BTreeMap::new() }
+        Self { of_command: 0..slots.len(), slots, blobs, ..Self::default() }
+    }
+
+    /// Of the command's `nth` slot.
+    fn number(&self, nth: usize) -> Result<usize> {
+        self.of_command.clone().nth(nth).filter(|number| *number < self.slots.len()).ok_or_else(not_staged)
     }
 
     /// The blobs of a slot: its own, and a body that it shares.
-    pub(super) fn slot(&self, number: usize) -> Result<(usize, Option<usize>)> {
-        match self.slots.get(number) {
-            Some(&Slot::Blob(own)) => Ok((own, None)),
-            Some(&Slot::Shared { body, envelope }) => Ok((envelope, Some(body))),
-            Some(Slot::Inline(_)) | None => Err(not_staged()),
+    pub(super) fn slot(&self, nth: usize) -> Result<(usize, Option<usize>)> {
+        match self.slots[self.number(nth)?] {
+            Slot::Blob(own) => Ok((own, None)),
+            Slot::Shared { body, envelope } => Ok((envelope, Some(body))),
+            Slot::Inline(_) => Err(not_staged()),
         }
     }
 
-    pub(super) fn slot_of_bytes(stand_in: &[u8]) -> Result<usize> {
-        stand_in.first_chunk().map(|number| usize::from_le_bytes(*number)).ok_or_else(not_staged)
+    pub(crate) fn inline(&self, nth: usize) -> Result<Option<Vec<u8>>> {
+        Ok(if let Slot::Inline(bytes) = &self.slots[self.number(nth)?] { Some(bytes.clone()) } else { None })
+    }
+
+    pub(crate) fn note_outgoing(&mut self, order: u64, nth: usize) -> Result<()> {
+        self.outgoing.insert(order, self.number(nth)?);
+        Ok(())
     }
 
     /// Whether each blob has so many, but for those that stand for lost content.

@@ -1,5 +1,7 @@
 # Votes that the charter fixes: weighed, and not built
 
+What was built in its place is in [anchor.md](anchor.md).
+
 ## The problem
 
 The most votes of an operator are worked out from the fleet. A relay that is added on one side of a split can change that number there, and [both sides then have a quorum](bugs/reissue-1-one-more-relay-makes-a-second-quorum.md).

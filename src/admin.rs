@@ -1,5 +1,6 @@
 //! Setting up a network and changing who belongs to it.
 
+mod anchor;
 mod delegate;
 mod differences;
 mod draft;

@@ -101,7 +101,9 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     findings.extend(roster::names(&roster));
     findings.extend(roster::signers(&roster));
     findings.extend(roster::spread(&roster, status.map(|status| &status.office)));
+    findings.push(roster::anchor(&roster, status.map(|status| &status.office)));
     if let Some(status) = status {
+        findings.extend(roster::margin(&status.office.margin));
         findings.extend(office::twin(status));
         findings.extend(office::outbox(status));
         // Why the office cannot send matters only if nothing above explains it.
@@ -142,7 +144,7 @@ fn settled_standing(folder: &Folder) -> Result<RelayStanding> {
     let started = Instant::now();
     loop {
         let standing = read_standing(folder);
-        if standing.as_ref().is_ok_and(|it| it.rules_confirmed || it.is_refused) || started.elapsed() > SETTLING {
+        if standing.as_ref().is_ok_and(|it| it.has_quorum || it.is_refused) || started.elapsed() > SETTLING {
             return standing;
         }
         std::thread::sleep(Duration::from_millis(100));

@@ -82,7 +82,10 @@ impl Network {
         for office in offices.iter().chain(&further_members) {
             let client = Client::open(&network.layout.folder(office))?;
             // An office that cannot settle must not keep the rest from use.
-            let is_ready = |status: Status| has_tried_its_links(&status) || Instant::now() > patience;
+            let awaits_duty =
+                |it: &Status| it.office.margin.anchor.as_ref() == Some(&it.name) && it.office.margin.awaits_anchor();
+            let is_ready =
+                |status: Status| has_tried_its_links(&status) && !awaits_duty(&status) || Instant::now() > patience;
             network.wait_for(office, || client.get("status", &[]).is_ok_and(is_ready))?;
         }
         Ok(network)

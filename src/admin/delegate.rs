@@ -77,6 +77,20 @@ pub enum Command {
         #[arg(long)]
         remove: bool,
     },
+    /// Name headquarters as the anchor, whose word keeps mail moving when the relays have no quorum
+    Anchor {
+        #[command(flatten)]
+        signatory: SignatoryArgs,
+        name: String,
+        /// Do not wait for the anchor before it to lay the duty down. Give it only once that office is known to be stopped
+        #[arg(long)]
+        former_is_stopped: bool,
+    },
+    /// Attest that all relays out of the office's reach are stopped for good, so that quorums are counted among the roster's present ones
+    AttestStopped {
+        #[command(flatten)]
+        signatory: SignatoryArgs,
+    },
     /// Let an always-on office hold mail for others, once they name it as their `mailbox`
     Mailbox {
         #[command(flatten)]
@@ -121,6 +135,12 @@ pub fn run(command: Command) -> Result<Report> {
             sign(signatory, id, entry, "has its new name")
         }
         Command::Observer { signatory, name, remove } => set_observer(open(signatory)?, &name, !remove),
+        Command::Anchor { signatory, name, former_is_stopped } => {
+            let signatory = open(signatory)?;
+            let (id, _) = find(&signatory.roster, &name)?;
+            super::anchor::name(signatory, id, former_is_stopped)
+        }
+        Command::AttestStopped { signatory } => super::anchor::attest_stopped(open(signatory)?),
         Command::Mailbox { signatory, name, offices, remove, .. } => {
             allow_mailbox(open(signatory)?, &name, &offices, !remove)
         }
@@ -220,8 +240,11 @@ fn sign(mut signatory: Signatory, id: OfficeId, entry: OfficeEntry, outcome: &st
     let is_signed = signatory.roster.claimants(id).next() == Some(&entry);
     let is_change = !is_signed || signatory.roster.enrolled_office(id) != Some(&entry);
     let json = json!({ "id": id.0, "name": entry.name, "key": entry.key.to_string(), "changed": is_change });
-    let report = Report::new(format!("Office {} {outcome}.", entry.name), json);
+    let mut report = Report::new(format!("Office {} {outcome}.", entry.name), json);
+    let is_anchor = |roster: &Roster| roster.acting_anchors().any(|anchor| anchor == id);
+    let was_anchor = is_anchor(&signatory.roster);
     let entries: BTreeMap<_, _> = is_change.then_some((id, entry)).into_iter().collect();
     signatory.record(signatory.roster.sign_offices(&signatory.identity, entries))?;
+    report.lines.extend((was_anchor && !is_anchor(&signatory.roster)).then(|| super::anchor::VOIDED.to_owned()));
     signatory.hand_out(report)
 }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use splitmesh_api::Status;
 use splitmesh_protocol::OfficeStatus;
 use splitmesh_protocol::wire::Refusal;
-use splitmesh_roster::quorum::Quorum;
+use splitmesh_roster::quorum::{Quorum, UNOPPOSED};
 use splitmesh_roster::{Roster, Signer, file};
 use std::io::Read;
 use std::path::Path;
@@ -63,6 +63,16 @@ impl Publisher {
         Ok(self.status_once(|it| it.office.roster_published || is_hopeless(it))?.roster_published)
     }
 
+    /// What to tell of the outcome of [`Self::publish`].
+    pub fn publication(&self, is_published: bool) -> String {
+        if is_published {
+            return "Published through the office.".into();
+        }
+        let why = self.client.get::<Status>("status", &[]).ok().and_then(|status| status.office.why_unpublished);
+        let why = why.unwrap_or_else(|| "too few relays show it".into());
+        format!("Not published yet: {why}. The office keeps trying, and its `doctor` says what to do.")
+    }
+
     /// Its own roster may not say so, since relays close its links first.
     pub fn is_void(&self) -> Result<bool> {
         let Status { office, .. } = self.client.get("status", &[])?;
@@ -85,15 +95,6 @@ impl Publisher {
 pub fn can_publish(roster: &Roster, office: &OfficeStatus) -> bool {
     let links =
         office.operators.iter().filter_map(|it| Some((roster.charter().operator_named(&it.name)?, it.links_up)));
-    let relays = links.flat_map(|(operator, count)| std::iter::repeat_n((operator, usize::MAX), count));
+    let relays = links.flat_map(|(operator, count)| std::iter::repeat_n((operator, UNOPPOSED), count));
     office.links_up > usize::from(roster.rules().policy.jammers) && Quorum::of(roster).is_met_by(relays)
-}
-
-pub fn publication(is_published: bool) -> &'static str {
-    match is_published {
-        true => "Published through the office.",
-        false => {
-            "Not published yet: too few relays show it. The office keeps trying, and its `doctor` says if they lack it."
-        }
-    }
 }

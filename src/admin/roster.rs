@@ -1,6 +1,6 @@
 //! `splitmesh roster`: looking at a roster, and moving it about.
 
-use super::publishing::{Publisher, VOID_OFFICE, publication};
+use super::publishing::{Publisher, VOID_OFFICE};
 use super::rotation::open_handovers;
 use super::{Report, differences, files};
 use crate::output::{count, some_of};
@@ -115,7 +115,11 @@ fn take(folder: &Folder, offered: &Roster, enclosed: &[Update], removed_are_stop
         (false, true) if !published && Publisher::open(folder.path())?.is_void()? => {
             format!("Took {}. {VOID_OFFICE}.", count(new, "new update"))
         }
-        (false, true) => format!("The running office took {}. {}", count(new, "new update"), publication(published)),
+        (false, true) => format!(
+            "The running office took {}. {}",
+            count(new, "new update"),
+            Publisher::open(folder.path())?.publication(published)
+        ),
         (false, false) => format!("Took {}.", count(new, "new update")),
     };
     let json = json!({ "network": network, "new": new, "older": is_old, "published": published, "role": role });
@@ -200,6 +204,7 @@ fn show(roster: &Roster, all: bool) -> Report {
         }
         lines.push(if operator.removed { line + ", removed" } else { line });
     }
+    lines.extend(anchors(roster).map(|name| format!("anchor    {name}")));
     lines.extend(observers(roster).map(|name| format!("observer  {name}")));
     let warnings = warnings(roster);
     lines.extend(warnings.iter().map(|warning| format!("warning   {warning}")));
@@ -207,6 +212,10 @@ fn show(roster: &Roster, all: bool) -> Report {
         lines.extend(member_lines(roster));
     }
     Report { lines, json: to_json(roster, &warnings) }
+}
+
+fn anchors(roster: &Roster) -> impl Iterator<Item = &str> {
+    roster.named_anchors().filter_map(|id| Some(roster.office(id)?.name.as_str()))
 }
 
 fn observers(roster: &Roster) -> impl Iterator<Item = &str> {
@@ -278,6 +287,7 @@ fn to_json(roster: &Roster, warnings: &[String]) -> Value {
         "operators": operators.collect::<Value>(),
         "relays": relays.collect::<Value>(),
         "offices": offices.collect::<Value>(),
+        "anchors": anchors(roster).collect::<Vec<_>>(),
         "observers": observers(roster).collect::<Vec<_>>(),
         "warnings": warnings,
     })

@@ -1,6 +1,6 @@
 //! Where the delegate or an operator signs: a folder with its key and its copy of the roster.
 
-use super::publishing::{Publisher, publication};
+use super::publishing::Publisher;
 use super::{Report, files};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
@@ -74,7 +74,10 @@ impl Signatory {
     pub fn publish_earlier_changes(&self) -> Result<()> {
         if let (Some(office), true) = (&self.args.office, self.unpublished()?) {
             let is_published = Publisher::open(office)?.publish(&self.roster, &[self.signer])?;
-            eprintln!("splitmesh: this key had signed changes that the office lacked. {}", publication(is_published));
+            eprintln!(
+                "splitmesh: this key had signed changes that the office lacked. {}",
+                crate::output::plain(&Publisher::open(office)?.publication(is_published))
+            );
         }
         Ok(())
     }
@@ -129,7 +132,7 @@ impl Signatory {
         }
         report.json["published"] = json!(is_published);
         report.lines.push(match held.member(&Folder::at(office).identity()?.public()) {
-            Some(_) => publication(is_published).into(),
+            Some(_) => Publisher::open(office)?.publication(is_published),
             None => "That office's key is void, so no relay tells it whether this is published. To make sure, run the \
                      command again with another office."
                 .into(),

@@ -4,7 +4,7 @@ use super::Finding;
 use crate::output::count;
 use crate::plan::{costly_warning, small_message_cost};
 use splitmesh_protocol::wire::Refusal;
-use splitmesh_protocol::{OfficeStatus, RelayStanding};
+use splitmesh_protocol::{Margin, OfficeStatus, RelayStanding};
 use splitmesh_roster::{Member, PublicKey, Roster, Signer};
 
 pub fn key(roster: &Roster, key: PublicKey, office: Option<&OfficeStatus>) -> Finding {
@@ -58,18 +58,54 @@ pub fn spread(roster: &Roster, office: Option<&OfficeStatus>) -> Option<Finding>
     let (detail, advice) = if !partial.is_empty() {
         let advice = "If it lasts over a minute, take the root's file to a running office: splitmesh roster update";
         (format!("the roster holds only part of what the root pinned for {}", partial.join(" and ")), advice)
-    } else if office.is_some_and(|office| !office.rules_confirmed && !office.links_settled) {
-        let advice = "Mail waits meanwhile. If it lasts over a minute, have the operators run `doctor` on their relays. \
-                      If many are down, no quorum may be left: have them started, or else replaced or vacated.";
-        ("too few relays confirm that this office has the newest charter and revocations".to_owned(), advice)
-    } else if office.is_some_and(|office| !office.roster_published && crate::admin::can_publish(roster, office)) {
+    } else if let Some(office) = office.filter(|office| !office.rules_confirmed && !office.links_settled) {
+        let advice = "Mail waits meanwhile. If it lasts over a minute, have the relays that are down started, and run `doctor` \
+                      at the anchor. If they are gone for good, have them replaced or vacated, and then: splitmesh delegate attest-stopped";
+        (office.why_not.clone().unwrap_or_default(), advice)
+    } else if let Some(why) =
+        office.filter(|it| crate::admin::can_publish(roster, it)).and_then(|it| it.why_unpublished.as_ref())
+    {
         let advice = "Keep the office running. If it lasts over a minute, look for `other_version` in its log, and for \
-                      `roster_refused` in a relay's.";
-        ("the relays' roster differs from this office's, and its changes may not be published".to_owned(), advice)
+                      `roster_refused` in a relay's. If the anchor or the earlier relays are stopped for good, the delegate must say so, \
+                      with `anchor --former-is-stopped` or `attest-stopped`.";
+        (format!("this office's roster may not be published: {why}"), advice)
     } else {
         return None;
     };
     Some(Finding::bad("roster", "roster_stuck", detail, advice))
+}
+
+const ON_THE_ANCHOR_ALONE: &str = "If those relays are down, have them started. Until then nothing is published, and a restart \
+    of the whole anchor stops all mail. If they are gone for good, have them replaced or vacated, and then: splitmesh delegate attest-stopped";
+
+pub fn anchor(roster: &Roster, office: Option<&OfficeStatus>) -> Finding {
+    let Some(anchor) = roster.named_anchors().find_map(|id| roster.office(id)) else {
+        let detail = "the network has no anchor, so all mail stops whenever the relays have no quorum";
+        let advice = "Have the delegate name headquarters: splitmesh delegate anchor --dir DIR NAME --office DIR";
+        return Finding::warning("anchor", "no_anchor", detail, advice);
+    };
+    let name = &anchor.name;
+    if office.is_some_and(|office| office.rules_confirmed && !office.margin.anchor_vouches) {
+        let detail = format!("too few relays hear from the anchor, {name}, so all mail would stop with no quorum");
+        let advice = "If it lasts over two minutes, run `doctor` there, and see that it links to all relays.";
+        return Finding::warning("anchor", "anchor_away", detail, advice);
+    }
+    Finding::good("anchor", format!("the anchor is {name}"))
+}
+
+pub fn margin(margin: &Margin) -> Option<Finding> {
+    let detail = format!("mail outlasts the loss of {}", count(margin.operators?, "more operator"));
+    Some(match (margin.operators?, margin.operators_without_anchor) {
+        (_, None) if margin.anchor_vouches => {
+            let detail = format!("{detail}, but the relays in this office's reach make no quorum");
+            Finding::warning("margin", "anchor_alone", detail, ON_THE_ANCHOR_ALONE)
+        }
+        (0, _) | (_, None) => {
+            let advice = "Have the relays that are down started, or have the agency add relays.";
+            Finding::warning("margin", "no_margin", "mail may stop if one more operator fails", advice)
+        }
+        (_, Some(without)) => Finding::good("margin", format!("{detail}, or {without} with no anchor")),
+    })
 }
 
 /// What a running relay says of itself.
@@ -82,11 +118,15 @@ pub fn standing(standing: anyhow::Result<RelayStanding>) -> Finding {
             Finding::bad("quorum", "refused", detail, advice)
         }
         Ok(RelayStanding { rules_confirmed: false, .. }) => {
-            let detail =
-                "no quorum of relays confirms its rules, so it confirms none to offices, and mail may be waiting";
+            let detail = "neither a quorum of relays nor the anchor confirms its rules, so it confirms none to offices, and mail may be waiting";
             let advice = "If it is new, check that its enrolment is published. If many relays are down, have them started, \
-                          or else replaced or vacated.";
+                          and run `doctor` at the anchor.";
             Finding::bad("quorum", "no_quorum", detail, advice)
+        }
+        Ok(RelayStanding { has_quorum: false, voters_settled, .. }) => {
+            let of = if voters_settled { "relays" } else { "the relays from before the last changes" };
+            let detail = format!("it finds no quorum of {of}, so only the anchor confirms its rules");
+            Finding::warning("quorum", "anchor_alone", detail, ON_THE_ANCHOR_ALONE)
         }
         Ok(_) => Finding::good("quorum", "a quorum of relays confirms its rules"),
         Err(error) => {

@@ -139,6 +139,7 @@ fn create(dir: &Path, size: Size) -> Result<(Manifest, Claim)> {
     let members = for_members.chunks(2).enumerate().map(member).collect();
     let mut network = Founded::new(&blueprint(size, listeners), Keys::Fresh)?;
     network.allow_all_mailboxes()?;
+    network.name_anchor(splitmesh_roster::OfficeId(0))?;
 
     save_signers(dir, &network)?;
     let relay = |&n: &u16| {

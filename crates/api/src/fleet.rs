@@ -47,6 +47,7 @@ pub async fn json(api: App) -> Result<Json<Fleet>> {
             disk_full: health.map(|health| health.disk_full),
             disk_failing: health.map(|health| health.disk_failing),
             budget_spent: health.and_then(|health| health.budget_spent),
+            operators_to_spare: health.and_then(|health| health.operators_to_spare),
             silent_s: health.map(|health| now_s.saturating_sub(health.sent_at)),
             trouble: trouble(health, now_s).filter(|_| !office.revoked),
         }
@@ -86,6 +87,9 @@ pub async fn add_metrics(api: &Api, metrics: &mut Metrics) -> Result<()> {
     add("oldest_waiting_seconds", "The longest wait among them.", |health| health.oldest_waiting_s.into());
     add("inbox_messages", "Its messages that were not collected.", |health| health.uncollected);
     add("safe_plan", "1 if it had a safe plan.", |health| health.safe_plan.into());
+    add("operators_to_spare", "How many more operators could fail before its mail stopped.", |health| {
+        health.operators_to_spare.unwrap_or(0).into()
+    });
     add("disk_free_bytes", "Free space on its disk.", |health| health.disk_free_bytes);
     add("disk_full", "1 if it refused new messages for lack of disk.", |health| health.disk_full.into());
     add("disk_failing", "1 if its writes were failing.", |health| health.disk_failing.into());

@@ -43,6 +43,7 @@ pub async fn report(api: Arc<Api>) {
                     health.disk_full,
                     health.disk_failing,
                     health.budget_spent,
+                    health.operators_to_spare,
                 ));
                 if told != signals {
                     (told, pause, due) = (signals, FIRST_PAUSE, Instant::now());
@@ -76,6 +77,7 @@ fn health_of(status: &Status) -> Health {
         disk_full: store.lacks_disk(),
         disk_failing: store.write_error.is_some(),
         budget_spent: Some(status.traffic.budget_spent),
+        operators_to_spare: office.margin.operators,
     }
 }
 

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_node::runtime::{Failure, Peers};
 use splitmesh_protocol::store::Reason;
 use splitmesh_protocol::{Activity, MessageId, Office};
-use splitmesh_roster::{OfficeId, Update};
+use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -165,7 +165,7 @@ async fn ask_all_heard<T: DeserializeOwned>(api: &Api, question: &Question) -> V
 }
 
 /// From each member that answers, what it has beyond that.
-pub async fn roster_updates(api: &Api, holding: Holding) -> Vec<Vec<Update>> {
+pub async fn roster_updates(api: &Api, holding: Holding) -> Vec<fellows::Answer> {
     ask_all_heard(api, &Question::RosterUpdates(holding)).await
 }
 
@@ -252,7 +252,7 @@ async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
                 .ok()
                 .map(Vec::from);
         }
-        Question::RosterUpdates(holding) => postcard::to_stdvec(&holding.lacks(&office.roster())),
+        Question::RosterUpdates(holding) => postcard::to_stdvec(&fellows::answer(api, &holding).await?),
         Question::FetchRoster => postcard::to_stdvec(&fellows::fetch(api).await),
         Question::Listener => postcard::to_stdvec(&(own_id(api), api.listener)),
         Question::Request { method, uri, message } => {

@@ -131,6 +131,21 @@ fn sending_metrics(metrics: &mut Metrics, office: &OfficeStatus) {
     let counters = &office.counters;
     metrics
         .gauge("splitmesh_safe_plan", "1 if the live links allow a safe plan.", u32::from(office.can_send))
+        .gauge(
+            "splitmesh_operators_to_spare",
+            "How many more operators can fail before mail stops.",
+            u32::from(office.margin.operators.unwrap_or(0)),
+        )
+        .gauge(
+            "splitmesh_quorum_in_reach",
+            "1 if the live links allow a safe plan and a quorum.",
+            u32::from(office.margin.operators_without_anchor.is_some()),
+        )
+        .gauge(
+            "splitmesh_anchor_vouches",
+            "1 if relays say that the anchor vouches to them.",
+            u32::from(office.margin.anchor_vouches),
+        )
         .gauge("splitmesh_undelivered_messages", "Messages neither delivered nor failed.", office.undelivered)
         .gauge(
             "splitmesh_oldest_waiting_seconds",

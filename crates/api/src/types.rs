@@ -349,6 +349,7 @@ pub struct FleetOffice {
     pub disk_full: Option<bool>,
     pub disk_failing: Option<bool>,
     pub budget_spent: Option<bool>,
+    pub operators_to_spare: Option<u16>,
     /// Since its last report, by the relays' clocks.
     pub silent_s: Option<u64>,
     pub trouble: Option<Trouble>,

@@ -84,6 +84,9 @@ impl Deployment {
                 network.roster.sign_allowed_mailbox(&network.delegate, &offices, Some(OfficeId(mailbox as u32)))?;
             network.roster.apply_all(&allowed)?;
         }
+        if !offices.is_empty() {
+            network.name_anchor(OfficeId(0))?;
+        }
         Ok(Self { network, offices })
     }
 

@@ -21,6 +21,7 @@ mod processor;
 mod relay;
 mod request;
 mod sockets;
+mod splits;
 mod thief;
 mod users;
 mod world;

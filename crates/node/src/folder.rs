@@ -69,6 +69,10 @@ impl Folder {
         self.path.join("starts")
     }
 
+    pub fn voters_path(&self) -> PathBuf {
+        self.path.join("voters")
+    }
+
     pub fn seat_path(&self) -> PathBuf {
         self.path.join("member.toml")
     }

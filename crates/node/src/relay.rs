@@ -4,6 +4,7 @@ mod exporter;
 mod scheduling;
 mod standing;
 mod starts;
+mod voters;
 
 pub use standing::read_standing;
 
@@ -17,6 +18,7 @@ use standing::StandingFile;
 use starts::Starts;
 use std::path::Path;
 use std::time::SystemTime;
+use voters::VotersFile;
 
 /// Files that links may not take: the node's own, and the connections of one turn, which come before any is evicted.
 const SPARE_FILES: u64 = 96;
@@ -79,6 +81,7 @@ pub fn run_with<T: Transport, R: Relaying>(
     let exporter = settings.metrics.map(|address| Exporter::start(address, links.waker())).transpose()?;
     let mut notices = Notices::new(folder.roster_file()?, node.relay().roster().clone())?;
     let starts = Starts::open(dir, node.relay())?;
+    let voters = VotersFile::open(&folder, node.relay())?;
     let mut standing = StandingFile::start(&folder)?;
     tracing::info!(listen = %settings.listen, slot = %node.relay().slot(), "relay started");
 
@@ -93,6 +96,7 @@ pub fn run_with<T: Transport, R: Relaying>(
         let due = node.machine().advance(now);
         notices.drain(node.machine());
         starts.save(node.relay());
+        voters.save(node.relay());
         standing.note(node.relay().standing(now));
         if let Some(exporter) = &exporter {
             exporter.answer_scrapes(node.relay(), &links, &notices);
@@ -102,7 +106,8 @@ pub fn run_with<T: Transport, R: Relaying>(
     node.before_advance()?;
     notices.drain(node.machine());
     starts.save(node.relay());
-    drop(starts);
+    voters.save(node.relay());
+    drop((starts, voters));
     tracing::info!("relay stopped");
     Ok(())
 }

@@ -66,6 +66,12 @@ pub enum Bug {
     TrainHasOneKey,
     /// A member's commands still count after their conversation has gone to another.
     DeposedOwnerCarriesOn,
+    /// A relay goes by its roster's voters before a quorum of the earlier ones has shown them.
+    NewVotersCountAtOnce,
+    /// A change is called published though the anchor may lack it.
+    PublishedWithoutAnchor,
+    /// An anchor that has started vouches before a quorum has shown its roster.
+    AnchorTrustsItsDisk,
     /// An office takes its rules for the newest, whatever the relays say.
     RulesNeedNoWitness,
 }

@@ -127,6 +127,7 @@ mod tests {
             disk_full: false,
             disk_failing: false,
             budget_spent: Some(false),
+            operators_to_spare: Some(4),
         }
     }
 

@@ -28,7 +28,7 @@ pub mod wire;
 pub use driver::{Activity, OfficeConfig, Task};
 pub use ids::{BadMessageId, Incarnation, MessageId, QueueId, StoreId, Stream, StreamKey};
 pub use job::{Done, HeapScratch, Job, LogName, Scratch, ShareLog, Spilled};
-pub use link_manager::{OperatorStatus, links_per_operator};
+pub use link_manager::{Fellows, Margin, OperatorStatus, links_per_operator};
 pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError, UnsealedAction};
 pub use office::{BytesByPurpose, MailboxStatus, Office, OfficeCounters, OfficeStatus, RoomReporter};
 pub use ranges::Ranges;

@@ -3,6 +3,7 @@
 //! The [`table`] holds each link's state, the [`dialler`] opens and closes them, the [`detector`] finds those that have
 //! died, and [`rates`] measures the access link. This module only passes events among them.
 
+mod anchor;
 mod config;
 mod confirmation;
 mod detector;
@@ -10,6 +11,7 @@ mod dialler;
 mod facade;
 mod fleet;
 mod lateness;
+mod margin;
 mod probation;
 mod queries;
 mod rates;
@@ -20,9 +22,11 @@ mod table;
 #[cfg(test)]
 pub(crate) mod tests;
 
+pub use anchor::Fellows;
 pub(crate) use facade::Delivery;
 pub use fleet::quota as links_per_operator;
 pub(crate) use fleet::{Fleet, find_end, site_number};
+pub use margin::Margin;
 
 use crate::guards::{Guards, Origin};
 use crate::links::Links;
@@ -87,6 +91,7 @@ pub(crate) struct LinkManager {
     reporter: reporter::Reporter,
     survey: survey::Survey,
     confirmation: confirmation::Confirmation,
+    duty: anchor::Duty,
     guards: Guards,
     /// The last word of each relay that has not let this office in since.
     refusals: BTreeMap<Slot, Refusal>,
@@ -119,6 +124,7 @@ impl LinkManager {
             reporter: reporter::Reporter::new(config.downlink_kbit_s, rng.u64(..)),
             survey: Default::default(),
             confirmation: Default::default(),
+            duty: Default::default(),
             guards: Guards::new(identity, seed),
             refusals: BTreeMap::new(),
             changes: Changes::default(),

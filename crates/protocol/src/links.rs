@@ -1,8 +1,10 @@
 //! What offices and relays both do with a link: find out who is on it, and queue for it.
 
+mod anchors;
 mod other_versions;
 mod rate_limit;
 mod ration;
+mod seat;
 mod spacing;
 mod sync;
 mod updates;
@@ -14,13 +16,16 @@ pub(crate) use witnesses::witnesses_asked;
 
 use crate::fair_queue::{FairQueue, Queue, Source};
 use crate::tuning::{LinkTuning, RelayTuning, Tuning};
-use crate::wire::{Frame, FrameError, OutgoingFrame, Refusal, cost_on_link};
+use crate::wire::{Caveats, Frame, FrameError, OutgoingFrame, Refusal, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, UnsealedAction, Warning};
+use anchors::Anchors;
 use ration::Ration;
 use rustc_hash::FxHashMap;
 use spacing::{Meter, Spacer};
 use splitmesh_flow::Slot;
-use splitmesh_roster::{Member, OfficeId, PublicKey, Roster, Update};
+use splitmesh_roster::electorate::Voters;
+use splitmesh_roster::quorum::UNOPPOSED;
+use splitmesh_roster::{Edition, Member, OfficeId, PublicKey, Roster, Update};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +65,14 @@ pub(crate) struct LinkCounters {
     pub refused: u64,
 }
 
+/// What an office tells the relays that ask it as their anchor.
+#[derive(Default)]
+pub(crate) struct OwnWord {
+    pub vouches_until: Time,
+    /// What all its members hold.
+    pub holds: Option<Edition>,
+}
+
 pub(crate) struct Links {
     own_key: PublicKey,
     /// What the roster says of that key. The driver asks in every turn.
@@ -83,6 +96,8 @@ pub(crate) struct Links {
     /// What this office has asked of its relays.
     spacing_ms: u8,
     witnesses: Witnesses,
+    anchors: Anchors,
+    pub own_word: OwnWord,
     /// The answers to syncs that have more pages.
     answers: BTreeMap<LinkId, Answer>,
     /// All the bytes of updates that were new when they came.
@@ -100,7 +115,11 @@ pub(crate) struct Links {
 
 impl Links {
     pub fn new(own_key: PublicKey, roster: Roster, tuning: Arc<Tuning>) -> Self {
+        let mut anchors = Anchors::default();
+        anchors.follow(&roster);
         Self {
+            anchors,
+            own_word: OwnWord::default(),
             witnesses: Witnesses::new(roster.member(&own_key), &roster, &tuning.relay),
             own: roster.member(&own_key),
             own_key,
@@ -153,13 +172,25 @@ impl Links {
 
     /// For a relay, in each round. It asks all its witnesses again if it has lost one, or any have lost votes.
     pub fn review_witnesses(&mut self, now: Time, has_lost_one: bool) {
-        self.witnesses.review(now, has_lost_one);
+        self.witnesses.review(now, &self.roster, has_lost_one);
     }
 
-    /// For a relay: how many of its operator's relays it is in touch with, and how many have shown its lists. It
-    /// counts in both.
-    pub fn set_side(&mut self, relays: usize, showing: usize) {
-        self.witnesses.set_side(&self.roster, relays, showing);
+    /// For a relay: the indices of the others of its operator that it is in touch with.
+    pub fn set_side(&mut self, in_touch: BTreeSet<u16>) {
+        self.witnesses.set_side(&self.roster, in_touch);
+    }
+
+    pub fn restore_voters(&mut self, voters: Voters) {
+        self.witnesses.restore_voters(&self.roster, voters);
+    }
+
+    pub fn poll_voters(&mut self) -> Option<Voters> {
+        self.witnesses.poll_voters()
+    }
+
+    /// By its witnesses or, at a relay, by the anchor.
+    pub fn rules_are_confirmed(&self, now: Time) -> bool {
+        self.witnesses.confirm_rules(now) || self.anchors.vouch(now)
     }
 
     pub fn is_up(&self, link: LinkId) -> bool {
@@ -424,22 +455,48 @@ impl Links {
     fn send_pong(&mut self, now: Time, link: LinkId) {
         let clock_ms = self.wall_clock.map(|(then, clock)| (clock + now.saturating_sub(then)).as_millis() as u64);
         let (roster_digest, edition) = (self.roster.digest(), self.roster.edition());
-        let is_unconfirmed = (!self.witnesses.confirm_rules(now)).then_some(true);
-        let (votes_left, votes_showing) = (self.witnesses.own_votes_left(), self.witnesses.own_votes_showing());
+        let (is_confirmed, leads, caveats) = match self.witnesses.seat() {
+            Some(seat) => {
+                let caveats = Caveats {
+                    is_unsettled: !seat.is_settled(),
+                    is_new: seat.is_new(),
+                    anchor_may_lack_rules: self.anchor_may_lack_rules(),
+                    is_anchor_away: !self.anchors.is_empty() && !self.has_anchor_at_hand(),
+                };
+                (self.rules_are_confirmed(now), [seat.lead, seat.lead_showing], caveats)
+            }
+            None => {
+                let caveats =
+                    Caveats { anchor_may_lack_rules: self.own_word.holds != Some(edition), ..Caveats::default() };
+                (now < self.own_word.vouches_until, [UNOPPOSED; 2], caveats)
+            }
+        };
+        let [lead, lead_showing] = leads.map(|lead| (lead != UNOPPOSED).then_some(lead));
+        let (is_unconfirmed, caveats) =
+            ((!is_confirmed).then_some(true), (caveats != Caveats::default()).then_some(caveats));
         self.send_upkeep(
             link,
-            &Frame::Pong { roster_digest, clock_ms, edition, is_unconfirmed, votes_left, votes_showing },
+            &Frame::Pong { roster_digest, clock_ms, edition, is_unconfirmed, lead, lead_showing, caveats },
         );
     }
 
     fn on_pong(&mut self, now: Time, link: LinkId, member: Member, shown: Shown, testimony: Testimony) {
         // Its pong may have waited out a cut, so it tells only how things stood when the ping left.
         let pinged_at = self.table.get_mut(&link).and_then(|state| state.pinged_at.take());
-        if let Member::Relay(slot) = member {
-            self.witnesses.note(now, &self.roster, slot, shown, pinged_at.map(|at| (testimony, at)));
+        let claims_newer_rules = !self.roster.covers(testimony.edition);
+        match member {
+            Member::Relay(slot) => {
+                self.witnesses.note(now, &self.roster, slot, shown, pinged_at.map(|at| (testimony, at)))
+            }
+            Member::Office(office) => {
+                let vouched_at = pinged_at.filter(|_| testimony.is_confirmed && !claims_newer_rules);
+                let holds = Some(testimony.edition)
+                    .filter(|edition| !shown.caveats.anchor_may_lack_rules && *edition == self.roster.edition());
+                self.anchors.note(office, link, vouched_at.map(|at| at + self.tuning.relay.anchor_life()), holds);
+            }
         }
-        if shown.digest != self.roster.digest() {
-            let claims_newer_rules = !self.roster.covers(testimony.edition);
+        // Every relay asks the anchor at once, and they have each other to learn the rest from.
+        if shown.digest != self.roster.digest() && (claims_newer_rules || matches!(member, Member::Relay(_))) {
             self.sync(now, link, member, Some(shown.digest), claims_newer_rules);
         }
     }
@@ -480,15 +537,12 @@ impl Links {
             }
             (Some(member), Frame::NextPage) => self.send_next_page(now, link, member),
             (Some(member), frame) => {
-                if let Frame::Pong { roster_digest, edition, is_unconfirmed, votes_left, votes_showing, .. } = frame {
+                if let Frame::Pong { roster_digest, edition, is_unconfirmed, lead, lead_showing, caveats, .. } = frame {
                     let testimony = Testimony { edition, is_confirmed: is_unconfirmed != Some(true) };
-                    self.on_pong(
-                        now,
-                        link,
-                        member,
-                        Shown { digest: roster_digest, votes_left, votes_showing },
-                        testimony,
-                    );
+                    let [lead, lead_showing] = [lead, lead_showing].map(|lead| lead.unwrap_or(UNOPPOSED));
+                    let shown =
+                        Shown { digest: roster_digest, lead, lead_showing, caveats: caveats.unwrap_or_default() };
+                    self.on_pong(now, link, member, shown, testimony);
                 }
                 self.weigh_refusal(now, member, &frame);
                 return Some((member, frame));

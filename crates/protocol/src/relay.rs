@@ -15,7 +15,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_roster::{Applied, Identity, Member, OfficeId, PublicKey, Roster, Signer, Update};
+use splitmesh_roster::electorate::Voters;
+use splitmesh_roster::{Applied, Identity, Member, OfficeId, PublicKey, Roster, Update};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +41,10 @@ pub struct RelayStats {
 pub struct RelayStanding {
     /// Until then it confirms nothing to offices.
     pub rules_confirmed: bool,
+    /// Without one, only the anchor can confirm them.
+    pub has_quorum: bool,
+    /// A quorum of the earlier voters has shown its roster's.
+    pub voters_settled: bool,
     /// The others turn it away, or its own roster has dropped it.
     pub is_refused: bool,
 }
@@ -54,8 +59,6 @@ struct Neighbour {
     tried_at: Time,
     pinged: Option<(LinkId, Time)>,
     answered_at: Time,
-    /// Of the roster in its last pong.
-    digest: u64,
 }
 
 impl Neighbour {
@@ -81,6 +84,8 @@ pub struct Relay {
     in_doubt_since: Option<Time>,
     /// Its start, or the last change to a list or the charter.
     lists_changed_at: Time,
+    /// The roster's, at that time.
+    digest: u64,
     /// One has closed its link since the last round.
     has_lost_a_witness: bool,
     rng: fastrand::Rng,
@@ -105,6 +110,7 @@ impl Relay {
         };
         Ok(Self {
             slot,
+            digest: roster.digest(),
             links: Links::new(identity.public(), roster, tuning),
             offices: Offices::default(),
             neighbours: BTreeMap::new(),
@@ -139,6 +145,16 @@ impl Relay {
         Some((office, self.offices.last_served[&office]))
     }
 
+    /// What [`Self::poll_voters`] last gave in an earlier run. Call before any link is up.
+    pub fn restore_voters(&mut self, voters: Voters) {
+        self.links.restore_voters(voters);
+    }
+
+    /// To be saved, since no roster says which voters were settled. An older save only makes the relay ask for more.
+    pub fn poll_voters(&mut self) -> Option<Voters> {
+        self.links.poll_voters()
+    }
+
     pub fn slot(&self) -> Slot {
         self.slot
     }
@@ -149,7 +165,9 @@ impl Relay {
 
     pub fn standing(&self, now: Time) -> RelayStanding {
         RelayStanding {
-            rules_confirmed: self.links.witnesses().confirm_rules(now),
+            rules_confirmed: self.links.rules_are_confirmed(now),
+            has_quorum: self.links.witnesses().confirm_rules(now),
+            voters_settled: !self.links.witnesses().is_unsettled(),
             is_refused: self.links.is_refused(),
         }
     }
@@ -193,6 +211,7 @@ impl Relay {
             }
             (Member::Office(office), hello @ Frame::Hello { .. }) => {
                 self.offices.on_hello(now, &mut self.links, office, link, &hello);
+                self.links.ask_anchor(now, office, link, false);
             }
             (Member::Office(office), frame @ Frame::Twin { .. }) => {
                 self.offices.pass_to_twins(&mut self.links, office, link, &frame);
@@ -202,15 +221,14 @@ impl Relay {
                     self.links.drop_queued_on(link, |frame| is_muted_by(target, frame));
                 }
             }
-            (Member::Relay(slot), Frame::Pong { roster_digest, .. }) => {
+            (Member::Relay(slot), Frame::Pong { .. }) => {
                 let neighbour = self.neighbours.entry(slot).or_default();
                 (neighbour.pinged, neighbour.failures, neighbour.answered_at) = (None, 0, now);
-                neighbour.digest = roster_digest;
                 if slot.operator == self.slot.operator {
                     self.count_side(now);
                 }
             }
-            (_, Frame::Refused(_)) => {}
+            (_, Frame::Refused(_) | Frame::Pong { .. }) => {}
             _ => self.links.counters.malformed += 1,
         }
     }
@@ -273,9 +291,10 @@ impl Relay {
                 }
                 LinkEvent::Down(link, member) => self.on_down(now, link, member),
                 LinkEvent::RosterChanged(update, from) => {
-                    if !matches!(update.signer(), Signer::Office(_)) {
-                        self.lists_changed_at = now;
+                    if !self.roster().has_same_lists(self.digest) {
+                        (self.lists_changed_at, self.digest) = (now, self.roster().digest());
                         self.count_side(now);
+                        self.ask_anchors(now);
                         self.hurry_while_lists_are_unshown(now);
                     }
                     self.spread(update, from);
@@ -374,6 +393,20 @@ impl Relay {
         self.keep_in_touch(now, misses_own || misses_witness);
         self.links.review_witnesses(now, has_lost_a_witness);
         self.ask_witnesses(now);
+        self.ask_anchors(now);
+    }
+
+    /// It asks while its doubt is still young, so that mail does not pause when the quorum goes.
+    fn ask_anchors(&mut self, now: Time) {
+        let lacks_quorum = self.in_doubt_since.is_some_and(|since| now >= since + self.links.tuning().upkeep_pause / 4)
+            || !self.links.witnesses().confirm_rules(now + self.links.tuning().upkeep_pause);
+        for anchor in Vec::from_iter(self.roster().acting_anchors()) {
+            self.offices.links_of(anchor).for_each(|link| self.links.ask_anchor(now, anchor, link, lacks_quorum));
+        }
+    }
+
+    fn lacks_votes_showing(&self) -> bool {
+        self.links.witnesses().seat().is_some_and(|seat| seat.lacks_votes(seat.lead_showing) || seat.is_new())
     }
 
     fn count_side(&mut self, now: Time) {
@@ -383,14 +416,12 @@ impl Relay {
                 && [neighbour.dialled, neighbour.accepted].into_iter().flatten().any(|link| self.links.is_up(link))
                 && neighbour.pinged.is_none_or(|(_, at)| now < at + patience)
         };
-        let side = || self.neighbours.iter().filter(is_in_touch);
-        let showing = side().filter(|(_, neighbour)| self.roster().has_same_lists(neighbour.digest)).count();
-        self.links.set_side(1 + side().count(), 1 + showing);
+        self.links.set_side(self.neighbours.iter().filter(is_in_touch).map(|(slot, _)| slot.index).collect());
     }
 
     /// A publisher may be waiting for this relay's word.
     fn hurry_while_lists_are_unshown(&mut self, now: Time) {
-        if self.links.witnesses().own_votes_showing().is_some() {
+        if self.lacks_votes_showing() || self.links.witnesses().is_unsettled() || self.links.anchor_may_lack_rules() {
             let pause = (now - self.lists_changed_at).max(self.links.link_tuning().retry.shortest);
             self.next_upkeep = self.next_upkeep.min(now + pause);
         }
@@ -402,8 +433,10 @@ impl Relay {
         self.count_side(now);
         let mut linked = self.linked(true);
         linked.retain(|(slot, _)| self.neighbours[slot].pinged.is_none());
-        if self.links.witnesses().own_votes_showing().is_some() && !may_be_cut {
-            let shows_lists = |slot: &Slot| self.roster().has_same_lists(self.neighbours[slot].digest);
+        if self.lacks_votes_showing() && !may_be_cut {
+            let seat = self.links.witnesses().seat();
+            let shows_lists =
+                |slot: &Slot| seat.is_some_and(|seat| seat.has_sibling_shown_lists(self.roster(), slot.index));
             linked.sort_by_key(|(slot, _)| shows_lists(slot));
             linked.truncate(1 + linked.partition_point(|(slot, _)| !shows_lists(slot)));
         } else if !may_be_cut {
@@ -414,8 +447,8 @@ impl Relay {
 
         // The lower slot of a pair dials, unless this one has waited a round for that and lacks votes.
         let own = self.slot;
-        let (first, longest_pause) = if self.links.witnesses().own_votes_left().is_some() && !self.neighbours.is_empty()
-        {
+        let lacks_votes = self.links.witnesses().seat().is_some_and(|seat| seat.lacks_votes(seat.lead));
+        let (first, longest_pause) = if lacks_votes && !self.neighbours.is_empty() {
             (0, self.links.tuning().upkeep_pause)
         } else {
             (own.index + 1, self.links.link_tuning().retry.longest)
@@ -448,13 +481,15 @@ impl Relay {
         // Where doubt lasts, a link that brings no answer casts no vote.
         let unanswered_since =
             self.in_doubt_since.filter(|since| now >= *since + upkeep_pause).map(|_| now - upkeep_pause / 2);
-        let may_vote =
-            |slot: &Slot| unanswered_since.zip(self.neighbours[slot].pinged).is_none_or(|(since, (_, at))| at > since);
+        let may_vote = |slot: &Slot| {
+            self.links.witnesses().may_vote(*slot)
+                && unanswered_since.zip(self.neighbours[slot].pinged).is_none_or(|(since, (_, at))| at > since)
+        };
         let mut uncast = self.links.witnesses().quorum().uncast(linked.iter().map(|(slot, _)| *slot).filter(may_vote));
 
         linked.retain(|(slot, _)| self.neighbours[slot].pinged.is_none());
         linked.sort_by_key(|(slot, _)| self.neighbours[slot].answered_at);
-        linked.truncate(if is_in_doubt { usize::MAX } else { 2 });
+        linked.truncate(if is_in_doubt || self.links.witnesses().is_unsettled() { usize::MAX } else { 2 });
         linked.into_iter().for_each(|(slot, _)| self.ping(now, slot));
 
         uncast.remove(&self.slot.operator);

@@ -40,6 +40,8 @@ impl Roster {
             voids_held: Arc::default(),
             cards: Claims::new(),
             profiles: Claims::new(),
+            anchors: Vec::new(),
+            attestation: None,
             contested: BTreeSet::new(),
             digest: 0,
         };
@@ -47,6 +49,7 @@ impl Roster {
             roster.check_fit(update).map_err(|_| Error::Damaged("an entry has no place under its charter"))?;
             roster.admit(update);
         }
+        roster.find_anchors();
         roster.settle(roster.keys_listed_twice());
         Ok(roster)
     }
@@ -56,6 +59,9 @@ impl Roster {
         let applied = self.judge(update)?;
         if applied == Applied::New {
             let changed = self.admit(update);
+            if matches!(update.kind, Kind::Roles(_)) || update.signer() == Signer::Root {
+                self.find_anchors();
+            }
             self.settle(match &update.kind {
                 Kind::Relays(delta) => self.keys_of(OperatorId(delta.body.list), changed),
                 _ if update.signer() == Signer::Root => self.keys_listed_twice(),
@@ -94,6 +100,7 @@ impl Roster {
             Kind::Page(page) => self.pins_of(page.list, page.epoch)?.judge_page(page),
             Kind::Closing(it) => self.pins_of(it.body.list, it.body.epoch)?.judge_closing(it, self.network),
             Kind::HeldBack(_) | Kind::Origin(_) => Ok(Applied::Known),
+            Kind::Attestation(signed) => self.judge_attestation(signed),
         }?;
         if applied == Applied::New {
             require!(update.fits(), "an update takes at most {MAX_UPDATE} bytes");
@@ -189,7 +196,7 @@ impl Roster {
             Kind::Card(signed) => signed.body.content.validate(),
             Kind::Profile(signed) => signed.body.content.validate(),
             Kind::Page(page) => self.check_page(page),
-            Kind::Closing(_) | Kind::HeldBack(_) | Kind::Origin(_) => Ok(()),
+            Kind::Closing(_) | Kind::HeldBack(_) | Kind::Origin(_) | Kind::Attestation(_) => Ok(()),
         }
     }
 
@@ -242,6 +249,7 @@ impl Roster {
             Kind::Profile(profile) => self.profiles.insert(profile, &self.offices.view),
             Kind::Page(page) => self.change_pins(page.list, |pins| pins.insert_page(page)),
             Kind::Closing(closing) => self.change_pins(closing.body.list, |pins| pins.insert_closing(closing)),
+            Kind::Attestation(signed) => self.attestation = Some(signed.clone()),
             Kind::Relays(_) | Kind::HeldBack(_) | Kind::Origin(_) => {}
         }
         Vec::new()
@@ -279,6 +287,7 @@ impl Roster {
         if charter.delegate.epoch == charter.version {
             Arc::make_mut(&mut self.offices).appoint(charter.version);
             Arc::make_mut(&mut self.roles).appoint(charter.version);
+            self.attestation = None;
         }
         for pin in &charter.terms.pins {
             Arc::make_mut(&mut self.pins).entry(pin.list).or_default();
@@ -311,7 +320,9 @@ impl Roster {
         self.remember_edition();
         let relays: Vec<_> = self.relays.iter().map(|list| list.digest()).collect();
         let statements = (relays, self.offices.digest(), self.roles.digest());
-        let lists = (self.network, self.charters.len(), statements, self.progress_of_pins());
+        // An anchor's claim counts with the lists, so that whoever publishes a change knows whom to wait for.
+        let voting = (Vec::from_iter(self.acting_anchors()), self.attestation_rank());
+        let lists = (self.network, self.charters.len(), statements, self.progress_of_pins(), voting);
         let claims = self.cards.sum() ^ self.profiles.sum();
         self.digest = short_hash(blake3::hash(&encode(&lists)).into()) & !CLAIM_BITS | claims & CLAIM_BITS;
     }

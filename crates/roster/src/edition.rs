@@ -9,7 +9,7 @@ use std::sync::Arc;
 const EDITIONS_REMEMBERED: usize = 256;
 
 /// A few bytes from which another node can tell whether it lacks a charter or a revocation. They are unsigned.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, serde::Serialize, serde::Deserialize)]
 pub struct Edition {
     #[n(0)]
     pub charter: u32,

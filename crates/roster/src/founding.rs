@@ -189,6 +189,11 @@ impl Founded {
         updates.into_iter().map(|update| self.applied(update)).collect()
     }
 
+    pub fn name_anchor(&mut self, office: OfficeId) -> Result<Vec<Update>, Error> {
+        let updates = self.roster.sign_anchor(&self.delegate, office, false)?;
+        updates.into_iter().map(|update| self.applied(update)).collect()
+    }
+
     pub fn revoke(&mut self, office: OfficeId) -> Result<Update, Error> {
         self.set_office(office, OfficeEntry { revoked: true, ..self.office(office)?.clone() })
     }

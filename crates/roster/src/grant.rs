@@ -1,5 +1,6 @@
 //! What a retired key has given outside the pin. It may have signed that after its retirement, so a person decides.
 
+use crate::anchor::{ANCHOR, FORMER_ANCHOR};
 use crate::granting::OBSERVER;
 use crate::identity::encode;
 use crate::item::{Item, Standing, Trust};
@@ -95,7 +96,12 @@ impl Roster {
         let mailbox = ((bits >> MAILBOX_SHIFT) as u32).checked_sub(1).map(office);
         let mailbox_key = mailbox.as_ref().map(|it| it.key);
         let mut roles = Vec::from_iter(mailbox.map(|it| format!("its mail may be held by {:?} ({})", it.name, it.key)));
-        let named = [(OBSERVER, "observer"), (SERVES_ALL, "mailbox for all")];
+        let named = [
+            (OBSERVER, "observer"),
+            (SERVES_ALL, "mailbox for all"),
+            (ANCHOR, "anchor"),
+            (FORMER_ANCHOR, "former anchor"),
+        ];
         roles.extend(named.into_iter().filter(|(bit, _)| bits & bit != 0).map(|(_, role)| role.into()));
         let OfficeEntry { name, key, .. } = office(place);
         let digest = digest(place, (bits, key, mailbox_key));

@@ -26,7 +26,7 @@ impl Roster {
     pub fn sign_observer(&self, delegate: &Identity, office: OfficeId, observes: bool) -> Result<Vec<Update>, Error> {
         let has_room = self.named_observers().filter(|id| *id != office).count() < MAX_OBSERVERS;
         require!(has_room || !observes, "a network has at most {MAX_OBSERVERS} observers");
-        self.change_roles(delegate, &[office], |bits| if observes { bits | OBSERVER } else { bits & !OBSERVER })
+        self.change_roles(delegate, &[office], |_, bits| if observes { bits | OBSERVER } else { bits & !OBSERVER })
     }
 
     /// All its roles, for comparing.
@@ -38,12 +38,12 @@ impl Roster {
         &self,
         delegate: &Identity,
         offices: &[OfficeId],
-        change: impl Fn(u64) -> u64,
+        change: impl Fn(OfficeId, u64) -> u64,
     ) -> Result<Vec<Update>, Error> {
         let mut changed = BTreeMap::new();
         for office in offices {
             require!(self.office(*office).is_some(), "there is no office {}", office.0);
-            let old = self.role_bits(*office);
+            let (old, change) = (self.role_bits(*office), |bits| change(*office, bits));
             // A role that only a retired key has given must not come with the take-over.
             let waiting = self.roles.standing(office.0, Reading::Adopted).item.map_or(0, |roles| roles.0);
             let is_change = change(old) != old || change(waiting) != waiting;

@@ -6,12 +6,15 @@
 //!
 //! Nothing here reads a clock, and only [`file`] and [`OwnFile`] touch a disk.
 
+mod anchor;
 mod applied;
 mod apply;
+mod attestation;
 mod charter;
 mod claims;
 mod delta;
 mod edition;
+pub mod electorate;
 mod entry;
 mod error;
 pub mod file;

@@ -44,7 +44,7 @@ impl Roster {
             require!(!offices.contains(&mailbox), "an office cannot be its own mailbox");
         }
         let allowed = mailbox.map_or(0, |mailbox| u64::from(mailbox.0) + 1) << MAILBOX_SHIFT;
-        self.change_roles(delegate, offices, |bits| bits & ((1 << MAILBOX_SHIFT) - 1) | allowed)
+        self.change_roles(delegate, offices, |_, bits| bits & ((1 << MAILBOX_SHIFT) - 1) | allowed)
     }
 
     /// Allows these mailboxes to serve every office that names them, or ends that.
@@ -54,6 +54,6 @@ impl Roster {
         mailboxes: &[OfficeId],
         may: bool,
     ) -> Result<Vec<Update>, Error> {
-        self.change_roles(delegate, mailboxes, |bits| if may { bits | SERVES_ALL } else { bits & !SERVES_ALL })
+        self.change_roles(delegate, mailboxes, |_, bits| if may { bits | SERVES_ALL } else { bits & !SERVES_ALL })
     }
 }

@@ -42,6 +42,9 @@ pub(crate) struct Profile {
     /// The office has had more members since this, and since all before it.
     #[n(3)]
     pub outgrown: Option<LoneSpell>,
+    /// It may vouch to relays as the anchor.
+    #[n(4)]
+    pub acts_as_anchor: Option<bool>,
 }
 
 /// A time in which an office's group had one member.

@@ -7,54 +7,93 @@ use crate::Roster;
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::BTreeMap;
 
+/// By how many an operator's relays on one side outnumber its others.
+pub type Lead = i16;
+/// The side has all the operator's votes, however many those are.
+pub const UNOPPOSED: Lead = Lead::MAX;
+
+/// The least and the most that a figure has been while the fleet changed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bounds {
+    pub least: usize,
+    pub most: usize,
+}
+
+impl Bounds {
+    fn exactly(value: usize) -> Self {
+        Self { least: value, most: value }
+    }
+}
+
+/// A quorum of one fleet, or of every fleet within some bounds at once.
 #[derive(Clone, Debug)]
 pub struct Quorum {
-    sizes: BTreeMap<OperatorId, usize>,
-    most_votes: usize,
-    needed: usize,
+    sizes: BTreeMap<OperatorId, Bounds>,
+    /// The votes of an operator that has at least as many relays.
+    full_votes: Bounds,
+    jammers: usize,
 }
 
 impl Quorum {
-    /// With the fewest votes, and so the fewest links, that leave a quorum despite the jammers and one operator's outage.
-    /// Where no number does, the two largest are not allowed for beyond the third: their outage leaves no safe plan either,
-    /// and one more relay elsewhere must not make the number jump.
     pub fn of(roster: &Roster) -> Self {
-        let (sizes, jammers) =
-            (tally(roster.relays().map(|(slot, _)| slot)), usize::from(roster.rules().policy.jammers));
-        let mut ranked: Vec<usize> = sizes.values().copied().collect();
-        ranked.sort_unstable();
-        let second_largest = ranked.iter().rev().nth(1).copied().unwrap_or(1);
-        let third_largest = ranked.iter().rev().nth(2).copied().unwrap_or(0);
-        let total = |most: usize| ranked.iter().map(|size| most.min(*size)).sum::<usize>();
-        let needed = |most: usize| (total(most) + jammers) / 2 + 1;
-        let suffices = |&most: &usize| total(most) >= needed(most) + most.min(third_largest) + jammers;
-        let most = (1..second_largest).find(suffices).unwrap_or(second_largest);
-        Self { sizes, most_votes: most, needed: needed(most).min(total(most)) }
+        let sizes = tally(roster.relays().map(|(slot, _)| slot));
+        let jammers = Bounds::exactly(roster.rules().policy.jammers.into());
+        Self::within(sizes.into_iter().map(|(id, size)| (id, Bounds::exactly(size))).collect(), jammers)
     }
 
-    fn size_of(&self, operator: OperatorId) -> usize {
-        self.sizes.get(&operator).copied().unwrap_or(0)
+    pub(crate) fn within(sizes: BTreeMap<OperatorId, Bounds>, jammers: Bounds) -> Self {
+        let (small, large): (Vec<_>, Vec<_>) = sizes.values().map(|size| (size.least, size.most)).unzip();
+        let full_votes = Bounds {
+            least: fewest_votes(&large, nth_largest(&small, 2), jammers.least, nth_largest(&small, 1)),
+            most: fewest_votes(&small, nth_largest(&large, 2), jammers.most, nth_largest(&large, 1)),
+        };
+        Self { sizes, full_votes, jammers: jammers.most }
     }
 
     pub fn votes_of(&self, operator: OperatorId) -> usize {
-        self.size_of(operator).min(self.most_votes)
+        self.sizes.get(&operator).map_or(0, |size| size.most.min(self.full_votes.most))
     }
 
-    /// The operator's votes on a side that has so many of its relays. They change hands around the middle, one for each
-    /// relay, so a jammer adds or takes away at most one.
-    pub fn votes_on_side(&self, operator: OperatorId, relays: usize) -> usize {
-        let votes = self.votes_of(operator);
-        relays.saturating_sub((self.size_of(operator) - votes).div_ceil(2)).min(votes)
+    pub fn votes_on_side(&self, operator: OperatorId, lead: Lead) -> usize {
+        share_of(self.votes_of(operator), lead)
     }
 
-    /// Whether these relays make one, each with the votes that it says its side has. `n` votes need the word of `n`.
-    pub fn is_met_by(&self, relays: impl IntoIterator<Item = (OperatorId, usize)>) -> bool {
+    pub fn has_all_votes(&self, operator: OperatorId, lead: Lead) -> bool {
+        self.votes_on_side(operator, lead) == self.votes_of(operator)
+    }
+
+    pub fn relays_outside_largest(&self) -> usize {
+        let sizes = || self.sizes.values().map(|size| size.least);
+        sizes().sum::<usize>() - sizes().max().unwrap_or(0)
+    }
+
+    /// Whether these relays make one, each with the lead that it says its side has. `n` votes need the word of `n`.
+    pub fn is_met_by(&self, relays: impl IntoIterator<Item = (OperatorId, Lead)>) -> bool {
+        self.wins_by_more_than(self.jammers as isize, relays)
+    }
+
+    pub fn is_unanimous(&self, relays: impl IntoIterator<Item = (OperatorId, Lead)>) -> bool {
+        self.wins_by_more_than(isize::MAX, relays)
+    }
+
+    /// A side that has every vote always wins.
+    fn wins_by_more_than(&self, margin: isize, relays: impl IntoIterator<Item = (OperatorId, Lead)>) -> bool {
         let mut claims = Vec::from_iter(relays);
-        claims.sort_unstable_by(|a, b| b.cmp(a));
-        let cast = |claims: &[(OperatorId, usize)]| {
-            claims.iter().zip(1..=self.votes_of(claims[0].0)).filter(|((_, votes), nth)| votes >= nth).count()
-        };
-        claims.chunk_by(|a, b| a.0 == b.0).map(cast).sum::<usize>() >= self.needed
+        claims.sort_unstable_by_key(|(operator, lead)| (*operator, std::cmp::Reverse(*lead)));
+        (self.full_votes.least..=self.full_votes.most).all(|full| {
+            let (mut balance, mut has_all) = (0, true);
+            for (id, size) in &self.sizes {
+                let own = &claims[claims.partition_point(|it| it.0 < *id)..claims.partition_point(|it| it.0 <= *id)];
+                let balance_with = |votes: usize| {
+                    let cast =
+                        own.iter().zip(1..).take_while(|((_, lead), nth)| share_of(votes, *lead) >= *nth).count();
+                    has_all &= cast == votes;
+                    2 * cast as isize - votes as isize
+                };
+                balance += (size.least.min(full)..=size.most.min(full)).map(balance_with).min().unwrap_or(0);
+            }
+            has_all || balance > margin
+        })
     }
 
     /// The operators that have more votes than these relays cast, each with how many more.
@@ -66,14 +105,36 @@ impl Quorum {
     }
 }
 
-/// Why a node without a quorum refuses what [`may_make_second_quorum`].
-pub const SECOND_QUORUM: &str = "this roster removes an operator or a relay, and no quorum of relays confirms that folder. If they are \
-    only cut off, offices on their side would go on under the old rules, and write to revoked keys. Use a running office that is \
-    confirmed: other nodes then fetch the change by themselves. Or, once the removal is published or the removed relays are stopped, \
-    run `splitmesh roster update --removed-are-stopped`";
+/// Votes change hands around the middle, one for each relay, so a jammer adds or takes away at most one.
+fn share_of(votes: usize, lead: Lead) -> usize {
+    (votes.saturating_add_signed(lead.into()) / 2).min(votes)
+}
 
-/// A side that has no quorum could make one by removing the other side's relays, which would keep their own. A node that
-/// was away for so long that it knows no relay is on neither side, and can catch up only from a file.
+/// The fewest votes, and so the fewest links, that leave a quorum despite the jammers and an outage of the third largest
+/// operator. Where one of the two largest counts for more, its outage leaves no safe plan either.
+fn fewest_votes(sizes: &[usize], third_largest: usize, jammers: usize, second_largest: usize) -> usize {
+    let suffices = |&full: &usize| {
+        let total: usize = sizes.iter().map(|size| full.min(*size)).sum();
+        total > (total + jammers) / 2 + full.min(third_largest) + jammers
+    };
+    (1..second_largest).find(suffices).unwrap_or(second_largest.max(1))
+}
+
+/// From 0.
+fn nth_largest(sizes: &[usize], nth: usize) -> usize {
+    let mut ranked = sizes.to_vec();
+    ranked.sort_unstable();
+    ranked.into_iter().nth_back(nth).unwrap_or(0)
+}
+
+/// Why a node without a quorum refuses what [`may_make_second_quorum`].
+pub const SECOND_QUORUM: &str = "this roster removes an operator or a relay, and no quorum of relays confirms that folder. A removal \
+    brings no quorum back, and relays that are only cut off could no longer do so. Use a running office that is confirmed: other nodes then \
+    fetch the change by themselves. Or, once the removal is published or the removed relays are stopped, run `splitmesh roster update \
+    --removed-are-stopped`, and `splitmesh delegate attest-stopped` if no quorum is left";
+
+/// Whether it removes relays that a quorum may yet need. A node that was away for so long that it knows no relay is on
+/// neither side of a split, and can catch up only from a file.
 pub fn may_make_second_quorum(before: &Roster, after: &Roster) -> bool {
     let kept = before.relays().filter(|(slot, relay)| after.relay(*slot) == Some(*relay));
     before.relays().any(|(slot, _)| after.relay(slot).is_none())

@@ -1,5 +1,6 @@
 //! The roster, and the questions that it answers.
 
+use crate::attestation::SignedAttestation;
 use crate::claims::Claims;
 use crate::delta::ListId;
 use crate::item::Trust;
@@ -40,6 +41,10 @@ pub struct Roster {
     pub(crate) voids_held: Arc<VecDeque<u64>>,
     pub(crate) cards: Claims<Card>,
     pub(crate) profiles: Claims<EncodedProfile>,
+    /// The offices that have either of an anchor's roles. It follows from `roles`.
+    pub(crate) anchors: Vec<OfficeId>,
+    /// The latest by the delegate's present key.
+    pub(crate) attestation: Option<SignedAttestation>,
     pub(crate) contested: BTreeSet<PublicKey>,
     pub(crate) digest: u64,
 }

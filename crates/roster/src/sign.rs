@@ -46,7 +46,7 @@ impl Roster {
         self.sign_profile(identity, |profile| profile.mailbox = mailbox)
     }
 
-    fn sign_profile(&self, identity: &Identity, change: impl FnOnce(&mut Profile)) -> Result<Update, Error> {
+    pub(crate) fn sign_profile(&self, identity: &Identity, change: impl FnOnce(&mut Profile)) -> Result<Update, Error> {
         let held = self.offices.view.with_key(identity.public()).and_then(|office| self.profiles.get(OfficeId(office)));
         let mut profile = held.map(|held| held.view.clone()).unwrap_or_default();
         change(&mut profile);

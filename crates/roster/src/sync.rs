@@ -1,5 +1,6 @@
 //! Finding what another copy of the roster lacks.
 
+use crate::attestation::Attestation;
 use crate::claims::Buckets;
 use crate::delta::ListId;
 use crate::layer::Summary;
@@ -24,6 +25,7 @@ pub struct Versions {
     roles: Summaries,
     relays: Vec<Summaries>,
     pins: BTreeMap<ListId, Progress>,
+    attestation: Option<Attestation>,
     /// `None` if claims are not to be compared.
     claims: Option<Buckets>,
 }
@@ -35,6 +37,7 @@ impl Default for Versions {
             offices: Summaries::new(),
             roles: Summaries::new(),
             pins: BTreeMap::new(),
+            attestation: None,
             relays: Vec::new(),
             claims: Some(Buckets::new()),
         }
@@ -63,6 +66,7 @@ impl Roster {
             roles: self.roles.summaries(),
             relays: self.relays.iter().map(|list| list.summaries()).collect(),
             pins: self.progress_of_pins(),
+            attestation: self.attestation_rank(),
             claims: claims.then(|| self.buckets()),
         }
     }
@@ -101,6 +105,8 @@ impl Roster {
             self.pins.iter().flat_map(|(list, pins)| pins.lacked_by(theirs.pins.get(list).unwrap_or(&no_progress)));
         let claims = theirs.claims.iter().flat_map(|theirs| self.claims_unlike(theirs));
         let statements = offices.chain(roles).chain(relays.map(Kind::Relays));
-        charters.chain(statements).chain(pins).chain(claims).map(Update::new).collect()
+        let attestation =
+            self.attestation.clone().filter(|it| Some(it.body) > theirs.attestation).map(Kind::Attestation);
+        charters.chain(statements).chain(pins).chain(attestation).chain(claims).map(Update::new).collect()
     }
 }

@@ -2,6 +2,7 @@
 
 mod charters;
 mod convergence;
+mod electorate;
 mod epochs;
 mod files;
 mod keys;

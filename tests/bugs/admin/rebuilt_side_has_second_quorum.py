@@ -1,4 +1,3 @@
-# Expected to fail: by way of voided relays
 """HQ's side of a cut has two operators of five, so its mail waits. The other three vacate the slots of the relays that
 they cannot reach, and HQ is given that while it is stopped. A revocation is then "Published" by the quorum that is
 left, while the far side confirms by the old one, and the seized office reads new mail there. Control: no slot is
@@ -9,7 +8,7 @@ import time
 
 from rig.deployment import Deployment
 from rig.island import island, sh
-from rig.verdict import CONTROL, run, say, within
+from rig.verdict import CONTROL, run, say, until, within
 
 
 def test():
@@ -30,8 +29,10 @@ def test():
         net.stop("HQ")
         net.cli("roster", "update", "--dir", "HQ", "delegate", show=True)
         net.start("HQ")
-        net.ready("HQ")
-    revoke = net.cli("delegate", "revoke", "--dir", "delegate", "#1", "--office", "HQ", show=True)
+        until(lambda: net.status("HQ").get("links_up") == 12, 60, "HQ has not linked", 0.2)
+        within(lambda: net.status("HQ")["rules_confirmed"], 30, 0.2)
+    command = "delegate", "revoke", "--dir", "delegate", "#1", "--office", "HQ"
+    revoke = net.cli(*command, must=False, show=True, timeout=200)
     time.sleep(70)
     say("rules_confirmed:", {it: net.status(it)["rules_confirmed"] for it in ("HQ", "Bunia")})
     net.send("Bunia", "Goma", b"secret")

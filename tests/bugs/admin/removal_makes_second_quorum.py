@@ -1,5 +1,5 @@
 """HQ's side of a cut has two operators of five, so its mail waits. The root removes the three that it cannot reach. HQ
-must refuse that, or both sides would have a quorum. Once those relays are stopped, the flag lets its mail move again.
+must refuse that. Once those relays are stopped, the flag and the delegate's word let its mail move again.
 Control: nothing is cut off, so HQ takes the removal at once.
 """
 
@@ -35,6 +35,10 @@ def test():
         for relay in far_relays:
             net.stop(relay)
         net.cli(*update, "--removed-are-stopped", show=True)
+    else:
+        for relay in far_relays:
+            net.stop(relay)
+    net.cli("delegate", "attest-stopped", "--dir", "delegate", "--office", "HQ", show=True, timeout=200)
     net.send("HQ", "Goma", b"secret")
     if not within(lambda: net.recv("Goma"), 120, 0.5):
         return "mail does not move after the removal"

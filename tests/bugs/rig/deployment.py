@@ -66,6 +66,15 @@ class Deployment:
         self.cli("delegate", "enrol", "--dir", delegate, name, "--key", self.init_office(name), *more, show=show)
         self.cli("roster", "update", "--dir", name, delegate)
 
+    def name_anchor(self, name, *more):
+        return self.cli("delegate", "anchor", "--dir", "delegate", name, *more, show=True, timeout=200)
+
+    def is_on_duty(self, folder):
+        return self.status(folder).get("margin", {}).get("anchor_vouches")
+
+    def on_duty(self, folder):
+        until(lambda: self.is_on_duty(folder), 60, f"{folder} has not taken up the anchor's duty", 0.2)
+
     def import_absent_offices(self, count, *more):
         Path("offices.csv").write_text("name,key\n" + "".join(f"Camp {n},{any_key()}\n" for n in range(count)))
         self.cli("delegate", "import", "--dir", "delegate", *more, "offices.csv")

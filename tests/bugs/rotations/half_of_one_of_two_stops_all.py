@@ -1,4 +1,3 @@
-# Expected to fail: relays lost, mail waits
 """Two operators have 20 relays each (2 spies, 1 jammer), and 11 of one's crash. 29 of 40 run, and a safe plan needs
 only 5 outside the largest operator. Mail must go on (P32).
 
@@ -18,7 +17,9 @@ def test():
     net.found(("north", "south"), *((80, None) if is_full else (20, (2, 1))))
     net.enrol("HQ")
     net.enrol("Goma")
+    net.name_anchor("HQ")
     net.run("HQ", "Goma")
+    net.on_duty("HQ")
     net.send("HQ", "Goma", b"one")
     need(within(lambda: net.recv("Goma") == b"one", 60, 0.5), "no mail at first")
     lost = ((42, 30) if is_full else (11, 8))[CONTROL]

@@ -1,4 +1,3 @@
-# Expected to fail: no mail moves with 42 of 60 relays up
 """12 operators of 5 relays, as `up` makes them, at the default policy. Nine operators each lose 2 relays, so none has
 lost half, and the 42 that are left allow a safe plan. All mail stops, and `doctor` finds nothing at any relay. Control:
 eight operators lose 2 each.
@@ -16,7 +15,9 @@ def test():
     net.found(operators, 5, None)
     for folder in ("HQ", "Goma"):
         net.enrol(folder)
+    net.name_anchor("HQ")
     net.run("HQ", "Goma")
+    net.on_duty("HQ")
     time.sleep(5)
     for operator in operators[: 8 if CONTROL else 9]:
         for relay in net.relays[operator][:2]:

@@ -84,7 +84,7 @@ async fn listens(mut address: SocketAddr) {
 }
 
 async fn has_links(workload: &Workload, office: usize, api: &Api) {
-    let office = &workload.offices[office];
+    let (is_anchor, office) = (office == 0, &workload.offices[office]);
     let is_blocked =
         |name: &str| office.blocked_operators.iter().any(|&blocked| workload.operators[blocked].name == name);
     let mut settled_at = None;
@@ -93,7 +93,7 @@ async fn has_links(workload: &Workload, office: usize, api: &Api) {
         let Ok(status) = api.json::<OfficeStatus>("/v1/status").await else { continue };
         let reachable = status.operators.iter().filter(|operator| !is_blocked(&operator.name));
         let down: usize = reachable.map(|operator| operator.links_down).sum();
-        if status.links_settled && down == 0 {
+        if status.links_settled && down == 0 && !(is_anchor && status.margin.awaits_anchor()) {
             return;
         }
         if status.links_settled && settled_at.get_or_insert_with(Instant::now).elapsed() > PATIENCE {

@@ -47,6 +47,8 @@ pub struct Site {
     pub cut_inward: bool,
     /// Those of the office's last `block`, one bit each.
     pub cut_operators: u64,
+    /// It reaches only others on the far side of a split.
+    pub is_far: bool,
 }
 
 impl Site {
@@ -88,7 +90,7 @@ impl Network {
 
     pub fn is_cut(&self, from: HostIndex, to: HostIndex) -> bool {
         let (from, to) = (&self.sites[from], &self.sites[to]);
-        from.cut_outward || to.cut_inward || from.is_cut_from(to) || to.is_cut_from(from)
+        from.cut_outward || to.cut_inward || from.is_cut_from(to) || to.is_cut_from(from) || from.is_far != to.is_far
     }
 
     /// An address leads to a relay that is present if it can, and otherwise to a closed port.

@@ -7,6 +7,7 @@ use crate::record::RelayRef;
 use crate::tap::Tap;
 use splitmesh_flow::Slot;
 use splitmesh_protocol::{Relay, StartError, Time, Tuning};
+use splitmesh_roster::electorate::Voters;
 use splitmesh_roster::{Identity, Roster};
 use std::sync::Arc;
 
@@ -18,6 +19,8 @@ pub struct RelayNode {
     pub present: bool,
     pub jamming: Jamming,
     jammed_in_earlier_runs: u64,
+    /// What its disk keeps.
+    voters: Option<Voters>,
     pub process: Option<Tap<Jammer>>,
 }
 
@@ -31,6 +34,7 @@ impl RelayNode {
             present,
             jamming: Jamming::default(),
             jammed_in_earlier_runs: 0,
+            voters: None,
             process: None,
         }
     }
@@ -40,7 +44,8 @@ impl RelayNode {
     }
 
     pub fn start(&mut self, context: &mut Context, identity: &Identity, roster: Roster) -> Result<(), StartError> {
-        let relay = Relay::with_tuning(identity, roster, context.random.u64(..), Time::ZERO, self.tuning.clone())?;
+        let mut relay = Relay::with_tuning(identity, roster, context.random.u64(..), Time::ZERO, self.tuning.clone())?;
+        self.voters.iter().for_each(|voters| relay.restore_voters(voters.clone()));
         self.process = Some(Tap::new(Jammer::new(relay, context.random.u64(..)), self.observe.into()));
         self.jam(self.jamming);
         Ok(())
@@ -55,7 +60,14 @@ impl RelayNode {
     pub fn stop(&mut self, context: &mut Context) {
         self.read_tap(context);
         self.jammed_in_earlier_runs = self.jammed();
+        self.saved_voters();
         self.process = None;
+    }
+
+    pub fn saved_voters(&mut self) -> Option<&Voters> {
+        let settled = self.process.as_mut().and_then(|tap| tap.inner_mut().relay_mut().poll_voters());
+        self.voters = settled.or(self.voters.take());
+        self.voters.as_ref()
     }
 
     pub fn jam(&mut self, jamming: Jamming) {

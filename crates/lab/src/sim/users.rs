@@ -102,9 +102,20 @@ impl Sim {
     /// Starts every node and waits until each office has made the links that it can. Then it is time 0.
     pub fn bring_up(&mut self) {
         self.start_all();
+        // The founding is over once the anchor is on duty, and every office that can has heard so from a quorum.
+        let is_ready = |sim: &Self, office: usize| {
+            let lists = |office| sim.roster_of(Node::Office(office));
+            let is_level =
+                lists(0).zip(lists(office)).is_some_and(|(anchors, own)| own.has_same_lists(anchors.digest()));
+            is_level
+                && sim.status(office).is_some_and(|status| {
+                    let awaits_quorum = !status.roster_published && status.margin.operators_without_anchor.is_some();
+                    status.links_settled && !awaits_quorum && (office > 0 || !status.margin.awaits_anchor())
+                })
+        };
         let mut ready = 0;
         self.run_until(LONGEST_SETUP, |sim| {
-            while ready < sim.offices() && sim.status(ready).is_some_and(|status| status.links_settled) {
+            while ready < sim.offices() && is_ready(sim, ready) {
                 ready += 1;
             }
             ready == sim.offices()

@@ -185,6 +185,7 @@ impl Sim {
             cut_outward,
             cut_inward,
             cut_operators: 0,
+            is_far: false,
         })
     }
 

@@ -29,9 +29,7 @@ fn width_of(sim: &Sim, row: usize) -> Option<u16> {
     sim.record().observed.sharings().iter().find(|sharing| sharing.id == id)?.n
 }
 
-/// An open bug: a safe plan is left, and no quorum.
 #[test]
-#[should_panic(expected = "mail waits for a quorum")]
 fn mail_moves_while_half_of_the_relays_are_gone() {
     let mut sim = network(2);
     act(&mut sim, (0..36).map(|relay| Action::Leave { relay }));

@@ -186,13 +186,22 @@ fn an_import_of_30_000_offices_spreads_from_one_office_within_a_minute() {
     introduce(&mut sim);
 }
 
+/// Makes the fourth office the anchor in the sender's place, for the far side of a split.
+fn far_anchor(sim: &mut Sim) -> Target {
+    let naming = sim.founded().roster.sign_anchor(&sim.founded().delegate, OfficeId(3), false).unwrap();
+    assert!(naming.iter().all(|update| sim.hand_over(Node::Office(3), update)));
+    sim.run_for(seconds(20));
+    office(3)
+}
+
 #[test]
 fn the_side_of_a_split_that_may_lack_a_published_change_keys_nothing_and_publishes_nothing() {
     for (leave, come_back) in [(Action::Cut as fn(_) -> _, Action::Heal as fn(_) -> _), (Action::Kill, Action::Start)] {
-        let mut sim = network(3);
+        let mut sim = network(4);
         introduce(&mut sim);
+        let anchor = far_anchor(&mut sim);
         // The seven operators that are left allow a safe plan, and the five with six jammers could have published.
-        let far_side = || (7..12).map(Target::Operator);
+        let far_side = || (7..12).map(Target::Operator).chain([anchor]);
         act(&mut sim, far_side().map(leave));
         sim.run_for(seconds(35));
         let update = sim.revoke(PUBLISHER).unwrap();
@@ -221,11 +230,12 @@ fn six_silent_relays_and_an_operators_outage_leave_the_rules_confirmed_throughou
     assert!(sim.run_until(seconds(5), |sim| sim.status(SENDER).unwrap().roster_published));
 }
 
-/// Of each operator's ten relays, so many are in a region that is cut off.
-fn cut_through_the_operators(far: usize) -> (Sim, impl Iterator<Item = Target>) {
-    let mut sim = up(&uniform_workload(12, 120, 3));
+/// Of each operator's ten relays, so many are in a region that is cut off. So is the anchor, if `has_anchor`.
+fn cut_through_the_operators(far: usize, has_anchor: bool) -> (Sim, impl Iterator<Item = Target>) {
+    let mut sim = up(&uniform_workload(12, 120, 4));
     introduce(&mut sim);
-    let region = (0..12 * far).map(|relay| Target::Node(Node::Relay(relay)));
+    let anchor = has_anchor.then(|| far_anchor(&mut sim));
+    let region = (0..12 * far).map(|relay| Target::Node(Node::Relay(relay))).chain(anchor);
     act(&mut sim, region.clone().map(Action::Cut));
     (sim, region)
 }
@@ -233,7 +243,7 @@ fn cut_through_the_operators(far: usize) -> (Sim, impl Iterator<Item = Target>) 
 #[test]
 fn the_smaller_side_of_a_cut_through_every_operator_keys_nothing_and_publishes_nothing() {
     for far in [5, 6] {
-        let (mut sim, region) = cut_through_the_operators(far);
+        let (mut sim, region) = cut_through_the_operators(far, true);
         sim.run_for(seconds(35));
         let update = sim.revoke(PUBLISHER).unwrap();
         assert!(sim.hand_over(Node::Office(RECIPIENT), &update));
@@ -251,7 +261,7 @@ fn the_smaller_side_of_a_cut_through_every_operator_keys_nothing_and_publishes_n
 
 #[test]
 fn the_smaller_side_of_a_cut_that_nobody_has_noticed_yet_publishes_nothing() {
-    let (mut sim, _) = cut_through_the_operators(6);
+    let (mut sim, _) = cut_through_the_operators(6, false);
     let update = sim.revoke(PUBLISHER).unwrap();
     assert!(sim.hand_over(Node::Office(RECIPIENT), &update));
     assert!(!sim.run_until(minutes(1), |sim| sim.status(RECIPIENT).unwrap().roster_published));
@@ -259,7 +269,7 @@ fn the_smaller_side_of_a_cut_that_nobody_has_noticed_yet_publishes_nothing() {
 
 #[test]
 fn the_larger_side_of_a_cut_through_every_operator_goes_on() {
-    let (mut sim, _) = cut_through_the_operators(4);
+    let (mut sim, _) = cut_through_the_operators(4, false);
     sim.run_for(minutes(1));
     assert!(!sim.run_until(minutes(2), |sim| !sim.status(SENDER).unwrap().rules_confirmed));
     let update = sim.revoke(PUBLISHER).unwrap();

@@ -91,6 +91,7 @@ impl LinkManager {
 
     /// Returns when to be called again.
     pub(super) fn seek_confirmation(&mut self, now: Time) -> Time {
+        self.review_duty();
         let is_confirmed = self.rules_are_confirmed(now);
         if std::mem::replace(&mut self.confirmation.rules_were_confirmed, is_confirmed) != is_confirmed {
             self.changes.rules_confirmed |= is_confirmed;
@@ -114,7 +115,13 @@ impl LinkManager {
         let mut rounds = of_rules.unwrap_or(Rounds::from(now));
         if rounds.take_if_due(now, self.tuning.links.retry.doubling().at_most(self.tuning.relay.upkeep_pause)) {
             let asked = witnesses_asked(self.roster());
-            let slots = self.pick_live(asked, |manager, slot| !manager.links.witnesses().has_just_vouched(now, slot));
+            let mut slots = Vec::new();
+            for was_unconfirmed in [false, true] {
+                slots.extend(self.pick_live(asked - slots.len(), |manager, slot| {
+                    let witnesses = manager.links.witnesses();
+                    !witnesses.has_just_vouched(now, slot) && witnesses.was_unconfirmed(slot) == was_unconfirmed
+                }));
+            }
             slots.into_iter().for_each(|slot| self.ping(now, slot));
         }
         self.confirmation.of_rules.insert(rounds).next

@@ -109,6 +109,8 @@ impl Round<'_> {
         let Some(entry) = self.table.get(slot) else { return true };
         if let Some(lost_at) = entry.lost_at {
             (walk.lost, walk.last_loss) = (walk.lost + 1, walk.last_loss.max(lost_at));
+            // Its stand-in is due when the grace ends.
+            self.pause = self.pause.min((lost_at + self.grace).checked_sub(self.now).unwrap_or(Time::MAX));
         }
         !entry.is_failing(self.now, self.grace)
     }

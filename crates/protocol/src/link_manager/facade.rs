@@ -230,6 +230,7 @@ impl LinkManager {
     }
 
     pub fn set_assignment(&mut self, now: Time, incarnation: Incarnation, assignment: Assignment) {
+        self.duty.has_members = true;
         self.guards.set_assignment(now, &mut self.links, incarnation, assignment);
     }
 

@@ -31,8 +31,9 @@ fn run_with_early_pongs(mesh: &mut Mesh, time: Time, roster_digest: u64, check: 
                     clock_ms: None,
                     edition: mesh.network.roster.edition(),
                     is_unconfirmed: None,
-                    votes_left: None,
-                    votes_showing: None,
+                    lead: None,
+                    lead_showing: None,
+                    caveats: None,
                 },
             )
         });

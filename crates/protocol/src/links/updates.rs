@@ -117,6 +117,7 @@ impl Links {
         if matches!(applied, Applied::New) {
             self.notices.push_back(Notice::RosterUpdated(update.clone()));
             self.own = self.roster.member(&self.own_key);
+            self.anchors.follow(&self.roster);
             self.witnesses.on_roster_changed(&self.roster, update.signer(), from.is_none());
             for key in self.roster.contested_keys().filter(|key| !contested.contains(key)) {
                 let slots: Vec<String> = self.roster.slots_of(key).map(|slot| slot.to_string()).collect();

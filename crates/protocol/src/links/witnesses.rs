@@ -4,16 +4,20 @@
 //! charter or revocation. One of those is honest. A relay that claims a newer one only fails to count, so it can hold
 //! nobody up: it must hand over the signed update.
 //!
-//! A relay also needs the word of a [`Quorum`], and a change is published once a quorum shows it. So where the network
-//! splits, the side that lacks a published change confirms nothing.
+//! A relay also needs the word of a [`Quorum`] or of [the anchor](super::anchors), and a change is published once both
+//! show it. So where the network splits, the side that lacks a published change confirms nothing.
 
+use super::seat::Seat;
 use crate::Time;
 use crate::tuning::RelayTuning;
+use crate::wire::Caveats;
 use rustc_hash::FxHashMap;
-use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_roster::quorum::{Quorum, tally};
+use splitmesh_roster::electorate::Voters;
+use splitmesh_roster::quorum::{Lead, Quorum, tally};
 use splitmesh_roster::{Edition, Member, Roster, Signer};
+use std::collections::BTreeSet;
 
 /// So many that the honest ones among them outnumber the jammers.
 pub(crate) fn witnesses_asked(roster: &Roster) -> usize {
@@ -31,14 +35,9 @@ pub(super) struct Testimony {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Shown {
     pub digest: u64,
-    pub votes_left: Option<u16>,
-    pub votes_showing: Option<u16>,
-}
-
-impl Shown {
-    fn votes(self) -> usize {
-        self.votes_left.map_or(usize::MAX, usize::from)
-    }
+    pub lead: Lead,
+    pub lead_showing: Lead,
+    pub caveats: Caveats,
 }
 
 #[derive(Default)]
@@ -49,16 +48,18 @@ struct Witness {
 }
 
 pub(crate) struct Witnesses {
-    /// A relay's own operator. Its relays go off and are cut off together, so they are no witnesses for each other.
-    own_operator: Option<OperatorId>,
-    /// How many of those it is in touch with, itself included.
-    side: usize,
-    /// How many of those have shown its lists.
-    showing: usize,
+    own: Option<Member>,
+    /// A relay's. Those of one operator go off and are cut off together, so they are no witnesses for each other.
+    seat: Option<Seat>,
     testimony_life: Time,
     cut_off: Time,
     upkeep_pause: Time,
+    /// Of the roster alone.
     quorum: Quorum,
+    /// The roster's, when it last changed.
+    digest: u64,
+    /// Whether this office is the named anchor, and whether it acts as one.
+    duty: [bool; 2],
     by_slot: FxHashMap<Slot, Witness>,
     heard_at: Time,
     /// The start, or the end of the last cut.
@@ -71,15 +72,22 @@ pub(crate) struct Witnesses {
     /// An office's doubt is borne out: an honest relay has since said that it is unconfirmed.
     is_doubt_shared: bool,
     have_shown_lists: bool,
+    has_quorum_shown_lists: bool,
     is_published: bool,
+}
+
+fn duty_of(own: Option<Member>, roster: &Roster) -> [bool; 2] {
+    let is_own = |id| own == Some(Member::Office(id));
+    [roster.named_anchors().any(is_own), roster.acting_anchors().any(is_own)]
 }
 
 impl Witnesses {
     pub(super) fn new(own: Option<Member>, roster: &Roster, tuning: &RelayTuning) -> Self {
         Self {
-            own_operator: if let Some(Member::Relay(slot)) = own { Some(slot.operator) } else { None },
-            side: 1,
-            showing: 1,
+            own,
+            seat: if let Some(Member::Relay(slot)) = own { Some(Seat::new(slot, roster, None)) } else { None },
+            digest: roster.digest(),
+            duty: duty_of(own, roster),
             testimony_life: tuning.gossip.testimony_life,
             cut_off: tuning.cut_off(),
             upkeep_pause: tuning.upkeep_pause,
@@ -92,18 +100,17 @@ impl Witnesses {
             has_lost_support: false,
             is_doubt_shared: false,
             have_shown_lists: false,
+            has_quorum_shown_lists: false,
             is_published: false,
         }
     }
 
     pub fn confirm_rules(&self, now: Time) -> bool {
         // An office's thin link may hold answers up for long, so there only an answer ends the benefit of the doubt.
+        // It takes a pause too, in which to find the relays that the anchor confirms.
+        let has_lasted = |pauses| now >= self.doubted_at + self.upkeep_pause * pauses;
         let is_split = self.is_in_doubt()
-            && if self.own_operator.is_some() {
-                now >= self.doubted_at + self.upkeep_pause * 2
-            } else {
-                self.is_doubt_shared
-            };
+            && if self.seat.is_some() { has_lasted(2) } else { self.is_doubt_shared && has_lasted(1) };
         now < self.vouched_until.min(self.heard_at + self.cut_off) && !is_split || is_planted(Bug::RulesNeedNoWitness)
     }
 
@@ -120,63 +127,83 @@ impl Witnesses {
         is_due
     }
 
-    pub(super) fn review(&mut self, now: Time, has_lost_one: bool) {
+    pub(super) fn review(&mut self, now: Time, roster: &Roster, has_lost_one: bool) {
+        if self.settle_voters(roster, Some(now)) {
+            self.count(roster);
+        }
         self.has_lost_support = (self.has_lost_support || has_lost_one) && !self.doubt(now);
     }
 
-    pub(super) fn set_side(&mut self, roster: &Roster, relays: usize, showing: usize) {
-        let before = self.own_votes();
-        (self.side, self.showing) = (relays, showing);
-        if self.own_votes() != before {
-            self.has_lost_support |= self.own_votes() < before;
+    pub fn seat(&self) -> Option<&Seat> {
+        self.seat.as_ref()
+    }
+
+    pub(super) fn restore_voters(&mut self, roster: &Roster, voters: Voters) {
+        self.seat = self.seat.take().map(|seat| Seat::new(seat.slot, roster, Some(voters)));
+    }
+
+    pub(super) fn poll_voters(&mut self) -> Option<Voters> {
+        self.seat.as_mut()?.poll_voters()
+    }
+
+    pub fn is_unsettled(&self) -> bool {
+        self.seat().is_some_and(|seat| !seat.is_settled())
+    }
+
+    /// Returns whether they have just been settled. `now` is given once in each round.
+    fn settle_voters(&mut self, roster: &Roster, now: Option<Time>) -> bool {
+        let Some(seat) = self.seat.as_mut().filter(|seat| !seat.is_settled()) else { return false };
+        let witnesses = Vec::from_iter(self.by_slot.iter().map(|(slot, witness)| (*slot, witness.shown)));
+        seat.settle_if_shown(roster, &witnesses, now.map(|now| (now, self.upkeep_pause)));
+        seat.is_settled()
+    }
+
+    pub(super) fn set_side(&mut self, roster: &Roster, in_touch: BTreeSet<u16>) {
+        let Some(seat) = &mut self.seat else { return };
+        let before = seat.votes();
+        seat.set_side(roster, in_touch);
+        self.has_lost_support |= seat.votes() < before;
+        if seat.votes() != before || !seat.is_settled() {
             self.count(roster);
         }
     }
 
-    fn own_votes(&self) -> usize {
-        self.own_operator.map_or(0, |own| self.quorum.votes_on_side(own, self.side))
+    /// False for a witness whose last pong could not count, since it is too new.
+    pub fn may_vote(&self, slot: Slot) -> bool {
+        self.seat().zip(self.by_slot.get(&slot)).is_none_or(|(seat, it)| seat.believes(slot, it.shown, it.shown.lead))
     }
 
-    /// The votes that a relay's side has of its own operator's, unless it has them all.
-    pub fn own_votes_left(&self) -> Option<u16> {
-        self.votes_unless_all(self.side)
+    /// The first voters are not settled before there are enough for a safe plan.
+    pub fn is_young(&self, roster: &Roster) -> bool {
+        self.quorum.relays_outside_largest() < roster.rules().policy.lanes_needed()
     }
 
-    /// The same, for the relays that have shown its lists.
-    pub fn own_votes_showing(&self) -> Option<u16> {
-        self.votes_unless_all(self.showing)
+    /// Those that show this node's lists, and have settled their voters if they can have.
+    fn showing_voters(&self, roster: &Roster) -> impl Iterator<Item = (Slot, Shown)> {
+        let is_young = self.is_young(roster);
+        self.showing_lists(roster).filter(move |(_, it)| !it.caveats.is_unsettled || it.caveats.is_new && is_young)
     }
 
-    fn votes_unless_all(&self, relays: usize) -> Option<u16> {
-        let votes = self.quorum.votes_on_side(self.own_operator?, relays);
-        (votes < self.quorum.votes_of(self.own_operator?)).then_some(votes as u16)
-    }
-
-    /// With the votes that it last said its side has.
-    fn voter(&self, slot: Slot) -> (OperatorId, usize) {
-        let of_witness = || self.by_slot.get(&slot).map_or(usize::MAX, |witness| witness.shown.votes());
-        (slot.operator, if self.is_witness(slot) { of_witness() } else { self.own_votes() })
-    }
-
-    /// Those that show this node's lists, each with the votes that it has seen them at. Who is in touch would not do,
-    /// since a cut takes some seconds to notice, and "published" is final.
-    fn showing_voters(&self, roster: &Roster) -> impl Iterator<Item = (Slot, usize)> {
-        self.showing_lists(roster)
-            .map(|slot| (slot, self.by_slot[&slot].shown.votes_showing.map_or(usize::MAX, usize::from)))
-    }
-
+    /// Those that need not be asked again whether this node's lists are published.
     pub fn showing_with_all_votes(&self, roster: &Roster) -> impl Iterator<Item = Slot> {
-        let has_all = |(slot, votes): &(Slot, usize)| *votes >= self.quorum.votes_of(slot.operator);
-        self.showing_voters(roster).filter(has_all).map(|(slot, _)| slot)
+        self.showing_voters(roster)
+            .filter(move |(slot, shown)| {
+                self.quorum.has_all_votes(slot.operator, shown.lead_showing) && !shown.caveats.anchor_may_lack_rules
+            })
+            .map(|(slot, _)| slot)
     }
 
     pub fn quorum(&self) -> &Quorum {
-        &self.quorum
+        self.seat().map_or(&self.quorum, Seat::quorum)
     }
 
     /// The rules are not confirmed, or soon will not be unless more relays are asked.
     pub fn want_renewal(&self, now: Time) -> bool {
         !self.confirm_rules(now) || self.is_in_doubt() || now + self.testimony_life / 3 >= self.vouched_until
+    }
+
+    pub fn was_unconfirmed(&self, slot: Slot) -> bool {
+        self.by_slot.get(&slot).and_then(|witness| witness.testimony).is_some_and(|(said, _)| !said.is_confirmed)
     }
 
     pub fn has_just_vouched(&self, now: Time, slot: Slot) -> bool {
@@ -193,13 +220,39 @@ impl Witnesses {
         self.have_shown_lists
     }
 
-    /// Whether a quorum has shown this office's lists, since it was last handed a change to them or a charter.
+    /// Whether a quorum has shown this office's lists, since it was last handed a change to them or a charter, and
+    /// since its duty as the anchor last changed.
+    pub fn has_quorum_shown_lists(&self) -> bool {
+        self.has_quorum_shown_lists
+    }
+
+    /// Whether every acting anchor has then shown their rules too.
     pub fn is_published(&self) -> bool {
         self.is_published
     }
 
-    fn showing_lists(&self, roster: &Roster) -> impl Iterator<Item = Slot> {
-        self.by_slot.iter().filter(|(_, witness)| roster.has_same_lists(witness.shown.digest)).map(|(slot, _)| *slot)
+    fn showing_lists(&self, roster: &Roster) -> impl Iterator<Item = (Slot, Shown)> {
+        self.by_slot
+            .iter()
+            .map(|(slot, witness)| (*slot, witness.shown))
+            .filter(|(_, it)| roster.has_same_lists(it.digest))
+    }
+
+    pub fn say_anchor_vouches(&self, roster: &Roster) -> bool {
+        roster.acting_anchors().next().is_some() && self.say_lately(roster, |caveats| !caveats.is_anchor_away)
+    }
+
+    pub fn say_voters_are_unsettled(&self, roster: &Roster) -> bool {
+        !self.is_young(roster) && self.say_lately(roster, |caveats| caveats.is_unsettled)
+    }
+
+    /// Whether more than the jammers do, among the last few to be asked. It serves only to tell people.
+    fn say_lately(&self, roster: &Roster, says: impl Fn(Caveats) -> bool) -> bool {
+        let jammers = usize::from(roster.rules().policy.jammers);
+        let mut words =
+            Vec::from_iter(self.by_slot.values().filter_map(|it| Some((it.testimony?.1, says(it.shown.caveats)))));
+        words.sort_unstable();
+        words.iter().rev().take(2 * witnesses_asked(roster)).filter(|(_, says)| *says).count() > jammers
     }
 
     pub fn digest_of(&self, slot: Slot) -> Option<u64> {
@@ -207,7 +260,7 @@ impl Witnesses {
     }
 
     fn is_witness(&self, slot: Slot) -> bool {
-        Some(slot.operator) != self.own_operator
+        self.seat().is_none_or(|seat| seat.slot.operator != slot.operator)
     }
 
     /// For every frame and every new link.
@@ -231,17 +284,22 @@ impl Witnesses {
     ) {
         if self.is_witness(slot) {
             let witness = self.by_slot.entry(slot).or_default();
-            self.has_lost_support |= witness.testimony.is_some() && shown.votes() < witness.shown.votes();
+            let votes = |shown: Shown| self.quorum.votes_on_side(slot.operator, shown.lead);
+            self.has_lost_support |=
+                witness.testimony.is_some() && shown.lead < witness.shown.lead && votes(shown) < votes(witness.shown);
             (witness.shown, witness.testimony) = (shown, said.or(witness.testimony));
-            let is_office = self.own_operator.is_none();
+            let is_office = self.seat.is_none();
             if is_office && said.is_some_and(|(testimony, _)| !testimony.is_confirmed) {
                 self.doubt(now);
             }
             // A busy office has hundreds of pongs a second.
-            let is_unsure = self.is_in_doubt() || !self.have_shown_lists || is_office && !self.is_published;
+            let is_unsure =
+                self.is_in_doubt() || !self.have_shown_lists || is_office && !self.is_published || self.is_unsettled();
             if now + self.testimony_life * 5 / 6 >= self.vouched_until || is_unsure {
                 self.count(roster);
             }
+        } else if let Some(seat) = &mut self.seat {
+            seat.note_sibling(slot.index, shown);
         }
     }
 
@@ -251,22 +309,44 @@ impl Witnesses {
             self.quorum = Quorum::of(roster);
         }
         self.have_shown_lists &= !was_handed_over;
-        self.is_published &= !was_handed_over || matches!(signer, Signer::Office(_));
+        if !roster.has_same_lists(std::mem::replace(&mut self.digest, roster.digest())) {
+            self.seat.iter_mut().for_each(|seat| seat.follow(roster, signer));
+            let duty = duty_of(self.own, roster);
+            if std::mem::replace(&mut self.duty, duty) != duty || was_handed_over {
+                (self.has_quorum_shown_lists, self.is_published) = (false, false);
+            }
+        }
         self.count(roster);
     }
 
     /// Changes that came by a link leave the flag alone, or every office would ask a quorum after each.
     pub(super) fn recount_publication(&mut self, roster: &Roster) {
-        self.is_published = false;
+        (self.has_quorum_shown_lists, self.is_published) = (false, false);
         self.count(roster);
+    }
+
+    /// It goes by the leads that relays have seen these lists at. Who is in touch would not do, since a cut takes some
+    /// seconds to notice, and "published" is final.
+    fn count_publication(&mut self, roster: &Roster, jammers: usize) {
+        let is_shown = |counts: fn(Caveats) -> bool| {
+            let voters = || self.showing_voters(roster).filter(|(_, shown)| counts(shown.caveats));
+            voters().count() > jammers
+                && self.quorum.is_met_by(voters().map(|(slot, it)| (slot.operator, it.lead_showing)))
+        };
+        // A whole quorum must have seen the rules at the anchor. One of those then tells it, if it starts on an old disk.
+        let is_published =
+            is_shown(|caveats| !caveats.anchor_may_lack_rules || is_planted(Bug::PublishedWithoutAnchor));
+        (self.has_quorum_shown_lists, self.is_published) =
+            (self.has_quorum_shown_lists || is_shown(|_| true), is_published);
     }
 
     fn count(&mut self, roster: &Roster) {
         let jammers = usize::from(roster.rules().policy.jammers);
         self.have_shown_lists = self.have_shown_lists || self.showing_lists(roster).count() > jammers;
-        self.is_published = self.is_published
-            || self.have_shown_lists
-                && self.quorum.is_met_by(self.showing_voters(roster).map(|(slot, votes)| (slot.operator, votes)));
+        self.settle_voters(roster, None);
+        if self.seat.is_none() && !self.is_published {
+            self.count_publication(roster, jammers);
+        }
 
         let testimonies = || self.by_slot.iter().filter_map(|(slot, witness)| Some((*slot, witness.testimony?)));
         // Those that vouch, the last to be asked first.
@@ -276,13 +356,14 @@ impl Witnesses {
             .collect();
         vouching.sort_unstable_by(|a, b| b.cmp(a));
         let mut since = vouching.iter().filter(|(_, _, is_confirmed)| *is_confirmed).nth(jammers).map(|last| last.0);
-        if let Some(own) = self.own_operator {
+        if let Some(seat) = &self.seat {
             // When all relays start together, none is confirmed. Then a relay needs the word of all that it asks, and
             // those are spread so that one which stayed up is among them, if many did. Any safe plan leaves that many.
             let all_asked = witnesses_asked(roster).min(roster.rules().policy.lanes_needed() - jammers);
             let lacks_quorum = |count: &usize| {
-                let others = vouching[..*count].iter().map(|(_, slot, _)| self.voter(*slot));
-                !self.quorum.is_met_by(others.chain(std::iter::repeat_n((own, usize::MAX), self.own_votes())))
+                let others = vouching[..*count].iter().filter(|(_, slot, _)| self.may_vote(*slot));
+                let others = others.map(|(_, slot, _)| (slot.operator, self.by_slot[slot].shown.lead));
+                seat.is_at_a_loss() || !seat.quorum().is_met_by(others.chain(seat.claims(seat.lead)))
             };
             let last_of_quorum = Vec::from_iter(1..=vouching.len()).partition_point(lacks_quorum);
             let asked_at = |place: usize| vouching.get(place).map(|(asked_at, ..)| *asked_at);

@@ -243,8 +243,7 @@ impl Office {
             Some("still linking to relays".to_owned())
         } else {
             let claiming = || "telling the relays that this office's store is new or restored".to_owned();
-            let asking = || "too few relays have confirmed that this office has the newest rules".to_owned();
-            let unconfirmed = || (!links.rules_are_confirmed(now)).then(asking);
+            let unconfirmed = || (!links.rules_are_confirmed(now)).then(|| links.why_unconfirmed());
             self.why_no_plan()
                 .or_else(unconfirmed)
                 .or_else(|| (self.awaits_epoch() || self.lacks_epoch()).then(claiming))
@@ -261,6 +260,8 @@ impl Office {
             links_up: links.ends().len(),
             rules_confirmed: links.rules_are_confirmed(now),
             roster_published: links.roster_is_published(),
+            why_unpublished: links.why_unpublished(),
+            margin: links.margin(self.stoppage().is_none()),
             refused: links.refused(),
             revoked: self.is_revoked(),
             standing_down: links.is_standing_down(),

@@ -59,6 +59,7 @@ impl Office {
                 .mailroom
                 .corrected_profile(self.lineage.office, &self.identity, self.links.roster())
                 .or_else(|| self.dated_profile())
+                .or_else(|| self.links.corrected_duty())
         {
             // If it is refused, the status says that the mailbox is not published.
             let _ = self.links.submit_update(self.now, &update);

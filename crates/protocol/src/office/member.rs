@@ -3,7 +3,7 @@
 use super::Office;
 use crate::store::{EpochState, Stored};
 use crate::wire::Assignment;
-use crate::{OwnedShards, Time};
+use crate::{Fellows, OwnedShards, Time};
 use splitmesh_roster::OfficeId;
 
 impl Office {
@@ -48,6 +48,16 @@ impl Office {
     /// How long copies of mail queue on their way to or from this member, or its commands on their way through the log.
     pub fn on_store_delay(&mut self, now: Time, delay: Time) {
         self.inbound.on_store_delay(now, delay, &self.tuning.office);
+    }
+
+    /// Whether it is the anchor, and a quorum has shown its roster to it or to a member that it has read from.
+    pub fn is_on_duty(&self) -> bool {
+        self.links.is_on_duty()
+    }
+
+    /// A member vouches as the anchor only while this is called every second or so.
+    pub fn on_fellows(&mut self, fellows: Fellows) {
+        self.links.on_fellows(fellows);
     }
 
     /// Another member has set it.

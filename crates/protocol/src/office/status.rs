@@ -1,7 +1,7 @@
 //! What an office reports about itself.
 
-use crate::OperatorStatus;
 use crate::wire::Refusal;
+use crate::{Margin, OperatorStatus};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +16,9 @@ pub struct OfficeStatus {
     pub rules_confirmed: bool,
     /// Enough relays have shown every update that this office was handed or started with.
     pub roster_published: bool,
+    pub why_unpublished: Option<String>,
+    #[serde(default)]
+    pub margin: Margin,
     /// Why a relay last turned this office away, unless it has a live link.
     pub refused: Option<Refusal>,
     /// The office's own roster shows its key as revoked.

@@ -106,6 +106,10 @@ impl Offices {
         self.linked.len()
     }
 
+    pub fn links_of(&self, id: OfficeId) -> impl Iterator<Item = LinkId> {
+        self.linked.get(&id).into_iter().flat_map(|office| &office.links).map(|link| link.id)
+    }
+
     /// The link for a frame that has come from an office, through the relay `via` if not directly.
     pub fn route(
         &self,

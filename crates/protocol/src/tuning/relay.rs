@@ -54,6 +54,11 @@ impl Default for RelayTuning {
 }
 
 impl RelayTuning {
+    /// For how long the anchor's answer confirms a relay. The rest of a testimony's life allows for its members' lag.
+    pub fn anchor_life(&self) -> Time {
+        self.gossip.testimony_life / 2
+    }
+
     /// For a key that is not in the roster to hand over the update that enrols it. That takes one trip, where a
     /// handshake takes three.
     pub(crate) fn stranger_time(&self) -> Time {

@@ -56,15 +56,18 @@ pub enum Frame<'a> {
         clock_ms: Option<u64>,
         #[n(2)]
         edition: Edition,
-        /// The relay has started or been cut off, and may lack a charter or a revocation itself.
+        /// The relay has started or been cut off, and may lack a charter or a revocation itself. An office leaves it
+        /// out only to vouch as the anchor.
         #[n(3)]
         is_unconfirmed: Option<bool>,
-        /// The relay is out of touch with so many of its operator's that its side has only these of their votes.
+        /// By how many its side outnumbers the rest of its operator's relays, unless that side has all their votes.
         #[n(4)]
-        votes_left: Option<u16>,
+        lead: Option<i16>,
         /// The same, for those of its operator's relays that have shown it the lists in its own digest.
         #[n(5)]
-        votes_showing: Option<u16>,
+        lead_showing: Option<i16>,
+        #[n(6)]
+        caveats: Option<Caveats>,
     },
     /// Asks for the roster updates past `versions`, and with `mutual` for the other side's versions too.
     /// The answer comes in pages, all but the last ended by `MoreUpdates`.
@@ -140,6 +143,23 @@ pub enum Frame<'a> {
     /// Asks for the next page.
     #[n(14)]
     NextPage,
+}
+
+/// What a pong adds while the network changes or the anchor is away. It is left out if all is false.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Caveats {
+    /// No quorum of the earlier voters is known to have shown this roster's.
+    #[n(0)]
+    pub is_unsettled: bool,
+    /// Nor does the relay remember any earlier ones.
+    #[n(1)]
+    pub is_new: bool,
+    /// An acting anchor, or one of its members, may lack this edition.
+    #[n(2)]
+    pub anchor_may_lack_rules: bool,
+    /// An anchor acts, and does not vouch to this relay.
+    #[n(3)]
+    pub is_anchor_away: bool,
 }
 
 /// The part of an office that one of its members serves.

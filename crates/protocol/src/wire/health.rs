@@ -29,6 +29,9 @@ pub struct Health {
     /// Only urgent mail moves. Version 0.3 does not say.
     #[n(9)]
     pub budget_spent: Option<bool>,
+    /// [`crate::Margin::operators`].
+    #[n(10)]
+    pub operators_to_spare: Option<u16>,
 }
 
 impl Health {

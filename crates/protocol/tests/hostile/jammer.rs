@@ -29,8 +29,9 @@ fn false_digests_do_not_keep_a_revocation_from_an_office() {
                         clock_ms: None,
                         edition: NETWORK.roster.edition(),
                         is_unconfirmed: None,
-                        votes_left: None,
-                        votes_showing: None,
+                        lead: None,
+                        lead_showing: None,
+                        caveats: None,
                     }
                     .encode(),
                 );

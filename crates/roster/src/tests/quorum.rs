@@ -1,5 +1,6 @@
 use super::*;
-use crate::quorum::Quorum;
+use crate::electorate::{Electorate, Voters};
+use crate::quorum::{Quorum, UNOPPOSED};
 use std::iter::repeat_n;
 
 /// Up to seven operators, some of them tiny, under the default policy.
@@ -12,10 +13,10 @@ fn fleet(rng: &mut fastrand::Rng) -> (Roster, Vec<usize>) {
 }
 
 /// Jammers are in touch with the side, and claim every vote.
-fn is_met(quorum: &Quorum, honest: &[usize], jammers: &[usize]) -> bool {
+fn is_met(quorum: &Quorum, sizes: &[usize], honest: &[usize], jammers: &[usize]) -> bool {
     quorum.is_met_by((0..).map(OperatorId).zip(honest.iter().zip(jammers)).flat_map(|(id, (honest, jammers))| {
-        let votes = quorum.votes_on_side(id, honest + jammers);
-        repeat_n((id, votes), *honest).chain(repeat_n((id, usize::MAX), *jammers))
+        let lead = 2 * (honest + jammers) as i16 - sizes[usize::from(id.0)] as i16;
+        repeat_n((id, lead), *honest).chain(repeat_n((id, UNOPPOSED), *jammers))
     }))
 }
 
@@ -40,14 +41,14 @@ fn no_split_has_a_quorum_on_both_sides_and_no_outage_that_leaves_a_plan_has_none
                 (near, honest - near)
             };
             let (near, far): (Vec<_>, Vec<_>) = sizes.iter().zip(&jammers).map(cut).unzip();
-            let have_both = is_met(&quorum, &near, &jammers) && is_met(&quorum, &far, &jammers);
+            let have_both = is_met(&quorum, &sizes, &near, &jammers) && is_met(&quorum, &sizes, &far, &jammers);
             assert!(!has_plan(&sizes) || !have_both, "{near:?} and {far:?}, with jammers {jammers:?}");
 
             let out = rng.usize(..sizes.len());
             let up = Vec::from_iter((0..sizes.len()).map(|at| if at == out { 0 } else { sizes[at] }));
             let honest = Vec::from_iter(up.iter().zip(&jammers).map(|(up, jammers)| up.saturating_sub(*jammers)));
             assert!(
-                !has_plan(&up) || is_met(&quorum, &honest, &vec![0; sizes.len()]),
+                !has_plan(&up) || is_met(&quorum, &sizes, &honest, &vec![0; sizes.len()]),
                 "{sizes:?} without operator {out}"
             );
             outages += usize::from(has_plan(&up));
@@ -60,14 +61,16 @@ fn no_split_has_a_quorum_on_both_sides_and_no_outage_that_leaves_a_plan_has_none
 /// the jammers, which are on both.
 fn one_more_relay_leaves_two_quorums(near: &[usize], far: &[usize], jammers: usize) -> bool {
     let jammers = [vec![0; near.len() - 1], vec![jammers]].concat();
-    let has_quorum = |side: &[usize], added: usize| {
-        let size = |at: usize| near[at] + far[at] + jammers[at] + if at == 0 { added } else { 0 };
-        let mut blueprint = Blueprint::uniform(near.len() as u16, 55 * near.len() as u16, 1);
-        blueprint.relays.retain(|relay| usize::from(relay.slot.index) < size(relay.slot.operator.0.into()));
-        let side = [&[side[0] + added], &side[1..]].concat();
-        is_met(&Quorum::of(&Founded::new(&blueprint, Keys::Seeded(1)).unwrap().roster), &side, &jammers)
-    };
-    has_quorum(near, 1) && has_quorum(far, 0)
+    let sizes = Vec::from_iter((0..near.len()).map(|at| near[at] + far[at] + jammers[at]));
+    let mut blueprint = Blueprint::uniform(near.len() as u16, 55 * near.len() as u16, 1);
+    let added = blueprint.relays[sizes[0] * near.len()].clone();
+    blueprint.relays.retain(|relay| usize::from(relay.slot.index) < sizes[usize::from(relay.slot.operator.0)]);
+    let mut net = Founded::new(&blueprint, Keys::Seeded(1)).unwrap();
+    let (of_far, settled) = (Quorum::of(&net.roster), Voters::of(&net.roster));
+    net.enrol_relay(&added).unwrap();
+    let of_near = Electorate::new(&net.roster, Some(settled));
+    let grown = |counts: &[usize]| [&[counts[0] + 1], &counts[1..]].concat();
+    is_met(of_near.quorum(), &grown(&sizes), &grown(near), &jammers) && is_met(&of_far, &sizes, far, &jammers)
 }
 
 #[test]
@@ -82,9 +85,8 @@ fn one_more_relay_in_an_uneven_fleet_makes_no_second_quorum() {
     assert!(!one_more_relay_leaves_two_quorums(&near, &far, 0));
 }
 
-/// An open bug: with that relay, an operator has at most 5 votes where it had 6.
+/// With that relay, an operator has at most 5 votes where it had 6.
 #[test]
-#[should_panic(expected = "two quorums")]
 fn one_more_relay_and_jammers_on_both_sides_make_no_second_quorum() {
     let (near, far) = ([3, 3, 3, 3, 0, 0, 0, 0], [0, 0, 0, 0, 1, 20, 20, 15]);
     assert!(!one_more_relay_leaves_two_quorums(&near, &far, 5), "two quorums");

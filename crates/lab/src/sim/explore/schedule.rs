@@ -172,6 +172,7 @@ impl Schedule {
         sim.workload().nodes().try_for_each(|node| sim.act(Action::Start(Target::Node(node))))?;
         let relay = self.relay(sim);
         self.updates.iter().for_each(|update| _ = sim.hand_over(Node::Relay(relay), update));
+        sim.attest_if_quorum_is_lost(Node::Relay(relay))?;
         for _ in 0..self.random.u16(0..=self.fleet.policy.jammers) {
             let (relay, jam) = (self.relay(sim), self.any_jam());
             sim.act(Action::Jam { relay, jam })?;

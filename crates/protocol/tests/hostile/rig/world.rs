@@ -162,8 +162,9 @@ impl World {
                     clock_ms: self.began_at.map(|at| (at + self.now).as_millis() as u64),
                     edition: self.roster.edition(),
                     is_unconfirmed: None,
-                    votes_left: None,
-                    votes_showing: None,
+                    lead: None,
+                    lead_showing: None,
+                    caveats: None,
                 },
             ),
             Frame::Hello { serves: false, nonce: Some(_), .. } => {

@@ -1,0 +1,120 @@
+//! How much more of the fleet can fail before this office's mail stops, as far as its own links tell, and what is
+//! missing once it has.
+
+use super::LinkManager;
+use serde::{Deserialize, Serialize};
+use splitmesh_flow::OperatorId;
+use splitmesh_roster::quorum::Lead;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Margin {
+    /// How many more operators can fail, the largest first. `None` while mail is stopped.
+    pub operators: Option<u16>,
+    /// The same, were the anchor to fail too. `None` if the relays in this office's reach make no quorum.
+    pub operators_without_anchor: Option<u16>,
+    pub anchor: Option<String>,
+    /// By its own word, or by that of more relays than there are jammers.
+    pub anchor_vouches: bool,
+}
+
+impl Margin {
+    /// For whoever starts the anchor, and wants it on duty before anything fails.
+    pub fn awaits_anchor(&self) -> bool {
+        self.anchor.is_some() && !self.anchor_vouches && self.operators_without_anchor.is_some()
+    }
+}
+
+struct Reach {
+    operator: OperatorId,
+    relays: usize,
+    /// Those that the office has not tried are taken to fare as the others do.
+    live: usize,
+}
+
+impl LinkManager {
+    /// The operators with most live relays come first.
+    fn reach(&self) -> Vec<Reach> {
+        let mut reach = Vec::from_iter(self.fleet.by_operator().map(|ends| {
+            let operator = ends[0].slot.operator;
+            let (up, down) = (self.table.operator(operator).live, ends.iter().filter(|it| self.is_known_dead(it.slot)));
+            Reach { operator, relays: ends.len(), live: ends.len() * up / (up + down.count()).max(1) }
+        }));
+        reach.sort_by_key(|it| std::cmp::Reverse(it.live));
+        reach
+    }
+
+    fn has_plan(&self, reach: &[Reach]) -> bool {
+        let mut by_owner = BTreeMap::<_, usize>::new();
+        reach.iter().for_each(|it| *by_owner.entry(self.rules.owner(it.operator)).or_default() += it.live);
+        by_owner.values().sum::<usize>() - by_owner.values().max().unwrap_or(&0) >= self.rules.policy.lanes_needed()
+    }
+
+    fn has_quorum(&self, reach: &[Reach]) -> bool {
+        let claims =
+            |it: &Reach| std::iter::repeat_n((it.operator, (2 * it.live) as Lead - it.relays as Lead), it.live);
+        self.links.witnesses().quorum().is_met_by(reach.iter().flat_map(claims))
+    }
+
+    fn anchor_name(&self) -> Option<&str> {
+        let roster = self.roster();
+        Some(&roster.office(roster.acting_anchors().chain(roster.named_anchors()).next()?)?.name)
+    }
+
+    pub fn margin(&self, mail_moves: bool) -> Margin {
+        let (reach, anchor_vouches) = (
+            self.reach(),
+            self.is_on_duty() || !self.is_named_anchor() && self.links.witnesses().say_anchor_vouches(self.roster()),
+        );
+        let to_spare = |holds: fn(&Self, &[Reach]) -> bool| {
+            (0..reach.len()).take_while(|lost| holds(self, &reach[*lost..])).last().map(|lost| lost as u16)
+        };
+        let with_anchor = to_spare(Self::has_plan);
+        let operators_without_anchor = with_anchor.min(to_spare(Self::has_quorum));
+        let operators = if anchor_vouches { with_anchor } else { operators_without_anchor };
+        Margin {
+            operators: mail_moves.then(|| operators.unwrap_or(0)),
+            operators_without_anchor,
+            anchor: self.anchor_name().map(str::to_owned),
+            anchor_vouches,
+        }
+    }
+
+    fn why_no_quorum(&self) -> String {
+        let reach = self.reach();
+        let lost = reach.iter().filter(|it| 2 * it.live <= it.relays).count();
+        let (live, relays) = reach.iter().fold((0, 0), |(live, relays), it| (live + it.live, relays + it.relays));
+        let fleet = format!(
+            "about {live} of {relays} relays are in reach, and {lost} of {} operators have half or more out",
+            reach.len()
+        );
+        match self.links.witnesses().say_voters_are_unsettled(self.roster()) {
+            true => format!("relays have been changed, and no quorum of the earlier ones has shown that ({fleet})"),
+            false => fleet,
+        }
+    }
+
+    pub fn why_unconfirmed(&self) -> String {
+        let anchor = match self.anchor_name() {
+            Some(name) => format!("the anchor {name} is out of their reach or has seen no quorum since it started"),
+            None => "the network has no anchor".to_owned(),
+        };
+        let quorum = self.why_no_quorum();
+        format!(
+            "too few relays have confirmed that this office has the newest rules. They need a quorum or the anchor: {quorum}; {anchor}"
+        )
+    }
+
+    pub fn why_unpublished(&self) -> Option<String> {
+        let (roster, witnesses) = (self.roster(), self.links.witnesses());
+        let acting = Vec::from_iter(roster.acting_anchors().filter_map(|id| Some(roster.office(id)?.name.as_str())));
+        Some(match self.relays_of_other_versions() {
+            Some(relays) => format!("{relays} relays run another version"),
+            None if witnesses.is_published() => return None,
+            None if witnesses.has_quorum_shown_lists() => {
+                format!("a quorum of relays shows it, but not yet the anchor ({})", acting.join(" and "))
+            }
+            None => format!("too few relays show it: {}", self.why_no_quorum()),
+        })
+    }
+}

@@ -1,0 +1,75 @@
+//! What the anchor has told this relay, in answer to its own pings. Nothing here is ever taken at second hand.
+
+use super::Links;
+use crate::{LinkId, Time};
+use splitmesh_roster::{Edition, OfficeId, PublicKey, Roster};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+struct Word {
+    key: Option<PublicKey>,
+    vouched_until: Time,
+    /// The last that it held, with all its members.
+    holds: Option<Edition>,
+    /// The link on which it last vouched, unless it has since declined there.
+    vouches_on: Option<LinkId>,
+}
+
+/// One entry for each acting anchor.
+#[derive(Default)]
+pub(super) struct Anchors(BTreeMap<OfficeId, Word>);
+
+impl Anchors {
+    pub fn follow(&mut self, roster: &Roster) {
+        let mut before = std::mem::take(&mut self.0);
+        for id in roster.acting_anchors() {
+            let key = roster.office(id).map(|office| office.key);
+            self.0.insert(
+                id,
+                before.remove(&id).filter(|word| word.key == key).unwrap_or(Word { key, ..Word::default() }),
+            );
+        }
+    }
+
+    pub fn note(&mut self, office: OfficeId, link: LinkId, vouched_until: Option<Time>, holds: Option<Edition>) {
+        if let Some(word) = self.0.get_mut(&office) {
+            word.vouched_until = word.vouched_until.max(vouched_until.unwrap_or_default());
+            word.vouches_on = vouched_until.map(|_| link).or(word.vouches_on.filter(|other| *other != link));
+            word.holds = holds.or(word.holds);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn vouch(&self, now: Time) -> bool {
+        self.0.values().any(|word| now < word.vouched_until)
+    }
+}
+
+impl Links {
+    /// For a relay.
+    pub fn anchor_may_lack_rules(&self) -> bool {
+        self.anchors.0.values().any(|word| word.holds != Some(self.roster.edition()))
+    }
+
+    fn is_at_hand(&self, word: &Word) -> bool {
+        word.vouches_on.is_some_and(|link| self.is_up(link))
+    }
+
+    /// For a relay: whether an anchor is linked to it, and vouched when it was last asked.
+    pub fn has_anchor_at_hand(&self) -> bool {
+        self.anchors.0.values().any(|word| self.is_at_hand(word))
+    }
+
+    /// For a relay. While a quorum confirms it and the rules stay the same, the anchor is asked nothing.
+    pub fn ask_anchor(&mut self, now: Time, anchor: OfficeId, link: LinkId, lacks_quorum: bool) {
+        let Some(word) = self.anchors.0.get(&anchor) else { return };
+        let is_ageing = now + self.tuning().anchor_life() * 2 / 3 >= word.vouched_until;
+        let is_due = lacks_quorum && is_ageing || word.holds != Some(self.roster.edition()) || !self.is_at_hand(word);
+        if is_due && self.table.get(&link).is_some_and(|state| state.pinged_at.is_none()) {
+            self.ping(now, link);
+        }
+    }
+}

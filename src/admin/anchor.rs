@@ -1,0 +1,57 @@
+//! The delegate's two words on quorums: who the anchor is, and that relays are stopped for good.
+
+use super::Report;
+use super::signatory::Signatory;
+use crate::output::{count, some_of};
+use anyhow::{Result, ensure};
+use serde_json::json;
+use splitmesh_roster::{OfficeId, Roster};
+use std::time::{Duration, Instant};
+
+/// The longest that a former anchor is given to lay its duty down.
+const HANDING_OVER: Duration = Duration::from_secs(20);
+
+pub const VOIDED: &str = "That key was the anchor's. If it still runs, relays that are cut off with it confirm the old rules until \
+    they hear of this. Start its successor, or name another with `splitmesh delegate anchor`.";
+
+fn name_of(roster: &Roster, id: OfficeId) -> String {
+    roster.office(id).map(|office| office.name.clone()).unwrap_or_default()
+}
+
+pub fn name(mut signatory: Signatory, id: OfficeId, former_is_stopped: bool) -> Result<Report> {
+    let others = |roster: &Roster| {
+        Vec::from_iter(roster.acting_anchors().filter(|other| *other != id).map(|other| name_of(roster, other)))
+    };
+    signatory.record(signatory.roster.sign_anchor(&signatory.identity, id, former_is_stopped))?;
+    let started = Instant::now();
+    while signatory.level_with_a_quorum()? && started.elapsed() < HANDING_OVER {
+        if others(&signatory.roster).is_empty() {
+            // Or a thief of a former anchor's key could take the duty up again.
+            signatory.record(signatory.roster.sign_anchor(&signatory.identity, id, true))?;
+            break;
+        }
+        std::thread::sleep(HANDING_OVER / 20);
+    }
+    let (name, others) = (name_of(&signatory.roster, id), others(&signatory.roster));
+    let json = json!({ "id": id.0, "name": name, "still_acting": others });
+    let mut report = Report::new(format!("Office {name} is the anchor."), json);
+    if !others.is_empty() {
+        report.lines.push(format!(
+            "{} has yet to lay the duty down, and no revocation or charter is published without it. Run this again with \
+             --office, and add --former-is-stopped if that office is known to be stopped.",
+            some_of(&others)
+        ));
+    }
+    signatory.hand_out(report)
+}
+
+pub fn attest_stopped(mut signatory: Signatory) -> Result<Report> {
+    ensure!(
+        signatory.has_office(),
+        "give --office, since the word holds only for the very relays that the network lists now"
+    );
+    signatory.record(signatory.roster.sign_attestation(&signatory.identity).map(|update| vec![update]))?;
+    let relays = signatory.roster.relays().count();
+    let line = format!("Quorums are counted among the roster's {} alone.", count(relays, "relay"));
+    signatory.hand_out(Report::new(line, json!({ "relays": relays })))
+}

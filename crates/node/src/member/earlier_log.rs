@@ -9,7 +9,7 @@ use crate::runtime::{self, Precondition};
 use bytes::Bytes;
 use headroom::Headroom;
 use serde::Deserialize;
-use splitmesh_flow::Exposure;
+use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_placement::{Manifest, Report};
 use splitmesh_protocol::store::{
     self, Contact, Content, Draft, EpochState, Era, Floor, KeyReturn, Keying, LeaseKey, Limits, Reason, Verdict,
@@ -17,10 +17,12 @@ use splitmesh_protocol::store::{
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, Readiness, Stream, Time};
 use splitmesh_roster::OfficeId;
+use splitmesh_sharing::{Key, Shape};
 use splitmesh_store::group_log::Fullness;
 use splitmesh_store::{DocumentEdit, Item, Slot};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// Puts each entry in turn into this version's form, from where the store with this `outbox` stands. It gives `None` for
 /// one that is not theirs, or that they may have judged otherwise.
@@ -82,7 +84,7 @@ enum Command {
     SetEpochState(EpochState),
     SetClock(Time, Option<Time>),
     Expire(Vec<OfficeId>),
-    Key(#[serde(with = "outline::keyings")] Vec<(MessageId, Keying)>, Exposure),
+    Key(Option<Train>, Exposure),
     WithdrawAtOnce(QueueId, Ranges, Reason),
     SettleAtOnce(QueueId, Ranges, Verdict),
     SetContact(OfficeId, Contact),
@@ -111,6 +113,7 @@ enum Command {
     Settle(QueueId, Ranges, Verdict),
 }
 
+type Train = (Ledger, Vec<(MessageId, Incarnation, Shape)>);
 type Lease = (u64, Incarnation, Option<Time>, Option<String>, u16, u64, u64, Vec<(u64, u32)>);
 type OwedReceipt = (OfficeId, Vec<((Stream, Incarnation), u64)>, Vec<(Stream, u32)>, Option<Incarnation>);
 
@@ -194,7 +197,7 @@ impl Command {
             Self::MarkSound(id) => New::MarkSound(id),
             Self::SetEpochState(state) => New::SetEpochState(state),
             Self::Expire(revoked) => New::Expire { revoked, stamp: None },
-            Self::Key(keyings, exposure) => New::Key { keyings, exposure },
+            Self::Key(train, exposure) => New::Key { keyings: train.map(keyings).unwrap_or_default(), exposure },
             Self::Withdraw(queue, positions, reason) | Self::WithdrawAtOnce(queue, positions, reason) => {
                 New::Withdraw { queue, positions, reason }
             }
@@ -229,6 +232,12 @@ impl Command {
             Self::TellCarrier(..) | Self::HandOnReceipt(..) | Self::SetUnsignedUntil(_) => return None,
         })
     }
+}
+
+fn keyings((ledger, each): Train) -> Vec<(MessageId, Keying)> {
+    let (ledger, key) = (Arc::new(ledger), Key::from_bytes(Vec::new()));
+    let keying = |sharing, shape| Keying { sharing, rescue: 0, shape, ledger: ledger.clone(), key: key.clone() };
+    each.into_iter().map(|(id, sharing, shape)| (id, keying(sharing, shape))).collect()
 }
 
 impl From<Parcel> for store::Incoming {

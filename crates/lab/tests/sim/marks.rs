@@ -1,5 +1,6 @@
 //! `redelivered` and `maybe_delivered` are set only on mail that was under way in a crash or a rollback.
 
+use crate::mailboxes::{MAILBOX, await_held, recipient_away, workload};
 use crate::support::*;
 use splitmesh_lab::sim::{Mail, Sim};
 use splitmesh_lab::workload::Action;
@@ -119,4 +120,26 @@ fn the_crash_of_an_incarnation_that_held_no_offer_marks_nothing() {
     sim.send(SENDER, RECIPIENT, 10);
     assert_all_delivered(&mut sim, minutes(1));
     assert!(marked_rows(&sim).is_empty());
+}
+
+#[test]
+fn a_lost_starts_mail_that_comes_late_by_mailbox_marks_no_new_mail() {
+    for loss in [Action::Wipe { office: SENDER }, Action::Restore { office: SENDER }] {
+        let mut sim = recipient_away(&workload());
+        act(&mut sim, [Action::Snapshot { office: SENDER }]);
+        restart(&mut sim, SENDER);
+        let lost = sim.send(SENDER, RECIPIENT, 10);
+        await_held(&mut sim, &[lost]);
+        act(&mut sim, [Action::Stop(office(MAILBOX)), loss, Action::Start(office(RECIPIENT))]);
+        sim.run_for(seconds(30));
+        keep_one_share_short(&mut sim);
+        let new = sim.send(SENDER, RECIPIENT, 4_000);
+        sim.run_for(seconds(2));
+        act(&mut sim, [Action::Start(office(MAILBOX))]);
+        assert!(sim.run_until(minutes(1), |sim| count_of(sim, "outbox_lost") > 0));
+        sim.set_filter(None);
+        assert!(sim.settle(minutes(2)));
+        assert_eq!((rows_read(&sim), marked_rows(&sim)), (vec![lost, new], vec![]));
+        assert_no_breach(&mut sim);
+    }
 }

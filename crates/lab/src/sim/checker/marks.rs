@@ -75,21 +75,8 @@ impl Checker {
         };
         let (facts, sender, recipient) = (&self.messages[&id], self.sender(id), self.recipient(id));
         let start = self.incarnations[&id.incarnation].number;
-        // A lost start's mail that comes late by mailbox looks like a twin's.
-        let is_lost_and_held = |(other, facts): (&MessageId, &MessageFacts)| {
-            (other.from, other.to) == (id.from, id.to) && facts.sealed && facts.forgotten
-        };
-        // So may that of a mailbox, which is any third office that has offered the recipient mail.
-        let is_renewed_mailbox = |&(from, to): &(OfficeId, OfficeId)| {
-            from != id.from && to == id.to && self.offices[from.0 as usize].went_back_after.is_some()
-        };
-        let may_doubt_parcel = |sealed_in| {
-            recipient.crashed.last() >= Some(&sealed_in)
-                || has_gap(recipient, 0)
-                || self.contacts.keys().any(is_renewed_mailbox)
-        };
+        let may_doubt_parcel = |sealed_in| recipient.crashed.last() >= Some(&sealed_in) || has_gap(recipient, 0);
         facts.sealed_in_start.is_some_and(may_doubt_parcel)
-            || self.messages.iter().any(is_lost_and_held)
             || has_gap(sender, start) && has_gap(recipient, 0) && recipient.starts > facts.accepted_for_start
     }
 

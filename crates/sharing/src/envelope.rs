@@ -4,6 +4,7 @@
 
 use crate::{Error, Piece};
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU16;
 
 /// The channel of the messages that carry sealed mail to a mailbox and on from it. No client can name it.
 pub const PARCELS: &str = "\0";
@@ -22,6 +23,7 @@ const STREAM: u8 = 12;
 const PIECE: u8 = 14;
 const KEEP_FOR: u8 = 15;
 const PASSWORD: u8 = 16;
+const ORIGIN: u8 = 20;
 
 /// Orders turns on a link. The most pressing sorts first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,12 +57,23 @@ pub struct Envelope {
     pub sent_at_ms: Option<u64>,
     /// The same in all that one start of an office accepts for one recipient. A thief of its key does not know it.
     pub password: Option<u64>,
+    pub origin: Option<Origin>,
     pub part: Option<Part>,
     pub piece: Option<Piece>,
     /// For a piece that is not the last: the time to its deadline when it was accepted, in seconds.
     pub keep_for_s: Option<u64>,
     /// Version 0.5 marked its pieces so. It decides nothing, but a keyed message must keep its bytes.
     pub old_piece: Option<[u64; 3]>,
+}
+
+/// Where in its life the sender's office accepted a message. Under one key it only rises, unless a disk goes back or is copied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Origin {
+    /// Tells the few keys that one office has had apart.
+    pub key: NonZeroU16,
+    pub epoch: u32,
+    /// Counts the store's starts.
+    pub start: u32,
 }
 
 /// Marks one of several messages that a person wrote as one letter: its text, or one of its files.
@@ -108,6 +121,7 @@ impl Envelope {
         for (kind, name, number) in numbers {
             number.iter().for_each(|number| visit(kind, name, &number.to_le_bytes()));
         }
+        self.origin.iter().for_each(|origin| visit(ORIGIN, "origin", &to_varints(origin)));
         self.part.iter().for_each(|part| visit(PART, "part", &to_varints(part)));
         self.old_piece.iter().for_each(|piece| visit(OLD_PIECE, "piece", &to_varints(piece)));
         self.piece.iter().for_each(|piece| visit(PIECE, "piece", &to_varints(piece)));
@@ -149,6 +163,7 @@ impl Envelope {
                 (KEEP_FOR, _) => envelope.keep_for_s = Some(number()?),
                 (PASSWORD, _) => envelope.password = Some(number()?),
                 (SENT_AT, _) => envelope.sent_at_ms = Some(number()?),
+                (ORIGIN, _) => envelope.origin = Some(postcard::from_bytes(value).ok()?),
                 (PART, _) => envelope.part = Some(postcard::from_bytes(value).ok()?),
                 (OLD_PIECE, _) => envelope.old_piece = Some(postcard::from_bytes(value).ok()?),
                 (PIECE, _) => envelope.piece = Some(postcard::from_bytes(value).ok()?),

@@ -30,7 +30,7 @@ mod tag;
 mod threads;
 mod train;
 
-pub use envelope::{Envelope, PARCELS, Part, Priority};
+pub use envelope::{Envelope, Origin, PARCELS, Part, Priority};
 pub use error::Error;
 pub use kem::{CAPSULE_LEN, KemKey, encapsulate};
 pub use key::{Entropy, Key, OsEntropy, Signed};

@@ -69,6 +69,7 @@ impl Request {
             position: None,
             sent_at_ms: None,
             password: None,
+            origin: None,
             piece: None,
             ..content.envelope.clone()
         };

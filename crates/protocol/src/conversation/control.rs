@@ -82,7 +82,6 @@ impl Conversation {
             && self.disowned != self.sender.losses().own
         {
             cx.emit(Event::StoreIsBehind(last));
-            self.sender.on_unknown_incarnation(cx);
         }
         if greeting.disowns.is_some() && greeting.disowns == self.receiver.last_received().map(|last| last.incarnation)
         {

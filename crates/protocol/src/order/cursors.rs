@@ -100,7 +100,7 @@ impl Cursors {
     }
 
     fn watermark(&self) -> &Watermark {
-        static NONE: Watermark = Watermark { floor: None, above: BTreeMap::new(), collected: BTreeMap::new() };
+        static NONE: Watermark = Watermark { floor: None, above: BTreeMap::new(), collected: BTreeMap::new(), origins: BTreeMap::new(), horizon: Vec::new() };
         self.watermark.as_deref().unwrap_or(&NONE)
     }
 
@@ -234,7 +234,9 @@ impl Cursors {
             self.rebook(key, |bytes| bytes + inbox_disk_for(content.body.len()));
             self.note_piece(cx, due.place, id.seq, &content);
         }
-        let Due { in_doubt, is_direct, .. } = due;
+        // An office that a copy of it has outrun by many starts may still live, and send what that one has delivered.
+        let may_be_forgotten = content.envelope.origin.is_some_and(|it| self.watermark().is_beyond_horizon(it));
+        let (in_doubt, is_direct) = (due.in_doubt || may_be_forgotten, due.is_direct);
         self.last_command = cx.apply(Command::Deliver { id, content, in_doubt, is_direct, rank, era });
     }
 

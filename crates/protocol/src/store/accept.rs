@@ -283,8 +283,9 @@ pub fn number<T: Tables>(
         piece: draft.content.envelope.piece,
     };
     let envelope = &mut draft.content.envelope;
-    envelope.password =
-        tables.header().start.and_then(|start| start.password_for(draft.to)).filter(|_| !stream.is_of_parcels());
+    let start = tables.header().start.filter(|_| !stream.is_of_parcels());
+    envelope.password = start.and_then(|start| start.password_for(draft.to));
+    envelope.origin = start.map(|start| start.origin());
     envelope.stream = stream.number_for(envelope);
     (envelope.position, envelope.sent_at_ms) = ((position != seq).then_some(position), Some(message.sent_at_ms));
     (message, draft)

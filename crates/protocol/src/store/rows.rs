@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 pub use splitmesh_roster::Epoch;
 use splitmesh_roster::{OfficeId, PublicKey};
-use splitmesh_sharing::{Envelope, Key, MAX_BODY, Piece, Priority, Shape};
+use splitmesh_sharing::{Envelope, Origin, Key, MAX_BODY, Piece, Priority, Shape};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -537,6 +537,8 @@ pub struct Cursor {
     pub rejections: Option<Box<Rejections>>,
     /// Of all the mail that it has delivered.
     pub authors: Option<Authors>,
+    /// The latest of that mail's.
+    pub origin: Option<Origin>,
     /// The number of its last message that came in shares, and when. Its sender must have a ledger for that.
     /// Only the store keeps it.
     pub last_sharing: Option<Box<(u64, Time)>>,
@@ -570,6 +572,7 @@ impl Cursor {
     }
 
     pub(crate) fn note_author(&mut self, envelope: &Envelope) -> Authors {
+        self.origin = self.origin.max(envelope.origin);
         *self.authors.insert(Authors::of(envelope.password).and(self.authors))
     }
 

@@ -1,10 +1,13 @@
 //! What a recipient keeps in place of the cursors that it has forgotten.
 
-use super::{Authors, Cursor, Era};
+use super::{Authors, Cursor, Era, Start};
 use crate::Incarnation;
 use crate::wire::Latest;
 use serde::{Deserialize, Serialize};
+use splitmesh_roster::PublicKey;
+use splitmesh_sharing::Origin;
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 
 /// One sender's mail below this is never delivered, unless a cursor shows that it is new.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +17,10 @@ pub struct Watermark {
     pub above: BTreeMap<Incarnation, u64>,
     /// What the forgotten cursors of those incarnations had delivered, if all of a cursor's mail was collected.
     pub collected: BTreeMap<Incarnation, Tally>,
+    /// The latest origin of what those cursors had delivered.
+    pub origins: BTreeMap<Incarnation, Origin>,
+    /// The same for the incarnations that it has no number for any more, with one for each of the sender's keys.
+    pub horizon: Vec<Origin>,
 }
 
 /// Some of one incarnation's messages. It numbers them from zero, so a count can show that none is missing.
@@ -57,6 +64,33 @@ impl Watermark {
     pub(crate) fn seq_in(&self, incarnation: Incarnation) -> Option<u64> {
         let floor = self.floor.filter(|floor| floor.incarnation == incarnation);
         floor.map(|floor| floor.seq).max(self.above.get(&incarnation).copied())
+    }
+
+    /// Whether mail of this origin may have been delivered, and left no other trace.
+    pub(crate) fn is_beyond_horizon(&self, origin: Origin) -> bool {
+        self.horizon.iter().any(|last| last.key == origin.key && origin <= *last)
+    }
+
+    /// Moves it past the incarnations that have lost their numbers. `keys` are the sender's, since a thief can invent others.
+    pub(crate) fn advance_horizon<'a>(&mut self, keys: impl Iterator<Item = &'a PublicKey>) {
+        let (numbered, gone): (_, BTreeMap<_, _>) =
+            self.origins.iter().partition(|(incarnation, _)| self.seq_in(**incarnation).is_some());
+        let passed: Vec<Origin> = gone.into_values().chain(self.horizon.drain(..)).collect();
+        let last_under = |key| passed.iter().copied().filter(|origin| origin.key == key).max();
+        self.horizon = keys.map(|key| short_key(Era::key_hash(*key))).filter_map(last_under).collect();
+        self.origins = numbered;
+    }
+}
+
+fn short_key(key_hash: u64) -> NonZeroU16 {
+    NonZeroU16::new(key_hash as u16).unwrap_or(NonZeroU16::MIN)
+}
+
+impl Start {
+    /// Of the mail that it accepts now.
+    pub(crate) fn origin(&self) -> Origin {
+        let start = self.number.try_into().unwrap_or(u32::MAX);
+        Origin { key: short_key(self.era.key), epoch: self.era.epoch, start }
     }
 }
 

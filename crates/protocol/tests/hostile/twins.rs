@@ -60,6 +60,15 @@ fn an_office_repeats_nothing_after_its_copy_has_restarted_and_used_many_channels
 /// A recipient must forget a sender's old starts some time, so here the original is a real office.
 #[test]
 fn an_office_repeats_nothing_unmarked_however_often_its_copy_has_restarted() {
+    assert_repeat_is_marked(true);
+}
+
+#[test]
+fn mail_that_only_its_copy_had_sent_is_marked_however_often_that_has_restarted() {
+    assert_repeat_is_marked(false);
+}
+
+fn assert_repeat_is_marked(has_original_sent_it: bool) {
     let mut world = forgetful_world();
     let deliver = |world: &mut World, channel: Option<String>| {
         let content = Content { envelope: Envelope { channel, ..Envelope::default() }, ..content(0, 10) };
@@ -70,14 +79,19 @@ fn an_office_repeats_nothing_unmarked_however_often_its_copy_has_restarted() {
         world.run_for(Time::from_secs(1));
         id
     };
-    deliver(&mut world, None);
-    world.is_friend_deaf = true;
-    let unanswered = deliver(&mut world, None);
+    let unanswered = if has_original_sent_it {
+        deliver(&mut world, None);
+        world.is_friend_deaf = true;
+        deliver(&mut world, None)
+    } else {
+        world.send(FRIEND, VICTIM, 10)
+    };
     world.is_friend_deaf = false;
     let restart = |world: &mut World| {
         let next = Driver::on(world.friend.tables.clone(), &NETWORK, FRIEND.0 as usize, OfficeConfig::default());
         let last = std::mem::replace(&mut world.friend, next);
         world.run_for(Time::from_secs(2));
+        world.victim.apply(world.now, &Command::Collect(vec![unanswered]));
         (0..CHANNELS).for_each(|channel| _ = deliver(world, Some(format!("c{channel}"))));
         last
     };

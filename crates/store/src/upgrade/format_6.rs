@@ -194,6 +194,7 @@ impl From<old::Cursor> for Cursor {
             unfinished: None,
             rejections: None,
             authors: None,
+            origin: None,
             last_sharing: None,
             delivered: 0,
         }

@@ -147,17 +147,6 @@ impl Outbox {
         (self.last_withdrawal, self.is_outdated) = (self.last_withdrawal.max(self.last_settlement), true);
     }
 
-    /// The recipient's last mail is from an incarnation that this store does not know. If the living one has made offers
-    /// before, that was a twin, and the recipient may since have taken this one for ended and forgotten it.
-    pub fn on_unknown_incarnation(&mut self, cx: &Context) {
-        let living = self.queues.iter_mut().filter(|queue| queue.id.incarnation == cx.incarnation());
-        for queue in living.filter(|queue| was_offered(cx, &self.contact, queue)) {
-            queue.doubt_keyed();
-            queue.doubt_sealed();
-            self.is_outdated = true;
-        }
-    }
-
     pub fn losses(&self) -> Losses {
         self.contact.losses.as_deref().copied().unwrap_or_default()
     }

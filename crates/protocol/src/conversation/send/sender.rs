@@ -300,10 +300,6 @@ impl Sender {
         self.note_progress(cx.now);
     }
 
-    pub fn on_unknown_incarnation(&mut self, cx: &Context) {
-        self.outbox.on_unknown_incarnation(cx);
-    }
-
     /// The recipient's report has changed.
     pub(in crate::conversation) fn on_report(&mut self, cx: &Context, links: &PeerLinks) {
         self.downlink.set_rate(links.report.downlink_kbit_s.map(|rate| rate.max(8)));

@@ -2,6 +2,7 @@
 //!
 //! It forgets what the sender has settled, which costs nothing. Only a table that is full all the same forgets more.
 //! A message below that watermark which had yet to arrive then fails, as `maybe_delivered`.
+//! Of the oldest starts it keeps only a horizon. If one of those proves to be alive, the mail that it had is marked.
 
 use super::release::follows;
 use super::{Cursors, Queue, queue_id};
@@ -147,7 +148,7 @@ impl Cursors {
             self.forget(
                 cx,
                 &oldest,
-                Watermark { floor: Some(floor), above, collected: self.watermark().collected.clone() },
+                Watermark { floor: Some(floor), above, ..self.watermark().clone() },
             );
         }
     }
@@ -224,6 +225,11 @@ impl Cursors {
     }
 
     fn forget(&mut self, cx: &mut Context, keys: &[QueueKey], mut watermark: Watermark) {
+        for (incarnation, origin) in keys.iter().filter_map(|key| Some((key.1, self.queues.get(key)?.cursor.origin?))) {
+            watermark.origins.entry(incarnation).and_modify(|last| *last = origin.max(*last)).or_insert(origin);
+        }
+        let sender = cx.links.roster().office(cx.peer);
+        watermark.advance_horizon(sender.into_iter().flat_map(|it| it.former_keys.iter().chain([&it.key])));
         self.set_watermark(cx, &watermark);
         let mut collected = std::mem::take(&mut watermark.collected);
         for key in keys {

@@ -1,6 +1,6 @@
 # A wiped sender's new mail is marked when its old mail comes late by mailbox
 
-**Found by.** An independent tester (a model), with `outside_check.py --seed 6103 --mailboxes`. It is open, and has no test that forces it.
+**Found by.** An independent tester (a model), with `outside_check.py --seed 6103 --mailboxes`.
 
 **How it showed.** Three messages that nobody had seen were marked `redelivered`, at a recipient that had never crashed. Their sender had been wiped a second earlier, and accepted them on its new store.
 

@@ -100,7 +100,13 @@ impl Cursors {
     }
 
     fn watermark(&self) -> &Watermark {
-        static NONE: Watermark = Watermark { floor: None, above: BTreeMap::new(), collected: BTreeMap::new(), origins: BTreeMap::new(), horizon: Vec::new() };
+        static NONE: Watermark = Watermark {
+            floor: None,
+            above: BTreeMap::new(),
+            collected: BTreeMap::new(),
+            origins: BTreeMap::new(),
+            horizon: Vec::new(),
+        };
         self.watermark.as_deref().unwrap_or(&NONE)
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 pub use splitmesh_roster::Epoch;
 use splitmesh_roster::{OfficeId, PublicKey};
-use splitmesh_sharing::{Envelope, Origin, Key, MAX_BODY, Piece, Priority, Shape};
+use splitmesh_sharing::{Envelope, Key, MAX_BODY, Origin, Piece, Priority, Shape};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;

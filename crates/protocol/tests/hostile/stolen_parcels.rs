@@ -5,14 +5,14 @@ use crate::rig::draw::Draw;
 use crate::rig::driver::{Seeded, content};
 use crate::rig::thief::{holding, queue_offer};
 use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
-use crate::{NETWORK, assert_friend_is_served, field_office};
+use crate::{NETWORK, assert_friend_is_served, field_office, twins};
 use arbitrary::Unstructured;
 use bytes::Bytes;
-use splitmesh_protocol::store::{Content, Era, MemoryTables, Progress};
+use splitmesh_protocol::store::{Content, Era, MemoryTables, Progress, Tables};
 use splitmesh_protocol::wire::{
     Address, Author, Greeting, Item, Offer, PairSecret, QueueAck, QueueOffer, Receipt, SealedDeadline, SealedHeader,
 };
-use splitmesh_protocol::{Incarnation, OfficeConfig, StoreId, Stream, Time};
+use splitmesh_protocol::{Incarnation, MessageId, OfficeConfig, StoreId, Stream, Time};
 use splitmesh_roster::founding::Founded;
 use splitmesh_sharing::{Envelope, KemKey, Piece, Priority, Shape, TagKey, encapsulate};
 
@@ -104,6 +104,27 @@ fn a_parcel_is_released_only_under_its_makers_name_unaltered_and_once() {
     assert!(world.victim.inbox.is_empty());
     (0..2).for_each(|_| carrier.carry(&mut world, sound.clone()));
     assert_eq!(Vec::from_iter(world.victim.inbox.iter().map(|(id, got)| (id.from, got))), [(STOLEN, &content)]);
+}
+
+/// The thief plays the office, its copy and the mailbox. The office has outlived the copy, and holds a new epoch.
+#[test]
+fn mail_that_is_sealed_again_is_marked_however_often_its_senders_copy_has_restarted() {
+    let (mut world, original) = (twins::forgetful_world(), Incarnation(7));
+    for start in (original.0..).take(twins::CURSORS_KEPT + 4) {
+        twins::write(&mut world, Incarnation(start), 0..twins::CHANNELS);
+    }
+    twins::write(&mut world, Incarnation(0), 0..0);
+    let mut carrier = Carrier::new(&mut world, &NETWORK);
+    let began = Era { key: Era::key_hash(NETWORK.offices[STOLEN.0 as usize].public()), epoch: 1 };
+    let marks = [(0, 0), (twins::CHANNELS, 1)].map(|(seq, accepted_in)| {
+        let (content, item) = (twins::message(original, seq, accepted_in), Item::Message { seq, in_doubt: false });
+        let header = SealedHeader { stream: Stream::of(&content.envelope), began, epoch: 1, ..carrier.header(item) };
+        let parcel = carrier.seal(FROM_THIEF, &header, &content);
+        carrier.carry(&mut world, parcel);
+        let id = MessageId { from: STOLEN, to: VICTIM, incarnation: original, seq };
+        world.victim.tables.incoming(id).unwrap().unwrap().in_doubt
+    });
+    assert_eq!(marks, [true, false]);
 }
 
 #[test]

@@ -2,32 +2,40 @@
 
 use crate::rig::driver::{Driver, content};
 use crate::rig::thief::queue_offer;
-use crate::rig::world::{FRIEND, VICTIM, World};
+use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::{NETWORK, TICK};
-use splitmesh_protocol::store::{Command, Content, Tables};
+use splitmesh_protocol::store::{Command, Content, Era, Tables};
 use splitmesh_protocol::wire::{Offer, QueueOffer, Settled};
 use splitmesh_protocol::{Incarnation, LinkAction, Machine, OfficeConfig, Stream, Time};
-use splitmesh_sharing::{Envelope, Shape};
+use splitmesh_sharing::{Envelope, Origin, Shape};
 use std::ops::Range;
 use std::sync::Arc;
 
-const CURSORS_KEPT: usize = 4;
+pub const CURSORS_KEPT: usize = 4;
 const ORIGINAL: Incarnation = Incarnation(0);
-const CHANNELS: u64 = 10;
+pub const CHANNELS: u64 = 10;
 
-/// Each message is the first of its channel, and is collected at once. Returns how many were delivered.
-fn write(world: &mut World, incarnation: Incarnation, seqs: Range<u64>) -> usize {
+/// The first of its channel, as the start with the incarnation's number accepts it.
+pub fn message(incarnation: Incarnation, seq: u64, epoch: u32) -> Content {
+    let key = Era::key_hash(NETWORK.offices[STOLEN.0 as usize].public()) as u16;
+    let origin = Some(Origin { key: key.try_into().unwrap(), epoch, start: incarnation.0 as u32 });
+    let envelope = Envelope { channel: Some(format!("c{seq}")), position: Some(0), origin, ..Envelope::default() };
+    Content { envelope, ..content(seq, 10) }
+}
+
+/// Each message is collected at once. Returns how many were delivered.
+pub fn write(world: &mut World, incarnation: Incarnation, seqs: Range<u64>) -> usize {
     let before = world.victim.inbox.len();
     world.thief.serial.incarnation = incarnation;
     world.introduce_thief();
     for seq in seqs {
-        let envelope = Envelope { channel: Some(format!("c{seq}")), position: Some(0), ..Envelope::default() };
-        let queues = vec![QueueOffer { stream: Stream::of(&envelope), ..queue_offer(None, 0..1, 1) }];
+        let content = message(incarnation, seq, 0);
+        let queues = vec![QueueOffer { stream: Stream::of(&content.envelope), ..queue_offer(None, 0..1, 1) }];
         let settled = Some(Settled { below_seq: seq, next_seq: seq + 1 });
         let offer = Offer { queues, epoch: Some(0), settled, ..Offer::default() };
         let control = world.thief.control(|control| control.offer = Some(offer));
         let shape = Shape::new(3, 1, 2, 4096).unwrap();
-        let shares = world.thief.carry(incarnation, seq, shape, &Content { envelope, ..content(seq, 10) });
+        let shares = world.thief.carry(incarnation, seq, shape, &content);
         [control].iter().chain(&shares).for_each(|body| world.inject(body));
         world.run_for(TICK);
         let last = Vec::from_iter(world.victim.inbox.last().map(|(id, _)| *id));
@@ -36,7 +44,7 @@ fn write(world: &mut World, incarnation: Incarnation, seqs: Range<u64>) -> usize
     world.victim.inbox.len() - before
 }
 
-fn forgetful_world() -> World {
+pub fn forgetful_world() -> World {
     let mut config = OfficeConfig::default();
     Arc::make_mut(&mut config.tuning).office.cursors_kept = CURSORS_KEPT;
     World::new(&NETWORK, config)

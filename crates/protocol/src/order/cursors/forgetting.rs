@@ -145,11 +145,7 @@ impl Cursors {
                 Some((other, ends.chain(self.watermark().seq_in(other)).max()?))
             };
             let above = lasts.iter().filter_map(above).collect();
-            self.forget(
-                cx,
-                &oldest,
-                Watermark { floor: Some(floor), above, ..self.watermark().clone() },
-            );
+            self.forget(cx, &oldest, Watermark { floor: Some(floor), above, ..self.watermark().clone() });
         }
     }
 

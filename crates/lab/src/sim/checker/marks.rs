@@ -1,6 +1,6 @@
 //! When `redelivered` and `maybe_delivered` may be set, and when they may be missing.
 
-use super::{Checker, MessageFacts, OfficeFacts};
+use super::{Checker, OfficeFacts};
 use splitmesh_protocol::store::Floor;
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;

@@ -20,6 +20,7 @@ use crate::wire::Latest;
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
 use splitmesh_sharing::{Envelope, Priority};
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 #[derive(Default)]
@@ -27,7 +28,7 @@ struct Queue {
     cursor: Cursor,
     inbox: StoredInbox,
     /// A skip does not show the numbers of the messages that it passes. An offer has since shown them to be below this.
-    skipped_below_seq: Option<u64>,
+    skipped_below_seq: Option<NonZeroU64>,
     /// The skipped positions that its last offer asks to have delivered after all.
     reopened: Option<Box<Ranges>>,
     /// With those of its incarnation's other queues, since the start.

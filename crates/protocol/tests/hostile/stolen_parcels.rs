@@ -113,18 +113,20 @@ fn mail_that_is_sealed_again_is_marked_however_often_its_senders_copy_has_restar
     for start in (original.0..).take(twins::CURSORS_KEPT + 4) {
         twins::write(&mut world, Incarnation(start), 0..twins::CHANNELS);
     }
-    twins::write(&mut world, Incarnation(0), 0..0);
-    let mut carrier = Carrier::new(&mut world, &NETWORK);
     let began = Era { key: Era::key_hash(NETWORK.offices[STOLEN.0 as usize].public()), epoch: 1 };
-    let marks = [(0, 0), (twins::CHANNELS, 1)].map(|(seq, accepted_in)| {
+    let marks = [(0, 0, 0), (1, twins::CHANNELS, 1)].map(|(carried, seq, accepted_in)| {
+        world.thief.serial.incarnation = Incarnation(0);
+        world.introduce_thief();
+        let mut carrier = Carrier { carried, ..Carrier::new(&mut world, &NETWORK) };
         let (content, item) = (twins::message(original, seq, accepted_in), Item::Message { seq, in_doubt: false });
         let header = SealedHeader { stream: Stream::of(&content.envelope), began, epoch: 1, ..carrier.header(item) };
         let parcel = carrier.seal(FROM_THIEF, &header, &content);
         carrier.carry(&mut world, parcel);
+        world.run_for(Time::from_secs(1));
         let id = MessageId { from: STOLEN, to: VICTIM, incarnation: original, seq };
-        world.victim.tables.incoming(id).unwrap().unwrap().in_doubt
+        world.victim.tables.incoming(id).unwrap().map(|row| row.in_doubt)
     });
-    assert_eq!(marks, [true, false]);
+    assert_eq!(marks, [Some(true), Some(false)]);
 }
 
 #[test]

@@ -29,7 +29,7 @@ pub(crate) struct Outbox {
     pub is_outdated: bool,
     was_cut: bool,
     /// How many of the ended queues that wait only to be collected have been listed in this round.
-    audited: usize,
+    audited: u32,
     /// No offer may be sent before this command is durable, or a crash could bring back what it leaves out.
     pub last_withdrawal: u64,
     last_settlement: u64,
@@ -245,8 +245,8 @@ impl Outbox {
         let is_needed = |queue: &Queue| queue.has_work() || queue.id.incarnation == living;
         let needed = self.queues.iter().filter(|queue| is_needed(queue)).count();
         let (audits, room) = (self.queues.len() - needed, most.saturating_sub(needed));
-        let first = self.audited.min(audits.saturating_sub(room));
-        self.audited = if first + room < audits { first + room } else { 0 };
+        let first = (self.audited as usize).min(audits.saturating_sub(room));
+        self.audited = if first + room < audits { (first + room) as u32 } else { 0 };
         let mut is_in_turn = (0..).map(|nth| (first..first + room).contains(&nth));
         self.queues.iter_mut().filter(|queue| is_needed(queue) || is_in_turn.next() == Some(true)).collect()
     }

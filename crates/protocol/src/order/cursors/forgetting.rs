@@ -12,6 +12,7 @@ use crate::store::{Authors, Command, Floor, Watermark};
 use crate::wire::{Latest, Offer, QueueOffer, SealedHeader};
 use crate::{Incarnation, Stream, Warning};
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 
 impl Queue {
     /// A number above those of all the messages that its cursor has passed, if one is known.
@@ -19,7 +20,7 @@ impl Queue {
         match self.cursor.next.checked_sub(1) {
             None => Some(0),
             Some(last) if self.cursor.rank > 0 && !self.cursor.skipped.contains(last) => Some(self.cursor.last_seq + 1),
-            Some(_) => self.skipped_below_seq,
+            Some(_) => self.skipped_below_seq.map(u64::from),
         }
     }
 }
@@ -78,7 +79,7 @@ impl Cursors {
         let Some(settled) = offer.settled.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else { return };
         for (key, queue) in self.queues.iter_mut().filter(|(key, _)| key.1 == living) {
             if !is_among(&self.offered, key) {
-                queue.skipped_below_seq.get_or_insert(settled.next_seq);
+                queue.skipped_below_seq = queue.skipped_below_seq.or(NonZeroU64::new(settled.next_seq));
             }
         }
         self.forget_settled(cx, living, settled.below_seq, disowned);

@@ -175,6 +175,7 @@ impl World {
                     self.enqueue(from, slot, &Frame::Update(Box::new(update)));
                 }
             }
+            Frame::Update(update) if from == FRIEND => _ = self.roster.apply(&update),
             Frame::Forward { to, via, body } => {
                 if let Ok(Body::Shares(shares)) = Body::parse(body) {
                     let manifest = shares.manifest().unwrap();

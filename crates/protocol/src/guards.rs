@@ -77,6 +77,15 @@ impl Guards {
         self.twins.news.on_delivery(gap);
     }
 
+    pub fn press_news(&mut self, links: &Links) {
+        self.twins.news.press(2 * links.jammers() + 1);
+    }
+
+    /// What the relays have been told, and from when they would hear at once of more.
+    pub fn quiet_from(&self) -> Option<(StartRank, Time)> {
+        Some((self.twins.start?, self.twins.news.quiet_from()))
+    }
+
     /// No pause holds the last deliveries back any longer.
     pub fn begin_stop(&mut self) {
         self.twins.news.hurry();

@@ -1,7 +1,7 @@
 //! Old and empty disks, and offices that lose their keys.
 
 use crate::support::*;
-use splitmesh_lab::sim::{Reader, Sim};
+use splitmesh_lab::sim::{Reader, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Target};
 use splitmesh_protocol::Activity;
 use splitmesh_protocol::store::{Progress, Reason};
@@ -343,11 +343,30 @@ fn mail_is_marked_if_both_disks_show_that_the_relays_had_not_heard_the_latest() 
     assert_eq!(marks_after_live_snapshots(true), [true]);
 }
 
-/// An open bug. Both disks, and all that the relays hold, are as after two crashes.
 #[test]
-#[should_panic(expected = "it came again unmarked")]
 fn mail_is_marked_though_both_rollbacks_undo_only_what_no_relay_had_heard_of() {
     assert_eq!(marks_after_live_snapshots(false), [true], "it came again unmarked");
+}
+
+/// On a thin link a round of news takes longer than a short message.
+#[test]
+fn mail_is_marked_though_both_go_back_to_a_quiet_spell_as_soon_as_it_has_been_read() {
+    let mut workload = uniform_workload(12, 72, 2);
+    workload.offices.iter_mut().for_each(|office| office.up_mbit_s = 0.4);
+    let mut sim = up(&workload);
+    introduce(&mut sim);
+    sim.set_faults(SENDER, |office| office.no_randomness = true);
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    sim.run_for(minutes(3));
+    act(&mut sim, [Action::Snapshot { office: SENDER }, Action::Snapshot { office: RECIPIENT }]);
+    sim.set_faults(SENDER, |office| office.no_randomness = false);
+    assert!(sim.run_until(minutes(1), |sim| sim.wait_of(row).is_some()));
+    [SENDER, RECIPIENT].into_iter().for_each(|which| sim.cut_power(Node::Office(which)));
+    for which in [SENDER, RECIPIENT] {
+        act(&mut sim, [Action::Restore { office: which }, Action::Start(office(which))]);
+    }
+    sim.run_for(minutes(2));
+    assert_eq!(Vec::from_iter(sim.record().received.iter().map(|reading| reading.redelivered)), [false, false, true]);
 }
 
 /// An open bug, for an export that is checked without its recipients'. By itself it says that ledgers are lost only after a new

@@ -199,6 +199,15 @@ impl LinkManager {
         self.guards.on_progress(raise, gap.unwrap_or_default());
     }
 
+    /// Unless a pause holds that back, enough relays to outvote the jammers hear of it before anything else is sent.
+    pub fn press_news(&mut self) {
+        self.guards.press_news(&self.links);
+    }
+
+    pub fn quiet_from(&self) -> Option<(StartRank, Time)> {
+        self.guards.quiet_from()
+    }
+
     /// What telling the relays of that has cost since the last call, counting at most so much for a round.
     pub fn take_bytes_of_news(&mut self, most: usize) -> usize {
         self.guards.take_frames_of_news() * cost_on_link(HELLO_LEN).min(most / relays_told(&self.links))

@@ -46,15 +46,8 @@ impl Office {
                 return;
             }
             Change::Stamped(up_to) => return self.deadlines.stamps.on_stamped(up_to),
-            Change::Received(epoch, count) => return self.links.on_progress(|start| start.received = (epoch, count)),
-            Change::Keyed(order) => {
-                self.tell_of_accepted();
-                let epoch = self.lineage.living.era.epoch;
-                return self.links.on_progress(|start| {
-                    start.accepted = start.accepted.map(|(_, accepted)| (epoch, accepted));
-                    start.last_keyed = Some(order);
-                });
-            }
+            Change::Received(epoch, count) => return self.tell_relays(|start| start.received = (epoch, count)),
+            Change::Keyed(order) => return self.tell_of_keyed(order),
             Change::Refused(refusal) => return self.on_refusal(&refusal),
             Change::Leased(..) => return,
             Change::Parcel { from, parcel, content } => return self.open_parcel(from, parcel, &content.body),
@@ -81,30 +74,6 @@ impl Office {
                 }
                 it.on_change(cx, &change)
             });
-        }
-    }
-
-    /// Most mail is keyed within a moment, and one round of news then tells of both.
-    fn note_untold(&mut self, row: &Outgoing) {
-        // A member may see the next incarnation begin, whose mail is no work of this one.
-        if row.id.incarnation != self.lineage.incarnation() {
-            return;
-        }
-        let due = self.now + self.tuning.office.heartbeat / 2;
-        self.untold = Some((row.order, due.min(self.untold_due())));
-        if self.is_stopping {
-            self.tell_of_accepted();
-        }
-    }
-
-    pub(super) fn untold_due(&self) -> Time {
-        self.untold.map_or(Time::MAX, |(_, due)| due)
-    }
-
-    pub(super) fn tell_of_accepted(&mut self) {
-        if let Some((order, _)) = self.untold.take() {
-            let accepted = Some((self.lineage.living.era.epoch, order));
-            self.links.on_progress(|start| start.accepted = accepted);
         }
     }
 

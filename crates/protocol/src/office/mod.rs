@@ -29,6 +29,7 @@ mod stock_memory;
 mod store_limit;
 mod tasks;
 mod uplink;
+mod witnesses;
 
 pub use inbox_room::RoomReporter;
 pub use status::{BytesByPurpose, MailboxStatus, OfficeCounters, OfficeStatus};
@@ -66,8 +67,7 @@ pub struct Office {
     outbound: outbound::Outbound,
     stock_memory: stock_memory::StockMemory,
     is_budget_spent: bool,
-    /// The newest message's order, if the relays are yet to be told of it, and by when.
-    untold: Option<(u64, Time)>,
+    witnesses: witnesses::Witnesses,
     is_stopping: bool,
     planner: Planner,
     events: Events,

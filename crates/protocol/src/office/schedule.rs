@@ -37,6 +37,7 @@ impl Office {
             Time::MAX
         } else {
             self.claims.store_if_unwitnessed(&self.lineage, &mut self.events);
+            self.store_if_quiet();
             if let Some(key_return) = self.lineage.take_key_return() {
                 self.events.apply(Command::SetKeyReturn(key_return));
             }

@@ -12,6 +12,7 @@ use super::resuming::Resuming;
 use super::status::OfficeCounters;
 use super::stock_memory::StockMemory;
 use super::tasks::Tasks;
+use super::witnesses::Witnesses;
 use crate::conversation::{Context, Conversation, Event, Events, Headroom, Keys, LinkHint};
 use crate::health::HealthReports;
 use crate::ids::short_hash;
@@ -102,7 +103,7 @@ impl Office {
             resuming: Resuming::default(),
             stock_memory: StockMemory::new([if config.key_ahead { stock[0] } else { 0 }, stock[1]]),
             is_budget_spent: false,
-            untold: None,
+            witnesses: Witnesses::new(&stored.header),
             is_stopping: false,
             planner: Planner::default(),
             events: Events::default(),

@@ -77,24 +77,27 @@ impl Lineage {
     /// A snapshot of a running office cannot be told from a crash.
     pub fn may_have_gone_back_since(&self, incarnation: Incarnation) -> bool {
         self.ended.get(&incarnation).is_some_and(|start| {
-            let has_crashed = || self.ended.values().any(|it| it.number >= start.number && !it.stopped_cleanly);
-            !self.is_current || self.living.era != start.era || has_crashed() || self.has_gap_since(Some(incarnation))
+            !self.is_current || self.living.era != start.era || self.has_gap_since(Some(incarnation))
         })
     }
 
     /// As that, but a crash that the relays have borne out does not count.
     pub fn has_lost_or_gap_since(&self, incarnation: Incarnation) -> bool {
         let start = self.ended.get(&incarnation);
-        start.is_some_and(|start| self.living.era != start.era || self.has_gap_since(Some(incarnation)))
+        start.is_some_and(|start| self.living.era != start.era || self.was_unwitnessed_after(start.number))
     }
 
-    /// Whether a run, or the end of one, may have been undone unnoticed since `incarnation` began, or ever. Only relays can
-    /// tell a snapshot from time off or a crash, and only while enough of them remember.
+    /// Whether a run, or the end of one, may have been undone unnoticed since `incarnation` began, or ever. Every crash
+    /// counts, since a delivery is shown before the relays have heard of it.
     pub fn has_gap_since(&self, incarnation: Option<Incarnation>) -> bool {
         let Some(since) = incarnation.map_or(Some(0), |known| self.start(known).map(|start| start.number)) else {
             return true;
         };
-        self.ended.values().chain([&self.living]).any(|it| it.number > since && it.is_unwitnessed)
+        self.ended.values().any(|it| it.number >= since && !it.stopped_cleanly) || self.was_unwitnessed_after(since)
+    }
+
+    fn was_unwitnessed_after(&self, number: u64) -> bool {
+        self.ended.values().chain([&self.living]).any(|it| it.number > number && it.is_unwitnessed)
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -169,6 +172,8 @@ mod tests {
             had_mail: true,
             stopped_cleanly: false,
             is_unwitnessed: false,
+            is_quiet: false,
+            last_keyed: None,
             accepted_before: None,
             secret: None,
         };

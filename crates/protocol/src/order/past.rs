@@ -24,6 +24,7 @@ struct End {
     /// The store had accepted no more when it ended. Mail since then must not make up for any that is lost.
     accepted: u64,
     stopped_cleanly: bool,
+    was_quiet: bool,
 }
 
 impl Past {
@@ -38,6 +39,7 @@ impl Past {
                 incarnation: start.incarnation,
                 accepted,
                 stopped_cleanly: start.stopped_cleanly,
+                was_quiet: start.is_quiet,
             };
             accepted = accepted.min(before(start));
             end
@@ -67,7 +69,8 @@ impl Past {
         let has_all_news =
             |end: &End| served.received.1 == self.received && served.accepted.is_some_and(|it| it.1 == end.accepted);
         let end = self.ends.iter().find(|end| Some(end.incarnation) == served.incarnation);
-        served.incarnation == self.living || end.is_some_and(|end| end.stopped_cleanly || has_all_news(end))
+        served.incarnation == self.living
+            || end.is_some_and(|end| end.stopped_cleanly || end.was_quiet && has_all_news(end))
     }
 
     /// Whether the store lacks that start, or some of what it did. A later epoch has already made up for that.

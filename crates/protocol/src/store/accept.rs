@@ -262,7 +262,7 @@ pub fn number<T: Tables>(
 ) -> (Outgoing, Draft) {
     let header = tables.header();
     header.accepted += 1;
-    header.start.iter_mut().for_each(|start| start.had_mail = true);
+    header.start.iter_mut().for_each(|start| (start.had_mail, start.is_quiet) = (true, false));
     let (order, network_time) = (header.accepted, header.network_time(context.now));
 
     let (stream, backlog) = (stream_of(tables, &draft), tables.backlog(draft.to));

@@ -82,6 +82,13 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Start { key, salt } => start(tables, context, *key, *salt)?,
         Command::Stop => tables.header().start.iter_mut().for_each(|start| start.stopped_cleanly = true),
         Command::MarkUnwitnessed => tables.header().start.iter_mut().for_each(|start| start.is_unwitnessed = true),
+        &Command::MarkQuiet { accepted, received, last_keyed } => {
+            let header = tables.header();
+            if let Some(start) = &mut header.start {
+                start.is_quiet |=
+                    (accepted, received, last_keyed) == (header.accepted, header.received, start.last_keyed);
+            }
+        }
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
         Command::SetClock { network_time } => {
             let (header, now) = (tables.header(), context.now);
@@ -161,6 +168,8 @@ impl Start {
             had_mail: false,
             stopped_cleanly: false,
             is_unwitnessed: false,
+            is_quiet: true,
+            last_keyed: None,
             accepted_before,
             secret,
         }

@@ -35,6 +35,12 @@ pub enum Command {
     Stop,
     /// See [`Start::is_unwitnessed`](super::Start::is_unwitnessed).
     MarkUnwitnessed,
+    /// See [`Start::is_quiet`](super::Start::is_quiet). It counts only if the store has got no further than this.
+    MarkQuiet {
+        accepted: u64,
+        received: u64,
+        last_keyed: Option<u64>,
+    },
     SetEpochState(EpochState),
     /// It was heard a moment ago, or by a member that is behind. So it only moves the incarnation's clock forward.
     SetClock {
@@ -271,7 +277,7 @@ impl Command {
             | Self::PassOver { label: content, .. } => visit(Secret::Content(content)),
             Self::AbandonUpload(_) | Self::ExpireUploads | Self::DropUnfinished(_) | Self::JoinPieces(..) => {}
             Self::Reject(..) | Self::SettleRejected(..) | Self::ForgetRejections(..) | Self::PassCollected(..) => {}
-            Self::TerminateUpload(_) | Self::TakeBackClaim(..) | Self::ErasePieces(_) => {}
+            Self::TerminateUpload(_) | Self::TakeBackClaim(..) | Self::ErasePieces(_) | Self::MarkQuiet { .. } => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -333,7 +339,7 @@ impl Command {
             Self::AcceptOverSpares(_) | Self::AcceptUpload { .. } | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
-            Self::Release { .. } | Self::HandOnReceipt(..) | Self::MarkUnwitnessed => None,
+            Self::Release { .. } | Self::HandOnReceipt(..) | Self::MarkUnwitnessed | Self::MarkQuiet { .. } => None,
             Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {
                 None
             }

@@ -73,6 +73,7 @@ fn insert<T: Tables>(
     let after = content.envelope.piece.filter(|piece| piece.index > 0).map(|_| MessageId { seq: id.seq - 1, ..id });
     let (header, body_len) = (tables.header(), content.body.len() as u32);
     header.received += 1;
+    header.start.iter_mut().for_each(|start| start.is_quiet = false);
     header.inbox_messages += 1;
     header.inbox_bytes += u64::from(body_len);
     let received_at_ms = Some(header.network_time(context.now).unwrap_or(context.wall_clock).as_millis() as u64);

@@ -47,10 +47,12 @@ pub fn key<T: Tables>(
         recount(tables, Some(&before), row.borrow());
         keyed.push((row, (nth, keying)));
     }
-    let Some(Outgoing { order, rescues, .. }) = keyed.last().map(|(row, _)| *row.borrow()) else {
+    let Some(Outgoing { order, rescues, .. }) = keyed.first().map(|(row, _)| *row.borrow()) else {
         return Ok(Vec::new());
     };
     tables.insert_keyings(keyed, exposure)?;
+    let start = tables.header().start.as_mut().filter(|_| rescues == 0);
+    start.into_iter().for_each(|start| (start.last_keyed, start.is_quiet) = (Some(order), false));
     Ok(Vec::from_iter((rescues == 0).then_some(Change::Keyed(order))))
 }
 

@@ -103,6 +103,10 @@ pub struct Start {
     pub stopped_cleanly: bool,
     /// Too few relays remembered the office to show that no run before this one has been undone.
     pub is_unwitnessed: bool,
+    /// The relays have been told of all its mail, and would have heard at once of any more.
+    pub is_quiet: bool,
+    /// The order of the message that it last keyed.
+    pub last_keyed: Option<u64>,
     /// How many messages the store had accepted as it began. `None` before version 0.6.
     pub accepted_before: Option<u64>,
     /// Its mail's passwords follow from this. `None` before version 0.6.

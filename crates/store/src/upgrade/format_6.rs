@@ -174,6 +174,8 @@ impl From<old::Start> for Start {
             had_mail,
             stopped_cleanly,
             is_unwitnessed: false,
+            is_quiet: false,
+            last_keyed: None,
             accepted_before: None,
             secret: None,
         }

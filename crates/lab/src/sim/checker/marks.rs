@@ -75,9 +75,11 @@ impl Checker {
         };
         let (facts, sender, recipient) = (&self.messages[&id], self.sender(id), self.recipient(id));
         let start = self.incarnations[&id.incarnation].number;
-        let may_doubt_parcel = |sealed_in| recipient.crashed.last() >= Some(&sealed_in) || has_gap(recipient, 0);
-        facts.sealed_in_start.is_some_and(may_doubt_parcel)
-            || has_gap(sender, start) && has_gap(recipient, 0) && recipient.starts > facts.accepted_for_start
+        let may_have_lost = |since| recipient.crashed.last() >= Some(&since) || has_gap(recipient, 0);
+        facts.sealed_in_start.is_some_and(may_have_lost)
+            || has_gap(sender, start)
+                && may_have_lost(facts.accepted_for_start)
+                && recipient.starts > facts.accepted_for_start
     }
 
     /// Its recipient has had another store. Its sender accepted it before it met the present one, and has since crashed,

@@ -89,6 +89,16 @@ impl Period {
         }
     }
 
+    /// Why nobody can tell whether a rollback has taken ledgers of the period, if that is so.
+    pub fn doubt(self, coverage: AuditCoverage) -> Option<String> {
+        let at = coverage.unwitnessed_at.filter(|at| self.has_begun_by(*at))?;
+        Some(format!(
+            "its office started on {} after a crash or days off, and its relays could not rule out a rollback that lost \
+             ledgers. If you know that its disk was not put back, check it with --allow-unwitnessed",
+            Day(at / DAY_S)
+        ))
+    }
+
     /// With no first day asked for, that from which the office has every ledger.
     pub fn as_covered(self, coverage: Option<AuditCoverage>) -> String {
         match (self.from, coverage.map(|coverage| coverage.whole_from)) {

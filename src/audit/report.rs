@@ -23,6 +23,9 @@ pub struct Options {
     /// Pass exports that have no signature, as those of version 0.2 and earlier
     #[arg(long)]
     allow_unsigned: bool,
+    /// Pass the exports of offices whose relays could not rule out a rollback, as after a crash or days off
+    #[arg(long)]
+    allow_unwitnessed: bool,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -74,7 +77,7 @@ pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options, periods: Per
                 report.ledgers += checked.ledgers;
                 report.breaches.append(&mut checked.breaches);
                 let fault = signature_fault(checked.signature, options).map(str::to_owned);
-                fault.or_else(|| period_fault(checked, period, &arrivals, roster))
+                fault.or_else(|| period_fault(checked, period, &arrivals, roster, options))
             }
         };
         if let Some(error) = &error {
@@ -115,7 +118,13 @@ fn commonest_period<'a>(exports: impl Iterator<Item = &'a Checked>) -> Period {
     counts.into_iter().max_by_key(|(_, count)| *count).unwrap_or_default().0
 }
 
-fn period_fault(export: &Checked, wanted: Period, arrivals: &Arrivals, roster: &Roster) -> Option<String> {
+fn period_fault(
+    export: &Checked,
+    wanted: Period,
+    arrivals: &Arrivals,
+    roster: &Roster,
+    options: &Options,
+) -> Option<String> {
     if !export.period.covers(wanted) {
         return Some(format!("it covers {}, and the audit {wanted}", export.period));
     }
@@ -126,6 +135,9 @@ fn period_fault(export: &Checked, wanted: Period, arrivals: &Arrivals, roster: &
     let whole_from = export.coverage.and_then(|coverage| coverage.whole_from);
     if let Some(gap) = arrivals.gap(&export.marks, whole_from.unwrap_or(0), claimed, roster) {
         return Some(gap);
+    }
+    if let Some(doubt) = export.coverage.and_then(|it| claimed.doubt(it)).filter(|_| !options.allow_unwitnessed) {
+        return Some(doubt);
     }
     let last_day = wanted.until?;
     let too_early = export.made_on.filter(|day| *day <= last_day && *day < Day::today())?;

@@ -97,11 +97,13 @@ class Node:
 
     def check_ledgers(self, export: Path, was_rolled_back: bool) -> None:
         self.run("audit", "export", "--dir", self.folder, "--out", export)
-        result = self.attempt("audit", "check", export, "--roster", self.home / "roster", "--json")
+        # The run knows which disks it has put back.
+        waiver = [] if was_rolled_back else ["--allow-unwitnessed"]
+        result = self.attempt("audit", "check", export, "--roster", self.home / "roster", "--json", *waiver)
         report = json.loads(result.stdout)
         # That error comes only of an export that is whole and signed.
         error = report["exports"][0]["error"] or ""
-        has_lost_ledgers = "has every ledger only from" in error or "which ledgers it lacks" in error
+        has_lost_ledgers = any(it in error for it in ("every ledger only from", "ledgers it lacks", "a rollback that"))
         if report["breaches"] or (result.returncode and not (has_lost_ledgers and was_rolled_back)):
             raise RuntimeError(f"{result.args} gave {result.returncode}: {result.stdout}{result.stderr}")
 

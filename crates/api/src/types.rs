@@ -236,6 +236,8 @@ pub struct AuditCoverage {
     pub whole_from: Option<u64>,
     /// It may lack ledgers that it would not yet have forgotten, as its store or key was replaced or restored.
     pub lost_ledgers: bool,
+    /// The Unix time of its last start that its relays could not bear out. A rollback may have lost ledgers before it.
+    pub unwitnessed_at: Option<u64>,
 }
 
 /// The body of `GET /v1/audit/received`.

@@ -1,5 +1,6 @@
 """A snapshot rolls a sender back, and the relays have forgotten it, as those do that are replaced.
-Its recipient is off. Checked with the recipient's export, its own must fail for that day, and pass for later days.
+Its recipient is off. By itself its export must fail for that day, and pass for later days. If the auditor waives that
+doubt, it must still fail when it is checked with the recipient's.
 An export that was made before some mail left must pass too.
 
 --control: the sender only restarts.
@@ -49,11 +50,13 @@ def test():
     export(a, "sender")
     export(a, "later", days_ahead=2)
     need((id in Path("sender").read_text()) == CONTROL, "the ledger is not where it should be")
-    need(check("sender").returncode == 0, "the sender knows of its rollback")
+    need(check("sender", "--allow-unwitnessed").returncode == 0, "the sender knows of its rollback")
 
+    if check("sender").returncode != 1:
+        return "an export passes, though no relay could rule out a rollback"
     if check("early", "later", "recipient").returncode != 0:
         return "an export fails for mail that is outside it"
-    together = check("sender", "recipient")
+    together = check("sender", "recipient", "--allow-unwitnessed")
     if (together.returncode == 0) != CONTROL:
         return f"the audit exits {together.returncode}, and the ledger is {'there' if CONTROL else 'lost'}"
 

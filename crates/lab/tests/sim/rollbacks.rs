@@ -3,8 +3,8 @@
 use crate::support::*;
 use splitmesh_lab::sim::{Reader, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Target};
-use splitmesh_protocol::Activity;
 use splitmesh_protocol::store::{Progress, Reason};
+use splitmesh_protocol::{Activity, Time};
 
 /// Leaves five messages delivered and not yet collected.
 fn deliver_five_unread(sim: &mut Sim) -> Vec<usize> {
@@ -369,16 +369,15 @@ fn mail_is_marked_though_both_go_back_to_a_quiet_spell_as_soon_as_it_has_been_re
     assert_eq!(Vec::from_iter(sim.record().received.iter().map(|reading| reading.redelivered)), [false, false, true]);
 }
 
-/// An open bug, for an export that is checked without its recipients'. By itself it says that ledgers are lost only after a new
-/// epoch, and an unwitnessed start claims none.
+/// `audit check` goes by this date, as `tests/bugs/marks/recipient_shows_lost_ledgers.py` shows.
 #[test]
-#[should_panic(expected = "its audit passes without the lost ledger")]
 fn a_rollback_that_no_relay_remembers_fails_its_audit() {
     let mut sim = network(2);
     introduce(&mut sim);
     act(&mut sim, [Action::Stop(office(SENDER)), Action::Snapshot { office: SENDER }, Action::Start(office(SENDER))]);
     sim.send(SENDER, RECIPIENT, 100);
     assert!(sim.settle(minutes(1)));
+    assert_eq!(sim.header(SENDER).unwitnessed_at, None);
     act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Stop(office(SENDER))]);
     for relay in 0..72 {
         act(&mut sim, [Action::Leave { relay }]);
@@ -388,5 +387,8 @@ fn a_rollback_that_no_relay_remembers_fails_its_audit() {
     act(&mut sim, [Action::Restore { office: SENDER }, Action::Start(office(SENDER))]);
     sim.run_for(minutes(2));
     assert_eq!(count_of(&sim, "start unwitnessed"), 1);
-    assert_eq!(count_of(&sim, "store_rolled_back"), 1, "its audit passes without the lost ledger");
+    assert!(
+        sim.header(SENDER).unwitnessed_at.is_some_and(|at| at < Time::MAX),
+        "its audit passes without the lost ledger"
+    );
 }

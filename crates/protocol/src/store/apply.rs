@@ -6,6 +6,7 @@ use super::{
     Change, Command, Context, EpochState, Era, Header, MAX_REJECTION, Start, Tables, Upload, accept, claims, inbox,
     leases, outbox, parcels, uploads,
 };
+use crate::Time;
 
 /// A start that accepted no mail is remembered for this many more, to vouch for its clean stop.
 const IDLE_STARTS_KEPT: u64 = 256;
@@ -81,7 +82,11 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
 
         Command::Start { key, salt } => start(tables, context, *key, *salt)?,
         Command::Stop => tables.header().start.iter_mut().for_each(|start| start.stopped_cleanly = true),
-        Command::MarkUnwitnessed => tables.header().start.iter_mut().for_each(|start| start.is_unwitnessed = true),
+        Command::MarkUnwitnessed => {
+            let header = tables.header();
+            header.start.iter_mut().for_each(|start| start.is_unwitnessed = true);
+            header.unwitnessed_at = Some(header.network_time(context.now).unwrap_or(Time::MAX));
+        }
         &Command::MarkQuiet { accepted, received, last_keyed } => {
             let header = tables.header();
             if let Some(start) = &mut header.start {
@@ -94,6 +99,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             let (header, now) = (tables.header(), context.now);
             let latest = header.network_time(now).unwrap_or_default().max(*network_time);
             header.clock_offset = Some((latest.saturating_sub(now), true));
+            header.unwitnessed_at.iter_mut().filter(|at| **at == Time::MAX).for_each(|at| *at = latest);
         }
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         &Command::Deliver { id, ref content, in_doubt, is_direct, rank, era } => {

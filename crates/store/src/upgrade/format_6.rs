@@ -111,6 +111,7 @@ impl From<old::Totals> for Totals {
             outbox_pieces: 0,
             inbox_pieces: 0,
             uploads: 0,
+            unwitnessed_at: None,
         };
         let old::Totals { commits, owner, file, running_time, records, documents, space, .. } = old;
         Self { header, commits, owner, file, running_time, records, documents, packed: 0, space }

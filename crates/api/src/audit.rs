@@ -42,7 +42,8 @@ pub async fn coverage(api: App, access: Access) -> Result<Json<AuditCoverage>> {
     };
     let store_since = roster.store_since(office).filter(|_| is_current);
     let kept_since = forgotten_until.map_or(Some(0), |until| latest_date(&totals, until));
-    let is_undated = totals.header.unwitnessed_at == Some(Time::MAX);
+    let awaits_relays = api.office.lacks_witnesses() && totals.header.start.is_none_or(|start| !start.is_unwitnessed);
+    let is_undated = awaits_relays || totals.header.unwitnessed_at == Some(Time::MAX);
     let unwitnessed_at = if is_undated { UNIX_EPOCH.elapsed().ok() } else { totals.header.unwitnessed_at };
     let unwitnessed_at = unwitnessed_at.map(|at| at.as_secs());
     let whole_from = store_since.zip(kept_since).map(|(store, kept)| store.max(kept));

@@ -120,6 +120,10 @@ impl Office {
         let _ = tokio::time::timeout(WAIT_FOR_STANDING, is_stamped).await;
     }
 
+    pub fn lacks_witnesses(&self) -> bool {
+        self.signals.standing.borrow().lacks_witnesses
+    }
+
     pub fn check_serves(&self) -> Result<()> {
         if self.signals.is_standing_down.load(Relaxed) {
             return Err(Error::new(Code::StandingDown, "another copy of this office is running: stop one of the two"));

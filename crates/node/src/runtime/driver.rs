@@ -199,6 +199,7 @@ impl Driver {
         let standing = Standing {
             lacks_epoch: self.office.lacks_epoch(),
             lacks_time: !self.office.knows_time(),
+            lacks_witnesses: self.office.lacks_witnesses(),
             awaits_stamp_after: self.office.awaits_stamp_after(),
         };
         self.signals.standing.send_if_modified(|was| std::mem::replace(was, standing) != standing);

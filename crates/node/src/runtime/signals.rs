@@ -44,6 +44,7 @@ impl From<Error> for Stall {
 pub struct Standing {
     pub lacks_epoch: bool,
     pub lacks_time: bool,
+    pub lacks_witnesses: bool,
     pub awaits_stamp_after: Option<u64>,
 }
 

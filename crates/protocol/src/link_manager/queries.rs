@@ -69,7 +69,11 @@ impl LinkManager {
 
     /// It has begun to serve, and too few relays remembered the office to show that its store lacks no start.
     pub fn is_unwitnessed(&self) -> bool {
-        self.serves() && self.guards.lacks_witnesses(&self.links)
+        self.serves() && self.lacks_witnesses()
+    }
+
+    pub fn lacks_witnesses(&self) -> bool {
+        self.guards.lacks_witnesses(&self.links)
     }
 
     /// Whether a message should be keyed on the present links, and not wait for a cheaper plan.

@@ -20,6 +20,11 @@ impl Witnesses {
 }
 
 impl Office {
+    /// The relays have not, or not yet, shown that its store lacks nothing.
+    pub fn lacks_witnesses(&self) -> bool {
+        self.links.lacks_witnesses()
+    }
+
     pub(super) fn tell_relays(&mut self, raise: impl FnMut(&mut StartRank)) {
         self.witnesses.is_quiet = false;
         self.links.on_progress(raise);

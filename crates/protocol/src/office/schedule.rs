@@ -41,7 +41,8 @@ impl Office {
             if let Some(key_return) = self.lineage.take_key_return() {
                 self.events.apply(Command::SetKeyReturn(key_return));
             }
-            self.deadlines.advance(now, &mut self.links, &mut self.events, &self.tuning.office)
+            let slow_at = self.stamp_slow_mail();
+            self.deadlines.advance(now, &mut self.links, &mut self.events, &self.tuning.office).min(slow_at)
         };
         let deadline = deadline.min(self.relays_awaited_until().unwrap_or(Time::MAX)).min(self.untold_due());
         self.handle_events(self.id());

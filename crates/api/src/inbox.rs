@@ -103,7 +103,11 @@ pub fn is_damaged(office: &Handle, row: &InboxRow) -> bool {
     pieces.map_or(row.message.damaged, |pieces| pieces.iter().any(|piece| piece.message.damaged))
 }
 
-pub fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subject, .. }: Envelope) -> InboxEntry {
+pub fn entry(
+    api: &Api,
+    row: &InboxRow,
+    Envelope { filename, content_type, subject, undated_at_ms, .. }: Envelope,
+) -> InboxEntry {
     let (office, message) = (&api.office, &row.message);
     InboxEntry {
         id: message.id.to_string(),
@@ -115,6 +119,7 @@ pub fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subje
         channel: params::channel_name(&row.channel),
         priority: message.stream.priority(),
         sent_at: row.latest_sent_at_ms().and_then(rfc3339),
+        sent_at_is_estimate: undated_at_ms.is_some(),
         received_at: message.received_at_ms.and_then(rfc3339),
         sender_revoked: is_sender_revoked(office, row),
         damaged: is_damaged(office, row),

@@ -157,6 +157,9 @@ pub struct InboxEntry {
     /// RFC 3339. Both are `None` for mail that an earlier version stored.
     pub sent_at: Option<String>,
     pub received_at: Option<String>,
+    /// Its sender had yet to hear the time from its relays, and its own clock has not been shown to be right.
+    #[serde(default)]
+    pub sent_at_is_estimate: bool,
     pub sender_revoked: bool,
     /// It is being fetched again, and until then may lack its file name, content type and subject.
     pub damaged: bool,

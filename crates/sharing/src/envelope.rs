@@ -9,6 +9,8 @@ use std::num::NonZeroU16;
 /// The channel of the messages that carry sealed mail to a mailbox and on from it. No client can name it.
 pub const PARCELS: &str = "\0";
 
+const CLOCKS_AGREE_MS: u64 = 60_000;
+
 const FIELD_HEADER_LEN: usize = 2;
 const FILENAME: u8 = 1;
 const CONTENT_TYPE: u8 = 2;
@@ -24,6 +26,7 @@ const PIECE: u8 = 14;
 const KEEP_FOR: u8 = 15;
 const PASSWORD: u8 = 16;
 const ORIGIN: u8 = 20;
+const UNDATED_AT: u8 = 21;
 
 /// Orders turns on a link. The most pressing sorts first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,6 +58,8 @@ pub struct Envelope {
     pub position: Option<u64>,
     /// When its office accepted it, in milliseconds since 1970.
     pub sent_at_ms: Option<u64>,
+    /// Its office's running time then, in milliseconds, if that date is not known to be right.
+    pub undated_at_ms: Option<u64>,
     /// The same in all that one start of an office accepts for one recipient. A thief of its key does not know it.
     pub password: Option<u64>,
     pub origin: Option<Origin>,
@@ -94,6 +99,15 @@ impl Envelope {
         self.channel.as_deref() == Some(PARCELS)
     }
 
+    /// `offset_ms` is the true time less the sender's running time, as the start that accepted the message first heard it.
+    pub fn correct_date(&mut self, offset_ms: u64) {
+        let Some(date) = self.undated_at_ms.map(|at| at.saturating_add(offset_ms)) else { return };
+        // If they differ, a pause of the whole machine may have come between, so the doubt stays.
+        if self.sent_at_ms.replace(date).is_some_and(|said| said.abs_diff(date) < CLOCKS_AGREE_MS) {
+            self.undated_at_ms = None;
+        }
+    }
+
     pub fn validate(&self) -> Result<(), Error> {
         self.encode().map(drop)
     }
@@ -114,6 +128,7 @@ impl Envelope {
         let numbers = [
             (POSITION, "position", self.position),
             (SENT_AT, "time", self.sent_at_ms),
+            (UNDATED_AT, "running time", self.undated_at_ms),
             (STREAM, "stream", self.stream),
             (KEEP_FOR, "time to keep", self.keep_for_s),
             (PASSWORD, "password", self.password),
@@ -163,6 +178,7 @@ impl Envelope {
                 (KEEP_FOR, _) => envelope.keep_for_s = Some(number()?),
                 (PASSWORD, _) => envelope.password = Some(number()?),
                 (SENT_AT, _) => envelope.sent_at_ms = Some(number()?),
+                (UNDATED_AT, _) => envelope.undated_at_ms = Some(number()?),
                 (ORIGIN, _) => envelope.origin = Some(postcard::from_bytes(value).ok()?),
                 (PART, _) => envelope.part = Some(postcard::from_bytes(value).ok()?),
                 (OLD_PIECE, _) => envelope.old_piece = Some(postcard::from_bytes(value).ok()?),

@@ -1,4 +1,3 @@
-# Expected to fail: `sent_at` is early by
 """An office is off for three days, in which its clock stands still, and accepts mail before it reaches a relay.
 
 --control: no day passes.
@@ -20,8 +19,10 @@ def test():
     net.set_day(days)
     time.sleep(3)
     early = days * 86400 - error_of_date(net, a, b)
-    if early > 600:
+    if abs(early) > 600:
         return f"`sent_at` is early by {early:.0f} s"
+    if b.inbox()[-1]["sent_at_is_estimate"] == CONTROL:
+        return f"`sent_at_is_estimate` is {CONTROL}"
 
 
 run(test)

@@ -68,6 +68,7 @@ impl Request {
             stream: None,
             position: None,
             sent_at_ms: None,
+            undated_at_ms: None,
             password: None,
             origin: None,
             piece: None,

@@ -82,6 +82,9 @@ pub struct SealedHeader {
     /// A run that its sender has lost may have sent it. It is in doubt if the recipient may have lost one too since `knew`.
     #[n(17)]
     pub may_have_gone_back: Option<bool>,
+    /// See [`Start::first_offset_ms`](crate::store::Start::first_offset_ms).
+    #[n(18)]
+    pub first_offset_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -16,6 +16,9 @@ pub(super) struct Deadlines {
     fresh: VecDeque<(Time, QueueId, u64)>,
     /// Network time less running time, as it is stored, and whether this process stored it.
     offset: Option<(Time, bool)>,
+    /// See [`Start::first_offset_ms`](crate::store::Start::first_offset_ms). The first offer does not wait for the store's.
+    pub first_offset_ms: Option<u64>,
+    has_accepted: bool,
     /// The earliest of each kind that the store is known to hold.
     running: Option<Time>,
     network: Option<Time>,
@@ -73,6 +76,8 @@ impl Deadlines {
             stamps: Stamps::new(header),
             fresh: VecDeque::new(),
             offset: header.clock_offset.map(|(offset, _)| (offset, false)),
+            first_offset_ms: None,
+            has_accepted: false,
             running: has_mail.then_some(Time::ZERO),
             network: None,
             is_expiring: false,
@@ -86,6 +91,8 @@ impl Deadlines {
         let before = std::mem::replace(self, Self::new(header));
         (self.stamps, self.offset, self.clocks) = (before.stamps, header.clock_offset, before.clocks);
         self.fresh = before.fresh;
+        self.first_offset_ms = header.start.and_then(|start| start.first_offset_ms);
+        self.has_accepted = header.start.is_some_and(|start| start.had_mail);
         self.stamps.on_accepted(header.accepted);
     }
 
@@ -108,6 +115,7 @@ impl Deadlines {
 
     /// For every member's mail.
     pub fn on_accepted(&mut self, now: Time, message: &Outgoing) {
+        self.has_accepted = true;
         self.stamps.on_accepted(message.order);
         if message.deadline < Deadline::Running(self.store_time(now) + Deadline::SHORT) {
             self.stamps.hurry();
@@ -149,6 +157,9 @@ impl Deadlines {
             let offset = network_time.saturating_sub(now);
             let is_true = |(stored, is_fresh): (Time, bool)| is_fresh && stored.abs_diff(offset) < tuning.clock_step;
             let has_stepped = !self.offset.is_some_and(is_true);
+            if self.has_accepted && self.offset.is_none_or(|(_, is_fresh)| !is_fresh) {
+                self.first_offset_ms = Some(offset.as_millis() as u64);
+            }
             // The store's clock lags if that command came late.
             if has_stepped || is_due(self) {
                 self.offset = Some((offset, true));

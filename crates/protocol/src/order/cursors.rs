@@ -226,7 +226,8 @@ impl Cursors {
         self.last_command = cx.apply(Command::Heal { id, content });
     }
 
-    pub fn deliver(&mut self, cx: &mut Context, due: Due, id: MessageId, content: Content, era: Era) {
+    pub fn deliver(&mut self, cx: &mut Context, due: Due, id: MessageId, mut content: Content, era: Era) {
+        due.first_offset_ms.into_iter().for_each(|offset| content.envelope.correct_date(offset));
         let (key, position) = ((due.place.0, due.place.1), due.place.2);
         self.note_author(key, &content.envelope);
         let mut rank = 0;

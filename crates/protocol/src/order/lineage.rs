@@ -174,6 +174,7 @@ mod tests {
             is_unwitnessed: false,
             is_quiet: false,
             last_keyed: None,
+            first_offset_ms: None,
             accepted_before: None,
             secret: None,
         };

@@ -98,7 +98,11 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::SetClock { network_time } => {
             let (header, now) = (tables.header(), context.now);
             let latest = header.network_time(now).unwrap_or_default().max(*network_time);
-            header.clock_offset = Some((latest.saturating_sub(now), true));
+            let (offset, is_first) = (latest.saturating_sub(now), header.network_time(now).is_none());
+            if let Some(start) = header.start.as_mut().filter(|start| is_first && start.had_mail) {
+                start.first_offset_ms = Some(offset.as_millis() as u64);
+            }
+            header.clock_offset = Some((offset, true));
             header.unwitnessed_at.iter_mut().filter(|at| **at == Time::MAX).for_each(|at| *at = latest);
         }
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
@@ -176,6 +180,7 @@ impl Start {
             is_unwitnessed: false,
             is_quiet: true,
             last_keyed: None,
+            first_offset_ms: None,
             accepted_before,
             secret,
         }

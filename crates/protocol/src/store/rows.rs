@@ -109,6 +109,8 @@ pub struct Start {
     pub is_quiet: bool,
     /// The order of the message that it last keyed.
     pub last_keyed: Option<u64>,
+    /// Network time less running time as it first heard it, if it had accepted mail by then. That dates the mail.
+    pub first_offset_ms: Option<u64>,
     /// How many messages the store had accepted as it began. `None` before version 0.6.
     pub accepted_before: Option<u64>,
     /// Its mail's passwords follow from this. `None` before version 0.6.

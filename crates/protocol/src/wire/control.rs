@@ -244,6 +244,9 @@ pub struct QueueOffer {
     /// It has just heard of rejections, and has settled every position below this.
     #[n(20)]
     pub settled_below: Option<u64>,
+    /// See [`Start::first_offset_ms`](crate::store::Start::first_offset_ms).
+    #[n(21)]
+    pub first_offset_ms: Option<u64>,
 }
 
 /// What a recipient has done with an offer. All in `queues` is durable.

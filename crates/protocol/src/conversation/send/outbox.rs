@@ -232,7 +232,7 @@ impl Outbox {
                 }
                 // Each later stream keeps room for one range, so that a ragged one cannot hold it up.
                 let mut own_room = room.saturating_sub(streams_left);
-                offers.push(queue.offer(living, &mut own_room));
+                offers.push(queue.offer(cx, &mut own_room));
                 room -= offers[offers.len() - 1].owed.range_count();
             }
         }

@@ -477,13 +477,15 @@ impl Queue {
         cx.apply(Command::Settle { queue: self.id, positions, verdict })
     }
 
-    pub fn offer(&mut self, living: Incarnation, room: &mut usize) -> QueueOffer {
+    pub fn offer(&mut self, cx: &Context, room: &mut usize) -> QueueOffer {
         let (owed, cut) = self.unresolved.intersection(&self.rows.offered).excerpt(0, room);
         let ask_from = self.unresolved.first().unwrap_or(self.end);
         let nonzero = |position: u64| (position > 0).then_some(position);
+        let start = cx.lineage.start(self.id.incarnation);
         QueueOffer {
             stream: self.id.stream,
-            ended: (self.id.incarnation != living).then_some(self.id.incarnation),
+            first_offset_ms: start.and_then(|start| start.first_offset_ms).filter(|_| !owed.is_empty()),
+            ended: (self.id.incarnation != cx.incarnation()).then_some(self.id.incarnation),
             owed,
             end: cut.unwrap_or(self.end),
             is_cut: cut.is_some(),

@@ -15,6 +15,7 @@ pub(crate) struct Due {
     pub place: Place,
     pub in_doubt: bool,
     pub is_direct: bool,
+    pub first_offset_ms: Option<u64>,
 }
 
 /// What becomes of a sealed message.
@@ -97,7 +98,12 @@ impl Cursors {
                 let is_later =
                     offered.ended.is_none() || offered.after == rival || !self.is_overtaken(key) && is_past_rival;
                 let in_doubt = Some(position) < offered.doubt_below;
-                return is_later.then_some(Due { place: (key.0, key.1, position), in_doubt, is_direct: true });
+                return is_later.then_some(Due {
+                    place: (key.0, key.1, position),
+                    in_doubt,
+                    is_direct: true,
+                    first_offset_ms: offered.first_offset_ms,
+                });
             }
         }
         None

@@ -6,7 +6,7 @@ use crate::Warning;
 use crate::conversation::Intake;
 use crate::job::Output;
 use crate::link_manager::Delivery;
-use crate::store::{Admission, Change, Load, Loaded, Outgoing, Progress, Reason};
+use crate::store::{Admission, Change, Load, Loaded, Progress, Reason};
 use crate::wire::{Body, CheckedFrame, Frame, Refusal, TagChecker};
 use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time, UnsealedAction};
 use splitmesh_flow::{Planner, Request};

@@ -29,20 +29,6 @@ fn time_switched_off_counts() {
 }
 
 #[test]
-fn a_long_deadline_counts_the_time_off_after_a_power_cut_that_follows_within_seconds() {
-    let mut sim = network(2);
-    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
-    sim.run_for(minutes(1));
-    let row = sim.send_within(SENDER, RECIPIENT, 1_000, minutes(30 * 24 * 60));
-    sim.run_for(seconds(3));
-    sim.cut_power(Node::Office(SENDER));
-    (0..72).for_each(|relay| sim.skew_clock(Node::Relay(relay), YEAR_MS));
-    act(&mut sim, [RECIPIENT, SENDER].map(|which| Action::Start(office(which))));
-    assert!(sim.settle(minutes(1)));
-    assert_eq!(sim.progress(row), Some(Progress::Failed { reason: Reason::Deadline, maybe_delivered: false }));
-}
-
-#[test]
 fn a_wrong_clock_at_the_office_and_at_six_relays_expires_nothing() {
     for ms in [YEAR_MS, -YEAR_MS] {
         let mut sim = network(2);

@@ -366,10 +366,6 @@ impl Conversation {
         })
     }
 
-    pub fn has_yet_to_deliver(&self, queue: QueueId, position: u64) -> bool {
-        self.sender.has_yet_to_deliver(queue, position)
-    }
-
     /// It has not been heard from lately, so it may be absent and its report is too old to key on.
     pub(super) fn is_stranger(&self, now: Time, tuning: &OfficeTuning) -> bool {
         self.heard_at.is_none_or(|at| now >= at + tuning.longest_quiet)

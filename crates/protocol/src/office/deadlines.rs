@@ -7,13 +7,10 @@ use super::stamps::Stamps;
 use crate::conversation::Events;
 use crate::link_manager::LinkManager;
 use crate::store::{Command, Deadline, Header, Outgoing};
-use crate::{Office, OfficeTuning, QueueId, Time};
-use std::collections::VecDeque;
+use crate::{Office, OfficeTuning, Time};
 
 pub(super) struct Deadlines {
     pub stamps: Stamps,
-    /// New mail, with when it should have arrived.
-    fresh: VecDeque<(Time, QueueId, u64)>,
     /// Network time less running time, as it is stored, and whether this process stored it.
     offset: Option<(Time, bool)>,
     /// See [`Start::first_offset_ms`](crate::store::Start::first_offset_ms). The first offer does not wait for the store's.
@@ -40,33 +37,6 @@ impl Office {
     pub fn awaits_stamp_after(&self) -> Option<u64> {
         self.links.is_usable().then(|| self.deadlines.stamps.stamped_up_to())
     }
-
-    pub(super) fn expect_delivery(&mut self, message: &Outgoing) {
-        if !message.stream.is_of_parcels() {
-            self.deadlines.fresh.push_back((
-                self.now + self.tuning.office.heartbeat,
-                message.queue(),
-                message.position,
-            ));
-        }
-    }
-
-    /// Mail that arrives at once needs no stamp. Any other asks for one, lest the power go. Returns when to look again.
-    pub(super) fn stamp_slow_mail(&mut self) -> Time {
-        let Deadlines { fresh, stamps, .. } = &mut self.deadlines;
-        while let Some(&(due, queue, position)) = fresh.front() {
-            if self.conversations.get(queue.peer).is_some_and(|it| !it.has_yet_to_deliver(queue, position)) {
-                fresh.pop_front();
-            } else if self.now < due {
-                return due;
-            } else {
-                stamps.hurry();
-                fresh.clear();
-            }
-        }
-        fresh.shrink_to_fit();
-        Time::MAX
-    }
 }
 
 impl Deadlines {
@@ -74,7 +44,6 @@ impl Deadlines {
         let has_mail = header.outbox_messages > 0;
         Self {
             stamps: Stamps::new(header),
-            fresh: VecDeque::new(),
             offset: header.clock_offset.map(|(offset, _)| (offset, false)),
             first_offset_ms: None,
             has_accepted: false,
@@ -90,7 +59,6 @@ impl Deadlines {
     pub fn look_again(&mut self, header: &Header) {
         let before = std::mem::replace(self, Self::new(header));
         (self.stamps, self.offset, self.clocks) = (before.stamps, header.clock_offset, before.clocks);
-        self.fresh = before.fresh;
         self.first_offset_ms = header.start.and_then(|start| start.first_offset_ms);
         self.has_accepted = header.start.is_some_and(|start| start.had_mail);
         self.stamps.on_accepted(header.accepted);

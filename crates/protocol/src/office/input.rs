@@ -32,7 +32,6 @@ impl Office {
                         continue;
                     }
                     self.deadlines.note(row.deadline);
-                    self.expect_delivery(&row);
                     self.agenda.wake(row.id.to);
                     self.call(row.id.to, |it, cx| it.on_accepted(cx, &row, content));
                 }

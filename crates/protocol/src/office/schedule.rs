@@ -41,8 +41,7 @@ impl Office {
             if let Some(key_return) = self.lineage.take_key_return() {
                 self.events.apply(Command::SetKeyReturn(key_return));
             }
-            let slow_at = self.stamp_slow_mail();
-            self.deadlines.advance(now, &mut self.links, &mut self.events, &self.tuning.office).min(slow_at)
+            self.deadlines.advance(now, &mut self.links, &mut self.events, &self.tuning.office)
         };
         self.lineage.living.first_offset_ms = self.deadlines.first_offset_ms;
         let deadline = deadline.min(self.relays_awaited_until().unwrap_or(Time::MAX)).min(self.untold_due());

@@ -300,10 +300,6 @@ impl Sender {
         self.note_progress(cx.now);
     }
 
-    pub fn has_yet_to_deliver(&self, id: QueueId, position: u64) -> bool {
-        self.outbox.get(id).is_some_and(|queue| queue.owes(position))
-    }
-
     /// The recipient's report has changed.
     pub(in crate::conversation) fn on_report(&mut self, cx: &Context, links: &PeerLinks) {
         self.downlink.set_rate(links.report.downlink_kbit_s.map(|rate| rate.max(8)));

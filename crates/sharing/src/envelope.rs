@@ -9,8 +9,6 @@ use std::num::NonZeroU16;
 /// The channel of the messages that carry sealed mail to a mailbox and on from it. No client can name it.
 pub const PARCELS: &str = "\0";
 
-const CLOCKS_AGREE_MS: u64 = 60_000;
-
 const FIELD_HEADER_LEN: usize = 2;
 const FILENAME: u8 = 1;
 const CONTENT_TYPE: u8 = 2;
@@ -97,15 +95,6 @@ impl Envelope {
 
     pub fn is_parcel(&self) -> bool {
         self.channel.as_deref() == Some(PARCELS)
-    }
-
-    /// `offset_ms` is the true time less the sender's running time, as the start that accepted the message first heard it.
-    pub fn correct_date(&mut self, offset_ms: u64) {
-        let Some(date) = self.undated_at_ms.map(|at| at.saturating_add(offset_ms)) else { return };
-        // If they differ, a pause of the whole machine may have come between, so the doubt stays.
-        if self.sent_at_ms.replace(date).is_some_and(|said| said.abs_diff(date) < CLOCKS_AGREE_MS) {
-            self.undated_at_ms = None;
-        }
     }
 
     pub fn validate(&self) -> Result<(), Error> {

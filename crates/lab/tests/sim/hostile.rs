@@ -102,7 +102,7 @@ fn endless_offer(ended: std::ops::Range<u64>) -> Offer {
             delivered_below,
             after: None,
             reopen_below: Some(end),
-            first_offset_ms: None,
+            first_offset: None,
             settled_below: None,
         }
     };

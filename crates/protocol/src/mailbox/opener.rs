@@ -284,7 +284,7 @@ fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64,
     cx.room.inbox -= need.map_or(0, |need| need.disk);
     cursors.deliver(
         cx,
-        Due { place, in_doubt, is_direct: false, first_offset_ms: header.first_offset_ms },
+        Due { place, in_doubt, is_direct: false, first_offset: header.first_offset },
         id,
         content.clone(),
         Era { key: *sender_key, epoch: header.epoch },

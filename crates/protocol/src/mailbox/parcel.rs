@@ -5,7 +5,7 @@
 //! receipt: from: u32 LE | to: u32 LE | 3 | encrypted(receipt | signature) | tag
 //! ```
 
-use crate::store::{Content, Era};
+use crate::store::{ClockOffset, Content, Era};
 use crate::wire::{Author, AuthorsKey, Control, QueueAck, cbor};
 use crate::{Incarnation, StoreId, Stream};
 use bytes::Bytes;
@@ -82,9 +82,9 @@ pub struct SealedHeader {
     /// A run that its sender has lost may have sent it. It is in doubt if the recipient may have lost one too since `knew`.
     #[n(17)]
     pub may_have_gone_back: Option<bool>,
-    /// See [`Start::first_offset_ms`](crate::store::Start::first_offset_ms).
+    /// See [`Start::first_offset`](crate::store::Start::first_offset).
     #[n(18)]
-    pub first_offset_ms: Option<u64>,
+    pub first_offset: Option<ClockOffset>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -6,15 +6,15 @@
 use super::stamps::Stamps;
 use crate::conversation::Events;
 use crate::link_manager::LinkManager;
-use crate::store::{Command, Deadline, Header, Outgoing};
+use crate::store::{ClockOffset, Command, Deadline, Header, Outgoing};
 use crate::{Office, OfficeTuning, Time};
 
 pub(super) struct Deadlines {
     pub stamps: Stamps,
     /// Network time less running time, as it is stored, and whether this process stored it.
     offset: Option<(Time, bool)>,
-    /// See [`Start::first_offset_ms`](crate::store::Start::first_offset_ms). The first offer does not wait for the store's.
-    pub first_offset_ms: Option<u64>,
+    /// See [`Start::first_offset`](crate::store::Start::first_offset). The first offer does not wait for the store's.
+    pub first_offset: Option<ClockOffset>,
     has_accepted: bool,
     /// The earliest of each kind that the store is known to hold.
     running: Option<Time>,
@@ -45,7 +45,7 @@ impl Deadlines {
         Self {
             stamps: Stamps::new(header),
             offset: header.clock_offset.map(|(offset, _)| (offset, false)),
-            first_offset_ms: None,
+            first_offset: None,
             has_accepted: false,
             running: has_mail.then_some(Time::ZERO),
             network: None,
@@ -59,7 +59,7 @@ impl Deadlines {
     pub fn look_again(&mut self, header: &Header) {
         let before = std::mem::replace(self, Self::new(header));
         (self.stamps, self.offset, self.clocks) = (before.stamps, header.clock_offset, before.clocks);
-        self.first_offset_ms = header.start.and_then(|start| start.first_offset_ms);
+        self.first_offset = header.start.and_then(|start| start.first_offset);
         self.has_accepted = header.start.is_some_and(|start| start.had_mail);
         self.stamps.on_accepted(header.accepted);
     }
@@ -126,7 +126,7 @@ impl Deadlines {
             let is_true = |(stored, is_fresh): (Time, bool)| is_fresh && stored.abs_diff(offset) < tuning.clock_step;
             let has_stepped = !self.offset.is_some_and(is_true);
             if self.has_accepted && self.offset.is_none_or(|(_, is_fresh)| !is_fresh) {
-                self.first_offset_ms = Some(offset.as_millis() as u64);
+                self.first_offset = ClockOffset::of(offset);
             }
             // The store's clock lags if that command came late.
             if has_stepped || is_due(self) {

@@ -174,7 +174,7 @@ mod tests {
             is_unwitnessed: false,
             is_quiet: false,
             last_keyed: None,
-            first_offset_ms: None,
+            first_offset: None,
             accepted_before: None,
             secret: None,
         };

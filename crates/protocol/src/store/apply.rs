@@ -3,8 +3,8 @@
 use super::accept::Spares;
 use super::inbox::Arrival;
 use super::{
-    Change, Command, Context, EpochState, Era, Header, MAX_REJECTION, Start, Tables, Upload, accept, claims, inbox,
-    leases, outbox, parcels, uploads,
+    Change, ClockOffset, Command, Context, EpochState, Era, Header, MAX_REJECTION, Start, Tables, Upload, accept,
+    claims, inbox, leases, outbox, parcels, uploads,
 };
 use crate::Time;
 
@@ -100,7 +100,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             let latest = header.network_time(now).unwrap_or_default().max(*network_time);
             let (offset, is_first) = (latest.saturating_sub(now), header.network_time(now).is_none());
             if let Some(start) = header.start.as_mut().filter(|start| is_first && start.had_mail) {
-                start.first_offset_ms = Some(offset.as_millis() as u64);
+                start.first_offset = ClockOffset::of(offset);
             }
             header.clock_offset = Some((offset, true));
             header.unwitnessed_at.iter_mut().filter(|at| **at == Time::MAX).for_each(|at| *at = latest);
@@ -180,7 +180,7 @@ impl Start {
             is_unwitnessed: false,
             is_quiet: true,
             last_keyed: None,
-            first_offset_ms: None,
+            first_offset: None,
             accepted_before,
             secret,
         }

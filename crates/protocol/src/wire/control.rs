@@ -1,7 +1,7 @@
 //! The one control frame between offices. Each part states facts in full, so losing or repeating one is harmless.
 
 use super::{Bits, LinkReport, Token, TransferId};
-use crate::store::{Authors, Era};
+use crate::store::{Authors, ClockOffset, Era};
 use crate::{Incarnation, Ranges, StoreId, Stream};
 use minicbor::{Decode, Encode};
 use splitmesh_flow::{OperatorId, Slot};
@@ -244,9 +244,9 @@ pub struct QueueOffer {
     /// It has just heard of rejections, and has settled every position below this.
     #[n(20)]
     pub settled_below: Option<u64>,
-    /// See [`Start::first_offset_ms`](crate::store::Start::first_offset_ms).
+    /// See [`Start::first_offset`](crate::store::Start::first_offset).
     #[n(21)]
-    pub first_offset_ms: Option<u64>,
+    pub first_offset: Option<ClockOffset>,
 }
 
 /// What a recipient has done with an offer. All in `queues` is durable.

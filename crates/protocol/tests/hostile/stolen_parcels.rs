@@ -54,7 +54,7 @@ impl Carrier {
         let (stream, incarnation) = (Stream::DEFAULT, Incarnation(7));
         SealedHeader {
             may_have_gone_back: None,
-            first_offset_ms: None,
+            first_offset: None,
             deadline: None,
             key_returns: None,
             settled_below: None,
@@ -282,7 +282,7 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         withdraws_in: draw.maybe(|draw| draw.number() as u32),
         needs_vouching: draw.any(),
         may_have_gone_back: draw.maybe(|_| true),
-        first_offset_ms: draw.maybe(Draw::number),
+        first_offset: draw.maybe(Draw::number),
         deadline: draw.maybe(|draw| SealedDeadline { at_s: draw.number() }),
         key_returns: draw.maybe(|draw| draw.number() as u8),
         ..carrier.header(item)

@@ -177,7 +177,7 @@ impl From<old::Start> for Start {
             is_unwitnessed: false,
             is_quiet: false,
             last_keyed: None,
-            first_offset_ms: None,
+            first_offset: None,
             accepted_before: None,
             secret: None,
         }

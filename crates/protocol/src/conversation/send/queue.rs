@@ -484,7 +484,7 @@ impl Queue {
         let start = cx.lineage.start(self.id.incarnation);
         QueueOffer {
             stream: self.id.stream,
-            first_offset_ms: start.and_then(|start| start.first_offset_ms).filter(|_| !owed.is_empty()),
+            first_offset: start.and_then(|start| start.first_offset).filter(|_| !owed.is_empty()),
             ended: (self.id.incarnation != cx.incarnation()).then_some(self.id.incarnation),
             owed,
             end: cut.unwrap_or(self.end),

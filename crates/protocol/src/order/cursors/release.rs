@@ -15,7 +15,7 @@ pub(crate) struct Due {
     pub place: Place,
     pub in_doubt: bool,
     pub is_direct: bool,
-    pub first_offset_ms: Option<u64>,
+    pub first_offset: Option<ClockOffset>,
 }
 
 /// What becomes of a sealed message.
@@ -102,7 +102,7 @@ impl Cursors {
                     place: (key.0, key.1, position),
                     in_doubt,
                     is_direct: true,
-                    first_offset_ms: offered.first_offset_ms,
+                    first_offset: offered.first_offset,
                 });
             }
         }

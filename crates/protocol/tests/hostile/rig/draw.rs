@@ -130,7 +130,7 @@ impl<'a> Draw<'a> {
             doubt_below: draw.maybe(Self::number),
             delivered_below: draw.maybe(Self::number),
             after: draw.maybe(Self::incarnation),
-            first_offset_ms: draw.maybe(Self::number),
+            first_offset: draw.maybe(Self::number),
             reopen_below: draw.maybe(Self::number),
             settled_below: draw.maybe(Self::number),
         });

@@ -55,7 +55,7 @@ pub fn queue_offer(ended: Option<u64>, owed: impl Into<Ranges>, end: u64) -> Que
         delivered_below,
         after: None,
         reopen_below: None,
-        first_offset_ms: None,
+        first_offset: None,
         settled_below: None,
     }
 }

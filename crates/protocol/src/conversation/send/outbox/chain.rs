@@ -138,7 +138,7 @@ impl Outbox {
         };
         Some(SealedHeader {
             deadline: None,
-            first_offset_ms: start.and_then(|start| start.first_offset_ms),
+            first_offset: start.and_then(|start| start.first_offset),
             may_have_gone_back: cx.lineage.has_lost_or_gap_since(queue.id.incarnation).then_some(true),
             key_returns: SealedHeader::key_returns_of(cx.links.roster(), cx.lineage.office)
                 .filter(|_| cx.lineage.has_run_since_return(queue.id.incarnation)),

@@ -116,7 +116,14 @@ impl Office {
         office.lineage.read_former_keys(office.links.roster());
         let (Start { number, incarnation, era: Era { epoch, .. }, .. }, header) = (living, stored.header);
         let (received, accepted) = ((epoch, header.received), Some((epoch, header.accepted)));
-        let rank = StartRank { epoch, number, received, accepted, incarnation: Some(incarnation), last_keyed: None };
+        let rank = StartRank {
+            epoch,
+            number,
+            received,
+            accepted,
+            incarnation: Some(incarnation),
+            keyings: Some(living.keyings),
+        };
         office.links.set_start(rank, Past::new(&office.lineage, stored), has_predecessor);
         office.inbound.review(now, &office.links, &office.tuning.office);
         if stored.header.epoch_state == EpochState::New {

@@ -2,7 +2,7 @@
 
 use crate::store::{Command, Header, Outgoing};
 use crate::wire::StartRank;
-use crate::{Office, Time};
+use crate::{Incarnation, Office, Time};
 
 pub(super) struct Witnesses {
     /// The newest message's order, if the relays are yet to be told of it, and by when.
@@ -58,12 +58,15 @@ impl Office {
         }
     }
 
-    pub(super) fn tell_of_keyed(&mut self, order: u64) {
+    pub(super) fn tell_of_keyed(&mut self, order: u64, by: Incarnation, keyings: u64) {
+        if by != self.lineage.incarnation() {
+            return;
+        }
         self.tell_of_accepted();
         let epoch = self.lineage.living.era.epoch;
         self.tell_relays(|start| {
             start.accepted = start.accepted.map(|(_, accepted)| (epoch, accepted));
-            start.last_keyed = Some(order);
+            start.keyings = Some(keyings);
         });
         if self.witnesses.last_in_quiet_copy.take_if(|last| order <= *last).is_some() {
             self.links.press_news();
@@ -77,12 +80,14 @@ impl Office {
         }
         // Another member's pause may have begun later.
         let lag = self.member.map_or(Time::ZERO, |_| self.tuning.relay.deliveries_pause);
-        if let Some((StartRank { accepted: Some((_, accepted)), received: (_, received), last_keyed, .. }, from)) =
-            self.links.quiet_from()
+        if let Some((
+            StartRank { accepted: Some((_, accepted)), received: (_, received), keyings: Some(keyings), .. },
+            from,
+        )) = self.links.quiet_from()
             && self.now >= from.saturating_add(lag)
         {
             (self.witnesses.is_quiet, self.witnesses.last_in_quiet_copy) = (true, Some(accepted));
-            self.events.apply(Command::MarkQuiet { accepted, received, last_keyed });
+            self.events.apply(Command::MarkQuiet { accepted, received, keyings });
         }
     }
 }

@@ -173,7 +173,7 @@ mod tests {
             stopped_cleanly: false,
             is_unwitnessed: false,
             is_quiet: false,
-            last_keyed: None,
+            keyings: 0,
             first_offset: None,
             accepted_before: None,
             secret: None,

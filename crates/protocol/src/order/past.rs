@@ -1,9 +1,9 @@
 //! What a store held as it started, against which the relays' word on an earlier start is checked.
 
 use super::Lineage;
+use crate::Incarnation;
 use crate::store::{Start, Stored};
 use crate::wire::StartRank;
-use crate::{Incarnation, Ranges};
 use std::cmp::Reverse;
 
 #[derive(Default)]
@@ -11,8 +11,6 @@ pub(crate) struct Past {
     epoch: u32,
     living: Option<Incarnation>,
     ends: Vec<End>,
-    /// The orders of the messages that had no ledger.
-    unkeyed: Ranges,
     /// How many messages it had been delivered.
     received: u64,
 }
@@ -25,6 +23,7 @@ struct End {
     accepted: u64,
     stopped_cleanly: bool,
     was_quiet: bool,
+    keyings: u64,
 }
 
 impl Past {
@@ -40,16 +39,15 @@ impl Past {
                 accepted,
                 stopped_cleanly: start.stopped_cleanly,
                 was_quiet: start.is_quiet,
+                keyings: start.keyings,
             };
             accepted = accepted.min(before(start));
             end
         });
-        let (epoch, unkeyed) = (lineage.living.era.epoch, stored.unkeyed_orders.clone());
         Self {
-            epoch,
+            epoch: lineage.living.era.epoch,
             living: Some(lineage.incarnation()),
             ends: ends.collect(),
-            unkeyed,
             received: stored.header.received,
         }
     }
@@ -77,7 +75,7 @@ impl Past {
     pub fn lacks(&self, served: StartRank) -> bool {
         let Some(end) = self.ends.iter().find(|end| end.number == served.number) else { return false };
         let is_another = served.epoch == self.epoch && served.incarnation.is_some_and(|it| it != end.incarnation);
-        let lacks_ledger = served.last_keyed.is_some_and(|order| self.unkeyed.contains(order));
+        let lacks_ledger = served.keyings > Some(end.keyings);
         let lacks_work = |(epoch, accepted)| epoch == self.epoch && (accepted > end.accepted || lacks_ledger);
         is_another || served.accepted.is_some_and(lacks_work)
     }

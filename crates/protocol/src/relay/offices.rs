@@ -167,9 +167,9 @@ impl Offices {
             start.zip(last).is_some_and(|(start, last)| last.incarnation != incarnation && !start.follows(last.start));
         let last_start = last.map(|last| last.start);
         if let Some(mut own) = own.filter(|_| serves && has_senders) {
-            // A member that has restarted knows of no keying.
+            // A member may be behind the others.
             let same_start = self.last_served.get(&id).filter(|last| last.incarnation == incarnation);
-            own.start.last_keyed = own.start.last_keyed.or(same_start.and_then(|last| last.start.last_keyed));
+            own.start.keyings = own.start.keyings.max(same_start.and_then(|last| last.start.keyings));
             if self.last_served.insert(id, own) != Some(own) {
                 self.unsaved.insert(id);
             }

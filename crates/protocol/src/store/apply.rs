@@ -87,11 +87,10 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             header.start.iter_mut().for_each(|start| start.is_unwitnessed = true);
             header.unwitnessed_at = Some(header.network_time(context.now).unwrap_or(Time::MAX));
         }
-        &Command::MarkQuiet { accepted, received, last_keyed } => {
+        &Command::MarkQuiet { accepted, received, keyings } => {
             let header = tables.header();
             if let Some(start) = &mut header.start {
-                start.is_quiet |=
-                    (accepted, received, last_keyed) == (header.accepted, header.received, start.last_keyed);
+                start.is_quiet |= (accepted, received, keyings) == (header.accepted, header.received, start.keyings);
             }
         }
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
@@ -179,7 +178,7 @@ impl Start {
             stopped_cleanly: false,
             is_unwitnessed: false,
             is_quiet: true,
-            last_keyed: None,
+            keyings: 0,
             first_offset: None,
             accepted_before,
             secret,

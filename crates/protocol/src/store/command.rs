@@ -39,7 +39,7 @@ pub enum Command {
     MarkQuiet {
         accepted: u64,
         received: u64,
-        last_keyed: Option<u64>,
+        keyings: u64,
     },
     SetEpochState(EpochState),
     /// It was heard a moment ago, or by a member that is behind. So it only moves the incarnation's clock forward.
@@ -377,8 +377,12 @@ pub enum Change {
     Withdrawn(Outgoing),
     /// The store's epoch, and how many messages it has now been delivered.
     Received(u32, u64),
-    /// A ledger has been stored, for the message of this order among others.
-    Keyed(u64),
+    /// A train has got a ledger. With the order of its first message, and the count of that incarnation's keyings.
+    Keyed {
+        order: u64,
+        by: crate::Incarnation,
+        keyings: u64,
+    },
     /// It has left the inbox. Each piece of a file has one.
     Collected(Incoming),
     /// Comes before its `Collected`.

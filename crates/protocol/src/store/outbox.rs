@@ -47,13 +47,11 @@ pub fn key<T: Tables>(
         recount(tables, Some(&before), row.borrow());
         keyed.push((row, (nth, keying)));
     }
-    let Some(Outgoing { order, rescues, .. }) = keyed.first().map(|(row, _)| *row.borrow()) else {
-        return Ok(Vec::new());
-    };
+    let Some(order) = keyed.first().map(|(row, _)| row.borrow().order) else { return Ok(Vec::new()) };
     tables.insert_keyings(keyed, exposure)?;
-    let start = tables.header().start.as_mut().filter(|_| rescues == 0);
-    start.into_iter().for_each(|start| (start.last_keyed, start.is_quiet) = (Some(order), false));
-    Ok(Vec::from_iter((rescues == 0).then_some(Change::Keyed(order))))
+    let Some(start) = &mut tables.header().start else { return Ok(Vec::new()) };
+    (start.keyings, start.is_quiet) = (start.keyings + 1, false);
+    Ok(vec![Change::Keyed { order, by: start.incarnation, keyings: start.keyings }])
 }
 
 /// Brings all that is derived from the rows up to date with a new or changed one.

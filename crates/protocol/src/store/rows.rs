@@ -108,8 +108,8 @@ pub struct Start {
     pub is_unwitnessed: bool,
     /// The relays have been told of all its mail, and would have heard at once of any more.
     pub is_quiet: bool,
-    /// The order of the message that it last keyed.
-    pub last_keyed: Option<u64>,
+    /// How many trains it has keyed.
+    pub keyings: u64,
     /// As it first heard it, if it had accepted mail by then. That dates the mail.
     pub first_offset: Option<ClockOffset>,
     /// How many messages the store had accepted as it began. `None` before version 0.6.

@@ -21,8 +21,6 @@ pub struct Stored {
     pub watermarks: BTreeMap<OfficeId, Watermark>,
     pub key_return: Option<KeyReturn>,
     pub outbox: BTreeMap<QueueId, StoredQueue>,
-    /// Of the unsettled messages that have no ledger.
-    pub unkeyed_orders: Ranges,
     pub inbox: BTreeMap<QueueId, StoredInbox>,
     /// For the tables to keep.
     pub backlogs: BTreeMap<OfficeId, Backlog>,
@@ -75,9 +73,6 @@ impl Stored {
         self.backlogs.entry(message.id.to).or_default().add(message);
         self.usage.add(message);
         self.outbox.entry(message.queue()).or_default().add(message);
-        if !message.keyed {
-            self.unkeyed_orders.insert(message.order..message.order + 1);
-        }
     }
 
     /// Keeps the conversations with some peers, and drops the rest.

@@ -191,9 +191,9 @@ pub struct StartRank {
     /// Starts with no link can bring a store that has gone back to the same number again.
     #[n(4)]
     pub incarnation: Option<crate::Incarnation>,
-    /// The order of the message that last got a ledger in this start. `accepted` covers it.
+    /// How many trains this start has keyed.
     #[n(5)]
-    pub last_keyed: Option<u64>,
+    pub keyings: Option<u64>,
 }
 
 impl StartRank {

@@ -8,7 +8,7 @@ use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::{NETWORK, assert_friend_is_served, field_office, twins};
 use arbitrary::Unstructured;
 use bytes::Bytes;
-use splitmesh_protocol::store::{Content, Era, MemoryTables, Progress, Tables};
+use splitmesh_protocol::store::{ClockOffset, Content, Era, MemoryTables, Progress, Tables};
 use splitmesh_protocol::wire::{
     Address, Author, Greeting, Item, Offer, PairSecret, QueueAck, QueueOffer, Receipt, SealedDeadline, SealedHeader,
 };
@@ -282,7 +282,7 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         withdraws_in: draw.maybe(|draw| draw.number() as u32),
         needs_vouching: draw.any(),
         may_have_gone_back: draw.maybe(|_| true),
-        first_offset: draw.maybe(Draw::number),
+        first_offset: ClockOffset::of(Time::from_secs(draw.number())),
         deadline: draw.maybe(|draw| SealedDeadline { at_s: draw.number() }),
         key_returns: draw.maybe(|draw| draw.number() as u8),
         ..carrier.header(item)

@@ -176,7 +176,7 @@ impl From<old::Start> for Start {
             stopped_cleanly,
             is_unwitnessed: false,
             is_quiet: false,
-            last_keyed: None,
+            keyings: 0,
             first_offset: None,
             accepted_before: None,
             secret: None,

@@ -4,7 +4,7 @@
 use super::{Cursors, queue_id};
 use crate::conversation::Context;
 use crate::order::{Place, QueueKey};
-use crate::store::{Authors, Command, Cursor, Era};
+use crate::store::{Authors, ClockOffset, Command, Cursor, Era};
 use crate::wire::{Latest, QueueOffer, SealedHeader};
 use crate::{Incarnation, Stream};
 use splitmesh_planted::{Bug, is_planted};

@@ -4,7 +4,7 @@ use super::thief::victims_authors;
 use arbitrary::{Arbitrary, Unstructured};
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_protocol::store::Authors;
-use splitmesh_protocol::store::Era;
+use splitmesh_protocol::store::{ClockOffset, Era};
 use splitmesh_protocol::wire::{
     Ack, Bits, Demand, Frame, Greeting, Latest, LinkReport, Manifest, Offer, QueueAck, StartRank,
 };
@@ -130,7 +130,7 @@ impl<'a> Draw<'a> {
             doubt_below: draw.maybe(Self::number),
             delivered_below: draw.maybe(Self::number),
             after: draw.maybe(Self::incarnation),
-            first_offset: draw.maybe(Self::number),
+            first_offset: ClockOffset::of(std::time::Duration::from_secs(draw.number())),
             reopen_below: draw.maybe(Self::number),
             settled_below: draw.maybe(Self::number),
         });
@@ -256,7 +256,7 @@ impl<'a> Draw<'a> {
             received: count(self),
             accepted: self.maybe(count),
             incarnation: self.maybe(Self::incarnation),
-            last_keyed: self.maybe(Self::number),
+            keyings: self.maybe(Self::number),
         }
     }
 

@@ -144,7 +144,7 @@ impl RateEstimator {
             self.uplink.on_probe(slot, timing, spacing);
             self.loss.on_ping_behind(slot, self.last_frame_bytes);
         } else {
-            self.downlink.on_probe(slot, timing, spacing);
+            self.downlink.on_probe(slot, timing, self.uplink.sent(), spacing);
             self.loss.on_ping_behind(slot, 0);
         }
     }
@@ -163,7 +163,7 @@ impl RateEstimator {
             let is_to_blame = down < up / 4 || down < self.downlink.controller().proven_kbit_s() / 2;
             self.uplink.review(now, is_to_blame, self.jammers, &self.tuning);
         } else if self.downlink.on_pong(now, slot, pinged_at) {
-            self.downlink.review(now, up < down / 4, self.jammers, &self.tuning);
+            self.downlink.review(now, up < down / 4, to.up, self.jammers, &self.tuning);
         } else if self.uplink().free_at() < pinged_at {
             self.idle_lag = lag;
         }

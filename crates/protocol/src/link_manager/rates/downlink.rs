@@ -36,7 +36,8 @@ impl Meter {
 
 pub(super) struct Downlink {
     controller: Controller,
-    probes: Probes<()>,
+    /// Each with the bytes that had been sent and received by then.
+    probes: Probes<(u64, u64)>,
     meter: Meter,
     changed_at: Time,
     arriving_before_kbit_s: u32,
@@ -104,9 +105,9 @@ impl Downlink {
     }
 
     /// The next is due after `spacing` more bytes.
-    pub fn on_probe(&mut self, slot: Slot, timing: Timing, spacing: u64) {
+    pub fn on_probe(&mut self, slot: Slot, timing: Timing, sent: u64, spacing: u64) {
         self.round_trip = timing.round_trip;
-        self.probes.add(slot, timing, (), self.meter.received + spacing);
+        self.probes.add(slot, timing, (sent, self.meter.received), self.meter.received + spacing);
     }
 
     /// Returns whether the ping was one of this direction's probes.
@@ -114,9 +115,12 @@ impl Downlink {
         self.probes.on_pong(now, slot, pinged_at)
     }
 
-    /// Judges the rounds that have ended.
-    pub fn review(&mut self, now: Time, is_uplink_quiet: bool, jammers: usize, tuning: &RateTuning) {
+    /// Judges the rounds that have ended. `sent` counts the uplink's bytes.
+    pub fn review(&mut self, now: Time, is_uplink_quiet: bool, sent: u64, jammers: usize, tuning: &RateTuning) {
         while let Some(round) = self.probes.take_round(now, jammers, self.controller.most_delay(tuning)) {
+            // On a thin link a round lasts seconds, and may end between two frames of a busy uplink.
+            let (sent_before, received_before) = round.start.0;
+            let is_uplink_quiet = is_uplink_quiet && sent - sent_before <= (self.meter.received - received_before) / 4;
             let is_late = round.delay > self.controller.most_delay(tuning);
             self.queue = (if is_uplink_quiet { self.controller.own_part_of(round.delay) } else { Time::ZERO }, now);
             // One late round may only show that this office or its host stood still for a moment.

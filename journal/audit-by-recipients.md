@@ -28,7 +28,7 @@ A cursor is written with each delivery anyway, so this adds no write, and about 
 
 ## What is left
 
-- An export that is checked by itself still passes. No rule can tell, since the disk and the relays are those of an innocent history.
+- An export that was checked by itself still passed, since the disk and the relays are those of an innocent history. It [now fails](unwitnessed.md#the-audit) after all, unless the auditor waives the doubt.
 - A lost ledger goes unseen if its message never arrived, if the recipient went back too, or if the sender has a ledger for a later message of that start and recipient, or has keyed the same one again.
 
 ## Test

@@ -31,10 +31,37 @@ office that was off for a month gets its held mail unmarked. A mailbox's doubt o
 Of 1,200 seeds, four had a mark that the checker took for needless. Seeds 497 and 605 led to the members' record of an unwitnessed start, which was issued while they held no conversation and so could be dropped. That was mended in the same step as the checker, so it is not proved to be their cause.
 In 792 a greeting answered an older question, and in 1007 a lost start's mail came late by mailbox and looked like a twin's. Those two err on the safe side, and the checker now excuses them.
 
+## A snapshot from the pause between two rounds
+
+Both offices could go back to a moment at which the relays had heard of everything, and lose what came in the 30 s after it. Collected mail then came again with no mark.
+That was put down to the disks being those of two crashes. They need not be: the disk can say whether a pause was running.
+
+| end | now | why it is enough |
+| --- | --- | --- |
+| sender | A crash is borne out only if the store had noted that it was quiet. | Whatever follows that note is told at once. If mail from before it leaves, 13 of the frames go ahead of the shares, so seven honest relays know. |
+| recipient | Every crash counts. | It shows mail before any relay hears of that. This marks nothing by itself, since the sender must be in doubt too. |
+
+| option | outcome |
+| --- | --- |
+| A closing round tells the relays that the pause is over | Not built. It is 25 more frames for each lone delivery. The note is one small commit for each spell of mail. |
+| Relays note the shares that they forward | Not built. Late shares follow the news, so it needs the closing round too. |
+| Every first round leaves in a burst | Not built. It would hold up new mail on a thin link, and mail that is lost with the rollback cannot repeat. |
+
+The relays now hear a count of the start's keyings, in place of the last message keyed. That covers rescues' ledgers, and the store's list of unkeyed mail went.
+
+The cost is a mark on mail that waited, when its sender crashes within a minute of any mail and its recipient has crashed since they met.
+
+## The audit
+
+An export now gives the time of the office's last unwitnessed start, and fails for the days up to it, unless the auditor passes `--allow-unwitnessed`. An honest office that was off for days fails too. That was
+the reason against it, but no design can tell the two apart, and only a person can know that no disk was put back.
+
+Passing it when every other office's export is there was weighed. [Recipients](audit-by-recipients.md) cannot show a ledger whose message never arrived, so that would still be a guess.
+
+An export that was made before the relays had answered passed as well, whatever they would have said. It now counts as unwitnessed.
+
 ## What is left
 
-- Both offices go back to a moment at which the relays had heard of everything, and lose only what came in the pause after it, which is 30 s at most. The simulator's
-  `mail_is_marked_though_both_rollbacks_undo_only_what_no_relay_had_heard_of` is expected to fail.
 - A mailbox that lies can replay a parcel to a recipient whose rollback went unnoticed.
-- A sender whose rollback no relay remembers passes its audit, until a recipient names the start that it has lost. `a_rollback_that_no_relay_remembers_fails_its_audit` is expected to fail.
-  Failing the audit at every unwitnessed start would fail it for every office that was off for some days. [Recipients' exports](audit-by-recipients.md) now show the loss, where they are checked with it.
+- A quiet office keys new mail, ends before seven honest relays have heard of it, and is put back to the quiet spell. That takes under a second on a link of 400 kbit/s. Its audit then lacks that ledger, unless the recipient's export shows it.
+- The frames that go ahead of old mail are not acknowledged. If so many of those links die at that moment that fewer than seven honest relays hear, the rollback can go unnoticed.

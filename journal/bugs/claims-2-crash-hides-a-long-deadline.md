@@ -10,3 +10,10 @@
 
 **Options.** Answer every send only once it is stamped, which costs each a round trip, and 8 pings that sends at one moment share. Or ask at once and do not wait, which leaves one round trip in place of 20 s.
 The mail is late, and never fails early.
+
+**Why it stays.** Take two histories. In one, mail is accepted, the power goes, and the office is off for 8 days. In the other, the machine is paused for 8 days with all its clocks, accepts the mail, and the power goes.
+Until a round trip that began after the request has ended, the disks and the relays are the same in both. So a design is late in the first, early in the second, or makes every send wait for that round trip.
+No lease helps, since any send may follow a pause. The wait would hold a program that sends one message at a time to one for each round trip. It is paid for deadlines under 7 days only.
+
+**Built, and taken back.** Mail that had not arrived within 2 s asked for its stamp at once (the commit "Ask the time for mail that has not arrived within a heartbeat"). The 20 s became under 3, and mail that arrived paid nothing.
+But `held_mail_costs_little_more_than_an_idle_link` then took 1,797,528 bytes against an idle link's 1,457,418, and a roll call and two seeds on thin links passed their bounds on waits. It did not end the case either.

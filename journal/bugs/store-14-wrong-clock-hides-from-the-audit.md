@@ -26,5 +26,15 @@ clocks. It takes the span between the two dates, so a fast clock hides nothing e
 **Weighed.** An independent reader (a model) proposed to mark such a date as unchecked, or to leave it null. A mark is a new field that no program reads, and a null would break programs that follow 0.4's
 documents whenever their sender is offline, though its clock is nearly always right. The date cannot be corrected later, since a key and a signature may already cover the payload.
 
-**Still open.** With a wrong clock and no link, the date can be early by as long as the office was off, or late by as long as the mail waited: `tests/bugs/store/slow_clock_after_days_off.py` is expected to fail.
-Nothing is decided by it. An office with `spares_give_way` goes by its clock alone, since it shares its command with 0.4, whose last entries members must replay unchanged.
+## A clock that stood still while the office was off
+
+**How it showed.** The date was early by those three days: `tests/bugs/store/slow_clock_after_days_off.py`.
+
+**Fix.** Such mail carries its running time. The offer or parcel carries network time less running time, as that start first heard it, and the recipient adds the two. If the sender's own clock was over a minute
+from that, or the start never heard the time, the entry has `sent_at_is_estimate`. A machine that was paused with its clocks after the acceptance looks the same as a slow clock, so that doubt is real.
+
+**Weighed.** Finishing the envelope at keying, as [proposed](../fault-model.md). A key covers those bytes, so a date that changed between a load and its keying would fail the message.
+
+**Cost.** 10 bytes in such an envelope, and 6 in its queue's offers. In milliseconds the offset took a quiet conversation past its 6,000 bytes, so it is in seconds.
+
+**What is left.** A machine that is paused with all its clocks, and accepts mail before it has heard the time again, dates that mail early, with no sign.

@@ -51,6 +51,9 @@ The relays now hear a count of the start's keyings, in place of the last message
 
 The cost is a mark on mail that waited, when its sender crashes within a minute of any mail and its recipient has crashed since they met.
 
+Of 1,200 seeds, 1057 then had a mark that the checker took for needless. A new store accepted mail, and took its epoch only in its next start. It cannot rule out a lost run between the two, and the checker's other rule
+for rollbacks already said so. Both now share that condition.
+
 ## The audit
 
 An export now gives the time of the office's last unwitnessed start, and fails for the days up to it, unless the auditor passes `--allow-unwitnessed`. An honest office that was off for days fails too. That was

@@ -18,6 +18,14 @@ pub struct Contacts {
     unsure_below: usize,
 }
 
+impl OfficeFacts {
+    /// It has had another store, and the present one took its epoch in a later start than this.
+    fn took_epoch_after(&self, start: u32) -> bool {
+        let renewed_at = if self.awaits_epoch { Some(self.starts) } else { self.renewed_at };
+        self.went_back_after.is_some() && Some(start) < renewed_at
+    }
+}
+
 impl Checker {
     /// The sender's disk records that it offers mail to this incarnation of the recipient.
     pub fn met(&mut self, sender: OfficeId, recipient: OfficeId, theirs: Incarnation, knows_store: bool) {
@@ -77,7 +85,7 @@ impl Checker {
         let start = self.incarnations[&id.incarnation].number;
         let may_have_lost = |since| recipient.crashed.last() >= Some(&since) || has_gap(recipient, 0);
         facts.sealed_in_start.is_some_and(may_have_lost)
-            || has_gap(sender, start)
+            || (has_gap(sender, start) || sender.took_epoch_after(start))
                 && may_have_lost(facts.accepted_for_start)
                 && recipient.starts > facts.accepted_for_start
     }
@@ -88,8 +96,6 @@ impl Checker {
     fn may_have_left_unrecorded(&self, id: MessageId) -> bool {
         let (sender, recipient) = (self.sender(id), self.recipient(id));
         let start = self.incarnations[&id.incarnation].number;
-        let renewed_at = if sender.awaits_epoch { Some(sender.starts) } else { sender.renewed_at };
-        let went_back = sender.went_back_after.is_some() && Some(start) < renewed_at;
         let may_have_gone_back =
             sender.rekeyed_after >= Some(start) || sender.crashed.iter().any(|crashed| *crashed >= start);
         let Some(last_of_another_store) = recipient.went_back_after.max(recipient.rekeyed_after) else { return false };
@@ -97,7 +103,7 @@ impl Checker {
         let knew_present_store = facts.accepted_for_start > last_of_another_store
             && Some(facts.accepted_for_start) >= recipient.renewed_at
             && contacts.is_some_and(|contacts| facts.serial >= contacts.unsure_below);
-        went_back || may_have_gone_back && !knew_present_store
+        sender.took_epoch_after(start) || may_have_gone_back && !knew_present_store
     }
 
     /// The recipient forgets cursors of this sender, and may so forget whatever the sender no longer owes.

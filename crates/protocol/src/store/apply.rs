@@ -82,28 +82,12 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
 
         Command::Start { key, salt } => start(tables, context, *key, *salt)?,
         Command::Stop => tables.header().start.iter_mut().for_each(|start| start.stopped_cleanly = true),
-        Command::MarkUnwitnessed => {
-            let header = tables.header();
-            header.start.iter_mut().for_each(|start| start.is_unwitnessed = true);
-            header.unwitnessed_at = Some(header.network_time(context.now).unwrap_or(Time::MAX));
-        }
+        Command::MarkUnwitnessed => mark_unwitnessed(tables.header(), context.now),
         &Command::MarkQuiet { accepted, received, keyings } => {
-            let header = tables.header();
-            if let Some(start) = &mut header.start {
-                start.is_quiet |= (accepted, received, keyings) == (header.accepted, header.received, start.keyings);
-            }
+            mark_quiet(tables.header(), (accepted, received, keyings))
         }
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
-        Command::SetClock { network_time } => {
-            let (header, now) = (tables.header(), context.now);
-            let latest = header.network_time(now).unwrap_or_default().max(*network_time);
-            let (offset, is_first) = (latest.saturating_sub(now), header.network_time(now).is_none());
-            if let Some(start) = header.start.as_mut().filter(|start| is_first && start.had_mail) {
-                start.first_offset = ClockOffset::of(offset);
-            }
-            header.clock_offset = Some((offset, true));
-            header.unwitnessed_at.iter_mut().filter(|at| **at == Time::MAX).for_each(|at| *at = latest);
-        }
+        Command::SetClock { network_time } => set_clock(tables.header(), context.now, *network_time),
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         &Command::Deliver { id, ref content, in_doubt, is_direct, rank, era } => {
             let mut changes = inbox::deliver(tables, context, id, content, Arrival { in_doubt, is_direct }, rank, era)?;
@@ -152,6 +136,27 @@ fn start<T: Tables>(tables: &mut T, context: &Context, key: u64, salt: Option<u6
         tables.put_start(number, None)?;
     }
     Ok(())
+}
+
+fn mark_unwitnessed(header: &mut Header, now: Time) {
+    header.start.iter_mut().for_each(|start| start.is_unwitnessed = true);
+    header.unwitnessed_at = Some(header.network_time(now).unwrap_or(Time::MAX));
+}
+
+fn mark_quiet(header: &mut Header, told: (u64, u64, u64)) {
+    if let Some(start) = &mut header.start {
+        start.is_quiet |= told == (header.accepted, header.received, start.keyings);
+    }
+}
+
+fn set_clock(header: &mut Header, now: Time, network_time: Time) {
+    let latest = header.network_time(now).unwrap_or_default().max(network_time);
+    let (offset, is_first) = (latest.saturating_sub(now), header.network_time(now).is_none());
+    if let Some(start) = header.start.as_mut().filter(|start| is_first && start.had_mail) {
+        start.first_offset = ClockOffset::of(offset);
+    }
+    header.clock_offset = Some((offset, true));
+    header.unwitnessed_at.iter_mut().filter(|at| **at == Time::MAX).for_each(|at| *at = latest);
 }
 
 fn set_epoch_state<T: Tables>(tables: &mut T, epoch_state: EpochState) {

@@ -68,7 +68,7 @@ pub(crate) struct Changes {
     pub links: bool,
     /// Enough were lost that shares under way may need their reserve.
     pub lanes_closed: bool,
-    /// Enough that peers should be told.
+    /// So many were lost, or are back, that peers should be told.
     pub lost_links: bool,
     /// After a start, or after being cut off.
     pub back_online: bool,
@@ -214,6 +214,9 @@ impl LinkManager {
                     self.rates.on_handshake(now, entry.since);
                     self.report_rates();
                 }
+                if self.table.get(slot).is_some_and(|entry| entry.was_live) {
+                    self.dialler.on_lost_relay_reached(now);
+                }
                 self.guards.on_up(now, &mut self.links, link, slot);
                 self.detector.on_new_link(slot);
                 self.ping(now, slot);
@@ -276,19 +279,33 @@ impl LinkManager {
         let Some(entry) = self.table.get(slot) else { return };
         let lag = pinged_at.map(|at| (now - at).saturating_sub(entry.round_trip.unwrap_or(Time::MAX)));
         let is_prompt = lag.is_some_and(|lag| self.detector.is_prompt(lag));
-        match entry.state {
-            State::Late(_) if is_prompt => self.end_probation(now, Some(slot.operator)),
-            State::Late(_) => {}
-            State::Silent(_) if !is_prompt && !entry.was_cut_off && self.can_spare_late_links(now) => {
-                self.dialler.on_live(now, slot, entry, false);
-                self.probation.admit(now, slot, &mut self.table, &self.detector, self.links.jammers());
+        if entry.is_late() {
+            if lag.is_some_and(|lag| lag < self.tuning.links.ping_grace) && self.probation.follows_outage(slot.operator)
+            {
+                self.detector.on_outage_ended(slot.operator);
             }
-            _ => self.make_live(now, slot),
+            if lag.is_some() && self.probation.on_pong(now, slot, is_prompt, &self.tuning.links) {
+                self.end_probation(now, Some(slot.operator));
+            }
+            return;
+        }
+        let ends_outage = self.probation.ends_outage(now, slot, &self.table, &self.rules, &self.tuning.links);
+        let is_late = matches!(entry.state, State::Silent(_)) && !is_prompt;
+        if !(ends_outage || is_late) || entry.was_cut_off || !self.can_spare_late_links(now) {
+            if entry.was_live {
+                self.probation.note_return(now, slot.operator);
+            }
+            return self.make_live(now, slot);
+        }
+        self.dialler.on_live(now, slot, entry, false);
+        self.probation.admit(now, slot, &mut self.table, &self.detector, self.links.jammers());
+        if ends_outage {
+            self.probation.demand_steadiness(now, slot.operator, &self.tuning.links);
         }
     }
 
     fn end_probation(&mut self, now: Time, operator: Option<OperatorId>) {
-        self.probation.release(operator, &self.table).into_iter().for_each(|slot| self.make_live(now, slot));
+        self.probation.release(now, operator, &self.table).into_iter().for_each(|slot| self.make_live(now, slot));
     }
 
     /// Mail under way cannot do without these. Once their relays have had some time to drain, late is better than never.
@@ -341,6 +358,7 @@ impl LinkManager {
             let had = self.table.ends().len();
             self.table.refresh(now, &self.fleet, self.jammers());
             self.changes.links |= self.reporter.set_links(&self.table);
+            self.reporter.count_lanes(&self.table, &self.rules);
             self.readiness.on_refresh(now, !self.table.ends().is_empty());
             self.dialler.on_refresh(now, had, &self.table);
         }
@@ -387,9 +405,9 @@ impl LinkManager {
         if !self.readiness.has_settled() {
             return Time::MAX;
         }
-        let due = self.reporter.announce_at(now, &self.table, self.jammers(), &self.tuning.links);
+        let due = self.reporter.announce_at(now, &self.table, &self.rules, &self.tuning.links);
         if now >= due {
-            self.reporter.on_announced(now, &self.tuning.links);
+            self.reporter.on_announced(now, &self.rules, &self.tuning.links);
             self.changes.lost_links = true;
         }
         due

@@ -24,6 +24,8 @@ const EVERY_ACTION: &str = "at_ms,action,target,arg
 9000,heal,office-2,
 10000,restore,office-1,
 11000,skew,office-0,-46800000
+12000,block,office-0,operator-1 operator-8
+12500,block,office-0,
 13000,wipe,office-2,
 14000,honest,relay-0,
 ";

@@ -171,6 +171,20 @@ impl Asking {
         }
     }
 
+    /// Many of this office's links have gone or come, so the silence may have been theirs. It asks again now, and wide.
+    pub fn on_other_lanes(&mut self, now: Time) {
+        match &mut self.state {
+            State::Idle => return,
+            State::Asking { tries, has_gone_wide, retry_at, .. } => {
+                (*tries, *has_gone_wide, *retry_at) = (1, false, now)
+            }
+            State::Unreachable { probes, probe_at, .. } => {
+                (*probes, *probe_at) = (probes.next_multiple_of(Control::MAX_LANES.into()), now)
+            }
+        }
+        self.timed = None;
+    }
+
     /// This office has been offline, so what it was asking is worth asking afresh.
     pub fn reset(&mut self) {
         (self.state, self.timed) = (State::Idle, None);

@@ -8,6 +8,7 @@ use super::receive::{ArrivingUse, DownlinkUse, Intake, Receiver};
 use super::send::{MemoryUse, Path, Sender, ShareOut};
 use super::session::Session;
 use crate::job::{Extent, Output};
+use crate::link_manager::LinkManager;
 use crate::mailbox::{Absence, SealingTurn};
 use crate::pacer::Pacer;
 use crate::store::{
@@ -15,7 +16,7 @@ use crate::store::{
 };
 use crate::wire::{Known, Serial, ShareFrame, StockFrame, TransferId};
 use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Time, Tuning, Warning};
-use splitmesh_flow::{Lane, Slot};
+use splitmesh_flow::{Lane, OperatorId, Slot};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Priority, TagKey};
 
@@ -231,6 +232,14 @@ impl Conversation {
         if !self.is_stranger(cx.now, cx.tuning) {
             self.announcement = self.announcement.max(Announcement::Report);
         }
+        self.asking.on_other_lanes(cx.now);
+    }
+
+    /// For an operator that this office lacks: whether the peer has it, if it has had the time to tell.
+    pub fn still_reaches(&self, operator: OperatorId, links: &LinkManager) -> Option<bool> {
+        let theirs = Some(&self.their_links).filter(|theirs| theirs.report.version > 0)?;
+        let is_listed = theirs.report.slots.iter().any(|(listed, _)| *listed == operator);
+        (!is_listed || self.heard_at >= links.peers_miss_operator_by(operator)).then_some(is_listed)
     }
 
     pub fn has_transfers(&self) -> bool {

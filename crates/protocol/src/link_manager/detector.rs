@@ -93,6 +93,8 @@ pub(super) struct FailureDetector {
     /// Each with when it was found, and those that nothing has been done about.
     recent_losses: BTreeMap<Slot, Time>,
     fresh_losses: Vec<Loss>,
+    /// Those that have been found since the last search began.
+    unsearched: BTreeMap<Slot, Time>,
     /// The operator whose links have just been closing unprompted, and until when that counts.
     closing: Option<(OperatorId, Time)>,
     /// When hearsay may next have each slot pinged.
@@ -101,7 +103,8 @@ pub(super) struct FailureDetector {
     next_round: Time,
     next_comparison: Time,
     next_sweep: Time,
-    next_search: Time,
+    /// When every link was last pinged on account of losses, and when all those pings will have been judged.
+    search: Option<(Time, Time)>,
     /// Which operator was pinged last.
     turn: usize,
     rng: fastrand::Rng,
@@ -123,13 +126,14 @@ impl FailureDetector {
             unanswered_since: None,
             recent_losses: BTreeMap::new(),
             fresh_losses: Vec::new(),
+            unsearched: BTreeMap::new(),
             closing: None,
             next_hearsay: FxHashMap::default(),
             next_check: Time::ZERO,
             next_round: Time::ZERO,
             next_comparison: Time::ZERO,
             next_sweep: Time::ZERO,
-            next_search: Time::ZERO,
+            search: None,
             turn: 0,
             rng: fastrand::Rng::with_seed(seed),
         }
@@ -150,7 +154,11 @@ impl FailureDetector {
 
     /// How long a link's pong may take, unless relays are late.
     pub fn patience(&self, entry: &SlotLink) -> Time {
-        entry.round_trip.unwrap_or_default() * 3 / 2 + self.tuning.ping_grace
+        self.patience_for(entry.round_trip.unwrap_or_default())
+    }
+
+    fn patience_for(&self, round_trip: Time) -> Time {
+        round_trip * 3 / 2 + self.tuning.ping_grace
     }
 
     /// Whether a pong that took `lag` longer than usual is about as prompt as others have lately been.
@@ -166,7 +174,16 @@ impl FailureDetector {
                 self.ping(now, slot, table, links);
                 return;
             }
-            Suspicion::LostShares(slots) => self.afford(now, slots, table),
+            Suspicion::LostShares(slots) => {
+                let is_trusted = |slot: &Slot| table.get(*slot).is_some_and(SlotLink::is_trusted);
+                let lost: BTreeSet<_> = slots.into_iter().filter(is_trusted).collect();
+                let mut slots = self.afford(now, lost.iter().copied().collect(), table);
+                if outside_largest_operator(lost.iter().copied()) > links.jammers() * 2 {
+                    let others = table.ends().iter().map(|end| end.slot).filter(|slot| !lost.contains(slot));
+                    slots.extend(self.afford(now, others.collect(), table));
+                }
+                slots
+            }
             Suspicion::MissingShares if now < self.next_sweep => return,
             Suspicion::MissingShares => {
                 self.next_sweep = now + self.tuning.stuck_pause;
@@ -214,6 +231,11 @@ impl FailureDetector {
         self.next_check = self.next_check.min(since + self.tuning.probe_wait());
     }
 
+    /// Its relays were out and are prompt again, so their late pongs say nothing of how long to wait for the next.
+    pub fn on_outage_ended(&mut self, operator: OperatorId) {
+        self.lateness.forget(operator);
+    }
+
     pub fn on_new_link(&mut self, slot: Slot) {
         self.pings.remove(&slot);
     }
@@ -242,8 +264,9 @@ impl FailureDetector {
             _ => Some(lag).filter(|_| table.get(slot).is_some_and(|it| !it.is_trusted() || it.since > ping.sent_at)),
         };
         // Those that a cut has held up say nothing of the next ones. Not every cut is noticed, so long delays are
-        // believed by steps.
-        if let Some(late) = late.filter(|late| !late.is_zero() && ping.sent_at >= self.cut_ended_at) {
+        // believed by steps, and one longer than any that is allowed for was an outage.
+        let is_lateness = |late: &Time| !late.is_zero() && *late < self.tuning.memory + ping.allowance;
+        if let Some(late) = late.filter(|late| is_lateness(late) && ping.sent_at >= self.cut_ended_at) {
             let most = (self.tuning.timeout + ping.allowance).min(self.tuning.memory);
             self.lateness.note(now, slot, late.min(most), self.tuning.memory);
             self.next_check = self.next_check.min(now + self.tuning.check_pause());
@@ -302,11 +325,27 @@ impl FailureDetector {
     fn ping_unheard(&mut self, now: Time, slots: Vec<Slot>, since: Time, table: &LinkTable, links: &mut Links) {
         let is_unheard =
             |slot: &Slot| table.get(*slot).is_some_and(|entry| entry.is_trusted() && entry.heard_at <= since);
-        let pinged = slots.into_iter().filter(is_unheard).filter(|slot| self.ping(now, *slot, table, links));
+        let pinged: Vec<_> =
+            slots.into_iter().filter(is_unheard).filter(|it| self.ping(now, *it, table, links)).collect();
         // Those of one operator may well have died together.
-        let operators: BTreeSet<_> = pinged.map(|slot| slot.operator).collect();
-        if !operators.is_empty() && self.allowance < self.tuning.ping_grace {
+        let operators: BTreeSet<_> = pinged.iter().map(|slot| slot.operator).collect();
+        if operators.is_empty() || self.allowance >= self.tuning.ping_grace {
+            return;
+        }
+        if outside_largest_operator(pinged.into_iter()) > links.jammers() {
+            self.ping_last_heard(now, table, links);
+        } else {
             self.ping_for_comparison(now, operators.len() - 1, now, table, links);
+        }
+    }
+
+    /// So many suspects may all be dead, and overtake no ping. They are compared with the links likeliest to be live.
+    fn ping_last_heard(&mut self, now: Time, table: &LinkTable, links: &mut Links) {
+        let undoubted = table.ends().iter().map(|end| end.slot).filter(|slot| !self.pings.contains_key(slot));
+        let heard: BTreeSet<_> = undoubted.filter_map(|slot| Some((table.get(slot)?.heard_at, slot))).collect();
+        for (_, slot) in heard.into_iter().rev().take(2 * links.jammers() + 1) {
+            self.budget.charge(now, self.budget_rate(table));
+            self.ping(now, slot, table, links);
         }
     }
 
@@ -378,6 +417,7 @@ impl FailureDetector {
             let later = self.doubted.iter().filter(|(other, _)| *other > rank).count();
             self.ping_for_comparison(now, later, since, table, links);
         }
+        self.search_if_due(now, self.quiet_since(now), table, links);
         let silence_ends = self.unanswered_since.map_or(Time::MAX, |since| since + tuning.probe_wait());
         self.next_check = self.next_check.min(self.next_round).min(silence_ends);
     }
@@ -424,14 +464,14 @@ impl FailureDetector {
     }
 
     /// Links seldom fail alone. Once more of an operator's are silent than jammers could fake, and none has spoken,
-    /// so are the rest. That many of over two other operators get every link pinged. Relays that close their own links
-    /// need no looking for.
+    /// so are the rest. Relays that close their own links need no looking for.
     fn look_for_more(&mut self, now: Time, losses: &mut Vec<Loss>, table: &mut LinkTable, links: &mut Links) {
         let found: BTreeMap<_, _> =
             losses.iter().filter_map(|loss| Some((loss.slot.operator, loss.pinged_at?))).collect();
         let Some(&since) = found.values().min() else { return };
         self.recent_losses.retain(|_, at| now < *at + self.tuning.memory);
         self.recent_losses.extend(losses.iter().filter(|loss| loss.pinged_at.is_some()).map(|loss| (loss.slot, now)));
+        self.unsearched.extend(losses.iter().filter(|loss| loss.pinged_at.is_some()).map(|loss| (loss.slot, now)));
         let (quorum, mut suspects) = (links.jammers() + 1, Vec::new());
         for (&operator, &pinged_at) in &found {
             let siblings = table.slots_where(|slot, entry| slot.operator == operator && entry.is_live());
@@ -449,19 +489,50 @@ impl FailureDetector {
                 suspects.extend(self.rng.choose_multiple(others, quorum.saturating_sub(silent + doubted.len())));
             }
         }
-        let operators: BTreeSet<_> = self.recent_losses.keys().map(|slot| slot.operator).collect();
-        // While those that were given up turn out to be late, a search would only add to their load.
-        let is_overloaded = self.lateness.shared(now, links.jammers(), 0) >= self.tuning.probe_wait();
-        if self.recent_losses.len() >= quorum && operators.len() > 2 && now >= self.next_search && !is_overloaded {
-            self.next_search = now + self.tuning.memory;
-            suspects = table.ends().iter().map(|end| end.slot).collect();
-        }
         self.ping_unheard(now, suspects, since, table, links);
+        self.search_if_due(now, since, table, links);
     }
 
-    fn is_in_doubt(&self, slot: Slot) -> bool {
+    /// Pings every link that is unheard `since`. An outage may still be spreading, so a search that finds one is followed by another. Each
+    /// is paid for by links that are really lost. Scattered losses get a search only now and then.
+    fn search_if_due(&mut self, now: Time, since: Time, table: &LinkTable, links: &mut Links) {
+        let (jammers, memory) = (links.jammers(), self.tuning.memory);
+        self.unsearched.retain(|_, at| now < *at + memory);
+        let operators: BTreeSet<_> = self.recent_losses.keys().map(|slot| slot.operator).collect();
+        let are_scattered = self.recent_losses.len() > jammers
+            && operators.len() > 2
+            && self.recent_losses.values().any(|at| *at == now)
+            && self.search.is_none_or(|(began, _)| now >= began + memory);
+        let has_outage = outside_largest_operator(self.unsearched.keys().copied()) > jammers * 2;
+        // While those that were given up turn out to be late, a search would only add to their load.
+        if !(are_scattered || has_outage) || self.lateness.shared(now, jammers, 0) >= self.tuning.probe_wait() {
+            return;
+        }
+        if let Some((_, ends_at)) = self.search.filter(|(_, ends_at)| now < *ends_at) {
+            self.next_check = self.next_check.min(ends_at);
+            return;
+        }
+        let slots: Vec<_> = table.ends().iter().map(|end| end.slot).collect();
+        let farthest = Time::from_millis(table.site_delays().values().max().map_or(0, |delay| u64::from(*delay) * 2));
+        self.search =
+            Some((now, now + self.patience_for(farthest).min(self.tuning.timeout) + self.tuning.check_pause()));
+        self.unsearched.clear();
+        if has_outage {
+            self.budget = RateLimit::default();
+        }
+        self.ping_unheard(now, slots, since, table, links);
+    }
+
+    pub fn is_in_doubt(&self, slot: Slot) -> bool {
         self.pings.get(&slot).is_some_and(|ping| ping.doubt != Doubt::None)
     }
+}
+
+/// The losses that one operator does not account for. Twice the jammers is more than they and a few lost packets do.
+fn outside_largest_operator(lost: impl Iterator<Item = Slot>) -> usize {
+    let mut by_operator = BTreeMap::new();
+    lost.for_each(|slot| *by_operator.entry(slot.operator).or_default() += 1);
+    by_operator.values().sum::<usize>() - by_operator.values().max().unwrap_or(&0)
 }
 
 /// The office is cut off. They get no ping, which would only start TCP backing off.

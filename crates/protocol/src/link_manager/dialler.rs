@@ -27,6 +27,8 @@ struct Operator {
     /// When a doubtful slot was last dialled, and when a lost one last came back.
     scouted_at: Time,
     reopened_at: Time,
+    /// When the last dial began that brought a lost one back.
+    answered_dial_at: Time,
 }
 
 /// What a round of dialling works on.
@@ -73,6 +75,10 @@ struct Walk {
     /// With when each may be tried again.
     failed: Vec<(Time, Slot)>,
     silent: Vec<Slot>,
+    /// Its operator's, as the walk begins.
+    reopened_at: Time,
+    /// Dials that began before this met an outage that is over, and TCP will be slow to try them again.
+    overtaken_before: Time,
     prompt_dials: usize,
     slow_dials: usize,
     /// Those that are known to be dead, and when the last of them was lost.
@@ -93,7 +99,10 @@ impl Round<'_> {
             return true;
         };
         match entry.state {
-            State::Down => walk.failed.push((entry.retry_at(self.longest_retry, tuning), slot)),
+            State::Down => walk.failed.push((entry.retry_at(self.longest_retry, walk.reopened_at, tuning), slot)),
+            State::Dialling(_) | State::Redialling(_) if entry.since < walk.overtaken_before => {
+                walk.failed.push((self.now, slot))
+            }
             State::Dialling(_) | State::Redialling(_) => match self.now - entry.since {
                 waited if waited < self.patience => walk.prompt_dials += 1,
                 // The handshake was done, but the first pong never came.
@@ -132,11 +141,18 @@ pub(super) struct Dialler {
     /// Its own, so that offices do not all look for stand-ins at the same time.
     grace: Time,
     eager_until: Time,
+    /// In the last round it had few links, or mail with no plan.
+    is_eager: bool,
     /// The office has nearly all its links, and no mail waits for the rest.
     is_calm: bool,
+    /// It has lost more links than two operators have, so its plans cost more than stand-ins would.
+    misses_many: bool,
     /// It has had every link that it could get, since it last lacked many.
     has_been_whole: bool,
     next_leisurely_dial: Time,
+    next_turn_to_scout: Time,
+    /// When one link's return may next have all lost slots tried, which a jammer could otherwise keep doing.
+    next_try_of_all: Time,
     /// A loss has brought the next round forward already.
     is_prompted: bool,
     next_round: Time,
@@ -158,9 +174,13 @@ impl Dialler {
             returned: BTreeMap::new(),
             grace: jitter(&mut rng, tuning.grace),
             eager_until: Time::ZERO,
+            is_eager: false,
             is_calm: false,
+            misses_many: false,
             has_been_whole: false,
             next_leisurely_dial: Time::ZERO,
+            next_turn_to_scout: Time::ZERO,
+            next_try_of_all: Time::ZERO,
             is_prompted: false,
             next_round: Time::ZERO,
             tuning,
@@ -240,6 +260,15 @@ impl Dialler {
         self.seeds.is_on(link)
     }
 
+    /// A relay that was lost has proved its key. If links are badly needed, all others are worth a try.
+    pub fn on_lost_relay_reached(&mut self, now: Time) {
+        if self.is_eager && now >= self.next_try_of_all {
+            self.next_try_of_all = now + self.tuning.memory;
+            self.operators.values_mut().for_each(|operator| operator.reopened_at = now);
+            self.dial_by(now);
+        }
+    }
+
     /// Call before the table makes the link live.
     pub fn on_live(&mut self, now: Time, slot: Slot, entry: &SlotLink, was_offline: bool) {
         // One that waited for a cut to heal says nothing of how long the next will take.
@@ -247,8 +276,11 @@ impl Dialler {
             self.dial_times.note(now, slot, now - entry.since, self.tuning.memory);
         }
         self.revival.on_live(now, slot, entry, was_offline);
-        if entry.lost_at.is_some() {
-            self.operators.entry(slot.operator).and_modify(|operator| operator.reopened_at = now);
+        if let Some(operator) = self.operators.get_mut(&slot.operator).filter(|_| entry.lost_at.is_some()) {
+            operator.reopened_at = now;
+            if matches!(entry.state, State::Dialling(_) | State::Redialling(_)) {
+                operator.answered_dial_at = operator.answered_dial_at.max(entry.since);
+            }
         }
         self.returned.extend(entry.was_live.then_some((slot, now)));
         let tuning = &self.tuning;
@@ -274,7 +306,12 @@ impl Dialler {
             is_eager,
             is_leisurely: false,
             patience: tuning.timeout.max(self.dial_times.shared(now, jammers, 0) * 2),
-            grace: if is_eager && !outcome.shortfall.is_ending { Time::ZERO } else { self.grace },
+            grace: match () {
+                _ if outcome.shortfall.is_ending => self.grace,
+                _ if is_eager => Time::ZERO,
+                _ if self.misses_many => tuning.lasting_outage(),
+                _ => self.grace,
+            },
             longest_silence: tuning.grace,
             longest_retry: if is_eager { tuning.stuck_pause * 2 } else { Time::MAX },
             queue: Vec::new(),
@@ -286,7 +323,9 @@ impl Dialler {
         let is_needed = !has_settled || is_eager || is_short;
         // Every office regains an operator or two, or looks for stand-ins, at the same time. Plans are hardly worse meanwhile.
         let Shortfall { dialling, missed, .. } = outcome.shortfall;
-        let lacking = self.wanted_links.map_or(slots, |wanted| slots.min(wanted.into())).saturating_sub(live);
+        let wanted = self.wanted_links.map_or(slots, |wanted| slots.min(wanted.into()));
+        let lacking = wanted.saturating_sub(live);
+        self.misses_many = missed.saturating_sub(jammers) * self.operators.len() > wanted * 2;
         let lacks_few = !is_needed && lacking.max(dialling) * self.operators.len() <= live * 2;
         let is_whole = dialling == 0 && round.queue.is_empty() && missed <= jammers;
         self.has_been_whole = lacks_few && (self.has_been_whole || is_whole);
@@ -298,7 +337,7 @@ impl Dialler {
         let reopened_at = |operator| self.operators.get(&operator).map_or(Time::ZERO, |it: &Operator| it.reopened_at);
         spares::shed(&mut round, links, reopened_at, &self.tuning);
 
-        (self.is_calm, self.is_prompted) = (!is_needed, false);
+        (self.is_calm, self.is_eager, self.is_prompted) = (!is_needed, is_eager, false);
         let pause = round.pause.max(if self.is_calm { tuning.calm_pause } else { tuning.shortest_pause });
         self.next_round = now + jitter(&mut self.rng, pause);
         outcome
@@ -310,6 +349,11 @@ impl Dialler {
         let (mut silent, mut under_way) = (Vec::new(), 0);
         for operator in self.operators.keys().copied().collect::<Vec<_>>() {
             let (mut walk, mut counted, links) = (Walk::default(), 0, round.table.operator(operator));
+            if !self.is_calm {
+                let Operator { reopened_at, answered_dial_at, .. } = self.operators[&operator];
+                (walk.reopened_at, walk.overtaken_before) =
+                    (reopened_at, answered_dial_at.saturating_sub(self.tuning.probe_wait()));
+            }
             for &index in &self.operators[&operator].ranked {
                 if counted >= quota {
                     break;
@@ -347,7 +391,10 @@ impl Dialler {
         let tries_new_slots = !is_lost || !links.was_live && round.is_eager;
         let mut room = (self.first_dials() + 2 * links.live).saturating_sub(walk.prompt_dials + walk.slow_dials);
         let Operator { scouted_at, reopened_at, .. } = self.operators[&id];
-        let mut scout_at = scouted_at + self.scouting_pause(round, id, &walk);
+        let pause = self.scouting_pause(round, id, &walk);
+        // Spread out, the same scouts find the end of an outage sooner.
+        let takes_turns = round.is_eager && links.was_live && pause >= tuning.stuck_pause;
+        let mut scout_at = (scouted_at + pause).max(if takes_turns { self.next_turn_to_scout } else { Time::ZERO });
         walk.failed.sort_unstable();
         for (retry_at, slot) in walk.untried.into_iter().map(|slot| (now, slot)).chain(walk.failed) {
             let may_answer = |entry: &SlotLink| entry.has_just_ended() && !is_lost || reopened_at > entry.since;
@@ -359,6 +406,9 @@ impl Dialler {
             } else if !is_promising || room > 0 || walk.prompt_dials == 0 {
                 if is_scout {
                     scout_at = now + tuning.retry.shortest;
+                    if takes_turns {
+                        self.next_turn_to_scout = now + pause * 3 / 4 / self.operators.len() as u32;
+                    }
                     self.operators.entry(id).and_modify(|operator| operator.scouted_at = now);
                 }
                 round.queue.push((if is_scout { 0 } else { links.live + walk.prompt_dials }, slot));

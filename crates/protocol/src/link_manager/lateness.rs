@@ -18,6 +18,10 @@ impl Lateness {
         }
     }
 
+    pub fn forget(&mut self, operator: OperatorId) {
+        self.0.retain(|slot, _| slot.operator != operator);
+    }
+
     /// The most that has been reached by more than `jammers` relays, so that jammers cannot raise it, and at more than
     /// so many `operators`.
     pub fn shared(&mut self, now: Time, jammers: usize, operators: usize) -> Time {

@@ -92,12 +92,28 @@ impl LinkManager {
         self.table.live_link(slot).is_some()
     }
 
+    /// It has yet to answer a ping that was sent to find out whether it is live.
+    pub fn is_in_doubt(&self, slot: Slot) -> bool {
+        self.detector.is_in_doubt(slot)
+    }
+
     pub fn is_known_dead(&self, slot: Slot) -> bool {
         self.table.get(slot).is_some_and(|entry| entry.lost_at.is_some())
     }
 
     pub fn has_operator(&self, operator: OperatorId) -> bool {
         self.table.operator(operator).live > 0
+    }
+
+    /// For an operator that this office had and has lost: by when its peers will have too, unless it is only blocked here.
+    pub fn peers_miss_operator_by(&self, operator: OperatorId) -> Option<Time> {
+        let links = self.table.operator(operator);
+        (links.was_live && links.live == 0).then_some(links.changed_at + self.tuning.links.timeout)
+    }
+
+    /// So many relays are lost at operators that still answer that those it has no link to cannot be taken for live.
+    pub fn sees_scattered_outage(&self) -> bool {
+        self.table.scattered_losses() > self.jammers().max(self.ends().len() / 8)
     }
 
     /// The operators with no live link, and since when.

@@ -4,24 +4,30 @@
 //! every peer at once, the telling would cost more than the loss. So the report goes round at once only when more is
 //! lost than that, or when the office's own mail has run into relays that fell silent, which is slow to find by idle
 //! pings. The busiest offices run into them first, and know most others. Any other loss is told at leisure.
+//! Links that return are told only after too few were left for any plan, since peers then wait for the news.
 
+use super::readiness::lanes_outside_largest_owner;
 use super::table::LinkTable;
 use crate::Time;
 use crate::tuning::LinkTuning;
 use crate::wire::LinkReport;
-use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_flow::{OperatorId, Rules, Slot};
 use std::collections::BTreeSet;
 
 pub(super) struct Reporter {
     report: LinkReport,
     /// Slots that peers may still take for linked.
     unannounced: BTreeSet<Slot>,
+    /// The live links outside the largest owner.
+    lanes: usize,
+    /// The lanes that peers know of, from when there were too few for a plan until there are plenty.
+    scant_lanes: Option<usize>,
     /// When a ping last found a link silent, and when mail last stalled.
     silence_at: Option<Time>,
     mail_stalled_at: Option<Time>,
     leisurely_at: Option<Time>,
-    announcing_since: Time,
-    next_announcement: Time,
+    /// The first and the last of a run of announcements.
+    announced: Option<(Time, Time)>,
     rng: fastrand::Rng,
 }
 
@@ -30,11 +36,12 @@ impl Reporter {
         Self {
             report: LinkReport { downlink_kbit_s, ..LinkReport::default() },
             unannounced: BTreeSet::new(),
+            lanes: 0,
+            scant_lanes: None,
             silence_at: None,
             mail_stalled_at: None,
             leisurely_at: None,
-            announcing_since: Time::ZERO,
-            next_announcement: Time::ZERO,
+            announced: None,
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -79,6 +86,16 @@ impl Reporter {
         has_changed
     }
 
+    pub fn count_lanes(&mut self, table: &LinkTable, rules: &Rules) {
+        let before = std::mem::replace(&mut self.lanes, lanes_outside_largest_owner(table, rules));
+        let needed = rules.policy.lanes_needed();
+        if self.lanes < needed.min(before) {
+            self.scant_lanes = Some(self.lanes);
+        } else if self.scant_lanes.is_some() && before < needed && self.lanes >= needed {
+            self.announced = None;
+        }
+    }
+
     pub fn on_silence(&mut self, now: Time) {
         self.silence_at = Some(now);
     }
@@ -88,7 +105,11 @@ impl Reporter {
     }
 
     /// When the report should go round. Until more links have left it than a first wave can spare, never.
-    pub fn announce_at(&mut self, now: Time, table: &LinkTable, jammers: usize, tuning: &LinkTuning) -> Time {
+    pub fn announce_at(&mut self, now: Time, table: &LinkTable, rules: &Rules, tuning: &LinkTuning) -> Time {
+        let jammers = usize::from(rules.policy.jammers);
+        if self.scant_lanes.is_some_and(|told| self.lanes > told) && self.lanes >= rules.policy.lanes_needed() {
+            return self.next_announcement(tuning);
+        }
         let is_whole = |operator: OperatorId| table.operator(operator).live == 0;
         if self.unannounced.len() <= jammers && !self.unannounced.iter().any(|slot| is_whole(slot.operator)) {
             self.leisurely_at = None;
@@ -102,14 +123,24 @@ impl Reporter {
         let is_beyond_reserve = !is_one_operator && self.unannounced.len() * 8 > table.ends().len();
         let longest = tuning.announcing.longest;
         let leisurely_at = *self.leisurely_at.get_or_insert_with(|| now + longest.mul_f32(0.25 + self.rng.f32()));
-        self.next_announcement.max(if has_met_it || is_beyond_reserve { Time::ZERO } else { leisurely_at })
+        match self.announced {
+            // It takes more real losses each time, so it need not grow rarer.
+            Some((_, last)) if is_beyond_reserve => last + tuning.announcing.shortest,
+            _ if has_met_it || is_beyond_reserve => self.next_announcement(tuning),
+            _ => self.next_announcement(tuning).max(leisurely_at),
+        }
     }
 
-    pub fn on_announced(&mut self, now: Time, tuning: &LinkTuning) {
-        if now >= self.next_announcement + tuning.announcing.longest {
-            self.announcing_since = now;
-        }
-        self.next_announcement = now + tuning.announcing.pause_after(now - self.announcing_since);
+    fn next_announcement(&self, tuning: &LinkTuning) -> Time {
+        self.announced.map_or(Time::ZERO, |(first, last)| last + tuning.announcing.pause_after(last - first))
+    }
+
+    pub fn on_announced(&mut self, now: Time, rules: &Rules, tuning: &LinkTuning) {
+        let is_scant = self.report.is_short && self.lanes < tuning.few_links(rules.policy);
+        self.scant_lanes =
+            self.scant_lanes.map(|_| self.lanes).filter(|_| is_scant || self.lanes < rules.policy.lanes_needed());
+        let run = self.announced.filter(|_| now < self.next_announcement(tuning) + tuning.announcing.longest);
+        self.announced = Some((run.map_or(now, |(first, _)| first), now));
         self.unannounced.clear();
         self.leisurely_at = None;
     }

@@ -34,6 +34,7 @@ pub(super) struct LinkTable {
     ends: Vec<End>,
     operators: BTreeMap<OperatorId, OperatorLinks>,
     site_delays: BTreeMap<u16, u16>,
+    scattered_losses: usize,
     refreshed_at: Time,
     is_outdated: bool,
 }
@@ -81,6 +82,11 @@ impl LinkTable {
     pub fn least_round_trip(&self, slot: Slot) -> Option<Time> {
         let to_site = find_end(&self.ends, slot).map(|end| Time::from_millis(u64::from(end.delay_ms) * 2));
         Some(self.get(slot)?.round_trip?.min(to_site.unwrap_or(Time::MAX)))
+    }
+
+    /// Links that were live, and are lost at operators that have others.
+    pub fn scattered_losses(&self) -> usize {
+        self.scattered_losses
     }
 
     pub fn operator_count(&self) -> usize {
@@ -271,5 +277,7 @@ impl LinkTable {
         if !regained.is_empty() {
             self.slots.retain(|slot, entry| entry.state != State::Down || !regained.contains(&slot.operator));
         }
+        let lost = self.iter().filter(|(_, entry)| entry.was_live && entry.lost_at.is_some());
+        self.scattered_losses = lost.filter(|(slot, _)| live.contains_key(&slot.operator)).count();
     }
 }

@@ -17,7 +17,7 @@ impl Office {
         }
         self.links.advance(now);
         self.charge_for_news();
-        self.card.keep_true(now, &mut self.links, &self.identity, &self.tuning);
+        self.card.keep_true(now, &mut self.links, &self.conversations, &self.identity, &self.tuning);
         self.apply_link_changes();
         let signer = self.owned.keeper_since().map(|_| &self.identity);
         let (was_current, knew_epoch) = (self.lineage.is_current, self.lineage.highest_epoch.is_some());

@@ -95,8 +95,13 @@ impl LinkTuning {
         self.timeout / 3
     }
 
-    /// A loss that has lasted this long is told by the card, and a link that is unwanted leaves the report. Peers then
-    /// have the rest of its grace to stop using it.
+    /// After this long an office stops counting on a large outage to end, and makes the best of what is left.
+    pub(crate) fn lasting_outage(&self) -> Time {
+        self.memory / 2
+    }
+
+    /// An operator that has never answered is told by the card after this long, and a link that is unwanted leaves the
+    /// report. Peers then have the rest of its grace to stop using it.
     pub(crate) fn notice(&self) -> Time {
         self.grace / 3
     }

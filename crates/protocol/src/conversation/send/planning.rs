@@ -106,6 +106,9 @@ pub(super) fn find_ledger(
     };
     let mut sure = reported.clone();
     sure.retain(is_trusted);
+    if on_card && links.sees_scattered_outage() && !sure.iter().all(|end| links.is_live(end.slot)) {
+        return None;
+    }
     let choices = match links.lost_operators().count() {
         _ if on_card || sure.len() == reported.len() => vec![&sure],
         0..=2 => vec![&sure, &reported],
@@ -222,7 +225,9 @@ impl Planning {
         let is_short = reports.iter().any(|report| report.is_short);
         // Shares are made whole, so one that would take most of the office's memory waits for as long as any may.
         let is_too_large = copies > 2 && plan.share_bytes() > cx.room.most_for_shares;
-        let is_wasteful = copies >= cx.tuning.wasteful_copies && is_short && cx.links.is_settled()
+        // No link is made in less time than a short message takes.
+        let is_slow = time_to_send(plan.share_bytes(), rate) > cx.tuning.retry_pause / 2;
+        let is_wasteful = copies >= cx.tuning.wasteful_copies && is_slow && is_short && cx.links.is_settled()
             || is_too_large && (is_short || reports.iter().any(|report| report.is_partial));
         let since = if let State::AwaitingLinks { since, .. } = self.state { since } else { cx.now };
         let worth = if is_too_large { Time::MAX } else { time_to_send(plan.share_bytes(), rate) };

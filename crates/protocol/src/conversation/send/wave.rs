@@ -16,6 +16,8 @@ pub(super) struct Wave {
     have: Bits,
     /// The lanes that the first wave took, less those that the reserve has made up for.
     first_lanes: Vec<Lane>,
+    /// The shares of the last repair, and the lanes that they took.
+    repair_lanes: Vec<(u16, Lane)>,
     /// Candidates that had no lane.
     unroutable: Vec<u16>,
     has_lacked_a_lane: bool,
@@ -35,6 +37,7 @@ impl Wave {
             arrived: in_stock.into(),
             have: Bits::default(),
             first_lanes: Vec::new(),
+            repair_lanes: Vec::new(),
             unroutable: Vec::new(),
             has_lacked_a_lane: false,
             repairs: 0,
@@ -110,13 +113,21 @@ impl Wave {
         missing.sort_by_key(|index| self.tries[usize::from(*index)]);
         self.arrived = self.tries.len() - missing.len();
         self.quota = (needed.saturating_sub(self.arrived) + (spare << self.repairs.min(8))).min(missing.len());
+        self.repair_lanes.clear();
         (self.candidates, self.repairs) = (missing.into(), self.repairs + 1);
     }
 
     /// Sends the reserve unasked if many of the first wave's lanes have turned out to be dead, and it can make up for them.
+    /// What a repair has sent on such lanes goes again.
     pub fn top_up(&mut self, permit: &Permit, routes: &Routes, needed: usize) {
         // News of lanes is evidence that shares were lost, and not late.
         self.resends = 0;
+        for (index, _) in self.repair_lanes.extract_if(.., |(_, lane)| !routes.is_open(*lane)) {
+            if !self.is_complete && !self.have.contains(index) {
+                self.candidates.push_back(index);
+                self.quota += 1;
+            }
+        }
         let tolerated = usize::from(permit.ledger().first_wave()).saturating_sub(needed) / 2;
         let lost = self.first_lanes.iter().filter(|lane| !routes.is_open(**lane)).count();
         if self.is_repair() || self.is_complete || lost <= tolerated {
@@ -142,6 +153,7 @@ impl Wave {
         (self.resends, *tries) = (self.resends.max(*tries), tries.saturating_add(1));
         self.quota -= 1;
         self.first_lanes.extend((self.repairs == 0).then_some(clearance.lane()));
+        self.repair_lanes.extend((self.repairs > 0).then_some((index, clearance.lane())));
         Some(clearance)
     }
 

@@ -29,7 +29,8 @@ impl Revival {
     }
 
     pub fn on_live(&mut self, now: Time, slot: Slot, entry: &SlotLink, was_offline: bool) {
-        if matches!(entry.state, State::Redialling(_)) || was_offline {
+        let is_dialled_again = matches!(entry.state, State::Dialling(_)) && entry.was_live;
+        if matches!(entry.state, State::Redialling(_)) || is_dialled_again || was_offline {
             self.reopened_at = now;
             self.first_reopened_at = if was_offline { now } else { self.first_reopened_at };
         }

@@ -97,6 +97,11 @@ impl Uplink {
         self.pause_if_overdue(now, jammers, tuning);
     }
 
+    pub fn forget_probes(&mut self) {
+        self.probes.forget();
+        self.anchor = None;
+    }
+
     pub fn wants_probe(&self, slot: Slot, jammers: usize) -> bool {
         self.probes.is_due(self.sent, slot, jammers)
     }

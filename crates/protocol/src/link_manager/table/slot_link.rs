@@ -14,7 +14,7 @@ pub enum State {
     Live(LinkId),
     /// It is no longer wanted or reported, and stays open only for what is on its way.
     Retired(LinkId),
-    /// It speaks, but later than the rest. It is not reported or planned on, and carries what was keyed for it.
+    /// It speaks, but late or unsteadily. It is not reported or planned on, and carries what was keyed for it.
     Late(LinkId),
     /// A ping has gone unanswered. Any frame revives it.
     Silent(LinkId),
@@ -108,8 +108,9 @@ impl SlotLink {
     }
 
     pub(super) fn on_late(&mut self, now: Time) {
-        if let State::Silent(link) = self.state {
+        if let Some(link) = self.link().filter(|_| !self.is_live()) {
             (self.state, self.since, self.lost_at) = (State::Late(link), now, None);
+            self.linked_at.get_or_insert(now);
         }
     }
 
@@ -160,9 +161,10 @@ impl SlotLink {
         self.was_live && self.lost_at == Some(self.since)
     }
 
-    /// When a slot that is down may be dialled again.
-    pub fn retry_at(&self, longest: Time, tuning: &LinkTuning) -> Time {
-        let lost_for = self.since.saturating_sub(self.lost_at.unwrap_or(self.since));
+    /// When a slot that is down may be dialled again. How long it has failed says nothing once its fellows are back.
+    pub fn retry_at(&self, longest: Time, reopened_at: Time, tuning: &LinkTuning) -> Time {
+        let lost_at = self.lost_at.filter(|_| reopened_at <= self.since);
+        let lost_for = self.since.saturating_sub(lost_at.unwrap_or(self.since));
         self.since + tuning.retry.pause_after(lost_for).max(self.waste_pause).min(longest)
     }
 }

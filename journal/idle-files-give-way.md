@@ -18,3 +18,14 @@ is online once a day loses its pieces three times at most. Without that, a thief
 **What remains.** A thief who sends a piece every hour is a slow sender, and keeps its room for up to 512 hours. Among members, a file gives way only to one whose conversation is at the same member.
 
 **Tests.** `a_silent_senders_file_gives_way_to_one_that_then_fits_and_still_arrives` and `a_file_that_gave_way_comes_again_by_mailbox_or_can_be_cancelled`.
+
+## Not built: mail behind a held file
+
+A mailbox keeps one line for each sender and priority, so a file that does not fit holds up that sender's other channels (`a_held_file_without_room_stops_no_other_channel`).
+
+| option | verdict |
+| --- | --- |
+| Refuse the file, or take its pieces as erased | Up to 2 GiB crosses both thin links in vain, also when nothing lies behind it, and it then needs its sender again. |
+| A line for each channel | The mailbox learns the channels. |
+| A second line for files | A file could overtake earlier mail of its channel, and be refused for that. |
+| The same, which the mailbox serves only while the first is empty | It should work. The sender must put a channel's later mail there too, until all of that is delivered, which takes a stored mark. A second file still waits behind the first. |

@@ -33,7 +33,6 @@ roster's figure. This also covers an office that asks for few links, and a netwo
 
 **What is left.** A key's size is known only when it is planned, and mail must be accepted with no link. If relays are lost after that, or the recipient has few links, mail on a nearly full disk waits as
 `disk_full` until some is collected or freed, and fails at its deadline. Nothing is lost unreported. Only erasing spares could make that room, which is [the older bug](known-4-spares-give-way.md).
-`tests/bugs/store/keys_grow_after_acceptance.py` is expected to fail.
 
 **A later reader (a model), on the last argument.** Does not stand, in part. It stands for keys that grow after acceptance. For incoming mail, two
 offices stop each other for good only if the inbox is held back without exception. Fix: keep incoming mail out of the room for keys, but always admit
@@ -43,3 +42,16 @@ figure changes. Many senders, or one large file, can still take the room.
 
 **That way was weighed, and not built.** It leaves the open test failing, which has no incoming mail. And on the staff page a letter stays uncollected until it is erased. So an office whose outbox has
 filled toward one absent recipient would get no second letter from anyone, and no whole letter of several parts. That is commoner than the bug, and collecting the inbox already ends the bug.
+
+## Spares give up their keys
+
+**What changed.** The argument above rested on a spare needing its key. With rescues it does not: its whole payload can be shared again under a new key and ledger.
+
+**Fix.** When a key finds no room, the keys of spares are erased, and their bodies and ledgers stay. One that its recipient then loses goes as a rescue. So a queue needs room only for the keys of mail that is under way.
+The refuter's way, to set 30 times the mail aside, would have needed 60 GiB free for one file of 2 GiB.
+
+**Cost.** Such a spare has a second sharing if it is sent again, and each keeps its cap. Nothing is erased while keys have room.
+
+**What is left.** One key must fit, and mail that is keyed for an office which then stays away keeps its key. A member's store never refuses a key, so members erase none.
+
+**Tests.** `store/keys_grow_after_acceptance.py`, `store/spare_without_key_comes_again.py` and `spares_give_the_room_of_their_keys_to_queued_mail_and_can_still_be_sent_again`.

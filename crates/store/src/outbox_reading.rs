@@ -32,9 +32,11 @@ impl Reading<'_> {
     fn message(&mut self, row: &OutboxRow) -> Result<(Content, Option<Keying>)> {
         let (id, content) = (row.message.id, row.read_content(self.bodies)?);
         let Some(StoredKeying { sharing, shape, key, ledger, .. }) = row.keying else { return Ok((content, None)) };
-        let is_placed = key.is_placed() && row.shared_body.unwrap_or(row.content.body()).is_placed();
-        let mut key = Key::from_bytes(self.bodies.read(key, format_args!("the key of message {id}"))?);
-        if key.is_unbound(&shape) {
+        let is_placed =
+            key.is_some_and(|key| key.is_placed()) && row.shared_body.unwrap_or(row.content.body()).is_placed();
+        let bytes = key.map(|key| self.bodies.read(key, format_args!("the key of message {id}"))).transpose()?;
+        let (is_erased, mut key) = (bytes.is_none(), Key::from_bytes(bytes.unwrap_or_default()));
+        if !is_erased && key.is_unbound(&shape) {
             // Members of 0.3 each have a copy of their own, and nothing has shown those to be alike.
             if self.bodies.is_a_members() && !is_placed {
                 return Err(std::io::Error::other(format!("the members have yet to adopt message {id}")).into());
@@ -58,7 +60,8 @@ impl Outbox for Reading<'_> {
     }
 
     fn stored_len(&self, row: &OutboxRow) -> usize {
-        row.message.body_len as usize + row.keying.as_ref().map_or(0, |keying| keying.key.len as usize)
+        row.message.body_len as usize
+            + row.keying.as_ref().and_then(|keying| keying.key).map_or(0, |key| key.len as usize)
     }
 
     fn read(&mut self, row: &OutboxRow) -> Result<Option<(Content, Option<Keying>)>> {

@@ -101,9 +101,8 @@ impl HasPieces for OutboxRow {
         }
         move_content(&mut self.content, Subject::Outgoing(id), mover)?;
         self.shared_body.iter_mut().try_for_each(|body| move_bytes(body, Subject::SharedBody(id), mover))?;
-        self.keying
-            .iter_mut()
-            .try_for_each(|it| move_bytes(&mut it.key, Subject::Key(id, it.sharing, self.message.rescues), mover))
+        let Some(crate::rows::StoredKeying { key: Some(key), sharing, .. }) = &mut self.keying else { return Ok(()) };
+        move_bytes(key, Subject::Key(id, *sharing, self.message.rescues), mover)
     }
 }
 

@@ -82,8 +82,8 @@ fn copy_sent(old: &Database, bodies: &BodyFile, new: &mut NewStore) -> Result<()
             return new.db.insert(&row);
         }
         row.content = new.copy_content(insist(&bodies.file, || bodies.read_content(row.message.id, row.content)))?;
-        if let Some(keying) = &mut row.keying {
-            keying.key = new.copy_bytes(read(keying.key))?;
+        if let Some(key) = row.keying.as_mut().and_then(|keying| keying.key.as_mut()) {
+            *key = new.copy_bytes(read(*key))?;
         }
         if let Some(body) = &mut row.shared_body {
             let start = body.bytes().start;

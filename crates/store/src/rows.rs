@@ -88,7 +88,8 @@ pub struct StoredKeying {
     pub shape: Shape,
     /// Of the message's first sharing.
     pub exposure: Exposure,
-    pub key: Extent,
+    /// `None` for a spare whose key has given its room to queued mail.
+    pub key: Option<Extent>,
     /// Its train's row in `ledgers`.
     pub ledger: u64,
     /// If this is a rescue, the sharings before it. Their keys are erased.
@@ -113,7 +114,8 @@ impl StoredKeying {
 impl OutboxRow {
     /// Its own, without a shared body.
     pub(crate) fn stored_bytes(&self) -> impl Iterator<Item = Range<u64>> {
-        let all = std::iter::once(self.content.bytes()).chain(self.keying.as_ref().map(|keying| keying.key.bytes()));
+        let all = std::iter::once(self.content.bytes())
+            .chain(self.keying.as_ref().and_then(|keying| Some(keying.key?.bytes())));
         all.filter(|_| self.content != StoredContent::default())
     }
 

@@ -185,6 +185,12 @@ impl Tables for Commit<'_> {
         self.execute(sql, params![row.stage() as u8, row.deadline_column(), sealed, order]).map(drop)
     }
 
+    fn erase_key(&mut self, mut row: OutboxRow) -> Result<()> {
+        self.note_outgoing(&row.message);
+        self.freed.extend(row.keying.as_mut().and_then(|keying| Some(keying.key.take()?.bytes())));
+        self.rewrite(&row)
+    }
+
     fn insert_keyings(&mut self, keyed: Vec<(OutboxRow, (usize, &Keying))>, exposure: &Exposure) -> Result<()> {
         let Some((first, (_, keying))) = keyed.first() else { return Ok(()) };
         let ledger = u64::from(keying.rescue) << 55 | first.message.order;
@@ -192,9 +198,10 @@ impl Tables for Commit<'_> {
         for (mut row, (nth, Keying { sharing, shape, key, .. })) in keyed {
             self.note_outgoing(&row.message);
             let kept = row.message.has_content().then(|| self.write_bytes(nth, Bytes::from_owner(key.clone())));
-            let key = kept.transpose()?.unwrap_or_default();
+            let key = kept.transpose()?;
             let last = row.keying.take();
-            self.freed.extend(last.as_ref().filter(|_| row.message.has_content()).map(|last| last.key.bytes()));
+            self.freed
+                .extend(last.as_ref().filter(|_| row.message.has_content()).and_then(|last| Some(last.key?.bytes())));
             let earlier = last.iter().flat_map(StoredKeying::sharings).collect();
             let exposure = last.map_or_else(|| exposure.clone(), |last| last.exposure);
             row.keying = Some(StoredKeying { sharing: *sharing, shape: *shape, exposure, key, ledger, earlier });

@@ -1,4 +1,3 @@
-# Expected to fail: accepted mail cannot leave
 """As keys_outgrow_their_room.py, but the relays are lost after the mail has been accepted.
 
 --control: none is lost.

@@ -199,6 +199,22 @@ fn a_sender_that_goes_back_to_the_middle_of_a_file_sends_it_once() {
     }
 }
 
+/// An open bug.
+#[test]
+#[should_panic(expected = "the other channel's mail waits")]
+fn a_held_file_without_room_stops_no_other_channel() {
+    let mut sim = recipient_away(&workload());
+    leave_room(&mut sim, 20);
+    let rows = [(FILE, 0), (10, 1)].map(|(bytes, channel)| {
+        let row = sim.send_as(SENDER, RECIPIENT, bytes, in_channel(channel));
+        await_held(&mut sim, &[row]);
+        row
+    });
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Start(office(RECIPIENT))]);
+    sim.run_for(minutes(10));
+    assert_eq!(rows_read(&sim), [rows[1]], "the other channel's mail waits");
+}
+
 #[test]
 fn a_cancel_ends_the_wait_of_a_held_file_that_never_fits() {
     let mut sim = recipient_away(&workload());

@@ -37,6 +37,22 @@ fn a_sender_with_room_for_one_key_drains_and_says_why_the_rest_waits() {
 }
 
 #[test]
+fn spares_give_the_room_of_their_keys_to_queued_mail_and_can_still_be_sent_again() {
+    let mut sim = network(3);
+    [1, 2].into_iter().for_each(|which| sim.set_faults(which, |office| office.reader = Reader::Away));
+    act(&mut sim, [Action::Cut(office(SENDER))]);
+    let rows: Vec<usize> = (0..8).map(|nth| sim.send(SENDER, 1 + nth % 2, MB)).collect();
+    sim.run_for(seconds(1));
+    leave_room(&mut sim, SENDER, 3 * MB / 2);
+    act(&mut sim, [Action::Heal(office(SENDER))]);
+    assert!(sim.run_until(minutes(5), |sim| rows.iter().all(|row| sim.progress(*row) == Some(Progress::Delivered))));
+    act(&mut sim, [Action::Kill(office(1)), Action::Wipe { office: 1 }, Action::Start(office(1))]);
+    sim.damage_in_inbox(sim.id(rows[1]).unwrap());
+    [1, 2].into_iter().for_each(|which| collect(&mut sim, which));
+    assert_all_delivered(&mut sim, minutes(10));
+}
+
+#[test]
 fn a_mailbox_with_room_for_one_key_passes_all_on() {
     let mut sim = recipient_away(&workload());
     let rows: Vec<usize> = (0..8).map(|nth| sim.send([SENDER, THIRD][nth % 2], RECIPIENT, MB)).collect();

@@ -394,6 +394,10 @@ impl Conversation {
         };
     }
 
+    pub fn erase_spare_keys(&mut self, cx: &mut Context) {
+        self.sender.erase_spare_keys(cx);
+    }
+
     /// Does all that is due.
     pub fn step(&mut self, cx: &mut Context) -> Needs {
         self.sender.note_first_store(cx);

@@ -20,6 +20,7 @@ pub(super) struct Agenda {
     waiting_files: BTreeMap<OfficeId, u64>,
     /// Before this, a full outbox does not have all conversations ask again.
     pub may_ask_all_at: Time,
+    pub may_erase_keys_at: Time,
 }
 
 impl Agenda {
@@ -105,6 +106,7 @@ impl Agenda {
             for_links,
             for_idle_uplink,
             may_ask_all_at: _,
+            may_erase_keys_at: _,
             idle_files: _,
             waiting_files: _,
         } = self;

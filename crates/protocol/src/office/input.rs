@@ -56,7 +56,9 @@ impl Office {
             }
             Change::ForCarrier { .. } => return,
             Change::Withdrawn(row) => row.id.to,
-            Change::Deposited { queue, .. } | Change::Buried { queue, .. } | Change::NoRoomToKey(queue, _) => {
+            Change::Deposited { queue, .. } | Change::Buried { queue, .. } => queue.peer,
+            Change::NoRoomToKey(queue, _) => {
+                self.make_room_for_a_key();
                 queue.peer
             }
             Change::NoRoomToDeposit(peer, _) | Change::ReceiptOwed(peer, _) => peer,

@@ -22,4 +22,12 @@ impl Office {
             self.wake(peer, |it, cx| it.on_mail_refused(cx));
         }
     }
+
+    /// A key can outgrow the room that was set aside for it. A spare needs its own only to be sent again, and can then get another.
+    pub(super) fn make_room_for_a_key(&mut self) {
+        if self.now >= self.agenda.may_erase_keys_at {
+            self.agenda.may_erase_keys_at = self.now + self.tuning.office.retry_pause;
+            self.conversations.peers().into_iter().for_each(|peer| self.call(peer, |it, cx| it.erase_spare_keys(cx)));
+        }
+    }
 }

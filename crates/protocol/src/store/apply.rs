@@ -103,6 +103,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             cursor.rejections.iter_mut().for_each(|rejections| rejections.forget_heard(*below));
         })?,
         Command::MarkSound(id) => inbox::mark_sound(tables, *id)?,
+        Command::EraseKeys(queue, positions) => outbox::erase_keys(tables, *queue, positions)?,
         Command::ErasePieces(queue) => inbox::erase_pieces(tables, context, *queue)?,
         Command::Refill { id, content } => inbox::refill(tables, context, *id, content)?,
         Command::Heal { id, content } => inbox::heal(tables, *id, content)?,

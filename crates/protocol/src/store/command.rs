@@ -188,6 +188,8 @@ pub enum Command {
         #[serde(with = "outline::content")]
         content: Content,
     },
+    /// Those of these that are spares give the room of their keys to queued mail. They can be sent again only as rescues.
+    EraseKeys(QueueId, Ranges),
     /// Makes one file, of this length, of the messages in which versions up to 0.5 sent it.
     JoinPieces(Vec<MessageId>, u32),
     /// From a client. As `Collect`, but the senders hear that these were not taken, and up to `MAX_REJECTION` bytes of why.
@@ -277,7 +279,11 @@ impl Command {
             | Self::PassOver { label: content, .. } => visit(Secret::Content(content)),
             Self::AbandonUpload(_) | Self::ExpireUploads | Self::DropUnfinished(_) | Self::JoinPieces(..) => {}
             Self::Reject(..) | Self::SettleRejected(..) | Self::ForgetRejections(..) | Self::PassCollected(..) => {}
-            Self::TerminateUpload(_) | Self::TakeBackClaim(..) | Self::ErasePieces(_) | Self::MarkQuiet { .. } => {}
+            Self::TerminateUpload(_)
+            | Self::TakeBackClaim(..)
+            | Self::ErasePieces(_)
+            | Self::EraseKeys(..)
+            | Self::MarkQuiet { .. } => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -326,7 +332,7 @@ impl Command {
             Self::Skip(queue, _) | Self::WriteOff(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
             Self::PassCollected(queue, ..) | Self::ErasePieces(queue) => Some(queue.peer),
             Self::SetContact(peer, _) | Self::SetWatermark(peer, _) | Self::Deposit(peer, _) => Some(*peer),
-            Self::Recall(queue, _) => Some(queue.peer),
+            Self::Recall(queue, _) | Self::EraseKeys(queue, _) => Some(queue.peer),
             Self::TakeParcel { parcel, .. } | Self::PassParcel { parcel, .. } => Some(parcel.id.from),
             Self::TellCarrier { from, .. } => Some(*from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } | Self::Refill { id, .. } => Some(id.from),

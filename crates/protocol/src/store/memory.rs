@@ -201,6 +201,13 @@ impl Tables for MemoryTables {
         Ok(())
     }
 
+    fn erase_key(&mut self, row: Outgoing) -> Result<()> {
+        if let Some(keying) = self.sent.get_mut(&row.id).and_then(|sent| sent.keying.as_mut()) {
+            keying.key = splitmesh_sharing::Key::from_bytes(Vec::new());
+        }
+        self.update_outgoing(row)
+    }
+
     fn insert_keyings(&mut self, keyed: Vec<(Outgoing, (usize, &Keying))>, _: &Exposure) -> Result<()> {
         keyed.into_iter().try_for_each(|(row, (_, keying))| {
             self.sent.entry(row.id).and_modify(|sent| sent.keying = Some(keying.clone()));

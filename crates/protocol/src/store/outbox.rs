@@ -54,6 +54,18 @@ pub fn key<T: Tables>(
     Ok(vec![Change::Keyed { order, by: start.incarnation, keyings: start.keyings }])
 }
 
+pub fn erase_keys<T: Tables>(tables: &mut T, queue: QueueId, positions: &Ranges) -> Result<(), T::Error> {
+    for_each(tables, queue, positions, |tables, mut row| {
+        let before: Outgoing = *row.borrow();
+        if !before.is_spare() || !before.has_content() || before.charge.key_len == 0 || before.rescues == u8::MAX {
+            return Ok(());
+        }
+        row.borrow_mut().charge.key_len = 0;
+        recount(tables, Some(&before), row.borrow());
+        tables.erase_key(row)
+    })
+}
+
 /// Brings all that is derived from the rows up to date with a new or changed one.
 pub fn recount<T: Tables>(tables: &mut T, before: Option<&Outgoing>, after: &Outgoing) {
     // In this order, so that a stream or a shared body that stays is never counted down to nothing.

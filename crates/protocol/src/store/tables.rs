@@ -69,6 +69,8 @@ pub trait Tables {
     fn unstamped(&mut self, up_to: u64, limit: usize) -> Result<Vec<Self::OutboxRow>, Self::Error>;
     /// A row that is now settled becomes history. One that no longer `has_content` has its content and key erased.
     fn update_outgoing(&mut self, row: Self::OutboxRow) -> Result<(), Self::Error>;
+    /// Updates the row too. Its ledgers stay, and it is loaded with an empty key.
+    fn erase_key(&mut self, row: Self::OutboxRow) -> Result<(), Self::Error>;
     /// Updates the rows too. They have one ledger between them. A rescue erases the last key, and keeps all earlier ledgers.
     fn insert_keyings(
         &mut self,

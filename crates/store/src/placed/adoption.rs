@@ -125,8 +125,7 @@ impl Reader {
                 row.filter(|row| !row.content.body().is_placed()).map(|row| row.read_content(&self.bodies).map(drop))
             }
             Item::Key(id) => {
-                let key =
-                    self.db.sent(*id)?.filter(|row| row.message.has_content()).and_then(|row| Some(row.keying?.key));
+                let key = self.db.sent(*id)?.filter(|row| row.message.has_content()).and_then(|row| row.keying?.key);
                 key.filter(|key| !key.is_placed()).map(|key| self.bodies.read(key, format_args!("a key")).map(drop))
             }
             Item::Incoming(id, _) => {
@@ -189,7 +188,7 @@ impl Reader {
                 row.shared_body,
             )?;
         }
-        let key = row.keying.map(|keying| keying.key).filter(|key| row.message.has_content() && !key.is_placed());
+        let key = row.keying.and_then(|keying| keying.key).filter(|key| row.message.has_content() && !key.is_placed());
         key.map_or(Ok(()), |key| adoption.add_bytes(Item::Key(id), self.bodies.read(key, format_args!("a key"))))
     }
 
@@ -238,9 +237,10 @@ impl Commit<'_> {
             }
             Item::Key(id) => {
                 let Some(mut row) = self.outgoing(*id)?.filter(|row| row.message.has_content()) else { return Ok(()) };
-                let Some(keying) = row.keying.as_mut().filter(|keying| !keying.key.is_placed()) else { return Ok(()) };
-                self.freed.push(keying.key.bytes());
-                keying.key = self.place_slot(slot)?;
+                let key = row.keying.as_mut().and_then(|keying| keying.key.as_mut());
+                let Some(key) = key.filter(|key| !key.is_placed()) else { return Ok(()) };
+                self.freed.push(key.bytes());
+                *key = self.place_slot(slot)?;
                 self.rewrite(&row)
             }
             Item::Incoming(id, routing) => {

@@ -71,6 +71,10 @@ impl Sender {
         self.drop_transfers(|transfer| transfer.queue == id && transfer.positions.last() >= Some(&position));
     }
 
+    pub fn erase_spare_keys(&mut self, cx: &mut Context) {
+        self.outbox.queues_mut().iter_mut().for_each(|queue| queue.erase_spare_keys(cx));
+    }
+
     fn note_room_found(&mut self) {
         for queue in self.outbox.queues_mut() {
             let Some(first) = queue.awaits_room else { continue };

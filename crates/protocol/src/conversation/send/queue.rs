@@ -15,6 +15,8 @@ use std::collections::VecDeque;
 
 /// Ranges of positions in one load.
 const LOAD_RANGES: usize = 256;
+/// Each is a row in one commit.
+const KEYS_ERASED_AT_ONCE: usize = 4096;
 const ASK_STORE_AGAIN: Time = Time::from_secs(60);
 const ALL_IN_DOUBT: u64 = u64::MAX;
 
@@ -51,6 +53,7 @@ pub(crate) struct Queue {
     /// When to have the store look at its overdue mail, if its recipient is revoked.
     ask_store_at: Time,
     audit_from: u64,
+    keys_erased_below: u64,
     pub doubt_below: u64,
     delivered_below: u64,
     /// Delivered mail that the recipient has since skipped, and can take again.
@@ -116,6 +119,7 @@ impl Queue {
             awaits_room: None,
             ask_store_at: Time::ZERO,
             audit_from: 0,
+            keys_erased_below: 0,
             doubt_below: 0,
             delivered_below,
             reopened: None,
@@ -247,7 +251,17 @@ impl Queue {
     /// If it needs a new key: the number of the rescue that this makes, or zero for its first.
     pub fn next_keying(&self, message: &Message) -> Option<u8> {
         let Some(keying) = &message.keying else { return Some(0) };
-        keying.rescue.checked_add(1).filter(|_| self.is_to_rescue(message.position))
+        keying.rescue.checked_add(1).filter(|_| self.is_to_rescue(message.position) || keying.key.as_bytes().is_empty())
+    }
+
+    pub fn erase_spare_keys(&mut self, cx: &mut Context) {
+        let idle = self.rows.delivered.difference(&self.unresolved).difference(&self.damaged);
+        let next = idle.within(self.keys_erased_below..u64::MAX).flatten().take(KEYS_ERASED_AT_ONCE);
+        let positions: Ranges = next.map(|position| position..position + 1).collect();
+        if !positions.is_empty() {
+            self.keys_erased_below = positions.end();
+            cx.apply(Command::EraseKeys(self.id, positions));
+        }
     }
 
     pub fn is_next_damaged(&self) -> bool {

@@ -124,6 +124,12 @@ impl StreamKey {
         let number = short_hash(&[&self.0[..], &to.0.to_le_bytes(), name.as_bytes()].concat());
         Stream(number << 2 | envelope.priority as u64)
     }
+
+    /// For a channel's new mail, while it has older mail in a stream that is numbered [by name](Stream::by_name).
+    pub(crate) fn stream_after(self, to: OfficeId, old: Stream) -> Stream {
+        let number = short_hash(&[&self.0[..], &to.0.to_le_bytes(), &[0xff], &old.0.to_le_bytes()].concat());
+        Stream(number << 2 | old.priority() as u64)
+    }
 }
 
 impl fmt::Debug for StreamKey {

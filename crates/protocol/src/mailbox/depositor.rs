@@ -137,7 +137,7 @@ impl Depositor {
             self.inquire_at = cx.now + backoff(first, self.inquiries, longest);
             self.inquiries += 1;
         }
-        let (notes, queue) = (self.notes(cx, outbox), self.next_to_deposit(cx.now, outbox));
+        let (notes, queue) = (self.notes(cx, outbox), self.next_to_deposit(cx, outbox));
         match queue {
             None if notes.is_empty() => {
                 let paces = self.paces.iter().chain([&self.tombstones]);
@@ -186,14 +186,17 @@ impl Depositor {
     }
 
     /// The streams of one priority take turns. Within one, the oldest queue goes first.
-    fn next_to_deposit<'a>(&self, now: Time, outbox: &'a Outbox) -> Option<&'a Queue> {
+    fn next_to_deposit<'a>(&self, cx: &Context, outbox: &'a Outbox) -> Option<&'a Queue> {
         Priority::ALL.into_iter().find_map(|priority| {
             let own =
                 || outbox.queues().iter().filter(|queue| is_mail(queue) && queue.id.stream.priority() == priority);
             let pace = &self.paces[priority as usize];
-            let due = || own().filter(|queue| !queue.to_deposit().is_empty());
+            let has_arrived = |old: &Queue| !old.has_pending() && old.to_deposit().is_empty();
+            let is_due =
+                |queue: &&Queue| !queue.to_deposit().is_empty() && outbox.under_old_number(cx, queue).all(has_arrived);
+            let due = || own().filter(is_due);
             let next = due().find(|queue| Some(queue.id.stream) > pace.stream).or_else(|| due().next());
-            next.filter(|_| pace.allows(now, own().map(Queue::depositing).sum()))
+            next.filter(|_| pace.allows(cx.now, own().map(Queue::depositing).sum()))
         })
     }
 

@@ -3,7 +3,7 @@
 use crate::ids::short_hash;
 use crate::store::{Era, KeyReturn, Start, Stored};
 use crate::wire::Latest;
-use crate::{Incarnation, StoreId};
+use crate::{Incarnation, QueueId, StoreId, Stream};
 use splitmesh_roster::{OfficeId, Roster};
 use std::collections::BTreeMap;
 
@@ -23,6 +23,8 @@ pub(crate) struct Lineage {
     /// Their hashes, oldest first. One that has been brought back is among them.
     former_keys: Vec<u64>,
     key_return: Option<KeyReturn>,
+    /// The streams with an earlier version's mail, by recipient and the stream that would follow each.
+    old_streams: BTreeMap<(OfficeId, Stream), Stream>,
 }
 
 impl Lineage {
@@ -39,7 +41,22 @@ impl Lineage {
             ended,
             former_keys: Vec::new(),
             key_return: stored.key_return,
+            old_streams: BTreeMap::new(),
         }
+    }
+
+    pub fn note_old_streams(&mut self, stored: &Stored) {
+        for id in stored.outbox.keys() {
+            if self.start(id.incarnation).is_none_or(|start| start.secret.is_none()) {
+                self.old_streams
+                    .insert((id.peer, stored.header.stream_key.stream_after(id.peer, id.stream)), id.stream);
+            }
+        }
+    }
+
+    /// Another that has earlier mail of the same channel.
+    pub fn stream_before(&self, queue: QueueId) -> Option<Stream> {
+        self.old_streams.get(&(queue.peer, queue.stream)).copied()
     }
 
     /// Call at the start, and when the roster changes.

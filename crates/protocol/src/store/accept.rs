@@ -210,13 +210,16 @@ fn channels_to_forget(backlog: &Backlog, wanted: &BTreeSet<Stream>) -> Option<Ve
     Some(to_forget)
 }
 
-/// A channel keeps the number that format 3 gave it until none of its mail is unsettled, since order holds only within one.
+/// Mail that format 3 stored keeps its stream. Later mail of that channel gets one from which the office can tell what it follows.
 pub fn stream_of<T: Tables>(tables: &mut T, Draft { to, content, .. }: &Draft) -> Stream {
     if content.envelope.is_parcel() {
         return Stream::of(&content.envelope);
     }
     let (key, by_name) = (tables.header().stream_key, Stream::by_name(&content.envelope));
-    if tables.backlog(*to).has_stream(by_name) { by_name } else { key.stream(*to, &content.envelope) }
+    let (backlog, next) =
+        (tables.backlog(*to), content.envelope.channel.as_ref().map(|_| key.stream_after(*to, by_name)));
+    next.filter(|next| backlog.has_stream(by_name) || backlog.has_stream(*next))
+        .unwrap_or_else(|| key.stream(*to, &content.envelope))
 }
 
 /// The next message's number, and its position in `stream`.

@@ -4,6 +4,7 @@ mod idle;
 mod jammer;
 mod lateness;
 mod newer_peer;
+mod old_channel;
 mod older_peer;
 mod rig;
 mod roster;

@@ -322,15 +322,15 @@ fn a_successor_takes_over_an_encrypted_store_or_backup() {
 }
 
 #[test]
-fn a_channel_keeps_its_old_number_only_until_its_mail_has_settled() {
+fn a_channel_gets_its_usual_number_once_its_mail_has_settled() {
     let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
     let (mut store, stored) = fixture.open(&dir).unwrap();
     let to = stored.outbox.keys().next().unwrap().peer;
-    for (n, (name, is_kept)) in (0..).zip([("cases", true), ("stores", false)]) {
+    for (n, (name, has_old_mail)) in (0..).zip([("cases", true), ("stores", false)]) {
         let envelope = Envelope { channel: Some(name.into()), ..Envelope::default() };
-        let (by_name, content) = (Stream::by_name(&envelope), Content { envelope, ..content(n) });
+        let (usual, content) = (stored.header.stream_key.stream(to, &envelope), Content { envelope, ..content(n) });
         let sent = accept_all(&mut store, vec![Draft { to, content, ..draft(n) }])[0];
-        assert_eq!(sent.stream == by_name, is_kept);
+        assert_eq!(sent.stream != usual, has_old_mail);
         assert_eq!(Stream::of(&load(&mut store, sent.id).unwrap().content.envelope), sent.stream);
     }
     let unsettled = store.stored_for(&|_| true).unwrap().outbox.into_iter();
@@ -339,13 +339,12 @@ fn a_channel_keeps_its_old_number_only_until_its_mail_has_settled() {
         unsettled.map(|(queue, it)| Command::Settle { queue, positions: it.unsettled, verdict: Verdict::Collected }),
     );
     let envelope = Envelope { channel: Some("cases".into()), ..Envelope::default() };
-    let (by_name, content) = (Stream::by_name(&envelope), Content { envelope, ..content(2) });
-    assert_ne!(accept_all(&mut store, vec![Draft { to, content, ..draft(2) }])[0].stream, by_name);
+    let (usual, content) = (stored.header.stream_key.stream(to, &envelope), Content { envelope, ..content(2) });
+    assert_eq!(accept_all(&mut store, vec![Draft { to, content, ..draft(2) }])[0].stream, usual);
 }
 
-/// An open bug. Control frames hold the number, and a stolen key opens those.
+/// Control frames hold the number, and a stolen key opens those.
 #[test]
-#[should_panic(expected = "confirms a guess of its name")]
 fn new_mail_hides_the_name_of_a_channel_that_had_mail_at_the_upgrade() {
     let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
     let (mut store, stored) = fixture.open(&dir).unwrap();

@@ -129,6 +129,7 @@ impl Sender {
                 && !self.saves_disk_for_parcel(cx, queue)
                 && !self.awaits_late_receipt(cx, path, queue)
                 && !self.outbox.earlier(*at).any(Queue::has_unsent)
+                && self.outbox.under_old_number(cx, queue).all(Queue::is_resolved)
                 && (is_known || is_all_new() && (!path.is_stranger || cx.room.may_speculate))
         };
         // A queue that waits for memory keeps its turn.

@@ -87,6 +87,12 @@ impl Outbox {
         self.queues[..at].iter().rev().take_while(move |queue| queue.id.stream == self.queues[at].id.stream)
     }
 
+    /// Those of its channel under an earlier number. No offer orders two streams, so it must wait until their mail has arrived.
+    pub fn under_old_number(&self, cx: &Context, queue: &Queue) -> impl Iterator<Item = &Queue> {
+        let old = cx.lineage.stream_before(queue.id).into_iter();
+        old.flat_map(|old| self.queues.iter().filter(move |other| other.id.stream == old))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queues.iter().all(Queue::is_empty)
     }
@@ -219,6 +225,8 @@ impl Outbox {
         // There is room for one more than the streams, which are limited, so that ended queues get their turns.
         let streams = self.queues.chunk_by(|a, b| a.id.stream == b.id.stream).count();
         let most_queues = cx.tuning.queues_per_frame.max(streams + 1).min(Control::MAX_QUEUES);
+        let waits = |queue: &&Queue| !self.under_old_number(cx, queue).all(Queue::is_resolved);
+        let waiting: Vec<_> = self.queues.iter().filter(waits).map(|queue| queue.id).collect();
         let mut listed = self.queues_to_list(living, most_queues);
         let mut streams_left = listed.chunk_by(|a, b| a.id.stream == b.id.stream).count();
         let (mut offers, mut room) = (Vec::<QueueOffer>::new(), cx.tuning.ranges_per_frame.max(streams_left));
@@ -231,7 +239,7 @@ impl Outbox {
                     break;
                 }
                 // Each later stream keeps room for one range, so that a ragged one cannot hold it up.
-                let mut own_room = room.saturating_sub(streams_left);
+                let mut own_room = if waiting.contains(&queue.id) { 0 } else { room.saturating_sub(streams_left) };
                 offers.push(queue.offer(cx, &mut own_room));
                 room -= offers[offers.len() - 1].owed.range_count();
             }

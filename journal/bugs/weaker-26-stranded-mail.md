@@ -1,5 +1,7 @@
 # Churn can make accepted mail fail as `stranded` (W26)
 
+**Fixed in 0.6** by [rescues](../rescues.md). The rest of this page is the reasoning from before, whose premise was that a message is shared once.
+
 **Found by.** The project's own documents, which admitted it.
 
 **How it showed.** Two operators of twelve go after a message was keyed. It fails after two minutes, though a new plan would work.

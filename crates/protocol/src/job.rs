@@ -2,11 +2,13 @@
 
 mod buffer;
 mod gathered;
+mod patch;
 mod share_log;
 
 pub(crate) use buffer::{Block, Buffer, Extent};
 pub use buffer::{HeapScratch, Scratch, Spilled};
 pub(crate) use gathered::Gathered;
+pub(crate) use patch::Patch;
 pub(crate) use share_log::{Frames, LogEdit, LogWork, Logged};
 pub use share_log::{LogName, ShareLog};
 
@@ -35,6 +37,8 @@ pub struct Done {
 pub(crate) enum Work {
     /// A message with no key has one drawn and is signed, and the first shares then begin with the rows of stock.
     Split(Box<(Manifest, Author)>, Vec<(Content, Option<Key>)>, Stock),
+    /// Some shares of a message are shared as this train.
+    SplitPatch(Box<(Patch, Train, PatchSecrets)>),
     /// One stripe, while others are still to come.
     Decode(Train, usize, Stripe),
     /// All stripes, in order.
@@ -61,6 +65,9 @@ pub(crate) struct Sealing {
     pub mail: Vec<(SealedHeader, Content)>,
 }
 
+/// The message's content and key, and the patch's key unless that is to be drawn.
+pub(crate) type PatchSecrets = (Content, Key, Option<Key>);
+
 pub(crate) type Stock = Vec<Vec<u8>>;
 
 pub(crate) enum Stripe {
@@ -86,6 +93,7 @@ impl Job {
     pub fn bytes(&self) -> usize {
         match &self.work {
             Work::Split(of, ..) => needed_bytes(&of.0.train),
+            Work::SplitPatch(of) => needed_bytes(&of.0.of.train) + needed_bytes(&of.1),
             Work::Join(of, _) => needed_bytes(&of.0.train),
             Work::Decode(train, stripe, _) => train.shape().needed() * train.columns(*stripe).len(),
             Work::Draw(bytes) | Work::Spill { bytes, .. } | Work::ReadBack(_, bytes) => *bytes,
@@ -102,6 +110,10 @@ impl Job {
         let Self { peer, ticket, work } = self;
         let output = match work {
             Work::Split(of, messages, stock) => Output::Split(split(&of, threads, messages, stock, entropy)),
+            Work::SplitPatch(of) => {
+                let (patch, train, secrets) = *of;
+                Output::Split(patch.split(&train, secrets, threads, entropy))
+            }
             Work::Decode(train, at, stripe) => {
                 decode(&train, threads, at, stripe).map_or_else(Output::Unreadable, Output::Decoded)
             }
@@ -174,7 +186,8 @@ fn unpack(
     decoded: Vec<Vec<u8>>,
 ) -> Result<Vec<Content>, Error> {
     let unpacked: Vec<_> = manifest.train.unpack(threads, decoded).into_iter().collect::<Result<_, _>>()?;
-    if !author.wrote(manifest, &unpacked) && !is_planted(Bug::SkipTagsAndDigest) {
+    // What a patch brings is checked with the message that it finishes.
+    if manifest.patches.is_none() && !author.wrote(manifest, &unpacked) && !is_planted(Bug::SkipTagsAndDigest) {
         return Err(Error::NotSigned);
     }
     // A body's buffer still holds its padding, which a stolen sender can make as large as it likes.

@@ -42,7 +42,7 @@ pub struct Signed {
 /// The `z` key pieces of one sharing, end to end. A key must never serve two payloads, so once it is
 /// [bound](crate::Shares::bind) its bytes end with a fingerprint of its payload, which every later split checks.
 /// Between the two lies the payload's signature, if it has one.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Key(Arc<Vec<u8>>);
 
 impl Key {
@@ -100,6 +100,12 @@ impl Key {
 
     pub(crate) fn bytes_mut(&mut self) -> &mut [u8] {
         Arc::<Vec<u8>>::make_mut(&mut self.0)
+    }
+
+    /// Parts two keys that were stored end to end.
+    pub fn split_at(&self, at: usize) -> Option<(Key, Key)> {
+        let (first, second) = self.0.split_at_checked(at)?;
+        Some((Key::from_bytes(first.to_vec()), Key::from_bytes(second.to_vec())))
     }
 
     pub fn as_bytes(&self) -> &[u8] {

@@ -194,7 +194,14 @@ fn plan() -> Result<(Keying, Exposure)> {
     let Ok(ledger) = Planner::default().plan(&request) else { bail!("120 relays have no plan") };
     let (shape, exposure) = (Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len)?, ledger.exposure(rules));
     Ok((
-        Keying { sharing: Incarnation(1), rescue: 0, shape, ledger: ledger.into(), key: Key::from_bytes(Vec::new()) },
+        Keying {
+            sharing: Incarnation(1),
+            rescue: 0,
+            patch_key: None,
+            shape,
+            ledger: ledger.into(),
+            key: Key::from_bytes(Vec::new()),
+        },
         exposure,
     ))
 }

@@ -31,11 +31,15 @@ struct Reading<'a> {
 impl Reading<'_> {
     fn message(&mut self, row: &OutboxRow) -> Result<(Content, Option<Keying>)> {
         let (id, content) = (row.message.id, row.read_content(self.bodies)?);
-        let Some(StoredKeying { sharing, shape, key, ledger, .. }) = row.keying else { return Ok((content, None)) };
+        let Some(StoredKeying { sharing, shape, key, ledger, ref earlier, patch_key_at, .. }) = row.keying else {
+            return Ok((content, None));
+        };
         let is_placed =
             key.is_some_and(|key| key.is_placed()) && row.shared_body.unwrap_or(row.content.body()).is_placed();
         let bytes = key.map(|key| self.bodies.read(key, format_args!("the key of message {id}"))).transpose()?;
-        let (is_erased, mut key) = (bytes.is_none(), Key::from_bytes(bytes.unwrap_or_default()));
+        let (is_erased, keys) = (bytes.is_none(), Key::from_bytes(bytes.unwrap_or_default()));
+        let parted = patch_key_at.and_then(|at| keys.split_at(at as usize));
+        let (mut key, patch_key) = parted.map_or((keys, None), |(key, patch_key)| (key, Some(patch_key)));
         if !is_erased && key.is_unbound(&shape) {
             // Members of 0.3 each have a copy of their own, and nothing has shown those to be alike.
             if self.bodies.is_a_members() && !is_placed {
@@ -47,7 +51,7 @@ impl Reading<'_> {
             Err(error) if self.bodies.is_a_members() => return Err(error.at_this_member_alone()),
             ledger => ledger?,
         };
-        Ok((content, Some(Keying { sharing, rescue: row.message.rescues, shape, ledger, key })))
+        Ok((content, Some(Keying { sharing, rescue: earlier.len() as u8, shape, ledger, key, patch_key })))
     }
 }
 

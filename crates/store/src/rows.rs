@@ -94,6 +94,10 @@ pub struct StoredKeying {
     pub ledger: u64,
     /// If this is a rescue, the sharings before it. Their keys are erased.
     pub earlier: Vec<StoredSharing>,
+    /// The later rescues, which have carried some of its shares.
+    pub patches: Vec<StoredSharing>,
+    /// Where in `key` the key of the last of those begins.
+    pub patch_key_at: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -107,7 +111,11 @@ impl StoredKeying {
     /// The first, and then each rescue.
     pub fn sharings(&self) -> impl Iterator<Item = StoredSharing> {
         let Self { sharing, shape, ledger, .. } = *self;
-        self.earlier.iter().copied().chain([StoredSharing { sharing, shape, ledger }])
+        self.earlier
+            .iter()
+            .copied()
+            .chain([StoredSharing { sharing, shape, ledger }])
+            .chain(self.patches.iter().copied())
     }
 }
 

@@ -2,14 +2,14 @@
 
 use crate::bodies::{Extent, StoredContent, space};
 use crate::history::{SPAN, Table};
-use crate::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, deadline_column};
+use crate::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, StoredSharing, deadline_column};
 use crate::{Commit, Error, Result, keys, staged_name};
 use bytes::Bytes;
 use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
     Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, Header, Incoming, KeyReturn, Keying, Lease,
-    LeaseKey, OutboxUsage, Outgoing, Staged, Start, Tables, Upload, UploadId, Watermark,
+    LeaseKey, OutboxUsage, Outgoing, PatchKeying, Staged, Start, Tables, Upload, UploadId, Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::OfficeId;
@@ -49,6 +49,11 @@ impl Commit<'_> {
         self.execute("UPDATE sent SET row = ? WHERE ord = ?", (self.store.db.cipher.seal(row), row.message.order))
             .map(drop)
     }
+}
+
+/// For the newest sharing of a train that begins with this message.
+fn ledger_number(first: &Outgoing) -> u64 {
+    u64::from(first.rescues) << 55 | first.order
 }
 
 impl Tables for Commit<'_> {
@@ -193,7 +198,7 @@ impl Tables for Commit<'_> {
 
     fn insert_keyings(&mut self, keyed: Vec<(OutboxRow, (usize, &Keying))>, exposure: &Exposure) -> Result<()> {
         let Some((first, (_, keying))) = keyed.first() else { return Ok(()) };
-        let ledger = u64::from(keying.rescue) << 55 | first.message.order;
+        let ledger = ledger_number(&first.message);
         self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
         for (mut row, (nth, Keying { sharing, shape, key, .. })) in keyed {
             self.note_outgoing(&row.message);
@@ -204,10 +209,34 @@ impl Tables for Commit<'_> {
                 .extend(last.as_ref().filter(|_| row.message.has_content()).and_then(|last| Some(last.key?.bytes())));
             let earlier = last.iter().flat_map(StoredKeying::sharings).collect();
             let exposure = last.map_or_else(|| exposure.clone(), |last| last.exposure);
-            row.keying = Some(StoredKeying { sharing: *sharing, shape: *shape, exposure, key, ledger, earlier });
+            row.keying = Some(StoredKeying {
+                sharing: *sharing,
+                shape: *shape,
+                exposure,
+                key,
+                ledger,
+                earlier,
+                patches: Vec::new(),
+                patch_key_at: None,
+            });
             self.rewrite(&row)?;
         }
         Ok(())
+    }
+
+    fn insert_patch(&mut self, mut row: OutboxRow, patch: &PatchKeying) -> Result<()> {
+        self.note_outgoing(&row.message);
+        let stored = StoredSharing { sharing: patch.sharing, shape: patch.shape, ledger: ledger_number(&row.message) };
+        self.store.db.insert_ledger(stored.ledger, 1, &patch.ledger)?;
+        if let Some(keying) = &mut row.keying {
+            keying.patches.push(stored);
+            if row.message.has_content() {
+                self.freed.extend(keying.key.map(|key| key.bytes()));
+                keying.key = Some(self.write_bytes(0, Bytes::from_owner(patch.keys.clone()))?);
+                keying.patch_key_at = Some(patch.own_key_at);
+            }
+        }
+        self.rewrite(&row)
     }
 
     fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {

@@ -174,6 +174,7 @@ fn key_train(ids: &[MessageId]) -> Command {
     let keying = |id| Keying {
         sharing: sharing(id),
         rescue: 0,
+        patch_key: None,
         shape,
         ledger: ledger.clone(),
         key: Key::from_bytes(key_bytes(id)),

@@ -39,6 +39,7 @@ fn train(seqs: &[u64], index: u16) -> Vec<u8> {
         seqs.iter().flat_map(|seq| vec![index as u8 + *seq as u8; shape(seq).share_len as usize]).collect();
     let manifest = Manifest {
         rescue: 0,
+        patches: None,
         incarnation: Incarnation(5),
         sharing: Incarnation(5),
         seqs: seqs.to_vec(),

@@ -13,6 +13,8 @@ use std::time::Duration;
 
 type Blow = fn(Target) -> Action;
 
+type Event = fn(&mut Sim);
+
 const BLOWS: [Blow; 3] = [Action::Kill, Action::Pause, Action::Cut];
 
 fn strike(sim: &mut Sim, operators: Range<usize>, blow: Blow) {
@@ -213,7 +215,7 @@ fn mail_that_no_plan_brings_is_rescued_ever_more_rarely_and_never_fails() {
 
 #[test]
 fn a_rescue_with_no_room_for_its_key_waits_for_room_or_for_its_lanes() {
-    let ends: [fn(&mut Sim); 2] =
+    let ends: [Event; 2] =
         [|sim| sim.set_faults(SENDER, |it| it.outbox_room = None), |sim| strike(sim, 0..4, Action::Start)];
     for end in ends {
         let mut sim = pair();
@@ -246,7 +248,85 @@ fn both_checkers_catch_a_fault_that_is_planted_in_a_rescue() {
     }
 }
 
-/// Steady mail, six jammers, and up to four operators that go in one or two blows. An office may crash as they do.
+/// 2 MB over a satellite link, with so many operators killed after so long.
+fn thin_link_struck(operators: usize, after: Duration) -> (Sim, usize) {
+    let mut workload = uniform_workload(12, 240, 2);
+    workload.offices[SENDER].up_mbit_s = 0.384;
+    let mut sim = up(&workload);
+    introduce(&mut sim);
+    act(&mut sim, (6..12).map(|relay| Action::Jam { relay, jam: Jam::Drop { fraction: 1.0 } }));
+    let row = sim.send(SENDER, RECIPIENT, 2_000_000);
+    sim.run_for(after);
+    strike(&mut sim, 0..operators, Action::Kill);
+    (sim, row)
+}
+
+#[test]
+fn a_message_that_has_mostly_arrived_is_sent_only_the_shares_that_it_lacks() {
+    let [calm, struck] = [0, 4].map(|operators| {
+        let (mut sim, _) = thin_link_struck(operators, seconds(35));
+        assert_all_delivered(&mut sim, minutes(1));
+        assert_eq!([count_of(&sim, "rescue"), count_of(&sim, "patch")], [u64::from(operators > 0); 2]);
+        sim.pipes(Node::Office(SENDER)).0.bytes
+    });
+    assert!(struck < calm * 5 / 4, "{struck} bytes against {calm}");
+}
+
+/// A recipient that is short of disk does that.
+fn drop_idle_shares(sim: &mut Sim) {
+    sim.set_faults(RECIPIENT, |office| office.inbox_limit = Some(7 << 20));
+    act(sim, [Action::Pause(office(SENDER))]);
+    assert!(sim.run_until(seconds(20), |sim| sim.status(RECIPIENT).unwrap().counters.evictions > 0));
+    act(sim, [Action::Resume(office(SENDER))]);
+}
+
+#[test]
+fn a_patch_that_is_cut_short_gets_a_sibling_under_another_key() {
+    let blows: [(Event, u64); 5] = [
+        (|sim| restart(sim, SENDER), 2),
+        (|sim| restart(sim, RECIPIENT), 2),
+        (|sim| strike(sim, 2..4, Action::Kill), 2),
+        (|sim| act(sim, [Action::Wipe { office: RECIPIENT }]), 2),
+        (drop_idle_shares, 1),
+    ];
+    for (case, (blow, patches)) in blows.into_iter().enumerate() {
+        let (mut sim, _) = thin_link_struck(2, seconds(2));
+        assert!((0..600).any(|_| sim.run_until(ms(200), |sim| count_of(sim, "patch") == 1)));
+        blow(&mut sim);
+        assert_all_delivered(&mut sim, minutes(2));
+        assert_eq!([count_of(&sim, "rescue"), count_of(&sim, "patch")], [2, patches], "case {case}");
+    }
+}
+
+#[test]
+fn a_hub_that_is_short_of_memory_rescues_a_bulletin_to_thin_links() {
+    let mut workload = uniform_workload(12, 120, 13);
+    workload.offices[1..].iter_mut().for_each(|office| office.down_mbit_s = 1.0);
+    let mut sim = up(&workload);
+    sim.configure(SENDER, |config| config.memory_bytes = 32 << 20);
+    restart(&mut sim, SENDER);
+    (1..13).for_each(|to| _ = sim.send(SENDER, to, 3_000_000));
+    sim.run_for(seconds(10));
+    strike(&mut sim, 0..4, Action::Kill);
+    assert_rescued_within(&mut sim, minutes(2));
+    assert_eq!(count_of(&sim, "rescue"), count_of(&sim, "patch"));
+}
+
+#[test]
+#[ignore = "gives the figures of journal/rescues.md"]
+fn cost_of_a_rescue_on_a_thin_link() {
+    for (operators, after) in [(0, 0), (2, 2), (2, 20), (2, 35), (4, 2), (4, 20), (4, 35), (4, 45)] {
+        let (mut sim, row) = thin_link_struck(operators, seconds(after));
+        assert_all_delivered(&mut sim, minutes(5));
+        let (wait, bytes) = (sim.wait_of(row).unwrap(), sim.pipes(Node::Office(SENDER)).0.bytes);
+        println!(
+            "{operators} operators after {after} s: {wait:.1?}, {bytes} bytes, {} rescues",
+            count_of(&sim, "rescue")
+        );
+    }
+}
+
+/// Steady mail, six jammers, and up to six operators that go in one or two blows. An office may crash as they do.
 fn play_outage(seed: u64) -> u64 {
     let mut random = fastrand::Rng::with_seed(fastrand::Rng::with_seed(seed).u64(..));
     let relays = 12 * random.usize(8..=20);
@@ -256,8 +336,8 @@ fn play_outage(seed: u64) -> u64 {
         let jams = [Jam::Drop { fraction: 1.0 }, Jam::Alter { fraction: 1.0 }, Jam::Hold { ms: 3000 }, Jam::Replay];
         act(&mut sim, [Action::Jam { relay, jam: random.choice(jams).unwrap() }]);
     }
-    let (first, lost) = (random.usize(..8), random.usize(2..=4));
-    let blows = [(20, first..first + lost), (random.usize(20..50), first + lost..first + 4)];
+    let (first, lost) = (random.usize(..6), random.usize(2..=6));
+    let blows = [(20, first..first + lost), (random.usize(20..50), first + lost..first + 6)];
     let crash = random.bool().then(|| (random.usize(20..40), random.usize(..3)));
     for tick in 0..80 {
         let (from, bytes) = (random.usize(..3), 100 << random.u8(..13));

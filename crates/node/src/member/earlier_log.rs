@@ -236,7 +236,14 @@ impl Command {
 
 fn keyings((ledger, each): Train) -> Vec<(MessageId, Keying)> {
     let (ledger, key) = (Arc::new(ledger), Key::from_bytes(Vec::new()));
-    let keying = |sharing, shape| Keying { sharing, rescue: 0, shape, ledger: ledger.clone(), key: key.clone() };
+    let keying = |sharing, shape| Keying {
+        sharing,
+        rescue: 0,
+        patch_key: None,
+        shape,
+        ledger: ledger.clone(),
+        key: key.clone(),
+    };
     each.into_iter().map(|(id, sharing, shape)| (id, keying(sharing, shape))).collect()
 }
 

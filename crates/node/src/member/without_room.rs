@@ -41,7 +41,7 @@ impl WithoutRoom {
 fn room_to_leave(command: &Command) -> Option<u64> {
     let bytes = command.content_len() as u64;
     match command {
-        Command::Key { .. } if bytes > 0 => Some(0),
+        Command::Key { .. } | Command::KeyPatch(..) if bytes > 0 => Some(0),
         Command::Deposit(..) if bytes > 0 => Some(room_to_key(bytes)),
         Command::TakeParcel { handling: Handling::Forward(..), .. } => Some(u64::MAX),
         _ => None,

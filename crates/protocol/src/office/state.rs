@@ -296,6 +296,7 @@ impl Office {
             Task::Apply(Command::Key { keyings, .. }) if keyings.first().is_some_and(|(_, it)| it.rescue > 0) => {
                 self.counters.rescues += keyings.len() as u64
             }
+            Task::Apply(Command::KeyPatch(..)) => self.counters.rescues += 1,
             Task::Apply(Command::Key { keyings, .. }) => self.counters.messages_keyed += keyings.len() as u64,
             _ => {}
         }

@@ -88,6 +88,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         }
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
         Command::SetClock { network_time } => set_clock(tables.header(), context.now, *network_time),
+        Command::KeyPatch(id, patch) => return outbox::key_patch(tables, *id, patch),
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         &Command::Deliver { id, ref content, in_doubt, is_direct, rank, era } => {
             let mut changes = inbox::deliver(tables, context, id, content, Arrival { in_doubt, is_direct }, rank, era)?;

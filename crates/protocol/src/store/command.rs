@@ -57,6 +57,7 @@ pub enum Command {
         keyings: Vec<(MessageId, Keying)>,
         exposure: Exposure,
     },
+    KeyPatch(MessageId, super::PatchKeying),
     SetContact(OfficeId, Contact),
 
     /// Puts the message at its queue's cursor into the inbox, and moves the cursor on.
@@ -267,6 +268,7 @@ impl Command {
             Self::Deliver { content, .. } | Self::Heal { content, .. } | Self::Refill { content, .. } => {
                 visit(Secret::Content(content))
             }
+            Self::KeyPatch(_, patch) => visit(Secret::Key(&mut patch.keys)),
             Self::Deposit(_, parcels) => {
                 parcels.iter_mut().for_each(|(draft, _)| visit(Secret::Content(&mut draft.content)))
             }
@@ -305,6 +307,7 @@ impl Command {
             Self::Deliver { content, .. } | Self::Heal { content, .. } | Self::Refill { content, .. } => {
                 content.body.len()
             }
+            Self::KeyPatch(_, patch) => patch.keys.as_bytes().len(),
             Self::PassParcel { content, .. } => content.body.len(),
             Self::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.content.body.len()).sum(),
             Self::TakeParcel { parcel, handling: Handling::Forward(..), .. } => parcel.body_len as usize,
@@ -331,6 +334,7 @@ impl Command {
             Self::Withdraw { queue, .. } | Self::Settle { queue, .. } => Some(queue.peer),
             Self::Skip(queue, _) | Self::WriteOff(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
             Self::PassCollected(queue, ..) | Self::ErasePieces(queue) => Some(queue.peer),
+            Self::KeyPatch(id, _) => Some(id.to),
             Self::SetContact(peer, _) | Self::SetWatermark(peer, _) | Self::Deposit(peer, _) => Some(*peer),
             Self::Recall(queue, _) | Self::EraseKeys(queue, _) => Some(queue.peer),
             Self::TakeParcel { parcel, .. } | Self::PassParcel { parcel, .. } => Some(parcel.id.from),

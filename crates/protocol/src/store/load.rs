@@ -1,7 +1,7 @@
 //! Reads queued messages back. An office keeps only their positions in memory.
 
 use super::{Content, Deadline, Keying, Outgoing};
-use crate::{QueueId, Ranges};
+use crate::{MessageId, QueueId, Ranges};
 use splitmesh_sharing::{Envelope, payload_len};
 use std::borrow::Borrow;
 use std::ops::Range;
@@ -26,6 +26,8 @@ pub struct Message {
     pub deadline: Deadline,
     pub content: Content,
     pub keying: Option<Keying>,
+    /// With its patches, which leave its keying as it is.
+    pub rescues: u8,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -61,7 +63,7 @@ pub fn load<T: Outbox>(tables: &mut T, request: &Load) -> Result<Loaded, T::Erro
             let rows = tables.rows(request.queue, range.clone(), BATCH)?;
             range.start = rows.get(BATCH - 1).map_or(range.end, |last| last.borrow().position + 1);
             for row in rows {
-                let (seq, position, deadline) = (row.borrow().id.seq, row.borrow().position, row.borrow().deadline);
+                let Outgoing { id: MessageId { seq, .. }, position, deadline, rescues, .. } = *row.borrow();
                 if !row.borrow().has_content() {
                     loaded.released.push(position);
                     continue;
@@ -74,7 +76,7 @@ pub fn load<T: Outbox>(tables: &mut T, request: &Load) -> Result<Loaded, T::Erro
                 room = left;
                 match tables.read(&row)? {
                     Some((content, keying)) => {
-                        loaded.messages.push(Message { seq, position, deadline, content, keying })
+                        loaded.messages.push(Message { seq, position, deadline, content, keying, rescues })
                     }
                     None => loaded.damaged.push((position, seq)),
                 }

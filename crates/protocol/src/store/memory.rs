@@ -215,6 +215,13 @@ impl Tables for MemoryTables {
         })
     }
 
+    fn insert_patch(&mut self, row: Outgoing, patch: &super::PatchKeying) -> Result<()> {
+        if let Some(keying) = self.sent.get_mut(&row.id).and_then(|sent| sent.keying.as_mut()) {
+            keying.patch_key = patch.keys.split_at(patch.own_key_at as usize).map(|(_, own)| own);
+        }
+        self.update_outgoing(row)
+    }
+
     fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {
         self.inbox_orders.insert(message.id, message.order);
         self.inbox.insert(message.order, Received { message: *message, content: Some(content.clone()) });

@@ -47,7 +47,8 @@ pub use rejections::{MAX_REJECTION, Rejections};
 pub(crate) use rows::inbox_disk_for;
 pub use rows::{
     Backlog, Carriage, ClockOffset, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, InboxPiece,
-    Incoming, KeyReturn, Keying, Losses, Numbering, Outgoing, Progress, Reason, Round, Route, Start, is_disk_short,
+    Incoming, KeyReturn, Keying, Losses, Numbering, Outgoing, PatchKeying, Progress, Reason, Round, Route, Start,
+    is_disk_short,
 };
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};

@@ -1,8 +1,8 @@
 //! What becomes of an accepted message: it is keyed, given up on, or settled by the recipient's word.
 
 use super::{
-    Carriage, Change, Charge, Context, Deadline, Inconsistent, Keying, Outgoing, Progress, Reason, Stamp, Tables,
-    Verdict,
+    Carriage, Change, Charge, Context, Deadline, Inconsistent, Keying, Outgoing, PatchKeying, Progress, Reason, Stamp,
+    Tables, Verdict,
 };
 use crate::{MessageId, QueueId, Ranges, Time};
 use splitmesh_flow::Exposure;
@@ -33,12 +33,7 @@ pub fn key<T: Tables>(
         if matches!(before.progress, Progress::Withheld(_)) {
             continue;
         }
-        if u16::from(keying.rescue) != u16::from(before.keyed) + u16::from(before.rescues) {
-            return Err(Inconsistent(format!(
-                "message {id} already has a ledger of this number, or lacks the one before"
-            ))
-            .into());
-        }
+        check_turn(&before, keying.rescue)?;
         if !has_room {
             return Ok(vec![Change::NoRoomToKey(before.queue(), before.position)]);
         }
@@ -49,9 +44,34 @@ pub fn key<T: Tables>(
     }
     let Some(order) = keyed.first().map(|(row, _)| row.borrow().order) else { return Ok(Vec::new()) };
     tables.insert_keyings(keyed, exposure)?;
-    let Some(start) = &mut tables.header().start else { return Ok(Vec::new()) };
+    Ok(count_keying(tables, order))
+}
+
+fn count_keying<T: Tables>(tables: &mut T, order: u64) -> Vec<Change> {
+    let Some(start) = &mut tables.header().start else { return Vec::new() };
     (start.keyings, start.is_quiet) = (start.keyings + 1, false);
-    Ok(vec![Change::Keyed { order, by: start.incarnation, keyings: start.keyings }])
+    vec![Change::Keyed { order, by: start.incarnation, keyings: start.keyings }]
+}
+
+pub fn key_patch<T: Tables>(tables: &mut T, id: MessageId, patch: &PatchKeying) -> Result<Vec<Change>, T::Error> {
+    let Some(mut row) = tables.outgoing(id)? else { return Ok(Vec::new()) };
+    let (before, key_len): (Outgoing, _) = (*row.borrow(), patch.own_key_at + patch.shape.key_len() as u32);
+    check_turn(&before, patch.rescue)?;
+    if u64::from(key_len) > tables.room_to_send()? {
+        return Ok(vec![Change::NoRoomToKey(before.queue(), before.position)]);
+    }
+    *row.borrow_mut() = Outgoing { rescues: patch.rescue, charge: Charge { key_len, ..before.charge }, ..before };
+    recount(tables, Some(&before), row.borrow());
+    tables.insert_patch(row, patch)?;
+    Ok(count_keying(tables, before.order))
+}
+
+/// No two sharings of a message have the same number.
+fn check_turn(message: &Outgoing, rescue: u8) -> Result<(), Inconsistent> {
+    match u16::from(message.keyed) + u16::from(message.rescues) {
+        next if next == u16::from(rescue) => Ok(()),
+        next => Err(Inconsistent(format!("message {} already has {next} ledgers, and not {rescue}", message.id))),
+    }
 }
 
 pub fn erase_keys<T: Tables>(tables: &mut T, queue: QueueId, positions: &Ranges) -> Result<(), T::Error> {

@@ -55,6 +55,7 @@ pub mod keyings {
         let keying = |sharing, rescue, shape| Keying {
             sharing,
             rescue,
+            patch_key: None,
             shape,
             ledger: ledger.clone(),
             key: Key::from_bytes(Vec::new()),

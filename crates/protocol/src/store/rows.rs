@@ -162,7 +162,7 @@ pub struct Outgoing {
     pub sent_at_ms: u64,
     pub deadline: Deadline,
     pub keyed: bool,
-    /// How often it has been keyed afresh since.
+    /// How many further sharings it has had since.
     pub rescues: u8,
     pub progress: Progress,
     pub carriage: Carriage,
@@ -366,6 +366,21 @@ pub struct Keying {
     /// The messages of a train have the same one.
     pub ledger: Arc<Ledger>,
     pub key: Key,
+    /// Only as it is loaded: the key of its last patch.
+    pub patch_key: Option<Key>,
+}
+
+/// A rescue that carries only some shares of its message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PatchKeying {
+    pub sharing: Incarnation,
+    pub rescue: u8,
+    pub shape: Shape,
+    pub ledger: Ledger,
+    /// The message's key and then its own, which are stored as one.
+    #[serde(skip)]
+    pub keys: Key,
+    pub own_key_at: u32,
 }
 
 /// What one recipient has in the outbox. A start works it out from the rows.

@@ -2,7 +2,7 @@
 
 use super::{
     Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, Header, Incoming, KeyReturn, Keying, Lease,
-    LeaseKey, OutboxUsage, Outgoing, Staged, Start, Upload, UploadId, Watermark,
+    LeaseKey, OutboxUsage, Outgoing, PatchKeying, Staged, Start, Upload, UploadId, Watermark,
 };
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
@@ -77,6 +77,8 @@ pub trait Tables {
         keyed: Vec<(Self::OutboxRow, (usize, &Keying))>,
         exposure: &Exposure,
     ) -> Result<(), Self::Error>;
+    /// Updates the row too.
+    fn insert_patch(&mut self, row: Self::OutboxRow, patch: &PatchKeying) -> Result<(), Self::Error>;
 
     fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<(), Self::Error>;
     fn incoming(&mut self, id: MessageId) -> Result<Option<Self::InboxRow>, Self::Error>;

@@ -26,6 +26,8 @@ pub struct Manifest {
     pub sharing: Incarnation,
     /// Which rescue of theirs it is, or zero for their first sharing.
     pub rescue: u8,
+    /// Its payload is not the message's, but shares that this transfer of it lacks.
+    pub patches: Option<TransferId>,
     /// The numbers in the messages' ids, rising, with one for each of the train's shapes.
     pub seqs: Vec<u64>,
     pub train: Train,
@@ -74,6 +76,8 @@ struct Fields {
     waiver: Option<ByteArray<SIGNATURE_LEN>>,
     #[n(11)]
     rescue: Option<u8>,
+    #[n(12)]
+    patches: Option<TransferId>,
 }
 
 impl Manifest {
@@ -115,6 +119,7 @@ impl Manifest {
                 spends: self.spends.clone(),
                 waiver: self.waiver.as_deref().copied().map(ByteArray::from),
                 rescue: (self.rescue > 0).then_some(self.rescue),
+                patches: self.patches,
             },
             &mut bytes,
         );
@@ -122,8 +127,21 @@ impl Manifest {
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing, spends, waiver, rescue } =
-            minicbor::decode(bytes).map_err(|_| Malformed)?;
+        let Fields {
+            incarnation,
+            first_seq,
+            first_share_len,
+            codec,
+            n,
+            z,
+            k,
+            more,
+            sharing,
+            spends,
+            waiver,
+            rescue,
+            patches,
+        } = minicbor::decode(bytes).map_err(|_| Malformed)?;
         let (mut seqs, mut shapes, mut next) = (Vec::new(), Vec::new(), first_seq);
         for step in std::iter::once(first_share_len.into()).chain(more.unwrap_or_default()) {
             if step >= 0 {
@@ -145,7 +163,7 @@ impl Manifest {
         spends
             .as_ref()
             .is_none_or(fits)
-            .then_some(Self { incarnation, sharing, rescue, seqs, train, spends, waiver })
+            .then_some(Self { incarnation, sharing, rescue, patches, seqs, train, spends, waiver })
             .ok_or(Malformed)
     }
 }
@@ -162,6 +180,7 @@ mod tests {
                 incarnation: Incarnation(u64::MAX),
                 sharing: Incarnation(u64::MAX),
                 rescue: 0,
+                patches: None,
                 seqs,
                 train,
                 spends: None,
@@ -169,9 +188,15 @@ mod tests {
             }
         };
         assert_eq!(manifest((5..25).collect()).encode().len() - manifest((5..15).collect()).encode().len(), 20);
-        for sent in
-            [manifest(vec![3]), Manifest { sharing: Incarnation(1), rescue: 2, ..manifest(vec![3, 4, 900, 1 << 40]) }]
-        {
+        for sent in [
+            manifest(vec![3]),
+            Manifest {
+                sharing: Incarnation(1),
+                rescue: 2,
+                patches: Some(TransferId(7)),
+                ..manifest(vec![3, 4, 900, 1 << 40])
+            },
+        ] {
             assert_eq!(Manifest::decode(&sent.encode()), Ok(sent));
         }
     }
@@ -180,7 +205,7 @@ mod tests {
     fn impossible_sizes_and_numbers_are_refused() {
         let Shape { codec, n, z, k, share_len } = Shape::new(60, 40, 1, 8 << 20).unwrap();
         let decodes = |first_seq, first_share_len, n, k| {
-            let (incarnation, (more, sharing, spends, waiver, rescue), mut bytes) =
+            let (incarnation, (more, sharing, spends, waiver, rescue, patches), mut bytes) =
                 (Incarnation(1), Default::default(), Vec::new());
             append(
                 &Fields {
@@ -196,6 +221,7 @@ mod tests {
                     spends,
                     waiver,
                     rescue,
+                    patches,
                 },
                 &mut bytes,
             );

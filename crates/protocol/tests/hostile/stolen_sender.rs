@@ -1,11 +1,12 @@
 //! A stolen office that writes to the victim.
 
+use crate::rig::driver::content;
 use crate::rig::thief::{manifest, queue_offer};
 use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::rig::{found, heap_of};
 use crate::{NETWORK, TICK, field_office};
 use splitmesh_protocol::store::Command;
-use splitmesh_protocol::wire::{Control, Demand, Frame, Offer, QueueOffer, TransferId, Want};
+use splitmesh_protocol::wire::{Body, Control, Demand, Frame, Offer, QueueOffer, TransferId, Want};
 use splitmesh_protocol::{Incarnation, OfficeConfig, Time};
 use splitmesh_roster::founding::Blueprint;
 use splitmesh_sharing::Shape;
@@ -191,4 +192,19 @@ fn nothing_overtakes_an_unproved_queue_until_its_sender_has_let_it_go() {
         assert_eq!(world.victim.inbox.len(), delivered);
     }
     assert_eq!(world.victim.inbox[1].0.incarnation, LIVING);
+}
+
+#[test]
+fn a_patch_delivers_only_a_signed_message_of_which_it_has_the_true_share() {
+    for (is_signed, flip, delivered) in [(true, 0, 1), (true, 1, 0), (false, 0, 0)] {
+        let mut world = field_office();
+        offer_living(&mut world, 0);
+        let (base, content) = (manifest(LIVING, 0, Shape::new(3, 1, 2, 4096).unwrap()), content(0, 100));
+        let bodies = world.thief.share(&base, is_signed.then(|| world.thief.sign(LIVING, 0, &content)), &content);
+        let Ok(Body::Shares(first)) = Body::parse(&bodies[0]) else { unreachable!() };
+        let patch = [0; 4].into_iter().chain(first.data.iter().map(|byte| byte ^ flip)).collect();
+        bodies[1..].iter().chain(&world.thief.patch(&base, patch)).for_each(|body| world.inject(body));
+        world.run_for(Time::from_secs(1));
+        assert_eq!(world.victim.tables.header.received, delivered);
+    }
 }

@@ -26,7 +26,8 @@ fn varied_key(outgoing: &Outgoing) -> Command {
     let ledger = Planner::default().plan(&request).unwrap();
     let shape = Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len).unwrap();
     let (exposure, sharing) = (ledger.exposure(rules), Incarnation(draw("sharing", seed)));
-    let keying = Keying { sharing, rescue: 0, shape, ledger: Arc::new(ledger), key: Key::from_bytes(vec![1]) };
+    let keying =
+        Keying { sharing, rescue: 0, patch_key: None, shape, ledger: Arc::new(ledger), key: Key::from_bytes(vec![1]) };
     Command::Key { keyings: vec![(id, keying)], exposure }
 }
 
@@ -197,7 +198,7 @@ fn run_for(days: usize, dir: &Path, store: &mut Store) -> Vec<u64> {
     let key = |&Outgoing { id, order, .. }: &Outgoing| {
         let Command::Key { keyings, exposure } = &plans[(order % SPAN) as usize] else { unreachable!() };
         let keying =
-            Keying { key: Key::from_bytes(key_bytes(id)), ledger: keyings[0].1.ledger.clone(), ..keyings[0].1 };
+            Keying { key: Key::from_bytes(key_bytes(id)), ledger: keyings[0].1.ledger.clone(), ..keyings[0].1.clone() };
         Command::Key { keyings: vec![(id, keying)], exposure: exposure.clone() }
     };
     let mut day = || {

@@ -114,7 +114,8 @@ fn rescue(ids: &[MessageId], rescue: u8) -> Command {
         let (ledger, mut lanes) = (&keying.ledger, keying.ledger.lanes().to_vec());
         lanes.rotate_left(rescue.into());
         let ledger = splitmesh_flow::Ledger::propose(ledger.z(), ledger.k(), ledger.first_wave(), lanes, |_| 10).into();
-        *keying = Keying { rescue, ledger, key: Key::from_bytes(noise(&format!("{id} {rescue}"), 5000)), ..*keying };
+        *keying =
+            Keying { rescue, ledger, key: Key::from_bytes(noise(&format!("{id} {rescue}"), 5000)), ..keying.clone() };
     }
     Command::Key { keyings, exposure }
 }
@@ -129,14 +130,20 @@ fn a_rescue_erases_the_last_key_and_keeps_every_ledger() {
     for out_of_turn in [0, 2, 4] {
         assert!(store.begin().unwrap().apply(&rescue(&sent[1..2], out_of_turn)).is_err());
     }
+    let Keying { sharing, shape, ledger, key, .. } = load(&mut store, sent[1]).unwrap().keying.unwrap();
+    let (keys, own_key_at) = (Key::from_bytes([key.as_bytes(), b"of the patch"].concat()), 5000);
+    let patch = store::PatchKeying { sharing, rescue: 3, shape, ledger: (*ledger).clone(), keys, own_key_at };
+    apply(&mut store, [Command::KeyPatch(sent[1], patch.clone())]);
+    assert!(store.begin().unwrap().apply(&Command::KeyPatch(sent[1], patch)).is_err());
     drop(store);
 
     let mut store = open(dir.path(), 2).unwrap().0;
     let keying = load(&mut store, sent[1]).unwrap().keying.unwrap();
     assert!(keying.rescue == 2 && keying.key.as_bytes() == noise(&format!("{} 2", sent[1]), 5000));
+    assert_eq!(keying.patch_key.unwrap().as_bytes(), b"of the patch");
     let ledgers = |store: &Store| Vec::from_iter(everything(store).into_iter().map(|message| message.ledgers));
     let unpacked = ledgers(&store);
-    assert_eq!(Vec::from_iter(unpacked.iter().map(Vec::len)), [1, 3, 3, 2]);
+    assert_eq!(Vec::from_iter(unpacked.iter().map(Vec::len)), [1, 4, 3, 2]);
     assert_eq!(unpacked[1][2].ledger, *keying.ledger);
     apply(&mut store, sent.into_iter().map(settle));
     pass(&mut store, 13 * HOUR);

@@ -143,7 +143,16 @@ impl From<old::OutboxRow> for OutboxRow {
 
 impl From<old::StoredKeying> for StoredKeying {
     fn from(old::StoredKeying { sharing, shape, exposure, key, ledger }: old::StoredKeying) -> Self {
-        Self { sharing, shape, exposure, key: Some(key), ledger, earlier: Vec::new() }
+        Self {
+            sharing,
+            shape,
+            exposure,
+            key: Some(key),
+            ledger,
+            earlier: Vec::new(),
+            patches: Vec::new(),
+            patch_key_at: None,
+        }
     }
 }
 

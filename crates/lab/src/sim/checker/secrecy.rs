@@ -137,14 +137,18 @@ impl Checker {
         }
         if keying.rescue > 0 {
             self.count("rescue");
-            if self.faults_ended_at.is_some_and(|ended| self.now >= ended + RECOVERY) {
-                self.breach(Promise::Secrecy, format_args!("{id} was keyed with only the jammers at work"));
+            // A plan on a card or an old report can name links that the recipient lacks. The next plan knows better.
+            let is_calm = self.faults_ended_at.is_some_and(|ended| self.now >= ended + RECOVERY);
+            if is_calm && !self.rescued_in_calm.insert(message) {
+                self.breach(Promise::Secrecy, format_args!("{id} is a second rescue with only the jammers at work"));
             }
         } else if self.messages.get_mut(&message).is_some_and(|facts| facts.keyed_at.replace(self.now).is_some()) {
             self.count("shared afresh after a restore");
         }
         let wave_bytes = u64::from(ledger.first_wave()) * u64::from(keying.shape.share_len);
-        self.messages.entry(message).and_modify(|facts| facts.wave_bytes = wave_bytes);
+        self.messages.entry(message).and_modify(|facts| {
+            facts.wave_bytes = if keying.rescue > 0 { facts.wave_bytes.max(wave_bytes) } else { wave_bytes }
+        });
         if keying.rescue == 0 {
             self.note_left(message);
         }

@@ -88,6 +88,22 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
             }
         }
         Command::ErasePieces(_) => context.count("idle file gave way"),
+        Command::KeyPatch(id, store::PatchKeying { sharing, rescue, shape, ref ledger, ref keys, own_key_at }) => {
+            let room = disk.tables.room_to_send().unwrap_or(0);
+            let Some(sent) = disk.tables.sent.get(&id).filter(|sent| !sent.message.progress.is_settled()) else {
+                return;
+            };
+            let key = keys.split_at(own_key_at as usize).unwrap_or_default().1;
+            if u64::from(own_key_at) + shape.key_len() as u64 > room {
+                return context.count("key without room");
+            }
+            let keying = store::Keying { sharing, rescue, shape, ledger: ledger.clone().into(), key, patch_key: None };
+            let keyed =
+                Keyed { earlier: 1 + usize::from(sent.message.rescues), keying, content: None, claimed: shape.z };
+            let roster = roster.clone();
+            context.count("patch");
+            context.report(move |checker| checker.keyed(id, keyed, roster.rules()));
+        }
         Command::DropUnfinished(_) => context.count("unfinished file dropped"),
         Command::Deposit(_, ref parcels) => {
             for (draft, (queue, position)) in parcels.iter().filter_map(|(draft, original)| Some((draft, (*original)?)))

@@ -88,6 +88,10 @@ impl Receiver {
         if completes_stripe && !partial.is_arriving() {
             self.grants.iter_mut().for_each(|grants| grants.remove(id));
         }
+        // A transfer whose patch is arriving is not idle.
+        if let Some(base) = partial.manifest.patches.and_then(|base| self.transfers.get_mut(base)) {
+            base.progress_at = cx.now;
+        }
         self.pace.on_share(cx.now, is_first, cx.tuning);
         self.unacked = self.unacked.saturating_add(frame.data.len() as u32);
         let has_news = is_first || completes_stripe || self.ack_at.is_none();

@@ -1,7 +1,7 @@
 //! A transfer that has begun to arrive. Each stripe is decoded as soon as it can be, which frees its key's part.
 
 use crate::Time;
-use crate::job::{Buffer, Extent, Gathered, Stock, Stripe, Work};
+use crate::job::{Buffer, Extent, Gathered, Patch, Stock, Stripe, Work};
 use crate::wire::{AuthorsKey, Manifest, ShareFrame, TransferAck, TransferId};
 use bytes::Bytes;
 use splitmesh_sharing::Shape;
@@ -152,9 +152,13 @@ impl Partial {
 
     pub fn wants(&self, frame: &ShareFrame) -> bool {
         let fits = frame.index < self.manifest.train.shape().n && self.prefix(frame).is_some();
-        fits && match self.stripes().get(usize::from(frame.stripe)) {
+        fits && self.lacks(frame.stripe, frame.index)
+    }
+
+    fn lacks(&self, stripe: u16, index: u16) -> bool {
+        match self.stripes().get(usize::from(stripe)) {
             Some(StripeState::Empty) => true,
-            Some(StripeState::Gathering(gathered)) => !gathered.is_enough() && !gathered.have().contains(frame.index),
+            Some(StripeState::Gathering(gathered)) => !gathered.is_enough() && !gathered.have().contains(index),
             _ => false,
         }
     }
@@ -169,20 +173,37 @@ impl Partial {
     pub fn add(&mut self, now: Time, frame: &ShareFrame) -> (usize, bool) {
         let share = self.prefix(frame).filter(|prefix| !prefix.is_empty()).map(|prefix| [prefix, frame.data].concat());
         let share = share.as_deref().unwrap_or(frame.data);
-        let Stage::Arriving(stripes) = &mut self.stage else { return (0, false) };
-        let stripe = &mut stripes[usize::from(frame.stripe)];
-        if let StripeState::Empty = stripe {
-            *stripe = StripeState::Gathering(Gathered::new(self.manifest.train.shape().needed(), share.len()));
-        }
-        let StripeState::Gathering(gathered) = stripe else { return (0, false) };
+        let Some(gathered) = self.gathering(frame.stripe) else { return (0, false) };
         let allocated =
             gathered.add_or_keep(frame.index, share, || frame.take_block().filter(|block| block.len() == share.len()));
+        let is_enough = gathered.is_enough();
         (self.shares, self.received, self.progress_at) =
             (self.shares + 1, self.received + frame.data.len() as u64, now);
-        if frame.stripe == 0 && gathered.is_enough() {
+        if frame.stripe == 0 && is_enough {
             self.stock = Vec::new();
         }
-        (allocated, gathered.is_enough())
+        (allocated, is_enough)
+    }
+
+    /// Takes the shares that it lacks from a patch. Returns the memory that it allocated.
+    pub fn add_patch(&mut self, now: Time, body: &[u8]) -> usize {
+        let (train, mut allocated) = (self.manifest.train.clone(), 0);
+        for (stripe, index, share) in Patch::read(body, &train) {
+            if self.lacks(stripe, index) {
+                allocated += self.gathering(stripe).map_or(0, |gathered| gathered.add(index, share));
+                self.progress_at = now;
+            }
+        }
+        allocated
+    }
+
+    fn gathering(&mut self, stripe: u16) -> Option<&mut Gathered> {
+        let (train, Stage::Arriving(stripes)) = (&self.manifest.train, &mut self.stage) else { return None };
+        let state = stripes.get_mut(usize::from(stripe))?;
+        if let StripeState::Empty = state {
+            *state = StripeState::Gathering(Gathered::new(train.shape().needed(), train.columns(stripe.into()).len()));
+        }
+        if let StripeState::Gathering(gathered) = state { Some(gathered) } else { None }
     }
 
     /// A stripe that can be decoded, and whether the join should do that since all others are.

@@ -121,6 +121,14 @@ impl Transfers {
                 partial.on_read_back(bodies);
                 return places;
             }
+            Output::Joined(Ok(contents)) if partial.manifest.patches.is_some() => {
+                let base = partial.manifest.patches;
+                if let Some((base, patch)) = base.and_then(|base| self.get_mut(base)).zip(contents.first()) {
+                    cx.emit(Event::Buffered(base.add_patch(cx.now, &patch.body)));
+                }
+                // Stripes that it leaves short would hold more than their transfer was admitted with.
+                self.drop_if(|id, partial| Some(id) == base && partial.is_arriving());
+            }
             Output::Joined(Ok(contents)) => {
                 let mut bodies = Vec::with_capacity(contents.len());
                 for (&seq, Content { envelope, body }) in partial.manifest.seqs.iter().zip(contents) {
@@ -184,8 +192,11 @@ impl Transfers {
         let Whole { seq, envelope, transfer, nth, .. } = self.whole.remove(&place)?;
         let (body, has_more) = self.partials.get_mut(&transfer)?.take_body(nth);
         self.note_finished(place.1, seq..seq + 1);
-        if !has_more && self.partials.remove(&transfer).is_some_and(|partial| partial.manifest.rescue > 0) {
-            self.drop_finished();
+        if !has_more {
+            if self.partials.values().any(|partial| partial.manifest.rescue > 0) {
+                self.drop_finished();
+            }
+            self.partials.remove(&transfer);
         }
         Some((seq, Content { envelope, body: body? }))
     }

@@ -8,8 +8,9 @@ use super::{Path, Sender};
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::peer_links::Basis;
 use crate::conversation::routes::Routes;
+use crate::job::Patch;
 use crate::pacer::{bytes_in, time_to_send};
-use crate::store::{Load, Loaded, Reason};
+use crate::store::{Load, Loaded, Message, Reason};
 use crate::wire::{Control, Manifest, TransferId};
 use crate::{QueueId, Stream, Time, Warning};
 use splitmesh_sharing::{Error, Key, Priority, Shares};
@@ -101,7 +102,7 @@ impl Sender {
         if let Some(at) = self.front(priority)
             && self.transfers[at].needs_reload()
             && self.has_credit_for(&self.transfers[at], cx.tuning)
-            && self.take_memory(cx, priority, self.transfers[at].whole_bytes()).is_some()
+            && self.take_memory(cx, priority, self.transfers[at].bytes_to_split()).is_some()
         {
             self.transfers[at].reload(cx);
         }
@@ -236,9 +237,11 @@ impl Sender {
         let held: usize =
             self.outbox.queues()[at].ready.iter().take(plan.train.shapes().len()).map(super::queue::memory_for).sum();
         let held = held.max(self.outbox.queues()[at].reserved);
-        if self.take_memory(cx, priority, plan.share_bytes().saturating_sub(held)).is_none() {
-            self.outbox.queues_mut()[at].launch_bytes = plan.share_bytes();
-            self.wanted = self.wanted.map(|(first, bytes)| (first, bytes.max(plan.share_bytes())));
+        let queue = &self.outbox.queues()[at];
+        let needed = plan.share_bytes() + queue.patch_for(queue.ready.front()?).map_or(0, Patch::working_bytes);
+        if self.take_memory(cx, priority, needed.saturating_sub(held)).is_none() {
+            self.outbox.queues_mut()[at].launch_bytes = needed;
+            self.wanted = self.wanted.map(|(first, bytes)| (first, bytes.max(needed)));
             return None;
         }
         self.start(cx, path, at, plan);
@@ -259,8 +262,31 @@ impl Sender {
 
     fn start(&mut self, cx: &mut Context, path: &Path, at: usize, plan: Plan) {
         let (bytes, place) = (plan.share_bytes(), self.place_for(at));
+        let turn = turn_for(cx, bytes, self.downlink.kbit_s());
         let queue = &mut self.outbox.queues_mut()[at];
-        let mut messages = queue.take_ready(plan.train.shapes().len());
+        let messages = queue.take_ready(plan.train.shapes().len());
+        let transfer = match queue.patch_for(&messages[0]).zip(messages[0].keying.as_ref()) {
+            Some((patch, keying)) => Transfer::start_patch(cx, queue.id, (patch, plan), (&messages[0], keying), turn),
+            None => self.transfer_of(cx, path, at, (messages, plan), turn),
+        };
+        if path.is_stranger {
+            cx.emit(Event::Speculated(bytes.min(self.window.left(transfer.queue.stream.priority(), cx.tuning))));
+        }
+        self.window.on_begin();
+        self.departures.on_launch(cx.now, transfer.queue.stream, cx.tuning);
+        self.transfers.insert(place, transfer);
+        self.note_progress(cx.now);
+    }
+
+    fn transfer_of(
+        &mut self,
+        cx: &mut Context,
+        path: &Path,
+        at: usize,
+        (mut messages, plan): (Vec<Message>, Plan),
+        turn: Time,
+    ) -> Transfer {
+        let queue = &mut self.outbox.queues_mut()[at];
         let new_keying = queue.next_keying(&messages[0]);
         let rescue = new_keying.or(messages[0].keying.as_ref().map(|keying| keying.rescue)).unwrap_or(0);
         if new_keying.is_some() {
@@ -282,6 +308,7 @@ impl Sender {
             incarnation: queue.id.incarnation,
             sharing,
             rescue,
+            patches: None,
             seqs,
             train: plan.train,
             spends,
@@ -294,19 +321,12 @@ impl Sender {
         let begun = self.stock.as_mut().and_then(|stock| stock.take_dropped(&manifest));
         let begun = begun.filter(|begun| self.recipient.resumable(TransferId::of(&begun.encode())).is_some());
         let manifest = begun.unwrap_or(manifest);
-        let turn = turn_for(cx, bytes, self.downlink.kbit_s());
         let mut transfer = Transfer::start(cx, queue.id, (manifest, checked), (messages, stock), turn);
         if let Some(ack) = self.recipient.resumable(transfer.id) {
             transfer.resume(ack, cx.jammers() + 2);
             transfer.note_sent(cx.now, path.count, cx.tuning);
         }
-        if path.is_stranger {
-            cx.emit(Event::Speculated(bytes.min(self.window.left(queue.id.stream.priority(), cx.tuning))));
-        }
-        self.window.on_begin();
-        self.departures.on_launch(cx.now, queue.id.stream, cx.tuning);
-        self.transfers.insert(place, transfer);
-        self.note_progress(cx.now);
+        transfer
     }
 
     /// `None` if the read failed.

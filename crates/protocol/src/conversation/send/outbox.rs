@@ -117,7 +117,7 @@ impl Outbox {
             at
         });
         let (seq, position, deadline) = (row.id.seq, row.position, row.deadline);
-        let message = content.map(|content| Message { seq, position, deadline, content, keying: None });
+        let message = content.map(|content| Message { seq, position, deadline, content, keying: None, rescues: 0 });
         self.is_outdated |= !self.queues[at].add(row, message);
     }
 

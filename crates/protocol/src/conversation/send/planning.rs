@@ -5,6 +5,7 @@ use crate::Time;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::peer_links::{Basis, PeerLinks};
 use crate::conversation::routes::Routes;
+use crate::job::Patch;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Message, Reason};
 use crate::wire::Manifest;
@@ -121,7 +122,7 @@ pub(super) fn find_ledger(
         cx.planner.plan_for_loss(&Request { rules, sender, recipient, payload_len, kbit_s, seed }, loss).ok()
     };
     let ledger = choices.into_iter().find_map(plan);
-    if ledger.is_none() && !on_card {
+    if ledger.is_none() && !on_card && shunned.is_empty() {
         cx.emit(Event::Links(LinkHint::NeedMore));
     }
     // A card is not reissued for the loss of one operator, so a plan on a card must survive that.
@@ -197,10 +198,10 @@ impl Planning {
             total += if joins { *len } else { 0 };
             joins
         };
-        let keying = queue.next_keying(ready.front()?);
-        let alike =
-            ready.iter().take(Manifest::MAX_MESSAGES).take_while(|message| queue.next_keying(message) == keying);
-        let lens: Vec<usize> = alike.map(payload).take_while(joins).collect();
+        let (keying, patch) = (queue.next_keying(ready.front()?), queue.patch_for(ready.front()?));
+        let is_alike = |message: &&Message| queue.next_keying(message) == keying && queue.patch_for(message).is_none();
+        let alike = ready.iter().take(Manifest::MAX_MESSAGES).take_while(is_alike).map(payload);
+        let lens: Vec<usize> = patch.map(Patch::payload_len).into_iter().chain(alike).take_while(joins).collect();
         if !cx.links.is_ready_for(total, &theirs.report) {
             self.state = State::AwaitingLinks { since: cx.now, until: cx.now + cx.tuning.retry_pause };
             return None;
@@ -230,7 +231,9 @@ impl Planning {
         let is_wasteful = copies >= cx.tuning.wasteful_copies && is_slow && is_short && cx.links.is_settled()
             || is_too_large && (is_short || reports.iter().any(|report| report.is_partial));
         let since = if let State::AwaitingLinks { since, .. } = self.state { since } else { cx.now };
-        let worth = if is_too_large { Time::MAX } else { time_to_send(plan.share_bytes(), rate) };
+        // A rescue has waited for them already.
+        let longest = if keying > Some(0) { cx.tuning.rescue_pauses[1] } else { Time::MAX };
+        let worth = if is_too_large { Time::MAX } else { time_to_send(plan.share_bytes(), rate).min(longest) };
         let until = since + worth.min(cx.tuning.longest_wait_for_links());
         self.state = if is_wasteful { State::AwaitingLinks { since, until } } else { State::Ready };
         (!is_wasteful || cx.now >= until).then_some(plan)

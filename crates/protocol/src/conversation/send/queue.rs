@@ -6,12 +6,13 @@ mod impostors;
 use crate::Task;
 use crate::conversation::context::Context;
 use crate::conversation::context::Event;
+use crate::job::Patch;
 use crate::store::{Command, Load, Loaded, MAX_REJECTION, Message, Outgoing, Reason, StoredQueue, Verdict};
 use crate::wire::{Latest, QueueAck, QueueOffer};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time, Warning};
 use splitmesh_planted::{Bug, is_planted};
 use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// Ranges of positions in one load.
 const LOAD_RANGES: usize = 256;
@@ -19,6 +20,9 @@ const LOAD_RANGES: usize = 256;
 const KEYS_ERASED_AT_ONCE: usize = 4096;
 const ASK_STORE_AGAIN: Time = Time::from_secs(60);
 const ALL_IN_DOUBT: u64 = u64::MAX;
+
+/// By position.
+type Rescues = BTreeMap<u64, Option<Box<Patch>>>;
 
 pub(crate) struct Queue {
     pub id: QueueId,
@@ -42,8 +46,8 @@ pub(crate) struct Queue {
     pub reserved: usize,
     /// It has had to give messages back since its last launch, so reading ahead would only repeat that.
     pub was_unloaded: bool,
-    /// Their ledgers cannot finish them, so they are to be keyed afresh.
-    to_rescue: Option<Box<Ranges>>,
+    /// Their ledgers cannot finish them, so they are to be patched or keyed afresh.
+    to_rescue: Option<Box<Rescues>>,
     /// When this process last keyed any of it.
     pub keyed_at: Time,
     /// Nothing of it is loaded or launched before then.
@@ -235,13 +239,19 @@ impl Queue {
         self.next().is_some_and(|next| next >= self.rows.keyed_below || self.rows.unkeyed.contains(next))
     }
 
-    pub fn mark_for_rescue(&mut self, positions: &[u64]) {
-        let owed: Ranges = positions.iter().copied().filter(|position| self.owes(*position)).collect();
-        self.to_rescue.get_or_insert_default().insert_all(&owed);
+    pub fn mark_for_rescue(&mut self, position: u64, patch: Option<Box<Patch>>) {
+        if self.owes(position) {
+            self.to_rescue.get_or_insert_default().insert(position, patch);
+        }
     }
 
     fn is_to_rescue(&self, position: u64) -> bool {
-        self.to_rescue.as_ref().is_some_and(|it| it.contains(position))
+        self.to_rescue.as_ref().is_some_and(|it| it.contains_key(&position))
+    }
+
+    pub fn patch_for(&self, message: &Message) -> Option<&Patch> {
+        let has_key = !message.keying.as_ref()?.key.as_bytes().is_empty();
+        self.to_rescue.as_ref()?.get(&message.position)?.as_deref().filter(|_| has_key)
     }
 
     pub fn is_next_to_rescue(&self) -> bool {
@@ -251,7 +261,10 @@ impl Queue {
     /// If it needs a new key: the number of the rescue that this makes, or zero for its first.
     pub fn next_keying(&self, message: &Message) -> Option<u8> {
         let Some(keying) = &message.keying else { return Some(0) };
-        keying.rescue.checked_add(1).filter(|_| self.is_to_rescue(message.position) || keying.key.as_bytes().is_empty())
+        message
+            .rescues
+            .checked_add(1)
+            .filter(|_| self.is_to_rescue(message.position) || keying.key.as_bytes().is_empty())
     }
 
     pub fn erase_spare_keys(&mut self, cx: &mut Context) {
@@ -287,7 +300,7 @@ impl Queue {
         for position in positions {
             self.rows.keyed_below = self.rows.keyed_below.max(position + 1);
             self.rows.unkeyed.remove(*position..position + 1);
-            self.to_rescue.iter_mut().for_each(|it| it.remove(*position..position + 1));
+            self.to_rescue.iter_mut().for_each(|it| _ = it.remove(position));
         }
     }
 
@@ -436,7 +449,7 @@ impl Queue {
     fn stop_sending(&mut self, positions: &Ranges) {
         self.unloaded.remove_all(positions);
         self.damaged.remove_all(positions);
-        self.to_rescue.iter_mut().for_each(|it| it.remove_all(positions));
+        self.to_rescue.iter_mut().for_each(|it| it.retain(|position, _| !positions.contains(*position)));
         let is_hit = |(first, last): (&Message, &Message)| {
             positions.within(first.position..u64::MAX).next().is_some_and(|hit| hit.start <= last.position)
         };

@@ -31,6 +31,7 @@ impl Sender {
         self.land();
         self.delivered.add(cx.now, cx.tuning.pipeline_time, before - bytes(&self.transfers));
         self.hold_back(cx);
+        self.end_needless_patches(&ack);
 
         let listed = |transfer: &Transfer| ack.transfers.iter().find(|listed| listed.id == transfer.id);
         let mut has_gained = false;

@@ -1,7 +1,7 @@
-//! Finds the transfers that their ledgers cannot finish, and has their messages keyed afresh.
+//! Finds the transfers that their ledgers cannot finish, and has new sharings take their place.
 //!
-//! A rescue is the whole payload again, so it rests on nothing that the recipient holds. Once it is launched, it is a
-//! transfer like any other.
+//! A rescue is a patch of the shares that the recipient lacks, or else the whole payload under a new key. Once it is
+//! launched, it is a transfer like any other.
 
 use super::planning::find_ledger;
 use super::transfer::Transfer;
@@ -9,12 +9,14 @@ use super::{Path, Sender};
 use crate::Time;
 use crate::conversation::context::Context;
 use crate::conversation::routes::Routes;
+use crate::job::Patch;
 use crate::pacer::time_to_send;
+use crate::wire::{Ack, TransferAck};
 use splitmesh_sharing::{Envelope, payload_len};
 
 /// Why a transfer may need a rescue.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Plight {
+pub(crate) enum Plight {
     /// Too few of the shares that the recipient lacks have a lane. Jammers are too few to bring that about.
     LacksLanes,
     /// Its lanes seem open, and repairs gain nothing.
@@ -46,7 +48,7 @@ impl Sender {
         let links = Some(path.links.versions(cx.links));
         for transfer in self.transfers.iter_mut().filter(|it| it.judged_on != links) {
             transfer.judged_on = links;
-            let (plight, before) = (transfer.plight(&routes, cx.jammers()), transfer.stuck);
+            let (plight, before) = (transfer.plight(cx, &routes), transfer.stuck);
             if before.is_some_and(|it| it.plight == Plight::LacksLanes && plight != Some(it.plight)) {
                 transfer.on_lanes_back();
                 self.polling.end_backoff();
@@ -61,13 +63,14 @@ impl Sender {
         }
     }
 
-    /// A rescue throws away what has arrived, so lanes get as long to come back as that took to send. Each rescue of
+    /// A whole rescue throws away what has arrived, so lanes get as long to come back as that took to send. Each rescue of
     /// a message doubles the wait for the next, so that nobody can set off more than a few dozen in its life.
     fn rescue_at(&self, cx: &Context, path: &Path, transfer: &Transfer) -> Time {
         let Some(Stuck { plight, has_plan_since: Some(since) }) = transfer.stuck else { return Time::MAX };
         let [least, most] = cx.tuning.rescue_pauses;
-        let doubled = |pause: Time| pause.saturating_mul(2_u32.saturating_pow(transfer.manifest.rescue.into()));
+        let doubled = |pause: Time| pause.saturating_mul(2_u32.saturating_pow(transfer.rescues.into()));
         match plight {
+            Plight::LacksLanes if transfer.next_patch(cx.tuning).is_some() => since + doubled(least),
             Plight::LacksLanes => {
                 let spent = time_to_send(transfer.arrived_bytes(), self.assumed_kbit_s(cx));
                 since + doubled(spent.clamp(least, most))
@@ -82,11 +85,35 @@ impl Sender {
 
     fn give_way_to_rescue(&mut self, cx: &Context, at: usize) {
         let transfer = &self.transfers[at];
-        let (queue, positions) = (transfer.queue, transfer.positions.clone());
         if transfer.stuck.is_some_and(|it| it.plight == Plight::LosesShares) {
             self.planning.shun(cx, transfer.failed_slots(cx));
         }
-        self.outbox.get_mut(queue).into_iter().for_each(|queue| queue.mark_for_rescue(&positions));
+        let (id, patch) = (transfer.id, transfer.next_patch(cx.tuning));
+        if transfer.is_patch() {
+            // The transfer that it was to finish is taken up again, and gets the next rescue.
+            self.drop_transfers(|it| it.id == id);
+        } else {
+            self.replace_by_rescue(at, patch);
+        }
+    }
+
+    /// Ends the patches of transfers that the recipient has completed, or has dropped.
+    pub(super) fn end_needless_patches(&mut self, ack: &Ack) {
+        let base = |it: &Transfer| ack.transfers.iter().find(|listed| Some(listed.id) == it.manifest.patches);
+        while let Some(at) = self.transfers.iter().position(|it| it.is_patch() && base(it).is_none()) {
+            self.replace_by_rescue(at, None);
+        }
+        let is_complete = |patch: &Patch, base: &TransferAck| base.complete.count() >= patch.of.train.stripes();
+        self.drop_transfers(|it| {
+            it.patch.as_deref().is_some_and(|patch| base(it).is_some_and(|base| is_complete(patch, base)))
+        });
+    }
+
+    fn replace_by_rescue(&mut self, at: usize, mut patch: Option<Box<Patch>>) {
+        let (queue, positions) = (self.transfers[at].queue, self.transfers[at].positions.clone());
+        if let Some(queue) = self.outbox.get_mut(queue) {
+            positions.iter().for_each(|position| queue.mark_for_rescue(*position, patch.take()));
+        }
         // A message that was asked for again can be in two transfers, and has only one next rescue.
         self.drop_transfers(|it| {
             it.queue == queue && it.positions.iter().any(|at| positions.binary_search(at).is_ok())

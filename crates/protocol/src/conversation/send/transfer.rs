@@ -1,19 +1,22 @@
 //! A train on its way: from its checked ledger, through the disk, to its shares on their lanes.
 
+mod plight;
+
 use super::credit::Credit;
 use super::keyings::Keyings;
-use super::rescue::{Plight, Stuck};
+use super::planning::Plan;
+use super::rescue::Stuck;
 use super::wave::Wave;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::routes::Routes;
-use crate::job::{Stock, Work};
+use crate::job::{Patch, PatchSecrets, Stock, Work};
 use crate::links::backoff;
-use crate::store::{Command, Keying, Load, Message};
+use crate::store::{Command, Keying, Load, Message, PatchKeying};
 use crate::wire::{Bits, Manifest, OutgoingFrame, Progress, ShareHead, Token, TransferAck, TransferId, UnsealedShare};
 use crate::{MessageId, OfficeTuning, QueueId, Task, Time};
-use splitmesh_flow::{Checked, Lane, Permit, Slot, Unsynced};
-use splitmesh_sharing::{Key, Priority, Shares, TagKey};
-use std::collections::{BTreeMap, BTreeSet};
+use splitmesh_flow::{Checked, Permit, Slot, Unsynced};
+use splitmesh_sharing::{Key, Priority, Shares, TagKey, Train};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// How far its ledger has got. Only a permit lets a share leave.
@@ -39,8 +42,6 @@ enum Cache {
 
 /// After an eviction, sending the stripes again counts as gain. Past this many, a message that never fits is stalled.
 const FORGIVEN_SETBACKS: u8 = 3;
-/// So many repairs in a row that gain nothing have sent several times what jammers can stop.
-const TELLING_REPAIRS: u8 = 3;
 
 /// The last share that left.
 #[derive(Clone, Copy, Default)]
@@ -63,6 +64,10 @@ pub(super) struct Transfer {
     pub id: TransferId,
     pub queue: QueueId,
     pub positions: Vec<u64>,
+    /// How many its messages have had, with any patches of this transfer.
+    pub rescues: u8,
+    /// What it carries, if not whole messages. No later ack changes that.
+    pub patch: Option<Box<Patch>>,
     pub manifest: Manifest,
     encoded_manifest: Arc<[u8]>,
     stage: Stage,
@@ -101,6 +106,47 @@ impl Transfer {
         (messages, stock): (Vec<Message>, Stock),
         turn: Time,
     ) -> Self {
+        let (positions, rescues) = (messages.iter().map(|message| message.position).collect(), messages[0].rescues);
+        let is_new = messages[0].keying.is_none();
+        let cache = split(cx, &manifest, messages, stock);
+        Self {
+            rescues: rescues.max(manifest.rescue),
+            ..Self::new(queue, positions, manifest, (checked, is_new), cache, turn)
+        }
+    }
+
+    pub fn start_patch(
+        cx: &mut Context,
+        queue: QueueId,
+        (patch, Plan { train, checked }): (&Patch, Plan),
+        (message, keying): (&Message, &Keying),
+        turn: Time,
+    ) -> Self {
+        let cache = split_patch(cx, patch, &train, (message.content.clone(), keying.key.clone(), None));
+        let manifest = Manifest {
+            incarnation: queue.incarnation,
+            sharing: cx.incarnation(),
+            rescue: message.rescues.saturating_add(1),
+            patches: Some(patch.base()),
+            seqs: vec![message.seq],
+            train,
+            spends: None,
+            waiver: None,
+        };
+        Self {
+            patch: Some(patch.clone().into()),
+            ..Self::new(queue, vec![message.position], manifest, (checked, true), cache, turn)
+        }
+    }
+
+    fn new(
+        queue: QueueId,
+        positions: Vec<u64>,
+        manifest: Manifest,
+        (checked, is_new): (Checked, bool),
+        cache: Cache,
+        turn: Time,
+    ) -> Self {
         let (encoded_manifest, ledger) = (manifest.encode(), checked.ledger());
         let stocked_rows = manifest.spends.as_ref().map_or(0, |spend| spend.rows.count() as u16);
         let waves = (0..manifest.train.stripes())
@@ -109,16 +155,15 @@ impl Transfer {
                 Wave::new(ledger.n(), ledger.first_wave(), if is_whole { stocked_rows } else { 0 })
             })
             .collect();
-        let (positions, was_keyed_before) =
-            (messages.iter().map(|message| message.position).collect(), messages[0].keying.is_some());
-        let cache = split(cx, &manifest, messages, stock);
         Self {
             id: TransferId::of(&encoded_manifest),
             queue,
             positions,
+            rescues: manifest.rescue,
+            patch: None,
             manifest,
             encoded_manifest: encoded_manifest.into(),
-            stage: Stage::Checked(checked, !was_keyed_before),
+            stage: Stage::Checked(checked, is_new),
             cache,
             waves,
             credit: Credit::default(),
@@ -155,6 +200,10 @@ impl Transfer {
         self.stalled_since.is_some_and(|since| now >= since + tuning.stalled_after)
     }
 
+    pub fn is_patch(&self) -> bool {
+        self.patch.is_some()
+    }
+
     pub fn is_syncing(&self) -> bool {
         matches!(self.stage, Stage::Syncing(_))
     }
@@ -162,6 +211,10 @@ impl Transfer {
     /// All its shares.
     pub fn whole_bytes(&self) -> usize {
         usize::from(self.manifest.train.shape().n) * self.manifest.train.width()
+    }
+
+    pub fn bytes_to_split(&self) -> usize {
+        self.whole_bytes() + self.patch.as_deref().map_or(0, Patch::working_bytes)
     }
 
     pub fn payload_bytes(&self) -> usize {
@@ -176,7 +229,8 @@ impl Transfer {
     pub fn memory(&self) -> usize {
         match &self.cache {
             Cache::Some(shares) => shares.values().map(Vec::len).sum(),
-            _ => self.whole_bytes(),
+            Cache::Whole(_) => self.whole_bytes(),
+            Cache::Loading { .. } | Cache::Splitting { .. } => self.bytes_to_split(),
         }
     }
 
@@ -241,14 +295,25 @@ impl Transfer {
     /// Returns whether they are still the messages that it was made of.
     pub fn on_reloaded(&mut self, cx: &mut Context, messages: Vec<Message>) -> bool {
         // A rescue's key may have the same shape, and must never serve under this ledger.
-        let is_own =
-            |keying: &&Keying| (keying.sharing, keying.rescue) == (self.manifest.sharing, self.manifest.rescue);
+        let of = self.patch.as_ref().map_or(&self.manifest, |patch| &patch.of);
+        let is_own = |keying: &&Keying| {
+            (keying.sharing, keying.rescue) == (of.sharing, of.rescue) && !keying.key.as_bytes().is_empty()
+        };
         let shapes = messages.iter().map(|message| message.keying.as_ref().filter(is_own).map(|keying| &keying.shape));
-        let is_same = shapes.eq(self.manifest.train.shapes().iter().map(Some));
-        if is_same {
-            self.cache = split(cx, &self.manifest, messages, Vec::new());
+        if !shapes.eq(of.train.shapes().iter().map(Some)) {
+            return false;
         }
-        is_same
+        self.cache = match (&self.patch, &messages[..]) {
+            (None, _) => split(cx, &self.manifest, messages, Vec::new()),
+            (
+                Some(patch),
+                [Message { content, keying: Some(Keying { key, patch_key: own @ Some(_), .. }), rescues, .. }],
+            ) if *rescues == self.manifest.rescue => {
+                split_patch(cx, patch, &self.manifest.train, (content.clone(), key.clone(), own.clone()))
+            }
+            (Some(_), _) => return false,
+        };
+        true
     }
 
     /// Keeps only the next `keep` bytes of shares, if that frees most of what it holds.
@@ -267,10 +332,28 @@ impl Transfer {
     pub fn on_split(mut self, cx: &mut Context, (keys, shares): (Vec<Key>, Shares), stored: &mut Keyings) -> Self {
         self.cache = Cache::Whole(Arc::new(shares));
         let mut command = 0;
-        if let Stage::Checked(checked, true) = &self.stage {
+        if let Stage::Checked(checked, true) = &self.stage
+            && let Some(id) = self.message_ids(cx.lineage.office).next().filter(|_| self.is_patch())
+            && let [of_message, own] = &keys[..]
+        {
+            let Manifest { sharing, rescue, ref train, .. } = self.manifest;
+            let own_key_at = of_message.as_bytes().len() as u32;
+            let keys = Key::from_bytes([of_message.as_bytes(), own.as_bytes()].concat());
+            let patch = PatchKeying {
+                sharing,
+                rescue,
+                shape: *train.shape(),
+                ledger: checked.ledger().clone(),
+                keys,
+                own_key_at,
+            };
+            command = cx.apply(Command::KeyPatch(id, patch));
+            stored.on_keyed(command);
+        } else if let Stage::Checked(checked, true) = &self.stage {
             let (ledger, sharing) = (Arc::new(checked.ledger().clone()), self.manifest.sharing);
             let rescue = self.manifest.rescue;
-            let keying = |(key, &shape)| Keying { sharing, rescue, shape, ledger: ledger.clone(), key };
+            let keying =
+                |(key, &shape)| Keying { sharing, rescue, patch_key: None, shape, ledger: ledger.clone(), key };
             let keyings = keys.into_iter().zip(self.manifest.train.shapes()).map(keying);
             let keyings = self.message_ids(cx.lineage.office).zip(keyings).collect();
             command = cx.apply(Command::Key { keyings, exposure: ledger.exposure(cx.links.roster().rules()) });
@@ -407,43 +490,6 @@ impl Transfer {
         self.repairs_since_gain = self.repairs_since_gain.saturating_add(is_repaired.into());
         is_repaired
     }
-
-    pub fn has_met_trouble(&self) -> bool {
-        self.waves.iter().any(Wave::has_met_trouble)
-    }
-
-    pub fn plight(&self, routes: &Routes, jammers: usize) -> Option<Plight> {
-        let permit = self.permit().filter(|_| self.has_met_trouble() && !self.is_complete())?;
-        let (shape, mut any) = (self.manifest.train.shape(), fastrand::Rng::with_seed(0));
-        let has_lane: Vec<_> =
-            (0..shape.n).map(|index| routes.clear_share(permit, index, true, &mut any).is_some()).collect();
-        if self.waves.iter().any(|wave| wave.lacks_lanes(&has_lane, shape.needed(), jammers)) {
-            return Some(Plight::LacksLanes);
-        }
-        (self.repairs_since_gain >= TELLING_REPAIRS).then_some(Plight::LosesShares)
-    }
-
-    /// Repairs that had no lanes prove nothing, and the next is due.
-    pub fn on_lanes_back(&mut self) {
-        self.repairs_since_gain = 0;
-        self.last_sent.iter_mut().for_each(|last| last.ack_due = last.at);
-    }
-
-    /// The slots of the shares that the recipient lacks, and all those of an operator that has brought it none.
-    pub fn failed_slots(&self, cx: &Context) -> Vec<Slot> {
-        let lacking = self.waves.iter().find(|wave| !wave.is_complete());
-        let Some((permit, wave)) = self.permit().zip(lacking) else { return Vec::new() };
-        let slots = |has_arrived| {
-            let lanes = (0..)
-                .zip(permit.ledger().lanes())
-                .filter(move |(index, _)| wave.have().contains(*index) == has_arrived);
-            lanes.flat_map(|(_, lane)| Lane::slots(*lane))
-        };
-        let operators = |has_arrived| slots(has_arrived).map(|slot| slot.operator).collect::<BTreeSet<_>>();
-        let failed = &operators(false) - &operators(true);
-        let all = cx.links.fleet().ends().iter().map(|end| end.slot);
-        all.filter(|slot| wave.arrived() > 0 && failed.contains(&slot.operator)).chain(slots(false)).collect()
-    }
 }
 
 fn split(cx: &mut Context, manifest: &Manifest, messages: Vec<Message>, stock: Stock) -> Cache {
@@ -451,6 +497,10 @@ fn split(cx: &mut Context, manifest: &Manifest, messages: Vec<Message>, stock: S
         messages.into_iter().map(|message| (message.content, message.keying.map(|keying| keying.key))).collect();
     let of = Box::new((manifest.clone(), cx.author()));
     Cache::Splitting { ticket: cx.start_job(Work::Split(of, messages, stock)) }
+}
+
+fn split_patch(cx: &mut Context, patch: &Patch, train: &Train, secrets: PatchSecrets) -> Cache {
+    Cache::Splitting { ticket: cx.start_job(Work::SplitPatch(Box::new((patch.clone(), train.clone(), secrets)))) }
 }
 
 /// The shares that the recipient has of a stripe. `None` if they are enough.

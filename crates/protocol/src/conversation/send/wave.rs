@@ -86,15 +86,25 @@ impl Wave {
         self.has_lacked_a_lane || self.is_repair()
     }
 
-    /// Whether too few shares have arrived or still can. Those of a first wave may be on their way, whatever has become of
-    /// their lanes. A repair that jammers could stop gets one try.
-    pub fn lacks_lanes(&self, has_lane: &[bool], needed: usize, jammers: usize) -> bool {
+    /// Its first wave is still to be sent, or to be heard of.
+    pub fn is_first(&self) -> bool {
+        !self.is_complete && !self.is_repair()
+    }
+
+    /// How many shares have arrived or still can. Those of a first wave may be on their way, whatever has become of
+    /// their lanes.
+    pub fn prospects(&self, has_lane: &[bool]) -> usize {
         let is_on_its_way =
-            |index: u16| !self.is_repair() && (index < self.in_stock || self.tries[usize::from(index)] > 0);
+            |index: u16| self.is_first() && (index < self.in_stock || self.tries[usize::from(index)] > 0);
         let can_arrive =
             |(index, has_lane): &(u16, &bool)| **has_lane || self.have.contains(*index) || is_on_its_way(*index);
-        let spare = if self.repairs > 1 { jammers } else { 0 };
-        !self.is_complete && (0..).zip(has_lane).filter(can_arrive).count() < needed + spare
+        if self.is_complete { usize::MAX } else { (0..).zip(has_lane).filter(can_arrive).count() }
+    }
+
+    /// Just enough shares to complete it.
+    pub fn lacking(&self, needed: usize) -> impl Iterator<Item = u16> {
+        let count = if self.is_complete { 0 } else { needed.saturating_sub(self.have.count()) };
+        (0..self.tries.len() as u16).filter(|index| !self.have.contains(*index)).take(count)
     }
 
     pub fn have(&self) -> &Bits {

@@ -225,6 +225,7 @@ impl<'a> Draw<'a> {
         let seqs = (0..train.shapes().len() as u64).map(|at| first + at * step).collect();
         Manifest {
             rescue: 0,
+            patches: None,
             incarnation: self.incarnation(),
             sharing: self.incarnation(),
             seqs,

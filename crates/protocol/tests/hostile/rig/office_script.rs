@@ -7,7 +7,7 @@ use super::world::{FRIEND, STOLEN, VICTIM, World};
 use super::{SMALL_NETWORK, heap_of};
 use arbitrary::Unstructured;
 use splitmesh_protocol::store::{Command, Progress};
-use splitmesh_protocol::wire::{Ack, LinkReport, Offer, Serial, StockFrame, StockHeader, Token};
+use splitmesh_protocol::wire::{Ack, LinkReport, Manifest, Offer, Serial, StockFrame, StockHeader, Token};
 use splitmesh_protocol::{MessageId, OfficeConfig, Time};
 use splitmesh_roster::{Card, Epoch, LoneSpell, Update};
 use splitmesh_sharing::Shape;
@@ -119,12 +119,28 @@ impl Play<'_> {
         let (incarnation, seq) = (draw.incarnation(), draw.number());
         let (mut manifest, content) = (manifest(incarnation, seq, shape), content(seq, 100));
         manifest.waiver = match draw.below(8) {
+            4 => return self.send_patched(&manifest),
             5 | 6 => Some(world.thief.author.waive(&manifest)),
             7 => Some(world.thief.author.waive(&draw.manifest())),
             _ => None,
         };
         let signed = (draw.below(4) < 3).then(|| world.thief.sign(incarnation, seq, &content));
         world.thief.share(&manifest, signed, &content).iter().for_each(|body| world.inject(body));
+    }
+
+    /// It is a share short, and its patch has any stripes, indices and lengths.
+    fn send_patched(&mut self, base: &Manifest) {
+        let Self { world, draw, .. } = self;
+        world.thief.share(base, None, &content(0, 100))[1..].iter().for_each(|body| world.inject(body));
+        let mut patch = Vec::new();
+        for _ in 0..draw.below(4) {
+            let [stripe, index] = [(); 2].map(|()| draw.pick(&[0, 0, 1, 2, 3, u16::MAX]));
+            let len = base.train.columns(stripe.into()).len();
+            patch.extend(
+                [stripe, index].into_iter().flat_map(u16::to_le_bytes).chain(vec![7; draw.pick(&[len, len, 1])]),
+            );
+        }
+        world.thief.patch(base, patch).iter().for_each(|body| world.inject(body));
     }
 
     fn send_control(&mut self) {

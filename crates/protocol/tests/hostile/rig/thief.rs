@@ -30,6 +30,7 @@ pub struct Thief {
 pub fn manifest(incarnation: Incarnation, seq: u64, shape: Shape) -> Manifest {
     Manifest {
         rescue: 0,
+        patches: None,
         incarnation,
         sharing: incarnation,
         seqs: vec![seq],
@@ -149,6 +150,12 @@ impl Thief {
 
     pub fn carry(&self, incarnation: Incarnation, seq: u64, shape: Shape, content: &Content) -> Vec<Vec<u8>> {
         self.share(&manifest(incarnation, seq, shape), Some(self.sign(incarnation, seq, content)), content)
+    }
+
+    pub fn patch(&self, base: &Manifest, body: Vec<u8>) -> Vec<Vec<u8>> {
+        let plain = manifest(base.incarnation, base.seqs[0], Shape::new(3, 1, 2, 4096 + body.len()).unwrap());
+        let patches = Some(TransferId::of(&base.encode()));
+        self.share(&Manifest { rescue: 1, patches, ..plain }, None, &Content::of_bytes(body))
     }
 
     pub fn sign(&self, incarnation: Incarnation, seq: u64, content: &Content) -> Signed {

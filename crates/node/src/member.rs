@@ -15,6 +15,7 @@ mod gate;
 mod holding;
 mod limits;
 mod mending;
+mod old_history;
 mod outdated;
 mod parcels;
 mod proposal;

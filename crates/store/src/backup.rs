@@ -15,6 +15,7 @@ pub use unpacking::unpack;
 use crate::bodies::{self, Pins};
 use crate::cipher::{Cipher, DiskKey};
 use crate::database::{self, Database};
+use crate::error::unless_damaged;
 use crate::history::{Table, Watchers};
 use crate::placed::{Copies, Gathering, Peers, Sealer};
 use crate::recover::read_live_rows;
@@ -22,6 +23,7 @@ use crate::{Result, upgrade};
 use history::HistoryCopy;
 use salvage::Salvage;
 use splitmesh_placement::MemberId;
+use splitmesh_protocol::Ranges;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufReader, Read, Write};
@@ -78,19 +80,28 @@ impl Backups {
 
     /// A member gathers the content from all, and its backup is that of a member which holds everything.
     pub fn write(&self, out: impl Write) -> Result<()> {
-        self.write_with(out, self.reader(0)?.copies(), Loss::UnreadableHistory)
+        let reader = self.reader(0)?;
+        reader.db.fail_if_lacking(0..=u64::MAX)?;
+        self.write_with(out, reader.copies(), Loss::UnreadableHistory, Ranges::default())
     }
 
     /// For another member. It leaves the catalog as it is, and what that lists with its holders. It fails at a bad
     /// page, except in the history, of which the taker [may have its own](crate::Snapshot::mend_history_from).
+    /// It leaves out the old history, which the taker [fetches later](crate::Store::take_history).
     pub fn write_snapshot(&self, out: impl Write) -> Result<()> {
-        self.write_with(out, None, Loss::Blocks)
+        let db = Database::open(&self.dir, self.cipher.clone())?;
+        let left_out = unless_damaged(db.old_spans())?.map_or_else(|| db.lacking(), Ok)?;
+        self.write_with(out, None, Loss::Blocks, left_out)
     }
 
-    fn write_with(&self, out: impl Write, gather_from: Option<&Copies>, loss: Loss) -> Result<()> {
+    fn write_with(&self, out: impl Write, gather_from: Option<&Copies>, loss: Loss, left_out: Ranges) -> Result<()> {
         let db = Database::open(&self.dir, self.cipher.clone())?;
         let (mut stream, salvage) = (EntryWriter::new(out, database::FORMAT), &mut Salvage::new(loss, true));
-        let mut history = HistoryCopy { db: &db, watcher: self.watchers.watch(), stream: &mut stream, salvage };
+        if !left_out.is_empty() {
+            stream.add(&Entry::LeftOut(left_out.clone()));
+        }
+        let mut history =
+            HistoryCopy { db: &db, left_out, watcher: self.watchers.watch(), stream: &mut stream, salvage };
         history.send_ahead()?;
         // Pinned before the snapshot begins, so all that the snapshot names stays where it is.
         let _pins = gather_from.and(self.peers.as_ref()).map(|(_, peers)| peers.pin()).transpose()?;
@@ -150,7 +161,8 @@ impl Backups {
 pub(crate) fn write_rows(unchecked: &Database, out: impl Write, loss: Loss) -> Result<()> {
     let format = database::format(unchecked)?;
     let (mut stream, salvage) = (EntryWriter::new(out, format), &mut Salvage::new(loss, false));
-    HistoryCopy { db: unchecked, watcher: Watchers::default().watch(), stream: &mut stream, salvage }.send_ahead()?;
+    let (left_out, watcher) = (Ranges::default(), Watchers::default().watch());
+    HistoryCopy { db: unchecked, left_out, watcher, stream: &mut stream, salvage }.send_ahead()?;
     for (table, name) in upgrade::released_schema(format).unwrap_or(database::SCHEMA).tables.iter().enumerate() {
         // Format 3 lacks one.
         if Table::named(name).is_none() && unchecked.table_exists(None, *name)? {

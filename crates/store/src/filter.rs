@@ -24,4 +24,8 @@ impl Filter<'_> {
             && (self.with_parcels || !row.is_parcel() && !row.is_inner_piece())
             && self.channels.is_none_or(|channels| channels.contains(&row.channel))
     }
+
+    pub(crate) fn may_pass_settled(&self) -> bool {
+        !matches!(self.stage, Some(Stage::Pending | Stage::Overdue))
+    }
 }

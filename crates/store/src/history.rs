@@ -6,11 +6,14 @@
 mod bad_pages;
 mod block;
 mod changes;
+mod lacking;
+mod offer;
 mod pack;
 mod reindex;
 
 pub use block::{Block, Settled};
 pub use changes::{RowKey, Table, Watcher, Watchers};
+pub use offer::Offer;
 pub use pack::index_rows;
 pub use reindex::reindex;
 
@@ -24,6 +27,8 @@ use std::ops::RangeInclusive;
 
 /// More would pack little better, hold up commits for longer, and lose more to one flipped bit.
 pub const SPAN: u64 = 128;
+/// In the index, it leads to a lost block whose messages are not known.
+const ANY_RECIPIENT: i64 = 0;
 const WHAT: &str = "a block of settled messages";
 
 pub fn orders(span: u64) -> RangeInclusive<u64> {
@@ -55,6 +60,23 @@ pub fn by_order(db: &Database, order: u64) -> Result<Option<SentRow>> {
 pub fn by_id(db: &Database, id: MessageId) -> Result<Option<SentRow>> {
     let Some(span) = span_of(db, id)? else { return Ok(None) };
     Ok(indexed_rows(db, span)?.into_iter().find(|row| row.id == id))
+}
+
+impl Database {
+    pub fn index_without_ids(&self, lost_span: u64) -> Result<()> {
+        self.change("REPLACE INTO history_index VALUES (?, ?, 0)", (ANY_RECIPIENT, lost_span * SPAN)).map(drop)
+    }
+
+    /// For an id that has not been found.
+    pub fn fail_unless_all_ids_are_known(&self) -> Result<()> {
+        self.fail_if_lacking(0..=u64::MAX)?;
+        let sql = "SELECT 1 FROM sent WHERE conversation IS NULL UNION ALL
+                   SELECT 1 FROM history_index CROSS JOIN history ON span = ord / ? WHERE recipient = ? AND length(row) = 0";
+        match self.prepare_cached(sql)?.exists((SPAN, ANY_RECIPIENT))? {
+            true => Err(Error::lost("some sent messages are lost with their ids, and this may be one")),
+            false => Ok(()),
+        }
+    }
 }
 
 /// Of a span that an index has led to. Only a damaged block leaves its index behind when it expires.
@@ -98,7 +120,7 @@ pub fn list(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: u
 fn search(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usize) -> Result<Vec<SentRow>> {
     let is_wanted = |row: &SentRow| within.contains(&row.order) && filter.passes(row);
     let mut found = Vec::new();
-    if matches!(filter.stage, Some(Stage::Pending | Stage::Overdue)) {
+    if !filter.may_pass_settled() {
         return Ok(found);
     }
     let mut statement = db.prepare_cached(&spans_to_list(filter))?;

@@ -29,14 +29,14 @@ impl Reader {
         let spans = statement.query_map((span, BLOCKS), |row| row.get(0))?.collect::<rusqlite::Result<Vec<u64>>>()?;
         let mut damaged = Vec::new();
         for &span in &spans {
-            damaged.extend((!self.is_history_sound(span)?).then_some(span));
+            damaged.extend((!self.is_history_sound(span)? && !self.db.lacking()?.contains(span)).then_some(span));
         }
         Ok(spans.last().map(|last| (last.max(&span) + 1, damaged)))
     }
 
     /// A span that has yet to be packed, or has expired, is sound.
     pub fn is_history_sound(&self, span: u64) -> Result<bool> {
-        Ok(unless_damaged(history::rows(&self.db, span))?.is_some())
+        Ok(!self.db.lacking()?.contains(span) && unless_damaged(history::rows(&self.db, span))?.is_some())
     }
 
     /// That the index finds the next keys after an order, since one that it misses seems free. Gives the last, if any.

@@ -73,6 +73,7 @@ pub use documents::DocumentEdit;
 pub use error::{Error, Result};
 pub use files::staged_name;
 pub use filter::Filter;
+pub use history::Offer;
 pub use keys::{ResumableHasher, RetryKeyHasher, among, retry_key, with_name};
 pub use old_pieces::{OLD_PIECE_TYPE, OldFile, OldPiece};
 pub use pages::SUSPECT_MARK;

@@ -137,15 +137,24 @@ impl Commit<'_> {
     }
 
     fn forget_and_mark(&mut self, span: u64, hour: u32) -> Result<u64> {
+        self.mark_forgotten(hour)?;
+        self.forget(span, HOUR * hour)
+    }
+
+    pub(crate) fn mark_forgotten(&mut self, hour: u32) -> Result<()> {
         if forgotten_until(&self.store.db)? < Some(HOUR * hour) {
             self.take_expiry(Expiring::Gone, Time::MAX, Duration::ZERO)?;
             self.add_expiry(Expiring::Gone, hour, 0)?;
         }
-        self.forget(span, HOUR * hour)
+        Ok(())
     }
 
     /// Past the limit on size, the oldest go early. Those whose keys still count have no such expiry yet.
     fn expire_messages(&mut self, now: Time) -> Result<bool> {
+        // What it still lacks is older, and must go first.
+        if !self.store.db.lacking()?.is_empty() {
+            return Ok(false);
+        }
         let limits = self.store.limits;
         if let Some((hour, span)) = self.take_expiry(Expiring::Messages, now, limits.retention)? {
             return self.forget_and_mark(span, hour).map(|_| true);

@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub struct Reader {
-    dir: PathBuf,
+    pub(crate) dir: PathBuf,
     pub(crate) db: Database,
     pub(crate) bodies: BodyFile,
     history_limit: u64,
@@ -146,7 +146,7 @@ impl Reader {
             None => history::by_id(&self.db, id)?,
         };
         if row.is_none() {
-            super::repair::fail_if_ids_are_lost(&self.db)?;
+            self.db.fail_unless_all_ids_are_known()?;
         }
         Ok(row.filter(|row| !row.is_inner_piece()))
     }
@@ -161,8 +161,16 @@ impl Reader {
             (after, false) => after.map_or(0, |after| after + 1)..=end.unwrap_or(highest),
             (after, true) => end.unwrap_or(0)..=after.map_or(highest, |after| after.saturating_sub(1)),
         };
-        rows.extend(history::list(&self.db, filter, within, limit)?);
-        Ok(first_page(rows, |row| row.order, filter.newest_first, limit))
+        rows.extend(history::list(&self.db, filter, within.clone(), limit)?);
+        let page = first_page(rows, |row| row.order, filter.newest_first, limit);
+        if filter.may_pass_settled() {
+            self.db.fail_if_lacking(match page.last().filter(|_| page.len() == limit) {
+                Some(last) if filter.newest_first => last.order..=*within.end(),
+                Some(last) => *within.start()..=last.order,
+                None => within,
+            })?;
+        }
+        Ok(page)
     }
 
     fn list_unpacked(&self, filter: Filter, limit: usize) -> Result<Vec<SentRow>> {

@@ -22,6 +22,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 pub const FOLDER: &str = "rebuilt";
+/// A member's database from before its snapshot, until it has the old history again. Its own may be the last good copy.
+pub const FORMER: &str = "former";
 const REPLACED_DATABASE: &str = "store.db.replaced";
 
 pub struct NewStore {
@@ -100,6 +102,7 @@ pub fn resume(dir: &Path) -> Result<()> {
         refuse_if_both_may_be_in_use(dir)?;
         sync_folder(&new)?;
         sync_folder(dir)?;
+        set_former_aside(dir)?;
         shred(&replaced)?;
         shred(&dir.join(database::LOG_FILE))?;
         shred(&dir.join(commit_count::FILE))?;
@@ -119,6 +122,25 @@ pub fn resume(dir: &Path) -> Result<()> {
         sync_folder(dir)?;
     }
     Ok(abandon(dir)?)
+}
+
+/// Has the database kept when the copy that is being built replaces it, unless an earlier one still is.
+pub fn keep_former(dir: &Path) -> io::Result<()> {
+    database::open_private(&dir.join(FOLDER).join(FORMER)).map(drop)
+}
+
+fn set_former_aside(dir: &Path) -> io::Result<()> {
+    let former = dir.join(FORMER);
+    if dir.join(FOLDER).join(FORMER).try_exists()? && !former.join(database::FILE).try_exists()? {
+        splitmesh_durable::create_folder(&former)?;
+        for file in [database::LOG_FILE, database::FILE] {
+            if dir.join(file).try_exists()? {
+                replace(&former.join(file), &dir.join(file))?;
+            }
+            sync_folder(&former).and_then(|()| sync_folder(dir))?;
+        }
+    }
+    Ok(())
 }
 
 /// Versions 0.3 and 0.4 left an unencrypted store usable beside its finished copy, so it may have taken mail since.

@@ -42,7 +42,8 @@ impl Store {
         let plain = |db: &Database, used: RangeSet<u64>, _| {
             Ok(Role::Plain { incarnation, bodies: Bodies::open(dir, db.cipher.clone(), &used)?.into() })
         };
-        let opened = Self::recover(dir, key, db, limits, plain)?;
+        let mut opened = Self::recover(dir, key, db, limits, plain)?;
+        opened.0.give_up_lacking_history()?;
         group_log::erase(dir).map(|()| opened)
     }
 
@@ -60,7 +61,9 @@ impl Store {
             Ok(Role::Replica { member, placements: Default::default() })
         };
         // Its copies may be the last of some mail, and the catalog that comes with a snapshot lists them.
-        if rebuild::entries(dir)?.iter().all(|it| it.file_name() == bodies::FILE || it.file_name() == NewDatabase::FILE)
+        if rebuild::entries(dir)?
+            .iter()
+            .all(|it| [bodies::FILE, NewDatabase::FILE, rebuild::FORMER].iter().any(|name| it.file_name() == *name))
         {
             create_database(dir, owner, key)?;
         }
@@ -71,6 +74,7 @@ impl Store {
         store.totals.space = in_use.map(|blocks| blocks.end - blocks.start).sum();
         store.members = store.db.members()?.unwrap_or_default().1;
         store.db.commit_without_syncing()?;
+        store.erase_former_if_whole()?;
         Ok((store, survey))
     }
 

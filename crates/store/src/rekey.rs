@@ -108,7 +108,9 @@ fn copy_history(old: &Database, new: &NewStore) -> Result<()> {
     })?;
     // The others stay damaged, or an audit would pass without them.
     for_each(old, "SELECT span FROM history", [], |columns| {
-        new.db.change("INSERT OR IGNORE INTO history VALUES (?, 1, x'')", [columns.get::<_, i64>(0)?]).map(drop)
+        let span = columns.get(0)?;
+        let is_lost = new.db.change("INSERT OR IGNORE INTO history VALUES (?, 1, x'')", [span])? > 0;
+        if is_lost { new.db.index_without_ids(span) } else { Ok(()) }
     })?;
     keys::copy(old, &new.db)?;
     new.copy_plain_tables(old)

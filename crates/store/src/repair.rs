@@ -6,7 +6,7 @@
 mod burial;
 mod write_off;
 
-pub(crate) use burial::{bury_without_ids, fail_if_ids_are_lost};
+pub(crate) use burial::bury_without_ids;
 pub use write_off::WrittenOff;
 
 use crate::backup::{Loss, unpack, write_rows};

@@ -12,7 +12,7 @@ use splitmesh_protocol::store::{
     Carriage, Contact, Content, Cursor, Deadline, DecidedClaims, Header, Incoming, KeyReturn, Lease, LeaseKey,
     Numbering, Outgoing, Progress, Start, Stored, Upload, UploadId, Watermark,
 };
-use splitmesh_protocol::{Incarnation, MessageId, QueueId, ShardMap, Time};
+use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, ShardMap, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::{PARCELS, Piece, Priority, Shape};
 use std::borrow::{Borrow, BorrowMut};
@@ -387,6 +387,8 @@ pub enum Record {
     KeyReturn(KeyReturn),
     DecidedClaims(u16, DecidedClaims),
     Upload(UploadId, Upload),
+    /// The spans of old history that this member has yet to fetch.
+    Lacking(Ranges),
 }
 
 /// Where a member's store stands in its office's log.
@@ -416,6 +418,7 @@ pub enum RecordKey {
     KeyReturn,
     DecidedClaims(u16),
     Upload(UploadId),
+    Lacking,
 }
 
 impl Record {
@@ -428,6 +431,7 @@ impl Record {
             Self::Replication(_) => RecordKey::Replication,
             Self::Members(..) => RecordKey::Members,
             Self::Upload(id, _) => RecordKey::Upload(*id),
+            Self::Lacking(_) => RecordKey::Lacking,
             Self::KeyReturn(_) => RecordKey::KeyReturn,
             Self::Watermark(peer, _) => RecordKey::Watermark(*peer),
             Self::Lease(key, _) => RecordKey::Lease(key.clone()),
@@ -444,7 +448,8 @@ impl Record {
             Self::KeyReturn(key_return) => stored.key_return = Some(key_return),
             Self::Start(start) => stored.starts.push(start),
             Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,
-            Self::Replication(_) | Self::Members(..) | Self::Lease(..) | Self::DecidedClaims(..) => {}
+            Self::Replication(_) | Self::Members(..) | Self::Lease(..) | Self::DecidedClaims(..) | Self::Lacking(_) => {
+            }
         }
     }
 }

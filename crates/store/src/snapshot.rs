@@ -31,6 +31,9 @@ impl Snapshot {
         let receive = || {
             let (new, db, mut packing) = unpack(snapshot, &dir.join(rebuild::FOLDER))?;
             let db = Database::unlock(db, key)?;
+            if !packing.left_out.is_empty() {
+                db.add_lacking(std::mem::take(&mut packing.left_out))?;
+            }
             if packing.lacks_history {
                 history::reindex(&db)?;
             }
@@ -75,6 +78,9 @@ impl Snapshot {
         let accept = || {
             if len > 0 {
                 self.move_content_to(&own, len, old)?;
+            }
+            if !self.db.lacking()?.is_empty() {
+                rebuild::keep_former(&self.dir)?;
             }
             self.new.finish(self.db.into_connection())
         };

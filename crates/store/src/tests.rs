@@ -5,6 +5,7 @@ mod files;
 mod history;
 mod keeping;
 mod model;
+mod old_history;
 mod pages;
 mod parity;
 mod reading;

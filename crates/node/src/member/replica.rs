@@ -84,7 +84,7 @@ impl Replica for StoreReplica {
             (held.fewest_copies, held.last_holders) = (held.fewest_copies.min(1), held.needed.clone());
             held.fewest_zones = held.fewest_zones.min(1);
         }
-        Holdings {
+        let mut holdings = Holdings {
             view: members.view(),
             fewest_copies: held.fewest_copies,
             fewest_zones: held.fewest_zones,
@@ -93,7 +93,11 @@ impl Replica for StoreReplica {
             last_holders: held.last_holders,
             is_overloaded,
             full: members.ids().filter(|id| !members.takes_new_mail(*id)).collect(),
+        };
+        if let Some(holders) = &*self.shared.history_holders.lock() {
+            super::old_history::count_in(&mut holdings, members, holders);
         }
+        holdings
     }
 
     fn answer_transfer(&self, from: MemberId, request: Transfer) -> impl Future<Output = Transfer> + Send {

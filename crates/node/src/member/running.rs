@@ -149,6 +149,9 @@ impl Member {
         runtime.spawn(keep_seat(Folder::at(folder.path()), seat, group.status()));
         runtime.spawn(limits::run(transfers.clone()));
         runtime.spawn(checking::watch_live_rows(transfers.clone(), new_reader(&shared)?));
+        let history_reader = new_reader(&shared)?;
+        runtime.spawn(super::old_history::fetch(transfers.clone(), history_reader.clone(), to_store.clone()));
+        runtime.spawn(super::old_history::count_holders(transfers.clone(), history_reader));
         runtime.spawn(checking::watch_reads(transfers.clone()));
         runtime.spawn(checking::watch_pages_and_history(transfers, new_reader(&shared)?));
         let (timed, mut status) = (shared.clone(), group.status());

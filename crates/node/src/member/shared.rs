@@ -52,6 +52,8 @@ pub struct Shared {
     /// When a read from each other member last failed.
     pub failed_reads: Mutex<HashMap<MemberId, std::time::Instant>>,
     pub has_unadopted: AtomicBool,
+    /// Those that are known to have all of the old history, if there is any.
+    pub history_holders: Mutex<Option<Vec<Session>>>,
     /// Counts the entries that have brought new content.
     pub mail_entries: AtomicU64,
     pub nudges: SyncSender<Nudge>,
@@ -138,6 +140,7 @@ impl Shared {
             writing: Writing::new(member),
             placement: Mutex::new(Placement { members: store.members().clone(), census, is_in_view: false }),
             failed_reads: Mutex::default(),
+            history_holders: Mutex::default(),
             has_unadopted: AtomicBool::new(has_unadopted),
             mail_entries: AtomicU64::new(0),
             nudges,

@@ -35,6 +35,12 @@ pub enum Work {
     },
     /// A snapshot has been received.
     Reopen(oneshot::Sender<()>),
+    /// It is answered only if it is stored.
+    TakeHistory {
+        spans: std::ops::Range<u64>,
+        offer: splitmesh_store::Offer,
+        done: oneshot::Sender<()>,
+    },
     /// Asks what a new office needs.
     Describe(oneshot::Sender<Stored>),
     Attach(Audience),
@@ -114,6 +120,12 @@ impl StoreThread {
                     self.adopt_snapshot(survey, &readers)?;
                     syncing = start_syncing(&self)?;
                     let _ = done.send(());
+                }
+                Ok(Work::TakeHistory { spans, offer, done }) => {
+                    match self.unless_damaged(|it| it.store.take_history(spans, offer)) {
+                        Ok(taken) => drop(taken.map(|()| done.send(()))),
+                        Err(error) => tracing::warn!(%error, "cannot store the older history yet"),
+                    }
                 }
                 Ok(Work::Describe(reply)) => {
                     if let Some(stored) = self.unless_damaged(|it| it.persist(|it| it.store.stored_for_start()))? {

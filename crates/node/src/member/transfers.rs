@@ -36,6 +36,8 @@ enum Request {
     Lacks(Item),
     HasSoundHistory(u64),
     OutboxSettings,
+    History(Range<u64>),
+    HasAllHistory,
 }
 
 fn head(value: &impl Serialize) -> Bytes {
@@ -86,6 +88,14 @@ impl Transfers {
         let answers =
             join_all(others.into_iter().map(|member| self.ask(member, &Request::HasSoundHistory(span)))).await;
         answers.into_iter().flatten().any(|answer| !answer.is_empty())
+    }
+
+    pub async fn history_of(&self, member: MemberId, spans: Range<u64>) -> Option<store::Offer> {
+        postcard::from_bytes(&self.ask(member, &Request::History(spans)).await?).ok()
+    }
+
+    pub async fn has_all_history(&self, member: MemberId) -> bool {
+        self.ask(member, &Request::HasAllHistory).await.is_some_and(|answer| !answer.is_empty())
     }
 
     pub async fn settings_of(&self, member: MemberId) -> Option<OutboxSettings> {
@@ -151,6 +161,10 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
         }
         Ok(Request::Lacks(item)) => return yes_if(shared, move |reader| reader.lacks(&item)),
         Ok(Request::HasSoundHistory(span)) => return yes_if(shared, move |reader| reader.is_history_sound(span)),
+        Ok(Request::History(spans)) => {
+            return from_store(shared, move |reader| reader.offer_history(spans).map(|offer| head(&offer)));
+        }
+        Ok(Request::HasAllHistory) => return yes_if(shared, |reader| Ok(!reader.lacks_history()?)),
         Ok(Request::OutboxSettings) => {
             return ready(Transfer { head: Bytes::new(), content: head(&shared.own_settings) }).boxed();
         }
@@ -161,19 +175,25 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
     ready(Transfer::default()).boxed()
 }
 
-/// A store that cannot be read, or is being replaced, gives no yes.
 fn yes_if(
     shared: &Arc<Shared>,
     question: impl FnOnce(&Reader) -> store::Result<bool> + Send + 'static,
 ) -> BoxFuture<'static, Transfer> {
+    from_store(shared, |reader| Ok(Bytes::from_static(if question(reader)? { &[1] } else { &[] })))
+}
+
+/// A store that cannot be read, or is being replaced, gives no content.
+fn from_store(
+    shared: &Arc<Shared>,
+    question: impl FnOnce(&Reader) -> store::Result<Bytes> + Send + 'static,
+) -> BoxFuture<'static, Transfer> {
     let shared = shared.clone();
-    let is_so = tokio::task::spawn_blocking(move || {
+    let content = tokio::task::spawn_blocking(move || {
         let (session, backups) = (shared.own_session(), shared.backups.lock().clone());
-        let is_so = backups.reader(0).and_then(|reader| question(&reader)).unwrap_or(false);
-        is_so && session.is_some() && shared.own_session() == session
+        let content = backups.reader(0).and_then(|reader| question(&reader)).ok();
+        content.filter(|_| session.is_some() && shared.own_session() == session).unwrap_or_default()
     });
-    let content = |is_so| Bytes::from_static(if is_so { &[1] } else { &[] });
-    is_so.map(move |is_so| Transfer { head: Bytes::new(), content: content(is_so.unwrap_or(false)) }).boxed()
+    content.map(|content| Transfer { head: Bytes::new(), content: content.unwrap_or_default() }).boxed()
 }
 
 /// What cannot be read stays zeros, which the asker finds to be damage.

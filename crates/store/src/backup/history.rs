@@ -12,6 +12,7 @@ use crate::history::{RowKey, SPAN, Table, Watcher};
 use crate::prune::Expiring;
 use crate::{Result, upgrade};
 use rusqlite::{Row, params_from_iter};
+use splitmesh_protocol::Ranges;
 use std::io::Write;
 
 const BATCH_BYTES: usize = if cfg!(test) { 8 << 10 } else { 1 << 20 };
@@ -19,6 +20,8 @@ const READ_TRIES: u32 = 3;
 
 pub struct HistoryCopy<'a, W> {
     pub db: &'a Database,
+    /// Spans.
+    pub left_out: Ranges,
     pub watcher: Watcher,
     pub stream: &'a mut EntryWriter<W>,
     pub salvage: &'a mut Salvage,
@@ -97,6 +100,7 @@ impl<W: Write> HistoryCopy<'_, W> {
         // SQLite fixes what a transaction sees at its first read.
         let begin = || Ok(self.db.execute_batch("BEGIN")?).and_then(|()| database::format(self.db).map(drop));
         let mut changed = self.watcher.take(begin)?;
+        changed.retain(|key| self.last_left_out(*key).is_none());
         changed.sort_unstable();
         changed.dedup();
         for keys in changed.chunk_by(|one, next| one.table == next.table) {
@@ -124,6 +128,12 @@ impl<W: Write> HistoryCopy<'_, W> {
         let mut select = db.prepare_cached(&format!("SELECT * {} ORDER BY {order}", table.where_key(operator)))?;
         let mut rows = select.query(params_from_iter(from.columns()))?;
         while let Some(row) = rows.next()? {
+            let key = RowKey::new(table, &[0, 1, 2].map(|at| row.get(at).unwrap_or(0))[..table.primary_key().len()]);
+            if let Some(last) = self.last_left_out(key) {
+                self.close_gap(progress, key.columns()[0])?;
+                progress.reached = progress.reached.max(last);
+                return Ok(true);
+            }
             if table.is_derived() {
                 self.add_derived_row(row, progress)?;
             } else {
@@ -134,6 +144,23 @@ impl<W: Write> HistoryCopy<'_, W> {
             }
         }
         Ok(false)
+    }
+
+    /// If the row is left out, the last key of those in a row that are.
+    fn last_left_out(&self, key: RowKey) -> Option<RowKey> {
+        let last_from = |span: i64| {
+            let spans = self.left_out.within(span as u64..u64::MAX).next()?;
+            (spans.start == span as u64).then(|| spans.end as i64 - 1)
+        };
+        let columns = match (key.table, key.columns()) {
+            (Table::Blocks, &[span]) => [last_from(span)?, 0, 0],
+            (Table::Index, &[recipient, order]) => {
+                [recipient, (last_from(order / SPAN as i64)? + 1) * SPAN as i64 - 1, 0]
+            }
+            (Table::Expiries, &[what, hour, span]) if what != Expiring::Gone as i64 => [what, hour, last_from(span)?],
+            _ => return None,
+        };
+        Some(RowKey::new(key.table, &columns))
     }
 
     fn add_derived_row(&mut self, row: &Row, progress: &mut Progress) -> Result<()> {

@@ -32,6 +32,8 @@ pub enum Entry<'a> {
     Deleted { table: usize, key: Vec<i64> },
     /// Only if it lacks anything.
     Lacks(Lacks),
+    /// The spans of old history that a snapshot's taker must fetch.
+    LeftOut(splitmesh_protocol::Ranges),
 }
 
 /// What a backup's maker found damaged, or could not read.

@@ -7,6 +7,7 @@ use crate::history::Table;
 use crate::{Error, Result, upgrade};
 use rusqlite::{Connection, ToSql, params_from_iter};
 use splitmesh_placement::{BLOCK, Location, Table as _};
+use splitmesh_protocol::Ranges;
 use std::collections::BTreeMap;
 use std::io::{BufReader, Read};
 use std::ops::Range;
@@ -21,6 +22,7 @@ pub struct Packing {
     end: u64,
     /// Its maker passed over a bad page.
     pub lacks_history: bool,
+    pub left_out: Ranges,
 }
 
 impl Packing {
@@ -87,6 +89,10 @@ pub fn unpack(backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connection,
         Entry::Content { offset, bytes } => Ok(bodies.write_all_at(bytes, packing.add(offset, bytes.len() as u64))?),
         Entry::Lacks(lacks) => {
             packing.lacks_history = lacks.history > 0;
+            Ok(())
+        }
+        Entry::LeftOut(spans) => {
+            packing.left_out = spans;
             Ok(())
         }
         Entry::End(_) => Ok(bodies.sync_all()?),

@@ -20,7 +20,8 @@ pub fn reindex(db: &Database) -> Result<()> {
     // What was in a lost block reads as lost only while the index leads there.
     let lost = "SELECT span FROM history WHERE length(row) = 0";
     db.execute(&format!("DELETE FROM history_index WHERE ord / {SPAN} NOT IN ({lost})"), [])?;
-    db.execute(&format!("DELETE FROM runs WHERE NOT EXISTS ({lost})"), [])?;
+    let is_whole = db.lacking()?.is_empty();
+    db.execute(&format!("DELETE FROM runs WHERE ? AND NOT EXISTS ({lost})"), [is_whole])?;
     for span in spans {
         let rows = unless_damaged(rows(db, span))?.unwrap_or_default();
         index_rows(&rows).into_iter().try_for_each(|(to, order, seq)| db.index_block(to, order, seq))?;
@@ -44,7 +45,7 @@ pub fn reindex(db: &Database) -> Result<()> {
     );
     db.execute(&sql, (Expiring::Keys as u8, hour_of(now), Expiring::Gone as u8))?;
     // Without the mark of what has been forgotten, an audit of that time would pass.
-    if known < totals.header.accepted && forgotten_until(db)?.is_none() {
+    if is_whole && known < totals.header.accepted && forgotten_until(db)?.is_none() {
         let sql = "INSERT INTO expiries SELECT ?, coalesce(min(hour), ?), 0 FROM expiries";
         db.execute(sql, (Expiring::Gone as u8, hour_of(now)))?;
     }

@@ -1,13 +1,13 @@
 //! Leaves a tombstone for each row of `sent` that a copy lacks, so that the message reads as lost until it expires, and
 //! never as unknown. The totals say how many rows there were, and the old index by id says which.
 
+use crate::Result;
 use crate::database::{Database, for_each};
 use crate::error::unless_damaged;
 use crate::history::{self, SPAN};
 use crate::keys::hour_of;
 use crate::prune::Expiring;
 use crate::rows::Totals;
-use crate::{Error, Result};
 use std::collections::BTreeSet;
 
 /// Says how many it has left.
@@ -47,14 +47,6 @@ pub fn bury_without_ids(copy: &Database, totals: &mut Totals) -> Result<()> {
     // An earlier format kept no count, so only its index has told.
     totals.packed = accepted.saturating_sub(rows(copy)?);
     Ok(())
-}
-
-/// For an id that has no row.
-pub fn fail_if_ids_are_lost(db: &Database) -> Result<()> {
-    match db.prepare_cached("SELECT 1 FROM sent WHERE conversation IS NULL")?.exists([])? {
-        true => Err(Error::lost("some sent messages are lost with their ids, and this may be one")),
-        false => Ok(()),
-    }
 }
 
 fn rows(db: &Database) -> Result<u64> {

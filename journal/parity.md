@@ -24,6 +24,8 @@ The sharing's Reed-Solomon code has too few points for 14 million pages. So the 
 **It is all or nothing.** A parity can be behind, if another program has copied the log in. It would then give back an old page with a good checksum. A CRC is linear, so even a sum of the wrong pages can pass.
 So it keeps a sum of hashes of every page's number and checksum, and writes nothing unless that comes to zero.
 
+**Erasing.** It is worked out from `store.db` alone, which has no bodies or keys. The first version kept the sums of the checkpoint before too, which could give back a page as it had been. Those are now zeroed once the new ones are synced.
+
 ## What it costs
 
 `cargo test -p splitmesh-store --lib cost_of_parity -- --ignored --nocapture`, in a development build, on a machine that others kept busy. Medians of five rounds, with and without in turn. A checkpoint follows every ninth commit, after its answers.

@@ -127,7 +127,8 @@ impl Parity {
             database::sync_folder(&self.dir)?;
         }
         (self.slot.turn, self.is_saved) = (last + 1, true);
-        Ok(())
+        // The other could give back a page as it was before something was erased from it.
+        file.write_all_at(&vec![0; SLOT_BYTES], (last + 1) % 2 * SLOT_BYTES as u64)
     }
 }
 

@@ -154,10 +154,24 @@ fn a_power_cut_that_tears_the_parity_leaves_the_one_before() {
         store.cover_with_parity();
         let cut = killed.damaged(zero([1]));
         let [mut torn, written] = [&cut, &dir].map(|dir| fs::read(dir.path().join(crate::parity::FILE)).unwrap());
-        let first = torn.iter().zip(&written).position(|(was, is)| was != is).unwrap();
+        let first = torn.iter().zip(&written).position(|(was, is)| was != is && *is != 0).unwrap();
         torn[first..first + 512].fill(0);
         fs::write(cut.path().join(crate::parity::FILE), torn).unwrap();
         killed.assert_whole(&cut, seq);
+    }
+}
+
+#[test]
+fn it_keeps_no_sums_of_pages_as_they_were() {
+    let (dir, mut store, _) = filled(40);
+    for seq in 0..3 {
+        collect(&mut store, &[incoming(seq)]);
+        store.checkpoint().unwrap();
+        let file = fs::read(dir.path().join(crate::parity::FILE)).unwrap();
+        assert_eq!(file.chunks(file.len() / 2).filter(|slot| slot.iter().any(|&byte| byte != 0)).count(), 1);
+        // The one that is left has exactly the pages as they are, or it would mend none.
+        let killed = Killed::now(&dir, &store);
+        killed.assert_whole(&killed.damaged(zero([1])), seq);
     }
 }
 

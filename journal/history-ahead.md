@@ -39,4 +39,4 @@ The store's test shows instead that a copy holds changes made after it began, an
 
 ## What is left
 
-The member serves only once the copy has ended. Meanwhile an office of three bears no further loss.
+The member served only once the copy had ended. It now [fetches all but the last day's afterwards](history-later.md).

@@ -1,5 +1,6 @@
 //! SQLite takes a cut or damaged log for a crash, and silently drops the commits from there on. The file `commits` is
 //! synced after each commit and before anyone hears of it, so a database that is behind it has lost something confirmed.
+//! A member's counts only the commits that have been synced.
 
 use crate::cipher::{TAG_LEN, checksummed, unchecksummed};
 use crate::{Error, Result, database};

@@ -1,5 +1,6 @@
 //! Syncs a member's database beside its commits, which do not wait for the disk.
 
+use crate::commit_count::CommitCount;
 use crate::database::{self, Database};
 use crate::{Result, Store};
 use std::fs::File;
@@ -8,20 +9,27 @@ use std::io;
 pub struct Syncer {
     db: Database,
     log: File,
+    count: CommitCount,
 }
 
 impl Store {
     pub fn syncer(&self) -> Result<Syncer> {
         let db = Database::open(&self.dir, self.db.cipher.clone())?;
         let log = database::open_private(&self.dir.join(database::LOG_FILE))?;
-        Ok(Syncer { db, log })
+        Ok(Syncer { db, log, count: CommitCount::open(&self.dir, self.totals.commits)? })
     }
 }
 
 impl Syncer {
     /// If it succeeds, every commit from before the call is durable.
-    pub fn sync(&self) -> io::Result<()> {
-        self.log.sync_data()
+    ///
+    /// It counts those. A start would otherwise take a bad frame among them for a power cut, and lay the frames before it over
+    /// the newer pages that a checkpoint has copied.
+    pub fn sync(&mut self) -> io::Result<()> {
+        let totals = self.db.totals();
+        self.log.sync_data()?;
+        totals.into_iter().for_each(|totals| self.count.note(totals.commits));
+        Ok(())
     }
 
     /// Copies the database's log into it, so that the commit which has to empty that log finds little left to copy.

@@ -17,12 +17,12 @@ pub struct Syncing(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
 
 impl Syncing {
     /// A sync that fails ends the member: Linux then takes the pages for written, and only a start writes them again.
-    pub fn start(syncer: Syncer, shared: Arc<Shared>, store_thread: mpsc::Sender<Work>) -> io::Result<Self> {
+    pub fn start(mut syncer: Syncer, shared: Arc<Shared>, store_thread: mpsc::Sender<Work>) -> io::Result<Self> {
         let (stop, stopped) = mpsc::channel();
         let run = move || {
             loop {
                 let is_last = stopped.recv_timeout(SYNC_EVERY) != Err(RecvTimeoutError::Timeout);
-                match sync(&syncer, &shared) {
+                match sync(&mut syncer, &shared) {
                     Err(_) if is_planted(Bug::FailedSyncIgnored) && !is_last => {
                         let checkpoints = &mut *shared.checkpoints.lock();
                         checkpoints.durable.clone_from(&checkpoints.applied);
@@ -37,7 +37,7 @@ impl Syncing {
     }
 }
 
-fn sync(syncer: &Syncer, shared: &Shared) -> Result<()> {
+fn sync(syncer: &mut Syncer, shared: &Shared) -> Result<()> {
     let applied = shared.checkpoints.lock().applied.clone();
     if applied != shared.checkpoints.lock().durable || shared.holding.awaits_sync() {
         shared.holding.around_sync(|| syncer.sync())?;

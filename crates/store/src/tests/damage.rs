@@ -337,6 +337,35 @@ fn a_cut_log_is_refused_whichever_block_of_the_count_is_torn_too() {
 }
 
 #[test]
+fn a_bad_frame_in_a_members_log_is_damage_if_it_was_synced_and_else_a_power_cut() {
+    let open = |dir: &TempDir| Store::open_replica(dir.path(), OWNER, &KEY, 1, LIMITS).map(|(store, _)| store);
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = open(&dir).unwrap();
+    let commit = |store: &mut Store, name: &str| {
+        let (start, mut commit) =
+            (dir.path().join(database::LOG_FILE).metadata().unwrap().len(), store.begin().unwrap());
+        commit.edit_notes(&[(name.into(), Some(vec![1]))]).unwrap();
+        commit.finish().map(|_| start as usize).unwrap()
+    };
+    let [_, synced] = ["first", "second"].map(|name| commit(&mut store, name));
+    store.syncer().unwrap().sync().unwrap();
+    let unsynced = commit(&mut store, "third");
+    let with_bad_frame = |start: usize| {
+        let copy = tempfile::tempdir().unwrap();
+        for file in [database::FILE, database::LOG_FILE, commit_count::FILE] {
+            let mut bytes = fs::read(dir.path().join(file)).unwrap();
+            if file == database::LOG_FILE {
+                bytes[start + 100] ^= 1;
+            }
+            fs::write(copy.path().join(file), bytes).unwrap();
+        }
+        open(&copy).map(|store| store.totals.documents)
+    };
+    assert!(matches!(with_bad_frame(synced), Err(Error::Damaged(_))));
+    assert_eq!(with_bad_frame(unsynced).unwrap(), 2);
+}
+
+#[test]
 fn a_store_that_goes_on_without_its_count_knows_itself_for_old() {
     let (dir, store, _) = filled(10);
     drop(store);

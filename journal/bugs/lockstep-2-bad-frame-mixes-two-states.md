@@ -1,6 +1,6 @@
 # A bad frame in a member's `store.db-wal` mixes two states of its database
 
-**Found by.** [Lockstep](../lockstep.md), in one seed of about 400.
+**Found by.** [Lockstep](../lockstep.md), in one seed of about 300.
 
 **How it showed.** A bit flipped in the log of a member's database, and the member restarted. It repaired an index, started, refused repeats with "the message of an idempotency key is missing",
 and was outvoted. Every page had a good checksum. Had only a row of history been wrong, no digest would have shown it.

@@ -4,6 +4,7 @@ mod checker;
 mod clients;
 mod faults;
 mod http;
+mod images;
 mod network;
 mod node;
 

@@ -13,10 +13,10 @@ use std::time::Duration;
 /// They neither wait nor reach the network, and Linux gives each the same answer in every run, or one that decides nothing.
 #[rustfmt::skip]
 pub const UNWATCHED: &[c_long] = &[
-    SYS_pread64, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_brk, SYS_mlock, SYS_munlock,
-    SYS_open, SYS_openat, SYS_lseek, SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_access, SYS_faccessat,
+    SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_brk, SYS_mlock, SYS_munlock,
+    SYS_open, SYS_lseek, SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_access, SYS_faccessat,
     SYS_faccessat2, SYS_getdents64, SYS_getcwd, SYS_readlink, SYS_readlinkat, SYS_mkdir, SYS_mkdirat, SYS_rmdir, SYS_rename,
-    SYS_renameat, SYS_renameat2, SYS_link, SYS_linkat, SYS_unlink, SYS_unlinkat, SYS_chmod, SYS_fchmod, SYS_fchmodat,
+    SYS_renameat, SYS_renameat2, SYS_link, SYS_linkat, SYS_unlinkat, SYS_chmod, SYS_fchmod, SYS_fchmodat,
     SYS_fchown, SYS_fchownat, SYS_umask, SYS_utimensat, SYS_flock, SYS_fallocate, SYS_sync_file_range, SYS_dup2,
     SYS_ioctl, SYS_setsockopt, SYS_clone, SYS_clone3, SYS_rseq, SYS_set_robust_list, SYS_set_tid_address, SYS_arch_prctl,
     SYS_prctl, SYS_prlimit64, SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sigaltstack, SYS_tgkill,
@@ -124,6 +124,10 @@ impl Caller<'_> {
             (SYS_fsync | SYS_fdatasync, None) => self.sync(first),
             (SYS_ftruncate, None) => self.truncate(first, second),
             (SYS_fadvise64, None) => self.advise(first, fourth as i32),
+            (SYS_pread64, None) => self.read_file(first),
+            (SYS_openat, _) => self.with_own_memory(1),
+            (SYS_unlink, _) => self.with_own_memory(0),
+            (SYS_statfs, _) if self.name_in_memory(first).is_some() => Outcome::LeftToLinux,
             (SYS_statfs | SYS_fstatfs, _) => self.describe_disk(second),
             // The caller then reads and writes.
             (SYS_copy_file_range | SYS_sendfile | SYS_splice, _) => fails(ENOSYS),

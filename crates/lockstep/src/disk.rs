@@ -15,10 +15,18 @@ pub struct DiskFaults {
     pub longest_sync: Duration,
     /// As on Linux, a sync that fails takes its blocks for written. They can be read until the cache is lost.
     pub failed_syncs_percent: u32,
-    /// Only the syncs of files whose paths have this in them fail.
+    pub failed_reads_percent: u32,
+    pub failed_writes_percent: u32,
+    /// Those three strike only the files whose paths have this in them.
     pub failing_files: &'static str,
     /// No file can grow.
     pub is_full: bool,
+}
+
+impl DiskFaults {
+    pub(crate) fn strikes(&self, percent: u32, path: &str, rng: &mut Rng) -> bool {
+        rng.u32(..100) < percent && fs::read_link(path).expect(SOUND).to_string_lossy().contains(self.failing_files)
+    }
 }
 
 #[derive(Default)]
@@ -91,8 +99,7 @@ impl Disk {
     }
 
     pub fn sync(&mut self, path: &str, rng: &mut Rng) -> Result<(), i32> {
-        let fails = rng.u32(..100) < self.faults.failed_syncs_percent
-            && fs::read_link(path).expect(SOUND).to_string_lossy().contains(self.faults.failing_files);
+        let fails = self.faults.strikes(self.faults.failed_syncs_percent, path, rng);
         if let Some(unsynced) = self.find(path) {
             unsynced.blocks.values_mut().for_each(|block| block.is_dropped |= fails && rng.u8(..4) > 0);
             unsynced.blocks.retain(|_, block| block.is_dropped);

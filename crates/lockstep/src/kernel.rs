@@ -9,8 +9,10 @@ use fastrand::Rng;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash};
 use std::io;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
+use tempfile::TempDir;
 
 /// What every clock of every program shows when a run begins.
 pub const EPOCH: Duration = Duration::from_secs(2_000_000_000);
@@ -94,13 +96,14 @@ pub struct Kernel {
     pub calls: u64,
     /// Of every call so far, with its thread and time.
     pub trace: DefaultHasher,
+    shared_memories: TempDir,
     ready: Vec<ThreadId>,
     agenda: BTreeMap<Appointment, Event>,
     count: u64,
 }
 
 impl Kernel {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, shared_memories: TempDir) -> Self {
         Self {
             now: Duration::ZERO,
             rng: Rng::with_seed(seed),
@@ -114,6 +117,7 @@ impl Kernel {
             log: Vec::new(),
             calls: 0,
             trace: DefaultHasher::new(),
+            shared_memories,
             ready: Vec::new(),
             agenda: BTreeMap::new(),
             count: 0,
@@ -131,6 +135,11 @@ impl Kernel {
 
     pub fn thread(&mut self, id: ThreadId) -> &mut Thread {
         self.threads.get_mut(&id).expect("it has not ended")
+    }
+
+    pub fn shared_memory(&self, machine: Machine) -> PathBuf {
+        let folder = self.shared_memories.path().join(machine.to_string());
+        std::fs::create_dir_all(&folder).map(|()| folder).expect("there is memory")
     }
 
     pub fn up_to(&mut self, longest: Duration) -> Duration {

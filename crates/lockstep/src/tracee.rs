@@ -42,6 +42,11 @@ impl Call {
         self.0.orig_rax as c_long
     }
 
+    /// Where a few thousand bytes may be put for the call to read.
+    pub fn free_stack(&self) -> u64 {
+        self.0.rsp - 4096
+    }
+
     pub fn args(&self) -> [u64; 6] {
         [self.0.rdi, self.0.rsi, self.0.rdx, self.0.r10, self.0.r8, self.0.r9]
     }
@@ -84,7 +89,7 @@ impl Tracee {
     /// Has the new program make the call, since a filter from before the exec would have failed that.
     fn install(self, filter: &[sock_filter]) -> io::Result<()> {
         let (memory, start) = (Memory::open(self), self.call());
-        let (steps_at, program_at) = (start.0.rsp - 4096, start.0.rsp - 4096 - 16);
+        let (steps_at, program_at) = (start.free_stack() + 16, start.free_stack());
         let encode = |it: &sock_filter| [&it.code.to_le_bytes()[..], &[it.jt, it.jf], &it.k.to_le_bytes()].concat();
         memory.write(steps_at, &filter.iter().flat_map(encode).collect::<Vec<_>>());
         memory.write_words(program_at, &[filter.len() as u64, steps_at]);
@@ -256,6 +261,13 @@ impl Memory {
 
     pub fn write(&self, address: u64, bytes: &[u8]) {
         self.file.write_all_at(bytes, address).expect("the program passes good pointers");
+    }
+
+    /// Up to 256 bytes of a C string.
+    pub fn read_text(&self, address: u64) -> Vec<u8> {
+        let mut bytes = [0; 256];
+        self.file.read_at(&mut bytes, address).expect("the program passes good pointers");
+        bytes.into_iter().take_while(|byte| *byte != 0).collect()
     }
 
     pub fn read_u32(&self, address: u64) -> u32 {

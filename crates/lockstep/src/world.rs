@@ -32,7 +32,10 @@ impl World {
         let (cores, mut one) = (sched_getaffinity(None)?, CpuSet::new());
         one.set(sched_getcpu());
         sched_setaffinity(None, &one)?;
-        let world = Self { kernel: Rc::new(Kernel::new(seed).into()), new_tasks: Rc::default() };
+        let world = Self {
+            kernel: Rc::new(Kernel::new(seed, tempfile::TempDir::with_prefix_in("lockstep-", "/dev/shm")?).into()),
+            new_tasks: Rc::default(),
+        };
         let (mut main, mut tasks) = (pin!(main(world.clone())), Vec::<Task>::new());
         let mut context = Context::from_waker(Waker::noop());
         loop {
@@ -116,6 +119,7 @@ impl World {
         let processes = self.kernel().running_on(machine);
         processes.into_iter().for_each(|process| self.kill(process));
         let kernel = &mut *self.kernel();
+        std::fs::remove_dir_all(kernel.shared_memory(machine)).expect("it is ours");
         kernel.disks.entry(machine).or_default().lose_power(&mut kernel.rng);
     }
 

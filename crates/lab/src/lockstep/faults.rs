@@ -1,20 +1,22 @@
 //! Draws faults, and undoes them. They overlap, and never cost more disks than the office tolerates.
 
-use super::network::{FIELD, Network, Office};
+use super::images::{Image, read_image, write_image};
+use super::network::{FIELD, Network, Office, RELAYS};
 use clap::ValueEnum;
 use futures_util::future::join_all;
+use splitmesh_group::MemberId;
 use splitmesh_lockstep::{DiskFaults, Machine};
 use splitmesh_planted::FAULTY_MEMORY;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::rc::Rc;
 use std::time::Duration;
 
 const PAGE: usize = 4096;
+const FAILING_FILES: [&str; 3] = ["/data", "/store.db", "/bodies"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
@@ -31,7 +33,11 @@ pub enum Fault {
     Isolate,
     /// Cut some paths between members, each in one direction
     CutPaths,
+    /// Cut either office off from the relays, for long enough that its mail goes to its mailbox
+    Offline,
     SlowDisk,
+    /// Fail some of a member's reads or writes
+    DiskErrors,
     FullDisk,
     /// Fail a member's syncs, and perhaps cut its power after that
     FailSyncs,
@@ -39,6 +45,10 @@ pub enum Fault {
     FailAllSyncs,
     EmptyDisk,
     OldDisk,
+    /// Scrap a member, and have a new one replace it
+    Replace,
+    /// Remove a member that runs, and then add a new one
+    Rejoin,
     /// Put back an old disk at the one follower that has the latest entries, and then cut the leader off
     Ambush,
     /// Flip bits in a member's database
@@ -52,21 +62,27 @@ pub enum Fault {
     WrongSource,
 }
 
-/// The files under a folder.
-type Image = BTreeMap<PathBuf, Vec<u8>>;
+/// A `data` folder, with the member whose it was.
+type Disk = (Option<MemberId>, Image);
 
 pub struct Nemesis {
     network: Rc<Network>,
-    old_disks: RefCell<BTreeMap<Machine, Image>>,
+    old_disks: RefCell<BTreeMap<Machine, Disk>>,
     /// A member is here once for each fault that has cost it data which it may not have back yet.
     weak: RefCell<Vec<Machine>>,
+    is_replacing: Cell<bool>,
 }
 
 impl Nemesis {
     /// Returns once every fault is over. With no `kinds` it draws a few, so that they meet each other often.
     pub async fn rage(network: &Rc<Network>, mut kinds: Vec<Fault>) {
         let (nemesis, mut rng) = (
-            &Self { network: network.clone(), old_disks: Default::default(), weak: Default::default() },
+            &Self {
+                network: network.clone(),
+                old_disks: Default::default(),
+                weak: Default::default(),
+                is_replacing: false.into(),
+            },
             network.world.rng(),
         );
         if kinds.is_empty() {
@@ -122,13 +138,23 @@ impl Nemesis {
                     |disk: &mut DiskFaults, is_on| disk.longest_sync = if is_on { slow } else { network.usual_sync };
                 self.spoil_disks(&[member], set, self.a_while()).await;
             }
+            Fault::Offline => {
+                let paths = both_ways(network.machines_of(Office::BOTH[rng.usize(..2)]), &Vec::from_iter(RELAYS));
+                world.cut(&paths, network.pause(25_000)).await;
+            }
+            Fault::DiskErrors => self.fail_reads_or_writes(member).await,
+            Fault::Replace | Fault::Rejoin => self.replace(member, fault == Fault::Replace).await,
             Fault::FullDisk => self.spoil_disks(&[member], |disk, is_on| disk.is_full = is_on, self.a_while()).await,
             Fault::FailSyncs => self.fail_syncs(&[member]).await,
             Fault::FailAllSyncs => self.fail_syncs(members).await,
             Fault::FieldCrash if rng.bool() => self.fail_syncs(&[FIELD]).await,
             Fault::FieldCrash => self.cut_power(&[FIELD]).await,
             Fault::EmptyDisk | Fault::OldDisk => {
-                let image = if fault == Fault::OldDisk { self.old_disk(member).await? } else { Image::new() };
+                let image = if fault == Fault::OldDisk {
+                    self.old_disk(member).await?
+                } else {
+                    (self.network.seat(member).map(|it| it.member), Image::new())
+                };
                 if self.swap_disk(member, &image)? {
                     self.revive(&[member]).await;
                     self.until_mended(member).await;
@@ -189,7 +215,7 @@ impl Nemesis {
 
     async fn fail_syncs(&self, machines: &[Machine]) {
         let mut rng = self.network.world.rng();
-        let (percent, files) = ([10, 40, 100, 100][rng.usize(..4)], ["", "/store.db", "/bodies"][rng.usize(..3)]);
+        let (percent, files) = ([10, 40, 100, 100][rng.usize(..4)], FAILING_FILES[rng.usize(..3)]);
         let set = |disk: &mut DiskFaults, is_on| {
             (disk.failed_syncs_percent, disk.failing_files) = (if is_on { percent } else { 0 }, files);
         };
@@ -200,6 +226,28 @@ impl Nemesis {
         }
         if rng.u8(..4) > 0 {
             self.cut_power(machines).await;
+        }
+    }
+
+    async fn fail_reads_or_writes(&self, member: Machine) {
+        let mut rng = self.network.world.rng();
+        let (percent, files) = ([2, 20, 100][rng.usize(..3)], FAILING_FILES[rng.usize(..3)]);
+        let percents = [(percent, 0), (0, percent), (percent, percent)][rng.usize(..3)];
+        let set = |disk: &mut DiskFaults, is_on| {
+            (disk.failed_reads_percent, disk.failed_writes_percent) = if is_on { percents } else { (0, 0) };
+            disk.failing_files = files;
+        };
+        self.spoil_disks(&[member], set, self.a_while()).await;
+    }
+
+    /// The office is smaller meanwhile, so no other disk may be lost.
+    async fn replace(&self, member: Machine, is_dead: bool) {
+        if self.weak.borrow().is_empty() && self.weaken(member) {
+            self.is_replacing.set(true);
+            self.network.in_time("a member to be replaced", self.network.replace(member, is_dead)).await;
+            self.until_mended(member).await;
+            self.old_disks.take();
+            self.is_replacing.set(false);
         }
     }
 
@@ -237,7 +285,8 @@ impl Nemesis {
     /// `false` if the office could not bear that.
     fn weaken(&self, member: Machine) -> bool {
         let mut weak = self.weak.borrow_mut();
-        let is_bearable = weak.iter().chain([&member]).collect::<BTreeSet<_>>().len() <= self.network.tolerates();
+        let is_bearable = weak.iter().chain([&member]).collect::<BTreeSet<_>>().len() <= self.network.tolerates()
+            && !self.is_replacing.get();
         weak.extend(is_bearable.then_some(member));
         self.network.checker().count(if is_bearable { "disks harmed" } else { "disks spared" });
         is_bearable
@@ -260,15 +309,19 @@ impl Nemesis {
     }
 
     /// The disk as a fault before this one has seen it, or as it was a while ago.
-    async fn old_disk(&self, member: Machine) -> io::Result<Image> {
-        let present = read_image(&self.network.data(member))?;
+    async fn old_disk(&self, member: Machine) -> io::Result<Disk> {
+        let present = self.disk_of(member)?;
         let earlier = self.old_disks.borrow_mut().insert(member, present.clone());
         self.a_while().await;
         Ok(earlier.unwrap_or(present))
     }
 
-    fn swap_disk(&self, member: Machine, image: &Image) -> io::Result<bool> {
-        if !self.weaken(member) {
+    fn disk_of(&self, member: Machine) -> io::Result<Disk> {
+        Ok((self.network.seat(member).map(|seat| seat.member), read_image(&self.network.data(member))?))
+    }
+
+    fn swap_disk(&self, member: Machine, (owner, image): &Disk) -> io::Result<bool> {
+        if *owner != self.network.seat(member).map(|seat| seat.member) || !self.weaken(member) {
             return Ok(false);
         }
         self.network.world.note(format!("FAULT: {member} gets a disk of {} files", image.len()));
@@ -281,7 +334,7 @@ impl Nemesis {
         let mut followers: Vec<_> = network.members.iter().copied().filter(|it| *it != leader).collect();
         world.rng().shuffle(&mut followers);
         let (behind, ahead @ [victim, ..]) = followers.split_at(followers.len() / 2) else { return Ok(()) };
-        let (image, mut is_swapped) = (read_image(&network.data(*victim))?, Ok(false));
+        let (image, mut is_swapped) = (self.disk_of(*victim)?, Ok(false));
         let plot = async {
             network.pause(4_000).await;
             is_swapped = self.swap_disk(*victim, &image);
@@ -311,25 +364,6 @@ impl Nemesis {
         }
         Ok(())
     }
-}
-
-fn read_image(dir: &Path) -> io::Result<Image> {
-    let mut image = Image::new();
-    for entry in fs::read_dir(dir)? {
-        let path = entry?.path();
-        image.extend(if path.is_dir() { read_image(&path)? } else { [(path.clone(), fs::read(path)?)].into() });
-    }
-    Ok(image)
-}
-
-fn write_image(dir: &Path, image: &Image) -> io::Result<()> {
-    let create = |dir: &Path| DirBuilder::new().recursive(true).mode(0o700).create(dir);
-    fs::remove_dir_all(dir)?;
-    for (path, bytes) in image {
-        path.parent().map_or(Ok(()), create)?;
-        File::options().write(true).create_new(true).mode(0o600).open(path)?.write_all(bytes)?;
-    }
-    create(dir)
 }
 
 fn both_ways(near: &[Machine], far: &[Machine]) -> Vec<(Machine, Machine)> {

@@ -3,15 +3,17 @@
 use super::SETTLING_TIME;
 use super::checker::Checker;
 use super::http::Request;
+use super::images::{Image, write_image};
 use anyhow::Result;
 use serde_json::{Value, json};
 use splitmesh_flow::{OperatorId, Policy, Slot};
+use splitmesh_group::Seat;
 use splitmesh_lockstep::{Ending, Machine, ProcessId, World, address_of};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::{OfficeSettings, RelaySettings};
 use splitmesh_roster::Card;
 use splitmesh_roster::founding::{Blueprint, Founded, Keys, OfficeSpec, OperatorSpec, RelaySpec};
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -26,10 +28,12 @@ pub const API_PORT: u16 = 7480;
 const MEMBER_PORT: u16 = 7490;
 const RELAY_PORT: u16 = 7443;
 
+/// With the clients, where no fault reaches.
+const OPERATOR: Machine = 0;
 /// Headquarters' members are on the machines from 1 up.
 pub const FIELD: Machine = 99;
 const MAILBOX: Machine = 100;
-const RELAYS: RangeInclusive<Machine> = 101..=105;
+pub const RELAYS: RangeInclusive<Machine> = 101..=105;
 /// It needs five relays, and each costs a process.
 const POLICY: Policy = Policy { spies: 1, jammers: 1 };
 
@@ -58,15 +62,17 @@ pub struct Network {
     dir: TempDir,
     is_traced: bool,
     running: RefCell<BTreeMap<Machine, ProcessId>>,
+    /// Its member is being removed, and is not to be started again.
+    scrapped: Cell<Option<Machine>>,
     checker: RefCell<Checker>,
 }
 
 impl Network {
     pub fn create(world: World, seed: u64, members: u8, usual_sync: Duration, is_traced: bool) -> Result<Rc<Self>> {
         // In memory, a folder lists its files in the same order on every machine.
-        let (dir, members, (running, checker)) =
-            (tempfile::tempdir_in("/dev/shm")?, (1..=members).collect(), Default::default());
-        let network = Self { world, members, usual_sync, dir, is_traced, running, checker };
+        let (dir, members, (running, scrapped, checker)) =
+            (TempDir::with_prefix_in("lockstep-", "/dev/shm")?, (1..=members).collect(), Default::default());
+        let network = Self { world, members, usual_sync, dir, is_traced, running, scrapped, checker };
         let mut founded = Founded::new(&blueprint(), Keys::Seeded(seed))?;
         founded.allow_all_mailboxes()?;
         for (machine, identity) in RELAYS.zip(&founded.relays) {
@@ -97,7 +103,8 @@ impl Network {
 
     pub fn name(&self, machine: Machine) -> String {
         match machine {
-            ..FIELD => format!("hq{machine}"),
+            OPERATOR => "operator".into(),
+            1..FIELD => format!("hq{machine}"),
             FIELD => "field".into(),
             MAILBOX => "mailbox".into(),
             _ => format!("relay{}", machine - MAILBOX),
@@ -106,6 +113,10 @@ impl Network {
 
     fn folder(&self, machine: Machine) -> Folder {
         Folder::at(self.dir.path().join(self.name(machine)))
+    }
+
+    pub fn seat(&self, machine: Machine) -> Option<Seat> {
+        self.folder(machine).seat().expect("no fault damages it")
     }
 
     pub fn data(&self, machine: Machine) -> PathBuf {
@@ -135,9 +146,9 @@ impl Network {
         }
     }
 
-    fn launch(&self, machine: Machine, arguments: &[&str]) -> ProcessId {
+    fn launch(&self, machine: Machine, folder_of: Machine, arguments: &[&str]) -> ProcessId {
         let mut command = Command::new("/proc/self/exe");
-        command.arg("lockstep").args(arguments).current_dir(self.folder(machine).path());
+        command.arg("lockstep").args(arguments).current_dir(self.folder(folder_of).path());
         command
             .env_clear()
             .envs(env::vars().filter(|(name, _)| ["SPLITMESH_LAB_PLANT", "SPLITMESH_LOG"].contains(&&**name)));
@@ -146,11 +157,13 @@ impl Network {
 
     /// Does nothing if its node runs.
     pub fn start(self: &Rc<Self>, machine: Machine) {
-        if self.process(machine).is_some() {
+        if self.process(machine).is_some() || self.scrapped.get() == Some(machine) {
             return;
         }
-        let (process, network) =
-            (self.launch(machine, &[if RELAYS.contains(&machine) { "relay" } else { "office" }]), self.clone());
+        let (process, network) = (
+            self.launch(machine, machine, &[if RELAYS.contains(&machine) { "relay" } else { "office" }]),
+            self.clone(),
+        );
         self.running.borrow_mut().insert(machine, process);
         self.world.spawn(async move {
             match network.world.ended(process).await {
@@ -176,19 +189,42 @@ impl Network {
         RELAYS.for_each(|relay| self.start(relay));
         self.pause(100).await;
         [self.members[0], FIELD, MAILBOX].into_iter().for_each(|office| self.start(office));
-        let address = |member| address_of(member, MEMBER_PORT).to_string();
-        let body = json!({ "address": address(self.members[0]) }).to_string().into();
+        let body = json!({ "address": address_of(self.members[0], MEMBER_PORT) }).to_string().into();
         let found = Request { body, ..Request::new("POST /v1/members") };
         for &member in &self.members[1..] {
-            let first = self.until_answered(self.members[0], &found).await.to_string();
-            let join = || self.launch(member, &["join", &first, &address(member)]);
-            while self.world.ended(join()).await != Ending::Status(0) {
-                self.pause(1_000).await;
-            }
-            self.start(member);
-            self.until_serving(member).await;
+            self.join(member, &self.until_answered(self.members[0], &found).await.to_string()).await;
         }
         self.until_whole().await;
+    }
+
+    /// Repeats the command until it succeeds.
+    async fn operate(&self, folder_of: Machine, arguments: &[&str]) {
+        while self.world.ended(self.launch(OPERATOR, folder_of, arguments)).await != Ending::Status(0) {
+            self.pause(1_000).await;
+        }
+    }
+
+    /// `known` is any seat of the group, in JSON.
+    async fn join(self: &Rc<Self>, machine: Machine, known: &str) {
+        self.operate(machine, &["join", known, &address_of(machine, MEMBER_PORT).to_string()]).await;
+        self.scrapped.set(None);
+        self.start(machine);
+        self.until_serving(machine).await;
+    }
+
+    pub async fn replace(self: &Rc<Self>, machine: Machine, is_dead: bool) {
+        let peers = self.members.iter().map(|it| address_of(*it, MEMBER_PORT).to_string()).collect();
+        let seat = json!(Seat { peers, ..self.seat(machine).expect("it is a member") }).to_string();
+        let scrap = || {
+            self.scrapped.set(Some(machine));
+            self.world.cut_power(machine);
+        };
+        is_dead.then(scrap);
+        self.operate(machine, &["remove", &seat]).await;
+        scrap();
+        write_image(&self.data(machine), &Image::new()).expect("the real disk works");
+        self.folder(machine).remove_seat().expect("the real disk works");
+        self.join(machine, &seat).await;
     }
 
     async fn until_answered(&self, machine: Machine, request: &Request) -> Value {

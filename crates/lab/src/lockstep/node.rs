@@ -1,7 +1,7 @@
 //! What runs on a simulated machine: the production office or relay, in the current folder.
 
 use anyhow::Result;
-use splitmesh_group::admin;
+use splitmesh_group::{Seat, admin};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::member_connector;
 use splitmesh_node::{logging, relay};
@@ -16,6 +16,9 @@ pub enum Node {
     /// Gives the folder a seat in the group of `first`, which is a seat in JSON.
     #[command(hide = true)]
     Join { first: String, address: String },
+    /// Removes the member of that seat.
+    #[command(hide = true)]
+    Remove { seat: String },
 }
 
 impl Node {
@@ -25,6 +28,10 @@ impl Node {
         match self {
             Self::Office => splitmesh_office::run(here),
             Self::Relay => relay::run(here),
+            Self::Remove { seat } => {
+                let seat: Seat = serde_json::from_str(seat)?;
+                Ok(admin::remove(&seat, &member_connector(&Folder::at(here).identity()?)?, seat.member, false)?)
+            }
             Self::Join { first, address } => {
                 let (folder, first) = (Folder::at(here), serde_json::from_str(first)?);
                 folder.create_seat(&admin::add(&first, &member_connector(&folder.identity()?)?, address)?)

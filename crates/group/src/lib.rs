@@ -32,4 +32,4 @@ pub use status::{Member, OUTDATED, Phase, Role, Status};
 pub use storage::unapplied::Standing;
 pub use unopened::Unopened;
 pub use upgrade::{Agreement, agree_to_upgrade};
-pub use zones::zone_name;
+pub use zones::{Spread, zone_name};

@@ -83,6 +83,7 @@ fn main() -> Result<()> {
         up_bit_s,
         down_bit_s,
         shared_link: None,
+        member_links: Default::default(),
     };
     let panel = Rig::create(dir.join("rig"), &spec)?.panel();
     run_node(&job, &name, |tcp| Shaper::new(tcp, spec, panel))

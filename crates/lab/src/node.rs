@@ -7,7 +7,7 @@ mod skew;
 
 pub use crate::place::Place;
 pub use panel::{Counters, Panel};
-pub use rig::{Rig, Role, SharedLink, Spec};
+pub use rig::{MemberLinks, Rig, Role, SharedLink, Spec};
 
 use crate::jammer::Jammer;
 use crate::shaper::Shaper;

@@ -5,6 +5,7 @@
 //! network. Loss, slow start and TCP's acknowledgements are not modelled.
 
 mod chunk;
+mod member_line;
 mod member_socket;
 mod pipe;
 mod receive;
@@ -17,6 +18,7 @@ pub use pipe::wire_bytes;
 
 use crate::node::{Panel, Rig, Spec};
 use crate::place::Place;
+use member_line::MemberLines;
 use member_socket::{HEAL_CHECK, MemberSocket};
 use pipe::Pipe;
 use receive::{Arrival, Peer};
@@ -50,6 +52,7 @@ struct Connection {
 pub struct Shaper {
     spec: Spec,
     panel: Arc<Panel>,
+    member_lines: MemberLines,
     sockets: Sockets,
     connections: Slab<Connection>,
     /// Numbers connections and arrivals.
@@ -82,6 +85,7 @@ impl Shaper {
             Rig::open(&link.rig).map(|rig| pipe.shared(rig.panel(), direction, link.processes))
         };
         Ok(Self {
+            member_lines: MemberLines::new(&spec.member_links)?,
             sockets: Sockets::new(tcp, spec.shaping)?,
             connections: Slab::new(),
             serial: 0,
@@ -147,8 +151,8 @@ impl Transport for Shaper {
     }
 
     fn wrap_member_sockets(&self) -> Option<splitmesh_group::Wrap> {
-        let panel = self.panel.clone();
-        Some(Arc::new(move |stream| Box::new(MemberSocket::new(stream, panel.clone()))))
+        let (panel, lines) = (self.panel.clone(), self.member_lines.clone());
+        Some(Arc::new(move |stream| Box::new(MemberSocket::new(lines.shape(stream), panel.clone()))))
     }
 
     fn waker(&self) -> Waker {

@@ -60,6 +60,7 @@ pub fn uniform_workload(operators: usize, relays: usize, offices: usize) -> Work
         blocked_operators: Vec::new(),
         members: 1,
         tolerates: None,
+        sites: Default::default(),
         mailbox: None,
     };
     Workload {

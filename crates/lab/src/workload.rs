@@ -4,6 +4,7 @@ mod read;
 mod write;
 
 use serde::{Deserialize, Serialize};
+use splitmesh_group::Spread;
 
 const HUB_MBIT_S: f64 = 100.0;
 /// A hub's link is at least this many times the median office's, so that fast links everywhere make no hubs.
@@ -64,7 +65,35 @@ pub struct Office {
     pub members: u16,
     /// How many members may be lost at once. By default, the most that their number allows.
     pub tolerates: Option<u8>,
+    pub sites: Sites,
     pub mailbox: Option<usize>,
+}
+
+/// Where an office's members stand, and what lies between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Sites {
+    pub zones: Option<u16>,
+    /// One way.
+    pub zone_delay_ms: f64,
+    /// Of each member, each way, to and from all the others together.
+    pub member_mbit_s: Option<f64>,
+}
+
+impl Office {
+    /// Members count from 0 and zones from 1. They are dealt in runs, as 1 1 2 2 3 3.
+    pub fn zone_of(&self, member: u16) -> Option<u16> {
+        self.sites.zones.map(|zones| member * zones / self.members + 1)
+    }
+
+    /// What its members come to, once all have joined.
+    pub fn spread(&self) -> Spread {
+        let sizes = self.sites.zones.map(|zones| (1..=zones).map(|zone| self.members_in(zone).len()).collect());
+        Spread::over(&sizes.unwrap_or(vec![1; self.members.into()]), self.tolerates.unwrap_or(2))
+    }
+
+    pub fn members_in(&self, zone: u16) -> Vec<u16> {
+        (0..self.members).filter(|&member| self.zone_of(member) == Some(zone)).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -42,6 +42,7 @@ impl Setup {
             up_bit_s: 1_000_000,
             down_bit_s: 1_000_000,
             shared_link: None,
+            member_links: Default::default(),
         };
         Self { rig: Rig::create(dir.path().join("rig"), &spec).unwrap(), dir, metrics }
     }

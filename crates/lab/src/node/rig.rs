@@ -34,6 +34,18 @@ pub struct Spec {
     pub up_bit_s: u64,
     pub down_bit_s: u64,
     pub shared_link: Option<SharedLink>,
+    pub member_links: MemberLinks,
+}
+
+/// What lies between a member and the others of its office.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MemberLinks {
+    /// Their addresses.
+    pub in_other_zones: Vec<String>,
+    /// One way.
+    pub zone_delay_us: u32,
+    /// Each way, to and from all the others together.
+    pub bit_s: Option<u64>,
 }
 
 /// A link that an office's members use together.

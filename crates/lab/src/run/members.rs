@@ -33,9 +33,9 @@ impl Run<'_> {
                 folder.create_seat(&Seat { listen: Some(self.layout.listen(process)), ..seat })?;
                 fleet.enact(&[process])?;
             }
-            let Office { members, tolerates, .. } = self.workload.offices[office];
-            if process.member + 1 == members {
-                watching(fleet, settle(first, member_connector(&folder.identity()?)?, members, tolerates)).await??;
+            let office = &self.workload.offices[office];
+            if process.member + 1 == office.members {
+                watching(fleet, settle(first, member_connector(&folder.identity()?)?, office)).await??;
             }
         }
         Ok(())
@@ -75,18 +75,22 @@ async fn join(first: Seat, connector: Connector, earlier: u16, address: String) 
     }
 }
 
-/// Returns once all serve, and the office bears as many losses as it is to.
-async fn settle(first: Seat, connector: Connector, members: u16, tolerates: Option<u8>) -> Result<()> {
-    let losses = tolerates.unwrap_or(((members - 1) / 2).min(2) as u8);
+/// Returns once all serve, and the office bears as many losses as it is to, and a zone's if it can.
+async fn settle(first: Seat, connector: Connector, office: &Office) -> Result<()> {
+    let (Office { members, tolerates, .. }, spread) = (office.clone(), office.spread());
+    let zones =
+        Vec::from_iter((0..members).filter_map(|member| Some((member + 1, office.zone_of(member)?.to_string()))));
     loop {
-        let (first, connector) = (first.clone(), connector.clone());
+        let (first, connector, zones) = (first.clone(), connector.clone(), zones.clone());
         let attempt = move || {
             tolerates.map(|losses| admin::tolerate(&first, &connector, losses)).transpose().ok()?;
+            zones.iter().try_for_each(|(member, zone)| admin::zone(&first, &connector, *member, zone)).ok()?;
             let is_settled = |status: &Status| {
                 let voters = status.members.iter().filter(|member| member.role != Role::Learner).count();
                 status.view.serving.len() == usize::from(members)
-                    && status.tolerates == losses
-                    && voters <= 2 * usize::from(losses.max(1)) + 1
+                    && status.tolerates == spread.tolerance
+                    && voters <= spread.voters
+                    && status.mail_outlives_zone == (!zones.is_empty() && spread.least_zones > 1)
             };
             admin::list(&first, &connector).ok()?.iter().all(is_settled).then_some(())
         };

@@ -2,7 +2,7 @@
 
 use super::Run;
 use crate::deployment::Deployment;
-use crate::node::{Place, Rig, Role, SharedLink, Spec};
+use crate::node::{MemberLinks, Place, Rig, Role, SharedLink, Spec};
 use crate::workload::{Node, Process};
 use anyhow::Result;
 use splitmesh_durable::Access;
@@ -80,7 +80,6 @@ impl Run<'_> {
 
     fn spec(&self, process: Process) -> Spec {
         let (shared_link, part) = self.link_of(process);
-        let micros = |ms: f64| (ms * 1e3).round() as u32;
         let machine = self.layout.me as u32;
         let (role, place, [up, down]) = match process.node {
             Node::Relay(relay) => {
@@ -112,6 +111,22 @@ impl Run<'_> {
             up_bit_s: (up * part * 1e6).round() as u64,
             down_bit_s: (down * part * 1e6).round() as u64,
             shared_link,
+            member_links: self.member_links(process).filter(|_| !self.args.no_shaping).unwrap_or_default(),
         }
     }
+
+    fn member_links(&self, process: Process) -> Option<MemberLinks> {
+        let Node::Office(office) = process.node else { return None };
+        let (office, members) = (&self.workload.offices[office], self.workload.processes_of(process.node));
+        let far = members.filter(|other| office.zone_of(other.member) != office.zone_of(process.member));
+        Some(MemberLinks {
+            in_other_zones: far.map(|other| self.layout.address(other)).collect(),
+            zone_delay_us: micros(office.sites.zone_delay_ms),
+            bit_s: office.sites.member_mbit_s.map(|mbit_s| (mbit_s * 1e6).round() as u64),
+        })
+    }
+}
+
+fn micros(ms: f64) -> u32 {
+    (ms * 1e3).round() as u32
 }

@@ -1,19 +1,19 @@
 //! A socket between two members, which falls silent while its own member is cut off from the others.
 
 use crate::node::Panel;
+use splitmesh_group::Socket;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
 pub const HEAL_CHECK: Duration = Duration::from_millis(20);
 
 pub struct MemberSocket {
-    stream: TcpStream,
+    stream: Box<dyn Socket>,
     panel: Arc<Panel>,
     /// One for each direction, since a timer wakes only one task.
     next_look: [Option<Pin<Box<Sleep>>>; 2],
@@ -23,11 +23,11 @@ const READ: usize = 0;
 const WRITE: usize = 1;
 
 impl MemberSocket {
-    pub fn new(stream: TcpStream, panel: Arc<Panel>) -> Self {
+    pub fn new(stream: Box<dyn Socket>, panel: Arc<Panel>) -> Self {
         Self { stream, panel, next_look: [None, None] }
     }
 
-    fn when_whole(&mut self, direction: usize, context: &mut Context) -> Poll<Pin<&mut TcpStream>> {
+    fn when_whole(&mut self, direction: usize, context: &mut Context) -> Poll<Pin<&mut Box<dyn Socket>>> {
         while self.panel.is_isolated() {
             ready!(self.next_look[direction].get_or_insert_with(|| Box::pin(sleep(HEAL_CHECK))).as_mut().poll(context));
             self.next_look[direction] = None;

@@ -24,6 +24,7 @@ fn spec(delay_ms: u32, up_bit_s: u64, down_bit_s: u64) -> Spec {
         up_bit_s,
         down_bit_s,
         shared_link: None,
+        member_links: Default::default(),
     }
 }
 

@@ -1,7 +1,7 @@
 //! Reads a workload's folder, and refuses whatever could not be played as written.
 
 use super::{
-    Action, Claims, Fault, Jam, Message, Node, Office, Operator, Priority, Process, ProcessFault, Relay, Target,
+    Action, Claims, Fault, Jam, Message, Node, Office, Operator, Priority, Process, ProcessFault, Relay, Sites, Target,
     Workload,
 };
 use crate::table::{self, amount, parse, word};
@@ -14,7 +14,8 @@ pub(super) const RELAYS: [&str; 4] = ["name", "operator", "region", "mbit_s"];
 pub(super) const CLAIMS: [&str; 2] = ["claimed_site", "claimed_mbit_s"];
 pub(super) const OWNERS: [&str; 2] = ["operator", "owner"];
 pub(super) const OFFICES: [&str; 6] = ["name", "region", "up_mbit_s", "down_mbit_s", "delay_ms", "blocked_operators"];
-pub(super) const OFFICE_EXTRAS: [&str; 3] = ["members", "mailbox", "tolerates"];
+pub(super) const OFFICE_EXTRAS: [&str; 6] =
+    ["members", "mailbox", "tolerates", "zones", "zone_delay_ms", "member_mbit_s"];
 pub(super) const TRAFFIC: [&str; 4] = ["at_ms", "from", "to", "bytes"];
 pub(super) const STREAM: [&str; 2] = ["channel", "priority"];
 pub(super) const FAULTS: [&str; 4] = ["at_ms", "action", "target", "arg"];
@@ -31,11 +32,11 @@ impl Workload {
         reader.read_regions(&dir.join("regions.csv"))?;
         table::read_with(&dir.join("relays.csv"), RELAYS, CLAIMS, |row, claims| reader.add_first_relay(row, claims))?;
         let offices = dir.join("offices.csv");
-        table::read_with(&offices, OFFICES, OFFICE_EXTRAS, |row, [members, _, tolerates]| {
-            reader.add_office(row, [members, tolerates])
+        table::read_with(&offices, OFFICES, OFFICE_EXTRAS, |row, [members, _, tolerates, sites @ ..]| {
+            reader.add_office(row, [members, tolerates], sites)
         })?;
         // A mailbox may be listed after the offices that it serves.
-        table::read_with(&offices, OFFICES, OFFICE_EXTRAS, |[name, ..], [_, mailbox, _]| {
+        table::read_with(&offices, OFFICES, OFFICE_EXTRAS, |[name, ..], [_, mailbox, ..]| {
             reader.set_mailbox(name, mailbox)
         })?;
         table::read_with(&dir.join("traffic.csv"), TRAFFIC, STREAM, |row, stream| reader.add_message(row, stream))?;
@@ -145,6 +146,7 @@ impl Reader {
         &mut self,
         [name, region, up, down, delay, blocked]: [&str; 6],
         [members, tolerates]: [&str; 2],
+        sites: [&str; 3],
     ) -> Result<()> {
         let members = if members.is_empty() { 1 } else { parse("members", members)? };
         ensure!((1..=MAX_MEMBERS).contains(&members), "members is {members}, and must be from 1 to {MAX_MEMBERS}");
@@ -153,6 +155,7 @@ impl Reader {
         ensure!(tolerates.is_none_or(is_possible), "tolerates must be 1 with three members or more, or 2 with five");
         let office = Office {
             tolerates,
+            sites: read_sites(members, sites)?,
             mailbox: None,
             name: self.name(name, Target::Node(Node::Office(self.workload.offices.len())))?,
             region: self.region(region)?,
@@ -162,6 +165,10 @@ impl Reader {
             blocked_operators: blocked.split_whitespace().map(|name| self.operator(name)).collect::<Result<_>>()?,
             members,
         };
+        ensure!(
+            tolerates.is_none_or(|losses| losses == office.spread().tolerance),
+            "two zones need six members to tolerate 2"
+        );
         self.workload.offices.push(office);
         Ok(())
     }
@@ -188,18 +195,36 @@ impl Reader {
         let at_ms = time_after(at_ms, self.workload.faults.last().map_or(0.0, |fault| fault.at_ms))?;
         let takes_arg =
             matches!(action, "drop" | "alter" | "hold" | "drop-control" | "pick" | "kill" | "join" | "skew" | "block");
-        let parsed = match target.rsplit_once('#').filter(|_| action != "join" && !self.names.contains_key(target)) {
-            Some((office, number)) => self.action_on_member(action, office, number, arg)?,
-            None => self.action(action, target, arg)?,
+        let part = |mark| target.rsplit_once(mark).filter(|_| action != "join" && !self.names.contains_key(target));
+        let parsed = match (part('#'), part('@')) {
+            (Some((office, number)), _) => {
+                vec![self.action_on_member(action, office, parse("a member's number", number)?, arg)?]
+            }
+            (None, Some((office, zone))) => {
+                self.actions_on_zone(action, office, parse("a zone's number", zone)?, arg)?
+            }
+            (None, None) => vec![self.action(action, target, arg)?],
         };
-        self.check_disks(parsed).with_context(|| format!("cannot {action} {target}"))?;
         ensure!(takes_arg || arg.is_empty(), "`{action}` takes no arg");
-        self.workload.faults.push(Fault { at_ms, action: parsed });
+        for parsed in parsed {
+            self.check_disks(parsed).with_context(|| format!("cannot {action} {target}"))?;
+            self.workload.faults.push(Fault { at_ms, action: parsed });
+        }
         Ok(())
     }
 
-    fn action_on_member(&mut self, action: &str, name: &str, number: &str, arg: &str) -> Result<Action> {
-        let (office, number) = (self.office(name)?, parse::<u16>("a member's number", number)?);
+    fn actions_on_zone(&mut self, action: &str, name: &str, zone: u16, arg: &str) -> Result<Vec<Action>> {
+        let office = &self.workload.offices[self.office(name)?];
+        let members = office.members_in(zone);
+        ensure!(!members.is_empty(), "{name} has no zone {zone}: they count from 1 to its `zones`");
+        if members.len() == usize::from(office.members) {
+            return Ok(vec![self.action(action, name, arg)?]);
+        }
+        members.into_iter().map(|member| self.action_on_member(action, name, member + 1, arg)).collect()
+    }
+
+    fn action_on_member(&mut self, action: &str, name: &str, number: u16, arg: &str) -> Result<Action> {
+        let office = self.office(name)?;
         let members = self.workload.offices[office].members;
         ensure!((1..=members).contains(&number), "{name} has no member {number}: they count from 1 to {members}");
         let on_office = self.action(action, name, arg)?;
@@ -304,6 +329,15 @@ impl Reader {
         };
         Ok(office)
     }
+}
+
+fn read_sites(members: u16, [zones, delay, mbit_s]: [&str; 3]) -> Result<Sites> {
+    let zones: Option<u16> = (!zones.is_empty()).then(|| parse("zones", zones)).transpose()?;
+    ensure!(zones.is_none_or(|zones| (1..=members).contains(&zones)), "zones must be from 1 to the number of members");
+    let zone_delay_ms = if delay.is_empty() { 0.0 } else { time("zone_delay_ms", delay)? };
+    ensure!(zones.is_some() || zone_delay_ms == 0.0, "zone_delay_ms needs zones");
+    let member_mbit_s = (!mbit_s.is_empty()).then(|| rate("member_mbit_s", mbit_s)).transpose()?;
+    Ok(Sites { zones, zone_delay_ms, member_mbit_s })
 }
 
 fn time(what: &str, text: &str) -> Result<f64> {

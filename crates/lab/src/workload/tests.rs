@@ -1,11 +1,12 @@
 use super::*;
 use anyhow::Result;
 
-/// Offices `a`, `b`, `c` and its mailbox `hq` (of 3 members), and relays `r0` and up, dealt over operators `op0` to `op11`.
+/// Offices `a`, `b`, `c` and its mailbox `hq` (3 members in 2 zones), and relays `r0` and up, dealt over operators `op0` to `op11`.
 pub fn parse(relays: usize, traffic: &str, faults: &str) -> Result<Workload> {
     let dir = tempfile::tempdir()?;
     let relays: String = (0..relays).map(|i| format!("r{i},op{},north,100\n", i % 12)).collect();
-    let offices = "a,north,10,80,20,,,,\nb,south,0.256,8,300,,,,\nc,south,5,5,5,op0 op1,1,hq,\nhq,north,1,1,1,,3,,1\n";
+    let offices = "a,north,10,80,20,,,,,,,\nb,south,0.256,8,300,,,,,,,\nc,south,5,5,5,op0 op1,1,hq,,,,\n\
+        hq,north,1,1,1,,3,,1,2,10,500\n";
     for (name, header, rows) in [
         ("regions", &read::REGIONS[..], "north,north,4\nnorth,south,50\nsouth,south,4\n"),
         ("relays", &read::RELAYS, &relays),
@@ -37,6 +38,12 @@ fn every_action_survives_writing_and_reading() {
 }
 
 #[test]
+fn a_fault_on_a_zone_strikes_each_of_its_members() {
+    let faults = |rows| parse(12, "", rows).unwrap().faults;
+    assert_eq!(faults("1,cut,hq@1,\n2,wipe,hq@2,\n"), faults("1,cut,hq#1,\n1,cut,hq#2,\n2,wipe,hq#3,\n"));
+}
+
+#[test]
 fn a_joining_relay_takes_a_vacated_slot_before_a_new_one() {
     let workload = parse(24, "", "1,leave,r13,\n2,join,x,op1 north 1\n3,join,y,op1 north 1\n").unwrap();
     let slots: Vec<_> = workload.relays[24..].iter().map(|relay| relay.slot).collect();
@@ -57,6 +64,7 @@ fn what_cannot_be_played_is_refused_with_its_line() {
         ("", "0,restore,a,\n", "no earlier snapshot"),
         ("", "0,snapshot,hq#1,\n1,restore,hq,\n", "no earlier snapshot"),
         ("", "0,kill,hq#4,\n", "hq has no member 4"),
+        ("", "0,kill,hq@3,\n", "hq has no zone 3"),
         ("", "0,wipe,hq,\n", "wipe one at a time"),
         ("", "0,join,r0,op0 north 1\n", "used twice"),
         ("", "0,join,x,op0 mars 1\n", "no region \"mars\""),

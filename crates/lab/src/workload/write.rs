@@ -30,7 +30,8 @@ impl Workload {
         let offices = self.offices.iter().map(|o| {
             let blocked: Vec<_> = o.blocked_operators.iter().map(|&blocked| operator(blocked)).collect();
             let link = [o.up_mbit_s, o.down_mbit_s, o.delay_ms].map(|number| number.to_string());
-            (&o.name, &regions[o.region], link, blocked.join(" "), o.members, o.mailbox.map(office), o.tolerates)
+            let sites = (o.sites.zones, o.sites.zone_delay_ms.to_string(), o.sites.member_mbit_s);
+            (&o.name, &regions[o.region], link, blocked.join(" "), o.members, o.mailbox.map(office), o.tolerates, sites)
         });
         table::write(&dir.join("offices.csv"), &[&OFFICES[..], &OFFICE_EXTRAS].concat(), offices)?;
 

@@ -287,7 +287,7 @@ impl Survey {
                 _ if spares_a_voter => {
                     format!("member {id} does not answer at {address}, so restart only one other at a time")
                 }
-                _ => format!("member {id} does not answer at {address}, so any other that restarts will wait for it"),
+                _ => format!("member {id} does not answer at {address}, so any other that reboots will wait for it"),
             };
             concerns.push(Concern { name: "member_down", is_problem: false, detail, advice: declare_dead(*id) });
         }

@@ -280,13 +280,15 @@ fn members_restart_one_at_a_time_and_one_is_wiped_under_load() {
 }
 
 #[test]
-fn a_restarted_member_says_whom_it_waits_for_and_replacing_that_one_ends_the_wait() {
+fn a_rebooted_member_says_whom_it_waits_for_and_replacing_that_one_ends_the_wait() {
     let mut group = Group::up();
     let (members, field) = (group.members.clone(), group.field.clone());
     let received: Vec<_> = (0..5).map(|number| send(std::slice::from_ref(&field), &members[0], number)).collect();
     assert_inbox(&members, &received);
     group.stop(2, Signal::KILL);
     group.stop(1, Signal::KILL);
+    let seat = splitmesh_node::folder::Folder::at(&members[1].dir).seat().unwrap().unwrap();
+    _ = std::fs::remove_file(format!("/dev/shm/splitmesh-{:016x}-2", seat.group));
     group.start(1);
     eventually("member 2 waits", || (list(&members[1])["members"][1]["waiting_for"] == json!([3])).then_some(()));
     let said = members[1].run(&["status"]).code(3).stdout();

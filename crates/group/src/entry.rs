@@ -186,7 +186,7 @@ pub enum Command {
     #[n(6)]
     Seal(#[n(0)] u64),
     /// It does nothing. A member that starts has the others commit one, so that no vote of its earlier processes can
-    /// still elect anybody.
+    /// still elect anybody. One whose disk seems slow has all time a sync by it.
     #[n(7)]
     Fence,
     /// An operator says where the member stands.

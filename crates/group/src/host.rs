@@ -55,6 +55,29 @@ pub trait Disk: Send + Sync {
     fn settle(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
 
     fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
+
+    /// Of the machine that the folder is on.
+    fn memory(&self, _name: &str) -> Box<dyn Memory> {
+        Box::new(())
+    }
+}
+
+/// A few bytes that outlast a process, and neither a power cut nor a boot.
+pub trait Memory: Send {
+    /// Gives nothing while another process that kept them still runs. Bytes of a longer record may follow them.
+    fn take(&mut self) -> Option<Vec<u8>>;
+
+    /// If it cannot keep these, it keeps none.
+    fn keep(&mut self, bytes: &[u8]);
+}
+
+/// Of a machine that has none.
+impl Memory for () {
+    fn take(&mut self) -> Option<Vec<u8>> {
+        None
+    }
+
+    fn keep(&mut self, _: &[u8]) {}
 }
 
 /// The pieces of a stream. An empty piece is its end; without one, it was cut short.

@@ -24,6 +24,7 @@ mod requests;
 mod retention;
 mod sequencer;
 mod server;
+mod slowness;
 mod snapshot;
 mod start;
 mod start_rule;

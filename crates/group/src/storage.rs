@@ -4,6 +4,8 @@ mod archive;
 pub mod earlier;
 pub mod log;
 pub mod segment;
+pub mod sync_times;
+pub mod testament;
 pub mod unapplied;
 pub mod wal;
 

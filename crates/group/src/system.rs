@@ -2,6 +2,7 @@
 
 mod folder;
 mod machine;
+mod memory;
 mod sockets;
 
 pub use folder::Folder;

@@ -18,6 +18,10 @@ pub struct Tuning {
     pub longest_campaign: u32,
     /// Ticks for which a serving member may have no leader, make no progress, or not be whole.
     pub grace: u32,
+    /// A disk is slow if its syncs take twice as long as the others', and this much more.
+    pub slow_sync: Duration,
+    /// The most ticks for which a disk that keeps relapsing must be quick, before its member gets its work back.
+    pub longest_probation: u32,
     /// Before a refused or failed request is made again.
     pub retry: Duration,
     /// Before something that takes longer is looked at again.
@@ -60,6 +64,8 @@ impl Default for Tuning {
             lease: Duration::from_millis(600),
             longest_campaign: 32,
             grace: 25,
+            slow_sync: Duration::from_millis(50),
+            longest_probation: 3000,
             retry: Duration::from_millis(25),
             longest_retry: Duration::from_secs(1),
             control_patience: Duration::from_secs(2),

@@ -1,4 +1,3 @@
-# Expected to fail: two of three members run, and accept no mail
 """One of three members is down, and another restarts.
 
 --control: none restarts.

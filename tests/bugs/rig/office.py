@@ -6,7 +6,9 @@ import http.client
 import json
 import os
 import time
+import tomllib
 from collections import Counter
+from pathlib import Path
 
 from .node import Node
 from .program import must
@@ -100,6 +102,11 @@ class Office(Node):
         self.stop()
         self.configure(*settings)
         self.start()
+
+    def lose_memory(self):
+        """What a reboot takes from a stopped member."""
+        seat = tomllib.loads((self.dir / "member.toml").read_text())
+        Path(f"/dev/shm/splitmesh-{seat['group']}-{seat['member']}").unlink(missing_ok=True)
 
     def metric(self, name):
         lines = self.call("GET", "/metrics")[1].decode().splitlines()

@@ -18,6 +18,7 @@ static int is_on(const char *fault) {
 
 static void before_sync(void) {
     while (is_on("stall_sync")) usleep(20000);
+    if (is_on("slow_sync")) usleep(200000);
 }
 
 int fsync(int fd) { return before_sync(), REAL(fsync)(fd); }

@@ -115,6 +115,7 @@ async fn take_snapshot(
         _ = timeout(process.tuning.longest_retry, process.has_applied(last)).await;
         return Some(Reply::Done);
     }
+    process.log.testament.lock().promise(vote.ballot, Some(last));
     let snapshot = Snapshot { meta: snapshot_meta(Some(last), membership), snapshot: () };
     Some(Reply::OwnVote(raft.install_full_snapshot(vote.into(), snapshot).await.ok()?.vote.into()))
 }

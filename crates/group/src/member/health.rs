@@ -1,5 +1,6 @@
 //! What the ticks have shown of the other members, and of this one.
 
+use super::slowness::Slowness;
 use crate::config::MemberId;
 use crate::net::wire::Pulse;
 use crate::tuning::Tuning;
@@ -26,6 +27,7 @@ pub struct Health {
     pub is_disputed: bool,
     pub is_damaged: bool,
     pub is_overloaded: bool,
+    pub slowness: Slowness,
     applying: Stall,
     matching: Stall,
     /// What was committed at each recent tick, as far as the replica has yet to reach it.
@@ -77,6 +79,7 @@ impl Health {
             is_disputed: false,
             is_damaged: false,
             is_overloaded: false,
+            slowness: Slowness::default(),
             applying,
             matching,
         }

@@ -1,4 +1,4 @@
-//! What a leader does at each tick: heartbeats, dropping members from the view, and handing over when it is unfit.
+//! What a leader does at each tick: heartbeats, dropping members from the view, and handing over when it is unfit or slow.
 
 use super::process::Process;
 use super::reconfigure;
@@ -44,7 +44,8 @@ impl Leader {
         for session in self.lapsed(process, ticks).into_iter().filter(|_| !process.is_damaged()) {
             spawn(submit(process, Command::Leave(session)).map(drop));
         }
-        if !is_fit && ticks >= self.next_handover && reconfigure::hand_over(process, raft).await {
+        let gives_way = !is_fit || reconfigure::has_quicker_successor(process);
+        if gives_way && ticks >= self.next_handover && reconfigure::hand_over(process, raft, |_| true).await {
             self.next_handover = ticks + u64::from(process.tuning.grace);
         }
         reconfigure::advance(process, raft, &self.absent(process, ticks));

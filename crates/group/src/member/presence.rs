@@ -4,6 +4,7 @@ use super::barrier::read_index;
 use super::process::Process;
 use super::reconfigure::hand_over;
 use super::sequencer::submit;
+use super::start::leave_testament;
 use super::ticker::take_pulse;
 use crate::checkpoint::End;
 use crate::config::MemberId;
@@ -92,8 +93,10 @@ pub async fn leave(process: &Arc<Process>, is_restarting: bool) {
     };
     _ = timeout(patience, leaving).await;
     _ = timeout(patience, seal(process)).await;
+    let answering = answering_voters(process).await;
+    leave_testament(process, |voter| answering.contains(&voter));
     let Some(raft) = process.leading() else { return };
-    if hand_over(process, &raft).await {
+    if hand_over(process, &raft, |voter| answering.contains(&voter)).await {
         let mut votes = process.log.vote.subscribe();
         _ = timeout(patience, votes.wait_for(|vote| vote.has_won && vote.ballot.member != process.me)).await;
     } else if !is_restarting {
@@ -102,6 +105,16 @@ pub async fn leave(process: &Arc<Process>, is_restarting: bool) {
         _ = timeout(patience, applied.wait_for(|applied| applied.sessions().next().is_none())).await;
         _ = timeout(patience, seal(process)).await;
     }
+}
+
+/// The last tick knows nothing of one that has just died, or begun to stop.
+async fn answering_voters(process: &Arc<Process>) -> BTreeSet<MemberId> {
+    let (asked_at, mut voters) = (Instant::now(), process.membership().all_voters());
+    voters.retain(|&voter| voter != process.me && !process.is_silent(voter));
+    let tick = process.health.lock().ticks;
+    _ = timeout(process.tuning.tick, join_all(voters.iter().map(|&it| take_pulse(process.clone(), it, tick)))).await;
+    voters.retain(|&voter| process.health.lock().heard(voter).is_some_and(|heard| heard.at >= asked_at));
+    voters
 }
 
 /// If the incarnation has ended, stays until the log says that this is committed.

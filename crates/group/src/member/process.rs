@@ -19,6 +19,7 @@ use crate::status::{Phase, Status};
 use crate::storage::LOG;
 use crate::storage::log::Log;
 use crate::storage::segment::Segments;
+use crate::storage::testament::Testament;
 use crate::storage::wal::{Base, Change, Wal};
 use crate::tuning::Tuning;
 use crate::upgrade::Upgrade;
@@ -98,6 +99,8 @@ pub struct Process {
 #[derive(Default)]
 pub struct StartState {
     pub has_caught_up: bool,
+    /// Until the start takes it.
+    pub inherited: Option<Testament>,
     /// It votes for nobody whose log ends below this.
     pub floor: Option<LogId>,
     pub waiting_for: Vec<MemberId>,
@@ -154,7 +157,8 @@ impl Process {
     pub async fn open(parts: Parts) -> io::Result<(Arc<Self>, Inboxes)> {
         let Parts { seat, disk_key, tuning, replica, machine, network, disk, upgrade } = parts;
         let segments = |suffix| Segments::new(disk.clone(), machine.clone(), &disk_key, suffix);
-        let log = Arc::new(Log::open(segments(LOG), segments(ARCHIVE), tuning.tick).await?);
+        let memory = disk.memory(&format!("splitmesh-{:016x}-{}", seat.group, seat.member));
+        let log = Arc::new(Log::open(segments(LOG), segments(ARCHIVE), memory, tuning.tick).await?);
         let founding = log.founding().filter(|founding| founding.group == seat.group);
         let checkpoint = stored_checkpoint(&*replica, seat.group)?.or(founding);
         let checkpoint = checkpoint.unwrap_or_else(|| Checkpoint::empty(seat.group));
@@ -177,7 +181,7 @@ impl Process {
             matching,
             outbox: Outbox::new(tuning.clone()),
             health: Mutex::new(Health::new(tuning.clone())),
-            standing: Mutex::default(),
+            standing: Mutex::new(StartState { inherited: log.inherit(), ..StartState::default() }),
             raft: Mutex::default(),
             committed: watch::Sender::default(),
             is_own: watch::Sender::default(),

@@ -6,6 +6,7 @@ use super::requests;
 use super::sequencer::submit;
 use crate::config::MemberId;
 use crate::entry::{Command, Membership, is_majority, next_index};
+use crate::net::wire::Pulse;
 use crate::raft::Raft;
 use crate::roll::Condition;
 use crate::task::spawn;
@@ -30,7 +31,7 @@ pub fn advance(process: &Arc<Process>, raft: &Raft, absent: &BTreeSet<MemberId>)
     spawn(async move {
         match step {
             Step::Change(wanted) => _ = change(&process, &raft, &membership, wanted).await,
-            Step::HandOver => _ = hand_over(&process, &raft).await,
+            Step::HandOver => _ = hand_over(&process, &raft, |_| true).await,
             Step::Log(command) => _ = timeout(process.tuning.disk_patience / 2, submit(&process, command)).await,
         }
         drop(turn);
@@ -54,6 +55,13 @@ fn next_step(process: &Process, membership: &Membership, absent: &BTreeSet<Membe
     let mut dead = declared.into_iter().filter(is_new).filter(|&member| process.is_silent(member));
     if let Some(member) = dead.find(|&member| requests::object_to_removal(process, member).is_none()) {
         return Some(Step::Log(Command::retire(member, Condition::Dead)));
+    }
+
+    let is_slow = |&member: &MemberId| pulse_of(process, member).is_some_and(|pulse| pulse.is_slow);
+    let slow = membership.addresses.keys().copied().filter(is_slow).collect();
+    // A damaged replica would never show that this has been logged.
+    if slow != roll.slow && !process.is_damaged() {
+        return Some(Step::Log(Command::Slow(slow)));
     }
 
     // Until the replica has been told of a view, it knows neither who is leaving nor whose copies have ceased to count.
@@ -122,8 +130,11 @@ pub fn settled(process: &Process) -> Option<Membership> {
 
 /// Whether the member holds everything from before `membership`, and keeps up.
 fn is_ready(process: &Process, membership: &Membership, member: MemberId) -> bool {
-    let pulse = if member == process.me { Some(own_pulse(process)) } else { process.health.lock().pulse(member) };
-    pulse.is_some_and(|pulse| pulse.is_ready && pulse.applied >= next_index(membership.id))
+    pulse_of(process, member).is_some_and(|pulse| pulse.is_ready && pulse.applied >= next_index(membership.id))
+}
+
+fn pulse_of(process: &Process, member: MemberId) -> Option<Pulse> {
+    if member == process.me { Some(own_pulse(process)) } else { process.health.lock().pulse(member) }
 }
 
 /// A voter that loses its vote stays as a learner.
@@ -143,14 +154,22 @@ pub async fn change(
 }
 
 /// Returns whether there was a voter to hand over to.
-pub async fn hand_over(process: &Process, raft: &Raft) -> bool {
-    let (membership, applied) = (process.membership(), process.applied());
-    let successor = {
-        let health = process.health.lock();
-        let voters = membership.voters.last().into_iter().flatten().filter(|&&voter| voter != process.me);
-        let ready = voters.filter_map(|&voter| Some((health.pulse(voter).filter(|pulse| pulse.is_ready)?, voter)));
-        ready.map(|(pulse, voter)| (!applied.roll.is_leaving(voter), pulse.committed, voter)).max()
-    };
-    let Some((.., successor)) = successor else { return false };
+pub async fn hand_over(process: &Process, raft: &Raft, is_eligible: impl Fn(MemberId) -> bool) -> bool {
+    let Some(successor) = successor(process, is_eligible) else { return false };
     raft.trigger().transfer_leader(successor).await.is_ok()
+}
+
+pub fn has_quicker_successor(process: &Process) -> bool {
+    let slow = &process.applied().roll.slow;
+    slow.contains(&process.me) && successor(process, |_| true).is_some_and(|successor| !slow.contains(&successor))
+}
+
+fn successor(process: &Process, is_eligible: impl Fn(MemberId) -> bool) -> Option<MemberId> {
+    let (membership, applied) = (process.membership(), process.applied());
+    let (health, roll) = (process.health.lock(), &applied.roll);
+    let voters = membership.voters.last()?.iter().filter(|&&voter| voter != process.me && is_eligible(voter));
+    let ready = voters.filter_map(|&voter| Some((health.pulse(voter).filter(|pulse| pulse.is_ready)?, voter)));
+    let rank =
+        |(pulse, voter): (Pulse, _)| (!roll.is_leaving(voter), !roll.slow.contains(&voter), pulse.committed, voter);
+    ready.map(rank).max().map(|(.., voter)| voter)
 }

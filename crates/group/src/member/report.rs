@@ -27,6 +27,8 @@ pub fn own_pulse(process: &Process) -> Pulse {
         is_intact,
         is_stopping: process.is_stopping(),
         is_whole,
+        longest_sync: process.log.sync_times().longest(),
+        is_slow: health.slowness.is_slow,
     }
 }
 

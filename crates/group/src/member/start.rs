@@ -2,7 +2,7 @@
 
 use super::process::Process;
 
-use super::start_rule::{Verdict, has_running_majority, judge, memberships, unheard_voters};
+use super::start_rule::{Proof, Verdict, has_running_majority, judge, memberships, unheard_voters};
 use crate::config::MemberId;
 use crate::entry::{Ballot, Command, Era, Membership, Term, Vote, next_index};
 use crate::host::Traffic;
@@ -13,6 +13,7 @@ use crate::raft::network::Clients;
 use crate::raft::storage::{CommitPoint, RaftLog};
 use crate::raft::{self, Raft};
 use crate::status::Phase;
+use crate::storage::testament::Testament;
 use crate::upgrade;
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -25,6 +26,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
+/// Of a learner that is ahead of every voter. It may be damaged.
+const MOST_COPIES_TRIED: u32 = 9;
+
 pub async fn run(process: &Arc<Process>) {
     look_for_twin(process).await;
     super::replay::run(process).await;
@@ -32,8 +36,16 @@ pub async fn run(process: &Arc<Process>) {
     // dial that they began while this machine was down has timed out.
     let wait = process.tuning.control_patience + process.tuning.tick * 3;
     let awaits_calls_until = Instant::now() + if process.is_founding() { Duration::ZERO } else { wait };
-    let mut poller =
-        Poller { process, links: BTreeMap::new(), latest: Membership::default(), awaits_calls_until, is_fenced: false };
+    let inherited = process.standing.lock().inherited.take();
+    let mut copies_tried = 0;
+    let mut poller = Poller {
+        process,
+        links: BTreeMap::new(),
+        latest: Membership::default(),
+        awaits_calls_until,
+        is_fenced: false,
+        inherited,
+    };
     loop {
         let (verdict, answers) = loop {
             match poller.poll().await {
@@ -48,6 +60,14 @@ pub async fn run(process: &Arc<Process>) {
         if let Some(upgrade) = &process.upgrade {
             upgrade.plan.get_or_init(|| upgrade::plan(process.me, &answers, floor));
             return;
+        }
+        // Voters that have a log of their own go on with that in the end.
+        if let Some(learner) = verdict.learner_ahead.filter(|_| floor.is_none() || copies_tried < MOST_COPIES_TRIED) {
+            copies_tried += 1;
+            process.wanted_snapshot.send_replace(Some(learner));
+            _ = process.wanted_snapshot.subscribe().wait_for(Option::is_none).await;
+            sleep(process.tuning.retry).await;
+            continue;
         }
         adopt(process, verdict, &answers);
         // Whoever set the floor may restart and lose it. Starting over is the one safe way to lower it.
@@ -127,8 +147,9 @@ struct Poller<'a> {
     /// The latest that anyone has applied, by the answers of earlier rounds.
     latest: Membership,
     awaits_calls_until: Instant,
-    /// As [`judge`] takes it.
+    /// See [`Proof`].
     is_fenced: bool,
+    inherited: Option<Testament>,
 }
 
 impl Poller<'_> {
@@ -185,7 +206,8 @@ impl Poller<'_> {
 
     fn judge(&self, answers: &[Answer], declared_dead: &BTreeSet<MemberId>) -> Result<Verdict, Vec<MemberId>> {
         let absent = unheard_voters(&self.latest, answers, declared_dead);
-        if absent.is_empty() { judge(self.process.me, answers, declared_dead, self.is_fenced) } else { Err(absent) }
+        let proof = Proof { is_fenced: self.is_fenced, testament: self.inherited.as_ref() };
+        if absent.is_empty() { judge(self.process.me, answers, declared_dead, proof) } else { Err(absent) }
     }
 
     fn call(&mut self, address: String) -> impl Future<Output = Option<(Reply, Bytes)>> + use<> {
@@ -199,6 +221,16 @@ impl Poller<'_> {
     }
 }
 
+/// Lets this member's next process start without the voters that this one does not hear, if the rest are a majority.
+pub fn leave_testament(process: &Process, is_heard: impl Fn(MemberId) -> bool) {
+    let membership = process.membership();
+    let others = membership.all_voters().into_iter().filter(|&voter| voter != process.me);
+    let (heard, absent): (BTreeSet<_>, BTreeSet<_>) = others.partition(|&voter| is_heard(voter));
+    let is_of_use = !absent.is_empty() && membership.is_quorum(|voter| !absent.contains(&voter));
+    let is_true = process.standing.lock().has_caught_up;
+    process.log.testament.lock().entrust(process.id, if is_of_use && is_true { heard } else { BTreeSet::new() });
+}
+
 /// A leader that has answered this process hears no earlier one of its member, so it commits the fence without them.
 async fn fence(process: &Process, answers: &[Answer]) -> bool {
     let leaders = answers.iter().filter(|answer| answer.member != process.me && answer.ballot.member == answer.member);
@@ -209,7 +241,10 @@ async fn fence(process: &Process, answers: &[Answer]) -> bool {
 /// Answers only a process that can be reached at its member's address, so that a clone never starts.
 pub async fn answer(process: &Process, caller: &Speaker) -> Reply {
     match process.peers.tell(caller.member, Lane::Control, &Request::Pulse).await {
-        Some(Reply::Pulse(pulse)) if pulse.process == caller.process => Reply::Poll(Box::new(own_answer(process))),
+        Some(Reply::Pulse(pulse)) if pulse.process == caller.process => {
+            let askers_predecessor = process.peers.predecessor(caller.member);
+            Reply::Poll(Box::new(Answer { askers_predecessor, ..own_answer(process) }))
+        }
         Some(Reply::Pulse(_)) => Reply::Superseded,
         _ => Reply::Unable,
     }
@@ -233,6 +268,8 @@ fn own_answer(process: &Process) -> Answer {
         applied_membership: applied.membership.clone(),
         logged_memberships,
         eras,
+        askers_predecessor: None,
+        applied: applied.applied,
         awaits_upgrade: process.upgrade.is_some(),
         unapplied: process.upgrade.as_ref().and_then(|upgrade| upgrade.unapplied),
         tail: process.upgrade.as_ref().and_then(|upgrade| upgrade.tail),
@@ -267,7 +304,8 @@ async fn start_raft(process: &Process) -> Result<Raft, String> {
     let ballot = log.vote().ballot.max(applied.applied.map(|id| id.leader).unwrap_or_default());
     log.save_vote(Vote { ballot, has_won: false }).await.map_err(|error| error.to_string())?;
     let machine = CommitPoint::new(&applied, process.committed.clone());
-    let clients = Clients { peers: process.peers.clone(), log: log.clone(), former_lead };
+    let clients =
+        Clients { peers: process.peers.clone(), log: log.clone(), applied: process.applied.subscribe(), former_lead };
     let storage = RaftLog { log, batch_bytes: process.tuning.batch_bytes };
     let config = Arc::new(raft::config(&process.tuning));
     let raft = Raft::new(process.me, config, clients, storage, machine).await.map_err(|error| error.to_string())?;

@@ -3,6 +3,7 @@
 use crate::config::MemberId;
 use crate::entry::{Ballot, LogId, Membership, is_majority};
 use crate::net::wire::Answer;
+use crate::storage::testament::Testament;
 use std::collections::BTreeSet;
 
 #[derive(Debug, PartialEq)]
@@ -17,6 +18,18 @@ pub struct Verdict {
     pub witnesses: Vec<u64>,
     /// A majority has gone on without the era of this disk's last entry, though that ranks higher. A clock can make it so.
     pub is_abandoned: bool,
+    /// A learner has applied up to this entry, and every voter has lost it. This voter is to copy that learner first.
+    pub learner_ahead: Option<(MemberId, LogId)>,
+}
+
+/// Why a member that starts need not hear from every voter.
+#[derive(Clone, Copy, Default)]
+pub struct Proof<'a> {
+    /// An absent voter may hold a vote that this member has forgotten. That is void if, before these answers, the others
+    /// committed an entry which is newer than this process, and so than any log that the vote was for.
+    pub is_fenced: bool,
+    /// Its log holds all that an earlier process promised. It has forgotten nothing, if no other has run since.
+    pub testament: Option<&'a Testament>,
 }
 
 /// The latest that anyone has applied, and all that may yet follow it.
@@ -55,14 +68,11 @@ pub fn has_running_majority(me: MemberId, answers: &[Answer]) -> bool {
 }
 
 /// `answers` includes that of `me`. Fails with the members that have yet to answer, or with none if it is for others to act.
-///
-/// An absent voter may hold a vote that this member has forgotten. That is void if `is_fenced`: before these answers, the
-/// others committed an entry which is newer than this process, and so than any log that the vote was for.
 pub fn judge(
     me: MemberId,
     answers: &[Answer],
     declared_dead: &BTreeSet<MemberId>,
-    is_fenced: bool,
+    proof: Proof,
 ) -> Result<Verdict, Vec<MemberId>> {
     let (sets, has_running_majority) = (voter_sets(answers), has_running_majority(me, answers));
     let voters: BTreeSet<MemberId> = sets.iter().copied().flatten().copied().collect();
@@ -71,7 +81,12 @@ pub fn judge(
         let absent: Vec<_> = members.difference(declared_dead).copied().filter(|&id| answer_of(id).is_none()).collect();
         if members.is_empty() || !absent.is_empty() { Err(absent) } else { Ok(()) }
     };
-    if voters.is_empty() || !(is_fenced && has_running_majority) {
+    let remembers = proof.testament.is_some_and(|Testament { process, sponsors, .. }| {
+        let knew_it_last = |answer: &Answer| !answer.is_fresh && answer.askers_predecessor == Some(*process);
+        sponsors.iter().all(|&sponsor| answer_of(sponsor).is_some_and(knew_it_last))
+            && sets.iter().all(|set| is_majority(set, |voter| voter == me || sponsors.contains(&voter)))
+    });
+    if voters.is_empty() || !(remembers || proof.is_fenced && has_running_majority) {
         hear_from(&voters)?;
     }
 
@@ -87,7 +102,8 @@ pub fn judge(
     let witnesses: BTreeSet<u64> = in_era.flat_map(|answer| answer.witnesses.iter().copied()).collect();
     let may_have_forgotten =
         |member| answer_of(member).is_none_or(|answer| answer.is_fresh && !witnesses.contains(&answer.process));
-    let is_in_doubt = sets.iter().any(|set| is_majority(set, may_have_forgotten));
+    let is_in_doubt =
+        sets.iter().any(|set| is_majority(set, |voter| may_have_forgotten(voter) && !(remembers && voter == me)));
     if is_in_doubt {
         // The voters may have forgotten a change of members too, in which any learner became a voter.
         hear_from(&memberships(answers).into_iter().flat_map(|known| known.addresses.keys().copied()).collect())?;
@@ -98,7 +114,17 @@ pub fn judge(
     let is_unheard_of = has_running_majority
         && answers.iter().all(|answer| answer.member == me || Some(answer.ballot.term.era) < own_era);
     let is_abandoned = is_unheard_of || answer_of(me).is_some_and(|own| has_forked_from_majority(own, answers, &sets));
-    Ok(Verdict { ballot, floor, is_in_doubt, witnesses: witnesses.into_iter().collect(), is_abandoned })
+    let may_copy = voters.contains(&me) && (is_in_doubt || floor.is_none());
+    let learner_ahead = learner_ahead(answers, &voters).filter(|_| may_copy);
+    Ok(Verdict { ballot, floor, is_in_doubt, witnesses: witnesses.into_iter().collect(), is_abandoned, learner_ahead })
+}
+
+/// Only within one era does the longer history hold the shorter, so that a copy of it erases nothing.
+fn learner_ahead(answers: &[Answer], voters: &BTreeSet<MemberId>) -> Option<(MemberId, LogId)> {
+    let (of_voters, of_learners): (Vec<_>, Vec<_>) = answers.iter().partition(|answer| voters.contains(&answer.member));
+    let (applied, learner) = of_learners.iter().filter_map(|answer| Some((answer.applied?, answer.member))).max()?;
+    let precedes = |last: LogId| last < applied && last.leader.term.era == applied.leader.term.era;
+    of_voters.iter().all(|answer| answer.last.is_none_or(precedes)).then_some((learner, applied))
 }
 
 /// Whether most voters have entries of a lower era that this history passes over. Each history then lacks what the other
@@ -133,14 +159,14 @@ mod tests {
     #[test]
     fn every_voter_of_the_latest_memberships_must_answer() {
         let nobody = BTreeSet::new();
-        assert_eq!(judge(0, &[Answer::default()], &nobody, false), Err(vec![]));
-        assert_eq!(judge(0, &[answer(0, 5, true), answer(1, 9, false)], &nobody, false), Err(vec![2]));
+        assert_eq!(judge(0, &[Answer::default()], &nobody, Proof::default()), Err(vec![]));
+        assert_eq!(judge(0, &[answer(0, 5, true), answer(1, 9, false)], &nobody, Proof::default()), Err(vec![2]));
         let later = Answer {
             applied_membership: of(7, &[0, 1, 3]),
             logged_memberships: vec![of(8, &[0, 4])],
             ..answer(1, 9, false)
         };
-        assert_eq!(judge(0, &[answer(0, 5, true), later], &nobody, false), Err(vec![3, 4]));
+        assert_eq!(judge(0, &[answer(0, 5, true), later], &nobody, Proof::default()), Err(vec![3, 4]));
     }
 
     #[test]
@@ -150,13 +176,27 @@ mod tests {
                 applied_membership: of(1, &[0, 1, 2, 3, 4]),
                 ..answer(member, 5, is_fresh)
             };
-            judge(0, &(0..).zip(fresh).map(of_five).collect::<Vec<_>>(), &BTreeSet::new(), is_fenced).err()
+            judge(
+                0,
+                &(0..).zip(fresh).map(of_five).collect::<Vec<_>>(),
+                &BTreeSet::new(),
+                Proof { is_fenced, testament: None },
+            )
+            .err()
         };
         assert_eq!(absent(&[true, false, false, false], true), None);
         assert_eq!(absent(&[true, false, false, false], false), Some(vec![4]));
         assert_eq!(absent(&[true, true, false, false], true), Some(vec![4]));
         assert_eq!(absent(&[true, false, false], true), Some(vec![3, 4]));
-        assert_eq!(judge(0, &[answer(0, 5, true), answer(1, 9, false)], &BTreeSet::new(), true), Err(vec![2]));
+        assert_eq!(
+            judge(
+                0,
+                &[answer(0, 5, true), answer(1, 9, false)],
+                &BTreeSet::new(),
+                Proof { is_fenced: true, testament: None }
+            ),
+            Err(vec![2])
+        );
     }
 
     #[test]
@@ -167,8 +207,13 @@ mod tests {
             answer
         };
         let absent = |fresh: [bool; 3]| {
-            judge(0, &[0, 1, 2].map(|voter| with_learner(voter, fresh[usize::from(voter)])), &BTreeSet::new(), false)
-                .err()
+            judge(
+                0,
+                &[0, 1, 2].map(|voter| with_learner(voter, fresh[usize::from(voter)])),
+                &BTreeSet::new(),
+                Proof::default(),
+            )
+            .err()
         };
         assert_eq!(absent([true, false, false]), None);
         assert_eq!(absent([true, true, false]), Some(vec![3]));
@@ -187,13 +232,13 @@ mod tests {
     #[test]
     fn the_floor_is_the_longest_log_of_a_voter() {
         let answers = [answer(0, 5, true), answer(1, 9, false), answer(2, 7, false), answer(3, 20, false)];
-        let verdict = judge(0, &answers, &BTreeSet::new(), false).unwrap();
+        let verdict = judge(0, &answers, &BTreeSet::new(), Proof::default()).unwrap();
         assert_eq!((verdict.floor, verdict.is_in_doubt), (at(9), false));
     }
 
     #[test]
     fn a_majority_that_is_fresh_or_dead_is_in_doubt_unless_it_saw_the_era_drawn() {
-        let is_in_doubt = |answers: &[Answer]| judge(0, answers, &[2].into(), false).unwrap().is_in_doubt;
+        let is_in_doubt = |answers: &[Answer]| judge(0, answers, &[2].into(), Proof::default()).unwrap().is_in_doubt;
         assert!(is_in_doubt(&[answer(0, 5, true), answer(1, 9, false)]));
         assert!(!is_in_doubt(&[answer(0, 5, true), answer(1, 9, false), answer(2, 9, false)]));
         assert!(is_in_doubt(&[answer(0, 5, true), answer(1, 9, true), answer(2, 9, false)]));

@@ -4,7 +4,7 @@ use super::election::Election;
 use super::health::Heard;
 use super::leading::Leader;
 use super::process::Process;
-use super::{report, retention};
+use super::{report, retention, slowness, start};
 use crate::config::MemberId;
 use crate::entry::{Membership, next_index};
 use crate::net::peers::Lane;
@@ -20,6 +20,10 @@ pub async fn run(process: &Arc<Process>) {
         let membership = process.membership();
         send_pulses(process, &membership);
         check_health(process, &membership);
+        slowness::tick(process);
+        if !process.is_stopping() {
+            start::leave_testament(process, |voter| !process.is_silent(voter));
+        }
         if let Some(raft) = process.raft().filter(|_| !process.log.is_failing()) {
             let is_leading = process.leading().is_some();
             // On a leader, Raft's own timer does nothing but recover from a handover that failed.
@@ -60,7 +64,7 @@ async fn react(process: &Arc<Process>, election: &mut Election, leader: &mut Lea
     }
 }
 
-/// Two followers that have a leader, and no call open, pulse each other only once in `silence` ticks.
+/// Two followers that have a leader, no call open and no doubt of their disks, pulse each other only once in `silence` ticks.
 fn send_pulses(process: &Arc<Process>, membership: &Membership) {
     let (mut health, silence) = (process.health.lock(), process.tuning.silence);
     health.ticks += 1;
@@ -68,6 +72,7 @@ fn send_pulses(process: &Arc<Process>, membership: &Membership) {
     let (tick, leader) = (health.ticks, process.log.leader().filter(|_| health.hears_leader()));
     for (&member, address) in membership.addresses.iter().filter(|&(&member, _)| member != process.me) {
         process.peers.set_address(member, address);
+        let is_comparing = health.slowness.is_suspect();
         let contact = health.contacts.entry(member).or_default();
         contact.unanswered = contact.unanswered.map(|ticks| ticks.saturating_add(1));
         if contact.unanswered == Some(silence) {
@@ -75,7 +80,8 @@ fn send_pulses(process: &Arc<Process>, membership: &Membership) {
             process.peers.hang_up(member);
         }
         let is_watched = leader.is_none_or(|leader| [process.me, member].contains(&leader.member))
-            || process.peers.is_awaiting(member);
+            || process.peers.is_awaiting(member)
+            || is_comparing;
         if !contact.is_calling && (is_watched || contact.unanswered.is_some() || tick % u64::from(silence) == 0) {
             contact.is_calling = true;
             contact.unanswered.get_or_insert(0);

@@ -39,6 +39,7 @@ struct Known {
     /// Each with the count of meetings that it made.
     processes: BTreeMap<MemberId, (u64, u64)>,
     superseded: BTreeSet<u64>,
+    predecessors: BTreeMap<MemberId, u64>,
 }
 
 impl Peers {
@@ -66,6 +67,11 @@ impl Peers {
 
     pub fn process(&self, member: MemberId) -> Option<u64> {
         self.known.lock().processes.get(&member).map(|&(process, _)| process)
+    }
+
+    /// The member's process that was met before its present one.
+    pub fn predecessor(&self, member: MemberId) -> Option<u64> {
+        self.known.lock().predecessors.get(&member).copied()
     }
 
     pub fn is_superseded(&self, process: u64) -> bool {
@@ -152,6 +158,7 @@ impl Peers {
             _ if known.superseded.contains(&speaker.process) => return false,
             Some(&(earlier, _)) => {
                 known.superseded.insert(earlier);
+                known.predecessors.insert(speaker.member, earlier);
                 known.links.retain(|&(to, _), _| to != speaker.member);
             }
             None => {}

@@ -233,6 +233,11 @@ pub struct Pulse {
     pub is_stopping: bool,
     #[cbor(n(9), default)]
     pub is_whole: bool,
+    /// Of its log's last few.
+    #[n(10)]
+    pub longest_sync: Option<Duration>,
+    #[cbor(n(11), default)]
+    pub is_slow: bool,
 }
 
 /// What a member tells one that is starting.
@@ -262,6 +267,12 @@ pub struct Answer {
     /// The last few that its history has been through, oldest first.
     #[cbor(n(9), default)]
     pub eras: Vec<Era>,
+    /// The process that it knew as the asker's member until it met the asker.
+    #[n(10)]
+    pub askers_predecessor: Option<u64>,
+    /// How far a snapshot of its replica would reach.
+    #[n(11)]
+    pub applied: Option<LogId>,
     /// Its folder is still an earlier version's.
     #[n(20)]
     pub awaits_upgrade: bool,

@@ -1,11 +1,15 @@
 //! Raft's requests, as they go out.
 
 use super::types::{Types, own_membership};
+use crate::checkpoint::Checkpoint;
 use crate::config::MemberId;
 use crate::entry::Vote;
 use crate::net::peers::{Lane, Peers};
 use crate::net::wire::{RaftRequest, Reply, Request};
 use crate::storage::log::Log;
+use futures_util::future::{BoxFuture, ready};
+use futures_util::stream::{self, BoxStream, FuturesOrdered};
+use futures_util::{FutureExt, Stream, StreamExt};
 use openraft::alias::{SnapshotOf, VoteOf};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -15,11 +19,18 @@ use openraft::raft::{
 };
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use std::sync::Arc;
+use tokio::sync::watch;
+
+/// To a slow member. A second of the busiest log.
+const MOST_UNDER_WAY: usize = 4096;
+
+type Appended = Result<AppendResult<Types>, RPCError<Types>>;
 
 #[derive(Clone)]
 pub struct Clients {
     pub peers: Arc<Peers>,
     pub log: Arc<Log>,
+    pub applied: watch::Receiver<Arc<Checkpoint>>,
     /// Under which this process led until Raft stopped. It hands over to itself, so that no lease holds up the election.
     pub former_lead: Option<Vote>,
 }
@@ -59,6 +70,31 @@ impl Client {
         peers.tell(self.member, lane, &request).await
     }
 
+    /// One that is catching up gets large requests, which must not pile up.
+    fn serves_with_slow_disk(&self) -> bool {
+        let applied = self.clients.applied.borrow();
+        applied.roll.slow.contains(&self.member) && applied.session_of(self.member).is_some()
+    }
+
+    async fn append(&self, lane: Lane, request: AppendEntriesRequest<Types>) -> Appended {
+        let vote = request.vote.into();
+        let request = RaftRequest::Append {
+            vote,
+            previous: request.prev_log_id.map(Into::into),
+            entries: request.entries.into_iter().map(Into::into).collect(),
+            committed: request.leader_commit.map(Into::into),
+        };
+        match self.lead(vote, lane, request).await {
+            Some(Reply::Appended(last)) => Ok(Ok(last.map(Into::into))),
+            Some(Reply::Conflict(id, hint)) => {
+                let hint = hint.map(|ids| ConflictHint::new(ids.into_iter().map(Into::into).collect()));
+                Ok(Err(AppendError::Conflict { log_id: id.into(), hint }))
+            }
+            Some(Reply::OwnVote(higher)) => Ok(Err(AppendError::HigherVote(higher.into()))),
+            _ => Err(unreachable()),
+        }
+    }
+
     async fn canvass(
         &self,
         request: VoteRequest<Types>,
@@ -85,22 +121,45 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let (vote, lane) = (request.vote.into(), if request.entries.is_empty() { Lane::Control } else { Lane::Log });
-        let request = RaftRequest::Append {
-            vote,
-            previous: request.prev_log_id.map(Into::into),
-            entries: request.entries.into_iter().map(Into::into).collect(),
-            committed: request.leader_commit.map(Into::into),
+        let lane = if request.entries.is_empty() { Lane::Control } else { Lane::Log };
+        self.append(lane, request).await
+    }
+
+    /// One request at a time, so that what gathers meanwhile shares a sync. A member whose disk is slow gets each at
+    /// once: it applies what the others have committed without waiting for its own syncs.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Appended>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let client = &*self;
+        let send = move |request: AppendEntriesRequest<Types>, is_alone: bool| {
+            let lane = if request.entries.is_empty() && is_alone { Lane::Control } else { Lane::Log };
+            let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
+            client
+                .append(lane, request)
+                .map(move |result| (result.as_ref().is_ok_and(|it| *it == Ok(last)), result))
+                .boxed()
         };
-        match self.lead(vote, lane, request).await {
-            Some(Reply::Appended(last)) => Ok(Ok(last.map(Into::into))),
-            Some(Reply::Conflict(id, hint)) => {
-                let hint = hint.map(|ids| ConflictHint::new(ids.into_iter().map(Into::into).collect()));
-                Ok(Err(AppendError::Conflict { log_id: id.into(), hint }))
+        let results = stream::unfold(Some((requests.fuse(), FuturesOrdered::new())), move |state| async move {
+            let (mut requests, mut under_way) = state?;
+            loop {
+                let is_slow = client.serves_with_slow_disk();
+                let has_room = under_way.len() < if is_slow { MOST_UNDER_WAY } else { 1 };
+                tokio::select! {
+                    biased;
+                    Some((goes_on, result)) = under_way.next() => {
+                        return Some((result, bool::then_some(goes_on, (requests, under_way))));
+                    }
+                    Some(request) = requests.next(), if has_room => under_way.push_back(send(request, under_way.is_empty())),
+                    else => return None,
+                }
             }
-            Some(Reply::OwnVote(higher)) => Ok(Err(AppendError::HigherVote(higher.into()))),
-            _ => Err(unreachable()),
-        }
+        });
+        ready(Ok(results.boxed())).boxed()
     }
 
     async fn vote(

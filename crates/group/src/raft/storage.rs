@@ -5,7 +5,7 @@
 
 use super::types::{Types, snapshot_meta};
 use crate::checkpoint::Checkpoint;
-use crate::entry::{LogId, next_index};
+use crate::entry::{Ballot, LogId, next_index};
 use crate::storage::log::Log;
 use futures_util::{Stream, TryStreamExt};
 use openraft::alias::{EntryOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf, VoteOf};
@@ -75,8 +75,9 @@ impl RaftLogStorage<Types> for RaftLog {
         I: IntoIterator<Item = EntryOf<Types>> + Send,
     {
         self.log.append(entries.into_iter().map(Into::into));
-        let (synced, last) = (self.log.synced.clone(), self.log.last());
+        let (synced, last, testament) = (self.log.synced.clone(), self.log.last(), self.log.testament.clone());
         self.log.when_synced(move || {
+            testament.lock().promise(Ballot::default(), last);
             synced.send_replace(last);
             flushed.io_completed(Ok(()));
         });

@@ -2,7 +2,7 @@
 
 use super::store::Store;
 use super::{chance, pause};
-use crate::host::{BLOCK, Disk};
+use crate::host::{BLOCK, Disk, Memory};
 use crate::replica::Holdings;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
@@ -40,6 +40,8 @@ pub struct Drive {
     pub image: Image,
     /// What a power cut may leave of `image.store`, if that is not all synced.
     pub synced_store: Option<Store>,
+    /// The machine's, and in no image.
+    pub memory: Option<Vec<u8>>,
     pub never_syncs_store: bool,
     pub is_full: bool,
     pub fails_syncs: bool,
@@ -60,6 +62,7 @@ impl SimDisk {
         Self(Arc::new(Mutex::new(Drive {
             image,
             synced_store: None,
+            memory: None,
             never_syncs_store: false,
             is_full: false,
             fails_syncs: false,
@@ -73,6 +76,7 @@ impl SimDisk {
     /// Each file keeps some part of what was not synced, and may lose all of the block in which that begins.
     pub fn lose_power(&self) {
         let drive = &mut *self.0.lock();
+        drive.memory = None;
         if let Some(synced) = drive.synced_store.take().filter(|_| chance(80)) {
             drive.image.store = Store { has_flipped_bit: drive.image.store.has_flipped_bit, ..synced };
         }
@@ -110,7 +114,21 @@ impl SimDisk {
     }
 }
 
+impl Memory for SimDisk {
+    fn take(&mut self) -> Option<Vec<u8>> {
+        self.0.lock().memory.take()
+    }
+
+    fn keep(&mut self, bytes: &[u8]) {
+        self.0.lock().memory = Some(bytes.into());
+    }
+}
+
 impl Disk for SimDisk {
+    fn memory(&self, _: &str) -> Box<dyn Memory> {
+        Box::new(self.clone())
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         Ok(self.0.lock().image.files.keys().cloned().collect())
     }

@@ -15,7 +15,7 @@ use std::time::Duration;
 async fn open(disk: &SimDisk) -> io::Result<Log> {
     let machine = Arc::new(SimMachine::new());
     let segments = |suffix| Segments::new(Arc::new(disk.clone()), machine.clone(), &[1; 32], suffix);
-    Log::open(segments(".log"), segments(".archive"), Duration::from_millis(5)).await
+    Log::open(segments(".log"), segments(".archive"), Box::new(()), Duration::from_millis(5)).await
 }
 
 fn ids(log: &Log) -> (Option<LogId>, Vec<LogId>) {

@@ -167,6 +167,10 @@ fn a_planned_stop_of_all_is_on_their_disks_whether_they_stop_together_or_in_turn
             world.members().into_iter().for_each(|site| world.start(site));
             world.until("all are back", 15, || world.all_serve()).await;
             assert!(world.oracle.lock().has_stopped(before.incarnation), "gaps of up to {longest_gap} ms");
+            *world.longest_gap.lock() = None;
+            let is_drained = |site| world.node(site).unwrap().process.outbox.is_empty();
+            world.until("the load has drained", 5, || world.members().into_iter().all(is_drained)).await;
+            assert!(world.node(0).unwrap().read().await);
             world.oracle.lock().check_end(&world.computer(0).disk.0.lock().image.store);
         });
     }

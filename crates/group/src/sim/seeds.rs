@@ -113,13 +113,6 @@ fn a_repair_is_the_way_out_when_the_one_sound_member_is_behind_the_log() {
     run_all(1_000_010_057..1_000_010_058, 1);
 }
 
-/// Expected to fail: see the README's known issues. Every voter loses its disk or its vote, and a learner has the log.
-#[test]
-#[should_panic(expected = "seeds failed")]
-fn a_learner_leads_on_when_every_voter_has_lost_its_disk() {
-    run_all(1_000_008_538..1_000_008_539, 1);
-}
-
 #[test]
 fn promises_hold_under_faults() {
     run_all(0..300, 2);

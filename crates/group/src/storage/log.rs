@@ -2,9 +2,12 @@
 
 use super::archive::Archive;
 use super::segment::Segments;
+use super::sync_times::SyncTimes;
+use super::testament::{Keeper, Testament};
 use super::wal::{Base, Change, Job, Wal};
 use crate::checkpoint::Checkpoint;
 use crate::entry::{Ballot, Entry, LogId, Membership, Payload, Vote, next_index};
+use crate::host::Memory;
 use crate::task::spawn;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -19,6 +22,7 @@ pub struct Log {
     held: Mutex<Held>,
     jobs: mpsc::UnboundedSender<Job>,
     is_failing: Arc<AtomicBool>,
+    sync_times: Arc<Mutex<SyncTimes>>,
     /// Only its ballot is stored, so that learning who won costs no sync.
     pub vote: watch::Sender<Vote>,
     /// Those among the entries, oldest first.
@@ -26,6 +30,7 @@ pub struct Log {
     /// The last entry that was appended, once it is durable. It may have been cut off since.
     pub synced: watch::Sender<Option<LogId>>,
     is_syncing_vote: AtomicBool,
+    pub testament: Arc<Mutex<Keeper>>,
 }
 
 struct Held {
@@ -52,15 +57,23 @@ impl Held {
 }
 
 impl Log {
-    pub async fn open(segments: Segments, archive: Segments, retry: Duration) -> io::Result<Self> {
+    pub async fn open(
+        segments: Segments,
+        archive: Segments,
+        memory: Box<dyn Memory>,
+        retry: Duration,
+    ) -> io::Result<Self> {
         let (wal, base, entries) = Wal::open(segments).await?;
         let archive = Archive::open(archive).await?;
         let (jobs, to_write) = mpsc::unbounded_channel();
+        let last = entries.back().map(|entry| entry.id).or(base.purged);
         let log = Self {
+            testament: Arc::new(Mutex::new(Keeper::new(memory, base.ballot, last))),
             vote: watch::Sender::new(Vote { ballot: base.ballot, has_won: false }),
             held: Mutex::new(Held { base, archive, entries: VecDeque::new(), total_weight: 0 }),
             jobs,
             is_failing: Arc::default(),
+            sync_times: wal.times.clone(),
             is_syncing_vote: AtomicBool::default(),
             memberships: watch::Sender::default(),
             synced: watch::Sender::default(),
@@ -70,8 +83,20 @@ impl Log {
         Ok(log)
     }
 
+    /// The last process's, if this log holds all that it promised.
+    pub fn inherit(&self) -> Option<Testament> {
+        let testament = self.testament.lock().take_inherited()?;
+        let has_entries =
+            testament.last.is_none_or(|last| Some(last) <= self.last() && self.contains(last) != Some(false));
+        (has_entries && testament.ballot <= self.vote().ballot).then_some(testament)
+    }
+
     pub fn is_failing(&self) -> bool {
         self.is_failing.load(Ordering::Relaxed)
+    }
+
+    pub fn sync_times(&self) -> SyncTimes {
+        self.sync_times.lock().clone()
     }
 
     pub fn vote(&self) -> Vote {
@@ -184,6 +209,7 @@ impl Log {
         self.set_vote(vote);
         self.is_syncing_vote.store(true, Ordering::Relaxed);
         let synced = self.synced().await;
+        self.testament.lock().promise(vote.ballot, None);
         self.is_syncing_vote.store(false, Ordering::Relaxed);
         synced
     }

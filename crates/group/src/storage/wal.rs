@@ -1,10 +1,12 @@
 //! The log on disk: every change to it, in order, with one sync for all that are waiting.
 
 use super::segment::{Segments, Tail};
+use super::sync_times::SyncTimes;
 use crate::checkpoint::Checkpoint;
 use crate::codec::{decode, encode};
 use crate::entry::{Ballot, Entry, LogId, next_index};
 use minicbor::{Decode, Encode};
+use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -57,6 +59,7 @@ pub struct Wal {
     /// Each segment's number, and the index above all its entries.
     files: VecDeque<(u64, u64)>,
     tail: Option<Tail>,
+    pub times: Arc<Mutex<SyncTimes>>,
 }
 
 impl Wal {
@@ -94,7 +97,11 @@ impl Wal {
         if last_purged.map(|entry| entry.id).or(before_first) != base.purged {
             entries.clear();
         }
-        Ok((Self { segments: Arc::new(segments), base: base.clone(), files, tail: None }, base, entries))
+        Ok((
+            Self { segments: Arc::new(segments), base: base.clone(), files, tail: None, times: Arc::default() },
+            base,
+            entries,
+        ))
     }
 
     /// A write that fails is tried again for ever, since Raft can do nothing without it.
@@ -142,7 +149,9 @@ impl Wal {
         for change in changes {
             tail.add(&[&encode(change)]);
         }
+        self.times.lock().begin();
         let flushed = self.segments.flush(tail).await;
+        self.times.lock().end();
         if is_new && flushed.is_err() && self.segments.erase(number).await.is_ok() {
             return flushed.map(drop);
         }

@@ -1,4 +1,5 @@
-use crate::host::Disk;
+use super::memory::SharedMemory;
+use crate::host::{Disk, Memory};
 use futures_util::future::BoxFuture;
 use rustix::fs::{Advice, fadvise, fstatvfs};
 use std::fs::{self, DirBuilder, File};
@@ -86,5 +87,9 @@ impl Disk for Folder {
 
     fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
         self.on_thread(name, |path, _| fs::remove_file(path))
+    }
+
+    fn memory(&self, name: &str) -> Box<dyn Memory> {
+        SharedMemory::named(name).map_or(Box::new(()), |memory| Box::new(memory))
     }
 }

@@ -48,11 +48,12 @@ async fn a_group_grows_loses_its_leader_and_takes_it_back_empty() {
 }
 
 #[tokio::test]
-async fn a_restart_waits_for_a_dead_member_until_it_is_replaced() {
+async fn a_reboot_waits_for_a_dead_member_until_it_is_replaced() {
     let mut machines = grow(3).await;
     write(&machines[2], "kept").await;
     machines[2].running = None;
     machines[1].running.take().unwrap().stop();
+    _ = std::fs::remove_file(format!("/dev/shm/splitmesh-{:016x}-1", machines[1].config.seat.group));
     machines[1].start();
     machines[1].until(|status| status.phase == Phase::Polling { waiting_for: vec![2] }).await;
     assert_eq!(machines[1].operate(admin::list).await.unwrap().len(), 2);

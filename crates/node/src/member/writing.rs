@@ -111,7 +111,8 @@ impl Writing {
             }
         }
         self.is_overloaded.store(writer.waiting_since().is_some_and(|since| since + LONGEST_QUEUE < now), Relaxed);
-        if writer.due_at().is_some_and(|due| wakes_at.is_none_or(|at| due < at)) {
+        // Once the group has stopped, nothing polls the writer, and what is due would stay due.
+        if transfers.is_some() && writer.due_at().is_some_and(|due| wakes_at.is_none_or(|at| due < at)) {
             *wakes_at = writer.due_at();
             self.is_due_sooner.notify_one();
         }

@@ -33,3 +33,18 @@ A member without a zone counts as alone in one. With no zones at all that gives 
 ## Checks
 
 `group/src/sim/zones.rs` loses a zone's disks at the instant that the group says it can. Placement's simulator does the same from seed 1000000000 on. `tests/bugs/zones` does it to real processes, with mail in both directions.
+
+## In the lab
+
+Only the end that dials knows which member it talks to, so it adds the zones' delay both ways. A greeting under TLS would have told the other end, but the administrator's commands dial the same port without one.
+
+Six members in three zones, 200 messages a second of 4 KB to and from six offices. Each row is one run of a debug build, on 32 cores with a load of 100 to 400. They show that the knobs act, and are no measure of speed.
+
+| run | read | p50 to `accepted` | p99 of the wait, each 10 s |
+| --- | --- | --- | --- |
+| no delay, no rate | 2,000 of 2,000 | 64 ms | 534 ms |
+| 10 ms one way. The first zone is dark from 12 s to 28 s, and one member returns empty | 9,000 of 9,000 | 116 ms | 816, 1,825, 752, 743 and 751 ms. The longest stall was 2.1 s. |
+| 20 Mbit/s for each member | 2,000 of 2,000 | 59 ms | 3,694 ms |
+| 2 Mbit/s for each member | It had not ended after 130 s, and was stopped. Why was not looked into. | | |
+
+A run in lockstep hung meanwhile, on an older bug. Once a member's group had stopped with a put under way, the writer's timer fired again and again. It is no longer set then.

@@ -165,7 +165,8 @@ impl Effects {
         let (manifest, mut proposal) =
             Proposal::decode(body).map_err(|error| Error::Inconsistent(error.to_string()))?;
         let slots = proposal.as_mut().map(|proposal| std::mem::take(&mut proposal.slots)).unwrap_or_default();
-        let is_admitted = commit.admit(&manifest, Staged::new(slots, manifest.blobs.clone()));
+        let is_of_earlier_version = proposal.as_ref().is_some_and(|proposal| proposal.is_of_earlier_version);
+        let is_admitted = commit.admit(&manifest, Staged::new(slots, manifest.blobs.clone(), is_of_earlier_version));
         if let Some(proposal) = proposal.filter(|_| is_admitted) {
             let place = (self.replication.position, 0);
             let answer = if matches!(proposal.action, Action::Commands { .. } | Action::CommandsWithoutRoom { .. }) {

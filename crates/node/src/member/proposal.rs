@@ -15,6 +15,7 @@ pub struct Proposal {
     pub limits: Limits,
     pub action: Action,
     pub slots: Vec<Slot>,
+    pub is_of_earlier_version: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,7 +49,13 @@ pub struct Unreadable;
 
 impl Proposal {
     pub fn new(limits: Limits, action: Action, slots: Vec<Slot>) -> Self {
-        Self { wall_clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), limits, action, slots }
+        Self {
+            wall_clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            limits,
+            action,
+            slots,
+            is_of_earlier_version: false,
+        }
     }
 
     pub fn without_room(mut self) -> Self {

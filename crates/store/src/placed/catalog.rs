@@ -164,7 +164,7 @@ impl Commit<'_> {
     ) -> Result<(StoredContent, Option<Extent>)> {
         let (own, body) = self.staged.slot(slot)?;
         let shared = body.map(|body| self.place_shared(body)).transpose()?;
-        Ok((self.place(own, routing.encode().map_err(io::Error::other)?, is_outgoing)?, shared))
+        Ok((self.place(own, self.staged.encode_routing(routing)?, is_outgoing)?, shared))
     }
 
     pub(crate) fn place_slot(&mut self, slot: usize) -> Result<Extent> {

@@ -120,6 +120,7 @@ pub struct Staged {
     /// The numbers of those that belong to the command in hand.
     pub(super) of_command: Range<usize>,
     blobs: Vec<Written>,
+    is_of_earlier_version: bool,
     /// The shared bodies that have been put into the catalog.
     pub(super) shared: BTreeMap<usize, Extent>,
     /// The number of each new message's slot, by its order.
@@ -127,8 +128,15 @@ pub struct Staged {
 }
 
 impl Staged {
-    pub fn new(slots: Vec<Slot>, blobs: Vec<Written>) -> Self {
-        Self { of_command: 0..slots.len(), slots, blobs, ..Self::default() }
+    pub fn new(slots: Vec<Slot>, blobs: Vec<Written>, is_of_earlier_version: bool) -> Self {
+        Self { of_command: 0..slots.len(), slots, blobs, is_of_earlier_version, ..Self::default() }
+    }
+
+    /// A key is bound to its message's envelope, so mail that an earlier version accepted must get no field that it lacked.
+    pub(super) fn encode_routing(&self, routing: &Envelope) -> io::Result<Vec<u8>> {
+        let earlier =
+            self.is_of_earlier_version.then(|| Envelope { origin: None, undated_at_ms: None, ..routing.clone() });
+        earlier.as_ref().unwrap_or(routing).encode().map_err(io::Error::other)
     }
 
     /// Of the command's `nth` slot.

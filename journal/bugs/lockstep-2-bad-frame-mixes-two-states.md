@@ -13,6 +13,6 @@ A plain office finds this out from the file `commits`. A member never wrote that
 **Weighed.** Comparing the totals in `store.db` alone with those under the log needs no file, but a partial checkpoint never copies the totals' page.
 Looking for a frame past the bad one that equals the database's page could take a mere power cut for damage, at all members at once.
 
-**What is left.** A checkpoint can copy commits that were made since the last count. The mix can still arise if the bad frame lies in just those, and the member dies within half a second.
+**A first fix fell short.** A checkpoint could still copy commits that were made since the count. A reviewer (a model) pointed out that a read which stays open at the count holds it back.
 
 **Test.** `a_bad_frame_in_a_members_log_is_damage_if_it_was_synced_and_else_a_power_cut`.

@@ -247,6 +247,9 @@ impl Store {
     pub fn checkpoint(&mut self) -> Result<()> {
         self.checkpointed = self.totals.commits;
         self.cover_with_parity();
+        if self.is_replica() {
+            self.sync_and_count()?;
+        }
         match self.db.checkpoint() {
             Err(Error::Damaged(_)) if !self.is_replica() => self.db.empty_log_unchecked(&self.dir),
             copied => copied,

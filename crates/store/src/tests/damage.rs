@@ -348,8 +348,12 @@ fn a_bad_frame_in_a_members_log_is_damage_if_it_was_synced_and_else_a_power_cut(
         commit.finish().map(|_| start as usize).unwrap()
     };
     let [_, synced] = ["first", "second"].map(|name| commit(&mut store, name));
-    store.syncer().unwrap().sync().unwrap();
+    let mut syncer = store.syncer().unwrap();
+    syncer.sync().unwrap();
     let unsynced = commit(&mut store, "third");
+    syncer.checkpoint().unwrap();
+    let copied: u64 = store.db.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(2)).unwrap();
+    assert!(copied * (crate::pages::FRAME_BYTES as u64) < unsynced as u64, "an uncounted commit was copied");
     let with_bad_frame = |start: usize| {
         let copy = tempfile::tempdir().unwrap();
         for file in [database::FILE, database::LOG_FILE, commit_count::FILE] {

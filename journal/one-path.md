@@ -48,3 +48,10 @@ buffer, whose address gave the slot's number. A key's stand-in had the number in
 
 Applying also read a parcel that the log passes to this member, from another member if need be, under the lock of the reader that mends copies. A silent holder
 stopped all applying. A task now reads those in the log's order, and shows them to the office after their batch. To the office that is an entry which came a little later.
+
+The two commit loops and `Role` remain, and a plain office still writes content inside its commit.
+
+## Replaying an earlier version's log
+
+Accepting gained two fields of the envelope, and `power_cut_before_upgrade` then lost 19 of 19 queued messages. Replaying an entry of 0.5 added them too, and that version's keys
+were bound to envelopes without them. A translated entry now says that it is one, and its mail is stored without them. Any other change to what a command decides has the same risk.

@@ -154,7 +154,7 @@ fn each_leg_by_way_of_a_mailbox_is_rescued() {
 }
 
 #[test]
-fn with_no_safe_plan_mail_waits_and_moves_once_enough_relays_return() {
+fn with_no_safe_plan_mail_waits_and_arrives_within_five_seconds_of_the_relays_return() {
     for returning in [0..4, 0..1] {
         let mut sim = up(&uniform_workload(12, 54, 2));
         introduce(&mut sim);
@@ -164,8 +164,7 @@ fn with_no_safe_plan_mail_waits_and_moves_once_enough_relays_return() {
         sim.run_for(minutes(5));
         assert_eq!((sim.activity(row), count_of(&sim, "rescue")), (Some(Activity::Waiting(Reason::NoSafePlan)), 0));
         strike(&mut sim, returning, Action::Start);
-        assert!(sim.run_until(minutes(1), |sim| sim.activity(row) != Some(Activity::Waiting(Reason::NoSafePlan))));
-        assert_all_delivered(&mut sim, seconds(3));
+        assert_all_delivered(&mut sim, seconds(5));
     }
 }
 

@@ -43,11 +43,12 @@ So it is not free. The sum could share the sync of `commits`, which would put it
 
 The repair must still give no wrong answer.
 
+- **Rows under a bad interior page.** We had called these beyond any design, and an independent reviewer (a model) answered that a copy is there. So the first option's parser was built after all, at 170 lines. It follows no tree: every sound leaf that is not free is in use.
 - **Settled mail.** A flipped count of rows hid one, and only queued rows were counted, so it gave 404 and passed the audit. The totals now count the packed messages, which gives the rows of `sent`. Every repair buries what the index has and the copy lacks.
   What is still short gets a tombstone with no id, and every unknown id then reads `corrupt`. `key adopt` used to drop tombstones, with the same 404.
 - **Received mail.** Only the row knew its position, so all between its neighbours were reported lost, collected or not. The index by id now has the queue and position too, at about 12 bytes in each and no more pages written.
   A store of 0.5 has no such index, and is now refused where it would have to guess.
-- **Keys that are lost with their index** still refuse every unknown key. No copy is left, so a repeat and a new key look alike, and only one of the two mistakes can be taken back.
+- **Keys that are lost with their index** still refuse every unknown key. Within the range of the index's lost pages, a repeat and a new key look alike. Sparing the keys outside it is not built.
 
 ## Wrong guesses
 

@@ -183,15 +183,15 @@ fn send_table(
             let sent = stream.send_table(db, table, name, |_| Ok(()));
             salvage.unless_bad(sent)?.map_or_else(|| salvage.pass_over(name), Ok)
         }
-        "sent" | "ledgers" | "inbox" | "documents" if salvage.allowed == Loss::Mail => {
+        "sent" | "ledgers" | "inbox" | "documents" | "records" if salvage.allowed == Loss::Mail => {
             let (sql, mut from) = (format!("SELECT * FROM {name} WHERE rowid >= ? ORDER BY rowid"), Some(i64::MIN));
             while let Some(mut next) = from {
                 let sent = database::for_each(db, &sql, [next], |row| {
                     next = next.max(row.get::<_, i64>(0)?.saturating_add(1));
                     stream.add_row(table, row).and_then(|()| Ok(stream.send()?))
                 });
-                // Only documents have row ids below zero.
-                let left = if name == "documents" { next } else { next.max(0) }..i64::MAX;
+                // Only these have row ids below zero.
+                let left = if matches!(name, "documents" | "records") { next } else { next.max(0) }..i64::MAX;
                 from = salvage
                     .unless_bad(sent)?
                     .map_or_else(|| probing::next_readable(db, name, left, salvage), |()| Ok(None))?;

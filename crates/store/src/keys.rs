@@ -126,6 +126,12 @@ pub fn first_use(db: &Database, key: [u8; 16], now: Time) -> Result<Option<(Mess
     }
 }
 
+/// The order and prefix that a row would be filed under, if it is a key's.
+pub fn columns_of(db: &Database, row: &[u8]) -> Option<[i64; 2]> {
+    let (order, key, _): (u64, _, [u8; 16]) = db.cipher.unseal(row, WHAT).ok()?;
+    Some([order as i64, prefix(db, key).into()])
+}
+
 /// For a copy whose columns were read without checksums.
 pub fn refile(db: &Database) -> Result<()> {
     let mut misfiled = Vec::new();

@@ -20,7 +20,7 @@ use vfs::Plain;
 /// One block of the disk. A smaller page would be written with its neighbours, and fail with their damage.
 pub const PAGE_BYTES: usize = 4096;
 /// The checksum, and two words that cancel it in the sum which SQLite keeps over its log.
-const TRAILER_BYTES: usize = 12;
+pub const TRAILER_BYTES: usize = 12;
 /// Up to the end of the checksum.
 pub const CHECKED_BYTES: usize = PAGE_BYTES - TRAILER_BYTES + 4;
 /// The parameter of a database's URI that has the key of its checksums. One of format 5 or earlier has none.

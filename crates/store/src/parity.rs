@@ -7,13 +7,15 @@
 mod image;
 mod sums;
 
+pub use image::Image;
+
 use crate::cipher::{checksummed, unchecksummed};
 use crate::database::{self, Database};
 use crate::error::is_bad_sector;
 use crate::pages::{PAGE_BYTES, Page, is_sound, stored_checksum};
 use crate::repair::CHECKED_WHOLE;
 use crate::{Error, Result};
-use image::{Image, Logged, Position};
+use image::{Logged, Position};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;

@@ -4,6 +4,7 @@
 //! trusts only the rows, which are sealed. All that finds them is made afresh, and what is gone leaves a tombstone.
 
 mod burial;
+mod leaves;
 mod write_off;
 
 pub(crate) use burial::bury_without_ids;
@@ -136,6 +137,9 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<Repaired> {
         let (new, copy) = copy_rows(&unchecked, folder, loss)?;
         upgrade::to_latest(&copy, || Ok(()))?;
         copy.refile_live_rows()?;
+        if database::format(&unchecked)? == database::FORMAT {
+            leaves::add_unreached_rows(&unchecked, parity::Image::open(dir)?, &copy)?;
+        }
         let (mut totals, mut used, mut placed) = (copy.totals()?, RangeSet::new(), Vec::new());
         if loss == Loss::Mail {
             written_off = write_off::write_off(&unchecked, &copy, &mut totals)?;

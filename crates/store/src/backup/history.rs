@@ -198,7 +198,9 @@ impl<W: Write> HistoryCopy<'_, W> {
 
     /// Leaves tombstones for what may be missing below `end`, as few as the other trees allow.
     fn close_gap(&mut self, progress: &mut Progress, end: i64) -> Result<()> {
-        let (table, gap) = (progress.reached.table, progress.reached.columns()[0] + 1..end);
+        let table = progress.reached.table;
+        // Spans count from zero, and messages from one.
+        let gap = (progress.reached.columns()[0] + 1).max((table == Table::Keys).into())..end;
         if !progress.has_gap {
             return Ok(());
         }

@@ -130,7 +130,7 @@ fn lose_keys(tree: &str, pages: impl FnOnce(&[usize]) -> Vec<usize>) -> (usize, 
 fn a_bad_page_of_keys_costs_only_the_repeats_of_its_own_keys() {
     let (on_page, lost) = lose_keys("keys", |pages| vec![pages[1]]);
     assert_eq!(lost, on_page);
-    assert_eq!(lose_keys("keys", |pages| vec![pages[0]]).1, 600);
+    assert_eq!(lose_keys("keys", |pages| vec![pages[0]]).1, 0);
     assert_eq!(lose_keys("keys_by_prefix", |pages| vec![pages[0]]).1, 0);
 }
 
@@ -144,12 +144,14 @@ fn two_bad_pages_cost_nothing_that_lies_between_them() {
     assert_eq!(lost, on_pages);
 }
 
-/// Each way in which a store with the roots of those trees spoilt goes on: as it is, restored, or under a successor.
+/// Each way in which a store with all pages of those trees spoilt goes on: as it is, restored, or under a successor.
 fn successors(trees: &[&str]) -> impl Iterator<Item = (TempDir, Store, Vec<MessageId>)> {
     (0..3).map(|way| {
         let (mut dir, store, sent) = filled(300);
         let (backups, mut backup) = (store.backups(), Vec::new());
-        spoil_roots(&dir, store, trees);
+        let pages = Vec::from_iter(trees.iter().flat_map(|tree| pages_of(&store, tree)));
+        drop(store);
+        spoil_pages(&dir, &pages);
         if way == 1 {
             backups.write(&mut backup).unwrap();
             dir = tempfile::tempdir().unwrap();

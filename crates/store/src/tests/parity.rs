@@ -11,7 +11,7 @@ struct Killed {
     pages: usize,
 }
 
-fn all_rows(store: &Store) -> Vec<String> {
+pub fn all_rows(store: &Store) -> Vec<String> {
     let mut rows = Vec::new();
     for table in database::SCHEMA.tables {
         let mut hash = blake3::Hasher::new();

@@ -69,3 +69,58 @@ fn no_collected_mail_is_reported_lost_with_its_neighbour() {
     let cursors = open(dir.path(), 2).unwrap().1.cursors;
     assert_eq!(Vec::from_iter(cursors.iter().flat_map(|(_, cursor)| cursor.lost.iter().flatten())), [2]);
 }
+
+#[test]
+fn bad_interior_pages_cost_no_row_beneath_them_and_bring_back_none_that_is_gone() {
+    let (dir, mut store, sent) = filled(900);
+    let on_own_channel = |seq: u64| {
+        let envelope = Envelope { channel: Some(format!("channel-{seq}")), position: Some(0), ..Envelope::default() };
+        delivery(incoming(seq), Content { envelope, ..content(seq) })
+    };
+    apply(&mut store, (90..400).map(on_own_channel));
+    let mut commit = store.begin().unwrap();
+    commit.edit_documents(&Vec::from_iter((0..40).map(|n| ("long".repeat(70 * n), Some(vec![1]))))).unwrap();
+    commit.finish().unwrap();
+    collect(&mut store, &Vec::from_iter((100..300).map(incoming)));
+    apply(&mut store, sent[..700].iter().map(|&id| settle(id)));
+    pass(&mut store, 13 * HOUR);
+    let (rows, _) = (super::parity::all_rows(&store), pages_of(&store, "sent"));
+    let interior: Vec<usize> = store.db.numbers("SELECT pgoffset FROM dbstat WHERE pagetype = 'internal'", []).unwrap();
+    assert!(interior.len() >= 7 && count(&store, "pragma_freelist_count WHERE freelist_count > 9") == 1);
+    drop(store);
+    spoil_pages(&dir, &interior);
+    assert_eq!(repair(dir.path(), OWNER, &KEY, true).unwrap(), Repaired::default());
+    assert_eq!(super::parity::all_rows(&open(dir.path(), 2).unwrap().0)[2..], rows[2..]);
+}
+
+#[test]
+#[should_panic(expected = "sound rows are given up")]
+fn the_rows_of_a_store_outlive_its_first_page_and_its_parity() {
+    let (dir, store, _) = filled(40);
+    spoil_roots(&dir, store, &["sqlite_schema"]);
+    repair(dir.path(), OWNER, &KEY, true).expect("sound rows are given up");
+}
+
+#[test]
+#[should_panic(expected = "sound commits are given up")]
+fn a_bad_frame_of_the_log_costs_no_later_commit() {
+    let (dir, mut store, _) = filled(40);
+    store.checkpoint().unwrap();
+    (4..7).for_each(|seq| drop(apply(&mut store, [deliver(seq)])));
+    drop(store);
+    // Each later commit has that page again.
+    let log = database::open_private(&dir.path().join(database::LOG_FILE)).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&log, b"bad", 2000).unwrap();
+    repair(dir.path(), OWNER, &KEY, true).expect("sound commits are given up");
+}
+
+#[test]
+#[should_panic(expected = "every new key is refused")]
+fn keys_that_are_lost_with_one_page_of_their_index_refuse_only_that_pages_range() {
+    let (dir, store, _) = filled(900);
+    let pages = ["keys", "keys_by_prefix"].map(|tree| pages_of(&store, tree)[1]);
+    drop(store);
+    spoil_pages(&dir, &pages);
+    let reader = open(dir.path(), 2).unwrap().0.reader().unwrap();
+    assert!((900..950).any(|n| reader.first_use(draft(n).retry.unwrap()).is_ok()), "every new key is refused");
+}

@@ -153,6 +153,7 @@ Sealing keys that rotate, and are erased, would keep a later theft of the recipi
 **Tried.** Every earlier way kept its proof on the disk, or rested on a clock. There is a third place. A member can keep its vote and the end of its log in memory that outlasts the process and not the boot, such as a mapped file
 under `/run`, and write it before each answer. If a start finds that record, and the disk reaches it, the member knows as much as one that was only paused, and the group already bears pauses.
 That would cover a crash, a kill and a restart for new settings, and so pass the script. It does nothing for a reboot, where the argument holds. It needs the rule's premise narrowed, and a run in the group's simulator first.
+It has since been built, and only [the reboot](#a-member-reboots-while-a-voter-is-absent-stands) is left.
 
 ### [`two_replicas_that_differ_and_both_pass_their_checks_go_on_when_the_third_is_behind_the_log`](bugs/known-40-tie-with-the-third-behind.md)
 
@@ -181,3 +182,118 @@ which the plans bear. A flood of raw packets at an open address is beyond any de
 A process that stays behind to hold the port is gone after a reboot. A firewall rule by owner needs root, as the socket unit does. Only the client or the system can prevent it.
 
 A browser cannot use `api.sock` or ask for the proof, so this includes the staff page of an office that is run by hand with no TLS.
+
+## What the later fixes left
+
+The developers (models) offered these arguments for what their fixes left. An independent tester (a model), who wrote none of the code, tried each by reading. No design below was built, so the sizes are estimates.
+
+| case | harm to mail | verdict |
+| --- | --- | --- |
+| A missed bring-back of 0.5 | stops | Stands |
+| A repeat of a send of 0.4, after an earlier rename | none | Stands |
+| The anchor starts with no quorum | stops | Stands |
+| A quorum is gone for good | stops, or leaks on a false word | Stands |
+| A member reboots while a voter is absent | stops | Stands |
+| The anchor is seized or cloned | leaks | A rule accepts it |
+| One of two zones is lost | stops | A rule accepts it |
+| More bad pages than the parity mends | loses, and says so | Stands for those pages' own rows. The rest can be fixed |
+| Keys are lost with their index | stops | Stands for the lost range. The rest can be fixed |
+| A crash hides a long deadline | late | Stands for one round trip. The rest can be fixed |
+| A handover is closed early | leaks | Can be fixed |
+| New relays found themselves | leaks | Can be fixed |
+| An audit passes after a rollback to a quiet spell | misreports | Can be fixed |
+| Old mail comes again unmarked | misreports | Can be fixed |
+| A member's checkpoint is ahead of its count | can misreport | Can be fixed |
+| `sent_at` after a pause | a wrong date | Can be fixed |
+
+### [A missed bring-back of 0.5](roster-last-leaks.md): stands
+
+**Argument.** A thief of the delegate's key can sign the same two statements today, and one set of statements must give one roster.
+
+**Tried.** Taking a bring-back that a node held at its upgrade makes the roster depend on when each node upgraded. The word of a quorum of relays cannot be checked once they have left.
+Any other witness is a further signature, and the root's already serves.
+
+### [A repeat of a send of 0.4, after an earlier rename](bugs/lead-key-of-0-4-after-a-rename.md): stands
+
+**Argument.** No disk has the name that the first request gave.
+
+**Tried.** An old roster may lie somewhere, but nothing says so. Answering 202 for any unknown name would accept mail for a misspelt office, and never send it. The 409 is true, and names the first message.
+
+### [The anchor starts with no quorum](anchor.md): stands
+
+**Argument.** Its disk may be from before a published revocation.
+
+**Tried.** The relays on its side remember what it last showed. But in the gap it may have reached the other side, seen a change published, and been put back. A note in memory, as members keep, would serve
+a restart of the process and not a reboot. The rule that any start may be a restore accepts that part.
+
+### [A quorum is gone for good](anchor.md): stands
+
+**Argument.** Dead relays and relays that are cut off are both silent.
+
+**Tried.** If the anchor attested by itself after a time, a quorum that was only cut off would go on confirming the old rules. If that quorum needed a lease from the anchor, losing one office would stop the network.
+Only a person can know, and so a person can be wrong.
+
+### [A member reboots while a voter is absent](bugs/known-41-restart-waits-for-a-dead-member.md): stands
+
+**Argument.** The absent one may have confirmed mail with it, which its disk has since lost.
+
+**Tried.** A counter in a TPM goes back with a virtual machine. Relays could witness each vote, but members must elect a leader with no link.
+
+### The anchor is seized, or one of two zones is lost: a rule accepts it
+
+The rule on splits names a seized or cloned anchor as its exception. The rule on zones promises the loss of one only with three, and of two neither can tell the other's loss from a cut.
+That no command rebuilds a lost zone of two is a gap in the tools.
+
+### [More bad pages than the parity mends](parity.md): stands for their own rows
+
+**Argument.** Any redundancy has a bound, and beyond it every copy is gone.
+
+**Refuted in part.** The rows under a bad interior page are still on the disk, with good checksums. So is all the rest when only the schema's page is bad, and so are the frames after a bad one in `store.db-wal`.
+A scan for leaves that no tree and no free list names would take about 150 lines.
+
+**Keys.** A lost key and a new one do look alike. But where the index's other pages are sound, they prove most keys new. Refusing only the lost range would take about 40 lines.
+
+### [A crash hides a long deadline](bugs/claims-2-crash-hides-a-long-deadline.md): stands for one round trip
+
+**Argument.** "Accepted, then off" and "paused, then accepted" look alike until a relay has answered.
+
+**Refuted in part.** That covers a round trip, and the gap is 20 s. After a quiet spell the relays already hear at once how much mail the store has accepted. If they kept the time of that, the next start would have its stamp,
+for no further frame and about 50 lines. Holding every answer would close the rest. No rule forbids it, since the mail need not wait, but it would slow a client that sends one message at a time.
+
+### [A handover is closed early](roster-last-leaks.md): can be fixed
+
+**Argument.** Whoever has the root's file and the exporting office's key has all that the honest closer has. If only the new key closed, a rotation alone would retire no key.
+
+**Refuted.** The closer need not be any office that exported. Nothing is published until the anchor holds it, so an honest anchor never closes past a published revocation, and a seized one is already beyond the fault model.
+Let an export name its office only if that is the anchor, and send the others to `take-over`: about 15 lines. A network with no anchor keeps the case.
+
+### [New relays found themselves](anchor.md): can be fixed
+
+**Argument.** A quorum of relays that are the first in their slots, and have seen no anchor on duty, has the disks and links of a founding.
+
+**Refuted.** That is so only because nobody signs a founding. The delegate's attestation already names one fleet exactly. If the first voters settled only by that, the code for foundings could go.
+The price is one more step in each founding and upgrade. The case needs operators that more than double their fleets during a split.
+
+### [An audit passes after a rollback to a quiet spell](unwitnessed.md): can be fixed
+
+**Argument.** The run can end before the relays hear of its first keying, and waiting for them would slow all mail.
+
+**Refuted.** The audit need not know that a ledger is lost. It need only not pass. That disk looks like a crash, so an export can count every start after a crash as unwitnessed: about 15 lines, and no cost to mail.
+More honest offices would then need the auditor's waiver.
+
+### [Old mail comes again unmarked](unwitnessed.md): can be fixed
+
+**Argument.** The links that carry the news can die just as the shares leave.
+
+**Refuted.** With six jammers among the 13 that are told, one dead link is enough. This mail has waited through a quiet spell already, so it can wait for their answers, and new mail pays nothing: about 40 lines.
+
+### A member's checkpoint is ahead of its count: can be fixed
+
+A bad frame among commits that were copied and not yet counted mixes two states. A checkpoint that holds a read of the last counted commit copies nothing later: about 20 lines.
+
+### [`sent_at` after a pause](bugs/store-14-wrong-clock-hides-from-the-audit.md): can be fixed
+
+**Argument.** A machine that was paused with its clocks cannot know that at the acceptance.
+
+**Refuted.** The doubt is real, but it is not marked. A long pause ends every link, so the office hears the step before that mail can arrive, and its offer can say so: about 30 lines and a field.
+A recipient that cuts a date back to its own time knows that it does, and can set `sent_at_is_estimate`.

@@ -8,7 +8,7 @@ import time
 
 from rig.deployment import Deployment
 from rig.island import island, sh
-from rig.verdict import CONTROL, run, say, until, within
+from rig.verdict import CONTROL, need, run, say, until, within
 
 
 def test():
@@ -33,6 +33,8 @@ def test():
         within(lambda: net.status("HQ")["rules_confirmed"], 30, 0.2)
     command = "delegate", "revoke", "--dir", "delegate", "#1", "--office", "HQ"
     revoke = net.cli(*command, must=False, show=True, timeout=200)
+    need(revoke.returncode == (0 if "Published through" in revoke.out else 5), f"revoke exited {revoke.returncode}")
+    need(net.office_in("HQ", "Goma")["revoked"], "HQ has not taken the revocation")
     time.sleep(70)
     say("rules_confirmed:", {it: net.status(it)["rules_confirmed"] for it in ("HQ", "Bunia")})
     net.send("Bunia", "Goma", b"secret")

@@ -156,8 +156,8 @@ fn a_damaged_inbox_body_heals_however_long_its_shares_could_not_get_through() {
     assert_all_delivered(&mut sim, minutes(1));
 }
 
-#[test]
-fn a_cancelled_message_that_a_restore_revives_is_not_taken_for_one_that_needs_no_shares() {
+/// The sender has cancelled a message behind one that is a share short, and has a snapshot from before the cancel.
+fn cancelled_after_a_snapshot() -> (Sim, usize) {
     let mut sim = network(2);
     keep_one_share_short(&mut sim);
     sim.send(SENDER, RECIPIENT, 100);
@@ -170,6 +170,23 @@ fn a_cancelled_message_that_a_restore_revives_is_not_taken_for_one_that_needs_no
     sim.cancel(revived);
     act(&mut sim, [Action::Heal(office(SENDER))]);
     sim.run_for(seconds(30));
+    (sim, revived)
+}
+
+#[test]
+fn a_cancel_stands_or_is_undone_at_both_ends_if_shares_are_in_flight_at_the_restore() {
+    let (mut sim, revived) = cancelled_after_a_snapshot();
+    act(&mut sim, [Action::Restore { office: SENDER }]);
+    sim.set_filter(None);
+    assert!(sim.settle(minutes(1)));
+    let is_collected = sim.progress(revived) == Some(Progress::Collected);
+    assert_eq!(rows_read(&sim), if is_collected { vec![0, revived] } else { vec![0] });
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_cancelled_message_that_a_restore_revives_is_not_taken_for_one_that_needs_no_shares() {
+    let (mut sim, _) = cancelled_after_a_snapshot();
     // A share that outlived the filter would finish the first message under the offer that leaves the second out.
     act(&mut sim, [Action::Kill(office(SENDER))]);
     sim.run_for(ms(200));

@@ -213,6 +213,15 @@ fn mail_that_no_plan_brings_is_rescued_ever_more_rarely_and_never_fails() {
 }
 
 #[test]
+fn mail_that_no_plan_brings_reads_stalled_and_its_office_warns() {
+    let mut sim = network(2);
+    let row = under_way(&mut sim, 1, 100)[0];
+    sim.run_for(seconds(10));
+    assert!(sim.run_until(seconds(50), |sim| sim.activity(row) == Some(Activity::Waiting(Reason::Stalled))));
+    assert!(sim.run_until(seconds(5), |sim| count_of(sim, "stalled") > 0));
+}
+
+#[test]
 fn a_rescue_with_no_room_for_its_key_waits_for_room_or_for_its_lanes() {
     let ends: [Event; 2] =
         [|sim| sim.set_faults(SENDER, |it| it.outbox_room = None), |sim| strike(sim, 0..4, Action::Start)];

@@ -267,6 +267,24 @@ fn the_smaller_side_of_a_cut_that_nobody_has_noticed_yet_publishes_nothing() {
     assert!(!sim.run_until(minutes(1), |sim| sim.status(RECIPIENT).unwrap().roster_published));
 }
 
+/// With the anchor on the far side, that alone would keep the change unpublished.
+#[test]
+fn the_smaller_side_of_a_split_publishes_nothing_though_it_has_the_anchor() {
+    let without_five_operators = |leave: fn(Target) -> Action| {
+        let mut sim = network(3);
+        introduce(&mut sim);
+        act(&mut sim, (7..12).map(Target::Operator).map(leave));
+        sim
+    };
+    let through_all = [5, 6].map(|far| cut_through_the_operators(far, false).0);
+    for mut sim in through_all.into_iter().chain([Action::Cut, Action::Kill].map(without_five_operators)) {
+        sim.run_for(seconds(35));
+        let update = sim.revoke(PUBLISHER).unwrap();
+        assert!(sim.hand_over(Node::Office(RECIPIENT), &update));
+        assert!(!sim.run_until(minutes(2), |sim| sim.status(RECIPIENT).unwrap().roster_published));
+    }
+}
+
 #[test]
 fn the_larger_side_of_a_cut_through_every_operator_goes_on() {
     let (mut sim, _) = cut_through_the_operators(4, false);

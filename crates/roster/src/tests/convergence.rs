@@ -38,8 +38,9 @@ fn in_force(roster: &Roster) -> BTreeSet<PublicKey> {
 }
 
 impl History {
-    fn of(seed: u64, steps: usize) -> Self {
-        Self::new(seed, steps, true)
+    /// Each seed with stamps and without.
+    fn all(seeds: std::ops::Range<u64>, steps: usize) -> impl Iterator<Item = (u64, Self)> {
+        seeds.flat_map(move |seed| [false, true].map(|is_stamping| (seed, Self::new(seed, steps, is_stamping))))
     }
 
     fn new(seed: u64, steps: usize, is_stamping: bool) -> Self {
@@ -209,8 +210,7 @@ fn with_cards_last(start: &Roster, updates: &[Update]) -> Roster {
 #[test]
 fn any_order_of_the_same_statements_gives_one_roster_and_no_key_back() {
     let mut reached = BTreeSet::new();
-    for (seed, is_stamping) in (0..150).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let mut history = History::new(seed, 60, is_stamping);
+    for (seed, mut history) in History::all(0..150, 60) {
         let mut updates = history.distinct_updates();
         let whole = with_cards_last(&history.start, &updates);
         assert!(in_force(&whole).is_disjoint(&history.void), "seed {seed}");
@@ -238,8 +238,7 @@ fn every_order_of_a_short_history_gives_one_roster() {
             each_order(&node, early, &[&rest[..at], &rest[at + 1..]].concat(), whole);
         }
     }
-    for seed in 1_000..1_030 {
-        let history = History::of(seed, 12);
+    for (_, history) in History::all(1_000..1_030, 12) {
         let is_listed = |it: &Update| !matches!(it.kind, Kind::Card(_) | Kind::HeldBack(_));
         let updates: Vec<_> = history.distinct_updates().into_iter().filter(is_listed).collect();
         let (earlier, last) = updates.split_at(updates.len().saturating_sub(5));
@@ -250,8 +249,7 @@ fn every_order_of_a_short_history_gives_one_roster() {
 
 #[test]
 fn two_copies_that_hold_any_parts_come_level_by_exchanging_versions() {
-    for seed in 2_000..2_100 {
-        let mut history = History::of(seed, 60);
+    for (seed, mut history) in History::all(2_000..2_100, 60) {
         let updates = history.distinct_updates();
         let [mut a, mut b] = [(); 2].map(|()| {
             offered(history.start.clone(), updates.iter().filter(|_| history.rng.u8(..5) > 0).cloned().collect())
@@ -269,8 +267,7 @@ fn two_copies_that_hold_any_parts_come_level_by_exchanging_versions() {
 #[test]
 fn an_update_changes_no_key_that_it_says_it_cannot() {
     let (mut changed, mut spared) = (0, 0);
-    for seed in 200..220 {
-        let mut history = History::of(seed, 60);
+    for (seed, mut history) in History::all(200..220, 60) {
         let (mut updates, net, mut node) = (history.distinct_updates(), &history.net, history.start.clone());
         // A key that is listed already, as another operator's relay or as an office.
         let taken = if seed % 2 == 0 { &net.relays[0] } else { &net.offices[0] };

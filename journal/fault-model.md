@@ -153,7 +153,7 @@ Sealing keys that rotate, and are erased, would keep a later theft of the recipi
 **Tried.** Every earlier way kept its proof on the disk, or rested on a clock. There is a third place. A member can keep its vote and the end of its log in memory that outlasts the process and not the boot, such as a mapped file
 under `/run`, and write it before each answer. If a start finds that record, and the disk reaches it, the member knows as much as one that was only paused, and the group already bears pauses.
 That would cover a crash, a kill and a restart for new settings, and so pass the script. It does nothing for a reboot, where the argument holds. It needs the rule's premise narrowed, and a run in the group's simulator first.
-It has since been built, and only [the reboot](#a-member-reboots-while-a-voter-is-absent-stands) is left.
+It has since been [built](testament.md), and only [the reboot](#a-member-reboots-while-a-voter-is-absent-stands) is left.
 
 ### [`two_replicas_that_differ_and_both_pass_their_checks_go_on_when_the_third_is_behind_the_log`](bugs/known-40-tie-with-the-third-behind.md)
 
@@ -287,7 +287,7 @@ More honest offices would then need the auditor's waiver.
 
 **Refuted.** With six jammers among the 13 that are told, one dead link is enough. This mail has waited through a quiet spell already, so it can wait for their answers, and new mail pays nothing: about 40 lines.
 
-### A member's checkpoint is ahead of its count: can be fixed
+### [A member's checkpoint is ahead of its count](bugs/lockstep-2-bad-frame-mixes-two-states.md): can be fixed
 
 A bad frame among commits that were copied and not yet counted mixes two states. A checkpoint that holds a read of the last counted commit copies nothing later: about 20 lines.
 

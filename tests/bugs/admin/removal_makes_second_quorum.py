@@ -35,10 +35,7 @@ def test():
         for relay in far_relays:
             net.stop(relay)
         net.cli(*update, "--removed-are-stopped", show=True)
-    else:
-        for relay in far_relays:
-            net.stop(relay)
-    net.cli("delegate", "attest-stopped", "--dir", "delegate", "--office", "HQ", show=True, timeout=200)
+        net.cli("delegate", "attest-stopped", "--dir", "delegate", "--office", "HQ", show=True, timeout=200)
     net.send("HQ", "Goma", b"secret")
     if not within(lambda: net.recv("Goma"), 120, 0.5):
         return "mail does not move after the removal"

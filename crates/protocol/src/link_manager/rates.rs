@@ -14,7 +14,7 @@ mod uplink;
 
 use super::LinkConfig;
 use crate::Time;
-use crate::pacer::{Pacer, kbit_s};
+use crate::pacer::{Pacer, kbit_s, time_to_send};
 use crate::tuning::{LinkTuning, RateTuning};
 use downlink::Downlink;
 use handshakes::Handshakes;
@@ -49,6 +49,10 @@ pub(super) struct RateEstimator {
     idle_lag: Time,
     /// The older first. Traffic since then decides which direction a delay is put down to.
     totals: [Totals; 2],
+    /// When the first pong is due of the pings since anything last arrived, and how many those are.
+    awaited: Option<(Time, usize)>,
+    silence_ended_at: Option<Time>,
+    memory: Time,
     rng: fastrand::Rng,
 }
 
@@ -64,6 +68,9 @@ impl RateEstimator {
             last_frame_bytes: 0,
             idle_lag: Time::ZERO,
             totals: Default::default(),
+            awaited: None,
+            silence_ended_at: None,
+            memory: tuning.memory,
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -115,7 +122,24 @@ impl RateEstimator {
 
     pub fn on_received(&mut self, now: Time, bytes: usize) {
         self.downlink.on_received(now, bytes, &self.tuning);
-        self.uplink.on_heard(now, &self.tuning);
+        // One lost packet holds up one pong.
+        if let Some((due, 2..)) = self.awaited.take()
+            && now > due + self.tuning.long_queue
+        {
+            self.on_silence_ended(now, now - due);
+        }
+    }
+
+    /// Nothing at all arrived while pongs were `overdue`. If that is rare, and longer than any slower link would leave
+    /// between two of them, it was a cut, and they say nothing of the uplink's rate.
+    fn on_silence_ended(&mut self, now: Time, overdue: Time) {
+        let controller = self.uplink.controller();
+        let between = (controller.bytes_between_probes(&self.tuning) as usize).max(self.last_frame_bytes);
+        let slowest_kbit_s = controller.kbit_s().unwrap_or(0) / self.tuning.steepest_fall.pow(2);
+        let is_rare = self.silence_ended_at.replace(now).is_none_or(|last| now >= last + self.memory);
+        if is_rare && overdue > time_to_send(between, slowest_kbit_s.max(1)) {
+            self.uplink.forget_probes();
+        }
     }
 
     /// Whether a ping should follow the frame that has just crossed the link to `slot`.
@@ -140,6 +164,7 @@ impl RateEstimator {
         let spacing = self.rng.u64(mean / 2..=mean * 3 / 2);
         let (paced, extra_flights) =
             (self.uplink().free_at().saturating_sub(now), 1 + u32::from(self.loss.has_resent(slot)));
+        self.awaited.get_or_insert((now + paced + round_trip, 0)).1 += 1;
         let timing = Timing { sent_at: now, paced, round_trip, extra_flights, idle_lag: self.idle_lag };
         if direction == Direction::Up {
             self.uplink.on_probe(slot, timing, spacing);

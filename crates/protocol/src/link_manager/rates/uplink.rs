@@ -5,7 +5,7 @@ use super::controller::{Controller, DOUBLE, Observation, percent_of};
 use super::handshakes::Bound;
 use super::probes::{Probes, Round, Timing};
 use crate::Time;
-use crate::pacer::{Pacer, bytes_in, kbit_s, time_to_send};
+use crate::pacer::{Pacer, kbit_s, time_to_send};
 use crate::tuning::RateTuning;
 use splitmesh_flow::Slot;
 use std::collections::VecDeque;
@@ -37,11 +37,6 @@ pub(super) struct Uplink {
     scatter: Time,
     /// The probes since the last ping that was answered, with when each was sent.
     unanswered: VecDeque<(Time, Mark)>,
-    /// Of the last probe's link.
-    round_trip: Time,
-    heard_at: Time,
-    /// When the last silence ended that only a cut explains.
-    cut_ended_at: Option<Time>,
 }
 
 impl Uplink {
@@ -58,9 +53,6 @@ impl Uplink {
             handshake_at: Time::ZERO,
             scatter: Time::ZERO,
             unanswered: VecDeque::new(),
-            round_trip: Time::ZERO,
-            heard_at: Time::ZERO,
-            cut_ended_at: None,
         }
     }
 
@@ -105,6 +97,11 @@ impl Uplink {
         self.pause_if_overdue(now, jammers, tuning);
     }
 
+    pub fn forget_probes(&mut self) {
+        self.probes.forget();
+        self.anchor = None;
+    }
+
     pub fn wants_probe(&self, slot: Slot, jammers: usize) -> bool {
         self.probes.is_due(self.sent, slot, jammers)
     }
@@ -116,24 +113,6 @@ impl Uplink {
         self.controller.set_jitter(timing.round_trip / 3);
         self.probes.add(slot, timing, mark, self.sent + spacing);
         self.unanswered.push_back((timing.sent_at, mark));
-    }
-
-    /// For every frame. A link that has slowed spreads its pongs out, but a cut leaves a silence far longer than that.
-    /// The pings that met it say nothing of the rate, unless such silences keep coming.
-    pub fn on_heard(&mut self, now: Time, tuning: &RateTuning) {
-        let heard_at = std::mem::replace(&mut self.heard_at, now);
-        let Some(&(_, first)) = self.unanswered.front().filter(|_| self.unanswered.len() > 1) else { return };
-        let silence = now.saturating_sub(heard_at.max(first.leaves_at + self.round_trip));
-        let unconfirmed = (self.sent - first.sent) as usize;
-        if let Some(kbit_s) = self.controller.kbit_s().filter(|_| silence > tuning.long_queue * 2)
-            && silence > time_to_send(unconfirmed / self.unanswered.len(), kbit_s) * tuning.steepest_fall * 3
-            && self.cut_ended_at.replace(now).is_none_or(|last| now > last + tuning.longest_delay * 10)
-        {
-            self.probes.forget();
-            self.anchor = None;
-            // What was sent into the cut has yet to cross the link.
-            self.pacer.charge(now, unconfirmed.min(bytes_in(silence, kbit_s)));
-        }
     }
 
     /// For any ping. Returns whether it was one of this direction's probes.

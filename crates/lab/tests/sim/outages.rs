@@ -174,3 +174,28 @@ fn unsteady_operators_are_used_at_once_when_there_is_no_plan_without_them() {
     let row = sim.send(SENDER, RECIPIENT, 100);
     assert_read_within(&mut sim, row, seconds(3));
 }
+
+/// Expected to fail: the queue that the cut leaves behind lowers the uplink's rate by too much.
+#[test]
+#[should_panic(expected = "it loses")]
+fn a_backlog_on_a_link_that_drops_for_a_second_loses_little_more_than_that() {
+    let finish = |cut_at: Option<u64>| {
+        let mut workload = uniform_workload(12, 120, 2);
+        (workload.offices[SENDER].up_mbit_s, workload.offices[SENDER].delay_ms) = (5.0, 30.0);
+        let mut sim = Sim::new(&workload, Options { thorough: false, ..Options::new(1) }).unwrap();
+        sim.configure(SENDER, |config| config.uplink_kbit_s = None);
+        sim.bring_up();
+        let rows = send_many(&mut sim, 10, 500_000);
+        if let Some(at) = cut_at {
+            sim.run_for(ms(at));
+            act(&mut sim, [Action::Cut(office(SENDER))]);
+            sim.run_for(seconds(1));
+            act(&mut sim, [Action::Heal(office(SENDER))]);
+        }
+        assert_all_delivered(&mut sim, minutes(1));
+        sim.wait_of(rows[9]).unwrap()
+    };
+    let calm = finish(None);
+    let lost = [2_000, 3_100, 4_200, 6_000].map(|at| finish(Some(at)).saturating_sub(calm));
+    assert!(lost.iter().all(|lost| *lost <= ms(1_600)), "it loses {lost:?}");
+}

@@ -134,7 +134,8 @@ impl RateEstimator {
     /// between two of them, it was a cut, and they say nothing of the uplink's rate.
     fn on_silence_ended(&mut self, now: Time, overdue: Time) {
         let controller = self.uplink.controller();
-        let between = (controller.bytes_between_probes(&self.tuning) as usize).max(self.last_frame_bytes);
+        let between = controller.bytes_between_probes(&self.tuning).max(self.tuning.least_probe_bytes);
+        let between = (between as usize).max(self.last_frame_bytes);
         let slowest_kbit_s = controller.kbit_s().unwrap_or(0) / self.tuning.steepest_fall.pow(2);
         let is_rare = self.silence_ended_at.replace(now).is_none_or(|last| now >= last + self.memory);
         if is_rare && overdue > time_to_send(between, slowest_kbit_s.max(1)) {

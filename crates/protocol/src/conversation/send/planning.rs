@@ -226,8 +226,8 @@ impl Planning {
         let is_short = reports.iter().any(|report| report.is_short);
         // Shares are made whole, so one that would take most of the office's memory waits for as long as any may.
         let is_too_large = copies > 2 && plan.share_bytes() > cx.room.most_for_shares;
-        // No link is made in less time than a short message takes.
-        let is_slow = time_to_send(plan.share_bytes(), rate) > cx.tuning.retry_pause / 2;
+        // Lost links are not made again in the time that a short message takes.
+        let is_slow = time_to_send(plan.share_bytes(), rate) > cx.tuning.heartbeat;
         let is_wasteful = copies >= cx.tuning.wasteful_copies && is_slow && is_short && cx.links.is_settled()
             || is_too_large && (is_short || reports.iter().any(|report| report.is_partial));
         let since = if let State::AwaitingLinks { since, .. } = self.state { since } else { cx.now };

@@ -160,7 +160,8 @@ impl Wave {
             self.has_lacked_a_lane = true;
             return None;
         };
-        (self.resends, *tries) = (self.resends.max(*tries), tries.saturating_add(1));
+        let may_be_late = *tries > 0 && routes.is_open(permit.ledger().lane(index));
+        (self.resends, *tries) = (self.resends.max(if may_be_late { *tries } else { 0 }), tries.saturating_add(1));
         self.quota -= 1;
         self.first_lanes.extend((self.repairs == 0).then_some(clearance.lane()));
         self.repair_lanes.extend((self.repairs > 0).then_some((index, clearance.lane())));

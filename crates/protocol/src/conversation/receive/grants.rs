@@ -167,8 +167,11 @@ impl Grants {
         let Some(wanted) = self.wanted.iter_mut().find(|wanted| wanted.id == id) else { return false };
         let advance = offset.saturating_sub(wanted.seen);
         wanted.seen += advance;
-        let flow = &mut self.flows[wanted.priority as usize];
-        (flow.used, flow.used_at) = (flow.used + advance, now);
+        // A first window says nothing of the last grant's pace, however long ago that was.
+        if wanted.granted > 0 {
+            let flow = &mut self.flows[wanted.priority as usize];
+            (flow.used, flow.used_at) = (flow.used + advance, now);
+        }
         (self.frame_len, self.expected_at) = (len as u64, self.expected_at.max(now));
         self.review_in = self.review_in.saturating_sub(advance);
         advance > 0 && self.review_in == 0

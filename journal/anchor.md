@@ -31,8 +31,8 @@ Three things were easy to miss:
 
 - A slot that was empty, filled and replaced looks like one that was only filled. The gaps in an operator's versions count those unseen holders.
 - A new relay remembers nothing. It counts as a voter only if its whole operator is with it and never replaced a relay, and it takes the word of seven that have settled.
-- At a founding or an upgrade *all* relays remember nothing, and so they do on a side that is built wholly afresh. A relay therefore founds nothing if it has met seven that remember, or
-  started with a roster in which an anchor acts. What is left is a quorum of new relays, made from rosters that show no anchor, that reach fewer than seven older ones. Their disks and links are those of a founding.
+- At a founding or an upgrade *all* relays remember nothing, and so they do on a side that is built wholly afresh. A relay therefore founds nothing if it has met seven that remember,
+  started with a roster in which an anchor acts, or was made for a slot that had been filled before. What is left is a quorum of new relays in new slots, made from rosters that show no anchor, that reach fewer than seven older ones. Their disks and links are those of a founding.
 
 ## The price
 
@@ -61,6 +61,11 @@ The price is that a silent cut of the anchor shows in the margin only when TCP g
   the seven come first in about one round of 30. It now waits 4 s, and asks first those that vouched last.
 - "Published" first took the word of seven relays that the anchor held the change. Seven that were cut off could then speak for an anchor that had since gone on duty from an older disk.
   It now takes a quorum's, which shares a relay with the quorum that any later start needs. This was found by reasoning, and no test draws it.
+- Meeting seven that remember was thought enough to keep replacements from founding. On a machine with a load of 270, a side with 18 new relays and 12 old ones still leaked in one run of ten,
+  two seconds after its founding. Its logs do not say whether the old ones had yet to settle, or were heard too late. A successor's folder now says that it is one, and until it has
+  settled it neither founds nor votes. That covers both, and rests on no timing.
+- The shift in timing made seed 1748 of the explorer miss its bound (12.0 s for 9.2). One cause had nothing to do with quorums: a first window's shares were timed from a grant of 25 s before,
+  so the sender was held to 8 kbit/s. With that mended a later message took 9.3 s, under a downlink estimated at half its rate or less. The seed passes since other changes to the links, and the estimate was not looked into.
 - An outage in a network's first second found the anchor not yet on duty. `up` and the lab now wait for that.
 
 ## Tests

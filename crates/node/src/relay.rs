@@ -7,6 +7,7 @@ mod starts;
 mod voters;
 
 pub use standing::read_standing;
+pub use voters::mark_as_successor;
 
 use crate::folder::Folder;
 use crate::net::{Carrier, Clock, Links, Notices, Tcp, Transport};

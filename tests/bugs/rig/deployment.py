@@ -70,7 +70,10 @@ class Deployment:
         return self.cli("delegate", "anchor", "--dir", "delegate", name, *more, show=True, timeout=200)
 
     def is_on_duty(self, folder):
-        return self.status(folder).get("margin", {}).get("anchor_vouches")
+        status = self.status(folder)
+        return (
+            "margin" in status and status["margin"]["anchor"] == status["name"] and status["margin"]["anchor_vouches"]
+        )
 
     def on_duty(self, folder):
         until(lambda: self.is_on_duty(folder), 60, f"{folder} has not taken up the anchor's duty", 0.2)

@@ -18,9 +18,13 @@ impl VotersFile {
     /// Gives the relay what the file has. A thread of its own keeps the disk from holding up the links.
     pub fn open(folder: &Folder, relay: &mut Relay) -> Result<Self> {
         match read(folder) {
-            Ok(voters) => relay.restore_voters(voters),
+            Ok(Some(voters)) => relay.restore_voters(voters),
+            Ok(None) => relay.join_late(),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            Err(error) => tracing::warn!(%error, "cannot read the settled voters, so other relays must tell of them"),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the settled voters, so other relays must tell of them");
+                relay.join_late();
+            }
         }
         let (folder, (to_write, unsaved)) = (Folder::at(folder.path()), mpsc::channel());
         let thread = std::thread::Builder::new().name("voters".into()).spawn(move || run(&folder, &unsaved))?;
@@ -52,7 +56,7 @@ fn run(folder: &Folder, unsaved: &Receiver<Voters>) {
         }
         let was_failing = failed.is_some();
         if let Some(voters) = unsaved.try_iter().last().or(next.ok()).or(failed.take())
-            && let Err(error) = write(folder, &voters)
+            && let Err(error) = write(folder, Some(&voters))
         {
             if !was_failing {
                 tracing::warn!(%error, "cannot save the settled voters, so a restart would forget them");
@@ -62,14 +66,19 @@ fn run(folder: &Folder, unsaved: &Receiver<Voters>) {
     }
 }
 
-fn read(folder: &Folder) -> io::Result<Voters> {
+fn read(folder: &Folder) -> io::Result<Option<Voters>> {
     let bytes = std::fs::read(folder.voters_path())?;
     let whole = bytes.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash);
     postcard::from_bytes(whole.ok_or(io::ErrorKind::InvalidData)?.0).map_err(io::Error::other)
 }
 
-fn write(folder: &Folder, voters: &Voters) -> io::Result<()> {
-    let body = postcard::to_stdvec(voters).map_err(io::Error::other)?;
+/// For the new folder of a relay that takes another's place. Those before it may still run, and have a quorum.
+pub fn mark_as_successor(folder: &Folder) -> io::Result<()> {
+    write(folder, None)
+}
+
+fn write(folder: &Folder, voters: Option<&Voters>) -> io::Result<()> {
+    let body = postcard::to_stdvec(&voters).map_err(io::Error::other)?;
     let path = folder.voters_path();
     splitmesh_durable::replace(&path, Access::Public, &[&body[..], blake3::hash(&body).as_bytes()].concat())?;
     folder.give_to_owner(&path)

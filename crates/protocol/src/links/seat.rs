@@ -8,12 +8,17 @@ use splitmesh_roster::quorum::{Lead, Quorum};
 use splitmesh_roster::{Roster, Signer};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// What a successor gives until it has settled.
+const NO_SAY: Lead = Lead::MIN;
+
 pub(crate) struct Seat {
     pub slot: Slot,
     electorate: Electorate,
     is_unsaved: bool,
     /// It knows that voters have been settled before, so it may not take its roster's for the first.
     is_latecomer: bool,
+    /// Nor may others found a network on its votes.
+    is_successor: bool,
     /// Since when a quorum has shown a roster that may be the first.
     founding_since: Option<Time>,
     /// The last pong of each other relay of its operator, by index.
@@ -34,6 +39,7 @@ impl Seat {
             electorate,
             // An anchor claims its duty only once a quorum has settled.
             is_latecomer: roster.acting_anchors().next().is_some(),
+            is_successor: false,
             founding_since: None,
             siblings: BTreeMap::new(),
             in_touch: BTreeSet::new(),
@@ -42,6 +48,11 @@ impl Seat {
         };
         seat.count_side(roster);
         seat
+    }
+
+    pub(super) fn join_late(&mut self, roster: &Roster) {
+        (self.is_latecomer, self.is_successor) = (true, true);
+        self.count_side(roster);
     }
 
     pub fn quorum(&self) -> &Quorum {
@@ -94,10 +105,14 @@ impl Seat {
 
     fn count_side(&mut self, roster: &Roster) {
         let Slot { operator, index: own } = self.slot;
-        let shows = |index| self.in_touch.contains(&index) && self.has_sibling_shown_lists(roster, index);
-        let lead_showing = self.electorate.lead(operator, |index| index == own || shows(index));
-        self.lead = self.electorate.lead(operator, |index| index == own || self.in_touch.contains(&index));
-        self.lead_showing = lead_showing;
+        let has_say = |index| !self.is_new() || self.siblings.get(&index).is_none_or(|shown| shown.lead != NO_SAY);
+        let is_with = |index| self.in_touch.contains(&index) && has_say(index);
+        let shows = |index| is_with(index) && self.has_sibling_shown_lists(roster, index);
+        let lead_of = |counts: &dyn Fn(u16) -> bool| match self.is_successor && self.is_new() {
+            true => NO_SAY,
+            false => self.electorate.lead(operator, |index| index == own || counts(index)),
+        };
+        (self.lead, self.lead_showing) = (lead_of(&is_with), lead_of(&shows));
     }
 
     pub(super) fn follow(&mut self, roster: &Roster, signer: Signer) {

@@ -142,6 +142,10 @@ impl Witnesses {
         self.seat = self.seat.take().map(|seat| Seat::new(seat.slot, roster, Some(voters)));
     }
 
+    pub(super) fn join_late(&mut self, roster: &Roster) {
+        self.seat.iter_mut().for_each(|seat| seat.join_late(roster));
+    }
+
     pub(super) fn poll_voters(&mut self) -> Option<Voters> {
         self.seat.as_mut()?.poll_voters()
     }

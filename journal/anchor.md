@@ -62,8 +62,8 @@ The price is that a silent cut of the anchor shows in the margin only when TCP g
 - "Published" first took the word of seven relays that the anchor held the change. Seven that were cut off could then speak for an anchor that had since gone on duty from an older disk.
   It now takes a quorum's, which shares a relay with the quorum that any later start needs. This was found by reasoning, and no test draws it.
 - Meeting seven that remember was thought enough to keep replacements from founding. On a machine with a load of 270, a side with 18 new relays and 12 old ones still leaked in one run of ten,
-  two seconds after its founding. Its logs do not say whether the old ones had yet to settle, or were heard too late. A successor's folder now says that it is one, and until it has
-  settled it neither founds nor votes. That covers both, and rests on no timing.
+  two seconds after its founding. The old ones had probably yet to settle: with their files removed it leaked at the first try. A successor's folder now says that it is one, and until it has
+  settled it neither founds nor votes. That rests on no timing.
 - The shift in timing made seed 1748 of the explorer miss its bound (12.0 s for 9.2). One cause had nothing to do with quorums: a first window's shares were timed from a grant of 25 s before,
   so the sender was held to 8 kbit/s. With that mended a later message took 9.3 s, under a downlink estimated at half its rate or less. The seed passes since other changes to the links, and the estimate was not looked into.
 - An outage in a network's first second found the anchor not yet on duty. `up` and the lab now wait for that.
@@ -76,4 +76,12 @@ The price is that a silent cut of the anchor shows in the margin only when TCP g
 | `crates/lab/tests/sim/anchor.rs` | The real protocol through three splits, with restarts, replacements across the split, the anchor on either side, and a revocation. | that, `PublishedWithoutAnchor`, and in a test of its own `AnchorTrustsItsDisk` |
 | `tests/bugs/anchor` | Real processes: a replaced side, an anchor of three members that all restart in turn, and the duty changing hands. | |
 
-`SEEDS=N` runs more of the first two.
+`SEEDS=N` runs more of the first two. The first has passed 3,000.
+
+In the simulator, with 30 offices, 144 relays and jammers, one seed each (771 to 773), together with rescues and the quicker judgement of lanes:
+
+| outage | read | longest stall of a small message | of any |
+| --- | --- | --- | --- |
+| six operators killed | 2,318 of 2,318 | 2.8 s | 7.3 s |
+| six operators cut | 2,349 of 2,349 | 2.1 s | 3.9 s |
+| half of all relays | 2,366 of 2,366 | 3.5 s | 3.5 s |

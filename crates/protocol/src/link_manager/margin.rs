@@ -58,7 +58,9 @@ impl LinkManager {
 
     fn anchor_name(&self) -> Option<&str> {
         let roster = self.roster();
-        Some(&roster.office(roster.acting_anchors().chain(roster.named_anchors()).next()?)?.name)
+        // A former one may act too, or alone.
+        let acting = roster.acting_anchors().max_by_key(|id| roster.named_anchors().any(|named| named == *id));
+        Some(&roster.office(acting.or_else(|| roster.named_anchors().next())?)?.name)
     }
 
     pub fn margin(&self, mail_moves: bool) -> Margin {

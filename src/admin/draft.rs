@@ -80,7 +80,10 @@ impl Draft {
         ensure!(!base.has_had_signing_key(key), "that key signs a list already, or once did: make a new one");
         let mut secret = [0; 32];
         getrandom::fill(&mut secret)?;
-        let closer = self.origin.map(|office| Closer { office, secret });
+        // Closing drops what the old key has signed since, and only the anchor is trusted with published revocations.
+        let anchors = Vec::from_iter(base.named_anchors().filter_map(|id| Some(base.office(id)?.key)));
+        let origin = self.origin.filter(|key| anchors.is_empty() || anchors.contains(key));
+        let closer = origin.map(|office| Closer { office, secret });
         self.enclosed.retain(|update| update.enclosed_for() != Some(signer));
         self.enclosed.extend(base.draft_rotation(charter, (signer, key), undoing, closer)?);
         Ok(())

@@ -1,4 +1,4 @@
-"""The relays have no quorum, and one member of the anchor's three can no longer hear the other two. They might be on the
+"""The relays have no quorum, and one member of the anchor's three can no longer hear the other two. They may be on the
 far side of a split, and publishing, so it must stop confirming relays. Mail moves again once it hears them.
 
 --control: it still hears one of them, and Goma stays confirmed.

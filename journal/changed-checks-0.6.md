@@ -46,6 +46,7 @@ checker and rig from commit 044dab49 to this page's. Where a script's set-up had
 | `one_more_relay…` and the quorum's property | They count votes as a relay now does. |
 | `an_office_repeats_nothing_unmarked…`, and the hostile rig | Relays take the friend's updates, and a second case was added. |
 | The simulator's causes of failure, and placement's | `stranded` is never excused, and copies must span zones. |
+| The store's tests of lost keys | They spoil every page of a tree, since a bad root now loses nothing, which another test asserts. |
 | The upgrade's count of files | It leaves out `parity`. |
 
 The other changes only follow a new field or name, add a case, or take away a mark of expected failure.

@@ -185,7 +185,8 @@ A browser cannot use `api.sock` or ask for the proof, so this includes the staff
 
 ## What the later fixes left
 
-The developers (models) offered these arguments for what their fixes left. An independent tester (a model), who wrote none of the code, tried each by reading. No design below was built, so the sizes are estimates.
+The developers (models) offered these arguments for what their fixes left. An independent tester (a model), who wrote none of the code, tried each by reading. The tester built no design below, so the sizes are estimates.
+Some have since been built. [The README](../README.md#known-issues) lists what is still open.
 
 | case | harm to mail | verdict |
 | --- | --- | --- |

@@ -67,6 +67,7 @@ The last three stay for cases that these seeds lack: a wide ask that is lost who
 | Plans should distrust a peer's links to operators that the sender has lost. | Six runs were the same without it. Dropped. |
 | A short cut inflates the reported loss. | Ignoring those pongs changed nothing. Dropped. |
 | Peers that lack an operator show that it is out for all. | A blocked country's offices then kept each other from signing cards. Only other sites count. |
+| Control frames should avoid links that are in doubt. | Two tests of thin links and healthy pairs went past their bounds, and a jammer that answers early is never in doubt. Dropped, after the tables of stalls above were measured. |
 | Any silence excuses the pings that met it. | A link that fell to 80 kbit/s built a queue of 17 s. The silence must be longer than a fall to a sixteenth explains. |
 | After a cut, sending should wait for what went into it. | It gained 0.2 s on 5 Mbit/s, and misjudged a link that slows and one that loses packets. It is the commit "Try holding the uplink back for what went into a cut". |
 

@@ -7,9 +7,6 @@ use crate::{OfficeTuning, Time};
 use splitmesh_flow::{Clearance, End, Lane, Permit, Slot};
 use splitmesh_planted::{Bug, is_planted};
 
-/// Puts a relay that may be dead behind all others.
-const DOUBTFUL_MS: u32 = 10_000;
-
 pub(super) struct Routes<'a> {
     own: &'a LinkManager,
     theirs: &'a LinkReport,
@@ -79,11 +76,7 @@ impl<'a> Routes<'a> {
         let slowest = self.least_delay().as_millis() as u32 + rng.u32(..self.tuning.nearly_as_fast_ms) / 2;
         let is_fast = |end: &End| u32::from(end.delay_ms) + u32::from(self.their_delay(end.site)) <= slowest;
         for end in draws(self.own.ends(), rng) {
-            if is_fast(end)
-                && self.theirs.has(end.slot)
-                && !has_operator(lanes, end.slot)
-                && !self.own.is_in_doubt(end.slot)
-            {
+            if is_fast(end) && self.theirs.has(end.slot) && !has_operator(lanes, end.slot) {
                 lanes.push(Lane { first: end.slot, second: None });
                 if lanes.len() == count {
                     return;
@@ -132,8 +125,7 @@ impl<'a> Routes<'a> {
             while own.next_if(|own| own.slot < end.slot).is_some() {}
             let shared = own.next_if(|own| own.slot == end.slot);
             let to_relay = shared.map_or_else(|| self.detour_ms(end), |own| own.delay_ms.into());
-            let doubt = if self.own.is_in_doubt(end.slot) { DOUBTFUL_MS } else { 0 };
-            (doubt + to_relay + u32::from(end.delay_ms) + rng.u32(..self.tuning.nearly_as_fast_ms), end)
+            (to_relay + u32::from(end.delay_ms) + rng.u32(..self.tuning.nearly_as_fast_ms), end)
         };
         let mut targets: Vec<(u32, End)> = self.their_ends().into_iter().map(with_cost).collect();
         if searching || targets.is_empty() {
@@ -147,7 +139,7 @@ impl<'a> Routes<'a> {
     fn detour_ms(&self, end: End) -> u32 {
         let is_doubtful = self.own.is_known_dead(end.slot) || !self.own.has_operator(end.slot.operator);
         let delay = self.own.report().delay_to(end.site).unwrap_or(self.tuning.far_ms);
-        u32::from(delay) + 2 * self.tuning.nearly_as_fast_ms + if is_doubtful { DOUBTFUL_MS } else { 0 }
+        u32::from(delay) + 2 * self.tuning.nearly_as_fast_ms + if is_doubtful { 10_000 } else { 0 }
     }
 
     fn control_lane(&self, target: End, used: &[Slot], rng: &mut fastrand::Rng) -> Option<Lane> {

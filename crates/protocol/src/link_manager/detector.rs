@@ -523,7 +523,7 @@ impl FailureDetector {
         self.ping_unheard(now, slots, since, table, links);
     }
 
-    pub fn is_in_doubt(&self, slot: Slot) -> bool {
+    fn is_in_doubt(&self, slot: Slot) -> bool {
         self.pings.get(&slot).is_some_and(|ping| ping.doubt != Doubt::None)
     }
 }

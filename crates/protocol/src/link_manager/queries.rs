@@ -92,11 +92,6 @@ impl LinkManager {
         self.table.live_link(slot).is_some()
     }
 
-    /// It has yet to answer a ping that was sent to find out whether it is live.
-    pub fn is_in_doubt(&self, slot: Slot) -> bool {
-        self.detector.is_in_doubt(slot)
-    }
-
     pub fn is_known_dead(&self, slot: Slot) -> bool {
         self.table.get(slot).is_some_and(|entry| entry.lost_at.is_some())
     }

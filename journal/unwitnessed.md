@@ -63,8 +63,10 @@ Passing it when every other office's export is there was weighed. [Recipients](a
 
 An export that was made before the relays had answered passed as well, whatever they would have said. It now counts as unwitnessed.
 
+So does every start after a crash, for the audit alone, since new mail's shares can outrun its news. An independent reader (a model) proposed that. Sending the news ahead of every first message was built first.
+It delayed that message on a thin link, and two of the explorer's seeds then passed their bounds.
+
 ## What is left
 
 - A mailbox that lies can replay a parcel to a recipient whose rollback went unnoticed.
-- A quiet office keys new mail, ends before seven honest relays have heard of it, and is put back to the quiet spell. That takes under a second on a link of 400 kbit/s. Its audit then lacks that ledger, unless the recipient's export shows it.
 - The frames that go ahead of old mail are not acknowledged. If so many of those links die at that moment that fewer than seven honest relays hear, the rollback can go unnoticed.

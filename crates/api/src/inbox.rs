@@ -119,7 +119,7 @@ pub fn entry(
         channel: params::channel_name(&row.channel),
         priority: message.stream.priority(),
         sent_at: row.latest_sent_at_ms().and_then(rfc3339),
-        sent_at_is_estimate: undated_at_ms.is_some(),
+        sent_at_is_estimate: undated_at_ms.is_some() || row.is_dated_ahead(),
         received_at: message.received_at_ms.and_then(rfc3339),
         sender_revoked: is_sender_revoked(office, row),
         damaged: is_damaged(office, row),

@@ -338,6 +338,11 @@ impl InboxRow {
     pub fn latest_sent_at_ms(&self) -> Option<u64> {
         self.sent_at_ms.map(|said| said.min(self.message.received_at_ms.unwrap_or(said)))
     }
+
+    /// Its sender's date is over a minute after its arrival, so one of the two offices had the wrong time.
+    pub fn is_dated_ahead(&self) -> bool {
+        self.sent_at_ms.map(|said| said.saturating_sub(60_000)) > self.latest_sent_at_ms()
+    }
 }
 
 impl Filed for InboxRow {

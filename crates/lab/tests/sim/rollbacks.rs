@@ -4,6 +4,7 @@ use crate::support::*;
 use splitmesh_lab::sim::{Reader, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Target};
 use splitmesh_protocol::store::{Progress, Reason};
+use splitmesh_protocol::wire::Frame;
 use splitmesh_protocol::{Activity, Time};
 
 /// Leaves five messages delivered and not yet collected.
@@ -348,25 +349,49 @@ fn mail_is_marked_though_both_rollbacks_undo_only_what_no_relay_had_heard_of() {
     assert_eq!(marks_after_live_snapshots(false), [true], "it came again unmarked");
 }
 
-/// On a thin link a round of news takes longer than a short message.
-#[test]
-fn mail_is_marked_though_both_go_back_to_a_quiet_spell_as_soon_as_it_has_been_read() {
+/// Both offices go back to a quiet spell as soon as a message has been read. On their thin links a round of news takes longer.
+fn after_rollback_to_a_quiet_spell(has_mail_waited: bool, is_news_lost: bool) -> Sim {
     let mut workload = uniform_workload(12, 72, 2);
     workload.offices.iter_mut().for_each(|office| office.up_mbit_s = 0.4);
     let mut sim = up(&workload);
     introduce(&mut sim);
     sim.set_faults(SENDER, |office| office.no_randomness = true);
-    let row = sim.send(SENDER, RECIPIENT, 100);
+    let waiting = has_mail_waited.then(|| sim.send(SENDER, RECIPIENT, 100));
     sim.run_for(minutes(3));
     act(&mut sim, [Action::Snapshot { office: SENDER }, Action::Snapshot { office: RECIPIENT }]);
+    sim.set_filter(Some(Box::new(move |_, frame| !is_news_lost || !matches!(frame, Frame::Hello { .. }))));
     sim.set_faults(SENDER, |office| office.no_randomness = false);
+    let row = waiting.unwrap_or_else(|| sim.send(SENDER, RECIPIENT, 100));
     assert!(sim.run_until(minutes(1), |sim| sim.wait_of(row).is_some()));
     [SENDER, RECIPIENT].into_iter().for_each(|which| sim.cut_power(Node::Office(which)));
+    sim.run_for(seconds(1));
+    sim.set_filter(None);
     for which in [SENDER, RECIPIENT] {
         act(&mut sim, [Action::Restore { office: which }, Action::Start(office(which))]);
     }
     sim.run_for(minutes(2));
-    assert_eq!(Vec::from_iter(sim.record().received.iter().map(|reading| reading.redelivered)), [false, false, true]);
+    sim
+}
+
+fn marks(sim: &Sim) -> Vec<bool> {
+    sim.record().received.iter().map(|reading| reading.redelivered).collect()
+}
+
+#[test]
+fn mail_is_marked_though_both_go_back_to_a_quiet_spell_as_soon_as_it_has_been_read() {
+    assert_eq!(marks(&after_rollback_to_a_quiet_spell(true, false)), [false, false, true]);
+}
+
+#[test]
+fn a_rollback_that_loses_a_ledger_before_the_relays_hear_of_it_fails_its_audit() {
+    assert!(after_rollback_to_a_quiet_spell(false, true).header(SENDER).unwitnessed_at.is_some());
+}
+
+/// An open bug. The shares do not wait for the relays to acknowledge the news, so it can be lost with its links.
+#[test]
+#[should_panic(expected = "it came again unmarked")]
+fn mail_is_marked_though_both_go_back_and_the_news_ahead_of_it_was_lost() {
+    assert_eq!(marks(&after_rollback_to_a_quiet_spell(true, true)), [false, false, true], "it came again unmarked");
 }
 
 /// `audit check` goes by this date, as `tests/bugs/marks/recipient_shows_lost_ledgers.py` shows.

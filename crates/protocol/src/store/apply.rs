@@ -128,6 +128,10 @@ fn start<T: Tables>(tables: &mut T, context: &Context, key: u64, salt: Option<u6
     let last = header.start;
     let start = Start::after(header, context.incarnation, key, salt);
     header.start = Some(start);
+    // New mail can be keyed before any relay hears of it, so they cannot vouch for the ledgers of a run that crashed.
+    if last.is_some_and(|last| !last.stopped_cleanly) {
+        header.unwitnessed_at = Some(Time::MAX);
+    }
     header.clock_offset = header.clock_offset.map(|(offset, _)| (offset, false));
     if let Some(last) = last {
         tables.put_start(last.number, Some(last))?;

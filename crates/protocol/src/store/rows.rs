@@ -38,7 +38,8 @@ pub struct Header {
     pub inbox_pieces: u64,
     /// The uploads that have yet to expire.
     pub uploads: u64,
-    /// The network time of its last [unwitnessed](Start::is_unwitnessed) start. `Time::MAX` until that is heard.
+    /// The network time of its last start that followed a crash or was [unwitnessed](Start::is_unwitnessed).
+    /// `Time::MAX` until that is heard.
     pub unwitnessed_at: Option<Time>,
 }
 

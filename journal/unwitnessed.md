@@ -64,9 +64,11 @@ Passing it when every other office's export is there was weighed. [Recipients](a
 An export that was made before the relays had answered passed as well, whatever they would have said. It now counts as unwitnessed.
 
 So does every start after a crash, for the audit alone, since new mail's shares can outrun its news. An independent reader (a model) proposed that. Sending the news ahead of every first message was built first.
-It delayed that message on a thin link, and two of the explorer's seeds then passed their bounds.
+It delayed that message on a thin link, and explorer seed 1748 then passed its bound.
 
 ## What is left
 
 - A mailbox that lies can replay a parcel to a recipient whose rollback went unnoticed.
 - The frames that go ahead of old mail are not acknowledged. If so many of those links die at that moment that fewer than seven honest relays hear, the rollback can go unnoticed.
+  `mail_is_marked_though_both_go_back_and_the_news_ahead_of_it_was_lost` is expected to fail. Holding the shares for 13 pongs behind the news passed it, but also held the first parcel of new mail,
+  which then took 804 ms to be held, past its test's bound. It must hold only parcels of mail that has waited.

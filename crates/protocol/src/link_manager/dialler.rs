@@ -150,6 +150,8 @@ pub(super) struct Dialler {
     /// It has had every link that it could get, since it last lacked many.
     has_been_whole: bool,
     next_leisurely_dial: Time,
+    /// Until then more shares are likely to follow the last.
+    mail_until: Time,
     next_turn_to_scout: Time,
     /// When one link's return may next have all lost slots tried, which a jammer could otherwise keep doing.
     next_try_of_all: Time,
@@ -179,6 +181,7 @@ impl Dialler {
             misses_many: false,
             has_been_whole: false,
             next_leisurely_dial: Time::ZERO,
+            mail_until: Time::ZERO,
             next_turn_to_scout: Time::ZERO,
             next_try_of_all: Time::ZERO,
             is_prompted: false,
@@ -228,6 +231,10 @@ impl Dialler {
 
     pub fn dial_by(&mut self, time: Time) {
         self.next_round = self.next_round.min(time);
+    }
+
+    pub fn on_shares_sent(&mut self, left_by: Time) {
+        self.mail_until = left_by + self.tuning.dial_ahead * 2;
     }
 
     /// Messages are waiting for more relays.
@@ -471,6 +478,7 @@ impl Dialler {
                 dialled += 1;
             }
         }
-        if is_busy { dialled * bytes } else { 0 }
+        // Shares that a grant paces leave gaps. Dials that overran those would build a queue that never drains.
+        if is_busy || now < self.mail_until { dialled * bytes } else { 0 }
     }
 }

@@ -163,6 +163,10 @@ impl LinkManager {
         self.suspect(now, Suspicion::Hearsay(doubted));
     }
 
+    pub fn on_shares_sent(&mut self) {
+        self.dialler.on_shares_sent(self.rates.uplink().free_at());
+    }
+
     /// Messages are waiting for more relays.
     pub fn be_eager(&mut self, now: Time) {
         self.dialler.be_eager(now);

@@ -177,6 +177,7 @@ impl Office {
                     if cost > 0 { len } else { 0 };
                 sent += cost;
             }
+            self.links.on_shares_sent();
             self.outbound.on_sent(priority, sent, &self.tuning.office);
             left = left.saturating_sub(sent);
             self.step(peer);

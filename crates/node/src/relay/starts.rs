@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-/// An entry, zeros, and a hash of those.
+/// An entry, `true`, zeros, and a hash of those.
 const PLACE: usize = 128;
 const HASHED: usize = PLACE - 16;
 const RETRY: Duration = Duration::from_secs(10);
@@ -85,7 +85,10 @@ fn read(file: &File, office: OfficeId) -> Option<Served> {
     let mut place = [0; PLACE];
     file.read_exact_at(&mut place, offset_of(office)).ok()?;
     let (entry, hash) = place.split_at(HASHED);
-    postcard::from_bytes(entry).ok().filter(|_| blake3::hash(entry).as_bytes().starts_with(hash))
+    let (mut served, counts_keyings): (Served, bool) =
+        postcard::from_bytes(entry).ok().filter(|_| blake3::hash(entry).as_bytes().starts_with(hash))?;
+    // Version 0.5 wrote no `true`, and had a message's order in that field.
+    Some(if counts_keyings { served } else { served.without_keyings() })
 }
 
 fn write(folder: &Folder, unsaved: &Unsaved) -> io::Result<()> {
@@ -98,7 +101,7 @@ fn write(folder: &Folder, unsaved: &Unsaved) -> io::Result<()> {
     for (office, served) in unsaved {
         let mut place = [0; PLACE];
         let (entry, hash) = place.split_at_mut(HASHED);
-        postcard::to_slice(served, entry).map_err(io::Error::other)?;
+        postcard::to_slice(&(served, true), entry).map_err(io::Error::other)?;
         hash.copy_from_slice(&blake3::hash(entry).as_bytes()[..PLACE - HASHED]);
         file.write_all_at(&place, offset_of(*office))?;
     }

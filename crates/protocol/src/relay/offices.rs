@@ -101,6 +101,12 @@ pub struct Served {
     start: StartRank,
 }
 
+impl Served {
+    pub fn without_keyings(self) -> Self {
+        Self { start: StartRank { keyings: None, ..self.start }, ..self }
+    }
+}
+
 impl Offices {
     pub fn len(&self) -> usize {
         self.linked.len()

@@ -50,3 +50,8 @@ checker and rig from commit 044dab49 to this page's. Where a script's set-up had
 | The upgrade's count of files | It leaves out `parity`. |
 
 The other changes only follow a new field or name, add a case, or take away a mark of expected failure.
+
+## The rig's upgrade of members from 0.3
+
+`upgrade_by_hand_leaves_one_copy` failed in its set-up in two whole runs, and in none of 24 alone: the upgrade was refused three times in a row. Each time the rig stopped 0.3 as soon as it served, while it was still
+writing entries. The refusal was right, and its advice was not enough. It now says to wait until the members are idle, and the rig does. The tries and the verdict are the same.

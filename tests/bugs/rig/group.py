@@ -22,6 +22,12 @@ def upgrade(members, old, seconds=90):
     def serve():
         return all(member.serves() for member in members)
 
+    def last_written():
+        try:
+            return max(file.stat().st_mtime for member in members for file in (member.data / "group").iterdir())
+        except FileNotFoundError:
+            return time.time()
+
     for _ in range(3):
         for member in members:
             member.launch(PROGRAM)
@@ -37,6 +43,7 @@ def upgrade(members, old, seconds=90):
             member.launch(old)
         until(serve, seconds, "the earlier version does not serve after a refusal")
         for member in members:
+            within(lambda: time.time() - last_written() > 1, 20)
             member.stop()
     return serve()
 

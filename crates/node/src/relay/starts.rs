@@ -85,7 +85,7 @@ fn read(file: &File, office: OfficeId) -> Option<Served> {
     let mut place = [0; PLACE];
     file.read_exact_at(&mut place, offset_of(office)).ok()?;
     let (entry, hash) = place.split_at(HASHED);
-    let (mut served, counts_keyings): (Served, bool) =
+    let (served, counts_keyings): (Served, bool) =
         postcard::from_bytes(entry).ok().filter(|_| blake3::hash(entry).as_bytes().starts_with(hash))?;
     // Version 0.5 wrote no `true`, and had a message's order in that field.
     Some(if counts_keyings { served } else { served.without_keyings() })

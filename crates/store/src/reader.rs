@@ -183,10 +183,12 @@ impl Reader {
         let mut statement = self.db.prepare_cached(&sql)?;
         let (stage, to) = (filter.stage.map(|stage| stage as u8), filter.to.map(|to| cipher.recipient_column(to)));
         let mut rows = statement.query((after, stage, to))?;
+        // Among the other pieces, a file's last stands only for itself. It may have no ledger yet.
+        let view = |row: OutboxRow| if filter.with_parcels { Ok(row.into()) } else { self.db.view_of(row) };
         while found.len() < limit
             && let Some(columns) = rows.next()?
         {
-            match cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT).and_then(|row| self.db.view_of(row)) {
+            match cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT).and_then(view) {
                 Err(Error::Lost(_)) if !filter.needs_all => {}
                 row => found.extend(Some(row?).filter(|row| filter.passes(row))),
             }

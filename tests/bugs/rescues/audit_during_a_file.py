@@ -1,4 +1,4 @@
-"""An audit is exported while a file is under way, and again once that is cancelled. Nothing is damaged, so it must pass.
+"""An audit is exported while a file is under way, and again after its cancel. Nothing is damaged, so it must pass.
 
 --control: the file arrives first.
 """

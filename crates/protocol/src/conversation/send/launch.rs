@@ -224,7 +224,8 @@ impl Sender {
         if !is_due || is_empty || is_futile {
             return None;
         }
-        let plan = match self.plan(cx, path, at)? {
+        let Some(plan) = self.plan(cx, path, at) else { return self.pass_turn(cx, at) };
+        let plan = match plan {
             Ok(plan) => plan,
             Err(reason) => {
                 let queue = &self.outbox.queues()[at];
@@ -246,6 +247,15 @@ impl Sender {
         }
         self.start(cx, path, at, plan);
         Some(())
+    }
+
+    /// A queue that waits for a leaner plan lets the other streams of its priority go. `None` if none could.
+    fn pass_turn(&mut self, cx: &Context, at: usize) -> Option<()> {
+        let queues = self.outbox.queues_mut();
+        let own = queues[at].id.stream;
+        let waits = |it: &Queue| it.id.stream != own && it.id.stream.priority() == own.priority() && it.has_unsent();
+        (self.planning.awaits_leaner_plan() && queues.iter().any(waits))
+            .then(|| queues[at].paused_until = self.planning.retry_at().min(cx.now + cx.tuning.retry_pause))
     }
 
     fn plan(&mut self, cx: &mut Context, path: &Path, at: usize) -> Option<Result<Plan, Reason>> {

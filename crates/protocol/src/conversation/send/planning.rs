@@ -26,19 +26,24 @@ impl Plan {
     }
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+/// The boxes keep a quiet conversation small.
+#[derive(Default, PartialEq, Eq)]
 enum State {
     #[default]
     Ready,
     /// With the versions of the links and roster that had no plan.
-    NoPlan([u64; 3]),
-    /// Every plan has been wasteful since then. The next message waits for a better one until `until`.
-    AwaitingLinks { since: Time, until: Time },
+    NoPlan(Box<[u64; 3]>),
+    /// The first links are still being made.
+    NotReady { until: Box<Time> },
+    /// The next message's plan is wasteful, and it waits for a better one until then.
+    AwaitingLinks { until: Time },
 }
 
 #[derive(Default)]
 pub(super) struct Planning {
     state: State,
+    /// When mail began to wait for the links that are missing. Small mail that passes meanwhile does not change it.
+    waits_since: Option<Box<Time>>,
     /// Slots that seem live and have lost shares, in order, and until when plans do without them if they can.
     shunned: Option<Box<(Vec<Slot>, Time)>>,
 }
@@ -172,12 +177,21 @@ impl Planning {
         self.state != State::Ready
     }
 
+    /// A smaller message than the last might go at once.
+    pub fn awaits_leaner_plan(&self) -> bool {
+        matches!(self.state, State::AwaitingLinks { .. })
+    }
+
     pub fn is_futile(&self, cx: &Context, theirs: &PeerLinks) -> bool {
-        self.state == State::NoPlan(theirs.versions(cx.links))
+        matches!(&self.state, State::NoPlan(versions) if **versions == theirs.versions(cx.links))
     }
 
     pub fn retry_at(&self) -> Time {
-        if let State::AwaitingLinks { until, .. } = self.state { until } else { Time::MAX }
+        match &self.state {
+            State::NotReady { until } => **until,
+            State::AwaitingLinks { until } => *until,
+            _ => Time::MAX,
+        }
     }
 
     /// For the messages at the front of the queue that need a new key.
@@ -203,7 +217,8 @@ impl Planning {
         let alike = ready.iter().take(Manifest::MAX_MESSAGES).take_while(is_alike).map(payload);
         let lens: Vec<usize> = patch.map(Patch::payload_len).into_iter().chain(alike).take_while(joins).collect();
         if !cx.links.is_ready_for(total, &theirs.report) {
-            self.state = State::AwaitingLinks { since: cx.now, until: cx.now + cx.tuning.retry_pause };
+            self.waits_since.get_or_insert_with(|| cx.now.into());
+            self.state = State::NotReady { until: (cx.now + cx.tuning.retry_pause).into() };
             return None;
         }
         // Each byte holds up the mail for all others too, so a bulletin takes leaner plans than a lone message.
@@ -216,7 +231,7 @@ impl Planning {
             Some(Plan { train, checked })
         });
         let Some(plan) = plan else {
-            self.state = State::NoPlan(theirs.versions(cx.links));
+            self.state = State::NoPlan(theirs.versions(cx.links).into());
             return None;
         };
         // A ledger is final, and links that are lost are usually on their way back. So a wasteful plan waits for them,
@@ -228,14 +243,17 @@ impl Planning {
         let is_too_large = copies > 2 && plan.share_bytes() > cx.room.most_for_shares;
         // Lost links are not made again in the time that a short message takes.
         let is_slow = time_to_send(plan.share_bytes(), rate) > cx.tuning.heartbeat;
+        let lacks_links = is_short || reports.iter().any(|report| report.is_partial);
         let is_wasteful = copies >= cx.tuning.wasteful_copies && is_slow && is_short && cx.links.is_settled()
-            || is_too_large && (is_short || reports.iter().any(|report| report.is_partial));
-        let since = if let State::AwaitingLinks { since, .. } = self.state { since } else { cx.now };
+            || is_too_large && lacks_links;
+        let since = self.waits_since.as_deref().copied().unwrap_or(cx.now);
+        self.waits_since =
+            if is_wasteful { Some(since.into()) } else { self.waits_since.take().filter(|_| lacks_links) };
         // A rescue has waited for them already.
         let longest = if keying > Some(0) { cx.tuning.rescue_pauses[1] } else { Time::MAX };
         let worth = if is_too_large { Time::MAX } else { time_to_send(plan.share_bytes(), rate).min(longest) };
         let until = since + worth.min(cx.tuning.longest_wait_for_links());
-        self.state = if is_wasteful { State::AwaitingLinks { since, until } } else { State::Ready };
+        self.state = if is_wasteful { State::AwaitingLinks { until } } else { State::Ready };
         (!is_wasteful || cx.now >= until).then_some(plan)
     }
 }

@@ -53,5 +53,6 @@ The other changes only follow a new field or name, add a case, or take away a ma
 
 ## The rig's upgrade of members from 0.3
 
-`upgrade_by_hand_leaves_one_copy` failed in its set-up in two whole runs, and in none of 24 alone: the upgrade was refused three times in a row. Each time the rig stopped 0.3 as soon as it served, while it was still
-writing entries. The refusal was right, and its advice was not enough. It now says to wait until the members are idle, and the rig does. The tries and the verdict are the same.
+`upgrade_by_hand_leaves_one_copy` failed in its set-up in two whole runs, and in none of 24 alone: the upgrade was refused three times in a row.
+The first guess was that 0.3 was stopped while still busy. Waiting until it was idle still failed 1 run in 10. The members' answers showed the cause: as the second member of 0.3 stops, one more entry can commit, which only one of
+the two applies. The refusal is then right, and 0.3 cannot be changed. So the test was wrong to hold that three tries suffice, and the rig now follows the advice up to twelve times. The verdict is the same.

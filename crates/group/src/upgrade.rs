@@ -30,8 +30,7 @@ const LINGER: Duration = Duration::from_secs(1);
 
 const UNAPPLIED: &str = "the earlier version was stopped with entries of its log that too few members had applied. They \
                          may hold accepted mail, and only that version can apply them. Nothing has been changed: start \
-                         every member with that version until all serve and are idle, stop them with SIGTERM, and \
-                         upgrade again";
+                         every member with that version until all serve, stop them with SIGTERM, and upgrade again";
 
 /// What a process has that only polls, on an earlier version's folder.
 pub struct Upgrade {

@@ -22,13 +22,8 @@ def upgrade(members, old, seconds=90):
     def serve():
         return all(member.serves() for member in members)
 
-    def last_written():
-        try:
-            return max(file.stat().st_mtime for member in members for file in (member.data / "group").iterdir())
-        except FileNotFoundError:
-            return time.time()
-
-    for _ in range(3):
+    # Any stop of 0.3 can leave an entry that only one member has applied, and the guide then says to begin again.
+    for _ in range(12):
         for member in members:
             member.launch(PROGRAM)
         if not within(lambda: have_refused() or serve(), seconds) or not have_refused():
@@ -43,7 +38,6 @@ def upgrade(members, old, seconds=90):
             member.launch(old)
         until(serve, seconds, "the earlier version does not serve after a refusal")
         for member in members:
-            within(lambda: time.time() - last_written() > 1, 20)
             member.stop()
     return serve()
 

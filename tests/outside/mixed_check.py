@@ -19,8 +19,9 @@ from time import monotonic, sleep
 from clients import call
 from disks import residue
 from mixed_clients import MIB, Clients
-from mixed_promises import Record, Row, planted
-from processes import BUILT, Network, Node, Office, change_setting, running_network
+from mixed_outages import OUTAGE_RELAYS, form_zones, strike_operators, strike_zones
+from mixed_promises import Record, Row, planted, stalls
+from processes import BUILT, RELAYS, Network, Node, Office, change_setting, running_network
 
 WORKERS, DRAIN_S, ERASURE_S = 4, 240, 15
 
@@ -75,16 +76,21 @@ def leftovers(office: Office) -> list[str]:
     return counted + [f"{node.folder.name} has {it}" for node in office.members for it in residue(node.folder / "data")]
 
 
-def play(network: Network, rows: list[Row], seed: int, seconds: float) -> None:
+def play(network: Network, rows: list[Row], seed: int, seconds: float, outages: bool) -> None:
     calm, done, names = Event(), Event(), [office.name for office in network.offices]
     everyone = [Clients(office, names + names[:1], rows, calm, done) for office in network.offices]
+    zones = form_zones(network.offices[0]) if outages else []
     with ThreadPoolExecutor(64) as pool:
-        until_calm = [pool.submit(strike_relays, network.relays, everyone[0], Random(seed))]
+        at_relays = strike_operators if outages else strike_relays
+        until_calm = [pool.submit(at_relays, network.relays, everyone[0], Random(seed))]
+        if outages:
+            until_calm.append(pool.submit(strike_zones, zones, everyone[0], Random(f"{seed} zones")))
         until_done: list[Future[None]] = []
         for clients in everyone:
             own = f"{seed} {clients.office.name}"
             until_calm += [pool.submit(clients.write, name, name == "f", Random(own + name)) for name in "abf"]
-            until_calm.append(pool.submit(strike_office, clients, Random(own)))
+            if not outages:
+                until_calm.append(pool.submit(strike_office, clients, Random(own)))
             until_done += [pool.submit(clients.work, Random(f"{own} {number}")) for number in range(WORKERS)]
             until_done += [pool.submit(clients.watch), pool.submit(clients.cancel)]
         try:
@@ -122,6 +128,8 @@ def verdict(rows: list[Row]) -> bool:
     )
     print("seen held:", len({row["id"] for row in record.all["report"] if row["state"] == "held"}))
     print("faults:", dict(Counter(row["how"] for row in record.all["fault"] + record.all["restart"])))
+    for (sender, recipient), (seconds, end) in sorted(stalls(record).items()):
+        print(f"the longest stall from {sender} to {recipient}: {seconds:.1f} s, until {end:.1f}")
     passed = True
     for check, row in planted(record):
         breaches = list(check(record))
@@ -139,6 +147,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=90, help="how long the load and the faults last")
     parser.add_argument("--binary", type=lambda path: Path(path).resolve(), default=BUILT)
     parser.add_argument("--mailboxes", action="store_true", help="make the first office the others' mailbox")
+    parser.add_argument("--outages", action="store_true", help="strike only whole operators, and the anchor's zones")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs after a pass too")
     parser.add_argument("--record", type=Path, help="run nothing, and judge this record.json")
     arguments = parser.parse_args()
@@ -147,13 +156,14 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the nodes are stopped.
     out, rows = Path(tempfile.mkdtemp(prefix="mixed-check-")), list[Row]()
     print(f"seed {arguments.seed}, in {out}", flush=True)
+    relays, members = (OUTAGE_RELAYS, 6) if arguments.outages else (RELAYS, 3)
     try:
-        with running_network(arguments.binary, out, offices=3, members=3) as network:
+        with running_network(arguments.binary, out, offices=3, relays=relays, members=members) as network:
             for node in (office.any_member for office in network.offices[1:] if arguments.mailboxes):
                 node.stop(signal.SIGTERM)
                 change_setting(node.folder, "mailbox", network.offices[0].name)
                 node.start()
-            play(network, rows, arguments.seed, arguments.seconds)
+            play(network, rows, arguments.seed, arguments.seconds, arguments.outages)
     finally:
         (out / "record.json").write_text(json.dumps(rows))
     passed = verdict(rows)

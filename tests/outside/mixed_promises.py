@@ -1,4 +1,4 @@
-"""The checks on the record of `mixed_check.py`, and a planted fault for each. No disk is lost, so little is excused."""
+"""The checks on the record of `mixed_check.py`, and a planted fault for each. Little is excused."""
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -171,6 +171,20 @@ def cancels(record: Record) -> Breaches:
 def service(record: Record) -> Breaches:
     """Unexpected answers, nodes that died by themselves, and room or bytes that are kept once all mail has gone."""
     yield from (f"{row['office']} at {row['end']:.2f}: {row['what']}" for row in record.all["odd"])
+
+
+def stalls(record: Record) -> dict[tuple[str, str], tuple[float, float]]:
+    """For each pair, the longest time in which notes were under way and none was seen to arrive, and when it ended."""
+    trips = defaultdict(list)
+    for id, send in record.sent.items():
+        told = [it["end"] for it in record.of["report", id] if it["state"] == "delivered"]
+        arrival = min([record.first("claim", id, "end"), *told])
+        if arrival < inf and not send["channel"].startswith("f"):  # Those wait behind files.
+            trips[send["office"], send["to"]].append((arrival, send["end"]))
+    return {
+        pair: max((end - max(last, accepted), end) for (last, _), (end, accepted) in pairwise([(0, 0), *sorted(each)]))
+        for pair, each in trips.items()
+    }
 
 
 def planted(record: Record) -> Iterator[tuple[Callable[[Record], Breaches], Row]]:

@@ -148,8 +148,8 @@ def read_nodes(binary: Path, listing: Path) -> Network:
 
 
 @contextmanager
-def running_network(binary: Path, out: Path, offices: int, **more_sizes: int) -> Iterator[Network]:
-    with local_network(binary, out / "network", offices=offices, relays=RELAYS, operators=OPERATORS, **more_sizes):
+def running_network(binary: Path, out: Path, offices: int, relays: int = RELAYS, **sizes: int) -> Iterator[Network]:
+    with local_network(binary, out / "network", offices=offices, relays=relays, operators=OPERATORS, **sizes):
         network = read_nodes(binary, out / "network/nodes.json")
         try:
             yield network

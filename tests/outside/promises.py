@@ -548,8 +548,10 @@ def warnings(facts: Facts) -> Breaches:
         causes = {**dict.fromkeys(OWN_ROLLBACK + PEERS_ROLLBACK, "rollback"), **dict.fromkeys(TWINS, "twin")}
         jammers = [f.node for f in facts.history.faults if f.kind == "jamming" and f.start < alert.end]
         is_warranted = alert.kind == "relay_shunned" and any(f" {slot} " in alert.message for slot in jammers)
-        if alert.kind in NEVER_WARRANTED and not is_warranted or (
-            alert.kind in causes and not facts.during(causes[alert.kind], blamed, 0, alert.end)
+        if (
+            alert.kind in NEVER_WARRANTED
+            and not is_warranted
+            or (alert.kind in causes and not facts.during(causes[alert.kind], blamed, 0, alert.end))
         ):
             yield f"{alert.office} warned of {alert.kind} by {alert.end:.2f}, without cause: {alert.message}"
 

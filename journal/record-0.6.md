@@ -72,3 +72,30 @@ The longest run of M moved 5.5 GiB of files under 108 faults, with 8,434 claims,
 
 What relays observe; jammers and churn; power cuts, since a killed process loses no written data; wrong clocks, which are what could make a deadline early; damaged or full disks;
 lost disks under M's load; files over 100 MiB; more than three members; a release build.
+
+## After rescues, the anchor and zones
+
+Another independent tester (a model) repeated the check on `19c78718`, with new seeds. No promise above was breached. One stall was found, and is open.
+`L` is `splitmesh-lab run`, whose taps see what relays see.
+
+| from | new promise | check |
+| --- | --- | --- |
+| promises.md | Mail in flight outlasts the loss of several operators, and never fails as `stranded`. | M `--outages`: `settles`, `failures_have_causes`; L |
+| promises.md | Each sharing keeps the cap, and a rescue is one of its own. The brief words it for each message, and that sum is not checked. | L, from the taps |
+| relays.md | Mail moves through any outage that leaves the anchor and a safe plan. | Six operators out for 45 s or more, in M `--outages` and L. Stalls are printed, with no limit. **It held only in part.** |
+| members.md | One zone of three can be lost with its disks. Nothing is lost or repeated, and the office goes on. | M `--outages`, all checks; L |
+
+All ran on one machine at a load of 60 to 130 on 32 cores, each once.
+
+| check | seconds | messages | faults | longest stall | promises |
+| --- | --- | --- | --- | --- | --- |
+| O `--seed 6201 --members --churn --jammers` | 60 | 5,111 | Six jammers, rollbacks, and members' disks | 19.7 s, as the longest wait with nothing in its way | held |
+| M `--seed 6211 --outages` | 115 | 5,199, with 110 files | 5 outages of 2 to 6 operators; 8 of a zone, 4 with its disks | **44.0 s** | held |
+| M `--seed 6212 --outages` | 115 | 4,886, with 95 files | 7 of operators; 10 of a zone, 5 with its disks | **31.3 s** | held |
+| M `--seed 6213 --mailboxes` | 60 | 2,084, with 42 files | 31, of members, offices and relays | 8.4 s, with offices' own time down | held |
+| L, `mission.py --seed 6202 --offices 8 --relays 120 --load 3` with faults added | 100 | 428, in 446 sharings | Six jammers; 2, 4, 5 and 6 operators out; a zone cut, one killed and one wiped | 8.2 s beyond the floor, and 0.9 s for small mail | held |
+
+The long stalls came while six operators were out: [a file that awaits links stops its pair's other mail](bugs/outages-file-that-awaits-links-stops-notes.md).
+In those two runs, 19% of the notes passed their deadlines of 1 to 12 s, against 5% in the third.
+
+Not checked: splits, revocations or a change of anchor during an outage; two zones; a zone that returns with old disks; power cuts; wrong clocks; damaged pages; full disks.

@@ -84,7 +84,7 @@ pub use placed::{
 pub use reader::{HistoryUse, InboxFilter, Reader};
 pub use recover::FIRST_STORE_MARK;
 pub use rekey::rekey;
-pub use repair::{Repaired, WrittenOff, repair};
+pub use repair::{Repaired, WrittenOff, for_each_leaf_row, repair};
 pub use restore::Restored;
 pub use rows::Owner;
 pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};

@@ -8,6 +8,7 @@ mod leaves;
 mod write_off;
 
 pub(crate) use burial::bury_without_ids;
+pub use leaves::for_each_leaf_row;
 pub use write_off::WrittenOff;
 
 use crate::backup::{Loss, unpack, write_rows};

@@ -54,15 +54,32 @@ fn is_filed<T: Filed>(db: &Database, columns: &[Value], row: &[u8]) -> bool {
 pub fn add_unreached_rows(old: &Database, mut image: Image, copy: &Database) -> Result<()> {
     image.go_to_start()?;
     image.advance(old.log_frames()?)?;
-    let pages = Pages { image, key: database::checksum_key(old)? };
+    let key = database::checksum_key(old)?;
+    let sound = |number| {
+        let mut page = [0; _];
+        match image.read(number, image.logged(number), &mut page) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof || is_bad_sector(&error) => Ok(None),
+            read => Ok(read.map(|()| is_sound(key, number, &page).then_some(page))?),
+        }
+    };
+    for_each_leaf_row(image.numbers(), sound, |values| add_if_lacking(copy, values))
+}
+
+/// Visits the rows on those of these pages that are leaves in use. `sound` gives a page, unless it is bad.
+pub fn for_each_leaf_row(
+    numbers: impl Iterator<Item = u32>,
+    sound: impl Fn(u32) -> Result<Option<Page>>,
+    mut visit: impl FnMut(&[Value]) -> Result<()>,
+) -> Result<()> {
+    let pages = Pages(&sound);
     let Some(free) = pages.free()? else { return Ok(()) };
-    for number in pages.image.numbers().filter(|number| !free.contains(number)) {
+    for number in numbers.filter(|number| !free.contains(number)) {
         let Some(leaf) = pages.sound(number)?.filter(|page| page[0] == TABLE_LEAF) else { continue };
         for pointer in leaf[8..].chunks(2).take(big_endian(&leaf[3..5]) as usize) {
             let Some((id, record)) = pages.cell(leaf.get(big_endian(pointer) as usize..).unwrap_or_default())? else {
                 continue;
             };
-            values(id, &record).map_or(Ok(()), |values| add_if_lacking(copy, &values))?;
+            values(id, &record).map_or(Ok(()), |values| visit(&values))?;
         }
     }
     Ok(())
@@ -80,18 +97,11 @@ fn add_if_lacking(copy: &Database, values: &[Value]) -> Result<()> {
     copy.change(&sql, params_from_iter(values)).map(drop)
 }
 
-struct Pages {
-    image: Image,
-    key: u32,
-}
+struct Pages<'a>(&'a dyn Fn(u32) -> Result<Option<Page>>);
 
-impl Pages {
+impl Pages<'_> {
     fn sound(&self, number: u32) -> Result<Option<Page>> {
-        let mut page = [0; _];
-        match self.image.read(number, self.image.logged(number), &mut page) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof || is_bad_sector(&error) => Ok(None),
-            read => Ok(read.map(|()| is_sound(self.key, number, &page).then_some(page))?),
-        }
+        self.0(number)
     }
 
     fn free(&self) -> Result<Option<BTreeSet<u32>>> {

@@ -45,6 +45,6 @@ Six members in three zones, 200 messages a second of 4 KB to and from six office
 | no delay, no rate | 2,000 of 2,000 | 64 ms | 534 ms |
 | 10 ms one way. The first zone is dark from 12 s to 28 s, and one member returns empty | 9,000 of 9,000 | 116 ms | 816, 1,825, 752, 743 and 751 ms. The longest stall was 2.1 s. |
 | 20 Mbit/s for each member | 2,000 of 2,000 | 59 ms | 3,694 ms |
-| 2 Mbit/s for each member | It had not ended after 130 s, and was stopped. Why was not looked into. | | |
+| 2 Mbit/s for each member | It had not ended after 130 s, and was stopped. [The lab was at fault](bugs/zones-lab-line-starves-pulses.md). | | |
 
 A run in lockstep hung meanwhile, on an older bug. Once a member's group had stopped with a put under way, the writer's timer fired again and again. It is no longer set then.

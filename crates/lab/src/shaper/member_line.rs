@@ -15,6 +15,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 
 const CHUNK: usize = 64 << 10;
+const PACKET: usize = 1448;
 const CHUNKS_IN_FLIGHT: usize = 4096;
 /// A shorter wait for the rate is left to add up, since no timer could keep it.
 const TIMER_STEP: Duration = Duration::from_millis(1);
@@ -24,6 +25,8 @@ pub struct MemberLines {
     far: Vec<SocketAddr>,
     delay: Duration,
     has_rate: bool,
+    /// What a connection books of the link at once. A pulse waits behind so much of each.
+    turn: usize,
     uplink: Pipe,
     downlink: Pipe,
 }
@@ -35,6 +38,7 @@ impl MemberLines {
             far: far.collect::<io::Result<Vec<_>>>()?.into_iter().flatten().collect(),
             delay: Duration::from_micros(links.zone_delay_us.into()),
             has_rate: links.bit_s.is_some(),
+            turn: links.bit_s.map_or(CHUNK, |bit_s| (bit_s as usize / 8 / 1000).clamp(PACKET, CHUNK)),
             uplink: Pipe::new(links.bit_s),
             downlink: Pipe::new(links.bit_s),
         })
@@ -46,10 +50,14 @@ impl MemberLines {
         if delay.is_zero() && !self.has_rate {
             return Box::new(stream);
         }
-        let ((members_end, own_end), Self { uplink, downlink, .. }) = (tokio::io::duplex(4 * CHUNK), self.clone());
+        let ((members_end, own_end), Self { uplink, downlink, turn, .. }) =
+            (tokio::io::duplex(4 * CHUNK), self.clone());
         tokio::spawn(async move {
             let ((from_member, to_member), (from_peer, to_peer)) = (tokio::io::split(own_end), stream.split());
-            tokio::try_join!(carry(from_member, to_peer, &uplink, delay), carry(from_peer, to_member, &downlink, delay))
+            tokio::try_join!(
+                carry(from_member, to_peer, &uplink, turn, delay),
+                carry(from_peer, to_member, &downlink, turn, delay)
+            )
         });
         Box::new(members_end)
     }
@@ -59,11 +67,12 @@ async fn carry(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
     link: &Pipe,
+    turn: usize,
     delay: Duration,
 ) -> io::Result<()> {
     let (sent, mut in_flight) = mpsc::channel(CHUNKS_IN_FLIGHT);
     let send = async move {
-        let mut buffer = vec![0; CHUNK];
+        let mut buffer = vec![0; turn];
         while let Ok(len @ 1..) = from.read(&mut buffer).await {
             let leaves_at = link.carry(monotonic_now(), len);
             _ = sent.send((leaves_at + delay, buffer[..len].to_vec())).await;
@@ -119,6 +128,17 @@ mod tests {
         assert!(echo_time(1, far).await >= Duration::from_millis(200));
         let near = |_| MemberLinks { zone_delay_us: 60_000_000, ..MemberLinks::default() };
         assert!(echo_time(1, near).await < Duration::from_secs(60));
+    }
+
+    #[tokio::test]
+    async fn a_thin_line_passes_a_large_write_on_packet_by_packet() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let lines = MemberLines::new(&MemberLinks { bit_s: Some(10_000), ..MemberLinks::default() }).unwrap();
+        let mut line = lines.shape(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+        let mut bytes = vec![0; CHUNK];
+        line.write_all(&bytes).await.unwrap();
+        let first = listener.accept().await.unwrap().0.read(&mut bytes).await.unwrap();
+        assert!((1..CHUNK / 4).contains(&first), "{first} bytes came at once");
     }
 
     #[tokio::test]

@@ -87,6 +87,11 @@ impl Roll {
         Spread::over(&self.zones.sizes(self.stayers()), losses)
     }
 
+    /// Whether those that run stand in as many zones as new mail needs.
+    pub fn has_enough_zones(&self, runs: impl Fn(&MemberId) -> bool) -> bool {
+        self.zones.sizes(self.stayers().filter(runs)).len() >= self.spread().least_zones.into()
+    }
+
     /// The losses to aim for: as many as were asked for, and the group's size and zones allow.
     pub fn tolerance(&self) -> u8 {
         self.spread().tolerance

@@ -126,6 +126,13 @@ pub async fn set_zone(process: &Arc<Process>, member: MemberId, zone: String) ->
     if let Err(why) = zone_name(&zone) {
         return Some(Reply::Refused(why));
     }
+    let (mut roll, runs) = (process.applied().roll.clone(), |&member: &MemberId| !process.is_silent(member));
+    let takes_mail = roll.has_enough_zones(runs);
+    roll.zones.0.insert(member, zone.clone());
+    if takes_mail && !roll.has_enough_zones(runs) {
+        let why = format!("all members that run would be in zone {zone}, and mail would stop: start another first");
+        return Some(Reply::Refused(why));
+    }
     submit(process, Command::Zone(member, zone)).await.then_some(())?;
     // What the operator reads next must not be the verdict on the old zones.
     let committed = (*process.committed.borrow())?;

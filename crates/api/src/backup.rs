@@ -7,7 +7,7 @@ use crate::types::Code;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::IntoResponse;
-use futures_util::stream;
+use futures_util::{StreamExt, stream};
 use std::io::{self, BufWriter, Write};
 use tokio::sync::mpsc;
 
@@ -29,8 +29,14 @@ pub async fn stream(api: App, access: Access) -> Result<impl IntoResponse> {
             let _ = chunks.blocking_send(Err(error));
         }
     });
+    // Until its first bytes, it can still be refused in words.
+    let first = match received.recv().await {
+        Some(Err(error @ splitmesh_store::Error::Unavailable(_))) => return Err(error.into()),
+        first => first,
+    };
+    let rest = stream::poll_fn(move |context| received.poll_recv(context));
     let headers = [(header::CONTENT_TYPE, "application/octet-stream"), (header::CONTENT_DISPOSITION, "attachment")];
-    Ok((headers, Body::from_stream(stream::poll_fn(move |context| received.poll_recv(context)))))
+    Ok((headers, Body::from_stream(stream::iter(first).chain(rest))))
 }
 
 struct Pipe<'a>(&'a mpsc::Sender<splitmesh_store::Result<Vec<u8>>>);

@@ -131,7 +131,7 @@ impl Error {
 impl From<store::Error> for Error {
     fn from(error: store::Error) -> Self {
         if matches!(error, store::Error::Unavailable(_)) {
-            return Self::new(Code::Busy, format!("{error}: try again"));
+            return Self::new(Code::Busy, error.to_string());
         }
         tracing::error!(%error, "cannot read the store");
         Self::new(if error.is_damage() { Code::Corrupt } else { Code::Internal }, error.to_string())

@@ -94,8 +94,14 @@ impl Replica for StoreReplica {
             is_overloaded,
             full: members.ids().filter(|id| !members.takes_new_mail(*id)).collect(),
         };
-        if let Some(holders) = &*self.shared.history_holders.lock() {
+        let holders = self.shared.history_holders.lock();
+        if let Some(holders) = &*holders {
             super::old_history::count_in(&mut holdings, members, holders);
+        }
+        // One that does not answer may then have the only copy of the old history.
+        if self.shared.lacks_history.load(Relaxed) && !holders.iter().flatten().any(|it| members.is_current(*it)) {
+            holdings.last_holders = members.ids().filter(|id| members.is_leaving(*id)).collect();
+            holdings.needed.clone_from(&holdings.last_holders);
         }
         holdings
     }

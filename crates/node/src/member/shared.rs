@@ -52,6 +52,7 @@ pub struct Shared {
     /// When a read from each other member last failed.
     pub failed_reads: Mutex<HashMap<MemberId, std::time::Instant>>,
     pub has_unadopted: AtomicBool,
+    pub lacks_history: AtomicBool,
     /// Those that are known to have all of the old history, if there is any.
     pub history_holders: Mutex<Option<Vec<Session>>>,
     /// Counts the entries that have brought new content.
@@ -119,7 +120,7 @@ impl Shared {
         questions: mpsc::UnboundedSender<Question>,
         nudges: SyncSender<Nudge>,
     ) -> Result<Arc<Self>> {
-        let Survey { named, census, has_unadopted } = survey;
+        let Survey { named, census, has_unadopted, lacks_history } = survey;
         Ok(Arc::new(Self {
             member,
             own_settings,
@@ -142,6 +143,7 @@ impl Shared {
             failed_reads: Mutex::default(),
             history_holders: Mutex::default(),
             has_unadopted: AtomicBool::new(has_unadopted),
+            lacks_history: AtomicBool::new(lacks_history),
             mail_entries: AtomicU64::new(0),
             nudges,
             proposed: Mutex::default(),

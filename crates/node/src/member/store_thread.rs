@@ -123,7 +123,11 @@ impl StoreThread {
                 }
                 Ok(Work::TakeHistory { spans, offer, done }) => {
                     match self.unless_damaged(|it| it.store.take_history(spans, offer)) {
-                        Ok(taken) => drop(taken.map(|()| done.send(()))),
+                        Ok(Some(lacks_more)) => {
+                            self.shared.lacks_history.store(lacks_more, Relaxed);
+                            let _ = done.send(());
+                        }
+                        Ok(None) => {}
                         Err(error) => tracing::warn!(%error, "cannot store the older history yet"),
                     }
                 }
@@ -388,7 +392,7 @@ impl StoreThread {
 
     fn adopt_snapshot(
         &mut self,
-        Survey { named, census, has_unadopted }: Survey,
+        Survey { named, census, has_unadopted, lacks_history }: Survey,
         readers: &[Arc<Mutex<Reader>>],
     ) -> Result<()> {
         let (shared, members) = (&self.shared, self.store.members());
@@ -397,6 +401,7 @@ impl StoreThread {
         *shared.placement.lock() = Placement { members: members.clone(), census, is_in_view: false };
         *shared.bodies.lock() = self.store.file_of_bodies();
         shared.has_unadopted.store(has_unadopted, Relaxed);
+        shared.lacks_history.store(lacks_history, Relaxed);
         shared.holding.reopen(self.store.dir(), named)?;
         shared.writing.drive(|writer, now| writer.on_members(now, members, false));
         shared.backups.lock().replace_with(self.store.backups());

@@ -131,8 +131,8 @@ impl Reader {
 }
 
 impl Store {
-    /// Stores those of the spans that it lacks. One that the offer leaves out is lost.
-    pub fn take_history(&mut self, spans: Range<u64>, mut offer: Offer) -> Result<()> {
+    /// Stores those of the spans that it lacks. One that the offer leaves out is lost. Returns whether it lacks more.
+    pub fn take_history(&mut self, spans: Range<u64>, mut offer: Offer) -> Result<bool> {
         let (mut lacking, mut commit) = (self.db.lacking()?, self.begin()?);
         let (db, this_hour) = (&commit.store.db, hour_of(commit.now));
         for number in lacking.within(spans.clone()).flatten() {
@@ -159,9 +159,10 @@ impl Store {
         }
         offer.forgotten_until.map(|hour| commit.mark_forgotten(hour)).transpose()?;
         lacking.remove(spans);
-        commit.put_record(RecordKey::Lacking, (!lacking.is_empty()).then_some(Record::Lacking(lacking)))?;
+        let lacks_more = !lacking.is_empty();
+        commit.put_record(RecordKey::Lacking, lacks_more.then_some(Record::Lacking(lacking)))?;
         commit.finish()?;
-        self.erase_former_if_whole()
+        self.erase_former_if_whole().map(|()| lacks_more)
     }
 
     pub(crate) fn erase_former_if_whole(&self) -> Result<()> {

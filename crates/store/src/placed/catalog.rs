@@ -65,13 +65,15 @@ pub struct Survey {
     pub census: Census,
     /// Whether rows still name its file directly.
     pub has_unadopted: bool,
+    pub lacks_history: bool,
 }
 
 impl Survey {
     /// `own` has the blocks that rows name directly, and `placed` counts the blobs that they name.
     pub(crate) fn take(db: &Database, me: MemberId, own: RangeSet<u64>, placed: u64) -> Result<Self> {
         let (has_unadopted, named) = (!own.is_empty(), Named { unadopted: own, ..Named::default() });
-        let mut survey = Self { has_unadopted, named, census: Census::default() };
+        let mut survey =
+            Self { has_unadopted, lacks_history: !db.lacking()?.is_empty(), named, census: Census::default() };
         database::scan(db, "copies", placed, |columns| {
             let blob: Blob = db.cipher.unseal(blob(columns, 0)?, WHAT)?;
             blob.offset_at(me).into_iter().for_each(|at| survey.named.listed.add(blocks(at..at + blob.len)));

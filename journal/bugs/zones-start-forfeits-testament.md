@@ -7,7 +7,7 @@
 | the first process | cause |
 | --- | --- |
 | Is stopped before it has caught up | A start takes the [testament](../testament.md), and writes its own only once it has caught up. |
-| Exits since its API's port is taken, or is killed as soon as it serves | Not found. It shows only at times. |
+| Exits since its API's port is taken, or is killed as soon as it serves | Not found. Beside a paused member it showed in 10 of 10 runs side by side, and in neither of two earlier ones. |
 
 **Open.** Passing the inherited testament on unchecked is unsafe: a sponsor remembers only one predecessor, so the interrupted process would hide another that ran elsewhere. Sponsors could instead remember the last process that they let start.
 

@@ -65,6 +65,10 @@ impl Tables for Commit<'_> {
         &mut self.totals.header
     }
 
+    fn replays_earlier_version(&self) -> bool {
+        self.staged.is_of_earlier_version
+    }
+
     fn backlog(&mut self, to: OfficeId) -> &mut Backlog {
         self.backlogs.entry(to).or_insert_with(|| self.store.backlogs.get(&to).cloned().unwrap_or_default())
     }

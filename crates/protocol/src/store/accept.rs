@@ -216,6 +216,9 @@ pub fn stream_of<T: Tables>(tables: &mut T, Draft { to, content, .. }: &Draft) -
         return Stream::of(&content.envelope);
     }
     let (key, by_name) = (tables.header().stream_key, Stream::by_name(&content.envelope));
+    if tables.replays_earlier_version() && tables.backlog(*to).has_stream(by_name) {
+        return by_name;
+    }
     let (backlog, next) =
         (tables.backlog(*to), content.envelope.channel.as_ref().map(|_| key.stream_after(*to, by_name)));
     next.filter(|next| backlog.has_stream(by_name) || backlog.has_stream(*next))

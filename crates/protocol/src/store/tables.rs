@@ -30,6 +30,10 @@ pub trait Tables {
     fn usage(&mut self) -> &mut OutboxUsage;
     /// Why new messages of so many bytes cannot be stored, if they cannot.
     fn lacks_room(&mut self, bytes: u64) -> Result<Option<String>, Self::Error>;
+    /// The command is from an earlier version's log, whose later entries name the streams that it chose.
+    fn replays_earlier_version(&self) -> bool {
+        false
+    }
     /// The disk to set aside for the keys of so many bytes.
     fn room_for_keys(&self, bytes: u64) -> u64 {
         super::room_to_key(bytes)

@@ -120,7 +120,7 @@ pub struct Staged {
     /// The numbers of those that belong to the command in hand.
     pub(super) of_command: Range<usize>,
     blobs: Vec<Written>,
-    is_of_earlier_version: bool,
+    pub(crate) is_of_earlier_version: bool,
     /// The shared bodies that have been put into the catalog.
     pub(super) shared: BTreeMap<usize, Extent>,
     /// The number of each new message's slot, by its order.

@@ -1,5 +1,5 @@
-"""A channel has had unsettled mail since 0.3. Members of 0.5 take more for it, cancel some and lose power, so only their
-log has that. They are upgraded. What was cancelled must stay so, and the rest must arrive once, in order.
+"""A channel has had unsettled mail since 0.3. Members of 0.5 take more for it, cancel some and lose power, so only
+their log has that. They are upgraded. What was cancelled must stay so, and the rest must arrive once, in order.
 
 The cut is made by putting back the databases alone. --control: they stay.
 """

@@ -38,13 +38,14 @@ That was put down to the disks being those of two crashes. They need not be: the
 
 | end | now | why it is enough |
 | --- | --- | --- |
-| sender | A crash is borne out only if the store had noted that it was quiet. | Whatever follows that note is told at once. If mail from before it leaves, 13 of the frames go ahead of the shares, so seven honest relays know. |
+| sender | A crash is borne out only if the store had noted that it was quiet. | Whatever follows that note is told at once. If mail from before it is keyed, shares wait until 13 relays have answered a ping behind the news, so seven honest ones know. |
 | recipient | Every crash counts. | It shows mail before any relay hears of that. This marks nothing by itself, since the sender must be in doubt too. |
 
 | option | outcome |
 | --- | --- |
 | A closing round tells the relays that the pause is over | Not built. It is 25 more frames for each lone delivery. The note is one small commit for each spell of mail. |
 | Relays note the shares that they forward | Not built. Late shares follow the news, so it needs the closing round too. |
+| 13 frames go ahead of the shares, unacknowledged | Built first. With six jammers, one dead link hid the rollback. |
 | Every first round leaves in a burst | Not built. It would hold up new mail on a thin link, and mail that is lost with the rollback cannot repeat. |
 
 The relays now hear a count of the start's keyings, in place of the last message keyed. That covers rescues' ledgers, and the store's list of unkeyed mail went.
@@ -69,6 +70,3 @@ It delayed that message on a thin link, and explorer seed 1748 then passed its b
 ## What is left
 
 - A mailbox that lies can replay a parcel to a recipient whose rollback went unnoticed.
-- The frames that go ahead of old mail are not acknowledged. If so many of those links die at that moment that fewer than seven honest relays hear, the rollback can go unnoticed.
-  `mail_is_marked_though_both_go_back_and_the_news_ahead_of_it_was_lost` is expected to fail. Holding the shares for 13 pongs behind the news passed it, but also held the first parcel of new mail,
-  which then took 804 ms to be held, past its test's bound. It must hold only parcels of mail that has waited.

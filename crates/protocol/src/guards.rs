@@ -77,8 +77,12 @@ impl Guards {
         self.twins.news.on_delivery(gap);
     }
 
-    pub fn press_news(&mut self, links: &Links) {
-        self.twins.news.press(2 * links.jammers() + 1);
+    pub fn press_news(&mut self) {
+        self.twins.hearing = Some(Default::default());
+    }
+
+    pub fn seek_hearing(&mut self, now: Time, links: &mut Links, pause: Time) -> Option<(Vec<Slot>, Time)> {
+        self.twins.seek_hearing(now, links, pause)
     }
 
     /// What the relays have been told, and from when they would hear at once of more.
@@ -154,6 +158,7 @@ impl Guards {
         let (Self { clock, twins, floods, .. }, Origin { link, slot, pinged_at }) = (self, origin);
         match frame {
             Frame::Pong { clock_ms, .. } => {
+                twins.hearing.iter_mut().for_each(|hearing| hearing.on_pong(slot, pinged_at));
                 let (fresh_for, jammers) = (links.tuning().clock_life, links.jammers());
                 let is_prompt = pinged_at.is_some_and(|at| now < at + OfficeTuning::LONGEST_ROUND_TRIP);
                 clock_ms.iter().filter(|_| is_prompt).for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));

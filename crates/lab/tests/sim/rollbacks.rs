@@ -359,10 +359,16 @@ fn after_rollback_to_a_quiet_spell(has_mail_waited: bool, is_news_lost: bool) ->
     let waiting = has_mail_waited.then(|| sim.send(SENDER, RECIPIENT, 100));
     sim.run_for(minutes(3));
     act(&mut sim, [Action::Snapshot { office: SENDER }, Action::Snapshot { office: RECIPIENT }]);
-    sim.set_filter(Some(Box::new(move |_, frame| !is_news_lost || !matches!(frame, Frame::Hello { .. }))));
+    // A link that loses the news loses the ping behind it too.
+    sim.set_filter(Some(Box::new(move |_, frame| {
+        !is_news_lost || !matches!(frame, Frame::Hello { .. } | Frame::Ping)
+    })));
     sim.set_faults(SENDER, |office| office.no_randomness = false);
     let row = waiting.unwrap_or_else(|| sim.send(SENDER, RECIPIENT, 100));
-    assert!(sim.run_until(minutes(1), |sim| sim.wait_of(row).is_some()));
+    if !sim.run_until(seconds(3), |sim| sim.wait_of(row).is_some()) {
+        sim.set_filter(None);
+    }
+    assert!(sim.run_until(minutes(2), |sim| sim.wait_of(row).is_some()));
     [SENDER, RECIPIENT].into_iter().for_each(|which| sim.cut_power(Node::Office(which)));
     sim.run_for(seconds(1));
     sim.set_filter(None);
@@ -387,9 +393,7 @@ fn a_rollback_that_loses_a_ledger_before_the_relays_hear_of_it_fails_its_audit()
     assert!(after_rollback_to_a_quiet_spell(false, true).header(SENDER).unwitnessed_at.is_some());
 }
 
-/// An open bug. The shares do not wait for the relays to acknowledge the news, so it can be lost with its links.
 #[test]
-#[should_panic(expected = "it came again unmarked")]
 fn mail_is_marked_though_both_go_back_and_the_news_ahead_of_it_was_lost() {
     assert_eq!(marks(&after_rollback_to_a_quiet_spell(true, true)), [false, false, true], "it came again unmarked");
 }

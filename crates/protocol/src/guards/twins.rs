@@ -3,6 +3,7 @@
 //! A copy stands down only on its twin's signature over a fresh nonce. A relay's word can shorten the wait for one,
 //! and never stands in for it. If two copies come to serve, the one that has served longer goes on.
 
+mod hearing;
 mod inquiry;
 mod news;
 
@@ -10,6 +11,7 @@ use crate::links::{Links, RateLimit};
 use crate::order::Past;
 use crate::wire::{Assignment, Frame, StartRank};
 use crate::{Incarnation, LinkId, Time, Warning};
+use hearing::Hearing;
 use inquiry::Inquiry;
 use news::News;
 use splitmesh_flow::Slot;
@@ -45,6 +47,7 @@ pub(super) struct Twins {
     /// The relays whose word shows that the store lacks nothing.
     pub saw_own_start: BTreeSet<Slot>,
     pub news: News,
+    pub hearing: Option<Hearing>,
     role: Role,
     /// It has stood down, and not served since.
     has_yielded: bool,
@@ -71,6 +74,7 @@ impl Twins {
             saw_missed_start: BTreeSet::new(),
             saw_own_start: BTreeSet::new(),
             news: News::default(),
+            hearing: None,
             role: Role::Asking(Inquiry::default()),
             has_yielded: false,
             relays: BTreeMap::new(),
@@ -122,6 +126,24 @@ impl Twins {
                 Err(at) => return at,
             }
         }
+    }
+
+    /// Until the honest relays that have had the news outnumber the jammers: those to ping, and when to be called again.
+    pub fn seek_hearing(&mut self, now: Time, links: &mut Links, pause: Time) -> Option<(Vec<Slot>, Time)> {
+        let needed = self.relays.len().min(2 * links.jammers() + 1).max(1);
+        let mut hearing = self.hearing.take().filter(|hearing| hearing.answered.len() < needed)?;
+        if now >= hearing.tell_more_at {
+            hearing.tell_more_at = now + pause;
+            let untold = self.relays.iter().filter(|(_, (slot, ..))| !hearing.told.contains_key(slot));
+            let untold: BTreeSet<_> = untold.map(|(link, (slot, _, up_at))| (*up_at, *link, *slot)).collect();
+            for (_, link, slot) in untold.into_iter().take(needed + links.jammers()) {
+                self.greet(now, links, link, false);
+                hearing.told.insert(slot, now);
+            }
+        }
+        let hearing = self.hearing.insert(hearing);
+        let silent = hearing.told.keys().filter(|slot| !hearing.answered.contains(slot));
+        Some((silent.copied().collect(), hearing.tell_more_at))
     }
 
     pub fn serves(&self) -> bool {

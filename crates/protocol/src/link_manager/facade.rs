@@ -199,9 +199,17 @@ impl LinkManager {
         self.guards.on_progress(raise, gap.unwrap_or_default());
     }
 
-    /// Unless a pause holds that back, enough relays to outvote the jammers hear of it before anything else is sent.
+    /// No share may leave until enough relays to outvote the jammers have heard of that.
     pub fn press_news(&mut self) {
-        self.guards.press_news(&self.links);
+        self.guards.press_news();
+    }
+
+    /// When to ask again, while they have not.
+    pub fn await_hearing(&mut self, now: Time) -> Option<Time> {
+        let (mut silent, again_at) = self.guards.seek_hearing(now, &mut self.links, self.tuning.office.heartbeat)?;
+        silent.retain(|slot| self.detector.pinged_at(*slot).is_none());
+        silent.into_iter().for_each(|slot| self.ping(now, slot));
+        Some(again_at)
     }
 
     pub fn quiet_from(&self) -> Option<(StartRank, Time)> {

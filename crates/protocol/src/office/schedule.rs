@@ -159,6 +159,9 @@ impl Office {
         if !self.links.rules_are_confirmed(self.now) {
             return Time::MAX;
         }
+        if let Some(again_at) = self.links.await_hearing(self.now) {
+            return again_at;
+        }
         let mut left = self.tuning.office.turn_bytes;
         while let Some((priority, peer, is_contended)) = self.outbound.next_turn() {
             if self.links.uplink().is_full(self.now) {

@@ -12,8 +12,6 @@ pub(in crate::guards) struct News {
     untold: VecDeque<LinkId>,
     next_at: Time,
     gap: Time,
-    /// So many of its frames leave with no gap.
-    pressing: usize,
     /// Frames since the office last asked.
     pub told: usize,
 }
@@ -26,10 +24,6 @@ impl News {
 
     pub fn hurry(&mut self) {
         (self.round_at, self.next_at, self.gap) = Default::default();
-    }
-
-    pub fn press(&mut self, frames: usize) {
-        self.pressing = frames;
     }
 
     /// From when news would begin a round at once, if none comes before.
@@ -47,11 +41,9 @@ impl News {
             (self.is_new, self.untold, self.round_at, self.next_at) = (false, relays(), now + pause, now);
         }
         if self.untold.is_empty() {
-            self.pressing = 0;
             return Err(if self.is_new { self.round_at } else { Time::MAX });
         }
-        let link = self.untold.pop_front_if(|_| self.pressing > 0 || now >= self.next_at).ok_or(self.next_at)?;
-        self.pressing = self.pressing.saturating_sub(1);
+        let link = self.untold.pop_front_if(|_| now >= self.next_at).ok_or(self.next_at)?;
         (self.next_at, self.told) = (self.next_at + self.gap, self.told + 1);
         self.untold.shrink_to_fit();
         Ok(link)

@@ -315,16 +315,20 @@ fn mail_that_both_offices_may_have_forgotten_is_marked_unless_relays_remember_th
 }
 
 /// Returns the marks of all that is read. The copies are of running offices, and the message is collected within seconds.
-fn marks_after_live_snapshots(has_untold_mail: bool) -> Vec<bool> {
+/// The relays hear of its leaving only if its sender `was_quiet` while it waited.
+fn marks_after_live_snapshots(has_untold_mail: bool, was_quiet: bool) -> Vec<bool> {
     let mut sim = network(2);
     introduce(&mut sim);
     sim.run_for(minutes(1));
     // The mail the other way begins a pause between rounds of news at both ends.
     sim.set_faults(SENDER, |office| office.no_randomness = true);
     sim.send(SENDER, RECIPIENT, 100);
-    sim.run_for(minutes(1));
+    if !was_quiet {
+        sim.send(RECIPIENT, SENDER, 100);
+    }
+    sim.run_for(seconds(if was_quiet { 60 } else { 5 }));
     sim.send(RECIPIENT, SENDER, 100);
-    sim.run_for(seconds(2));
+    sim.run_for(seconds(if was_quiet { 2 } else { 30 }));
     if has_untold_mail {
         sim.send(RECIPIENT, SENDER, 100);
         sim.run_for(seconds(1));
@@ -335,18 +339,19 @@ fn marks_after_live_snapshots(has_untold_mail: bool) -> Vec<bool> {
     let before = sim.record().received.len();
     act(&mut sim, [Action::Restore { office: SENDER }, Action::Restore { office: RECIPIENT }]);
     sim.run_for(minutes(1));
-    assert_eq!(count_of(&sim, "store_rolled_back"), 0);
+    assert_eq!(count_of(&sim, "store_rolled_back"), u64::from(was_quiet));
     sim.record().received[before..].iter().map(|reading| reading.redelivered).collect()
 }
 
 #[test]
 fn mail_is_marked_if_both_disks_show_that_the_relays_had_not_heard_the_latest() {
-    assert_eq!(marks_after_live_snapshots(true), [true]);
+    assert_eq!([false, true].map(|was_quiet| marks_after_live_snapshots(true, was_quiet)), [[true]; 2]);
 }
 
 #[test]
 fn mail_is_marked_though_both_rollbacks_undo_only_what_no_relay_had_heard_of() {
-    assert_eq!(marks_after_live_snapshots(false), [true], "it came again unmarked");
+    let marks = [false, true].map(|was_quiet| marks_after_live_snapshots(false, was_quiet));
+    assert_eq!(marks, [[true]; 2], "it came again unmarked");
 }
 
 /// Both offices go back to a quiet spell as soon as a message has been read. On their thin links a round of news takes longer.

@@ -46,6 +46,7 @@ That was put down to the disks being those of two crashes. They need not be: the
 | A closing round tells the relays that the pause is over | Not built. It is 25 more frames for each lone delivery. The note is one small commit for each spell of mail. |
 | Relays note the shares that they forward | Not built. Late shares follow the news, so it needs the closing round too. |
 | 13 frames go ahead of the shares, unacknowledged | Built first. With six jammers, one dead link hid the rollback. |
+| Every first parcel waits for the pongs | Built first. New mail then took 804 ms to be held, past its test's bound. Now a parcel waits only if its mail is from before the quiet spell. |
 | Every first round leaves in a burst | Not built. It would hold up new mail on a thin link, and mail that is lost with the rollback cannot repeat. |
 
 The relays now hear a count of the start's keyings, in place of the last message keyed. That covers rescues' ledgers, and the store's list of unkeyed mail went.

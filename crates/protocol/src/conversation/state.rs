@@ -268,7 +268,11 @@ impl Conversation {
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } => {}
             Change::Deadlines(_) | Change::Stamped(_) => {}
-            Change::Leased(..) | Change::ForCarrier { .. } | Change::Received(..) | Change::Keyed { .. } => {}
+            Change::Leased(..)
+            | Change::ForCarrier { .. }
+            | Change::Received(..)
+            | Change::Keyed { .. }
+            | Change::Copied { .. } => {}
         }
     }
 

@@ -47,6 +47,7 @@ impl Office {
             }
             Change::Stamped(up_to) => return self.deadlines.stamps.on_stamped(up_to),
             Change::Received(epoch, count) => return self.tell_relays(|start| start.received = (epoch, count)),
+            Change::Copied { oldest, last_parcel } => return self.witnesses.on_copied(oldest, last_parcel),
             Change::Keyed { order, by, keyings } => return self.tell_of_keyed(order, by, keyings),
             Change::Refused(refusal) => return self.on_refusal(&refusal),
             Change::Leased(..) => return,

@@ -17,6 +17,11 @@ impl Witnesses {
     pub fn new(header: &Header) -> Self {
         Self { untold: None, is_quiet: true, last_in_quiet_copy: Some(header.accepted) }
     }
+
+    /// A parcel is as old as the mail that it carries.
+    pub fn on_copied(&mut self, oldest: u64, last_parcel: u64) {
+        self.last_in_quiet_copy.iter_mut().filter(|last| oldest <= **last).for_each(|last| *last = last_parcel);
+    }
 }
 
 impl Office {
@@ -35,10 +40,6 @@ impl Office {
         // A member may see the next incarnation begin, whose mail is no work of this one.
         if row.id.incarnation != self.lineage.incarnation() {
             return;
-        }
-        // A parcel may carry older mail.
-        if row.stream.is_of_parcels() {
-            self.witnesses.last_in_quiet_copy.iter_mut().for_each(|last| *last = row.order);
         }
         let due = self.now + self.tuning.office.heartbeat / 2;
         self.witnesses.untold = Some((row.order, due.min(self.untold_due())));

@@ -387,6 +387,11 @@ pub enum Change {
     Withdrawn(Outgoing),
     /// The store's epoch, and how many messages it has now been delivered.
     Received(u32, u64),
+    /// Mail has got sealed copies. With the orders of the oldest of it, and of the last parcel.
+    Copied {
+        oldest: u64,
+        last_parcel: u64,
+    },
     /// A train has got a ledger. With the order of its first message, and the count of that incarnation's keyings.
     Keyed {
         order: u64,

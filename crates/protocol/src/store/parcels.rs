@@ -37,6 +37,7 @@ pub fn deposit<T: Tables>(
     if !can_deposit(tables, bytes)? {
         return Ok(vec![Change::NoRoomToDeposit(peer, places().next())]);
     }
+    let oldest = originals.iter().map(|row| row.borrow().order).min();
     let (mut originals, mut admissions) = (originals.into_iter(), Vec::new());
     for (nth, (draft, place)) in parcels.iter().enumerate() {
         let carriage = match *place {
@@ -53,7 +54,8 @@ pub fn deposit<T: Tables>(
         }
         admissions.push(admission);
     }
-    Ok(vec![Change::Accepted(admissions)])
+    let copied = oldest.map(|oldest| Change::Copied { oldest, last_parcel: tables.header().accepted });
+    Ok([Change::Accepted(admissions)].into_iter().chain(copied).collect())
 }
 
 fn is_note(parcel: &Draft) -> bool {

@@ -26,8 +26,7 @@ pub fn name(mut signatory: Signatory, id: OfficeId, former_is_stopped: bool) -> 
     let started = Instant::now();
     while signatory.level_with_a_quorum()? && started.elapsed() < HANDING_OVER {
         if others(&signatory.roster).is_empty() {
-            // Or a thief of a former anchor's key could take the duty up again.
-            signatory.record(signatory.roster.sign_anchor(&signatory.identity, id, true))?;
+            signatory.record(signatory.roster.sign_end_of_former_anchors(&signatory.identity))?;
             break;
         }
         std::thread::sleep(HANDING_OVER / 20);

@@ -1,6 +1,6 @@
 //! What a retired key has given outside the pin. It may have signed that after its retirement, so a person decides.
 
-use crate::anchor::{ANCHOR, FORMER_ANCHOR};
+use crate::anchor::{ANCHOR, FORMER_ANCHOR, STOPPED_ANCHOR};
 use crate::granting::OBSERVER;
 use crate::identity::encode;
 use crate::item::{Item, Standing, Trust};
@@ -101,6 +101,7 @@ impl Roster {
             (SERVES_ALL, "mailbox for all"),
             (ANCHOR, "anchor"),
             (FORMER_ANCHOR, "former anchor"),
+            (STOPPED_ANCHOR, "stopped anchor"),
         ];
         roles.extend(named.into_iter().filter(|(bit, _)| bits & bit != 0).map(|(_, role)| role.into()));
         let OfficeEntry { name, key, .. } = office(place);

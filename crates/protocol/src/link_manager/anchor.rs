@@ -65,7 +65,7 @@ impl LinkManager {
     pub fn corrected_duty(&self) -> Option<Update> {
         let (is_named, Duty { is_on, has_members, fellows }) = (self.is_named_anchor(), &self.duty);
         let are_fellows_off = !has_members || fellows.is_some_and(|it| it.all_hold.is_some() && !it.is_any_on_duty);
-        let is_due = is_named != self.acts_as_anchor()
+        let is_due = is_named != self.roster().claims_duty(self.office)
             && self.links.witnesses().has_quorum_shown_lists()
             && if is_named { !self.links.witnesses().is_young(self.roster()) } else { !is_on && are_fellows_off };
         is_due.then(|| self.roster().sign_acting(self.identity(), is_named).ok())?

@@ -52,6 +52,7 @@ impl Links {
     /// For a relay.
     pub fn anchor_may_lack_rules(&self) -> bool {
         self.anchors.0.values().any(|word| word.holds != Some(self.roster.edition()))
+            || self.witnesses.has_anchor_lost_role(&self.roster)
     }
 
     fn is_at_hand(&self, word: &Word) -> bool {

@@ -269,6 +269,23 @@ fn whoever_holds_the_roots_file_drops_no_revocation_by_closing_early() {
     assert!(net.roster.office(GOMA).unwrap().revoked, "the seized key is in force again");
 }
 
+/// Expected to fail. With no anchor, a draft names whichever office it was exported from as its closer.
+#[test]
+#[should_panic(expected = "the seized key is in force again")]
+fn a_thief_of_the_exporting_office_drops_no_revocation_by_closing_early() {
+    let mut net = network();
+    assert_eq!(net.roster.named_anchors().count(), 0);
+    let mut thief = net.roster.clone();
+    let updates = rotation(&net, &thief, (Signer::Delegate, &identity(1)), ROUTINE).unwrap();
+    net.revoke(GOMA).unwrap();
+    for roster in [&mut thief, &mut net.roster] {
+        roster.apply_all(&updates).unwrap();
+    }
+    assert!(net.roster.office(GOMA).unwrap().revoked, "the rotation alone undid the revocation");
+    _ = net.roster.apply_all(&thief.closings_due(&updates, &net.offices[0]));
+    assert!(net.roster.office(GOMA).unwrap().revoked, "the seized key is in force again");
+}
+
 #[test]
 fn a_revocation_holds_for_every_successor_whose_signer_did_not_know_it() {
     let (mut net, mut stamps) = (network(), (0u64..).map(|it| Stamp(it.to_le_bytes())));

@@ -5,11 +5,10 @@ use super::LinkManager;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::OperatorId;
 use splitmesh_roster::quorum::Lead;
-use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Margin {
-    /// How many more operators can fail, the largest first. `None` while mail is stopped.
+    /// How many more operators can fail, whichever they are. `None` while mail is stopped.
     pub operators: Option<u16>,
     /// The same, were the anchor to fail too. `None` if the relays in this office's reach make no quorum.
     pub operators_without_anchor: Option<u16>,
@@ -32,6 +31,11 @@ struct Reach {
     live: usize,
 }
 
+/// How many can be lost, from the first on, while those that are left suffice.
+fn to_spare(operators: &[&Reach], suffice: impl Fn(&[&Reach]) -> bool) -> Option<u16> {
+    (0..operators.len()).take_while(|lost| suffice(&operators[*lost..])).last().map(|lost| lost as u16)
+}
+
 impl LinkManager {
     /// The operators with most live relays come first.
     fn reach(&self) -> Vec<Reach> {
@@ -44,16 +48,25 @@ impl LinkManager {
         reach
     }
 
-    fn has_plan(&self, reach: &[Reach]) -> bool {
-        let mut by_owner = BTreeMap::<_, usize>::new();
-        reach.iter().for_each(|it| *by_owner.entry(self.rules.owner(it.operator)).or_default() += it.live);
-        by_owner.values().sum::<usize>() - by_owner.values().max().unwrap_or(&0) >= self.rules.policy.lanes_needed()
+    /// A plan needs enough relays outside each owner's, so the worst losses are the largest of the others.
+    fn spare_for_plan(&self, reach: &[Reach]) -> Option<u16> {
+        let spare_beside = |kept: &Reach| {
+            let owner = self.rules.owner(kept.operator);
+            let others = Vec::from_iter(reach.iter().filter(|it| self.rules.owner(it.operator) != owner));
+            to_spare(&others, |left| left.iter().map(|it| it.live).sum::<usize>() >= self.rules.policy.lanes_needed())
+        };
+        reach.iter().map(spare_beside).min()?
     }
 
-    fn has_quorum(&self, reach: &[Reach]) -> bool {
-        let claims =
-            |it: &Reach| std::iter::repeat_n((it.operator, (2 * it.live) as Lead - it.relays as Lead), it.live);
-        self.links.witnesses().quorum().is_met_by(reach.iter().flat_map(claims))
+    /// The worst losses are of those with most votes, which a large operator that is half down is not.
+    fn spare_for_quorum(&self, reach: &[Reach]) -> Option<u16> {
+        let quorum = self.links.witnesses().quorum();
+        let lead = |it: &Reach| (2 * it.live) as Lead - it.relays as Lead;
+        let mut voters = Vec::from_iter(reach);
+        voters.sort_by_key(|it| std::cmp::Reverse(quorum.votes_on_side(it.operator, lead(it)).min(it.live)));
+        to_spare(&voters, |left| {
+            quorum.is_met_by(left.iter().flat_map(|it| std::iter::repeat_n((it.operator, lead(it)), it.live)))
+        })
     }
 
     fn anchor_name(&self) -> Option<&str> {
@@ -68,11 +81,8 @@ impl LinkManager {
             self.reach(),
             self.is_on_duty() || !self.is_named_anchor() && self.links.witnesses().say_anchor_vouches(self.roster()),
         );
-        let to_spare = |holds: fn(&Self, &[Reach]) -> bool| {
-            (0..reach.len()).take_while(|lost| holds(self, &reach[*lost..])).last().map(|lost| lost as u16)
-        };
-        let with_anchor = to_spare(Self::has_plan);
-        let operators_without_anchor = with_anchor.min(to_spare(Self::has_quorum));
+        let with_anchor = self.spare_for_plan(&reach);
+        let operators_without_anchor = with_anchor.min(self.spare_for_quorum(&reach));
         let operators = if anchor_vouches { with_anchor } else { operators_without_anchor };
         Margin {
             operators: mail_moves.then(|| operators.unwrap_or(0)),
@@ -109,7 +119,7 @@ impl LinkManager {
 
     pub fn why_unpublished(&self) -> Option<String> {
         let (roster, witnesses) = (self.roster(), self.links.witnesses());
-        let acting = Vec::from_iter(roster.acting_anchors().filter_map(|id| Some(roster.office(id)?.name.as_str())));
+        let acting = Vec::from_iter(witnesses.anchors().filter_map(|id| Some(roster.office(id)?.name.as_str())));
         Some(match self.relays_of_other_versions() {
             Some(relays) => format!("{relays} relays run another version"),
             None if witnesses.is_published() => return None,

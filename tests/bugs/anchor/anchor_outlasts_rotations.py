@@ -1,4 +1,4 @@
-"""Rotations on exports from before a change of anchor. An anchor of three members loses its role, drops its claim, and is
+"""Rotations on exports from before a change of anchor. An anchor of three members loses its role, and is
 adopted again. Then it is stopped and replaced, and a take-over that drops that word must not make it the anchor again.
 """
 

@@ -1,6 +1,5 @@
-# Expected to fail at times: holds up notes
 """Six of twelve operators are dead. The anchor and a safe plan are left, and notes arrive. A large file then waits for
-the lost links, and the notes of another channel wait with it. "At times", since a slow machine can miss that wait.
+the lost links, and the notes of another channel must not wait with it.
 Control: no file is sent.
 """
 

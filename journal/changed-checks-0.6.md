@@ -56,3 +56,9 @@ The other changes only follow a new field or name, add a case, or take away a ma
 `upgrade_by_hand_leaves_one_copy` failed in its set-up in two whole runs, and in none of 24 alone: the upgrade was refused three times in a row.
 The first guess was that 0.3 was stopped while still busy. Waiting until it was idle still failed 1 run in 10. The members' answers showed the cause: as the second member of 0.3 stops, one more entry can commit, which only one of
 the two applies. The refusal is then right, and 0.3 cannot be changed. So the test was wrong to hold that three tries suffice, and the rig now follows the advice up to twelve times. The verdict is the same.
+An independent tester (a model) found the verdict as strict, and the set-up looser: twelve tries would hide a rise in needless refusals.
+
+## `restart_swallows_sigterm`
+
+It kills two of three members to get a new incarnation, and failed in that set-up in 1 run of 20. If the second lives 60 ms longer than the first, it has written its [testament](testament.md),
+and the office rightly goes on in the same incarnation. Both now lose that note, as in a reboot. The verdict is the same.

@@ -18,6 +18,7 @@ is online once a day loses its pieces three times at most. Without that, a thief
 **What remains.** A thief who sends a piece every hour is a slow sender, and keeps its room for up to 512 hours. Among members, a file gives way only to one whose conversation is at the same member.
 
 **Tests.** `a_silent_senders_file_gives_way_to_one_that_then_fits_and_still_arrives` and `a_file_that_gave_way_comes_again_by_mailbox_or_can_be_cancelled`.
+Both are simulated. On real processes an independent tester (a model) moved only the recipient's clock, and no file gave way in 25 s. That shows nothing either way, since idleness goes by the relays' time.
 
 ## Not built: mail behind a held file
 

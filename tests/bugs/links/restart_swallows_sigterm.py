@@ -1,6 +1,6 @@
 """A member must stop on SIGTERM (P84), also when that comes just as it finds that the other two have restarted.
 
-Two of three members are killed and started. The third gets SIGTERM as soon as it logs that it will start again.
+Two of three members reboot. The third gets SIGTERM as soon as it logs that it will start again.
 With --control it gets the signal five seconds later.
 """
 
@@ -18,6 +18,7 @@ def test():
     for member in (one, two):
         member.kill()
     for member in (one, two):
+        member.lose_memory()
         member.launch()
     until(lambda: "this one starts again" in third.logged(), 40, "the office got no new incarnation", 0.002)
     time.sleep(5 if CONTROL else 0)

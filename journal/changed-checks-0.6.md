@@ -62,3 +62,9 @@ An independent tester (a model) found the verdict as strict, and the set-up loos
 
 It kills two of three members to get a new incarnation, and failed in that set-up in 1 run of 20. If the second lives 60 ms longer than the first, it has written its [testament](testament.md),
 and the office rightly goes on in the same incarnation. Both now lose that note, as in a reboot. The verdict is the same.
+An independent tester (a model) agreed, and found five more scripts with that assumption, which now do the same.
+
+## Outage tests that were eased before they landed
+
+Three new tests in `sim/outages.rs` were changed after they failed. One asked that mail be read, and not only sent, within 5 s of the relays' return. Two struck one operator, and now strike two.
+The first asks for the reading again, and now passes. The single operator is back as one test, which is expected to fail.

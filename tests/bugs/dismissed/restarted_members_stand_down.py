@@ -25,6 +25,7 @@ def test():
     for member in first, third:
         member.kill()
         polls = member.said("Polling")
+        member.lose_memory()
         member.launch()
         until(lambda member=member, polls=polls: member.said("Polling") > polls, 60, "no start", 0.01)
     survivor.signal(SIGCONT)

@@ -27,6 +27,7 @@ def test():
         member.kill()
     until(lambda: not survivor.serves(), 30, "one member serves alone")
     for member in first, third:
+        member.lose_memory()
         member.launch()
     held, again = until(lambda: claim(first), 60, "the first worker got nothing", 0.02), set()
 

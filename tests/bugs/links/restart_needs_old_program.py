@@ -25,6 +25,7 @@ def test():
     for member in (one, two):
         member.kill()
     for member in (one, two):
+        member.lose_memory()
         member.launch()
     until(lambda: one.can_send() and two.can_send() or third.is_dead(), 40, "the office did not come back")
     if within(lambda: third.is_dead(), 10):

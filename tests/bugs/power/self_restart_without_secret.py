@@ -26,6 +26,7 @@ def test():
         time.sleep(2)
         others[1].kill()
         others[0].kill()
+        others[0].lose_memory()
         others[0].launch()
         time.sleep(3)
         result = cli("member", "replace", 3, "--dir", others[0].dir, "--out", net.home / "new")

@@ -6,7 +6,6 @@ use splitmesh_lab::record::State;
 use splitmesh_lab::report::figures::{Figures, Percentiles};
 use splitmesh_lab::sim::{Options, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Target, Workload};
-use splitmesh_protocol::Activity;
 use std::collections::BTreeMap;
 use std::process::Command;
 use std::time::Duration;
@@ -115,7 +114,7 @@ fn mail_that_had_too_few_relays_moves_within_five_seconds_of_their_return() {
         assert!(oldest.len() >= 10 && oldest.values().all(|row| workload.traffic[*row].at_ms < 22e3), "{oldest:?}");
         for _ in 0..50 {
             sim.run_for(ms(100));
-            oldest.retain(|_, row| sim.wait_of(*row).is_none() && sim.activity(*row) != Some(Activity::Sending));
+            oldest.retain(|_, row| sim.wait_of(*row).is_none());
         }
         assert!(oldest.is_empty(), "{how}: {oldest:?}");
         assert_all_delivered(&mut sim, seconds(10));
@@ -148,6 +147,17 @@ fn each_stage_of_a_spreading_outage_is_out_of_both_offices_plans_within_two_seco
         assert_eq!(links_up(&sim), [left; 2]);
     }
     assert_all_delivered(&mut sim, seconds(5));
+}
+
+/// Expected to fail: it stalls no mail, so only idle pings find it.
+#[test]
+#[should_panic(expected = "it is in plans")]
+fn one_unsteady_operator_stays_out_of_plans() {
+    let mut sim = up(&uniform_workload(12, 120, 2));
+    act(&mut sim, [Action::Cut(Target::Operator(5))]);
+    converse(&mut sim, seconds(3));
+    act(&mut sim, [Action::Heal(Target::Operator(5))]);
+    assert_eq!(converse(&mut sim, seconds(3)), 110, "it is in plans");
 }
 
 #[test]

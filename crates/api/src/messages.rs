@@ -88,6 +88,7 @@ fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: 
         channel: params::channel_name(&row.channel),
         priority: row.priority,
         accepted_at: row.accepted_at,
+        after_ms: row.times,
         cursor: row.order.to_string(),
         bytes_arrived: row.bytes_arrived,
     }

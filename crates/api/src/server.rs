@@ -59,6 +59,7 @@ impl Server {
             tokens: Arc::new(Tokens::open(folder, &office)?),
             office: Office::new(office, outbox, settings.spares_give_way),
             traffic,
+            busy: Default::default(),
             folder: folder.clone(),
             founding: Default::default(),
             keyed_bulletin: Default::default(),

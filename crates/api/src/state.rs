@@ -16,6 +16,7 @@ pub struct Api {
     pub office: Office,
     pub folder: splitmesh_node::folder::Folder,
     pub traffic: Arc<Traffic>,
+    pub busy: splitmesh_node::metrics::BusyMeter,
     pub tokens: Arc<Tokens>,
     pub founding: tokio::sync::Mutex<()>,
     /// Held from looking a bulletin's key up until the bulletin is recorded under it.

@@ -115,12 +115,15 @@ impl StoreStatus {
 }
 
 pub async fn metrics(api: &Api) -> Result<Metrics> {
-    let status = gather(api).await?;
+    let (busy, status) = (api.busy.fractions().await, gather(api).await?);
     let mut metrics = Metrics::default();
     sending_metrics(&mut metrics, &status.office);
     link_metrics(&mut metrics, &status.office);
     traffic_metrics(&mut metrics, &status.traffic);
     store_metrics(&mut metrics, &status.store);
+    api.office.signals.outcomes.add_metrics(&mut metrics);
+    let help = "How much of its recent time the busiest thread of this name ran, or waited for a core.";
+    metrics.gauges("splitmesh_busy_fraction", help, "thread", busy);
     status.group.iter().for_each(|group| group.add_metrics(&mut metrics));
     let warnings = Notices::series(|kind| Some(status.warnings.iter().find(|warning| warning.kind == kind)?.count));
     metrics.counters("splitmesh_warnings_total", "Warnings, rollbacks among them.", "kind", warnings);

@@ -81,6 +81,8 @@ pub struct Message {
     pub priority: Priority,
     /// Unix seconds.
     pub accepted_at: u64,
+    #[serde(default)]
+    pub after_ms: splitmesh_store::Times,
     pub cursor: String,
     /// How much of a large file its recipient has, while that is on its way.
     #[serde(default, skip_serializing_if = "Option::is_none")]

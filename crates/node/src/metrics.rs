@@ -1,5 +1,7 @@
 //! One scrape's answer, from figures that are kept elsewhere.
 
+mod busy;
+
 use prometheus_client::encoding::prometheus_text::encode;
 use prometheus_client::encoding::{EncodeCounterValue, EncodeGaugeValue, EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::MetricType;
@@ -8,7 +10,9 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::{Metric, Registry};
 use std::fmt::{self, Debug, Display};
 
+pub use busy::BusyMeter;
 pub use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
+pub use prometheus_client::metrics::histogram::Histogram;
 
 #[derive(Default)]
 pub struct Metrics {
@@ -46,6 +50,10 @@ impl Metrics {
         samples: impl IntoIterator<Item = (impl Display, impl Number)>,
     ) -> &mut Self {
         self.register(name, help, Labelled::new(MetricType::Counter, label, samples, ConstCounter::new))
+    }
+
+    pub fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) -> &mut Self {
+        self.register(name, help, histogram.clone())
     }
 
     pub fn finish(&mut self) -> String {

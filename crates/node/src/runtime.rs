@@ -13,6 +13,7 @@ mod handle;
 mod heap;
 mod loader;
 mod mailbox;
+mod outcomes;
 mod peers;
 mod request;
 mod scratch;

@@ -5,11 +5,11 @@ use crate::history::RowKey;
 use crate::placed::Staged;
 use crate::repeated_bodies::RepeatedBodies;
 use crate::rows::{Record, RecordKey, Totals};
-use crate::{Error, Result, Role, Store};
+use crate::{Error, Progressed, Result, Role, Store};
 use rusqlite::Params;
 use splitmesh_placement::{Event, Members};
 use splitmesh_protocol::store::{self, Backlog, Change, Command, Context, Cursor, OutboxUsage};
-use splitmesh_protocol::{Incarnation, MessageId, QueueId, Time};
+use splitmesh_protocol::{Incarnation, QueueId, Time};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -21,6 +21,8 @@ pub struct Commit<'a> {
     pub(crate) store: &'a mut Store,
     pub(crate) totals: Totals,
     pub(crate) now: Time,
+    /// Of the command in hand, since 1970.
+    pub(crate) date: Time,
     /// For a member: who holds copies, what it has changed in the catalog, and the content of the entry in hand.
     pub(crate) members: Members,
     pub(crate) events: Vec<Event>,
@@ -38,7 +40,7 @@ pub struct Commit<'a> {
     /// Those in which a message has settled.
     pub(crate) spans: BTreeSet<u64>,
     pub(crate) history_changes: Vec<RowKey>,
-    pub(crate) progressed: Vec<MessageId>,
+    pub(crate) progressed: Vec<Progressed>,
     pub(crate) repeated_bodies: RepeatedBodies,
     /// The counts that it has changed.
     pub(crate) sharers: BTreeMap<u64, u64>,
@@ -100,6 +102,7 @@ impl Store {
         Ok(Commit {
             totals: self.totals,
             now: self.now(),
+            date: Time::ZERO,
             members: self.members.clone(),
             events: Vec::new(),
             staged: Staged::default(),
@@ -134,14 +137,19 @@ impl Commit<'_> {
     pub(crate) fn apply_in(&mut self, context: Context, command: &Command) -> Result<Vec<Change>> {
         self.repeated_bodies =
             if self.store.is_replica() { RepeatedBodies::default() } else { RepeatedBodies::of(command) };
+        self.date = self.totals.header.network_time(self.now).unwrap_or(context.wall_clock);
         store::apply(self, &context, command).inspect(|changes| self.note_answers(changes))
     }
 
-    pub(crate) fn context(&self) -> Context {
+    pub(crate) fn incarnation(&self) -> Incarnation {
         let logged = self.totals.header.start.map_or(Incarnation(0), |start| start.incarnation);
+        if let Role::Plain { incarnation, .. } = self.store.role { incarnation } else { logged }
+    }
+
+    pub(crate) fn context(&self) -> Context {
         Context {
             office: self.totals.owner.office,
-            incarnation: if let Role::Plain { incarnation, .. } = self.store.role { incarnation } else { logged },
+            incarnation: self.incarnation(),
             now: self.now,
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             limits: self.store.limits.outbox,
@@ -159,7 +167,7 @@ impl Commit<'_> {
     }
 
     /// Lists the sent messages whose rows it changed.
-    pub fn finish(mut self) -> Result<Vec<MessageId>> {
+    pub fn finish(mut self) -> Result<Vec<Progressed>> {
         for (queue, cursor) in mem::take(&mut self.cursors) {
             self.put_record(RecordKey::Cursor(queue), cursor.map(|cursor| Record::Cursor(queue, cursor)))?;
         }

@@ -54,6 +54,7 @@ mod snapshot;
 mod spares;
 mod syncer;
 mod tables;
+mod times;
 mod upgrade;
 mod upkeep;
 mod write_behind;
@@ -91,6 +92,7 @@ pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};
 pub use scrub::Scrub;
 pub use snapshot::Snapshot;
 pub use syncer::Syncer;
+pub use times::{Fate, Progressed, Times};
 pub use upkeep::Upkeep;
 
 use bodies::{Bodies, BodyFile};

@@ -3,7 +3,7 @@
 use crate::bodies::{BodyFile, Extent, StoredContent};
 use crate::cipher::Cipher;
 use crate::database::{Database, FileId, blob, for_each};
-use crate::{Error, Result};
+use crate::{Error, Result, Times};
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger};
@@ -80,6 +80,9 @@ pub struct OutboxRow {
     pub(crate) keying: Option<StoredKeying>,
     pub(crate) changed: Time,
     pub(crate) rejection: Option<String>,
+    /// In running time. `None` for mail from before version 0.6, which has no times.
+    pub(crate) accepted: Option<Time>,
+    pub(crate) times: Times,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,7 +194,7 @@ pub struct SentRow {
     /// It is pending, and its recipient's mailbox holds a sealed copy.
     #[serde(skip)]
     pub is_held: bool,
-    /// The history keeps these three beside its rows, which are older.
+    /// The history keeps these four beside its rows, which are older.
     #[serde(skip)]
     pub author: splitmesh_protocol::store::Author,
     #[serde(skip)]
@@ -199,6 +202,8 @@ pub struct SentRow {
     /// The words of a recipient that has rejected it.
     #[serde(skip)]
     pub rejection: Option<String>,
+    #[serde(skip)]
+    pub times: Times,
     /// For a file that has yet to be delivered or to fail: how much of it its recipient has.
     #[serde(skip)]
     pub bytes_arrived: Option<u32>,
@@ -236,7 +241,7 @@ impl SentRow {
 }
 
 impl From<OutboxRow> for SentRow {
-    fn from(OutboxRow { message, channel, content, keying, changed, rejection, .. }: OutboxRow) -> Self {
+    fn from(OutboxRow { message, channel, content, keying, changed, rejection, times, .. }: OutboxRow) -> Self {
         Self {
             id: message.id,
             order: message.order,
@@ -252,6 +257,7 @@ impl From<OutboxRow> for SentRow {
             author: message.charge.account.author(),
             piece: message.piece,
             rejection,
+            times,
             bytes_arrived: None,
         }
     }

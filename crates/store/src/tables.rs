@@ -142,6 +142,8 @@ impl Tables for Commit<'_> {
             keying: None,
             changed: self.now,
             rejection: None,
+            accepted: Some(self.now),
+            times: Default::default(),
         })?;
         let Some(retry) = draft.retry else { return Ok(()) };
         self.note_history_row(Table::Keys, &[message.order as i64]);
@@ -175,7 +177,7 @@ impl Tables for Commit<'_> {
 
     fn update_outgoing(&mut self, mut row: OutboxRow) -> Result<()> {
         self.note_outgoing(&row.message);
-        let Outgoing { id, order, progress, .. } = row.message;
+        let Outgoing { order, progress, .. } = row.message;
         if !row.message.has_content() {
             self.freed.extend(row.stored_bytes());
             row.shared_body.into_iter().for_each(|body| self.unshare_body(body));
@@ -189,7 +191,7 @@ impl Tables for Commit<'_> {
             "UPDATE sent SET stage = ?, deadline = ?, row = ? WHERE ord = ?"
         };
         row.changed = self.now;
-        self.progressed.push(id);
+        self.time_progress(&mut row);
         let sealed = self.store.db.cipher.seal(&row);
         self.execute(sql, params![row.stage() as u8, row.deadline_column(), sealed, order]).map(drop)
     }
@@ -206,6 +208,7 @@ impl Tables for Commit<'_> {
         self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
         for (mut row, (nth, Keying { sharing, shape, key, .. })) in keyed {
             self.note_outgoing(&row.message);
+            self.time_keying(&mut row);
             let kept = row.message.has_content().then(|| self.write_bytes(nth, Bytes::from_owner(key.clone())));
             let key = kept.transpose()?;
             let last = row.keying.take();

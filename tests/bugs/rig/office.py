@@ -125,8 +125,8 @@ class Office(Node):
         id = str(int(to.name.removeprefix("office-")) - 1)
         return self.call("POST", f"/v1/messages?to={to}", body, Idempotency_Key=digest(body), Recipient_Id=id, **more)
 
-    def insist(self, to, body):
-        return until(lambda: self.try_send(to, body), 30, "a send was not accepted")
+    def insist(self, to, body, query=""):
+        return until(lambda: self.try_send(to, body, query), 30, "a send was not accepted")
 
     def batch(self, to, parts, query=""):
         """Sends (headers, body) parts, and gives their ids."""

@@ -8,9 +8,9 @@ use splitmesh_group::{Delivery, Digest, Progress, View};
 use splitmesh_placement::{Manifest, Outcome, Turn};
 use splitmesh_planted::{Bug, has_faulty_memory, is_planted};
 use splitmesh_protocol::store::{Admission, Applier, Change, Command, Deadline, Issuer};
-use splitmesh_protocol::{Incarnation, MessageId, ShardMap};
+use splitmesh_protocol::{Incarnation, ShardMap};
 use splitmesh_roster::OfficeId;
-use splitmesh_store::{Commit, Error, Placements, Replication, Result, Staged, Store};
+use splitmesh_store::{Commit, Error, Placements, Progressed, Replication, Result, Staged, Store};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ pub struct Effects {
     pub applier: Applier,
     /// This process's own entries, by ticket.
     pub answers: Vec<(u64, Answer)>,
-    pub progressed: Vec<MessageId>,
+    pub progressed: Vec<Progressed>,
     pub parcels: Vec<PassedParcel>,
     pub placements: Placements,
     /// Of this process's own entries, by job.

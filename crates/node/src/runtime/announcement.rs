@@ -2,14 +2,14 @@
 
 use super::mailbox::{Event, Mailbox};
 use super::signals::Signals;
-use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Applied, Change};
+use splitmesh_store::Progressed;
 
 #[derive(Default)]
 pub struct Announcement {
     pub applied: Applied,
     /// The sent messages whose rows have changed.
-    pub progressed: Vec<MessageId>,
+    pub progressed: Vec<Progressed>,
     /// Keeps the clients' requests charged until the office has taken their content.
     pub memory: Vec<Box<dyn Send>>,
 }

@@ -14,6 +14,7 @@ use splitmesh_protocol::{Incarnation, Office, Time};
 use splitmesh_roster::{OfficeId, Roster};
 use splitmesh_store::{Backups, Reader};
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 use tokio::sync::{oneshot, watch};
 
 /// The office stopped before it answered.
@@ -110,9 +111,9 @@ impl Handle {
         provided: Vec<Precondition>,
         memory: impl Send + 'static,
     ) -> Answer<Vec<Admission>> {
-        let (reply, answer) = oneshot::channel();
+        let ((reply, answer), began) = (oneshot::channel(), Instant::now());
         let client = Client { operation, provided, memory: Box::new(memory), reply: Some(reply) };
         self.committer.send(vec![Request::Client(client)]).map_err(|_| Stopping)?;
-        answer.await.map_err(|_| Stopping)
+        answer.await.inspect(|_| self.signals.outcomes.note_commit(began.elapsed())).map_err(|_| Stopping)
     }
 }

@@ -1,12 +1,13 @@
 //! What the driver and the committer tell the API without being asked.
 
+use super::outcomes::Outcomes;
 use super::request::{Answer, Failure};
 use parking_lot::Mutex;
 use splitmesh_group::Seat;
 use splitmesh_protocol::store::{Admission, Change, KeySize, Refusal};
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::Roster;
-use splitmesh_store::{Error, Gauge, Store};
+use splitmesh_store::{Error, Gauge, Progressed, Store};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -75,6 +76,7 @@ pub struct Signals {
     pub gauge: Mutex<Option<Gauge>>,
     /// Set if the process is to start again once it has stopped, and with a seat, as the first member of a group.
     pub restart: Mutex<Option<Option<Seat>>>,
+    pub outcomes: Outcomes,
     /// When and why the disk last made it refuse a message, unless one has been accepted since.
     disk_refusal: Mutex<Option<(Instant, Stall)>>,
     /// One channel a message, so that a commit wakes only the clients that it concerns.
@@ -100,6 +102,7 @@ impl Signals {
             key_percent: AtomicU64::new(0),
             gauge: Mutex::default(),
             restart: Mutex::default(),
+            outcomes: Outcomes::default(),
             disk_refusal: Mutex::default(),
             watched: Mutex::default(),
         }
@@ -178,9 +181,12 @@ impl Signals {
         self.watched.lock().keys().any(|id| (id.to, id.incarnation) == (queue.peer, queue.incarnation))
     }
 
-    pub fn progressed(&self, ids: &[MessageId]) {
+    pub fn progressed(&self, messages: &[Progressed]) {
+        for (id, fate) in messages.iter().filter_map(|message| Some((message.id, message.fate?))) {
+            self.outcomes.note_fate(id, fate);
+        }
         let watched = self.watched.lock();
-        ids.iter().filter_map(|id| watched.get(id)).for_each(|watchers| watchers.send_replace(()));
+        messages.iter().filter_map(|message| watched.get(&message.id)).for_each(|watchers| watchers.send_replace(()));
     }
 }
 

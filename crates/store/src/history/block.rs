@@ -1,5 +1,6 @@
 //! Settled messages packed together, with nothing lost that the API shows.
 
+use crate::Times;
 use crate::cipher::encode;
 use crate::rows::{LedgerRow, SentRow};
 use serde::de::DeserializeOwned;
@@ -34,8 +35,8 @@ pub struct Block {
     ledgers: Ledgers,
 }
 
-/// A message's author, the piece that it was, and the words of its rejection.
-type Rare = (Author, Option<Piece>, Option<String>);
+/// A message's author, the piece that it was, the words of its rejection, and its times. Older blocks lack them.
+type Extra = (Author, Option<Piece>, Option<String>, Times);
 
 #[derive(Serialize, Deserialize)]
 struct Keying {
@@ -64,21 +65,21 @@ impl Block {
         let places = (1..most).flat_map(|rescue| (0..messages.len()).map(move |at| (at, rescue)));
         let rescues: Vec<Rescue> = places.filter_map(|(at, rescue)| Some((at, keying_of(at, rescue)?))).collect();
         let keyings = if rescues.is_empty() { Compressed::new(&firsts) } else { Compressed::of(&(firsts, rescues)) };
-        let rare = |row: &&SentRow| (row.author, row.piece, row.rejection.clone());
-        let rare: Vec<Rare> = rows.iter().map(rare).collect();
-        let has_rare = rare.iter().any(|rare| *rare != Rare::default());
-        let rows = if has_rare { Compressed::of(&(rows, rare)) } else { Compressed::new(&rows) };
+        let extra = |row: &&SentRow| (row.author, row.piece, row.rejection.clone(), row.times);
+        let extra: Vec<Extra> = rows.iter().map(extra).collect();
+        let has_extra = extra.iter().any(|extra| *extra != Extra::default());
+        let rows = if has_extra { Compressed::of(&(rows, extra)) } else { Compressed::new(&rows) };
         Self { span, rows, keyings, ledgers: Ledgers::new(&ledgers) }
     }
 
     /// In order.
     pub fn rows(&self) -> Option<Vec<SentRow>> {
-        let (rows, rare) = self.rows.open_with_rare::<SentRow, Rare>()?;
-        let rare = rare.into_iter().chain(std::iter::repeat_with(Rare::default));
+        let (rows, extra) = self.rows.open_with_extra::<SentRow, Extra>()?;
+        let extra = extra.into_iter().chain(std::iter::repeat_with(Extra::default));
         Some(
             rows.into_iter()
-                .zip(rare)
-                .map(|(row, (author, piece, rejection))| SentRow { author, piece, rejection, ..row })
+                .zip(extra)
+                .map(|(row, (author, piece, rejection, times))| SentRow { author, piece, rejection, times, ..row })
                 .collect(),
         )
     }
@@ -86,7 +87,7 @@ impl Block {
     /// In order.
     pub fn unpack(&self) -> Option<Vec<Settled>> {
         let (mut ledgers, mut last) = (self.ledgers.open()?.into_iter(), None);
-        let (firsts, rescues) = self.keyings.open_with_rare::<Option<Keying>, Rescue>()?;
+        let (firsts, rescues) = self.keyings.open_with_extra::<Option<Keying>, Rescue>()?;
         let mut messages: Vec<_> = self.rows()?.into_iter().map(|row| Settled { row, ledgers: Vec::new() }).collect();
         let firsts = firsts.into_iter().enumerate().filter_map(|(at, keying)| Some((at, keying?)));
         for (at, Keying { sharing, shape, has_next_ledger }) in firsts.chain(rescues) {
@@ -155,8 +156,8 @@ impl Compressed {
         zstd::decode_all(&self.0[..]).ok()
     }
 
-    /// A column, and a second that most blocks leave out.
-    fn open_with_rare<T: DeserializeOwned, R: DeserializeOwned>(&self) -> Option<(Vec<T>, Vec<R>)> {
+    /// A column, and a second that a block may leave out.
+    fn open_with_extra<T: DeserializeOwned, R: DeserializeOwned>(&self) -> Option<(Vec<T>, Vec<R>)> {
         let bytes = self.bytes()?;
         let (column, rest) = postcard::take_from_bytes(&bytes).ok()?;
         Some((column, if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? }))

@@ -137,7 +137,17 @@ impl From<old::OutboxRow> for OutboxRow {
             piece: None,
         };
         let old::OutboxRow { channel, content, shared_body, keying, changed, .. } = old;
-        Self { message, channel, content, shared_body, keying: keying.map(Into::into), changed, rejection: None }
+        Self {
+            message,
+            channel,
+            content,
+            shared_body,
+            keying: keying.map(Into::into),
+            changed,
+            rejection: None,
+            accepted: None,
+            times: Default::default(),
+        }
     }
 }
 

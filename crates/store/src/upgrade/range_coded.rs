@@ -129,6 +129,7 @@ impl Heads {
             author: Default::default(),
             piece: None,
             rejection: None,
+            times: Default::default(),
             bytes_arrived: None,
             id: MessageId { from, to: OfficeId(value(Field::Recipient) as u32), incarnation, seq: value(Field::Seq) },
             order: value(Field::Order),

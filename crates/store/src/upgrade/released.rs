@@ -151,6 +151,7 @@ impl SentRow {
             author: Default::default(),
             piece: None,
             rejection: None,
+            times: Default::default(),
             bytes_arrived: None,
         }
     }

@@ -1,0 +1,69 @@
+//! What has become of clients' messages since this process started, and how long that took.
+
+use crate::metrics::{Histogram, Metrics};
+use parking_lot::Mutex;
+use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::Reason;
+use splitmesh_store::Fate;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+/// As the API gives it.
+const LOST: &str = "lost_by_recipient";
+/// These are shown from 0, since an alert on a rise would miss the first sample of a series.
+const REASONS: [Reason; 7] = [
+    Reason::Deadline,
+    Reason::Cancelled,
+    Reason::Corrupt,
+    Reason::RecipientRevoked,
+    Reason::PolicyTightened,
+    Reason::Superseded,
+    Reason::Incomplete,
+];
+const DELIVERY_BOUNDS_S: [f64; 16] =
+    [0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0, 60.0, 300.0, 3600.0, 86_400.0, 604_800.0];
+const COMMIT_BOUNDS_S: [f64; 13] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
+
+pub struct Outcomes {
+    since: Instant,
+    failures: Mutex<BTreeMap<&'static str, u64>>,
+    deliveries: Histogram,
+    commits: Histogram,
+}
+
+impl Default for Outcomes {
+    fn default() -> Self {
+        let reasons = REASONS.into_iter().map(Reason::code).chain([LOST]);
+        Self {
+            since: Instant::now(),
+            failures: Mutex::new(reasons.map(|reason| (reason, 0)).collect()),
+            deliveries: Histogram::new(DELIVERY_BOUNDS_S),
+            commits: Histogram::new(COMMIT_BOUNDS_S),
+        }
+    }
+}
+
+impl Outcomes {
+    pub(super) fn note_fate(&self, id: MessageId, fate: Fate) {
+        let (reason, maybe_delivered) = match fate {
+            Fate::Delivered { after } => return self.deliveries.observe(after.as_secs_f64()),
+            Fate::Lost => (LOST, false),
+            Fate::Failed { reason, maybe_delivered } => (reason.code(), maybe_delivered),
+        };
+        *self.failures.lock().entry(reason).or_default() += 1;
+        tracing::warn!(kind = "message_failed", %id, reason, maybe_delivered);
+    }
+
+    pub(super) fn note_commit(&self, took: Duration) {
+        self.commits.observe(took.as_secs_f64());
+    }
+
+    pub fn add_metrics(&self, metrics: &mut Metrics) {
+        let failures = self.failures.lock().clone();
+        metrics
+            .gauge("splitmesh_uptime_seconds", "How long ago the counters began.", self.since.elapsed().as_secs())
+            .counters("splitmesh_failed_messages_total", "Sent messages that failed or were lost.", "reason", failures)
+            .histogram("splitmesh_delivery_seconds", "From acceptance to the receipt for delivery.", &self.deliveries)
+            .histogram("splitmesh_commit_seconds", "How long a client's write waited for the store.", &self.commits);
+    }
+}

@@ -56,6 +56,7 @@ pub struct Draft<'a> {
     pub filename: Option<&'a str>,
     pub content_type: Option<&'a str>,
     pub subject: Option<&'a str>,
+    pub meta: Option<&'a splitmesh_api::Meta>,
     pub channel: Option<&'a str>,
     pub priority: Option<Priority>,
     pub key: Option<&'a str>,
@@ -141,6 +142,9 @@ impl Client {
         ];
         let request = self.authorised(self.agent.post(self.url_of(path))).query_pairs(given(query));
         // As bytes, since text must be ASCII.
+        let fields = draft.meta.iter().flat_map(|meta| meta.iter());
+        let request =
+            fields.fold(request, |request, (name, value)| request.header(format!("Meta-{name}"), value.as_bytes()));
         draft.key.iter().fold(request, |request, key| request.header("Idempotency-Key", key.as_bytes()))
     }
 

@@ -8,11 +8,11 @@ mod old_pieces;
 use crate::client::{self, Client, Draft, OfficeDir};
 use crate::output::{self, say};
 use crate::{describe, exit};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanBytes, ProgressBar};
 use input::Input;
 use large::Note;
-use splitmesh_api::{Code, Message, Priority, Receipt, State, parse_name};
+use splitmesh_api::{Code, Message, Meta, Priority, Receipt, State, parse_name};
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -53,6 +53,9 @@ pub struct Args {
     /// A line that the recipient sees in its inbox
     #[arg(long, value_name = "TEXT")]
     subject: Option<String>,
+    /// A field of your own for the recipient's program; give this again for each
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_field)]
+    meta: Vec<(String, String)>,
     /// Messages keep their order within one channel and priority [default: default]
     #[arg(long, value_name = "NAME")]
     channel: Option<String>,
@@ -93,6 +96,7 @@ pub struct CancelArgs {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    let meta = Meta::new(args.meta.clone())?;
     let client = Client::open(&args.office.dir)?;
     let file = args.file.as_deref().filter(|path| *path != Path::new("-"));
     let input = input::read(file, &args.office.dir)?;
@@ -105,6 +109,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         filename,
         content_type,
         subject: args.subject.as_deref(),
+        meta: Some(&meta),
         channel: args.channel.as_deref(),
         priority: args.priority,
         key: args.key.as_deref(),
@@ -222,6 +227,10 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
     }
     ensure!(!message.maybe_delivered, "{} may have been delivered before it was stopped: ask its recipient", args.id);
     Ok(ExitCode::SUCCESS)
+}
+
+fn parse_field(text: &str) -> Result<(String, String)> {
+    text.split_once('=').map(|(name, value)| (name.into(), value.into())).context("expected NAME=VALUE")
 }
 
 fn parse_duration(text: &str) -> Result<Duration> {

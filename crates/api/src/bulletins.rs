@@ -73,7 +73,7 @@ pub async fn send(
 ) -> Result<impl IntoResponse> {
     let is_in_use = |key: &[u8]| Ok(Bundle::load(&api, &key_record(key))?.is_some());
     let key = send::idempotency_key(&headers)?.map(|key| send::filed_key(&api, &access, key, is_in_use)).transpose()?;
-    let audience = Audience::of(&api, &access, options.with_type_from(&headers)?)?;
+    let audience = Audience::of(&api, &access, options.with_headers(&headers)?)?;
     if key.is_none() {
         audience.require_anyone()?;
     }

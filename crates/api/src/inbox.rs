@@ -106,7 +106,7 @@ pub fn is_damaged(office: &Handle, row: &InboxRow) -> bool {
 pub fn entry(
     api: &Api,
     row: &InboxRow,
-    Envelope { filename, content_type, subject, undated_at_ms, .. }: Envelope,
+    Envelope { filename, content_type, subject, author, meta, undated_at_ms, .. }: Envelope,
 ) -> InboxEntry {
     let (office, message) = (&api.office, &row.message);
     InboxEntry {
@@ -116,6 +116,8 @@ pub fn entry(
         filename,
         content_type,
         subject,
+        author,
+        meta,
         channel: params::channel_name(&row.channel),
         priority: message.stream.priority(),
         sent_at: row.latest_sent_at_ms().and_then(rfc3339),

@@ -72,7 +72,7 @@ async fn states(api: &Api, rows: &[SentRow]) -> Result<Vec<StateAndReason>> {
 }
 
 fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: Option<Envelope>) -> Message {
-    let Envelope { filename, content_type, subject, .. } = envelope.unwrap_or_default();
+    let Envelope { filename, content_type, subject, author, meta, .. } = envelope.unwrap_or_default();
     Message {
         id: row.id.to_string(),
         to: api.office.office_name(row.id.to),
@@ -85,6 +85,8 @@ fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: 
         filename,
         content_type,
         subject,
+        author,
+        meta,
         channel: params::channel_name(&row.channel),
         priority: row.priority,
         accepted_at: row.accepted_at,

@@ -10,7 +10,8 @@ use futures_util::{Stream, TryStreamExt, stream};
 use memchr::memmem::{self, Finder};
 
 const LONGEST_HEAD: usize = 64 << 10;
-const MOST_HEADERS: usize = 32;
+/// As on a request.
+const MOST_HEADERS: usize = 100;
 
 pub struct Multipart<S> {
     chunks: S,

@@ -21,7 +21,7 @@ use splitmesh_node::runtime::Failure;
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Admission, Content, Draft, Refusal, RetryKey};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::{Envelope, MAX_BODY};
+use splitmesh_sharing::{Envelope, MAX_BODY, Meta};
 use splitmesh_store::{RetryKeyHasher, among, retry_key, with_name};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,6 +34,7 @@ const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_BATCH_PARTS: usize = 10_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 const RECIPIENT_ID: &str = "recipient-id";
+pub const META_PREFIX: &str = "meta-";
 
 #[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,12 +49,28 @@ pub struct Options {
     pub subject: Option<String>,
     pub channel: Option<String>,
     pub priority: Option<Priority>,
+    /// It comes in headers.
+    #[serde(skip)]
+    pub meta: Meta,
 }
 
 impl Options {
-    pub fn with_type_from(self, headers: &HeaderMap) -> Result<Self> {
-        Ok(Self { content_type: self.content_type.or(text(headers, header::CONTENT_TYPE.as_str())?), ..self })
+    /// For a request whose body is the message.
+    pub fn with_headers(self, headers: &HeaderMap) -> Result<Self> {
+        let content_type = self.content_type.or(text(headers, header::CONTENT_TYPE.as_str())?);
+        Ok(Self { content_type, meta: meta(headers, self.meta)?, ..self })
     }
+}
+
+/// The headers `Meta-NAME`, and those of `defaults` that they leave out.
+pub fn meta(headers: &HeaderMap, defaults: Meta) -> Result<Meta> {
+    let mut fields = Vec::new();
+    for (header, value) in headers {
+        if let Some(name) = header.as_str().strip_prefix(META_PREFIX) {
+            fields.push((name, str::from_utf8(value.as_bytes()).map_err(|_| not_utf8(header.as_str()))?));
+        }
+    }
+    Meta::new(fields).and_then(|meta| meta.or(defaults)).map_err(|error| Error::bad_request(error.to_string()))
 }
 
 /// All that is known of a single message before its body is read.
@@ -117,7 +134,7 @@ pub async fn one(
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    let mut options = options.with_type_from(&headers)?;
+    let mut options = options.with_headers(&headers)?;
     let old_piece = options.content_type.take_if(|it| is_old_piece(it));
     let mut message = Addressed::by(&api, &access, options, &headers).await?;
     check_not_overloaded(&api)?;
@@ -205,6 +222,7 @@ pub async fn batch(
     body: Body,
 ) -> Result<impl IntoResponse> {
     let boundary = boundary(&headers)?;
+    let defaults = Options { meta: meta(&headers, Meta::default())?, ..defaults };
     let batch_key = idempotency_key(&headers)?;
     check_not_overloaded(&api)?;
     let (mut upload, chunks) = Upload::begin(&api.uploads, body, MAX_BATCH_BYTES).await?;
@@ -319,6 +337,7 @@ fn part_options(part: &HeaderMap, defaults: Options) -> Result<Options> {
         subject: header("subject")?.or(defaults.subject),
         channel: header("channel")?.or(defaults.channel),
         priority: header("priority")?.map(priority).transpose()?.or(defaults.priority),
+        meta: meta(part, defaults.meta)?,
     })
 }
 
@@ -360,6 +379,8 @@ pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Resul
         filename: options.filename.filter(|name| !name.is_empty()),
         content_type: options.content_type,
         subject: options.subject.filter(|subject| !subject.is_empty()),
+        author: access.name().map(str::to_owned),
+        meta: options.meta,
         channel,
         priority: options.priority.unwrap_or_default(),
         ..Envelope::default()
@@ -417,7 +438,11 @@ async fn receipt(api: &Api, admission: Admission) -> Result<Receipt> {
 
 pub fn text(headers: &HeaderMap, name: &str) -> Result<Option<String>> {
     let value = headers.get(name).map(|value| String::from_utf8(value.as_bytes().to_vec()));
-    value.transpose().map_err(|_| Error::bad_request(format!("the header `{name}` is not UTF-8")))
+    value.transpose().map_err(|_| not_utf8(name))
+}
+
+fn not_utf8(header: &str) -> Error {
+    Error::bad_request(format!("the header `{header}` is not UTF-8"))
 }
 
 fn seconds(text: &str) -> Result<Seconds> {

@@ -4,9 +4,9 @@ use crate::access::Access;
 use crate::error::{Error, Result};
 use crate::office::Staged;
 use crate::params::{Named, NoQuery, Query};
-use crate::send::{self, Addressed, Fingerprint, Options};
+use crate::send::{self, Addressed, Fingerprint, META_PREFIX, Options};
 use crate::staging::{self, PIECE};
-use crate::types::{Code, LARGEST_MESSAGE};
+use crate::types::{Code, LARGEST_MESSAGE, Meta};
 use crate::upload::{self, Stretches};
 use crate::{Api, App, guard};
 use axum::Router;
@@ -53,6 +53,8 @@ async fn offer() -> impl IntoResponse {
 #[derive(Serialize, Deserialize)]
 struct Label {
     metadata: String,
+    /// With those that came as headers.
+    meta: Meta,
     /// Its name may pass to another office meanwhile.
     to: OfficeId,
     key: Option<Vec<u8>>,
@@ -69,15 +71,20 @@ impl Label {
 /// `Upload-Metadata` is `NAME BASE64`, with commas between.
 fn options(metadata: &str) -> Result<Options> {
     let wrong = |cause: &dyn std::fmt::Display| Error::bad_request(format!("`Upload-Metadata`: {cause}"));
-    let mut query = form_urlencoded::Serializer::new(String::new());
+    let (mut query, mut fields) = (form_urlencoded::Serializer::new(String::new()), Vec::new());
     for pair in metadata.split(',').map(str::trim).filter(|pair| !pair.is_empty()) {
         let (name, value) = pair.split_once(' ').unwrap_or((pair, ""));
         let value = BASE64_STANDARD.decode(value).map_err(|error| wrong(&error))?;
         // That is what most tus clients call it.
         let name = if name == "filetype" { "content_type" } else { name };
-        query.append_pair(name, str::from_utf8(&value).map_err(|error| wrong(&error))?);
+        let value = String::from_utf8(value).map_err(|error| wrong(&error))?;
+        match name.to_ascii_lowercase().strip_prefix(META_PREFIX) {
+            Some(field) => fields.push((field.to_owned(), value)),
+            None => _ = query.append_pair(name, &value),
+        }
     }
-    serde_urlencoded::from_str(&query.finish()).map_err(|error| wrong(&error))
+    let meta = Meta::new(fields).map_err(|error| wrong(&error))?;
+    Ok(Options { meta, ..serde_urlencoded::from_str(&query.finish()).map_err(|error| wrong(&error))? })
 }
 
 /// The subject that `Upload-Metadata` gives, or `None` if it is refused. For the fuzzer.
@@ -94,10 +101,12 @@ fn number(headers: &HeaderMap, name: &str) -> Result<u64> {
 async fn create(api: App, access: Access, headers: HeaderMap) -> Result<Response> {
     let len = upload::checked_len(number(&headers, "Upload-Length")?)?;
     let metadata = send::text(&headers, "Upload-Metadata")?.unwrap_or_default();
-    let Addressed { blank, key, .. } = Addressed::by(&api, &access, options(&metadata)?, &headers).await?;
+    let mut options = options(&metadata)?;
+    options.meta = send::meta(&headers, options.meta)?;
+    let Addressed { blank, key, .. } = Addressed::by(&api, &access, options, &headers).await?;
     let is_repeat = send::first_use(&api, key.as_deref()).await?.is_some();
     let compared = key.as_deref().filter(|_| is_repeat).map(ResumableHasher::new);
-    let label = Label { metadata, to: blank.to, key, compared };
+    let label = Label { metadata, meta: blank.content.envelope.meta.clone(), to: blank.to, key, compared };
     let id = staging::random_id()?;
     staging::begin(&api, id, Some(len), &[blank], is_repeat, LIFE, label.encode()).await?;
     let message = if len == 0 { Some(finish(&api, &access, id, 0).await?) } else { None };
@@ -232,8 +241,8 @@ async fn compare(api: &Api, id: UploadId, at: u32, body: Stretches) -> Result<u3
 }
 
 async fn finish(api: &Api, access: &Access, id: UploadId, len: u32) -> Result<MessageId> {
-    let Label { metadata, to, key, compared } = label(api, id).await?;
-    let options = options(&metadata)?;
+    let Label { metadata, meta, to, key, compared } = label(api, id).await?;
+    let options = Options { meta, ..options(&metadata)? };
     let (name, mut fingerprint) = (options.to.clone().unwrap_or_default(), Fingerprint::under(key.as_deref()));
     for number in (0..len.div_ceil(PIECE as u32)).filter(|_| key.is_some() && compared.is_none()) {
         let _memory = api.uploads.reserve(PIECE).await?;

@@ -4,8 +4,8 @@ use crate::group::{GroupStatus, Phase, Role};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::OfficeStatus;
-pub use splitmesh_sharing::Priority;
 use splitmesh_sharing::Shape;
+pub use splitmesh_sharing::{Meta, Priority};
 use std::collections::BTreeMap;
 
 /// The channel of a message that names none.
@@ -73,10 +73,14 @@ pub struct Message {
     pub copy_erased: bool,
     pub exposure: Option<ExposureView>,
     pub bytes: u32,
-    /// These three are erased with the body.
+    /// These five are erased with the body.
     pub filename: Option<String>,
     pub content_type: Option<String>,
     pub subject: Option<String>,
+    /// The name of the scoped token that sent it.
+    pub author: Option<String>,
+    #[serde(default)]
+    pub meta: Meta,
     pub channel: String,
     pub priority: Priority,
     /// Unix seconds.
@@ -154,6 +158,10 @@ pub struct InboxEntry {
     pub filename: Option<String>,
     pub content_type: Option<String>,
     pub subject: Option<String>,
+    /// The name of the scoped token that sent it.
+    pub author: Option<String>,
+    #[serde(default)]
+    pub meta: Meta,
     pub channel: String,
     pub priority: Priority,
     /// RFC 3339. Both are `None` for mail that an earlier version stored.
@@ -163,7 +171,7 @@ pub struct InboxEntry {
     #[serde(default)]
     pub sent_at_is_estimate: bool,
     pub sender_revoked: bool,
-    /// It is being fetched again, and until then may lack its file name, content type and subject.
+    /// It is being fetched again, and until then may lack its file name, content type, subject, author and `meta`.
     pub damaged: bool,
     pub cursor: String,
     pub redelivered: bool,

@@ -2,7 +2,7 @@
 //!
 //! A reader skips the kinds that it does not know. A field that has its default is left out.
 
-use crate::{Error, Piece};
+use crate::{Error, Meta, Piece};
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU16;
 
@@ -25,6 +25,9 @@ const KEEP_FOR: u8 = 15;
 const PASSWORD: u8 = 16;
 const ORIGIN: u8 = 20;
 const UNDATED_AT: u8 = 21;
+const AUTHOR: u8 = 22;
+/// The one kind that may come again: its values are joined.
+const META: u8 = 23;
 
 /// Orders turns on a link. The most pressing sorts first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,6 +50,9 @@ pub struct Envelope {
     pub filename: Option<String>,
     pub content_type: Option<String>,
     pub subject: Option<String>,
+    /// The name of the scoped token that sent it.
+    pub author: Option<String>,
+    pub meta: Meta,
     /// `None` is the default channel.
     pub channel: Option<String>,
     pub priority: Priority,
@@ -107,6 +113,7 @@ impl Envelope {
             (CONTENT_TYPE, "content type", &self.content_type),
             (SUBJECT, "subject", &self.subject),
             (CHANNEL, "channel", &self.channel),
+            (AUTHOR, "author", &self.author),
         ];
         for (kind, name, text) in texts {
             text.iter().for_each(|text| visit(kind, name, text.as_bytes()));
@@ -129,6 +136,7 @@ impl Envelope {
         self.part.iter().for_each(|part| visit(PART, "part", &to_varints(part)));
         self.old_piece.iter().for_each(|piece| visit(OLD_PIECE, "piece", &to_varints(piece)));
         self.piece.iter().for_each(|piece| visit(PIECE, "piece", &to_varints(piece)));
+        self.meta.encoded().as_bytes().chunks(u8::MAX.into()).for_each(|chunk| visit(META, "meta", chunk));
     }
 
     pub(crate) fn encoded_len(&self) -> usize {
@@ -149,7 +157,7 @@ impl Envelope {
 
     /// `None` if a field is cut short, malformed or given twice.
     pub fn decode(mut bytes: &[u8]) -> Option<Envelope> {
-        let (mut envelope, mut seen) = (Envelope::default(), 0u32);
+        let (mut envelope, mut seen, mut meta) = (Envelope::default(), 0u32, Vec::new());
         while let [kind, len, rest @ ..] = bytes {
             let value;
             (value, bytes) = rest.split_at_checked(usize::from(*len))?;
@@ -172,6 +180,11 @@ impl Envelope {
                 (PART, _) => envelope.part = Some(postcard::from_bytes(value).ok()?),
                 (OLD_PIECE, _) => envelope.old_piece = Some(postcard::from_bytes(value).ok()?),
                 (PIECE, _) => envelope.piece = Some(postcard::from_bytes(value).ok()?),
+                (AUTHOR, _) => envelope.author = Some(text()?),
+                (META, _) => {
+                    meta.extend(value);
+                    continue;
+                }
                 _ => continue,
             }
             if seen & 1 << kind != 0 {
@@ -179,6 +192,7 @@ impl Envelope {
             }
             seen |= 1 << kind;
         }
+        envelope.meta = Meta::decode(&meta)?;
         bytes.is_empty().then_some(envelope)
     }
 }

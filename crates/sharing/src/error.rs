@@ -13,6 +13,8 @@ pub enum Error {
     BodyTooLarge(usize),
     #[error("the {field} has {len} bytes and the limit is 255: shorten it")]
     FieldTooLong { field: &'static str, len: usize },
+    #[error("the message's own fields are refused: {0}")]
+    BadMeta(String),
     #[error("the payload has {len} bytes but the sharing holds {capacity}: it was planned for another message")]
     PayloadDoesNotFit { len: usize, capacity: usize },
     #[error("the key has {len} bytes but the sharing needs {expected}: it was drawn for another sharing")]

@@ -111,6 +111,8 @@ pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
     Ok(Some(Item {
         offices: vec![office.office_name(from)],
         office_ids: [(office.office_name(from), from)].into(),
+        author: first.envelope.author.clone(),
+        meta: first.envelope.meta.clone(),
         subject: first.envelope.subject.clone().unwrap_or_default(),
         text: text.unwrap_or_default(),
         bytes: messages.iter().map(|each| u64::from(each.row.bytes())).sum(),

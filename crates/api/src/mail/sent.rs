@@ -61,6 +61,8 @@ pub fn by_program(office: &Handle, id: &str) -> Result<Option<Unfinished>> {
     let item = Item {
         kind: Kind::SentByProgram,
         offices: vec![office.office_name(row.id.to)],
+        author: envelope.author,
+        meta: envelope.meta,
         subject: envelope.subject.or(envelope.filename).unwrap_or_default(),
         bytes: row.bytes().into(),
         channel: row.channel.clone(),

@@ -211,12 +211,10 @@ impl Catalog {
             self.index.add_received(item, order, message.row.message.id)?;
             let text = text.map(|text| self.part_to_index(&text).map(str::to_owned)).transpose()?;
             let sender = Some(office.office_name(message.row.message.id.from));
-            let texts = [&sender, &envelope.subject, &envelope.filename, &message.row.channel, &text];
-            self.index.set_words(
-                item,
-                message.part_index(),
-                &words(texts.into_iter().flatten().map(String::as_str)),
-            )?;
+            let texts = [&sender, &envelope.author, &envelope.subject, &envelope.filename, &message.row.channel, &text];
+            let values = envelope.meta.iter().map(|(_, value)| value);
+            let words = words(texts.into_iter().flatten().map(String::as_str).chain(values));
+            self.index.set_words(item, message.part_index(), &words)?;
             self.file_marks(office, &id, Kind::Received)
         })?;
         self.damaged.extend(damaged);

@@ -1,7 +1,7 @@
 //! The JSON that the page reads.
 
 use super::letter::{File, Version};
-use crate::types::ExposureView;
+use crate::types::{ExposureView, Meta};
 use serde::Serialize;
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +32,9 @@ pub struct Item {
     pub office_ids: BTreeMap<String, OfficeId>,
     /// A list names only the first few.
     pub office_count: usize,
+    /// The name of the token that sent it, unless it is a letter of this office.
+    pub author: Option<String>,
+    pub meta: Meta,
     pub subject: String,
     pub text: String,
     pub files: Vec<Attachment>,

@@ -28,7 +28,8 @@ import { Outage, request } from "./connection.js";
  *   sent_at_ms: number | null, erased_at_ms: number | null, unread: boolean, failed: boolean, removed: boolean,
  *   incomplete: boolean, damaged: boolean, maybe_repeated: boolean, sender_revoked: boolean, deliveries: Delivery[],
  *   version: Version | null, replaces: string | null, bulletin: boolean, office_count: number,
- *   exposure: Exposure | null, parts: number, parts_here: number, level: number, office_ids: Record<string, number>
+ *   exposure: Exposure | null, parts: number, parts_here: number, level: number, office_ids: Record<string, number>,
+ *   author: string | null, meta: Record<string, string>
  * }} Item In a list, `text` and `offices` are cut short.
  * @typedef {Pick<Item, "id" | "kind" | "version" | "level" | "removed">} Seen An item as the user saw it.
  * @typedef {{

@@ -7,7 +7,7 @@ import { persist, randomId, Refusal } from "./connection.js";
 import { button, byId, el, progressBar, redraw, say } from "./dom.js";
 import { Conflict, Draft, unfinishedDrafts } from "./draft.js";
 import { fetchFile, fileName, isFetching } from "./files.js";
-import { breakLongWords, count, listOf, longDate, plainName, size, someOf, words } from "./language.js";
+import { breakLongWords, count, longDate, plainName, senderOf, size, someOf, words } from "./language.js";
 import { openFolder } from "./list.js";
 import { announce, dismiss, DONE, explain, notify } from "./notices.js";
 import { chooseExactName, drawRecipients, hasUnchosenText, setOffices, setRecipients, typeName } from "./recipients.js";
@@ -90,8 +90,9 @@ export function write(letter = {}) {
 }
 
 /** @param {Item} item */
-function quotation({ offices, kind, sent_at_ms, at_ms, text }) {
-  const author = kind === "received" ? listOf(offices) : (access?.office ?? "");
+function quotation(item) {
+  const { kind, sent_at_ms, at_ms, text } = item;
+  const author = kind === "received" ? senderOf(item) : (access?.office ?? "");
   return (
     text &&
     `\n\n${words.wrote(author, longDate(sent_at_ms ?? at_ms ?? 0))}\n${breakLongWords(text).replace(/^/gm, "> ")}`

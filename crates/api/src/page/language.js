@@ -94,6 +94,14 @@ export function plainName(name) {
 }
 
 /**
+ * The office comes first: the author is only its word, and must not pass for another office.
+ * @param {{ offices: string[], author: string | null }} item
+ */
+export function senderOf({ offices, author }) {
+  return author ? `${listOf(offices)} (${plainName(author)})` : listOf(offices);
+}
+
+/**
  * A subject keeps the marks that mixed scripts need. It loses only those that would show its letters backward.
  * @param {string} subject
  */

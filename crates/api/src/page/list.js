@@ -4,7 +4,7 @@
 import { askToErase, markRead, remove, restore } from "./actions.js";
 import { button, byId, el, redraw, say } from "./dom.js";
 import { fileName } from "./files.js";
-import { count, listOf, longDate, plainName, plainSubject, shortDate, size, someOf, words } from "./language.js";
+import { count, longDate, plainName, plainSubject, senderOf, shortDate, size, someOf, words } from "./language.js";
 import { current, go, refresh } from "./route.js";
 import { isUnderWay, stateBadge } from "./states.js";
 
@@ -80,7 +80,7 @@ export function tags({ urgent, bulletin, channel }) {
 function row(item) {
   const { id, kind, offices, files, at_ms } = item;
   const names =
-    kind === "received" ? listOf(offices) : words.toOffices(someOf(offices, item.office_count) || words.nobodyYet);
+    kind === "received" ? senderOf(item) : words.toOffices(someOf(offices, item.office_count) || words.nobodyYet);
   const link = el(
     "a",
     "summary",

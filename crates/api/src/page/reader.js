@@ -6,7 +6,7 @@ import * as api from "./api.js";
 import { forward, reply, sendAgain } from "./compose.js";
 import { button, byId, el, panel, progressBar, redraw } from "./dom.js";
 import { fileName, saveAs, saveFile } from "./files.js";
-import { breakLongWords, count, listOf, longDate, size, someOf, words } from "./language.js";
+import { breakLongWords, count, listOf, longDate, plainName, senderOf, size, someOf, words } from "./language.js";
 import { tags, title } from "./list.js";
 import { dismiss, DONE } from "./notices.js";
 import { picture } from "./picture.js";
@@ -54,12 +54,15 @@ function actions(item, maySend) {
 }
 
 /** @param {Item} item */
-function facts({ kind, offices, at_ms, sent_at_ms }) {
+function facts(item) {
+  const { kind, offices, at_ms, sent_at_ms } = item;
   const received = kind === "received";
   const rows = [
-    [received ? words.from : words.to, someOf(offices)],
+    received ? [words.from, senderOf(item)] : [words.to, someOf(offices)],
     [words.sentAt, sent_at_ms && longDate(sent_at_ms)],
     [words.receivedAt, received && at_ms && longDate(at_ms)],
+    // The prefix keeps a field named "from" from passing for the sender.
+    ...Object.entries(item.meta).map(([name, value]) => [`Meta-${name}`, plainName(value)]),
   ];
   const entries = rows.flatMap(([name, value]) => (value ? [el("dt", "", `${name}`), el("dd", "", `${value}`)] : []));
   return el("dl", "facts", ...entries);

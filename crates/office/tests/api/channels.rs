@@ -60,6 +60,13 @@ fn bad_names_are_refused_and_a_key_fits_one_channel() {
         office.post(&format!("/v1/messages?to=office-1&{query}"), &[], b"").error(400, "bad_request");
     }
     office.batch("?to=office-1", &multipart([("Priority: high\r\n", vec![])])).error(400, "bad_request");
+    let (value, names) = ("x".repeat(1024), Vec::from_iter((0..65).map(|n| format!("Meta-{n}"))));
+    let too_many = Vec::from_iter(names.iter().map(|name| (&**name, "")));
+    let twice = [("Meta-a-b", ""), ("Meta-A_B", "")];
+    for fields in [&[("Meta-a", &*value)][..], &[("Meta-", "")], &[("Meta-a", "b\tc")], &twice, &too_many] {
+        office.post("/v1/messages?to=office-1", fields, b"").error(400, "bad_request");
+    }
+    assert!(office.list("/v1/messages").is_empty());
     let keyed =
         |query: &str| office.post(&format!("/v1/messages?to=office-1{query}"), &[("Idempotency-Key", "k")], b"");
     assert_eq!(keyed("").json(202)["id"], keyed("&channel=default").json(202)["id"]);

@@ -18,7 +18,8 @@ fn a_message_arrives_as_inert_bytes_and_leaves_only_its_ledger() {
     });
     let expected = json!({"id": id, "from": "office-0", "bytes": page.len(), "filename": "../secret-plan.html",
         "content_type": "text/html", "cursor": listed[0]["cursor"], "redelivered": false,
-        "subject": null, "channel": "default", "priority": "normal", "damaged": false, "sent_at_is_estimate": false,
+        "subject": null, "author": null, "meta": {}, "channel": "default", "priority": "normal",
+        "damaged": false, "sent_at_is_estimate": false,
         "sent_at": listed[0]["sent_at"], "received_at": listed[0]["received_at"], "sender_revoked": false});
     assert_eq!(listed, [expected]);
     assert_eq!(sender.get(&format!("/v1/messages/{id}?wait_s=90")).json(200)["state"], "delivered");

@@ -12,8 +12,8 @@ use std::sync::{Arc, LazyLock};
 
 /// `routing` with the other's secret fields: those that tell of the content, and so may not enter a log.
 pub fn with_secrets(routing: Envelope, secrets: &Envelope) -> Envelope {
-    let Envelope { filename, content_type, subject, part, old_piece, .. } = secrets.clone();
-    Envelope { filename, content_type, subject, part, old_piece, ..routing }
+    let Envelope { filename, content_type, subject, author, meta, part, old_piece, .. } = secrets.clone();
+    Envelope { filename, content_type, subject, author, meta, part, old_piece, ..routing }
 }
 
 pub mod content {

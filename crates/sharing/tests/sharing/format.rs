@@ -113,3 +113,14 @@ fn a_malformed_envelope_is_an_error_even_under_a_good_digest() {
         assert_eq!(read_envelope(fields), Err(Error::MalformedEnvelope));
     }
 }
+
+#[test]
+fn an_applications_fields_are_joined_and_a_stolen_office_cannot_bend_their_rules() {
+    let meta = splitmesh_sharing::Meta::new([("B", "é: x"), ("a", "")]).unwrap();
+    assert_eq!(read_envelope(b"\x17\x06a:\nb:\xc3\x17\x05\xa9: x\n"), Ok(Envelope { meta, ..Envelope::default() }));
+    let too_long = format!("a:{}\n", "x".repeat(1024));
+    for lines in ["a:1", "a\n", "A:1\n", "a=b:1\n", "a:\0\n", "a:1\r\n", "b:\na:\n", "a-b:\na_b:\n", &too_long] {
+        let fields = lines.as_bytes().chunks(255).flat_map(|chunk| [&[23, chunk.len() as u8], chunk].concat());
+        assert_eq!(read_envelope(&Vec::from_iter(fields)), Err(Error::MalformedEnvelope), "{lines:?}");
+    }
+}

@@ -8,8 +8,14 @@ const SUCCESSORS_KEY: DiskKey = DiskKey([10; 32]);
 fn no_content_key_channel_or_correspondent_is_on_the_disk_or_in_a_backup() {
     let ((dir, mut store), peer) = (fresh(), OfficeId(0x5a6b_7c1d));
     let text = |text: &str| Some(text.to_owned());
-    let envelope =
-        Envelope { subject: text("a secret subject"), channel: text("a secret channel"), ..content(1).envelope };
+    let (author, meta) = (text("secret-author"), splitmesh_sharing::Meta::new([("secret", "secret")]).unwrap());
+    let envelope = Envelope {
+        author,
+        meta,
+        subject: text("a secret subject"),
+        channel: text("a secret channel"),
+        ..content(1).envelope
+    };
     let secret = Content { envelope, ..content(1) };
     let sent = accept_all(&mut store, vec![Draft { to: peer, content: secret.clone(), ..draft(1) }; 1]).remove(0);
     let packed = accept_all(&mut store, vec![Draft { to: peer, ..draft(2) }]).remove(0).id;

@@ -123,9 +123,9 @@ impl Client {
         self.parse(self.answer(answer)?)
     }
 
-    /// The same, to all offices or to those of a site, in place of `draft.to`.
-    pub fn send_bulletin(&self, draft: &Draft, site: Option<&str>) -> Result<BulletinReceipt> {
-        self.parse(self.answer(self.describe("bulletins", ("site", site), draft).send(draft.body))?)
+    /// The same, to all offices or to those of a `site` or a `group`, in place of `draft.to`.
+    pub fn send_bulletin(&self, draft: &Draft, audience: (&str, Option<&str>)) -> Result<BulletinReceipt> {
+        self.parse(self.answer(self.describe("bulletins", audience, draft).send(draft.body))?)
     }
 
     fn describe(&self, path: &str, recipient: (&str, Option<&str>), draft: &Draft) -> RequestBuilder<WithBody> {

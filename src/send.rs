@@ -36,6 +36,9 @@ pub struct Args {
     /// Send a bulletin to the other offices of a site
     #[arg(long, value_name = "SITE", group = "recipient")]
     to_site: Option<String>,
+    /// Send a bulletin to the other offices of a group
+    #[arg(long, value_name = "G", group = "recipient")]
+    to_group: Option<String>,
     /// The file to send, 2 GiB at most [default: standard input, also written as -]
     file: Option<PathBuf>,
     /// Wait until it is delivered (exit 0) or has failed (exit 4)

@@ -31,6 +31,9 @@ pub enum Command {
         /// The operators that it cannot reach, with commas between, or "none" [default: unknown]
         #[arg(long, value_name = "OPERATORS")]
         blocked: Option<String>,
+        /// A group whose bulletins it gets, or "none"; give this again for each [default: those that it has]
+        #[arg(long, value_name = "G", value_parser = one_word)]
+        group: Option<Vec<String>>,
         #[command(flatten)]
         new_sites: NewSites,
     },
@@ -38,7 +41,7 @@ pub enum Command {
     Import {
         #[command(flatten)]
         signatory: SignatoryArgs,
-        /// With the columns name and key, and any of site, links and blocked
+        /// With the columns name and key, and any of site, links, blocked and groups
         csv: PathBuf,
         /// Only say what would change
         #[arg(long)]
@@ -114,8 +117,9 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<Report> {
     match command {
-        Command::Enrol { signatory, name, key, site, links, blocked, new_sites } => {
-            enrol(open(signatory)?, &Application { name, key, site, links, blocked }, new_sites)
+        Command::Enrol { signatory, name, key, site, links, blocked, group, new_sites } => {
+            let groups = group.map(|names| names.join(" "));
+            enrol(open(signatory)?, &Application { name, key, site, links, blocked, groups }, new_sites)
         }
         Command::Import { signatory, csv, dry_run, new_sites } => {
             import::run(open(signatory)?, &csv, dry_run, new_sites)
@@ -146,6 +150,11 @@ pub fn run(command: Command) -> Result<Report> {
         }
         Command::TakeOver(args) => args.terms.run(open(args.signatory)?),
     }
+}
+
+fn one_word(text: &str) -> Result<String> {
+    ensure!(text.split_whitespace().count() == 1, "expected one word, such as east-africa");
+    Ok(text.to_owned())
 }
 
 fn open(args: SignatoryArgs) -> Result<Signatory> {

@@ -16,7 +16,8 @@ pub struct Differences {
 fn in_force(roster: &Roster, signer: Signer) -> BTreeMap<(Member, PublicKey), (&str, String)> {
     let offices = roster.offices().filter(|(_, office)| signer == Signer::Delegate && !office.revoked);
     let offices = offices.map(|(id, office)| {
-        let details = format!("{:?} {}", roster.enrolled_office(id).map(|it| &it.card), roster.role_bits(id));
+        let details =
+            format!("{:?} {}", roster.enrolled_office(id).map(|it| (&it.card, &it.groups)), roster.role_bits(id));
         ((Member::Office(id), office.key), (office.name.as_str(), details))
     });
     let relays = roster.relays().filter(|(slot, _)| signer == Signer::Operator(slot.operator));

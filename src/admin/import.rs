@@ -14,12 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::str::FromStr;
 
-const COLUMNS: [Column; 5] = [
+const COLUMNS: [Column; 6] = [
     Column { names: &["name", "office", "office name"], required: true },
     Column { names: &["key", "public key", "office key"], required: true },
     Column { names: &["site", "region"], required: false },
     Column { names: &["links"], required: false },
     Column { names: &["blocked", "blocked operators"], required: false },
+    Column { names: &["groups"], required: false },
 ];
 
 /// A number of links, or `None` for all.
@@ -45,6 +46,7 @@ pub struct Application {
     pub site: Option<String>,
     pub links: Option<Links>,
     pub blocked: Option<String>,
+    pub groups: Option<String>,
 }
 
 pub enum Outcome {
@@ -57,6 +59,7 @@ pub enum Outcome {
 
 pub fn assess(roster: &Roster, application: &Application, sites: &mut Sites) -> Result<Outcome> {
     let Application { name, key, .. } = application;
+    let groups = application.groups.as_deref().map(groups);
     let holder = match roster.member(key) {
         Some(Member::Office(id)) => roster.enrolled_office(id).map(|office| (id, office)),
         Some(Member::Relay(_)) => bail!("the key of {name:?} is a relay's"),
@@ -80,11 +83,13 @@ pub fn assess(roster: &Roster, application: &Application, sites: &mut Sites) -> 
         }
         let usual = Card { links: OfficeSettings::default().links, ..Card::default() };
         let entry = OfficeEntry::new(name.clone(), *key, card(roster, application, &usual, sites)?);
+        let entry = OfficeEntry { groups: groups.unwrap_or_default(), ..entry };
         entry.validate()?;
         return Ok(Outcome::New(entry));
     };
     ensure!(spelling(name) == spelling(&office.name), "the key of {name:?} is already enrolled as {:?}", office.name);
-    let entry = OfficeEntry { card: card(roster, application, &office.card, sites)?, revoked: false, ..office.clone() };
+    let (card, groups) = (card(roster, application, &office.card, sites)?, groups.unwrap_or(office.groups.clone()));
+    let entry = OfficeEntry { card, groups, revoked: false, ..office.clone() };
     entry.validate()?;
     Ok(if entry == *office { Outcome::Unchanged } else { Outcome::Changed(id, entry) })
 }
@@ -96,6 +101,12 @@ fn card(roster: &Roster, application: &Application, old: &Card, sites: &mut Site
         links: application.links.map_or(old.links, |links| links.0),
         blocked: blocked.or_else(|| old.blocked.clone()),
     })
+}
+
+/// In order, so that a cell whose words have only moved changes nothing.
+fn groups(names: &str) -> Vec<String> {
+    let names = names.split([',', ';']).flat_map(str::split_whitespace).filter(|it| !it.eq_ignore_ascii_case("none"));
+    BTreeSet::from_iter(names).into_iter().map(str::to_owned).collect()
 }
 
 /// Names with commas or semicolons between, or spaces if that is the only way to read them.
@@ -126,6 +137,7 @@ fn application(row: &Row) -> Result<Application> {
         site: text("site")?,
         links: links.transpose()?,
         blocked: text("blocked")?,
+        groups: text("groups")?,
     })
 }
 

@@ -274,7 +274,7 @@ fn to_json(roster: &Roster, warnings: &[String]) -> Value {
     let offices = roster.offices().map(|(id, office)| {
         let blocked = office.card.blocked.as_ref().map(|ids| ids.iter().map(|id| name(*id)).collect::<Vec<_>>());
         json!({ "id": id.0, "name": office.name, "key": office.key.to_string(), "revoked": office.revoked,
-                "site": office.card.site, "links": office.card.links, "blocked": blocked })
+                "site": office.card.site, "links": office.card.links, "blocked": blocked, "groups": office.groups })
     });
     json!({
         "network": roster.network().to_string(),

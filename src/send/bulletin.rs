@@ -1,4 +1,4 @@
-//! `send --to-all` and `send --to-site`.
+//! `send --to-all`, `--to-site` and `--to-group`.
 
 use super::{Args, POLL, RECIPIENTS_ANSWER, unanswered};
 use crate::client::{self, Client, Draft};
@@ -10,7 +10,8 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 pub fn send(client: &Client, draft: &Draft, args: &Args) -> Result<ExitCode> {
-    let receipt = client.send_bulletin(draft, args.to_site.as_deref())?;
+    let audience = args.to_group.as_deref().map_or(("site", args.to_site.as_deref()), |group| ("group", Some(group)));
+    let receipt = client.send_bulletin(draft, audience)?;
     args.print_receipt(&receipt.id, &receipt)?;
     if !receipt.left_out.is_empty() {
         let (offices, names) = (count(receipt.left_out.len(), "office"), plain(&receipt.left_out.join(", ")));

@@ -87,6 +87,7 @@ pub async fn send(
 /// Whom a bulletin is for.
 struct Audience {
     site: Option<String>,
+    group: Option<String>,
     /// Each office there that is not revoked, but for this one.
     offices: Vec<OfficeId>,
     blank: Draft,
@@ -96,27 +97,33 @@ impl Audience {
     fn of(api: &Api, access: &Access, mut options: Options) -> Result<Self> {
         if options.to.is_some() {
             return Err(Error::bad_request(
-                "a bulletin has no `to`: it goes to all offices, or to those of one `site`",
+                "a bulletin has no `to`: it goes to all offices, or to those of one `site` or `group`",
             ));
         }
-        let site = options.site.take();
+        let (site, group) = (options.site.take(), options.group.take());
+        let spelt = group.as_deref().map(spelling);
+        let is_in_group = |own: &[String]| spelt.as_ref().is_none_or(|it| own.iter().any(|own| spelling(own) == *it));
         let is_at_site = |own: &str| site.as_ref().is_none_or(|site| spelling(site) == spelling(own));
         let offices = (api.office.roster().offices())
             .filter(|(id, office)| *id != api.office.id && !office.revoked && is_at_site(&office.card.site))
+            .filter(|(_, office)| is_in_group(&office.groups))
             .map(|(to, _)| to)
             .collect();
-        Ok(Self { site, offices, blank: send::blank_draft_for(api.office.id, access, options)? })
+        Ok(Self { site, group, offices, blank: send::blank_draft_for(api.office.id, access, options)? })
     }
 
     fn require_anyone(&self) -> Result<()> {
         let place = self.site.as_ref().map_or_else(|| "in the roster".into(), |site| format!("at the site {site:?}"));
-        let words = format!("no other office is {place}: /v1/offices lists them all");
+        let of_group = self.group.as_ref().map(|group| format!(" of the group {group:?}")).unwrap_or_default();
+        let words = format!("no other office{of_group} is {place}: /v1/offices lists them all");
         if self.offices.is_empty() { Err(Error::new(Code::UnknownRecipient, words)) } else { Ok(()) }
     }
 
-    /// Names the bulletin that a key has sent to this site, whose offices may all have moved since.
+    /// Names the bulletin that a key has sent to this site and group, whose offices may all have moved since.
     fn record_for(&self, key: &[u8]) -> String {
-        format!("{}/{}", key_record(key), blake3::hash(format!("{:?}", self.site.as_deref().map(spelling)).as_bytes()))
+        let group = self.group.as_ref().map(|group| format!(" {}", spelling(group))).unwrap_or_default();
+        let audience = format!("{:?}{group}", self.site.as_deref().map(spelling));
+        format!("{}/{}", key_record(key), blake3::hash(audience.as_bytes()))
     }
 }
 
@@ -304,7 +311,7 @@ fn is_cancelled(api: &Api, id: &str) -> Result<bool> {
 fn narrow_repeat(api: &Api, access: &Access, audience: &mut Audience, key: &[u8], earlier: &Bundle) -> Result<bool> {
     let had_it: BTreeSet<_> = earlier.messages.iter().map(|id| id.to).collect();
     let mut rows = earlier.rows(api)?;
-    let is_same_site = Bundle::load(api, &audience.record_for(key))?.is_some_and(|sent| sent.id == earlier.id);
+    let is_same_audience = Bundle::load(api, &audience.record_for(key))?.is_some_and(|sent| sent.id == earlier.id);
     // Version 0.4 recorded no site, and a cancel only in the messages that it stopped.
     let was_stopped = |row: &SentRow| {
         matches!(
@@ -312,10 +319,11 @@ fn narrow_repeat(api: &Api, access: &Access, audience: &mut Audience, key: &[u8]
             Progress::Overdue(Reason::Cancelled) | Progress::Failed { reason: Reason::Cancelled, .. }
         )
     };
-    let is_closed = is_cancelled(api, &earlier.id)? || !is_same_site && rows.iter().any(was_stopped);
+    let is_closed = is_cancelled(api, &earlier.id)? || !is_same_audience && rows.iter().any(was_stopped);
     rows.sort_by_key(|row| row.progress.is_settled());
     let Some(id) = first_in_force(api, key, rows.iter().map(|row| row.id))? else { return Ok(false) };
-    if !is_same_site && !audience.offices.iter().any(|to| had_it.contains(to)) {
+    // Groups overlap, so an office in common does not make a repeat.
+    if !is_same_audience && (audience.group.is_some() || !audience.offices.iter().any(|to| had_it.contains(to))) {
         let may_know = rows.iter().all(|row| access.allows(row.channel.as_deref()));
         let sent = if may_know { format!("the bulletin {} to other offices", earlier.id) } else { "other mail".into() };
         return Err(Error::new(Code::IdempotencyConflict, format!("the idempotency key has sent {sent}")));

@@ -31,6 +31,7 @@ pub async fn offices(api: App) -> impl IntoResponse {
         id: splitmesh_roster::OfficeId,
         name: &'a str,
         site: &'a str,
+        groups: &'a [String],
         revoked: bool,
     }
 
@@ -44,6 +45,7 @@ pub async fn offices(api: App) -> impl IntoResponse {
         id,
         name: &entry.name,
         site: &entry.card.site,
+        groups: &entry.groups,
         revoked: entry.revoked,
     });
     Json(Offices { offices: offices.collect() }).into_response()

@@ -40,8 +40,9 @@ pub const META_PREFIX: &str = "meta-";
 #[serde(deny_unknown_fields)]
 pub struct Options {
     pub to: Option<String>,
-    /// For a bulletin, in place of `to`.
+    /// These two are for a bulletin, in place of `to`.
     pub site: Option<String>,
+    pub group: Option<String>,
     pub deadline_s: Option<Seconds>,
     pub filename: Option<String>,
     /// In place of the header, for clients that cannot choose theirs.
@@ -331,6 +332,7 @@ fn part_options(part: &HeaderMap, defaults: Options) -> Result<Options> {
     Ok(Options {
         to: header("to")?.or(defaults.to).or_else(|| disposition(part, "name")),
         site: defaults.site,
+        group: defaults.group,
         deadline_s: header("deadline-s")?.map(|text| seconds(&text)).transpose()?.or(defaults.deadline_s),
         filename: disposition(part, "filename").or(defaults.filename),
         content_type: defaults.content_type.or(header("content-type")?),
@@ -363,8 +365,8 @@ fn recipient_by_id(api: &Api, text: &str) -> Result<OfficeId> {
 
 /// All that can be checked before the body is read.
 pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Result<Draft> {
-    if options.site.is_some() {
-        return Err(Error::bad_request("only a bulletin goes to a `site`: see /v1/bulletins"));
+    if options.site.is_some() || options.group.is_some() {
+        return Err(Error::bad_request("only a bulletin goes to a `site` or a `group`: see /v1/bulletins"));
     }
     if options.content_type.as_deref().is_some_and(is_old_piece) {
         return Err(no_more_pieces());

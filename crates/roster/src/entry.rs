@@ -10,6 +10,8 @@ use splitmesh_flow::{OperatorId, Slot};
 pub const MAX_OPERATORS: usize = 256;
 pub const MAX_OFFICES: u32 = 250_000;
 const MAX_NAME: usize = 100;
+/// With a space between each two. The fullest entries must still fit in one update.
+const MAX_GROUPS: usize = 128;
 const MAX_ADDRESS: usize = 255;
 pub(crate) const FORMER_KEYS_KEPT: usize = 8;
 
@@ -133,9 +135,11 @@ pub struct OfficeEntry {
     pub former_keys: Vec<PublicKey>,
     /// Those of the last few revocations that its signer knew. If it is revoked, the last is its own.
     pub stamps: Vec<Stamp>,
+    /// Those whose bulletins it gets.
+    pub groups: Vec<String>,
 }
 
-/// Stamps follow the former keys in one field, so that an entry with none keeps its signature.
+/// Stamps follow the former keys in one field, and groups the name on lines of their own, so that an entry with none keeps its signature.
 #[derive(Serialize, Deserialize)]
 struct SignedOfficeEntry {
     name: String,
@@ -146,24 +150,27 @@ struct SignedOfficeEntry {
 }
 
 impl From<OfficeEntry> for SignedOfficeEntry {
-    fn from(OfficeEntry { name, key, revoked, card, former_keys: mut past, stamps }: OfficeEntry) -> Self {
+    fn from(OfficeEntry { name, key, revoked, card, former_keys: mut past, stamps, groups }: OfficeEntry) -> Self {
         past.extend(stamps.into_iter().map(Stamp::as_key));
+        let name = groups.iter().fold(name, |lines, group| lines + "\n" + group);
         Self { name, key, revoked, card, past }
     }
 }
 
 impl From<SignedOfficeEntry> for OfficeEntry {
-    fn from(SignedOfficeEntry { name, key, revoked, card, mut past }: SignedOfficeEntry) -> Self {
+    fn from(SignedOfficeEntry { mut name, key, revoked, card, mut past }: SignedOfficeEntry) -> Self {
         let mut stamps: Vec<_> = past.iter().rev().map_while(Stamp::from_key).collect();
         stamps.reverse();
         past.truncate(past.len() - stamps.len());
-        Self { name, key, revoked, card, former_keys: past, stamps }
+        let groups = name.split('\n').skip(1).map(str::to_owned).collect();
+        name.truncate(name.find('\n').unwrap_or(name.len()));
+        Self { name, key, revoked, card, former_keys: past, stamps, groups }
     }
 }
 
 impl OfficeEntry {
     pub fn new(name: String, key: PublicKey, card: Card) -> Self {
-        Self { name, key, revoked: false, card, former_keys: Vec::new(), stamps: Vec::new() }
+        Self { name, key, revoked: false, card, former_keys: Vec::new(), stamps: Vec::new(), groups: Vec::new() }
     }
 
     /// Whether it has had a key other than its present one.
@@ -185,6 +192,15 @@ impl OfficeEntry {
         require!(self.stamps.len() <= ANSWERS_KEPT + 1, "an entry has too many stamps");
         let mut keys = self.former_keys.iter().chain([&self.key]);
         require!(keys.all(|key| Stamp::from_key(key).is_none()), "a stamp is not a key");
+        require!(
+            self.groups.join(" ").len() <= MAX_GROUPS,
+            "an office's groups have at most {MAX_GROUPS} bytes in all"
+        );
+        for group in &self.groups {
+            check_text("group", group)?;
+            let is_word = group.contains(char::is_alphanumeric) && !group.contains(char::is_whitespace);
+            require!(is_word, "the group {group:?} must be one word, such as east-africa");
+        }
         self.card.validate()
     }
 }

@@ -81,11 +81,12 @@ impl Roster {
     }
 
     fn grant_of_entry(&self, place: u32, office: OfficeEntry) -> Grant {
-        let (digest, OfficeEntry { name, key, .. }) = (digest(place, &office), office);
+        let (digest, OfficeEntry { name, key, groups, .. }) = (digest(place, &office), office);
         let what = match self.offices.standing(place, Reading::AsItIs).item {
             None => "a new office".into(),
             Some(now) if now.key != key => format!("a successor, which gets the mail of {:?}", now.name),
             Some(now) if now.name != name => format!("a new name for {:?}", now.name),
+            Some(now) if now.groups != groups => format!("the groups {groups:?}"),
             Some(_) => "a new card".into(),
         };
         Grant { place, name, key, what, digest }

@@ -6,7 +6,7 @@ import { Outage, request } from "./connection.js";
  * @typedef {{
  *   office: string, can: string[], channels: string[] | null, can_send: boolean, why_not: string | null
  * }} Access
- * @typedef {{ id: number, name: string, site: string, revoked: boolean }} Office
+ * @typedef {{ id: number, name: string, site: string, groups: string[], revoked: boolean }} Office
  * @typedef {{ operator: string, shares: number }} OperatorShares
  * @typedef {{ z: number, k: number, worst_coalition: number, by_operator: OperatorShares[] }} Exposure
  * @typedef {{
@@ -15,7 +15,7 @@ import { Outage, request } from "./connection.js";
  * }} Delivery
  * @typedef {{ id: string, name: string | null, type: string | null, bytes: number }} FileEntry
  * @typedef {FileEntry & { whole: boolean, path: string | null }} Attachment
- * @typedef {Omit<Office, "id"> & {
+ * @typedef {Omit<Office, "id" | "groups"> & {
  *   last_contact: string | null, version: string | null, undelivered: number | null, uncollected: number | null,
  *   disk_free_bytes: number | null,
  *   trouble: "never_heard" | "silent" | "disk_full" | "disk_failing" | "no_safe_plan" | "budget_spent" | null

@@ -7,13 +7,15 @@ import { button, byId, el, redraw, say } from "./dom.js";
 import { count, fold, words } from "./language.js";
 
 const MOST_OFFICES = 8;
-const MOST_GROUPS = 2;
+const MOST_BULLETINS = 2;
 
 const input = byId("to", HTMLInputElement);
 const listbox = byId("matches", HTMLElement);
 
 /** @type {Option[]} */
 let offices = [];
+/** @type {ReturnType<typeof audiencesAmong>} */
+let audiences = [];
 /** @type {Choice} */
 let chosen = { to: [], bulletin: false };
 /** The option that the arrow keys have reached, if any. */
@@ -28,18 +30,38 @@ let onChange = () => {};
  */
 export function setOffices(all, ownName) {
   const order = new Intl.Collator(undefined, { numeric: true });
-  offices = all
+  const others = all
     .filter(({ name, revoked }) => name !== ownName && !revoked)
-    .map(({ id, name, site }) => ({
-      to: [name],
-      recipients: { [name]: id },
-      bulletin: false,
-      label: name,
-      hint: site,
-      folded: `${fold(name)} ${fold(site)}`,
-    }))
-    .sort((a, b) => order.compare(a.label, b.label));
+    .sort((a, b) => order.compare(a.name, b.name));
+  [offices, audiences] = [others.map(optionFor), audiencesAmong(others)];
   drawRecipients();
+}
+
+/** @param {Office} office */
+function optionFor({ id, name, site }) {
+  const folded = `${fold(name)} ${fold(site)}`;
+  return { to: [name], recipients: { [name]: id }, bulletin: false, label: name, hint: site, folded };
+}
+
+/**
+ * Whom a bulletin can go to: all offices, and those of each site and each group.
+ * @param {Office[]} all
+ */
+function audiencesAmong(all) {
+  const found = new Map([["all", { label: () => words.allOffices, members: all }]]);
+  for (const office of all) {
+    const { site, groups } = office;
+    const own = groups.map((group) => ({
+      key: `group ${group.toLowerCase()}`,
+      label: () => words.allOfficesOf(group),
+    }));
+    if (site) own.unshift({ key: `site ${site}`, label: () => words.allOfficesAt(site) });
+    for (const { key, label } of own) {
+      if (!found.has(key)) found.set(key, { label, members: [] });
+      found.get(key)?.members.push(office);
+    }
+  }
+  return [...found.values()];
 }
 
 /**
@@ -58,7 +80,8 @@ export function hasUnchosenText() {
 
 /**
  * Offices that are chosen stay among the matches, or else the same words would come to mean another.
- * @param {Option[]} options
+ * @template {{ folded: string }} Named
+ * @param {Named[]} options
  */
 function matching(options) {
   const terms = input.value.split(/\s+/).map(fold);
@@ -67,29 +90,25 @@ function matching(options) {
   return [...new Set([...exact, ...found])];
 }
 
-/**
- * The audiences of a bulletin: all offices, and those of each site.
- * @returns {Option[]}
- */
-function groups() {
-  const sites = [...new Set(offices.map(({ hint }) => hint).filter(Boolean))];
-  const named = [null, ...sites].map((site) => {
-    const label = site === null ? words.allOffices : words.allOfficesAt(site);
-    return { to: [], bulletin: true, label, hint: site ?? "", folded: fold(`${label} ${words.bulletin}`) };
-  });
+/** @returns {Option[]} */
+function bulletins() {
+  const named = audiences.map(({ label, members }) => ({
+    label: label(),
+    members,
+    folded: fold(`${label()} ${words.bulletin}`),
+  }));
   return matching(named)
-    .slice(0, MOST_GROUPS)
-    .map((group) => {
-      const all = offices.filter(({ hint }) => !group.hint || hint === group.hint);
-      const to = all.map(({ label }) => label);
-      const recipients = Object.fromEntries(all.flatMap((each) => Object.entries(each.recipients ?? {})));
-      return { ...group, to, recipients, hint: words.bulletinTo(count(to.length)) };
+    .slice(0, MOST_BULLETINS)
+    .map(({ label, members, folded }) => {
+      const recipients = Object.fromEntries(members.map(({ name, id }) => [name, id]));
+      const to = [...new Set(members.map(({ name }) => name))];
+      return { to, recipients, bulletin: true, label, folded, hint: words.bulletinTo(count(to.length)) };
     })
     .filter(({ to }) => to.length > 1);
 }
 
 function shownOptions() {
-  return isOpen ? [...matching(offices).slice(0, MOST_OFFICES), ...groups()] : [];
+  return isOpen ? [...matching(offices).slice(0, MOST_OFFICES), ...bulletins()] : [];
 }
 
 /** @param {Choice} choice */
@@ -116,7 +135,7 @@ export function chooseExactName() {
 
 /** What Enter takes if the arrow keys have not been used. A bulletin is never chosen so lightly. */
 function soleMatch() {
-  const [only, ...others] = [...matching(offices), ...groups()];
+  const [only, ...others] = [...matching(offices), ...bulletins()];
   return fold(input.value) && others.length === 0 && !only?.bulletin ? only : undefined;
 }
 

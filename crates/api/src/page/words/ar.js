@@ -103,6 +103,7 @@ export default {
 
   bulletin: "نشرة",
   allOffices: "كل المكاتب",
+  allOfficesOf: (group) => `كل مكاتب المجموعة ${group}`,
   allOfficesAt: (site) => `كل المكاتب في ${site}`,
   bulletinTo: (n) => `نشرة إلى ${n} من المكاتب`,
   officeCount: (n) => `${n} من المكاتب`,

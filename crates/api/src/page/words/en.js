@@ -105,6 +105,7 @@ export default {
 
   bulletin: "Bulletin",
   allOffices: "All offices",
+  /** @type {One} */ allOfficesOf: (group) => `All offices of the group ${group}`,
   /** @type {One} */ allOfficesAt: (site) => `All offices in ${site}`,
   /** @type {One} */ bulletinTo: (n) => `Bulletin to ${n} offices`,
   /** @type {One} */ officeCount: (n) => `${n} offices`,

@@ -103,6 +103,7 @@ export default {
 
   bulletin: "Boletín",
   allOffices: "Todas las oficinas",
+  allOfficesOf: (group) => `Todas las oficinas del grupo ${group}`,
   allOfficesAt: (site) => `Todas las oficinas de ${site}`,
   bulletinTo: (n) => `Boletín para ${n} oficinas`,
   officeCount: (n) => `${n} oficinas`,

@@ -104,6 +104,7 @@ export default {
 
   bulletin: "Bulletin",
   allOffices: "Tous les bureaux",
+  allOfficesOf: (group) => `Tous les bureaux du groupe ${group}`,
   allOfficesAt: (site) => `Tous les bureaux : ${site}`,
   bulletinTo: (n) => `Bulletin pour ${n} bureaux`,
   officeCount: (n) => `${n} bureaux`,

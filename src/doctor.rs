@@ -4,6 +4,7 @@ mod finding;
 mod machine;
 mod members;
 mod office;
+mod readers;
 mod relays;
 mod roster;
 
@@ -116,6 +117,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
         if status.group.as_ref().is_none_or(|group| group.why_not().is_none()) {
             let waiting: Messages<Message> = client.get("messages", &[("state", "waiting"), ("limit", "1000")])?;
             findings.extend(office::held_mail(&waiting.messages));
+            findings.extend(readers::examine(&client)?);
         }
         findings.extend(office::warnings(status));
     }

@@ -3,8 +3,9 @@
 use crate::client::{Client, OfficeDir};
 use crate::output::{self, plain, say};
 use anyhow::{Context, Result};
-use splitmesh_api::{NamedToken, NewToken, Right, Scope, TokenFiles, parse_name};
+use splitmesh_api::{NamedToken, NewToken, Right, Scope, TokenFiles, Way, parse_name};
 use splitmesh_node::folder::Folder;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::process::ExitCode;
 
@@ -19,9 +20,15 @@ pub enum Command {
         /// What it may do: any of send, read, metrics and admin
         #[arg(long, required = true, value_name = "RIGHT,...", value_delimiter = ',', value_parser = parse_name::<Right>)]
         can: Vec<Right>,
-        /// A channel that it may use; give this again for each [default: all]
+        /// A channel that it may send on and read; give this again for each [default: all]
         #[arg(long, value_name = "C")]
-        channel: Vec<String>,
+        channel: Option<Vec<String>>,
+        /// The same, only for sending
+        #[arg(long, value_name = "C")]
+        send_channel: Option<Vec<String>>,
+        /// The same, only for reading
+        #[arg(long, value_name = "C")]
+        read_channel: Option<Vec<String>>,
         /// The most of the outbox that its mail may take, in MiB [default: half]
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
         outbox_mb: Option<u64>,
@@ -45,27 +52,20 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Create { office, name, can, channel, outbox_mb } => {
-            let (can, channels) =
-                (can.into_iter().collect(), (!channel.is_empty()).then(|| channel.into_iter().collect()));
+        Command::Create { office, name, can, channel, send_channel, read_channel, outbox_mb } => {
+            let [channels, send_channels, read_channels] =
+                [channel, send_channel, read_channel].map(|names| names.map(BTreeSet::from_iter));
+            let scope = Scope { can: can.into_iter().collect(), channels, send_channels, read_channels, outbox_mb };
             let token = match Records::of(&office)? {
-                Records::Files { files, _lock } => files.create(&name, Scope { can, channels, outbox_mb })?,
+                Records::Files { files, _lock } => files.create(&name, scope)?,
                 Records::Members(client) => {
-                    let answer = client.post_json("tokens", &NamedToken { name, can, channels, outbox_mb })?;
+                    let answer = client.post_json("tokens", &NamedToken::new(name, scope))?;
                     serde_json::from_slice::<NewToken>(&answer)?.token
                 }
             };
             say!("{token}");
         }
-        Command::List { office, json } => {
-            let tokens = match Records::of(&office)? {
-                Records::Files { files, _lock } => {
-                    files.list()?.into_iter().map(|(name, scope)| NamedToken::new(name, scope)).collect()
-                }
-                Records::Members(client) => client.get::<Vec<_>>("tokens", &[])?,
-            };
-            list(&tokens, json)?;
-        }
+        Command::List { office, json } => list(&all(&office)?, json)?,
         Command::Revoke { office, name } => match Records::of(&office)? {
             Records::Files { files, _lock } => files.revoke(&name)?,
             Records::Members(client) => client.revoke_token(&name)?,
@@ -92,16 +92,35 @@ impl Records {
     }
 }
 
+pub fn all(office: &OfficeDir) -> Result<Vec<NamedToken>> {
+    match Records::of(office)? {
+        Records::Files { files, _lock } => {
+            Ok(files.list()?.into_iter().map(|(name, scope)| NamedToken::new(name, scope)).collect())
+        }
+        Records::Members(client) => client.get("tokens", &[]),
+    }
+}
+
+fn describe_channels(scope: &Scope) -> String {
+    let [sent, read] = [Way::Send, Way::Read].map(|way| match scope.channels_to(way) {
+        None => "all channels".into(),
+        Some(names) => format!("channels {}", Vec::from_iter(names.map(plain)).join(", ")),
+    });
+    match [Right::Send, Right::Read].map(|right| scope.can.contains(&right)) {
+        [true, true] if sent != read => format!("{sent} (to send) and {read} (to read)"),
+        [_, true] => read,
+        _ => sent,
+    }
+}
+
 fn list(tokens: &[NamedToken], json: bool) -> Result<()> {
     let width = tokens.iter().map(|token| token.name.len()).max().unwrap_or(0);
-    for token @ NamedToken { name, can, channels, outbox_mb } in tokens {
+    for token @ NamedToken { name, can, outbox_mb, .. } in tokens {
         if json {
             output::json(token)?;
         } else {
             let can: Vec<_> = can.iter().map(Right::to_string).collect();
-            let channels: Option<Vec<_>> =
-                channels.as_ref().map(|names| names.iter().map(|name| plain(name)).collect());
-            let channels = channels.map_or("all channels".into(), |names| format!("channels {}", names.join(", ")));
+            let channels = describe_channels(&token.scope());
             let outbox = outbox_mb.map(|mb| format!(", with {mb} MiB of the outbox")).unwrap_or_default();
             say!("{name:width$}  can {} on {channels}{outbox}", can.join(", "));
         }

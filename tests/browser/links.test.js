@@ -5,7 +5,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { network, open, setUp } from "./browser.js";
-import { deliver, splitmesh } from "./network.js";
+import { call, deliver, splitmesh } from "./network.js";
 
 setUp();
 
@@ -59,6 +59,37 @@ test("a token opens only its channels and actions, and its mail leaves the page 
   splitmesh(office, ["token", "revoke", "nurse"]);
   await nurse.sees("This page needs its link");
   assert.doesNotMatch(await nurse.page.content(), /On health|office-1|office-3/);
+});
+
+test("staff with personal links write to each other, and a reply finds its author", async () => {
+  /** @type {(number: number, name: string) => ReturnType<typeof open>} */
+  const openAs = (number, name) => {
+    const args = ["token", "create", name, "--can", "send,read", "--read-channel", name];
+    return open(network.office(number), { token: splitmesh(network.office(number), args) });
+  };
+  const [amina, john, colleague] = [await openAs(1, "amina"), await openAs(2, "john"), await openAs(2, "wei")];
+  await amina.write({ to: ["office-2"], subject: "Leave", text: "May I?" });
+  await amina.page.locator("#channel").fill("john");
+  await amina.press("Send");
+  await john.lists(["Leave"]);
+  await john.read("Leave");
+  await john.sees("office-1 (amina)", john.reader);
+  await john.press("Reply");
+  await john.press("Send");
+  await amina.folder("inbox");
+  await amina.lists(["Re: Leave"]);
+
+  await john.write({ to: ["office-2"], subject: "Lunch" });
+  await john.page.locator("#channel").fill("wei");
+  await john.press("Send");
+  await colleague.lists(["Lunch"]);
+  await john.sees("Re: Leave", john.rows);
+
+  const headers = { "Meta-From": "<img src=x onerror=alert(1)>", [`Meta-${"n".repeat(400)}`]: "v".repeat(400) };
+  await call(network.office(1), "messages?to=office-2&channel=wei&subject=Form", { method: "POST", headers });
+  await colleague.read("Form");
+  await colleague.sees(headers["Meta-From"], colleague.reader);
+  await colleague.inspect("fields");
 });
 
 test("another program on the office's port is not given the token", async () => {

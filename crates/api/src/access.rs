@@ -1,7 +1,7 @@
 //! Whose request this is, and what it may do.
 
 use crate::error::{Error, Result};
-use crate::tokens::{Permit, Scope, Token, Tokens, name_of};
+use crate::tokens::{Permit, Scope, Token, Tokens, Way, name_of};
 use crate::types::{Code, DEFAULT_CHANNEL, Right};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -80,29 +80,33 @@ impl Access {
     }
 
     /// `None` for all.
-    pub fn channels(&self) -> Option<&BTreeSet<String>> {
-        self.scope()?.channels.as_ref()
+    pub fn channels(&self, way: Way) -> Option<Vec<String>> {
+        Some(BTreeSet::from_iter(self.scope()?.channels_to(way)?).into_iter().map(str::to_owned).collect())
     }
 
     /// `None` is the default channel.
-    pub fn allows(&self, channel: Option<&str>) -> bool {
-        self.channels().is_none_or(|channels| channels.contains(channel.unwrap_or(DEFAULT_CHANNEL)))
+    pub fn allows(&self, way: Way, channel: Option<&str>) -> bool {
+        self.scope().is_none_or(|scope| scope.opens(way, channel.unwrap_or(DEFAULT_CHANNEL)))
     }
 
     /// The refusal does not name `channel`, which may be that of another's message.
-    pub fn require_channel(&self, channel: Option<&str>) -> Result<()> {
-        let refusal = || {
-            forbidden(format!(
-                "this token opens only the channels {:?}",
-                self.channels().into_iter().flatten().collect::<Vec<_>>()
-            ))
+    pub fn require_channel(&self, way: Way, channel: Option<&str>) -> Result<()> {
+        let verb = match way {
+            Way::Send => "sends only on",
+            Way::Read => "reads only",
         };
-        self.allows(channel).then_some(()).ok_or_else(refusal)
+        let refusal =
+            || forbidden(format!("this token {verb} the channels {:?}", self.channels(way).unwrap_or_default()));
+        self.allows(way, channel).then_some(()).ok_or_else(refusal)
     }
 
     pub fn require_all_channels(&self) -> Result<()> {
+        self.require_all_channels_to(Way::Send).and(self.require_all_channels_to(Way::Read))
+    }
+
+    pub fn require_all_channels_to(&self, way: Way) -> Result<()> {
         let refusal = || forbidden("this covers every channel, and this token opens only some");
-        self.channels().is_none().then_some(()).ok_or_else(refusal)
+        self.channels(way).is_none().then_some(()).ok_or_else(refusal)
     }
 }
 

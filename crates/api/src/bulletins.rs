@@ -6,6 +6,7 @@ use crate::error::{Error, Result};
 use crate::office::Staged;
 use crate::params::{Named, NoQuery, Query};
 use crate::send::{self, Options};
+use crate::tokens::Way;
 use crate::types::{BulletinReceipt, BulletinRecipient, BulletinReport, Code};
 use crate::{Api, App, guard, leases, messages, peers};
 use axum::Json;
@@ -324,7 +325,7 @@ fn narrow_repeat(api: &Api, access: &Access, audience: &mut Audience, key: &[u8]
     let Some(id) = first_in_force(api, key, rows.iter().map(|row| row.id))? else { return Ok(false) };
     // Groups overlap, so an office in common does not make a repeat.
     if !is_same_audience && (audience.group.is_some() || !audience.offices.iter().any(|to| had_it.contains(to))) {
-        let may_know = rows.iter().all(|row| access.allows(row.channel.as_deref()));
+        let may_know = rows.iter().all(|row| access.allows(Way::Send, row.channel.as_deref()));
         let sent = if may_know { format!("the bulletin {} to other offices", earlier.id) } else { "other mail".into() };
         return Err(Error::new(Code::IdempotencyConflict, format!("the idempotency key has sent {sent}")));
     }
@@ -436,6 +437,6 @@ fn rows(api: &Api, access: &Access, text: &str) -> Result<Vec<SentRow>> {
         None => range.rows(api)?.into_iter().filter(|row| access.has_sent(row)).collect(),
     };
     rows.sort_by_key(|row| row.order);
-    rows.iter().try_for_each(|row| access.require_channel(row.channel.as_deref()))?;
+    rows.iter().try_for_each(|row| access.require_channel(Way::Send, row.channel.as_deref()))?;
     if rows.is_empty() { Err(unknown()) } else { Ok(rows) }
 }

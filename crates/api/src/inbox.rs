@@ -8,8 +8,10 @@ use crate::long_poll::LongPoll;
 use crate::params::{self, Channel, Id, Query, Seconds};
 use crate::parts::Part;
 use crate::staging::PIECE;
-use crate::types::{Code, Collection, InboxEntry};
+use crate::tokens::Way;
+use crate::types::{Code, Collection, InboxChannel, InboxChannels, InboxEntry};
 use crate::{Api, App, peers};
+use axum::Json;
 use axum::body::Body;
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -53,7 +55,7 @@ impl Selection {
         part: Option<Part>,
     ) -> Result<Self> {
         let from = from.map(|name| params::office(api, &name)).transpose()?;
-        Ok(Self { channels: params::channels(access, channel)?, from, part })
+        Ok(Self { channels: params::channels(access, Way::Read, channel)?, from, part })
     }
 
     pub fn has(&self, sender: OfficeId, channel: &Channel) -> bool {
@@ -230,6 +232,17 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
     listing::respond("messages", inbox, after, limit).await
 }
 
+pub async fn channels(api: App, access: Access) -> Result<Json<InboxChannels>> {
+    let oldest = api.office.reader().oldest_of_each_channel()?;
+    let channels =
+        oldest.iter().filter(|row| access.allows(Way::Read, row.channel.as_deref())).map(|row| InboxChannel {
+            channel: params::channel_name(&row.channel),
+            id: row.message.id.to_string(),
+            from: api.office.office_name(row.message.id.from),
+        });
+    Ok(Json(InboxChannels { channels: channels.collect() }))
+}
+
 /// As much of `range` as lies in the piece where it starts. `None` if the message is not in the inbox.
 ///
 /// It waits a while for a damaged piece to be fetched again.
@@ -332,7 +345,7 @@ pub async fn bytes(api: App, access: Access, Id(id): Id, headers: HeaderMap) -> 
 /// A message in the inbox, provided that the token opens its channel.
 pub fn opened(api: &Api, access: &Access, id: MessageId) -> Result<Option<InboxRow>> {
     let Some(row) = api.office.reader().in_inbox(id)? else { return Ok(None) };
-    access.require_channel(row.channel.as_deref())?;
+    access.require_channel(Way::Read, row.channel.as_deref())?;
     Ok(Some(row))
 }
 
@@ -360,7 +373,7 @@ async fn collect_all(
     rejected: Option<String>,
 ) -> Result<StatusCode> {
     ids.iter().try_for_each(|id| check_addressed_here(api, *id))?;
-    if access.channels().is_some() {
+    if access.channels(Way::Read).is_some() {
         // Ids can be guessed, and one that is absent now may arrive on another channel before the commit.
         let rows = ids.iter().map(|&id| opened(api, access, id)).collect::<Result<Vec<_>>>()?;
         ids = rows.into_iter().flatten().map(|row| row.message.id).collect();

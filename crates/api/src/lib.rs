@@ -54,6 +54,6 @@ pub use server::Server;
 pub use spool::{Replay, Spool};
 use state::{Api, App};
 pub use tls::{Certificate, Expiry};
-pub use tokens::{Scope, TokenFiles, check_name as check_token_name};
+pub use tokens::{Scope, TokenFiles, Way, check_name as check_token_name};
 pub use tus::subject_in_metadata;
 pub use types::*;

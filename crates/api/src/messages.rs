@@ -6,6 +6,7 @@ use crate::listing::{self, Order, Page, Source};
 use crate::long_poll::LongPoll;
 use crate::outbox_room;
 use crate::params::{self, Channel, Id, Query, Seconds};
+use crate::tokens::Way;
 use crate::types::{Code, ExposureView, Message, Messages, OperatorShares, State};
 use crate::{Api, App, old_files, send};
 use axum::Json;
@@ -127,7 +128,7 @@ pub fn opened(api: &Api, access: &Access, id: MessageId) -> Result<SentRow> {
             format!("{id} is a parcel of sealed mail, and no client's message"),
         ));
     }
-    access.require_channel(row.channel.as_deref())?;
+    access.require_channel(Way::Send, row.channel.as_deref())?;
     Ok(row)
 }
 
@@ -207,13 +208,13 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
         };
         let row = send::sent_under(&api, &access, key.as_bytes()).await?.map(|id| row(&api, id)).transpose()?;
         // A key belongs to a name, so this is its own, also where the history does not say so.
-        row.iter().try_for_each(|row| access.require_channel(row.channel.as_deref()))?;
+        row.iter().try_for_each(|row| access.require_channel(Way::Send, row.channel.as_deref()))?;
         let copy_erased = row.as_ref().is_some_and(|row| !row.has_content());
         let mut messages = views(&api, row.as_slice()).await?;
         messages.iter_mut().for_each(|message| message.copy_erased = copy_erased);
         return Ok(Json(Messages { messages }).into_response());
     }
-    let channels = params::channels(&access, query.channel)?;
+    let channels = params::channels(&access, Way::Send, query.channel)?;
     let to = query.to.map(|name| params::office(&api, &name)).transpose()?;
     let after = query.after.map(|after| order_of(&after, |id| own_row(&api, &access, id))).transpose()?;
     let filter = Filter {

@@ -3,6 +3,7 @@
 use crate::Api;
 use crate::access::Access;
 use crate::error::{Error, Result};
+use crate::tokens::Way;
 use crate::types::{Code, DEFAULT_CHANNEL, Ids, check_channel};
 use axum::body::Body;
 use axum::extract::{self, FromRequestParts};
@@ -115,10 +116,10 @@ pub fn channel_name(channel: &Channel) -> String {
 }
 
 /// The channels that a list covers: the one asked for, or else those of the token. `None` for all.
-pub fn channels(access: &Access, asked: Option<String>) -> Result<Option<Vec<Channel>>> {
+pub fn channels(access: &Access, way: Way, asked: Option<String>) -> Result<Option<Vec<Channel>>> {
     let Some(asked) = asked.map(channel).transpose()? else {
-        return access.channels().map(|names| names.iter().cloned().map(channel).collect()).transpose();
+        return access.channels(way).map(|names| names.iter().cloned().map(channel).collect()).transpose();
     };
-    access.require_channel(asked.as_deref())?;
+    access.require_channel(way, asked.as_deref())?;
     Ok(Some(vec![asked]))
 }

@@ -31,6 +31,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/bulletins/{id}", get(bulletins::report).delete(bulletins::cancel));
     let reading = Router::new()
         .route("/v1/inbox", get(inbox::list))
+        .route("/v1/inbox/channels", bare(get(inbox::channels)))
         .route("/v1/inbox/bodies", bare(post(bodies::named)).get(bodies::listed))
         .route("/v1/inbox/claim", post(claim::claim))
         .route("/v1/inbox/release", post(claim::release))

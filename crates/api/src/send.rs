@@ -6,6 +6,7 @@ use crate::multipart::{Multipart, disposition};
 use crate::office::Staged;
 use crate::params::{self, Query, Seconds};
 use crate::staging::{PIECE, Staging, as_passing};
+use crate::tokens::Way;
 use crate::types::{Code, LARGEST_MESSAGE, Messages, Priority, Receipt, State, is_old_piece, parse_name};
 use crate::upload::{Stretches, Upload};
 use crate::{Api, App};
@@ -315,7 +316,7 @@ async fn or_earlier_recipient(
     match (first_use, named) {
         (Some((id, first)), _) if with_name(first, name) == first => Ok(id.to),
         (Some((id, _)), Err(unknown)) => {
-            let sent = match access.allows(messages::row(api, id)?.channel.as_deref()) {
+            let sent = match access.allows(Way::Send, messages::row(api, id)?.channel.as_deref()) {
                 true => format!("{id} to {}", api.office.office_name(id.to)),
                 false => "other mail".into(),
             };
@@ -372,7 +373,7 @@ pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Resul
         return Err(no_more_pieces());
     }
     let channel = options.channel.map(params::channel).transpose()?.flatten();
-    access.require_channel(channel.as_deref())?;
+    access.require_channel(Way::Send, channel.as_deref())?;
     let deadline = options.deadline_s.map_or(DEFAULT_DEADLINE, |seconds| seconds.0);
     if deadline.is_zero() || deadline > LONGEST_DEADLINE {
         return Err(Error::bad_request("`deadline_s` must be over 0, and at most 10 years"));

@@ -2,6 +2,7 @@
 
 use crate::access::Access;
 use crate::error::Result;
+use crate::tokens::Way;
 use crate::types::{Right, Status, StoreStatus, TokenInfo, WarningCount};
 use crate::{Api, App};
 use axum::Json;
@@ -34,10 +35,15 @@ pub async fn of_token(api: App, access: Access) -> Result<Json<TokenInfo>> {
     let own_refusal = api.office.outbox_room.refusal_of(access.payer().account);
     let Json(Status { name: office, office: OfficeStatus { can_send, why_not, .. }, .. }) = json(api).await?;
     let rights = [Right::Send, Right::Read, Right::Metrics, Right::Admin];
+    let (send_channels, read_channels) = (access.channels(Way::Send), access.channels(Way::Read));
+    let mut channels = send_channels.clone().or(read_channels.clone());
+    channels.iter_mut().for_each(|names| names.retain(|name| access.allows(Way::Read, Some(name))));
     Ok(Json(TokenInfo {
         name: access.name().map(str::to_owned),
         can: rights.into_iter().filter(|right| access.can(*right)).collect(),
-        channels: access.channels().map(|channels| channels.iter().cloned().collect()),
+        channels,
+        send_channels,
+        read_channels,
         office,
         can_send: can_send && own_refusal.is_none(),
         why_not: why_not.or(own_refusal),

@@ -41,10 +41,35 @@ impl Digest {
 #[derive(Clone, Debug, Default)]
 pub struct Scope {
     pub can: BTreeSet<Right>,
-    /// `None` for all.
+    /// For sending and reading alike.
     pub channels: Option<BTreeSet<String>>,
+    pub send_channels: Option<BTreeSet<String>>,
+    pub read_channels: Option<BTreeSet<String>>,
     /// `None` for half of the outbox.
     pub outbox_mb: Option<u64>,
+}
+
+/// How a token uses a channel. What it has sent, it also sees and cancels.
+#[derive(Clone, Copy)]
+pub enum Way {
+    Send,
+    Read,
+}
+
+impl Scope {
+    /// `None` for all.
+    pub fn channels_to(&self, way: Way) -> Option<impl Iterator<Item = &str>> {
+        let one_way = match way {
+            Way::Send => &self.send_channels,
+            Way::Read => &self.read_channels,
+        };
+        let named = self.channels.iter().chain(one_way).flatten().map(String::as_str);
+        (self.channels.is_some() || one_way.is_some()).then_some(named)
+    }
+
+    pub fn opens(&self, way: Way, channel: &str) -> bool {
+        self.channels_to(way).is_none_or(|mut channels| channels.any(|each| each == channel))
+    }
 }
 
 /// An unknown key is refused, since a misspelt `channels` would open them all.
@@ -57,14 +82,21 @@ struct Record {
     id: Option<String>,
     can: BTreeSet<Right>,
     channels: Option<BTreeSet<String>>,
+    send_channels: Option<BTreeSet<String>>,
+    read_channels: Option<BTreeSet<String>>,
     outbox_mb: Option<u64>,
 }
 
 impl Record {
     /// A new token's secret, and what is kept of it. `former` is the record that has this name, if any has.
-    fn mint(name: &str, Scope { can, channels, outbox_mb }: Scope, former: Option<Self>) -> Result<(String, Self)> {
+    fn mint(
+        name: &str,
+        Scope { can, channels, send_channels, read_channels, outbox_mb }: Scope,
+        former: Option<Self>,
+    ) -> Result<(String, Self)> {
         check_name(name)?;
-        channels.iter().flatten().try_for_each(|channel| check_channel(channel)).map_err(anyhow::Error::msg)?;
+        let mut named = channels.iter().chain(&send_channels).chain(&read_channels).flatten();
+        named.try_for_each(|channel| check_channel(channel)).map_err(anyhow::Error::msg)?;
         ensure!(outbox_mb != Some(0), "a token's part of the outbox is 1 MiB or more");
         let is_taken = former.as_ref().is_some_and(|former| former.sha256.is_some());
         ensure!(!is_taken, "there is a token named {name} already: revoke it first, or choose another name");
@@ -72,7 +104,8 @@ impl Record {
         getrandom::fill(&mut random).map_err(|error| anyhow!("the system's random source failed: {error}"))?;
         let id = former.map_or_else(|| Some(hex::encode(&random[32..])), |former| former.id);
         let secret = format!("{}.{}", owner_of(name, id.as_deref()), hex::encode(&random[..32]));
-        let record = Self { sha256: Some(Digest::of(&secret)), id, can, channels, outbox_mb };
+        let record =
+            Self { sha256: Some(Digest::of(&secret)), id, can, channels, send_channels, read_channels, outbox_mb };
         Ok((secret, record))
     }
 }
@@ -88,9 +121,19 @@ pub struct Token {
 }
 
 impl Token {
-    fn new(name: &str, Record { sha256, id, can, channels, outbox_mb }: Record, stored: Vec<u8>) -> Self {
+    fn new(
+        name: &str,
+        Record { sha256, id, can, channels, send_channels, read_channels, outbox_mb }: Record,
+        stored: Vec<u8>,
+    ) -> Self {
         let owner = owner_of(name, id.as_deref());
-        Self { name: name.to_owned(), owner, scope: Scope { can, channels, outbox_mb }, digest: sha256, stored }
+        Self {
+            name: name.to_owned(),
+            owner,
+            scope: Scope { can, channels, send_channels, read_channels, outbox_mb },
+            digest: sha256,
+            stored,
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use crate::access::Access;
 use crate::error::{Error, Result};
 use crate::params::Named;
 use crate::params::{Query, Seconds};
+use crate::tokens::Way;
 use crate::types::Code;
 use crate::{Api, App, leases};
 use axum::body::Body;
@@ -42,7 +43,7 @@ pub struct TurnQuery {
 
 /// Answers with the turn's number on a line, and then with an empty line each second.
 pub async fn take(api: App, access: Access, Query(query): Query<TurnQuery>) -> Result<impl IntoResponse> {
-    access.require_all_channels()?;
+    access.require_all_channels_to(Way::Read)?;
     let (lines, mut received) = mpsc::channel(1);
     // In a task of its own, so that a lease is given back whenever the client leaves.
     tokio::spawn(async move {

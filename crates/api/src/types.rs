@@ -183,6 +183,20 @@ pub struct InboxEntry {
     pub claim: Option<String>,
 }
 
+/// The answer to `GET /v1/inbox/channels`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct InboxChannels {
+    pub channels: Vec<InboxChannel>,
+}
+
+/// A channel that has uncollected mail, with the id and the sender of the oldest.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct InboxChannel {
+    pub channel: String,
+    pub id: String,
+    pub from: String,
+}
+
 /// The answer to `GET /v1/parts`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Parts {
@@ -281,6 +295,8 @@ pub struct NamedToken {
     pub name: String,
     pub can: std::collections::BTreeSet<Right>,
     pub channels: Option<std::collections::BTreeSet<String>>,
+    pub send_channels: Option<std::collections::BTreeSet<String>>,
+    pub read_channels: Option<std::collections::BTreeSet<String>>,
     /// `None` for half of the outbox.
     pub outbox_mb: Option<u64>,
 }
@@ -398,8 +414,10 @@ pub struct TokenInfo {
     /// `None` for the file `token`.
     pub name: Option<String>,
     pub can: Vec<Right>,
-    /// `None` for all.
+    /// Those that it opens both ways. In these three, `None` stands for all.
     pub channels: Option<Vec<String>>,
+    pub send_channels: Option<Vec<String>>,
+    pub read_channels: Option<Vec<String>>,
     pub office: String,
     pub can_send: bool,
     pub why_not: Option<String>,

@@ -260,6 +260,15 @@ impl Reader {
         Ok(first_page(heads, |row| row.message.order, false, usize::MAX))
     }
 
+    /// Oldest first.
+    pub fn oldest_of_each_channel(&self) -> Result<Vec<InboxRow>> {
+        let (sql, mut rows) = ("SELECT row FROM inbox WHERE channel = ? ORDER BY ord LIMIT 1", Vec::<InboxRow>::new());
+        for channel in self.channel_columns()? {
+            rows.extend(self.db.all(sql, [channel], InboxRow::WHAT)?);
+        }
+        Ok(first_page(rows, |row| row.message.order, false, usize::MAX))
+    }
+
     fn channel_columns(&self) -> Result<Vec<i64>> {
         let mut next =
             self.db.prepare_cached("SELECT channel FROM inbox WHERE channel >= ? ORDER BY channel LIMIT 1")?;

@@ -3,6 +3,7 @@
 use super::view::{Counts, Kind};
 use super::words::Term;
 use crate::access::Access;
+use crate::tokens::Way;
 use crate::types::{DEFAULT_CHANNEL, Right};
 use rusqlite::{Connection, OptionalExtension, Result, Row, named_params, params};
 use serde::Deserialize;
@@ -30,7 +31,8 @@ const SCHEMA: &str = "
 
 /// The items that a token opens. A letter that another has sent is there only for the office's own token, and for a
 /// later one of that name. Neither gets its draft, or what it has removed.
-const OPEN_TO_TOKEN: &str = "(:channels IS NULL OR kind = 1 OR channel IN (SELECT value FROM json_each(:channels)))
+const OPEN_TO_TOKEN: &str = "(kind != 0 OR :read_on IS NULL OR channel IN (SELECT value FROM json_each(:read_on)))
+    AND (kind < 2 OR :send_on IS NULL OR channel IN (SELECT value FROM json_each(:send_on)))
     AND iif(kind = 0, :reads, :sends) AND (kind IN (0, 3) OR owner IS :owner OR kind = 2 AND removed < level)
     AND (kind = 0 OR :author IS NULL OR author IN (:author, :old_author))";
 const COLUMNS: &str = "number, id, kind, place, level, seen < level, removed >= level";
@@ -226,11 +228,12 @@ impl Index {
         values: &[(&str, &dyn rusqlite::ToSql)],
         read: impl FnMut(&Row) -> Result<T>,
     ) -> Result<Vec<T>> {
-        let channels = access.channels().map(|channels| serde_json::json!(channels).to_string());
+        let [read_on, send_on] = [Way::Read, Way::Send]
+            .map(|way| access.channels(way).map(|channels| serde_json::json!(channels).to_string()));
         let (reads, sends, owner) = (access.can(Right::Read), access.can(Right::Send), access.owner());
         let (author, old_author) = access.authors().map(|[author, old]| (author.0, old.0)).unzip();
         let rights = named_params! {
-            ":channels": channels, ":reads": reads, ":sends": sends,
+            ":read_on": read_on, ":send_on": send_on, ":reads": reads, ":sends": sends,
             ":owner": owner, ":author": author, ":old_author": old_author,
         };
         self.all(sql, &*[rights, values].concat(), read)

@@ -4,7 +4,8 @@ import { Outage, request } from "./connection.js";
 
 /**
  * @typedef {{
- *   office: string, can: string[], channels: string[] | null, can_send: boolean, why_not: string | null
+ *   office: string, name: string | null, can: string[], send_channels: string[] | null,
+ *   read_channels: string[] | null, can_send: boolean, why_not: string | null
  * }} Access
  * @typedef {{ id: number, name: string, site: string, groups: string[], revoked: boolean }} Office
  * @typedef {{ operator: string, shares: number }} OperatorShares

@@ -46,9 +46,28 @@ export function setAccess(rights) {
   access = rights;
 }
 
-/** A letter on a channel that the token opens. */
+/**
+ * The first of these that the token may send on, or else one that it may.
+ * @param {(string | null)[]} wanted
+ */
+function usableChannel(...wanted) {
+  const open = access?.send_channels;
+  return [...wanted, null, ...(open ?? [])].find((name) => !open || open.includes(name ?? "default")) ?? null;
+}
+
+/** A personal link reads the channel that has its own name, and writes to some that it cannot read. */
+function isPersonal() {
+  const read = access?.read_channels ?? [];
+  return read.includes(access?.name ?? "") && !access?.send_channels?.every((name) => read.includes(name));
+}
+
+/** @param {Item} item */
+function isToMe({ kind, channel }) {
+  return isPersonal() && kind === "received" && channel === access?.name;
+}
+
 function blank() {
-  return { ...BLANK, channel: access?.channels?.includes("default") ? null : (access?.channels?.[0] ?? null) };
+  return { ...BLANK, channel: usableChannel() };
 }
 
 /** @param {string} field */
@@ -114,13 +133,14 @@ export function reply(item) {
     recipients: item.office_ids,
     subject: prefixed("Re:", item),
     text: quotation(item),
-    channel: item.channel,
+    channel: usableChannel(...(isToMe(item) ? [item.author] : []), item.channel),
   });
 }
 
 /** @param {Item} item */
 export function forward(item) {
-  write({ subject: prefixed("Fwd:", item), text: quotation(item), channel: item.channel });
+  const channel = usableChannel(isToMe(item) ? null : item.channel);
+  write({ subject: prefixed("Fwd:", item), text: quotation(item), channel });
   if (item.incomplete) notify("attach", "problem", words.forwardedInPart);
   /** @type {Promise<unknown>} */
   let earlier = Promise.resolve();
@@ -146,7 +166,7 @@ export function sendAgain(item, recipients) {
  */
 export async function openDraft(id) {
   persist(api.offices).then(
-    (offices) => setOffices(offices, access?.office ?? ""),
+    (offices) => setOffices(offices, access?.office ?? "", isPersonal()),
     (error) => notify("change", "problem", explain(error)),
   );
   form.inert = false;
@@ -257,7 +277,7 @@ export function drawForm() {
   const { letter, partial, uploads, problem } = draft;
   const files = byId("attached", HTMLElement);
   redraw(files, [letter.files, [...partial], uploads.size], () => letter.files.map(fileRow));
-  const channels = access?.channels ?? [];
+  const channels = access?.send_channels ?? [];
   redraw(byId("channels", HTMLElement), channels, () => channels.map((name) => el("option", "", name)));
   drawRecipients();
   say(byId("draft-problem", HTMLElement), complaint?.() || (problem ? reason(problem) : ""));

@@ -111,7 +111,7 @@ function clear() {
   showReadiness("", "", "");
   showItem("");
   closeForm();
-  setOffices([], "");
+  setOffices([], "", false);
   showFleet([]);
   dismissAll();
   list.openFolder("inbox");

@@ -27,13 +27,13 @@ let onChange = () => {};
 /**
  * @param {Office[]} all
  * @param {string} ownName
+ * @param {boolean} withOwn For writing to a colleague.
  */
-export function setOffices(all, ownName) {
+export function setOffices(all, ownName, withOwn) {
   const order = new Intl.Collator(undefined, { numeric: true });
-  const others = all
-    .filter(({ name, revoked }) => name !== ownName && !revoked)
-    .sort((a, b) => order.compare(a.name, b.name));
-  [offices, audiences] = [others.map(optionFor), audiencesAmong(others)];
+  const live = all.filter(({ revoked }) => !revoked).sort((a, b) => order.compare(a.name, b.name));
+  const others = live.filter(({ name }) => name !== ownName);
+  [offices, audiences] = [(withOwn ? live : others).map(optionFor), audiencesAmong(others)];
   drawRecipients();
 }
 

@@ -46,9 +46,8 @@ pub async fn list(api: App, access: Access) -> Result<Json<Vec<NamedToken>>> {
 pub async fn create(api: App, access: Access, body: Body) -> Result<Json<NewToken>> {
     admit(&api, &access)?;
     let (json, _memory) = api.uploads.read(body, LONGEST_BODY).await?;
-    let NamedToken { name, can, channels, outbox_mb } =
-        serde_json::from_slice(&json).map_err(|error| Error::bad_request(error.to_string()))?;
-    let scope = Scope { can, channels, outbox_mb };
+    let token: NamedToken = serde_json::from_slice(&json).map_err(|error| Error::bad_request(error.to_string()))?;
+    let (scope, name) = (token.scope(), token.name);
     loop {
         let stored = api.tokens.stored(&name).map_err(internal)?;
         let former =
@@ -75,8 +74,13 @@ pub async fn revoke(api: App, access: Access, Named(name): Named<String>) -> Res
 }
 
 impl NamedToken {
-    pub fn new(name: String, Scope { can, channels, outbox_mb }: Scope) -> Self {
-        Self { name, can, channels, outbox_mb }
+    pub fn new(name: String, Scope { can, channels, send_channels, read_channels, outbox_mb }: Scope) -> Self {
+        Self { name, can, channels, send_channels, read_channels, outbox_mb }
+    }
+
+    pub fn scope(&self) -> Scope {
+        let Self { name: _, can, channels, send_channels, read_channels, outbox_mb } = self.clone();
+        Scope { can, channels, send_channels, read_channels, outbox_mb }
     }
 }
 

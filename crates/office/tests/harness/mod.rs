@@ -171,7 +171,8 @@ impl Office {
     /// A client with a new scoped token.
     pub fn scoped(&self, name: &str, can: &[Right], channels: &[&str]) -> Client {
         let channels = (!channels.is_empty()).then(|| channels.iter().map(|name| name.to_string()).collect());
-        let token = self.tokens().create(name, Scope { can: can.iter().copied().collect(), channels, outbox_mb: None });
+        let token =
+            self.tokens().create(name, Scope { can: can.iter().copied().collect(), channels, ..Scope::default() });
         Client::new(self.address, token.unwrap())
     }
 

@@ -336,6 +336,24 @@ fn two_cards_with_one_version_settle_on_the_same_one() {
 }
 
 #[test]
+fn the_fullest_entries_fit_in_an_update_and_keep_their_groups() {
+    let mut net = Founded::new(&Blueprint::uniform(3, 3, 48), Keys::Seeded(1)).unwrap();
+    let blocked = Some((0..crate::MAX_OPERATORS as u16).map(splitmesh_flow::OperatorId).collect());
+    let card = crate::Card { site: "s".repeat(100), links: Some(u16::MAX), blocked };
+    let groups = vec!["g".repeat(64), "h".repeat(63)];
+    let fill = |(id, office): (OfficeId, &OfficeEntry)| {
+        let (name, former_keys) = (format!("{:x>100}", id.0), (1..=8).map(|n| PublicKey([n; 32])).collect());
+        let stamps = (1..=5).map(|n| crate::Stamp([n; 8])).collect();
+        (id, OfficeEntry { name, card: card.clone(), former_keys, stamps, groups: groups.clone(), ..office.clone() })
+    };
+    let entries: std::collections::BTreeMap<_, _> = net.roster.offices().map(fill).collect();
+    net.roster.apply_all(&net.roster.sign_offices(&net.delegate, entries).unwrap()).unwrap();
+    let bytes = postcard::to_stdvec(&net.roster.updates_since(&Versions::default())).unwrap();
+    let copy = Roster::verified(&postcard::from_bytes::<Vec<Update>>(&bytes).unwrap()).unwrap();
+    assert_eq!(copy.offices().filter(|(_, office)| office.groups == groups && office.name.len() == 100).count(), 48);
+}
+
+#[test]
 fn thirty_thousand_offices_and_six_thousand_relays_fit_in_frames() {
     let mut net = Founded::new(&Blueprint::uniform(12, 6_000, 30_000), Keys::Seeded(1)).unwrap();
     for office in &net.offices[..1_500] {

@@ -109,6 +109,22 @@ test("a forwarded message takes its file along", async () => {
   assert.deepEqual([filename, await (await call(network.office(3), `inbox/${id}`)).text()], ["map.pdf", "north"]);
 });
 
+test("a large file is forwarded a stretch at a time, and Send waits for all of it", async () => {
+  const body = Buffer.alloc(9 * 2 ** 20 + 1, "survey of the north").toString();
+  await deliver(sender(), recipient(), { subject: "Survey", filename: "survey.zip" }, body);
+  const [tab, requests] = [await open(recipient()), /** @type {string[]} */ ([])];
+  await tab.read("Survey");
+  tab.proxy.rule = (request) => (requests.push(request), "pass");
+  await tab.press("Forward");
+  await tab.choose("office-3");
+  await tab.press("Send");
+  const inbox = () => list(network.office(3), "inbox");
+  const { id } = await until(async () => (await inbox()).find(({ filename }) => filename === "survey.zip"));
+  assert.ok((await (await call(network.office(3), `inbox/${id}`)).text()) === body);
+  const steps = requests.filter((request) => /\/v1\/inbox\/|\/files\//.test(request)).map((request) => request[0]);
+  assert.match(steps.join(""), /^G+P+G+P+G+P+$/);
+});
+
 test("300 messages come newest first, and can be searched, filtered, paged and marked", async () => {
   await deliverReports(300);
   const tab = await open(recipient());

@@ -1,5 +1,7 @@
 //! Cuts text into the words that a search compares, whatever their case, accents or vowel marks.
 
+use icu_properties::CodePointMapData;
+use icu_properties::props::LineBreak;
 use rust_stemmers::{Algorithm, Stemmer};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
@@ -14,12 +16,38 @@ const ARABIC_STRETCH: char = 'ـ';
 const LONGEST_WORD: usize = 32;
 /// In characters. What is left of a search's word must be a whole root, or it would find unrelated words.
 const SHORTEST_ROOT: usize = 3;
+/// In characters. Text with no spaces is filed as every stretch of this length, since a word may start anywhere in it.
+const WINDOW: usize = 3;
 
 fn fold(text: &str) -> String {
     if text.is_ascii() {
         return text.to_ascii_lowercase();
     }
     text.nfkd().filter(|&c| !is_combining_mark(c) && c != ARABIC_STRETCH).flat_map(char::to_lowercase).collect()
+}
+
+/// As in Chinese, Japanese, Thai, Lao, Khmer and Burmese.
+fn is_unspaced(c: char) -> bool {
+    let kinds = [LineBreak::Ideographic, LineBreak::ConditionalJapaneseStarter, LineBreak::ComplexContext];
+    kinds.contains(&CodePointMapData::<LineBreak>::new().get(c)) && c.is_alphanumeric()
+}
+
+/// Makes a word of each window. A search needs none of the short ones at a run's end, which its last full one implies.
+fn spaced(text: String, with_short_windows: bool) -> String {
+    if text.is_ascii() {
+        return text;
+    }
+    let mut spaced = String::new();
+    for run in Vec::from_iter(text.chars()).chunk_by(|a, b| is_unspaced(*a) == is_unspaced(*b)) {
+        if is_unspaced(run[0]) {
+            let windows = if with_short_windows { run.len() } else { run.len().saturating_sub(WINDOW) + 1 };
+            spaced.push(' ');
+            spaced.extend((0..windows).flat_map(|start| run[start..].iter().take(WINDOW).chain(&[' '])));
+        } else {
+            spaced.extend(run);
+        }
+    }
+    spaced
 }
 
 fn joined(word: &str) -> impl Iterator<Item = char> {
@@ -63,7 +91,7 @@ pub fn terms(search: &str) -> Vec<Term> {
         let roots = readings(&start).into_iter().skip(1).filter(|rest| rest.chars().count() >= SHORTEST_ROOT);
         Term { stems: [bare].into_iter().chain(roots).filter_map(arabic_stem).collect(), start }
     };
-    let search = fold(search);
+    let search = spaced(fold(search), false);
     let starts = search.split_whitespace().map(|word| String::from_iter(joined(word)));
     starts.filter(|start| !start.is_empty()).map(term).collect()
 }
@@ -73,7 +101,7 @@ pub fn words<'a>(texts: impl IntoIterator<Item = &'a str>) -> String {
     let mut found = String::new();
     let mut add = |word: &str| found.extend(joined(word).chain([' ']));
     for text in texts {
-        for word in fold(text).split_whitespace() {
+        for word in spaced(fold(text), true).split_whitespace() {
             add(word);
             for part in word.split(|c: char| !c.is_alphanumeric()) {
                 if part.len() < word.len() {
@@ -108,6 +136,18 @@ mod tests {
         }
         assert!(finds("بشاحنات", "شاحنة") && finds("وقود", "الوقود"));
         assert!(finds("وسنرسل", "نرسل") && finds("الدواء", "والدواء") && !finds("ولد", "بلد"));
+    }
+
+    #[test]
+    fn a_word_is_found_inside_text_that_has_no_spaces() {
+        let text = format!("{}救援物资已由A12号车运到仓库。รถบรรทุกน้ำดื่มมาถึงแล้ว トラックが来た", "很".repeat(40));
+        for search in ["物资", "库", "救援物资已由", "a12", "A12号车", "仓库。", "น้ำดื่ม", "บรรทุก", "แล้ว", "トラック"]
+        {
+            assert!(finds(&text, search), "{search}");
+        }
+        for search in ["资物", "物资仓库", "a13号", "อาหาร"] {
+            assert!(!finds(&text, search), "{search}");
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@ import * as api from "./api.js";
 import { persist, randomId, Refusal } from "./connection.js";
 import { button, byId, el, progressBar, redraw, say } from "./dom.js";
 import { Conflict, Draft, unfinishedDrafts } from "./draft.js";
-import { fetchFile, fileName, isFetching } from "./files.js";
+import { fileName, isFetching, stretchesOf } from "./files.js";
 import { breakLongWords, count, longDate, plainName, senderOf, size, someOf, words } from "./language.js";
 import { openFolder } from "./list.js";
 import { announce, dismiss, DONE, explain, notify } from "./notices.js";
@@ -142,13 +142,14 @@ export function forward(item) {
   const channel = usableChannel(isToMe(item) ? null : item.channel);
   write({ subject: prefixed("Fwd:", item), text: quotation(item), channel });
   if (item.incomplete) notify("attach", "problem", words.forwardedInPart);
-  /** @type {Promise<unknown>} */
-  let earlier = Promise.resolve();
   for (const file of item.files.filter(({ whole }) => whole)) {
-    const fetched = earlier.then(() => fetchFile(file));
-    const lost = () => Promise.reject(new Refusal({ error: "file_incomplete", message: "" }));
-    attach({ ...file, name: fileName(file) }, async () => (await fetched) ?? lost());
-    earlier = fetched;
+    // The browser holds one stretch of one file at a time, since it may have no room for a whole one.
+    const earlier = Promise.all(draft.uploads.values());
+    const inTurn = async function* () {
+      await earlier;
+      yield* stretchesOf(file);
+    };
+    attach({ ...file, name: fileName(file) }, inTurn());
   }
 }
 
@@ -223,7 +224,7 @@ function saveUnseen(unseen) {
 
 /**
  * @param {Omit<FileEntry, "id"> & { name: string }} file
- * @param {() => Promise<Blob>} content
+ * @param {import("./draft.js").Content} content
  * @returns {boolean} Whether there may be room for another.
  */
 function attach(file, content) {
@@ -238,7 +239,7 @@ function attach(file, content) {
 
 /** @param {File[]} files */
 function attachChosen(files) {
-  files.every((file) => attach({ name: file.name, type: file.type || null, bytes: file.size }, async () => file));
+  files.every((file) => attach({ name: file.name, type: file.type || null, bytes: file.size }, [file]));
 }
 
 /** @param {FileEntry} file */

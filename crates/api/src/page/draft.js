@@ -6,6 +6,7 @@
  *   id: string, token: string | null, letter: Letter, version: Version, saved: Version | null, sending: boolean,
  *   partial: [string, number][]
  * }} Snapshot
+ * @typedef {Iterable<Blob> | AsyncIterable<Blob>} Content A file, in stretches that start where chunks do.
  */
 import * as api from "./api.js";
 import { currentToken, persist, randomId, Refusal } from "./connection.js";
@@ -141,7 +142,7 @@ export class Draft extends EventTarget {
 
   /**
    * @param {Omit<FileEntry, "id">} file
-   * @param {() => Promise<Blob>} content
+   * @param {Content} content
    */
   attach({ name, type, bytes }, content) {
     const entry = { id: randomId(), name, type, bytes };
@@ -163,18 +164,23 @@ export class Draft extends EventTarget {
 
   /**
    * @param {FileEntry} entry
-   * @param {() => Promise<Blob>} content
+   * @param {Content} content
    */
   async #upload({ id }, content) {
-    const [file] = await Promise.all([content(), this.save()]);
-    for (let start = 0; start < file.size && this.partial.has(id); start += api.CHUNK_BYTES) {
-      // Read first: a file that has changed on disk would otherwise look like an outage.
-      const chunk = new Blob([await file.slice(start, start + api.CHUNK_BYTES).arrayBuffer()]);
-      await persist(() => api.putChunk(this, id, start / api.CHUNK_BYTES, chunk)).catch((error) => {
-        if (this.partial.has(id)) throw error;
-      });
-      if (this.partial.has(id)) this.partial.set(id, start + chunk.size);
-      this.#changed();
+    await this.save();
+    let done = 0;
+    for await (const stretch of content) {
+      for (let start = 0; start < stretch.size; start += api.CHUNK_BYTES) {
+        if (!this.partial.has(id)) return;
+        // Read first: a file that has changed on disk would otherwise look like an outage.
+        const chunk = new Blob([await stretch.slice(start, start + api.CHUNK_BYTES).arrayBuffer()]);
+        await persist(() => api.putChunk(this, id, done / api.CHUNK_BYTES, chunk)).catch((error) => {
+          if (this.partial.has(id)) throw error;
+        });
+        done += chunk.size;
+        if (this.partial.has(id)) this.partial.set(id, done);
+        this.#changed();
+      }
     }
     this.partial.delete(id);
   }

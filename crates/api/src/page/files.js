@@ -13,11 +13,12 @@ const LARGEST_HELD = 256 * 2 ** 20;
 const HEALING_MS = 20_000;
 const RANGE_BYTES = 4 * 2 ** 20;
 
-/** The paths of the files being fetched. @type {Set<string | null>} */
+/** The paths of the files being saved. @type {Set<string | null>} */
 const underWay = new Set();
+let fetches = 0;
 
 export function isFetching() {
-  return underWay.size > 0;
+  return fetches > 0;
 }
 
 /** @param {Attachment} file */
@@ -30,7 +31,7 @@ export function fileName({ name }) {
  * @param {Attachment} file
  * @returns {Generator<{ path: string, headers?: Record<string, string> }>}
  */
-function* stretches({ path, bytes }) {
+function* requests({ path, bytes }) {
   if (path?.startsWith("inbox/")) {
     for (let at = 0; at < bytes; at += RANGE_BYTES)
       yield { path, headers: { Range: `bytes=${at}-${at + RANGE_BYTES - 1}` } };
@@ -40,7 +41,28 @@ function* stretches({ path, bytes }) {
 }
 
 /**
- * Writes a file to `sink`. A stretch that is cut is fetched again.
+ * Each but the last is a whole number of chunks. One that is cut is fetched again.
+ * @param {Attachment} file
+ * @param {(bytes: number) => void} onProgress
+ */
+export async function* stretchesOf(file, onProgress = () => {}) {
+  let done = 0;
+  fetches++;
+  try {
+    for (const { path, headers } of requests(file)) {
+      const before = done;
+      yield await persist(() => {
+        done = before;
+        return request(path, { headers, busyMs: HEALING_MS, onBytes: (n) => onProgress((done += n)) });
+      });
+    }
+  } finally {
+    fetches--;
+  }
+}
+
+/**
+ * Writes a file to `sink`.
  * @param {Attachment} file
  * @param {WritableStream<Blob>} sink
  * @returns {Promise<boolean>} False if it failed, which a notice then says.
@@ -51,17 +73,7 @@ async function fetchInto(file, sink) {
   underWay.add(file.path);
   notify(topic, "working", text, bar);
   try {
-    for (const { path, headers } of stretches(file)) {
-      const before = bar.value;
-      await writer.write(
-        await persist(
-          () => (
-            (bar.value = before),
-            request(path, { headers, busyMs: HEALING_MS, onBytes: (n) => (bar.value += n) })
-          ),
-        ),
-      );
-    }
+    for await (const stretch of stretchesOf(file, (bytes) => (bar.value = bytes))) await writer.write(stretch);
     await writer.close();
     dismiss(topic);
     return true;
@@ -79,7 +91,7 @@ async function fetchInto(file, sink) {
  * @param {Attachment} file
  * @returns {Promise<Blob | null>} Null if it failed, or is being fetched already.
  */
-export async function fetchFile(file) {
+async function fetchFile(file) {
   if (underWay.has(file.path)) return null;
   /** @type {Blob[]} */
   const blobs = [];

@@ -108,7 +108,7 @@ pub fn is_damaged(office: &Handle, row: &InboxRow) -> bool {
 pub fn entry(
     api: &Api,
     row: &InboxRow,
-    Envelope { filename, content_type, subject, author, meta, undated_at_ms, .. }: Envelope,
+    Envelope { filename, content_type, subject, author, meta, .. }: Envelope,
 ) -> InboxEntry {
     let (office, message) = (&api.office, &row.message);
     InboxEntry {
@@ -123,7 +123,7 @@ pub fn entry(
         channel: params::channel_name(&row.channel),
         priority: message.stream.priority(),
         sent_at: row.latest_sent_at_ms().and_then(rfc3339),
-        sent_at_is_estimate: undated_at_ms.is_some() || row.is_dated_ahead(),
+        sent_at_is_estimate: row.is_date_in_doubt || row.is_dated_ahead(),
         received_at: message.received_at_ms.and_then(rfc3339),
         sender_revoked: is_sender_revoked(office, row),
         damaged: is_damaged(office, row),

@@ -321,6 +321,8 @@ pub struct InboxRow {
     pub message: Incoming,
     pub channel: Option<String>,
     pub sent_at_ms: Option<u64>,
+    /// As it was judged on delivery. The envelope of a copy that heals it does not say.
+    pub is_date_in_doubt: bool,
     pub(crate) content: StoredContent,
 }
 

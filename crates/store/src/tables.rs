@@ -249,8 +249,9 @@ impl Tables for Commit<'_> {
     fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {
         self.note_effect(message);
         let (channel, sent_at_ms) = (content.envelope.channel.clone(), content.envelope.sent_at_ms);
+        let is_date_in_doubt = content.envelope.undated_at_ms.is_some();
         let content = self.write_content(0, content)?;
-        self.store.db.insert(&InboxRow { message: *message, channel, sent_at_ms, content })
+        self.store.db.insert(&InboxRow { message: *message, channel, sent_at_ms, is_date_in_doubt, content })
     }
 
     fn incoming(&mut self, id: MessageId) -> Result<Option<InboxRow>> {

@@ -1,4 +1,3 @@
-# Expected to fail: and is not called an estimate
 """A running office is paused for three days with all its clocks, and accepts mail before it hears from a relay again.
 
 --control: no day passes.

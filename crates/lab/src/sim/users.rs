@@ -187,6 +187,13 @@ impl Sim {
         self.office_node(id.from.0 as usize).disk.tables.sent.get(&id)?.rejection.as_deref()
     }
 
+    /// `None` unless it is in its recipient's inbox.
+    pub fn is_date_in_doubt(&self, row: usize) -> Option<bool> {
+        let id = self.id(row)?;
+        let received = self.office_node(id.to.0 as usize).disk.tables.inbox.values().find(|it| it.message.id == id)?;
+        Some(received.content.as_ref()?.envelope.undated_at_ms.is_some())
+    }
+
     /// What an office's disk says of itself.
     pub fn header(&self, office: usize) -> Header {
         self.office_node(office).disk.tables.header

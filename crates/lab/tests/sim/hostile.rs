@@ -103,6 +103,7 @@ fn endless_offer(ended: std::ops::Range<u64>) -> Offer {
             after: None,
             reopen_below: Some(end),
             first_offset: None,
+            checked_dates: None,
             settled_below: None,
         }
     };

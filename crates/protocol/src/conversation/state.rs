@@ -267,7 +267,7 @@ impl Conversation {
             Change::Rejected(row, words) => self.receiver.on_rejected(row, words),
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } => {}
-            Change::Deadlines(_) | Change::Stamped(_) => {}
+            Change::Deadlines(_) | Change::Stamped(..) => {}
             Change::Leased(..)
             | Change::ForCarrier { .. }
             | Change::Received(..)

@@ -20,7 +20,10 @@ pub(crate) struct NetworkTime {
     readings: BTreeMap<Slot, Reading>,
     /// The median offset, and until when enough of its readings are fresh.
     median: Option<(i64, Time)>,
+    /// The highest offset that jammers cannot have made up.
+    highest: i64,
     inquiry: Option<Inquiry>,
+    pub inquiry_heard_at: Time,
 }
 
 /// How late it can have been at `since`. Only a ping that left after that moment can show it.
@@ -44,12 +47,14 @@ impl NetworkTime {
         let count = readings.len();
         self.median = count.checked_sub(2 * jammers + 1).map(|spare| {
             let until = readings.select_nth_unstable_by_key(spare, |reading| reading.taken_at).1.taken_at + fresh_for;
+            self.highest = readings.select_nth_unstable_by_key(spare + jammers, |reading| reading.offset).1.offset;
             (readings.select_nth_unstable_by_key(count / 2, |reading| reading.offset).1.offset, until)
         });
     }
 
     pub fn begin_inquiry(&mut self, since: Time) {
         self.inquiry = Some(Inquiry { since, answers: BTreeMap::new(), latest: None });
+        self.inquiry_heard_at = since;
     }
 
     pub fn on_answer(&mut self, now: Time, relay: Slot, pinged_at: Time, clock_ms: u64, jammers: usize) {
@@ -57,6 +62,7 @@ impl NetworkTime {
         let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.latest.is_none() && pinged_at >= it.since) else {
             return;
         };
+        self.inquiry_heard_at = now;
         // A relay's clock is cut to milliseconds.
         let clock = Duration::from_millis(clock_ms.saturating_add(1));
         inquiry.answers.insert(relay, clock.saturating_sub(pinged_at - inquiry.since));
@@ -83,6 +89,11 @@ impl NetworkTime {
     pub fn read(&self, now: Time) -> Option<Duration> {
         let (offset, _) = self.median.filter(|(_, until)| now < *until)?;
         (now.as_millis() as u64).checked_add_signed(offset).map(Duration::from_millis)
+    }
+
+    /// After a pause, this catches up long before the median does.
+    pub fn read_latest(&self, now: Time) -> Option<Duration> {
+        Some(self.read(now)? + Duration::from_millis(self.highest.abs_diff(self.median?.0)))
     }
 }
 

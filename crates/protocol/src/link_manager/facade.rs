@@ -238,6 +238,15 @@ impl LinkManager {
         self.guards.clock.latest_time_of_inquiry()
     }
 
+    /// When it began, or last had an answer.
+    pub fn time_inquiry_heard_at(&self) -> Time {
+        self.guards.clock.inquiry_heard_at
+    }
+
+    pub fn latest_network_time(&self, now: Time) -> Option<Duration> {
+        self.guards.clock.read_latest(now)
+    }
+
     /// Asks enough relays to end the inquiry, and one to spare.
     pub fn ask_the_time(&mut self, now: Time) {
         let is_unasked =

@@ -237,9 +237,12 @@ impl Depositor {
                         None
                     }
                 });
+                let checked = cx.lineage.start(id.incarnation).map(|start| start.dating.checked).unwrap_or_default();
                 let mail = stamped.filter_map(|(message, deadline)| {
                     let item = Item::Message { seq: message.seq, in_doubt: message.position < queue.doubt_below };
-                    let header = SealedHeader { deadline, ..outbox.header(cx, at, message.position, item)? };
+                    let is_date_unchecked = (!checked.cover(&message.content.envelope)).then_some(true);
+                    let header =
+                        SealedHeader { deadline, is_date_unchecked, ..outbox.header(cx, at, message.position, item)? };
                     Some((header, message.content, Some((id, message.position))))
                 });
                 let mail: Vec<_> = mail.collect();

@@ -3,7 +3,7 @@
 use super::{Item, Receipt, SealedHeader};
 use crate::conversation::Context;
 use crate::order::{Cursors, Due, Need, Place, QueueKey, Release};
-use crate::store::{Content, Era, Incoming};
+use crate::store::{CheckedDates, Content, Era, Incoming};
 use crate::wire::{Control, QueueAck};
 use crate::{Incarnation, MessageId, Stream, Time, Warning};
 use serde::{Deserialize, Serialize};
@@ -282,9 +282,10 @@ fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64,
         return Outcome::Refused;
     }
     cx.room.inbox -= need.map_or(0, |need| need.disk);
+    let checked_dates = header.is_date_unchecked.is_none().then_some(CheckedDates::ALL);
     cursors.deliver(
         cx,
-        Due { place, in_doubt, is_direct: false, first_offset: header.first_offset },
+        Due { place, in_doubt, is_direct: false, first_offset: header.first_offset, checked_dates },
         id,
         content.clone(),
         Era { key: *sender_key, epoch: header.epoch },

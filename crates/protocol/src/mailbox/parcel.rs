@@ -85,6 +85,9 @@ pub struct SealedHeader {
     /// See [`Start::first_offset`](crate::store::Start::first_offset).
     #[n(18)]
     pub first_offset: Option<ClockOffset>,
+    /// The message's date is not among its start's [checked ones](crate::store::CheckedDates).
+    #[n(19)]
+    pub is_date_unchecked: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -6,7 +6,7 @@
 use super::stamps::Stamps;
 use crate::conversation::Events;
 use crate::link_manager::LinkManager;
-use crate::store::{ClockOffset, Command, Deadline, Header, Outgoing};
+use crate::store::{CheckedDates, ClockOffset, Command, Dating, Deadline, Header, Outgoing};
 use crate::{Office, OfficeTuning, Time};
 
 pub(super) struct Deadlines {
@@ -16,6 +16,8 @@ pub(super) struct Deadlines {
     /// See [`Start::first_offset`](crate::store::Start::first_offset). The first offer does not wait for the store's.
     pub first_offset: Option<ClockOffset>,
     has_accepted: bool,
+    /// The store's, as of its last stamp.
+    dating: Dating,
     /// The earliest of each kind that the store is known to hold.
     running: Option<Time>,
     network: Option<Time>,
@@ -28,6 +30,11 @@ pub(super) struct Deadlines {
 }
 
 impl Office {
+    pub(super) fn on_stamped(&mut self, up_to: u64, dating: Dating) {
+        self.deadlines.stamps.on_stamped(up_to);
+        (self.deadlines.dating, self.lineage.living.dating) = (dating, dating);
+    }
+
     /// Until it has heard network time, a new message's deadline would leave out any time switched off.
     pub fn knows_time(&self) -> bool {
         self.deadlines.offset.is_some_and(|(_, is_fresh)| is_fresh) || self.links.network_time(self.now).is_some()
@@ -47,6 +54,7 @@ impl Deadlines {
             offset: header.clock_offset.map(|(offset, _)| (offset, false)),
             first_offset: None,
             has_accepted: false,
+            dating: Dating::default(),
             running: has_mail.then_some(Time::ZERO),
             network: None,
             is_expiring: false,
@@ -60,6 +68,7 @@ impl Deadlines {
         let before = std::mem::replace(self, Self::new(header));
         (self.stamps, self.offset, self.clocks) = (before.stamps, header.clock_offset, before.clocks);
         self.first_offset = header.start.and_then(|start| start.first_offset);
+        self.dating = header.start.map(|start| start.dating).unwrap_or_default();
         self.has_accepted = header.start.is_some_and(|start| start.had_mail);
         self.stamps.on_accepted(header.accepted);
     }
@@ -75,6 +84,15 @@ impl Deadlines {
     /// A member hears it late, so the store's own reading is no less.
     fn store_time(&self, now: Time) -> Time {
         self.clocks.map_or(now, |(own, store)| store + now.saturating_sub(own))
+    }
+
+    /// The first offer after a cut does not wait for the store to apply the stamp.
+    pub fn checked_dates(&self) -> CheckedDates {
+        let mut dating = self.dating;
+        if let Some((stamp, (offset, _))) = self.stamps.found().zip(self.offset) {
+            dating.on_stamp(stamp, offset);
+        }
+        dating.checked
     }
 
     pub fn is_catching_up(&self) -> bool {
@@ -127,6 +145,9 @@ impl Deadlines {
             let has_stepped = !self.offset.is_some_and(is_true);
             if self.has_accepted && self.offset.is_none_or(|(_, is_fresh)| !is_fresh) {
                 self.first_offset = ClockOffset::of(offset);
+            }
+            if self.dating == Dating::default() {
+                self.dating.on_clock(offset, 0);
             }
             // The store's clock lags if that command came late.
             if has_stepped || is_due(self) {

@@ -45,7 +45,7 @@ impl Office {
                 }
                 return;
             }
-            Change::Stamped(up_to) => return self.deadlines.stamps.on_stamped(up_to),
+            Change::Stamped(up_to, dating) => return self.on_stamped(up_to, dating),
             Change::Received(epoch, count) => return self.tell_relays(|start| start.received = (epoch, count)),
             Change::Copied { oldest, last_parcel } => return self.witnesses.on_copied(oldest, last_parcel),
             Change::Keyed { order, by, keyings } => return self.tell_of_keyed(order, by, keyings),

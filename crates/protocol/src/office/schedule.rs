@@ -44,6 +44,7 @@ impl Office {
             self.deadlines.advance(now, &mut self.links, &mut self.events, &self.tuning.office)
         };
         self.lineage.living.first_offset = self.deadlines.first_offset;
+        self.lineage.living.dating.checked = self.deadlines.checked_dates();
         let deadline = deadline.min(self.relays_awaited_until().unwrap_or(Time::MAX)).min(self.untold_due());
         self.handle_events(self.id());
         // It needs no timer of its own, since pings wake the office every few seconds.

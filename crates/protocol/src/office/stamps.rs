@@ -73,6 +73,9 @@ impl Stamps {
         let covered = self.found.map_or(self.stamped, |stamp| stamp.up_to);
         let is_wanted = self.wanted > covered;
         self.inquiry.take_if(|inquiry| inquiry.ask_at.is_none() && self.wanted > inquiry.up_to);
+        // The first answers after a cut must cover the mail that was accepted during it.
+        let is_cut_off = now >= links.time_inquiry_heard_at() + tuning.heartbeat * 5;
+        self.inquiry.take_if(|inquiry| is_cut_off && self.accepted > inquiry.up_to);
         if self.inquiry.is_none() && self.accepted > covered {
             self.inquiry = Some(Inquiry { up_to: self.accepted, as_of: store_time, ask_at: None });
             links.begin_time_inquiry(now);

@@ -227,7 +227,7 @@ impl Cursors {
     }
 
     pub fn deliver(&mut self, cx: &mut Context, due: Due, id: MessageId, mut content: Content, era: Era) {
-        due.first_offset.into_iter().for_each(|offset| offset.correct_date(&mut content.envelope));
+        due.judge_date(cx, &mut content.envelope);
         let (key, position) = ((due.place.0, due.place.1), due.place.2);
         self.note_author(key, &content.envelope);
         let mut rank = 0;

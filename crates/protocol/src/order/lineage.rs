@@ -192,6 +192,7 @@ mod tests {
             is_quiet: false,
             keyings: 0,
             first_offset: None,
+            dating: Default::default(),
             accepted_before: None,
             secret: None,
         };

@@ -161,6 +161,7 @@ fn set_clock(header: &mut Header, now: Time, network_time: Time) {
     if let Some(start) = header.start.as_mut().filter(|start| is_first && start.had_mail) {
         start.first_offset = ClockOffset::of(offset);
     }
+    header.start.iter_mut().for_each(|start| start.dating.on_clock(offset, header.accepted));
     header.clock_offset = Some((offset, true));
     header.unwitnessed_at.iter_mut().filter(|at| **at == Time::MAX).for_each(|at| *at = latest);
 }
@@ -191,6 +192,7 @@ impl Start {
             is_quiet: true,
             keyings: 0,
             first_offset: None,
+            dating: Default::default(),
             accepted_before,
             secret,
         }

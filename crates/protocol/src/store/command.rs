@@ -434,7 +434,7 @@ pub enum Change {
     /// After `Expire`: the earliest deadline of each kind that is left.
     Deadlines(Vec<Deadline>),
     /// No message up to this order awaits a stamp.
-    Stamped(u64),
+    Stamped(u64, super::Dating),
     /// `None` if the lease has been deleted.
     Leased(super::InboxQueue, Option<Lease>),
 }

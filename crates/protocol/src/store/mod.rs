@@ -10,6 +10,7 @@ mod apply;
 mod authors;
 mod claims;
 mod command;
+mod dates;
 mod inbox;
 mod leases;
 mod load;
@@ -37,6 +38,8 @@ pub use command::{
     Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, ParcelWord, Refusal, RetryKey, Secret,
     Stamp, Verdict,
 };
+pub(crate) use dates::doubt_date_if_late;
+pub use dates::{CheckedDates, ClockOffset, Dating};
 pub use leases::{InboxQueue, Lease, LeaseKey, TurnStep};
 pub use load::{Load, Loaded, Message, Outbox, load};
 pub use memory::{MemoryTables, Received, Sent};
@@ -46,9 +49,8 @@ pub use rejections::{MAX_REJECTION, Rejections};
 
 pub(crate) use rows::inbox_disk_for;
 pub use rows::{
-    Backlog, Carriage, ClockOffset, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, InboxPiece,
-    Incoming, KeyReturn, Keying, Losses, Numbering, Outgoing, PatchKeying, Progress, Reason, Round, Route, Start,
-    is_disk_short,
+    Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, InboxPiece, Incoming,
+    KeyReturn, Keying, Losses, Numbering, Outgoing, PatchKeying, Progress, Reason, Round, Route, Start, is_disk_short,
 };
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};

@@ -246,10 +246,17 @@ fn announce<T: Tables>(tables: &mut T, row: T::OutboxRow, progress: Progress) ->
 
 /// Moves the deadlines of a batch from running time to network time, which also counts time switched off.
 fn stamp_batch<T: Tables>(tables: &mut T, stamp: Stamp) -> Result<Option<Change>, T::Error> {
-    // The relays' clocks may have been set back, and this mail must not expire by what they read before.
-    if let Some((offset, _)) = &mut tables.header().clock_offset {
-        *offset = stamp.network_time.saturating_sub(stamp.as_of).min(*offset);
+    let header = tables.header();
+    if let Some((before, is_fresh)) = header.clock_offset {
+        // The relays' clocks may have been set back, and this mail must not expire by what they read before.
+        let offset = stamp.network_time.saturating_sub(stamp.as_of).min(before);
+        header.clock_offset = Some((offset, is_fresh));
+        if let Some(start) = header.start.as_mut().filter(|_| is_fresh) {
+            start.dating.on_stamp(stamp, before);
+            start.dating.on_clock(offset, header.accepted);
+        }
     }
+    let dating = header.start.map(|start| start.dating).unwrap_or_default();
     let rows = tables.unstamped(stamp.up_to, BATCH)?;
     let is_last = rows.len() < BATCH;
     for mut row in rows {
@@ -259,7 +266,7 @@ fn stamp_batch<T: Tables>(tables: &mut T, stamp: Stamp) -> Result<Option<Change>
         }
         tables.update_outgoing(row)?;
     }
-    Ok(is_last.then_some(Change::Stamped(stamp.up_to)))
+    Ok(is_last.then_some(Change::Stamped(stamp.up_to, dating)))
 }
 
 pub fn expire<T: Tables>(

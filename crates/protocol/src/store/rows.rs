@@ -1,6 +1,6 @@
 //! What the tables hold. Enums are stored by position, so new variants go at the end.
 
-use super::{Account, Amount, Authors, Charge, Context, Rejections, Unfinished};
+use super::{Account, Amount, Authors, Charge, ClockOffset, Context, Dating, Rejections, Unfinished};
 use crate::ids::short_hash;
 use crate::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, StreamKey, Time};
 use bytes::Bytes;
@@ -11,7 +11,6 @@ pub use splitmesh_roster::Epoch;
 use splitmesh_roster::{OfficeId, PublicKey};
 use splitmesh_sharing::{Envelope, Key, MAX_BODY, Origin, Piece, Priority, Shape};
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -113,33 +112,11 @@ pub struct Start {
     pub keyings: u64,
     /// As it first heard it, if it had accepted mail by then. That dates the mail.
     pub first_offset: Option<ClockOffset>,
+    pub dating: Dating,
     /// How many messages the store had accepted as it began. `None` before version 0.6.
     pub accepted_before: Option<u64>,
     /// Its mail's passwords follow from this. `None` before version 0.6.
     pub secret: Option<u64>,
-}
-
-/// Network time less running time, to the nearest second.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-#[cbor(transparent)]
-pub struct ClockOffset(NonZeroU32);
-
-impl ClockOffset {
-    const ROUNDING_MS: u64 = 1_000;
-    const AGREEMENT_MS: u64 = 60_000;
-
-    pub fn of(offset: Time) -> Option<Self> {
-        NonZeroU32::new(offset.as_secs_f64().round() as u32).map(Self)
-    }
-
-    /// For mail that was accepted before its start had heard the time.
-    pub(crate) fn correct_date(self, envelope: &mut Envelope) {
-        let Some((at_ms, said)) = envelope.undated_at_ms.zip(envelope.sent_at_ms) else { return };
-        let date = at_ms.saturating_add(u64::from(self.0.get()) * 1000);
-        envelope.sent_at_ms = Some(if said.abs_diff(date) < Self::ROUNDING_MS { said } else { date });
-        // If they differ, a pause of the whole machine may have come between, so the doubt stays.
-        envelope.undated_at_ms.take_if(|_| said.abs_diff(date) < Self::AGREEMENT_MS);
-    }
 }
 
 /// The office's key has been brought back, and its starts from this one on have run since.

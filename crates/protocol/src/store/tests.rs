@@ -44,7 +44,7 @@ fn a_stamp_dates_a_long_backlog_in_batches_and_none_of_the_mail_after_it() {
     }
     let today = Time::from_secs(1000);
     assert!(matches!(run(stamp(1500, today))[..], [Change::Deadlines(_)]));
-    let [Change::Stamped(1500), Change::Deadlines(earliest)] = &run(stamp(1500, today))[..] else { panic!() };
+    let [Change::Stamped(1500, _), Change::Deadlines(earliest)] = &run(stamp(1500, today))[..] else { panic!() };
     assert_eq!(earliest, &[Deadline::Running(Time::from_secs(5)), Deadline::Network(Time::from_secs(1009))]);
     run(Command::SetClock { network_time: today * 2 });
     let expired = [(); 3].map(|()| run(Command::Expire { revoked: Vec::new(), stamp: None }).len() - 1);

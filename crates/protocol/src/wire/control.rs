@@ -1,7 +1,7 @@
 //! The one control frame between offices. Each part states facts in full, so losing or repeating one is harmless.
 
 use super::{Bits, LinkReport, Token, TransferId};
-use crate::store::{Authors, ClockOffset, Era};
+use crate::store::{Authors, CheckedDates, ClockOffset, Era};
 use crate::{Incarnation, Ranges, StoreId, Stream};
 use minicbor::{Decode, Encode};
 use splitmesh_flow::{OperatorId, Slot};
@@ -247,6 +247,8 @@ pub struct QueueOffer {
     /// See [`Start::first_offset`](crate::store::Start::first_offset).
     #[n(21)]
     pub first_offset: Option<ClockOffset>,
+    #[n(22)]
+    pub checked_dates: Option<CheckedDates>,
 }
 
 /// What a recipient has done with an offer. All in `queues` is durable.

@@ -55,6 +55,7 @@ impl Carrier {
         SealedHeader {
             may_have_gone_back: None,
             first_offset: None,
+            is_date_unchecked: None,
             deadline: None,
             key_returns: None,
             settled_below: None,
@@ -282,6 +283,7 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         withdraws_in: draw.maybe(|draw| draw.number() as u32),
         needs_vouching: draw.any(),
         may_have_gone_back: draw.maybe(|_| true),
+        is_date_unchecked: draw.any(),
         first_offset: ClockOffset::of(Time::from_secs(draw.number())),
         deadline: draw.maybe(|draw| SealedDeadline { at_s: draw.number() }),
         key_returns: draw.maybe(|draw| draw.number() as u8),

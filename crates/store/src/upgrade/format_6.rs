@@ -181,7 +181,13 @@ impl From<old::InboxRow> for InboxRow {
             damaged: old.damaged,
             piece: None,
         };
-        Self { message, channel: old.channel, sent_at_ms: old.sent_at_ms, content: old.content }
+        Self {
+            message,
+            channel: old.channel,
+            sent_at_ms: old.sent_at_ms,
+            is_date_in_doubt: false,
+            content: old.content,
+        }
     }
 }
 
@@ -197,6 +203,7 @@ impl From<old::Start> for Start {
             is_quiet: false,
             keyings: 0,
             first_offset: None,
+            dating: Default::default(),
             accepted_before: None,
             secret: None,
         }

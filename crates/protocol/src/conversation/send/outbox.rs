@@ -6,7 +6,7 @@ use super::queue::{Effect, Queue};
 use crate::conversation::context::Context;
 use crate::store::{Command, Contact, Content, Losses, Message, Outgoing, Reason, StoredQueue};
 use crate::wire::{Ack, Control, Greeting, QueueOffer, Settled};
-use crate::{Incarnation, QueueId, Ranges, StoreId};
+use crate::{Incarnation, QueueId, Ranges, StoreId, Time};
 
 /// Streams that have lately had mail stay in the offer, so that their next message needs no new one.
 const IDLE_QUEUES_KEPT: usize = 15;
@@ -106,7 +106,7 @@ impl Outbox {
         self.contact.incarnation
     }
 
-    pub fn add(&mut self, row: &Outgoing, content: Option<Content>) {
+    pub fn add(&mut self, now: Time, row: &Outgoing, content: Option<Content>) {
         self.next_seq = row.id.seq + 1;
         let at = self.index(row.queue()).unwrap_or_else(|| {
             if self.queues.iter().filter(|queue| queue.is_empty()).count() >= IDLE_QUEUES_KEPT {
@@ -118,7 +118,7 @@ impl Outbox {
         });
         let (seq, position, deadline) = (row.id.seq, row.position, row.deadline);
         let message = content.map(|content| Message { seq, position, deadline, content, keying: None, rescues: 0 });
-        self.is_outdated |= !self.queues[at].add(row, message);
+        self.is_outdated |= !self.queues[at].add(now, row, message);
     }
 
     pub fn withdraw(&mut self, cx: &mut Context, id: QueueId, positions: Ranges, reason: Reason) {

@@ -7,7 +7,9 @@ use crate::Task;
 use crate::conversation::context::Context;
 use crate::conversation::context::Event;
 use crate::job::Patch;
-use crate::store::{Command, Load, Loaded, MAX_REJECTION, Message, Outgoing, Reason, StoredQueue, Verdict};
+use crate::store::{
+    CheckedDates, Command, Load, Loaded, MAX_REJECTION, Message, Outgoing, Reason, StoredQueue, Verdict,
+};
 use crate::wire::{Latest, QueueAck, QueueOffer};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time, Warning};
 use splitmesh_planted::{Bug, is_planted};
@@ -68,6 +70,8 @@ pub(crate) struct Queue {
     pub is_asked: bool,
     /// Its recipient keeps the words of rejections until it hears that they have settled.
     has_rejections: bool,
+    /// Until then, none of its mail is so old that its date needs proof.
+    fresh_until: Time,
 }
 
 /// What the recipient says became of some unsettled messages.
@@ -130,6 +134,7 @@ impl Queue {
             after: None,
             is_asked: false,
             has_rejections: false,
+            fresh_until: Time::ZERO,
         }
     }
 
@@ -335,7 +340,10 @@ impl Queue {
     }
 
     /// Returns whether it follows on from the last, so that a standing offer covers it.
-    pub fn add(&mut self, row: &Outgoing, message: Option<Message>) -> bool {
+    pub fn add(&mut self, now: Time, row: &Outgoing, message: Option<Message>) -> bool {
+        if self.is_empty() {
+            self.fresh_until = now + CheckedDates::NEEDED_AFTER;
+        }
         let (position, follows_on) = (row.position..row.position + 1, row.position == self.end && self.end > 0);
         self.rows.add(row);
         self.end = position.end;
@@ -512,6 +520,9 @@ impl Queue {
         QueueOffer {
             stream: self.id.stream,
             first_offset: start.and_then(|start| start.first_offset).filter(|_| !owed.is_empty()),
+            checked_dates: start
+                .map(|start| start.dating.checked)
+                .filter(|_| !owed.is_empty() && cx.now >= self.fresh_until),
             ended: (self.id.incarnation != cx.incarnation()).then_some(self.id.incarnation),
             owed,
             end: cut.unwrap_or(self.end),

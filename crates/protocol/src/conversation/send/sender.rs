@@ -209,7 +209,7 @@ impl Sender {
         if row.stream.is_of_one_senders_parcels() && !self.outbox.queues().iter().any(is_held_mail) {
             self.recipient.await_answer();
         }
-        self.outbox.add(row, content);
+        self.outbox.add(cx.now, row, content);
     }
 
     pub fn on_withdrawn(&mut self, row: &Outgoing) {

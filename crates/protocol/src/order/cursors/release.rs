@@ -4,7 +4,7 @@
 use super::{Cursors, queue_id};
 use crate::conversation::Context;
 use crate::order::{Place, QueueKey};
-use crate::store::{Authors, ClockOffset, Command, Cursor, Era};
+use crate::store::{Authors, CheckedDates, ClockOffset, Command, Cursor, Era, doubt_date_if_late};
 use crate::wire::{Latest, QueueOffer, SealedHeader};
 use crate::{Incarnation, Stream};
 use splitmesh_planted::{Bug, is_planted};
@@ -16,6 +16,17 @@ pub(crate) struct Due {
     pub in_doubt: bool,
     pub is_direct: bool,
     pub first_offset: Option<ClockOffset>,
+    pub checked_dates: Option<CheckedDates>,
+}
+
+impl Due {
+    pub(super) fn judge_date(&self, cx: &Context, envelope: &mut Envelope) {
+        if envelope.undated_at_ms.is_some() {
+            self.first_offset.into_iter().for_each(|offset| offset.correct_date(envelope));
+        } else if !self.checked_dates.is_some_and(|checked| checked.cover(envelope)) {
+            doubt_date_if_late(envelope, cx.links.latest_network_time(cx.now));
+        }
+    }
 }
 
 /// What becomes of a sealed message.
@@ -103,6 +114,7 @@ impl Cursors {
                     in_doubt,
                     is_direct: true,
                     first_offset: offered.first_offset,
+                    checked_dates: offered.checked_dates,
                 });
             }
         }

@@ -4,7 +4,7 @@ use super::thief::victims_authors;
 use arbitrary::{Arbitrary, Unstructured};
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_protocol::store::Authors;
-use splitmesh_protocol::store::{ClockOffset, Era};
+use splitmesh_protocol::store::{CheckedDates, ClockOffset, Era};
 use splitmesh_protocol::wire::{
     Ack, Bits, Demand, Frame, Greeting, Latest, LinkReport, Manifest, Offer, QueueAck, StartRank,
 };
@@ -131,6 +131,10 @@ impl<'a> Draw<'a> {
             delivered_below: draw.maybe(Self::number),
             after: draw.maybe(Self::incarnation),
             first_offset: ClockOffset::of(std::time::Duration::from_secs(draw.number())),
+            checked_dates: draw.maybe(|draw| CheckedDates {
+                until: draw.number(),
+                except: draw.maybe(|draw| (draw.number(), draw.number())),
+            }),
             reopen_below: draw.maybe(Self::number),
             settled_below: draw.maybe(Self::number),
         });

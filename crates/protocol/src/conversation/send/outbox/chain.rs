@@ -138,6 +138,7 @@ impl Outbox {
         };
         Some(SealedHeader {
             deadline: None,
+            is_date_unchecked: None,
             first_offset: start.and_then(|start| start.first_offset),
             may_have_gone_back: cx.lineage.has_lost_or_gap_since(queue.id.incarnation).then_some(true),
             key_returns: SealedHeader::key_returns_of(cx.links.roster(), cx.lineage.office)

@@ -1,0 +1,89 @@
+//! A date is called an estimate if its sender may have been paused, and otherwise not, however long the mail waits.
+//! To an office, a step of all relays' clocks is the same as a pause of all its own.
+
+use crate::mailboxes::{await_held, recipient_away, shift, workload};
+use crate::support::*;
+use splitmesh_lab::sim::{Reader, Sim};
+use splitmesh_lab::workload::{Action, Node};
+
+fn pause_offices(sim: &mut Sim) {
+    (0..72).for_each(|relay| sim.skew_clock(Node::Relay(relay), 3_600_000));
+}
+
+fn pair(members: Option<u16>) -> Sim {
+    let mut sim = network(2);
+    members.into_iter().for_each(|count| sim.found_members(SENDER, count, seconds(0)));
+    sim.run_for(seconds(5));
+    introduce(&mut sim);
+    sim.run_for(minutes(1));
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
+    sim
+}
+
+fn send_and_wait(sim: &mut Sim) -> usize {
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    sim.run_for(minutes(5));
+    row
+}
+
+fn send_around_a_pause(sim: &mut Sim) -> [usize; 3] {
+    let before = send_and_wait(sim);
+    pause_offices(sim);
+    [before, send_and_wait(sim), send_and_wait(sim)]
+}
+
+fn estimates<const N: usize>(sim: &mut Sim, rows: [usize; N]) -> [bool; N] {
+    assert!(sim.run_until(minutes(10), |sim| rows.iter().all(|row| sim.is_date_in_doubt(*row).is_some())));
+    rows.map(|row| sim.is_date_in_doubt(row).unwrap())
+}
+
+#[test]
+fn of_mail_that_waits_only_that_from_just_after_a_pause_is_an_estimate() {
+    for (members, restarts) in [(None, false), (None, true), (Some(3), false)] {
+        let mut sim = pair(members);
+        act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+        let rows = send_around_a_pause(&mut sim);
+        if restarts {
+            restart(&mut sim, SENDER);
+        }
+        act(&mut sim, [Action::Start(office(RECIPIENT))]);
+        assert_eq!(estimates(&mut sim, rows), [false, true, false], "{members:?}, {restarts}");
+    }
+}
+
+#[test]
+fn so_it_is_by_mailbox() {
+    let mut sim = recipient_away(&workload());
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
+    let rows = send_around_a_pause(&mut sim);
+    await_held(&mut sim, &rows);
+    shift(&mut sim, RECIPIENT, minutes(1));
+    assert_eq!(estimates(&mut sim, rows), [false, true, false]);
+}
+
+#[test]
+fn an_early_date_is_an_estimate_though_its_sender_never_learns_of_the_pause() {
+    for crashes in [false, true] {
+        let mut sim = pair(None);
+        pause_offices(&mut sim);
+        act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+        let row = sim.send(SENDER, RECIPIENT, 100);
+        sim.run_for(ms(100));
+        if crashes {
+            restart(&mut sim, SENDER);
+        }
+        act(&mut sim, [Action::Start(office(RECIPIENT))]);
+        assert_eq!(estimates(&mut sim, [row]), [true]);
+    }
+}
+
+#[test]
+fn mail_that_was_accepted_during_a_cut_is_no_estimate() {
+    for members in [None, Some(3)] {
+        let mut sim = pair(members);
+        act(&mut sim, [Action::Cut(office(SENDER))]);
+        let rows = [(); 3].map(|()| send_and_wait(&mut sim));
+        act(&mut sim, [Action::Heal(office(SENDER))]);
+        assert_eq!(estimates(&mut sim, rows), [false; 3], "{members:?}");
+    }
+}

@@ -1,4 +1,3 @@
-# Expected to fail: mail stopped with the loss of one operator
 """The anchor reaches five operators of eight, and four of those stop. Goma's mail now hangs on the fifth.
 
 --control: the anchor reaches all.

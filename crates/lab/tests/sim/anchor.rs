@@ -97,6 +97,19 @@ fn the_margin_counts_operators_with_the_anchor_and_without() {
 }
 
 #[test]
+fn with_no_quorum_the_margin_counts_only_the_operators_that_the_anchor_reaches() {
+    let mut workload = uniform_workload(12, 144, 2);
+    workload.offices[ANCHOR].blocked_operators = (0..4).collect();
+    let mut sim = up(&workload);
+    act(&mut sim, six_operators().map(Action::Kill));
+    for (margin, next) in [(Some(1), 5), (Some(0), 4), (None, 3)] {
+        sim.run_for(minutes(2));
+        assert_eq!(sim.status(RECIPIENT).unwrap().margin.operators, margin);
+        act(&mut sim, [Action::Kill(Target::Operator(next))]);
+    }
+}
+
+#[test]
 fn an_anchor_that_starts_with_no_quorum_is_silent_until_one_is_back() {
     for is_planted in [false, true] {
         plant(is_planted.then_some(Bug::AnchorTrustsItsDisk));

@@ -3,7 +3,7 @@
 
 use super::LinkManager;
 use serde::{Deserialize, Serialize};
-use splitmesh_flow::OperatorId;
+use splitmesh_flow::{End, OperatorId};
 use splitmesh_roster::quorum::Lead;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,6 +29,7 @@ struct Reach {
     relays: usize,
     /// Those that the office has not tried are taken to fare as the others do.
     live: usize,
+    hearing_anchor: usize,
 }
 
 /// How many can be lost, from the first on, while those that are left suffice.
@@ -42,10 +43,27 @@ impl LinkManager {
         let mut reach = Vec::from_iter(self.fleet.by_operator().map(|ends| {
             let operator = ends[0].slot.operator;
             let (up, down) = (self.table.operator(operator).live, ends.iter().filter(|it| self.is_known_dead(it.slot)));
-            Reach { operator, relays: ends.len(), live: ends.len() * up / (up + down.count()).max(1) }
+            let live = ends.len() * up / (up + down.count()).max(1);
+            Reach { operator, relays: ends.len(), live, hearing_anchor: self.count_hearing_anchor(ends) }
         }));
         reach.sort_by_key(|it| std::cmp::Reverse(it.live));
         reach
+    }
+
+    /// Among one operator's relays. It takes minutes to ask them all, so the last two can overrule the older answers.
+    fn count_hearing_anchor(&self, relays: &[End]) -> usize {
+        let live = relays.iter().filter(|it| self.table.live_link(it.slot).is_some());
+        let mut words = Vec::from_iter(live.filter_map(|it| self.links.witnesses().word_on_anchor(it.slot)));
+        words.sort_unstable();
+        let is_in_reach = words.iter().rev().take(2).any(|(_, hears)| *hears);
+        words.iter().filter(|(_, hears)| is_in_reach && *hears).count()
+    }
+
+    /// With no quorum, more relays than there are jammers must hear both the anchor and this office.
+    fn spare_for_anchor(&self, reach: &[Reach]) -> Option<u16> {
+        let mut operators = Vec::from_iter(reach);
+        operators.sort_by_key(|it| std::cmp::Reverse(it.hearing_anchor));
+        to_spare(&operators, |left| left.iter().map(|it| it.hearing_anchor).sum::<usize>() > self.jammers())
     }
 
     /// A plan needs enough relays outside each owner's, so the worst losses are the largest of the others.
@@ -81,9 +99,10 @@ impl LinkManager {
             self.reach(),
             self.is_on_duty() || !self.is_named_anchor() && self.links.witnesses().say_anchor_vouches(self.roster()),
         );
-        let with_anchor = self.spare_for_plan(&reach);
-        let operators_without_anchor = with_anchor.min(self.spare_for_quorum(&reach));
-        let operators = if anchor_vouches { with_anchor } else { operators_without_anchor };
+        let for_plan = self.spare_for_plan(&reach);
+        let operators_without_anchor = for_plan.min(self.spare_for_quorum(&reach));
+        let by_anchor = if self.is_on_duty() { for_plan } else { for_plan.min(self.spare_for_anchor(&reach)) };
+        let operators = operators_without_anchor.max(by_anchor.filter(|_| anchor_vouches));
         Margin {
             operators: mail_moves.then(|| operators.unwrap_or(0)),
             operators_without_anchor,

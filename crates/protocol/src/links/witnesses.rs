@@ -257,6 +257,12 @@ impl Witnesses {
         roster.acting_anchors().next().is_some() && self.say_lately(roster, |caveats| !caveats.is_anchor_away)
     }
 
+    /// When the relay was last asked, and whether it then heard the anchor.
+    pub fn word_on_anchor(&self, slot: Slot) -> Option<(Time, bool)> {
+        let witness = self.by_slot.get(&slot)?;
+        Some((witness.testimony?.1, !witness.shown.caveats.is_anchor_away))
+    }
+
     pub fn say_voters_are_unsettled(&self, roster: &Roster) -> bool {
         !self.is_young(roster) && self.say_lately(roster, |caveats| caveats.is_unsettled)
     }

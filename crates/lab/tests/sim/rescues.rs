@@ -87,6 +87,23 @@ fn a_rescue_that_is_hit_gets_a_sibling() {
 }
 
 #[test]
+fn a_rescue_that_waits_for_room_on_the_disk_is_counted_once() {
+    let mut sim = pair();
+    let row = under_way(&mut sim, 1, 300_000)[0];
+    let keyed = sim.status(SENDER).unwrap().counters.messages_keyed;
+    sim.set_faults(SENDER, |office| office.outbox_room = Some(0));
+    strike(&mut sim, 0..4, Action::Kill);
+    assert!(sim.run_until(minutes(1), |sim| sim.activity(row) == Some(Activity::Waiting(Reason::DiskFull))));
+    sim.run_for(seconds(10));
+    assert_eq!(sim.status(SENDER).unwrap().counters.rescues, 0);
+    sim.set_filter(None);
+    sim.set_faults(SENDER, |office| office.outbox_room = None);
+    assert_rescued_within(&mut sim, minutes(1));
+    let counters = sim.status(SENDER).unwrap().counters;
+    assert_eq!((counters.rescues, counters.messages_keyed), (1, keyed));
+}
+
+#[test]
 fn delivered_mail_that_its_recipient_lost_comes_again_though_its_lanes_are_gone() {
     let damage = |sim: &mut Sim, row| sim.damage_in_inbox(sim.id(row).unwrap());
     let losses: [fn(&mut Sim, usize); 2] = [|sim, _| act(sim, [Action::Wipe { office: RECIPIENT }]), damage];

@@ -48,7 +48,11 @@ impl Office {
             Change::Stamped(up_to, dating) => return self.on_stamped(up_to, dating),
             Change::Received(epoch, count) => return self.tell_relays(|start| start.received = (epoch, count)),
             Change::Copied { oldest, last_parcel } => return self.witnesses.on_copied(oldest, last_parcel),
-            Change::Keyed { order, by, keyings } => return self.tell_of_keyed(order, by, keyings),
+            Change::Keyed { order, by, keyings, to, messages, is_rescue } => {
+                let counter = if is_rescue { &mut self.counters.rescues } else { &mut self.counters.messages_keyed };
+                *counter += if self.owned.holds(to) { messages } else { 0 };
+                return self.tell_of_keyed(order, by, keyings);
+            }
             Change::Refused(refusal) => return self.on_refusal(&refusal),
             Change::Leased(..) => return,
             Change::Parcel { from, parcel, content } => return self.open_parcel(from, parcel, &content.body),

@@ -293,11 +293,6 @@ impl Office {
             Task::Apply(command @ (Command::TakeParcel { .. } | Command::PassParcel { .. })) => {
                 self.inbound.on_parcel(number, command.content_len())
             }
-            Task::Apply(Command::Key { keyings, .. }) if keyings.first().is_some_and(|(_, it)| it.rescue > 0) => {
-                self.counters.rescues += keyings.len() as u64
-            }
-            Task::Apply(Command::KeyPatch(..)) => self.counters.rescues += 1,
-            Task::Apply(Command::Key { keyings, .. }) => self.counters.messages_keyed += keyings.len() as u64,
             _ => {}
         }
         self.tasks.push(task);

@@ -397,6 +397,9 @@ pub enum Change {
         order: u64,
         by: crate::Incarnation,
         keyings: u64,
+        to: OfficeId,
+        messages: u64,
+        is_rescue: bool,
     },
     /// It has left the inbox. Each piece of a file has one.
     Collected(Incoming),

@@ -42,15 +42,17 @@ pub fn key<T: Tables>(
         recount(tables, Some(&before), row.borrow());
         keyed.push((row, (nth, keying)));
     }
-    let Some(order) = keyed.first().map(|(row, _)| row.borrow().order) else { return Ok(Vec::new()) };
+    let Some(first) = keyed.first().map(|(row, _)| *row.borrow()) else { return Ok(Vec::new()) };
+    let messages = keyed.len() as u64;
     tables.insert_keyings(keyed, exposure)?;
-    Ok(count_keying(tables, order))
+    Ok(count_keying(tables, first, messages))
 }
 
-fn count_keying<T: Tables>(tables: &mut T, order: u64) -> Vec<Change> {
+fn count_keying<T: Tables>(tables: &mut T, first: Outgoing, messages: u64) -> Vec<Change> {
     let Some(start) = &mut tables.header().start else { return Vec::new() };
     (start.keyings, start.is_quiet) = (start.keyings + 1, false);
-    vec![Change::Keyed { order, by: start.incarnation, keyings: start.keyings }]
+    let (order, to, is_rescue) = (first.order, first.id.to, first.rescues > 0);
+    vec![Change::Keyed { order, by: start.incarnation, keyings: start.keyings, to, messages, is_rescue }]
 }
 
 pub fn key_patch<T: Tables>(tables: &mut T, id: MessageId, patch: &PatchKeying) -> Result<Vec<Change>, T::Error> {
@@ -62,8 +64,9 @@ pub fn key_patch<T: Tables>(tables: &mut T, id: MessageId, patch: &PatchKeying) 
     }
     *row.borrow_mut() = Outgoing { rescues: patch.rescue, charge: Charge { key_len, ..before.charge }, ..before };
     recount(tables, Some(&before), row.borrow());
+    let after = *row.borrow();
     tables.insert_patch(row, patch)?;
-    Ok(count_keying(tables, before.order))
+    Ok(count_keying(tables, after, 1))
 }
 
 /// No two sharings of a message have the same number.

@@ -1,6 +1,7 @@
 """Disks that are small, damaged, slow or failing."""
 
 import contextlib
+import errno
 import os
 import shutil
 import sqlite3
@@ -43,7 +44,13 @@ def free_mib(node):
 def fill(node, leave_mib):
     """Another program takes all but that much of a node's small disk."""
     with tempfile.NamedTemporaryFile(dir=node.data, prefix="filler-", delete=False) as filler:
-        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(node.data).free - leave_mib * MIB)
+        while True:
+            try:
+                return os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(node.data).free - leave_mib * MIB)
+            except OSError as error:
+                # A running node can take some between the look and the taking.
+                if error.errno != errno.ENOSPC:
+                    raise
 
 
 def own_disk(office, leave_mib):

@@ -52,3 +52,10 @@ These failed only with 200 to 300 runnable threads on 32 cores, which no run by 
 - `full_sender_wedges` needs 34 of its 60 s on a quiet machine. Four other scripts about large files or the page's index timed out.
 
 The outside check with `--mailboxes` can also fail on [a needless mark](bugs/marks-late-held-mail-looks-like-a-twins.md). It did so in one of the five runs of CI that reached it.
+
+## All steps at once starved the nodes
+
+With all ten steps side by side, a run took 11 minutes on a warm machine and 17 on a cold one, where two tests then failed. One was a race in the rig, which read a disk's free space and took it in two calls.
+The other was the browser's 9 MB letter, whose error the log did not keep. The first guess was that the test missed a progress bar. It passed 16 runs of 16 alone, and 4 of 4 with four copies on two cores.
+With eight copies on one core, beside compilers, it failed 4 of 14, each time because the file had not arrived after 60 s. A cold run compiles five releases, the tests, clippy and a release build
+while about 70 networks start, which is much the same. Longer limits would have loosened the tests. So the compilers now run first, and the two largest suites one after the other.

@@ -33,6 +33,7 @@ Three things were easy to miss:
 - A new relay remembers nothing. It counts as a voter only if its whole operator is with it and never replaced a relay, and it takes the word of seven that have settled.
 - At a founding or an upgrade *all* relays remember nothing, and so they do on a side that is built wholly afresh. A relay therefore founds nothing if it has met seven that remember,
   started with a roster in which an anchor acts, or was made for a slot that had been filled before. What is left is a quorum of new relays in new slots, made from rosters that show no anchor, that reach fewer than seven older ones. Their disks and links are those of a founding.
+  [The first voters](first-voters.md) has since replaced this rule.
 
 ## The price
 

@@ -253,7 +253,7 @@ fn sign(mut signatory: Signatory, id: OfficeId, entry: OfficeEntry, outcome: &st
     let is_anchor = |roster: &Roster| roster.acting_anchors().any(|anchor| anchor == id);
     let was_anchor = is_anchor(&signatory.roster);
     let entries: BTreeMap<_, _> = is_change.then_some((id, entry)).into_iter().collect();
-    signatory.record(signatory.roster.sign_offices(&signatory.identity, entries))?;
+    signatory.record_offices(entries)?;
     report.lines.extend((was_anchor && !is_anchor(&signatory.roster)).then(|| super::anchor::VOIDED.to_owned()));
     signatory.hand_out(report)
 }

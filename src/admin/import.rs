@@ -194,6 +194,6 @@ pub fn run(mut signatory: Signatory, csv: &Path, dry_run: bool, new_sites: NewSi
         report.lines.push("A dry run: nothing was signed.".into());
         return Ok(report);
     }
-    signatory.record(signatory.roster.sign_offices(&signatory.identity, entries))?;
+    signatory.record_offices(entries)?;
     signatory.hand_out(report)
 }

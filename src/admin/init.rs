@@ -92,7 +92,6 @@ pub struct RelayOrder {
     slot: Slot,
     entry: RelayEntry,
     settings: RelaySettings,
-    is_successor: bool,
 }
 
 /// What an operator asks of a relay's host. Neither direction carries a secret.
@@ -189,7 +188,7 @@ impl RelayDetails {
         let second_listen = second_listen.filter(|second| !is_served(second));
         let settings = RelaySettings { listen, second_listen, metrics: self.metrics };
         settings.validate()?;
-        Ok(RelayOrder { network: roster.network(), slot, entry, settings, is_successor: roster.has_been_filled(slot) })
+        Ok(RelayOrder { network: roster.network(), slot, entry, settings })
     }
 }
 
@@ -221,10 +220,6 @@ fn create_relay(folder: &Folder, order: RelayOrder) -> Result<Report> {
     }
     if is_new && !folder.identity_path().exists() {
         key::create(folder)?;
-    }
-    if is_new && order.is_successor {
-        splitmesh_node::relay::mark_as_successor(folder)
-            .with_context(|| format!("cannot write {}", folder.voters_path().display()))?;
     }
     let identity = folder.identity()?;
     let entry = RelayEntry { key: identity.public(), ..order.entry };

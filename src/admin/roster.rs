@@ -105,6 +105,9 @@ fn take(folder: &Folder, offered: &Roster, enclosed: &[Update], removed_are_stop
         // Vacancies pass, since a stopped node cannot tell them from those that were published while it was off.
         let is_risky = removed_voters(&before, &roster) > usize::from(!folder.settings_path().exists());
         ensure!(removed_are_stopped || !is_risky || !may_make_second_quorum(&before, &roster), SECOND_QUORUM);
+        if !is_first && matches!(before.member(&key), Some(Member::Relay(_))) {
+            splitmesh_node::relay::keep_inherited_voters(folder)?;
+        }
         folder.roster_file()?.save(&roster)?;
     }
     refuse_retired_keys_voidings(&before, offered, &roster)?;

@@ -5,7 +5,8 @@ use super::{Report, files};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use splitmesh_node::folder::Folder;
-use splitmesh_roster::{Error, Identity, OfficeEntry, Roster, Signer, Update, file};
+use splitmesh_roster::{Error, Identity, OfficeEntry, OfficeId, Roster, Signer, Update, file};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -94,6 +95,15 @@ impl Signatory {
     pub fn record(&mut self, signed: Result<Vec<Update>, Error>) -> Result<()> {
         self.roster.apply_all(&signed?)?;
         Ok(Folder::at(&self.args.dir).roster_file()?.save(&self.roster)?)
+    }
+
+    /// The first offices begin the network, so its first voters are signed with them.
+    pub fn record_offices(&mut self, entries: BTreeMap<OfficeId, OfficeEntry>) -> Result<()> {
+        let mut updates = self.roster.sign_offices(&self.identity, entries)?;
+        if !updates.is_empty() {
+            updates.extend(self.roster.sign_first_voters(&self.identity)?);
+        }
+        self.record(Ok(updates))
     }
 
     /// Sends the roster wherever the arguments ask, and says so.

@@ -7,7 +7,7 @@ mod starts;
 mod voters;
 
 pub use standing::read_standing;
-pub use voters::mark_as_successor;
+pub use voters::keep_inherited_voters;
 
 use crate::folder::Folder;
 use crate::net::{Carrier, Clock, Links, Notices, Tcp, Transport};
@@ -80,9 +80,9 @@ pub fn run_with<T: Transport, R: Relaying>(
     node.relay().limit_links(files.saturating_sub(spare_files).max(files / 2).try_into().unwrap_or(usize::MAX));
     let mut links = Links::new(&identity, transport, Clock::starting_at(Time::ZERO))?;
     let exporter = settings.metrics.map(|address| Exporter::start(address, links.waker())).transpose()?;
+    let voters = VotersFile::open(&folder, node.relay())?;
     let mut notices = Notices::new(folder.roster_file()?, node.relay().roster().clone())?;
     let starts = Starts::open(dir, node.relay())?;
-    let voters = VotersFile::open(&folder, node.relay())?;
     let mut standing = StandingFile::start(&folder)?;
     tracing::info!(listen = %settings.listen, slot = %node.relay().slot(), "relay started");
 

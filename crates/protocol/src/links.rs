@@ -184,10 +184,6 @@ impl Links {
         self.witnesses.restore_voters(&self.roster, voters);
     }
 
-    pub fn join_late(&mut self) {
-        self.witnesses.join_late(&self.roster);
-    }
-
     pub fn poll_voters(&mut self) -> Option<Voters> {
         self.witnesses.poll_voters()
     }

@@ -150,11 +150,6 @@ impl Relay {
         self.links.restore_voters(voters);
     }
 
-    /// For a relay that took another's place, or has lost what it saved. It never takes its roster's voters for the first.
-    pub fn join_late(&mut self) {
-        self.links.join_late();
-    }
-
     /// To be saved, since no roster says which voters were settled. An older save only makes the relay ask for more.
     pub fn poll_voters(&mut self) -> Option<Voters> {
         self.links.poll_voters()

@@ -1,6 +1,7 @@
-//! A person's word that the relays which are out of reach are stopped for good. No node can tell that from a split.
+//! The delegate's word on who votes: at a network's beginning, or once the relays which are out of reach are stopped for
+//! good. No node can tell either from a split.
 
-use crate::electorate::Voters;
+use crate::electorate::{Outline, Voters};
 use crate::error::require;
 use crate::identity::Statement;
 use crate::signed::Signed;
@@ -15,13 +16,22 @@ pub(crate) struct Attestation {
     /// Of the delegate's key.
     epoch: u32,
     version: u32,
-    /// The hash of the voters that it settles. It says nothing of any later ones.
-    pub voters: [u8; 32],
+    /// A restored delegate may sign a version twice. It is short, since every sync carries it.
+    tie_break: [u8; 4],
 }
 
-pub(crate) type SignedAttestation = Arc<Signed<Attestation>>;
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Attested {
+    rank: Attestation,
+    /// The hash of the voters that it settles.
+    pub voters: [u8; 32],
+    /// For a relay that first sees a later fleet.
+    pub outline: Outline,
+}
 
-impl Statement for Attestation {
+pub(crate) type SignedAttestation = Arc<Signed<Attested>>;
+
+impl Statement for Attested {
     const PURPOSE: &'static str = "splitmesh roster 1 attestation";
 }
 
@@ -34,16 +44,29 @@ impl Roster {
         }
         let last = self.attestation_rank().map_or(0, |held| held.version);
         require!(last < u32::MAX, "the delegate has used up its versions: appoint a new key");
-        let body = Attestation { epoch: key.epoch, version: last + 1, voters: Voters::of(self).hash() };
+        let voters = Voters::of(self);
+        let hash @ [a, b, c, d, ..] = voters.hash();
+        let rank = Attestation { epoch: key.epoch, version: last + 1, tie_break: [a, b, c, d] };
+        let body = Attested { rank, voters: hash, outline: voters.outline() };
         Ok(Update::new(Kind::Attestation(Signed::new(delegate, self.network, body))))
     }
 
+    /// The attestation that goes with the first enrolment. No office can have relied on other voters before that.
+    pub fn sign_first_voters(&self, delegate: &Identity) -> Result<Option<Update>, Error> {
+        let is_first = self.attestation.is_none() && self.offices.view.places().next().is_none();
+        is_first.then(|| self.sign_attestation(delegate)).transpose()
+    }
+
+    pub(crate) fn attested(&self) -> Option<&Attested> {
+        self.attestation.as_ref().map(|signed| &signed.body)
+    }
+
     pub(crate) fn attestation_rank(&self) -> Option<Attestation> {
-        self.attestation.as_ref().map(|signed| signed.body)
+        self.attestation.as_ref().map(|signed| signed.body.rank)
     }
 
     pub(crate) fn judge_attestation(&self, signed: &SignedAttestation) -> Result<Applied, Error> {
-        let (key, signer, offered) = (self.charter().delegate, Signer::Delegate, signed.body);
+        let (key, signer, offered) = (self.charter().delegate, Signer::Delegate, signed.body.rank);
         match self.attestation_rank() {
             _ if offered.epoch > key.epoch => Err(Error::Gap(signer)),
             Some(held) if held == offered => Ok(Applied::Known),

@@ -3,7 +3,8 @@
 //! Any operator can change its own relays, on either side of a split. So a relay remembers the voters that were last
 //! *settled*, and needs a quorum of every fleet from those to its roster's. Once such a quorum shows that roster, its
 //! voters are settled. Any two such quorums share an honest relay, so the settled fleets follow one another, and an old
-//! memory only asks for more.
+//! memory only asks for more. A relay with no memory goes by the voters that the delegate last attested, and with
+//! neither it has no quorum: a side that is built afresh looks to it just like a network's beginning.
 
 use crate::delta::Mark;
 use crate::identity::encode;
@@ -43,10 +44,46 @@ impl Voters {
         blake3::hash(&encode(self)).into()
     }
 
+    pub(crate) fn outline(&self) -> Outline {
+        let of = |seats: &Seats| (latest(seats), seats.values().filter(|seat| seat.holder.is_some()).count() as u16);
+        Outline {
+            charter: self.charter,
+            operators: self.operators.iter().map(|(id, seats)| (*id, of(seats))).collect(),
+        }
+    }
+
     fn seats(&self, operator: OperatorId) -> &Seats {
         static NONE: Seats = Seats::new();
         self.operators.get(&operator).unwrap_or(&NONE)
     }
+}
+
+/// Voters in a few bytes for each operator: how far its list had come, and how many relays it had.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Outline {
+    charter: u32,
+    operators: BTreeMap<OperatorId, (Mark, u16)>,
+}
+
+impl Outline {
+    /// Those voters, from a later roster. It cannot tell where a relay that has left sat, so that gets a seat past all
+    /// slots. This only asks for more.
+    fn voters_in(&self, roster: &Roster) -> Option<Voters> {
+        let seats_then = |(id, (decided, relays)): (&OperatorId, &(Mark, u16))| {
+            let relays = roster.charter().operator(*id)?.slots.min(*relays);
+            let mut seats = seats_in(roster, *id);
+            seats.retain(|_, seat| seat.decided <= *decided);
+            let left = relays.saturating_sub(seats.values().filter(|seat| seat.holder.is_some()).count() as u16);
+            seats.extend((0..left).map(|nth| (u16::MAX - nth, Seat { holder: None, decided: *decided })));
+            Some((*id, seats))
+        };
+        let operators = self.operators.iter().map(seats_then).collect::<Option<_>>()?;
+        (self.charter <= roster.charter().version).then_some(Voters { charter: self.charter, operators })
+    }
+}
+
+fn latest(seats: &Seats) -> Mark {
+    seats.values().map(|seat| seat.decided).max().unwrap_or_default()
 }
 
 fn seats_in(roster: &Roster, operator: OperatorId) -> Seats {
@@ -95,8 +132,7 @@ impl Change<'_> {
 
     /// How many statements in between were overwritten or are missing. Each may have enrolled a relay that has left.
     fn unseen(&self) -> usize {
-        let latest = |seats: &Seats| seats.values().map(|seat| seat.decided).max();
-        let first = latest(self.before).unwrap_or_default();
+        let first = latest(self.before);
         let seen = BTreeSet::from_iter(self.after.values().map(|seat| seat.decided).filter(|mark| *mark > first));
         match seen.last() {
             Some(last) if last.epoch != first.epoch && !self.before.is_empty() => usize::MAX,
@@ -126,6 +162,8 @@ impl Change<'_> {
 pub struct Electorate {
     /// `None` at a relay that is new, or has lost its disk.
     settled: Option<Voters>,
+    /// What such a relay goes by meanwhile.
+    attested: Option<Voters>,
     current: Voters,
     is_settled: bool,
     quorum: Quorum,
@@ -133,8 +171,13 @@ pub struct Electorate {
 
 impl Electorate {
     pub fn new(roster: &Roster, settled: Option<Voters>) -> Self {
-        let mut electorate =
-            Self { settled, current: Voters::of(roster), is_settled: false, quorum: Quorum::of(roster) };
+        let mut electorate = Self {
+            settled,
+            attested: None,
+            current: Voters::of(roster),
+            is_settled: false,
+            quorum: Quorum::of(roster),
+        };
         electorate.weigh(roster);
         electorate
     }
@@ -155,12 +198,14 @@ impl Electorate {
     }
 
     fn weigh(&mut self, roster: &Roster) {
-        let is_attested = || roster.attestation_rank().is_some_and(|it| it.voters == self.current.hash());
+        let is_attested = || roster.attested().is_some_and(|it| it.voters == self.current.hash());
         if self.settled.as_ref() == Some(&self.current) || is_attested() || is_planted(Bug::NewVotersCountAtOnce) {
             return self.settle(roster);
         }
         self.is_settled = false;
-        self.quorum = self.settled.as_ref().map_or_else(|| Quorum::of(roster), |it| self.quorum_since(it, roster));
+        self.attested =
+            roster.attested().filter(|_| self.settled.is_none()).and_then(|it| it.outline.voters_in(roster));
+        self.quorum = self.earlier().map_or_else(|| Quorum::of(roster), |it| self.quorum_since(it, roster));
     }
 
     fn quorum_since(&self, settled: &Voters, roster: &Roster) -> Quorum {
@@ -181,7 +226,16 @@ impl Electorate {
         self.settled.as_ref()
     }
 
-    /// Whether the roster's own voters are.
+    fn earlier(&self) -> Option<&Voters> {
+        self.settled.as_ref().or(self.attested.as_ref())
+    }
+
+    /// It knows of no voters that were settled, so it cannot tell what a quorum is.
+    pub fn is_new(&self) -> bool {
+        self.earlier().is_none()
+    }
+
+    /// Whether the roster's own voters are settled.
     pub fn is_settled(&self) -> bool {
         self.is_settled
     }
@@ -194,7 +248,7 @@ impl Electorate {
     /// since, it cannot know how many of those its side has.
     pub fn believes(&self, slot: Slot, is_new: bool, lead: Lead) -> bool {
         let seat = |voters: &Voters| voters.seats(slot.operator).get(&slot.index).copied();
-        !is_new || lead == UNOPPOSED || self.settled.as_ref().is_none_or(|settled| seat(settled) == seat(&self.current))
+        !is_new || lead == UNOPPOSED || self.earlier().is_none_or(|settled| seat(settled) == seat(&self.current))
     }
 
     /// A side's lead at one operator, by its slots' indices.
@@ -203,7 +257,7 @@ impl Electorate {
     pub fn lead(&self, operator: OperatorId, is_on_side: impl Fn(u16) -> bool) -> Lead {
         let after = self.current.seats(operator);
         let since = |before| Change { before, after }.lead(&is_on_side);
-        match &self.settled {
+        match self.earlier() {
             Some(settled) => Some(since(settled.seats(operator)))
                 .filter(|it| !self.quorum.has_all_votes(operator, *it))
                 .unwrap_or(UNOPPOSED),

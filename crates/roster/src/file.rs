@@ -124,7 +124,7 @@ impl Form {
         }
         // A power cut can leave any part of what was appended, all of which is fetched again. But in format 1 that may be
         // a revocation, and nothing tells a torn one from one that was in force.
-        if ((bytes.len() - rest.len()) as u64) < written_whole || bytes[MAGIC_LEN] < FORMAT && !rest.is_empty() {
+        if ((bytes.len() - rest.len()) as u64) < written_whole || is_of_earlier_format(bytes) && !rest.is_empty() {
             return Err(Error::Damaged("it is cut short, or a checksum fails"));
         }
         Ok(updates)
@@ -150,6 +150,10 @@ impl Form {
         let is_whole = rest.is_empty() && file.metadata()?.len() >= written_whole;
         Ok((header.starts_with(self.magic()) && header[MAGIC_LEN] == FORMAT && is_whole).then_some(written_whole))
     }
+}
+
+pub(crate) fn is_of_earlier_format(file: &[u8]) -> bool {
+    file.get(MAGIC_LEN).is_some_and(|format| *format < FORMAT)
 }
 
 fn fixed_nonce() -> Nonce {

@@ -134,6 +134,7 @@ impl Founded {
         updates.extend(network.first_relays(blueprint)?);
         updates.extend(network.first_offices(blueprint)?);
         network.roster = Roster::trusted(&updates)?;
+        network.applied(network.roster.sign_attestation(&network.delegate)?)?;
         Ok(network)
     }
 

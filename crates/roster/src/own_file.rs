@@ -35,6 +35,11 @@ impl OwnFile {
         at(&self.path, || Roster::trusted(&self.form.decode(&file::read(&self.path)?)?))
     }
 
+    /// Whether 0.5 or an earlier version was the last to write it.
+    pub fn is_of_earlier_format(&self) -> Result<bool, Error> {
+        at(&self.path, || Ok(file::is_of_earlier_format(&file::read(&self.path)?)))
+    }
+
     /// Writes afresh a file that is still plain, if there is a key to encrypt it with, or one to which an earlier version
     /// has appended what must last.
     pub fn renew(&self) -> Result<(), Error> {

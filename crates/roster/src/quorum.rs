@@ -68,16 +68,8 @@ impl Quorum {
     }
 
     /// Whether these relays make one, each with the lead that it says its side has. `n` votes need the word of `n`.
-    pub fn is_met_by(&self, relays: impl IntoIterator<Item = (OperatorId, Lead)>) -> bool {
-        self.wins_by_more_than(self.jammers as isize, relays)
-    }
-
-    pub fn is_unanimous(&self, relays: impl IntoIterator<Item = (OperatorId, Lead)>) -> bool {
-        self.wins_by_more_than(isize::MAX, relays)
-    }
-
     /// A side that has every vote always wins.
-    fn wins_by_more_than(&self, margin: isize, relays: impl IntoIterator<Item = (OperatorId, Lead)>) -> bool {
+    pub fn is_met_by(&self, relays: impl IntoIterator<Item = (OperatorId, Lead)>) -> bool {
         let mut claims = Vec::from_iter(relays);
         claims.sort_unstable_by_key(|(operator, lead)| (*operator, std::cmp::Reverse(*lead)));
         (self.full_votes.least..=self.full_votes.most).all(|full| {
@@ -92,7 +84,7 @@ impl Quorum {
                 };
                 balance += (size.least.min(full)..=size.most.min(full)).map(balance_with).min().unwrap_or(0);
             }
-            has_all || balance > margin
+            has_all || balance > self.jammers as isize
         })
     }
 

@@ -77,11 +77,6 @@ impl Roster {
         (!self.contested.contains(&relay.entry.key)).then_some(&relay.entry)
     }
 
-    /// Whether the slot has a relay, or has been vacated.
-    pub fn has_been_filled(&self, slot: Slot) -> bool {
-        self.relays.get(usize::from(slot.operator.0)).is_some_and(|list| list.view.get(slot.index.into()).is_some())
-    }
-
     /// The operators' lasting `host:port` names, for an office that slept through all churn.
     pub fn seeds(&self) -> impl Iterator<Item = &str> {
         let operators = self.charter().operators.iter().filter(|operator| !operator.removed);

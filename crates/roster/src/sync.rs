@@ -106,7 +106,7 @@ impl Roster {
         let claims = theirs.claims.iter().flat_map(|theirs| self.claims_unlike(theirs));
         let statements = offices.chain(roles).chain(relays.map(Kind::Relays));
         let attestation =
-            self.attestation.clone().filter(|it| Some(it.body) > theirs.attestation).map(Kind::Attestation);
+            self.attestation.clone().filter(|_| self.attestation_rank() > theirs.attestation).map(Kind::Attestation);
         charters.chain(statements).chain(pins).chain(attestation).chain(claims).map(Update::new).collect()
     }
 }

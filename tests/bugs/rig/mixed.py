@@ -24,7 +24,8 @@ class Mixed(Deployment):
     def start(self, folder):
         verb = "relay" if folder in self.all_relays() else "office"
         with open(f"{folder}.log", "ab") as log:
-            self.processes[folder] = spawn([self.program(folder), verb, "--dir", folder], stdout=log, stderr=log)
+            command = [*self.prefix.get(folder, []), self.program(folder), verb, "--dir", folder]
+            self.processes[folder] = spawn(command, stdout=log, stderr=log)
 
     def upgrade(self, *folders):
         for folder in folders:

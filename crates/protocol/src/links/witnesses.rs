@@ -131,7 +131,7 @@ impl Witnesses {
     }
 
     pub(super) fn review(&mut self, now: Time, roster: &Roster, has_lost_one: bool) {
-        if self.settle_voters(roster, Some(now)) {
+        if self.settle_voters(roster) {
             self.count(roster);
         }
         self.has_lost_support = (self.has_lost_support || has_lost_one) && !self.doubt(now);
@@ -145,10 +145,6 @@ impl Witnesses {
         self.seat = self.seat.take().map(|seat| Seat::new(seat.slot, roster, Some(voters)));
     }
 
-    pub(super) fn join_late(&mut self, roster: &Roster) {
-        self.seat.iter_mut().for_each(|seat| seat.join_late(roster));
-    }
-
     pub(super) fn poll_voters(&mut self) -> Option<Voters> {
         self.seat.as_mut()?.poll_voters()
     }
@@ -157,11 +153,11 @@ impl Witnesses {
         self.seat().is_some_and(|seat| !seat.is_settled())
     }
 
-    /// Returns whether they have just been settled. `now` is given once in each round.
-    fn settle_voters(&mut self, roster: &Roster, now: Option<Time>) -> bool {
+    /// Returns whether they have just been settled.
+    fn settle_voters(&mut self, roster: &Roster) -> bool {
         let Some(seat) = self.seat.as_mut().filter(|seat| !seat.is_settled()) else { return false };
         let witnesses = Vec::from_iter(self.by_slot.iter().map(|(slot, witness)| (*slot, witness.shown)));
-        seat.settle_if_shown(roster, &witnesses, now.map(|now| (now, self.upkeep_pause)));
+        seat.settle_if_shown(roster, &witnesses);
         seat.is_settled()
     }
 
@@ -180,7 +176,7 @@ impl Witnesses {
         self.seat().zip(self.by_slot.get(&slot)).is_none_or(|(seat, it)| seat.believes(slot, it.shown, it.shown.lead))
     }
 
-    /// The first voters are not settled before there are enough for a safe plan.
+    /// There are too few relays for a safe plan.
     pub fn is_young(&self, roster: &Roster) -> bool {
         self.quorum.relays_outside_largest() < roster.rules().policy.lanes_needed()
     }
@@ -367,7 +363,7 @@ impl Witnesses {
     fn count(&mut self, roster: &Roster) {
         let jammers = usize::from(roster.rules().policy.jammers);
         self.have_shown_lists = self.have_shown_lists || self.showing_lists(roster).count() > jammers;
-        self.settle_voters(roster, None);
+        self.settle_voters(roster);
         if self.seat.is_none() && !self.is_published {
             self.count_publication(roster, jammers);
         }
@@ -387,7 +383,7 @@ impl Witnesses {
             let lacks_quorum = |count: &usize| {
                 let others = vouching[..*count].iter().filter(|(_, slot, _)| self.may_vote(*slot));
                 let others = others.map(|(_, slot, _)| (slot.operator, self.by_slot[slot].shown.lead));
-                seat.is_at_a_loss() || !seat.quorum().is_met_by(others.chain(seat.claims(seat.lead)))
+                seat.is_new() || !seat.quorum().is_met_by(others.chain(seat.claims(seat.lead)))
             };
             let last_of_quorum = Vec::from_iter(1..=vouching.len()).partition_point(lacks_quorum);
             let asked_at = |place: usize| vouching.get(place).map(|(asked_at, ..)| *asked_at);

@@ -29,13 +29,15 @@ struct World {
 }
 
 impl World {
-    fn new(seed: u64) -> Self {
+    /// A network that was upgraded has no attestation.
+    fn new(seed: u64, is_attested: bool) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
         let sizes = Vec::from_iter((0..rng.u16(3..7)).map(|_| rng.u16(1..7)));
         let mut blueprint = Blueprint::uniform(sizes.len() as u16, SLOTS * sizes.len() as u16, 1);
         blueprint.relays.retain(|relay| relay.slot.index < sizes[usize::from(relay.slot.operator.0)]);
         blueprint.policy.jammers = rng.u16(1..3);
-        let net = Founded::new(&blueprint, Keys::Seeded(seed)).unwrap();
+        let mut net = Founded::new(&blueprint, Keys::Seeded(seed)).unwrap();
+        net.roster.attestation.take_if(|_| !is_attested);
         let node = |(slot, relay): (Slot, &RelayEntry)| {
             let (roster, memory) = (net.roster.clone(), vec![Voters::of(&net.roster)]);
             Node { slot, key: relay.key, roster, memory, side: 0, is_jammer: false }
@@ -110,7 +112,7 @@ impl World {
         let slots = BTreeSet::from_iter(there.iter().map(|(_, node)| node.slot));
         let word = |(electorate, node): &(Electorate, &mut Node)| {
             let lead = electorate.lead(node.slot.operator, |index| slots.contains(&Slot { index, ..node.slot }));
-            (node.slot, node.memory.is_empty(), if node.is_jammer { UNOPPOSED } else { lead })
+            (node.slot, electorate.is_new(), if node.is_jammer { UNOPPOSED } else { lead })
         };
         let words = Vec::from_iter(there.iter().map(word));
         let settled = there.iter().filter(|(electorate, node)| electorate.is_settled() || node.is_jammer).count();
@@ -119,7 +121,7 @@ impl World {
         for (electorate, node) in there.iter_mut().filter(|(_, node)| !node.is_jammer) {
             let believed = words.iter().filter(|(slot, is_new, lead)| electorate.believes(*slot, *is_new, *lead));
             let claims = believed.map(|(slot, _, lead)| (slot.operator, *lead));
-            let is_met = !node.memory.is_empty() && electorate.quorum().is_met_by(claims);
+            let is_met = !electorate.is_new() && electorate.quorum().is_met_by(claims);
             has_quorum |= is_met;
             if (is_met || is_settled_elsewhere) && !electorate.is_settled() && self.rng.f32() < haste {
                 node.memory.push(Voters::of(roster));
@@ -148,9 +150,10 @@ fn seeds() -> std::ops::Range<u64> {
 fn no_changes_on_either_side_of_any_splits_make_two_quorums() {
     let mut settlings = 0;
     for seed in seeds() {
-        let mut world = World::new(seed);
+        let mut world = World::new(seed, false);
         assert!(!world.has_two_quorums(), "seed {seed}");
         settlings += world.settlings;
+        assert!(!World::new(seed, true).has_two_quorums(), "seed {seed}, attested");
     }
     assert!(settlings > 3000, "{settlings}");
 }
@@ -158,6 +161,6 @@ fn no_changes_on_either_side_of_any_splits_make_two_quorums() {
 #[test]
 fn the_model_finds_two_quorums_if_new_voters_count_at_once() {
     plant(Some(Bug::NewVotersCountAtOnce));
-    let caught = (0..40).filter(|seed| World::new(*seed).has_two_quorums()).count();
+    let caught = (0..40).filter(|seed| World::new(*seed, false).has_two_quorums()).count();
     assert!(caught > 4, "{caught}");
 }

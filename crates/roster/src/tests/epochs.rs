@@ -73,7 +73,7 @@ fn churn_is_fetched_without_comparing_claims() {
     let churn = net.enrol_relay(&relay_at(slot(0, 0))).unwrap().1;
     let versions = node.versions_for(net.roster.digest());
     let bytes = identity::encode(&(&versions, net.roster.versions_answering(&versions))).len();
-    assert!(bytes < 120, "{bytes}, where the claims alone would take 3,600");
+    assert!(bytes < 132, "{bytes}, where the claims alone would take 3,600");
     assert_eq!(net.roster.updates_since(&versions), [churn]);
 
     claim(&mut net.roster, &net.offices[0], 2, 1);

@@ -248,7 +248,7 @@ pub struct QueueOffer {
     #[n(21)]
     pub first_offset: Option<ClockOffset>,
     #[n(22)]
-    pub checked_dates: Option<CheckedDates>,
+    pub checked_dates: Option<Box<CheckedDates>>,
 }
 
 /// What a recipient has done with an offer. All in `queues` is durable.

@@ -57,7 +57,7 @@ pub(crate) struct Queue {
     /// The message whose key had no room. Nothing later is keyed before it, or that could take its room for good.
     pub awaits_room: Option<u64>,
     /// When to have the store look at its overdue mail, if its recipient is revoked.
-    ask_store_at: Time,
+    ask_store_at_s: u32,
     audit_from: u64,
     keys_erased_below: u64,
     pub doubt_below: u64,
@@ -71,7 +71,7 @@ pub(crate) struct Queue {
     /// Its recipient keeps the words of rejections until it hears that they have settled.
     has_rejections: bool,
     /// Until then, none of its mail is so old that its date needs proof.
-    fresh_until: Time,
+    fresh_until_s: u32,
 }
 
 /// What the recipient says became of some unsettled messages.
@@ -94,6 +94,11 @@ pub(crate) struct Effect {
     /// The next offer must wait for this command.
     pub withdrawal: u64,
     pub last_command: u64,
+}
+
+/// A quarter the size of a `Time`, since idle conversations keep their queues.
+fn whole_seconds(time: Time) -> u32 {
+    time.as_secs() as u32
 }
 
 pub(super) fn memory_for(message: &Message) -> usize {
@@ -125,7 +130,7 @@ impl Queue {
             keyed_at: Time::ZERO,
             paused_until: Time::ZERO,
             awaits_room: None,
-            ask_store_at: Time::ZERO,
+            ask_store_at_s: 0,
             audit_from: 0,
             keys_erased_below: 0,
             doubt_below: 0,
@@ -134,7 +139,7 @@ impl Queue {
             after: None,
             is_asked: false,
             has_rejections: false,
-            fresh_until: Time::ZERO,
+            fresh_until_s: 0,
         }
     }
 
@@ -342,7 +347,7 @@ impl Queue {
     /// Returns whether it follows on from the last, so that a standing offer covers it.
     pub fn add(&mut self, now: Time, row: &Outgoing, message: Option<Message>) -> bool {
         if self.is_empty() {
-            self.fresh_until = now + CheckedDates::NEEDED_AFTER;
+            self.fresh_until_s = whole_seconds(now + CheckedDates::NEEDED_AFTER);
         }
         let (position, follows_on) = (row.position..row.position + 1, row.position == self.end && self.end > 0);
         self.rows.add(row);
@@ -450,7 +455,7 @@ impl Queue {
         if row.progress.is_settled() {
             self.forget(&position);
         } else {
-            self.ask_store_at = Time::ZERO;
+            self.ask_store_at_s = 0;
         }
     }
 
@@ -483,11 +488,11 @@ impl Queue {
         if positions.is_empty() {
             return Time::MAX;
         }
-        if cx.now >= self.ask_store_at {
-            self.ask_store_at = cx.now + ASK_STORE_AGAIN;
+        if whole_seconds(cx.now) >= self.ask_store_at_s {
+            self.ask_store_at_s = whole_seconds(cx.now + ASK_STORE_AGAIN);
             cx.apply(Command::Settle { queue: self.id, positions, verdict: Verdict::Unknowable });
         }
-        self.ask_store_at
+        Time::from_secs(self.ask_store_at_s.into())
     }
 
     /// The store fails those that have been overdue for too long.
@@ -522,7 +527,8 @@ impl Queue {
             first_offset: start.and_then(|start| start.first_offset).filter(|_| !owed.is_empty()),
             checked_dates: start
                 .map(|start| start.dating.checked)
-                .filter(|_| !owed.is_empty() && cx.now >= self.fresh_until),
+                .filter(|_| !owed.is_empty() && whole_seconds(cx.now) >= self.fresh_until_s)
+                .map(Box::new),
             ended: (self.id.incarnation != cx.incarnation()).then_some(self.id.incarnation),
             owed,
             end: cut.unwrap_or(self.end),

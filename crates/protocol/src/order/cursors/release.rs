@@ -114,7 +114,7 @@ impl Cursors {
                     in_doubt,
                     is_direct: true,
                     first_offset: offered.first_offset,
-                    checked_dates: offered.checked_dates,
+                    checked_dates: offered.checked_dates.as_deref().copied(),
                 });
             }
         }

@@ -131,9 +131,11 @@ impl<'a> Draw<'a> {
             delivered_below: draw.maybe(Self::number),
             after: draw.maybe(Self::incarnation),
             first_offset: ClockOffset::of(std::time::Duration::from_secs(draw.number())),
-            checked_dates: draw.maybe(|draw| CheckedDates {
-                until: draw.number(),
-                except: draw.maybe(|draw| (draw.number(), draw.number())),
+            checked_dates: draw.maybe(|draw| {
+                Box::new(CheckedDates {
+                    until: draw.number(),
+                    except: draw.maybe(|draw| (draw.number(), draw.number())),
+                })
             }),
             reopen_below: draw.maybe(Self::number),
             settled_below: draw.maybe(Self::number),

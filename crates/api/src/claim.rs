@@ -3,11 +3,13 @@
 //! Any member answers any claim. It names queues from its own index, the log decides, and the answer is what the store
 //! then says that the claim holds.
 
+mod extend;
 mod index;
 mod queues;
 mod release;
 mod unanswered;
 
+pub use extend::extend;
 pub use index::Index;
 pub use release::release;
 
@@ -114,14 +116,21 @@ pub async fn claim(
     }
 }
 
+fn lease_of(lease_s: Option<Seconds>) -> Result<Duration> {
+    let lease = Some(lease_s.map_or(DEFAULT_LEASE, |seconds| seconds.0));
+    let lease = lease.filter(|lease| !lease.is_zero() && *lease <= LONGEST_LEASE);
+    lease.ok_or_else(|| Error::bad_request("`lease_s` must be over 0, and at most a day"))
+}
+
+fn parse_id(claim: &str) -> Result<u64> {
+    u64::from_str_radix(claim, 16).map_err(|_| Error::bad_request("`claim` must be the `claim` of a claimed entry"))
+}
+
 impl<'a> Request<'a> {
     fn new(api: &'a Arc<Api>, access: &Access, key: Option<&[u8]>, query: ClaimQuery) -> Result<Self> {
         let selection = Selection::new(api, access, query.channel, query.from, query.part)?;
         let limit = query.limit.map_or(DEFAULT_LIMIT, NonZeroUsize::get).min(LARGEST_LIMIT);
-        let lease = query.lease_s.map_or(DEFAULT_LEASE, |seconds| seconds.0);
-        if lease.is_zero() || lease > LONGEST_LEASE {
-            return Err(Error::bad_request("`lease_s` must be over 0, and at most a day"));
-        }
+        let lease = lease_of(query.lease_s)?;
         let hash =
             key.map(|key| *blake3::hash(&key_of(access.owner(), key)).as_bytes().first_chunk().expect("8 of 32"));
         let claim = Claim {

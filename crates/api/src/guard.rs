@@ -12,6 +12,7 @@ use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::future::{Either, select};
 use hyper::body::{Frame, SizeHint};
 use splitmesh_group::{Phase, Status};
@@ -65,7 +66,7 @@ async fn serve(
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    let (token, need) = (bearer(&request).unwrap_or_default().to_owned(), need(&request));
+    let (token, need) = (token_of(&request).unwrap_or_default(), need(&request));
     // The answer to a write has been matched by a majority already.
     let is_read = request.method().is_safe();
     let access = admit(api, &token, need).await?;
@@ -169,7 +170,12 @@ fn need(request: &Request) -> Need {
     }
 }
 
-fn bearer(request: &Request) -> Option<&str> {
-    let (scheme, token) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+/// No refusal asks for Basic, since a browser would then keep the password and add it to other sites' requests.
+fn token_of(request: &Request) -> Option<String> {
+    let (scheme, credentials) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("basic") {
+        let pair = BASE64_STANDARD.decode(credentials.trim()).ok()?;
+        return String::from_utf8_lossy(&pair).split_once(':').map(|(_user, password)| password.to_owned());
+    }
+    scheme.eq_ignore_ascii_case("bearer").then(|| credentials.trim().to_owned())
 }

@@ -35,6 +35,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/inbox/bodies", bare(post(bodies::named)).get(bodies::listed))
         .route("/v1/inbox/claim", post(claim::claim))
         .route("/v1/inbox/release", post(claim::release))
+        .route("/v1/inbox/extend", post(claim::extend))
         .route("/v1/parts", bare(get(parts::homes)))
         .route("/v1/inbox/{id}", bare(get(inbox::bytes).delete(inbox::collect)))
         .route("/v1/inbox/turns", post(turn::take))

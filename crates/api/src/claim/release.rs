@@ -3,7 +3,7 @@
 use super::index::{Index, first_of};
 use crate::access::Access;
 use crate::error::{Error, Result};
-use crate::params::{self, Query};
+use crate::params::{self, Query, Seconds};
 use crate::{Api, App, inbox, leases};
 use axum::body::Body;
 use axum::http::StatusCode;
@@ -11,17 +11,22 @@ use serde::Deserialize;
 use splitmesh_protocol::store::{Command, InboxQueue, LeaseEnd};
 use splitmesh_store::InboxRow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReleaseQuery {
     claim: Option<String>,
+    #[serde(default)]
+    delay_s: Seconds,
 }
 
 /// Ends the caller's lease on each of the messages, if it has one. Its other messages are free again too.
 pub async fn release(api: App, access: Access, Query(query): Query<ReleaseQuery>, body: Body) -> Result<StatusCode> {
-    let claim = query.claim.map(|id| u64::from_str_radix(&id, 16)).transpose();
-    let claim = claim.map_err(|_| Error::bad_request("`claim` must be the `claim` of a claimed entry"))?;
+    let (claim, Seconds(delay)) = (query.claim.as_deref().map(super::parse_id).transpose()?, query.delay_s);
+    if delay > super::LONGEST_LEASE {
+        return Err(Error::bad_request("`delay_s` is at most a day"));
+    }
     let mut first_named = BTreeMap::new();
     for id in params::ids(&api, body).await? {
         inbox::check_addressed_here(&api, id)?;
@@ -31,8 +36,13 @@ pub async fn release(api: App, access: Access, Query(query): Query<ReleaseQuery>
         }
     }
     let holder = access.owner().map(str::to_owned);
-    let ends =
-        first_named.into_iter().map(|(queue, it)| LeaseEnd { queue, message: it.id, claim, holder: holder.clone() });
+    let ends = first_named.into_iter().map(|(queue, it)| LeaseEnd {
+        queue,
+        message: it.id,
+        claim,
+        holder: holder.clone(),
+        delay,
+    });
     end(&api, ends.collect()).await.map(|()| StatusCode::NO_CONTENT)
 }
 
@@ -51,6 +61,7 @@ pub async fn those_of_revoked_tokens(api: &Api) -> Result<()> {
                 message: head.message.id,
                 claim: Some(lease.claim),
                 holder: lease.holder.clone(),
+                delay: Duration::ZERO,
             }));
         }
     }

@@ -136,6 +136,37 @@ fn a_lease_ends_at_once_when_it_is_released_or_its_token_is_revoked() {
 }
 
 #[test]
+fn a_worker_can_extend_its_lease_and_put_its_mail_off() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, recipient) = (network.office(0), network.office(1));
+    let sent = send_all(&sender, vec![vec![]; 2]);
+    recipient.await_inbox(2);
+    let named = json!({ "ids": sent[..1] }).to_string();
+    let path =
+        |verb: &str, held: &[Value], query: &str| format!("/v1/inbox/{verb}?claim={}&{query}", text(&held[0]["claim"]));
+    let extend = |held: &[Value], query| recipient.post(&path("extend", held, query), &[], b"");
+    let release = |held: &[Value], query| recipient.post(&path("release", held, query), &[], named.as_bytes());
+
+    let first = claim(&recipient, "lease_s=600");
+    extend(&first, "lease_s=900").bytes(204);
+    extend(&first, "lease_s=0").error(400, "bad_request");
+    recipient.scoped("other", &[Right::Read], &[]).post(&path("extend", &first, ""), &[], b"").error(409, "too_late");
+    release(&first, "delay_s=86401").error(400, "bad_request");
+    let second = std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| claim(&recipient, "wait_s=3000&lease_s=600"));
+        release(&first, "delay_s=0.2").bytes(204);
+        waiting.join().unwrap()
+    });
+    assert_eq!((ids(&second), &second[0]["attempts"]), (sent, &2.into()));
+    extend(&first, "").error(409, "too_late");
+    release(&second, "delay_s=600").bytes(204);
+    extend(&second, "").error(409, "too_late");
+    assert!(claim(&recipient, "").is_empty());
+    recipient.post("/v1/inbox/release", &[], named.as_bytes()).bytes(204);
+    assert_eq!(claim(&recipient, "").len(), 2);
+}
+
+#[test]
 fn parts_split_the_inbox_by_sender_for_lists_bodies_and_claims() {
     let network = Network::start(SAFE_FLEET);
     let (senders, recipient) = ([network.office(0), network.office(2)], network.office(1));

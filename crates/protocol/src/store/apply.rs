@@ -76,6 +76,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::DropUnfinished(queue) => return inbox::drop_unfinished(tables, context, *queue),
         Command::Claim(claim) => return claims::claim(tables, context, claim),
         Command::EndLeases(ends) => return claims::end(tables, context, ends),
+        Command::ExtendLeases(extension) => return claims::extend(tables, context, extension),
         Command::Turn(number, step) => leases::turn(tables, context, *number, *step)?,
         Command::Release { ids, forgets } => return outbox::release(tables, ids, *forgets),
         Command::MarkDamaged(id) => return inbox::mark_damaged(tables, *id),

@@ -44,6 +44,16 @@ pub struct LeaseEnd {
     pub claim: Option<u64>,
     /// `None` may end any holder's.
     pub holder: Option<String>,
+    /// No claim gets its mail for so long.
+    pub delay: Time,
+}
+
+/// Has a claim's running leases on these queues run for at least `lease` from now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Extension {
+    pub claim: u64,
+    pub queues: Vec<InboxQueue>,
+    pub lease: Time,
 }
 
 /// What a keyed claim has come to. It stands for as long as it asked its leases to run, even if they hold nothing any
@@ -144,7 +154,7 @@ fn delete_finished<T: Tables>(tables: &mut T, finished: &[(InboxQueue, u64)]) ->
 
 pub fn end<T: Tables>(tables: &mut T, context: &Context, ends: &[LeaseEnd]) -> Result<Vec<Change>, T::Error> {
     let mut changes = Vec::new();
-    for LeaseEnd { queue, message, claim, holder } in ends {
+    for LeaseEnd { queue, message, claim, holder, delay } in ends {
         let Some((message, lease)) = incoming(tables, *message)?.zip(tables.lease(&LeaseKey::Queue(queue.clone()))?)
         else {
             continue;
@@ -154,7 +164,24 @@ pub fn end<T: Tables>(tables: &mut T, context: &Context, ends: &[LeaseEnd]) -> R
         let is_callers = (holder.is_none() || *holder == lease.holder)
             && claim.map_or(had_no_late_worker, |claim| claim == lease.claim);
         if is_callers && lease.holds(message.order, context.incarnation, context.now) {
-            changes.push(put(tables, queue, Some(Lease { until: None, holder: None, ..lease }))?);
+            let released = match delay.is_zero() {
+                true => Lease { until: None, holder: None, ..lease },
+                // It keeps its holder, so that revoking a token ends its delays too.
+                false => Lease { claim: Lease::DELAY, until: Some(context.now + *delay), ..lease },
+            };
+            changes.push(put(tables, queue, Some(released))?);
+        }
+    }
+    Ok(changes)
+}
+
+pub fn extend<T: Tables>(tables: &mut T, context: &Context, extension: &Extension) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
+    let is_callers = |it: &Lease| it.claim == extension.claim && it.is_running(context.incarnation, context.now);
+    for queue in &extension.queues {
+        if let Some(lease) = tables.lease(&LeaseKey::Queue(queue.clone()))?.filter(is_callers) {
+            let until = lease.until.max(Some(context.now + extension.lease));
+            changes.push(put(tables, queue, Some(Lease { until, ..lease }))?);
         }
     }
     Ok(changes)

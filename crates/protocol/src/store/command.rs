@@ -205,6 +205,8 @@ pub enum Command {
     TerminateUpload(UploadId),
     /// From a client. Ends the leases on these queues of a claim that has no key, and whose answer never left.
     TakeBackClaim(u64, Vec<super::InboxQueue>),
+    /// From a client.
+    ExtendLeases(super::Extension),
     /// From a client, in place of `Stage` for a repeat. Its bytes up to `end` have come, and only its label tells of them.
     PassOver {
         id: UploadId,
@@ -283,6 +285,7 @@ impl Command {
             Self::Reject(..) | Self::SettleRejected(..) | Self::ForgetRejections(..) | Self::PassCollected(..) => {}
             Self::TerminateUpload(_)
             | Self::TakeBackClaim(..)
+            | Self::ExtendLeases(_)
             | Self::ErasePieces(_)
             | Self::EraseKeys(..)
             | Self::MarkQuiet { .. } => {}
@@ -345,7 +348,7 @@ impl Command {
             }
             Self::BeginUpload { .. } | Self::Stage { .. } | Self::AbandonUpload(_) | Self::ExpireUploads => None,
             Self::JoinPieces(..) | Self::Reject(..) | Self::TerminateUpload(_) => None,
-            Self::TakeBackClaim(..) | Self::PassOver { .. } => None,
+            Self::TakeBackClaim(..) | Self::ExtendLeases(_) | Self::PassOver { .. } => None,
             Self::AcceptOverSpares(_) | Self::AcceptUpload { .. } | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,

@@ -26,7 +26,7 @@ pub struct Lease {
     pub claim: u64,
     /// The lease ends with this incarnation.
     pub incarnation: Incarnation,
-    /// In running time. `None` once it has been released.
+    /// In running time. `None` once it has been released with no delay.
     pub until: Option<Time>,
     /// The scoped token that took it, as the API names the owners of things.
     pub holder: Option<String>,
@@ -41,6 +41,13 @@ pub struct Lease {
 }
 
 impl Lease {
+    /// The `claim` of one that was released with a delay. It keeps its mail from every worker until it runs out.
+    pub const DELAY: u64 = u64::MAX;
+
+    pub fn is_released(&self) -> bool {
+        self.until.is_none() || self.claim == Self::DELAY
+    }
+
     pub fn is_running(&self, living: Incarnation, now: Time) -> bool {
         self.incarnation == living && self.until.is_some_and(|until| now < until)
     }
@@ -52,7 +59,7 @@ impl Lease {
 
     /// The next lease's `lapsed_through`. One that was released, or ended with its office, has not lapsed.
     pub fn lapsed_once_over(&self, living: Incarnation) -> u64 {
-        let has_run_out = self.until.is_some() && self.incarnation == living;
+        let has_run_out = !self.is_released() && self.incarnation == living;
         self.lapsed_through.max(if has_run_out { self.last } else { 0 })
     }
 

@@ -33,7 +33,7 @@ pub use applied::{AfterChanges, Applied};
 pub use applier::{Applier, Issuer};
 pub use apply::apply;
 pub use authors::Authors;
-pub use claims::{Candidate, Claim, DecidedClaims, Decision, LeaseEnd};
+pub use claims::{Candidate, Claim, DecidedClaims, Decision, Extension, LeaseEnd};
 pub use command::{
     Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, ParcelWord, Refusal, RetryKey, Secret,
     Stamp, Verdict,

@@ -81,6 +81,40 @@ fn a_key_is_decided_once_also_if_it_came_to_nothing_or_its_mail_is_gone() {
 }
 
 #[test]
+fn a_delay_holds_its_queue_for_its_time_and_is_no_lapse() {
+    let mut office = Office::new();
+    (0..2).for_each(|_| office.deliver(1));
+    office.claim(7, &[1]);
+    let (mail, delay) = (office.mail_from(1), 2 * LEASE);
+    let end = LeaseEnd { queue: queue(1), message: mail[0].id, claim: Some(7), holder: None, delay };
+    assert_eq!(office.apply(Command::EndLeases(vec![end.clone()])).len(), 1);
+    office.context.now += delay - Time::from_millis(1);
+    assert!(office.apply(Command::EndLeases(vec![end])).is_empty(), "a repeat does not begin it anew");
+    assert!(
+        office.apply(Command::ExtendLeases(Extension { claim: 7, queues: vec![queue(1)], lease: LEASE })).is_empty()
+    );
+    assert_eq!(office.claim(8, &[1]), 0);
+    office.context.now += Time::from_millis(1);
+    let (_, next) = office.apply(Command::Claim(office.propose(8, &[1]))).remove(0);
+    assert_eq!((next.last, next.lapsed_through, next.attempts_of(mail[0].order)), (mail[1].order, 0, 2));
+}
+
+#[test]
+fn an_extension_lengthens_only_its_own_claims_running_lease() {
+    let mut office = Office::new();
+    office.deliver(1);
+    office.claim(7, &[1]);
+    let mut extend_at = |now, claim, lease| {
+        office.context.now = now;
+        office.apply(Command::ExtendLeases(Extension { claim, queues: vec![queue(1)], lease })).pop()?.1.until
+    };
+    assert_eq!(extend_at(Time::ZERO, 7, LEASE / 4), Some(LEASE));
+    assert_eq!(extend_at(LEASE / 2, 8, LEASE), None);
+    assert_eq!(extend_at(LEASE / 2, 7, LEASE), Some(LEASE * 3 / 2));
+    assert_eq!(extend_at(LEASE * 3 / 2, 7, LEASE), None);
+}
+
+#[test]
 fn a_full_row_forgets_its_oldest_key() {
     let (mut office, count) = (Office::new(), KEYS_IN_A_ROW as u64 + 1);
     (0..count).for_each(|number| _ = office.claim(number * KEY_ROWS, &[]));
@@ -109,7 +143,13 @@ fn however_stale_the_proposals_no_queue_is_held_twice_and_every_attempt_counts()
             }
             (4, Some(head)) => {
                 let claim = held.get(&head.order).map(|(claim, _)| claim ^ u64::from(draw[2] % 2));
-                let end = LeaseEnd { queue: queue(sender), message: head.id, claim: claim.or(Some(0)), holder: None };
+                let end = LeaseEnd {
+                    queue: queue(sender),
+                    message: head.id,
+                    claim: claim.or(Some(0)),
+                    holder: None,
+                    delay: Time::ZERO,
+                };
                 for (_, lease) in office.apply(Command::EndLeases(vec![end])) {
                     assert_eq!(held[&head.order].0, lease.claim);
                     office.mail_from(sender).iter().for_each(|message| _ = held.remove(&message.order));

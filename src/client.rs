@@ -221,6 +221,22 @@ impl Client {
         }
     }
 
+    pub fn claim_one(&self, channel: Option<&str>, wait: Duration, lease: Duration) -> Result<Option<InboxEntry>> {
+        let (wait, lease) = (wait.as_secs().to_string(), lease.as_secs().to_string());
+        let query = [("limit", Some("1")), ("wait_s", Some(&wait)), ("lease_s", Some(&lease)), ("channel", channel)];
+        let request = self.authorised(self.agent.post(self.url_of("inbox/claim"))).query_pairs(given(query));
+        Ok(self.parse::<Messages<InboxEntry>>(self.answer(request.send_empty())?)?.messages.pop())
+    }
+
+    pub fn extend(&self, claim: &str, lease: Duration) -> Result<()> {
+        self.post(&format!("inbox/extend?claim={claim}&lease_s={}", lease.as_secs()), &[])
+    }
+
+    pub fn release(&self, claim: &str, id: &str, delay: Duration) -> Result<()> {
+        let path = format!("inbox/release?claim={claim}&delay_s={}", delay.as_secs());
+        self.post_json(&path, &serde_json::json!({ "ids": [id] })).map(drop)
+    }
+
     /// With `rejected`, their senders hear that they were not taken.
     pub fn collect<'a>(&self, ids: impl IntoIterator<Item = &'a String>, rejected: Option<&str>) -> Result<()> {
         let collection = Collection { ids: ids.into_iter().cloned().collect(), rejected: rejected.map(str::to_owned) };

@@ -24,6 +24,7 @@ mod spreadsheet;
 mod status;
 mod token;
 mod up;
+mod worker;
 
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -47,10 +48,10 @@ enum Command {
     Relay(node::NodeDir),
     /// Send a file or standard input, and print its id once it is safely in the outbox
     Send(send::Args),
-    /// Take the next message into a pipe, or all of them into files
+    /// Take the next message into a pipe, or all of them into files or a command
     ///
-    /// A message is collected, and so leaves the inbox, only once it is written. On a terminal with no --out, the
-    /// inbox is only listed.
+    /// A message is collected, and so leaves the inbox, only once it is written. On a terminal with no --out or
+    /// --exec, the inbox is only listed.
     Recv(recv::Args),
     /// Show whether an office can send, or one message's state and exposure
     Status(status::Args),

@@ -2,18 +2,22 @@
 
 mod doubt;
 mod drafts;
+mod exec;
 mod files;
 mod scan;
 
+pub use files::file_name;
+pub use scan::Item;
+
 use crate::client::{self, Client, LONGEST_WAIT, OfficeDir, Turn};
 use crate::output::{self, plain, say};
-use crate::{describe, exit};
+use crate::{describe, exit, worker};
 use anyhow::{Context, Result, ensure};
 use doubt::PipeNotes;
 use drafts::Drafts;
 use files::{OutFolder, Source};
 use indicatif::{HumanBytes, ProgressBar};
-use scan::{Item, Scan};
+use scan::Scan;
 use splitmesh_api::{Code, DISCARDED, InboxEntry};
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -40,6 +44,12 @@ pub struct Args {
     /// Write every message to a file of its own in this folder, and print the paths
     #[arg(long, value_name = "FOLDER", value_hint = clap::ValueHint::DirPath)]
     out: Option<PathBuf>,
+    /// Run this with `sh -c` for each message, with the body as its input and SPLITMESH_ID, _FROM and more set
+    ///
+    /// Exit code 0 collects the message, and 65 rejects it with the last line of standard error. After any other end it
+    /// is tried again later, before the next of its sender and channel.
+    #[arg(long, value_name = "CMD", value_parser = not_blank, conflicts_with_all = ["out", "peek", "json", "discard"])]
+    exec: Option<String>,
     /// Only messages on this channel [default: all]
     #[arg(long, value_name = "NAME")]
     channel: Option<String>,
@@ -63,10 +73,17 @@ pub struct Args {
     discard: Option<String>,
 }
 
+/// A variable that is not set would otherwise have all mail collected unread.
+fn not_blank(command: &str) -> Result<String> {
+    ensure!(!command.trim().is_empty(), "give a command");
+    Ok(command.to_owned())
+}
+
 enum Mode {
     List,
     Pipe,
     Files(OutFolder),
+    Exec(String),
 }
 
 struct Reader {
@@ -77,7 +94,6 @@ struct Reader {
     is_quiet: bool,
     /// Whether it outlasts any outage of the office.
     is_patient: bool,
-    was_reached: bool,
     channel: Option<String>,
     scan: Scan,
     progress: ProgressBar,
@@ -93,7 +109,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     let mut reader = Reader::open(client, &args)?;
     let (mut damage_met, mut damaged) = (None, BTreeSet::new());
-    loop {
+    for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
         let patient = args.follow || (args.wait && reader.taken.get() == 0);
         let mut may_heal = || damage_met.get_or_insert_with(Instant::now).elapsed() < HEALING;
         match reader.round(patient) {
@@ -108,7 +124,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Ok(0) if !patient => break,
             Ok(1) if matches!(reader.mode, Mode::Pipe) && !args.follow => break,
             Ok(_) => {}
-            Err(error) if patient && reader.was_reached && client::may_pass(&error) => {
+            Err(error) if patient && client::may_pass(&error) => {
+                if is_first {
+                    reader.progress.suspend(|| eprintln!("Waiting, since {error:#}"));
+                }
                 reader.progress.set_message("the office does not answer; waiting for it");
                 std::thread::sleep(PAUSE);
             }
@@ -146,14 +165,16 @@ fn discard(client: &Client, id: &str) -> Result<ExitCode> {
 
 impl Reader {
     fn open(client: Client, args: &Args) -> Result<Self> {
-        let mode = match &args.out {
-            Some(folder) if !args.peek => Mode::Files(OutFolder::create(folder)?),
-            None if !args.peek && !std::io::stdout().is_terminal() => Mode::Pipe,
+        let mode = match (&args.out, &args.exec) {
+            (_, Some(command)) => Mode::Exec(command.clone()),
+            (Some(folder), _) if !args.peek => Mode::Files(OutFolder::create(folder)?),
+            (None, _) if !args.peek && !std::io::stdout().is_terminal() => Mode::Pipe,
             _ => Mode::List,
         };
         ensure!(!(args.json && matches!(mode, Mode::Pipe)), "--json needs --peek or --out: a pipe gets the raw bytes");
-        // A spinner would garble what the other end of a pipe prints.
-        let progress = if matches!(mode, Mode::Pipe) { ProgressBar::hidden() } else { output::spinner("") };
+        // A spinner would garble what the other end of a pipe, or a command, prints.
+        let progress =
+            if matches!(mode, Mode::Pipe | Mode::Exec(_)) { ProgressBar::hidden() } else { output::spinner("") };
         let (channel, scan) = (args.channel.clone(), Scan::for_listing(args.channel.clone()));
         Ok(Self {
             client,
@@ -162,7 +183,6 @@ impl Reader {
             again: args.again,
             is_quiet: false,
             is_patient: args.follow || args.wait,
-            was_reached: false,
             channel,
             scan,
             progress,
@@ -218,15 +238,12 @@ impl Reader {
     fn take(&mut self) -> Result<Vec<Item>> {
         if let Mode::List = self.mode {
             let items = self.scan.next(&self.client, LISTED_AT_ONCE)?;
-            self.was_reached = true;
             self.print(items.iter().map(|item| (item, None)))?;
             self.count(&items);
             return Ok(items);
         }
-        if !self.was_reached {
-            // The wait for a turn may end with a restart of the office.
-            self.client.inbox(self.scan.place(), 1, Duration::ZERO)?;
-            self.was_reached = true;
+        if let Mode::Exec(command) = &self.mode {
+            return self.push(&command.clone());
         }
         let mut is_second_look = false;
         loop {
@@ -248,6 +265,24 @@ impl Reader {
                 return taken;
             }
             std::thread::sleep(PAUSE);
+        }
+    }
+
+    /// Goes on until the command has dealt with a message, or none is left.
+    fn push(&mut self, command: &str) -> Result<Vec<Item>> {
+        let mut wait = Duration::ZERO;
+        loop {
+            let run = |item: &Item| exec::run(command, item, &self.client);
+            if let Some((item, rejected)) = worker::handle_next(&self.client, self.channel.as_deref(), wait, run)? {
+                self.warn_if_revoked(&item);
+                let items = vec![item];
+                return self.collect(&items, rejected.as_deref()).map(|()| items);
+            }
+            self.scan = Scan::for_reading(self.channel.clone());
+            if self.scan.next(&self.client, 1)?.is_empty() {
+                return Ok(Vec::new());
+            }
+            wait = PAUSE;
         }
     }
 
@@ -277,7 +312,7 @@ impl Reader {
             out.sync_all().context("cannot sync the message, so it is kept")?;
         }
         self.warn_if_revoked(item);
-        self.collect(std::slice::from_ref(item)).map(|()| PipeNotes::remove(&self.client, item))
+        self.collect(std::slice::from_ref(item), None).map(|()| PipeNotes::remove(&self.client, item))
     }
 
     fn count(&self, items: &[Item]) {
@@ -286,11 +321,11 @@ impl Reader {
     }
 
     /// They have been written or printed, so it is the collect alone that may be repeated.
-    fn collect(&self, items: &[Item]) -> Result<()> {
+    fn collect(&self, items: &[Item], rejected: Option<&str>) -> Result<()> {
         self.count(items);
         let began = Instant::now();
         loop {
-            match self.client.collect(items.iter().map(|item| &item.entry.id), None) {
+            match self.client.collect(items.iter().map(|item| &item.entry.id), rejected) {
                 Err(error) if client::may_pass(&error) && (self.is_patient || began.elapsed() < RESTARTING) => {
                     self.progress.set_message("the office does not answer; waiting for it");
                     std::thread::sleep(PAUSE);
@@ -340,7 +375,7 @@ impl Reader {
             // First, since a message's sender and subject go with it.
             self.print(items.iter().zip(paths.iter().map(|path| Some(path.as_path()))))?;
             items.iter().for_each(|item| self.warn_if_revoked(item));
-            self.collect(&items)?;
+            self.collect(&items, None)?;
             items.iter().filter(|item| notes.has(item)).for_each(|item| PipeNotes::remove(&self.client, item));
         }
         if outcome.is_ok() || !drafts.has_earlier() {

@@ -187,7 +187,7 @@ fn write_draft(
 }
 
 /// The sender's name made harmless, then that with the id, then the id with a counter.
-fn file_name(given: Option<&str>, id: &str, attempt: u32) -> String {
+pub fn file_name(given: Option<&str>, id: &str, attempt: u32) -> String {
     let name = harmless(given.unwrap_or_default());
     let (stem, extension) = match name.rfind('.') {
         Some(dot) if name.len() - dot <= MAX_EXTENSION => name.split_at(dot),
@@ -203,7 +203,7 @@ fn file_name(given: Option<&str>, id: &str, attempt: u32) -> String {
 }
 
 /// One path component that is not hidden, is not read as an option, and prints as it is.
-fn harmless(name: &str) -> String {
+pub fn harmless(name: &str) -> String {
     let last = name.rsplit(['/', '\\']).next().unwrap_or_default();
     last.trim().trim_start_matches(['.', '-', '~', ' ']).replace(is_deceptive, "_")
 }

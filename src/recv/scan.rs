@@ -1,7 +1,7 @@
 //! One pass through the inbox, in order of delivery.
 
 use crate::client::{Client, InboxPlace};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use splitmesh_api::{InboxEntry, Priority, is_old_piece};
 use splitmesh_sharing::MAX_BODY;
 use std::collections::BTreeMap;
@@ -30,6 +30,14 @@ impl Item {
         }
         let stretch = |start: u32| start..(start + MAX_BODY as u32).min(*bytes);
         (0..*bytes).step_by(MAX_BODY).try_for_each(|start| take(&client.content(id, Some(stretch(start)))?))
+    }
+
+    /// For one that a claim has given, since a claim passes over nothing.
+    pub fn require_whole(&self) -> Result<()> {
+        ensure!(!self.entry.damaged, "it is damaged on this disk, and is being fetched again");
+        let is_piece = self.entry.content_type.as_deref().is_some_and(is_old_piece);
+        ensure!(!is_piece, "it is part of a file that an earlier version sent, which is not whole yet");
+        Ok(())
     }
 
     /// Finds damage first, for a reader that cannot take back what it has written.

@@ -1,0 +1,120 @@
+//! Runs the command of `recv --exec` on one message. Nothing that a sender wrote becomes part of the command.
+
+use super::files::harmless;
+use super::scan::Item;
+use crate::client::Client;
+use anyhow::{Context, Result, bail};
+use rustix::fs::{MemfdFlags, memfd_create};
+use splitmesh_api::InboxEntry;
+use splitmesh_protocol::store::MAX_REJECTION;
+use std::fs::File;
+use std::io::{self, Read, Seek, Write};
+use std::process::{ChildStderr, Command, Stdio};
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
+
+/// `EX_DATAERR` of sysexits.h.
+const REJECTS: i32 = 65;
+/// A process that the command leaves behind may keep its standard error open for ever.
+const LAST_WORDS: Duration = Duration::from_secs(1);
+
+/// Gives the command's reason if it has rejected the message.
+pub fn run(command: &str, item: &Item, client: &Client) -> Result<Option<String>> {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", command]).envs(environment(&item.entry)).stdin(whole_body(item, client)?).stderr(Stdio::piped());
+    let mut child = shell.spawn().context("cannot run sh")?;
+    let (stderr, last_line) = (child.stderr.take().expect("it is piped"), Arc::new(Mutex::default()));
+    let (line, (copying, copied)) = (last_line.clone(), mpsc::channel());
+    std::thread::spawn(move || copying.send(pass_on(stderr, &line)));
+    let status = child.wait()?;
+    let _ = copied.recv_timeout(LAST_WORDS);
+    match status.code() {
+        Some(0) => Ok(None),
+        Some(REJECTS) => Ok(Some(last_line.lock().expect("nothing panics with it").reason())),
+        _ => bail!("the command ended with {status}"),
+    }
+}
+
+/// A file with no name. A pipe would end early if this process were killed, and the command would take half for all.
+fn whole_body(item: &Item, client: &Client) -> Result<File> {
+    let cannot_copy = || format!("cannot copy it into {}", std::env::temp_dir().display());
+    let mut file = match item.is_large() {
+        true => tempfile::tempfile().with_context(cannot_copy)?,
+        false => File::from(memfd_create("message", MemfdFlags::CLOEXEC)?),
+    };
+    item.read(client, |bytes| file.write_all(bytes).with_context(cannot_copy))?;
+    file.rewind()?;
+    Ok(file)
+}
+
+/// With no control characters, so that a value is one line in a header or a log.
+fn environment(entry: &InboxEntry) -> Vec<(String, String)> {
+    let flag = |is_set| if is_set { "1" } else { "" };
+    let filename = harmless(entry.filename.as_deref().unwrap_or_default());
+    let attempts = entry.attempts.unwrap_or(1).to_string();
+    let variables = [
+        ("ID", &*entry.id),
+        ("FROM", &entry.from),
+        ("CHANNEL", &entry.channel),
+        ("SUBJECT", entry.subject.as_deref().unwrap_or_default()),
+        ("FILENAME", &filename),
+        ("CONTENT_TYPE", entry.content_type.as_deref().unwrap_or_default()),
+        ("ATTEMPTS", &attempts),
+        ("REDELIVERED", flag(entry.redelivered)),
+        ("SENDER_REVOKED", flag(entry.sender_revoked)),
+    ];
+    variables.map(|(name, value)| (format!("SPLITMESH_{name}"), value.replace(char::is_control, " "))).into()
+}
+
+fn pass_on(mut stderr: ChildStderr, last_line: &Mutex<LastLine>) -> io::Result<()> {
+    let mut buffer = vec![0; 64 << 10];
+    while let len @ 1.. = stderr.read(&mut buffer)? {
+        last_line.lock().expect("nothing panics with it").add(&buffer[..len]);
+        let _ = io::stderr().write_all(&buffer[..len]);
+    }
+    Ok(())
+}
+
+/// The start of the last line that is not blank.
+#[derive(Default)]
+struct LastLine {
+    start: Vec<u8>,
+    is_open: bool,
+}
+
+impl LastLine {
+    fn add(&mut self, bytes: &[u8]) {
+        for &byte in bytes {
+            if byte == b'\n' {
+                self.is_open = false;
+            } else if !self.is_open && !byte.is_ascii_whitespace() {
+                *self = Self { start: vec![byte], is_open: true };
+            } else if self.is_open && self.start.len() <= MAX_REJECTION {
+                self.start.push(byte);
+            }
+        }
+    }
+
+    fn reason(&self) -> String {
+        let line = String::from_utf8_lossy(&self.start);
+        let reason = line[..line.floor_char_boundary(MAX_REJECTION)].trim_end();
+        if reason.is_empty() { "the recipient's program refused it" } else { reason }.to_owned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reason_is_the_last_line_with_words_cut_between_characters() {
+        let reason = |text: &str| {
+            let mut line = LastLine::default();
+            text.as_bytes().chunks(2).for_each(|bytes| line.add(bytes));
+            line.reason()
+        };
+        assert_eq!(reason("first\n  no such form\r\n \n"), "no such form");
+        assert_eq!(reason(&"😀".repeat(1000)), "😀".repeat(63));
+        assert_eq!(reason("\n"), "the recipient's program refused it");
+    }
+}

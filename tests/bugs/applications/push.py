@@ -1,0 +1,64 @@
+"""`recv --exec` waits for its member, keeps order through failures and kills, and holds a slow command's message."""
+
+import json
+import os
+from pathlib import Path
+from urllib.parse import quote
+
+from rig.network import Network
+from rig.office import MIB
+from rig.program import spawn
+from rig.verdict import run, until, within
+
+COMMAND = """
+echo "$SPLITMESH_ID" >>tries
+[ "$SPLITMESH_CHANNEL" = stuck ] && [ ! -e mended ] && exit 1
+while [ "$SPLITMESH_CHANNEL" = slow ] && [ ! -e go ]; do sleep 0.1; done
+jq -n env >"$SPLITMESH_ID.env" && cat >"$$" && mv "$$" "$SPLITMESH_ID.$SPLITMESH_ATTEMPTS.body"
+echo "$SPLITMESH_ID" >>handled
+"""
+
+
+def lines(name):
+    return Path(name).read_text().split() if Path(name).exists() else []
+
+
+def test():
+    net = Network(2, members=3)
+    (hub, field), (one, two, _) = net.offices, net.members
+    net.ready()
+    os.chdir(net.home)
+    two.kill()
+    first = spawn(two.command("recv", "--follow", "--exec", COMMAND), stderr=open("said", "w"))
+    until(lambda: lines("said"), 60, "recv said nothing of its office")
+    two.start()
+    stuck = [field.send(hub, b"", "&channel=stuck") for _ in range(3)]
+    subject = quote("$(touch run)\r\n'`touch run`")
+    other = field.send(hub, b"x", f"&subject={subject}&filename=../../.x")
+    if not within(lambda: field.state(other) == "collected" and lines("tries").count(stuck[0]) > 1, 120):
+        return f"a failing message was not tried again, or held up another channel; recv has exit code {first.poll()}"
+    env = json.loads(Path(f"{other}.env").read_text())
+    got = [env[f"SPLITMESH_{name}"] for name in ("FROM", "SUBJECT", "FILENAME")]
+    if got != [field.name, "$(touch run)  '`touch run`", "x"] or Path("run").exists():
+        return f"the command was given {got}"
+    Path("mended").touch()
+    within(lambda: field.state(stuck[2]) == "collected", 120)
+    if list(dict.fromkeys(lines("handled"))) != [other, *stuck]:
+        return f"{stuck} were handled as {lines('handled')}"
+
+    body = os.urandom(9 * MIB)
+    slow = field.send(hub, body, "&channel=slow")
+    until(lambda: slow in lines("tries"), 120, "the large file did not reach the command")
+    if one.json("POST", "/v1/inbox/claim?wait_s=13")["messages"]:
+        return "another worker got the message of a command that was still at work"
+    first.kill()
+    first.wait()
+    Path("go").touch()
+    done = one.cli("recv", "--exec", COMMAND)
+    if done.returncode != 0 or one.inbox() or not within(lambda: lines("handled").count(slow) == 2, 60):
+        return f"the next recv exited {done.returncode} without the killed one's message: {done.err}"
+    if [path.read_bytes() == body for path in Path().glob(f"{slow}.*.body")] != [True, True]:
+        return "a command got part of a message"
+
+
+run(test)

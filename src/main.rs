@@ -10,6 +10,7 @@ mod describe;
 mod doctor;
 mod exit;
 mod fleet;
+mod folder;
 mod local;
 mod member;
 mod node;
@@ -53,6 +54,8 @@ enum Command {
     /// A message is collected, and so leaves the inbox, only once it is written. On a terminal with no --out or
     /// --exec, the inbox is only listed.
     Recv(recv::Args),
+    /// Keep sending the files that are dropped in a folder, and saving those that arrive
+    Folder(folder::Args),
     /// Show whether an office can send, or one message's state and exposure
     Status(status::Args),
     /// Show the plan that a sender would use over a list of relays; exit 2 if none is safe
@@ -95,6 +98,7 @@ impl Command {
             Self::Relay(args) => node::run(args, splitmesh_node::relay::run),
             Self::Send(args) => send::run(args),
             Self::Recv(args) => recv::run(args),
+            Self::Folder(args) => folder::run(args),
             Self::Status(args) => status::run(args),
             Self::Plan(args) => plan::run(args),
             Self::Cancel(args) => send::cancel(args),

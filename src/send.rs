@@ -5,6 +5,8 @@ mod input;
 mod large;
 mod old_pieces;
 
+pub use input::{Unchanged, Version};
+
 use crate::client::{self, Client, Draft, OfficeDir};
 use crate::output::{self, say};
 use crate::{describe, exit};

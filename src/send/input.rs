@@ -29,7 +29,7 @@ enum Origin {
 pub struct Version([u64; 5]);
 
 impl Version {
-    fn of(metadata: &Metadata) -> Self {
+    pub fn of(metadata: &Metadata) -> Self {
         Self([metadata.dev(), metadata.ino(), metadata.len(), metadata.mtime() as u64, metadata.mtime_nsec() as u64])
     }
 }
@@ -39,22 +39,30 @@ impl LargeFile {
         if let Origin::Regular(_, version) = &self.origin { Some(version) } else { None }
     }
 
-    /// From the start. It withholds its last bytes from a file that has changed, so that no mixture is accepted.
+    /// From the start.
     pub fn bytes(&mut self) -> io::Result<Box<dyn Read + '_>> {
         match &mut self.origin {
             Origin::Stream(replay) => Ok(Box::new(replay.clone())),
             Origin::Regular(file, version) => {
                 file.rewind()?;
-                Ok(Box::new(Unchanged { file, version, left: self.size }))
+                Ok(Box::new(Unchanged::new(file, version)))
             }
         }
     }
 }
 
-struct Unchanged<'a> {
+/// It withholds the last bytes of a file that has changed, so that no mixture is accepted.
+pub struct Unchanged<'a> {
     file: &'a File,
     version: &'a Version,
     left: u64,
+}
+
+impl<'a> Unchanged<'a> {
+    pub fn new(file: &'a File, version: &'a Version) -> Self {
+        let Version([_, _, len, ..]) = *version;
+        Self { file, version, left: len }
+    }
 }
 
 impl Read for Unchanged<'_> {

@@ -97,6 +97,7 @@ impl Job {
         if self.dir.metadata()?.modified()?.elapsed().is_ok_and(|age| age > KEY_LIFE) {
             return Ok(Fate::Failed(format!("it was cut off too long ago to tell whether it was sent. {ASK}")));
         }
+        File::open(&self.dir)?.set_modified(SystemTime::now())?;
         let file = match open_regular(&self.file) {
             Ok(file) => file,
             Err(error) => return Ok(Fate::Failed(format!("it cannot be read: {error:#}"))),
@@ -113,20 +114,10 @@ impl Job {
             key: Some(&key),
             ..Draft::default()
         };
-        let error = match client.send_stream(&draft, metadata.len(), Unchanged::new(&file, &Version::of(&metadata))) {
-            Ok(receipt) => return self.note_acceptance(receipt.id),
-            Err(error) => error,
-        };
-        match client::code_of(&error) {
-            Some(Code::BadRequest | Code::UnknownRecipient | Code::AmbiguousRecipient | Code::TooLarge) => {
-                return Ok(Fate::Failed(error.to_string()));
-            }
-            Some(Code::OutboxFull | Code::DiskFull | Code::Revoked) => {
-                File::open(&self.dir)?.set_modified(SystemTime::now())?;
-            }
-            _ => {}
+        match client.send_stream(&draft, metadata.len(), Unchanged::new(&file, &Version::of(&metadata))) {
+            Err(error) if is_refused_for_good(&error) => Ok(Fate::Failed(error.to_string())),
+            receipt => self.note_acceptance(receipt?.id),
         }
-        Err(error)
     }
 
     fn note_acceptance(&mut self, id: String) -> Result<Fate> {
@@ -155,6 +146,11 @@ impl Job {
     fn remove(&self) {
         let _ = fs::remove_dir_all(&self.dir);
     }
+}
+
+fn is_refused_for_good(error: &anyhow::Error) -> bool {
+    use Code::{AmbiguousRecipient, BadRequest, TooLarge, UnknownRecipient};
+    matches!(client::code_of(error), Some(BadRequest | UnknownRecipient | AmbiguousRecipient | TooLarge))
 }
 
 fn fate_of(client: &Client, id: &str) -> Result<Fate> {

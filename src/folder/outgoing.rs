@@ -80,6 +80,8 @@ impl<'a> Outgoing<'a> {
     /// Oldest first.
     fn quiet_files(&mut self, troubles: &mut Vec<Error>) -> Result<Vec<PathBuf>> {
         let (mut earlier, mut quiet) = (std::mem::take(&mut self.seen), BTreeSet::new());
+        // One time for all, so that files which were found together become quiet together.
+        let now = Instant::now();
         let astray = |path: PathBuf| anyhow!("{} is not sent: only files directly in out/OFFICE are", path.display());
         for office in finished_names(&self.root.join("out"))? {
             let is_folder = office.file_type().is_ok_and(|kind| kind.is_dir());
@@ -87,10 +89,10 @@ impl<'a> Outgoing<'a> {
             for file in files.map_err(|error| troubles.push(error)).unwrap_or_default() {
                 let (path, Ok(metadata)) = (file.path(), file.metadata()) else { continue };
                 let version = Version::of(&metadata);
-                let since = earlier.remove(&path).filter(|it| it.0 == version).map_or_else(Instant::now, |it| it.1);
+                let since = earlier.remove(&path).filter(|it| it.0 == version).map_or(now, |it| it.1);
                 if metadata.is_dir() {
                     troubles.push(astray(path.clone()));
-                } else if since.elapsed() >= QUIET {
+                } else if now - since >= QUIET {
                     quiet.insert((metadata.mtime(), metadata.mtime_nsec(), path.clone()));
                 }
                 self.seen.insert(path, (version, since));

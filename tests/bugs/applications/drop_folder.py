@@ -41,6 +41,7 @@ def main_cases(a, b, here, there):
         return "a file that was open for writing did not arrive whole"
     if os.listdir(out) != ["draft.tmp"] or not (a.dir / "token").exists():
         return f"`out` has {os.listdir(out)}, or a linked folder was emptied"
+    within(lambda: len(os.listdir(here / "failed")) == 4, 60)
     reasons = [(here / "failed" / f"{name}.why.txt").read_text() for name in ("astray", "link")]
     if "refused" not in reasons[0] or "not a regular file" not in reasons[1]:
         return f"the reasons are {reasons}"

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 from pathlib import Path
 from urllib.parse import quote
 
@@ -23,13 +24,21 @@ def lines(name):
     return Path(name).read_text().split() if Path(name).exists() else []
 
 
+def has_extended():
+    """The thread that extends a lease makes no other request."""
+    trace = Path("trace").read_text()
+    asked, granted = (re.findall(rf"(?m)^(\d+) .*{words}", trace) for words in ("/v1/inbox/extend", "HTTP/1.1 204"))
+    return set(asked) & set(granted)
+
+
 def test():
     net = Network(2, members=3)
     (hub, field), (one, two, _) = net.offices, net.members
     net.ready()
     os.chdir(net.home)
     two.kill()
-    first = spawn(two.command("recv", "--follow", "--exec", COMMAND), stderr=open("said", "w"))
+    traced = ["strace", "-D", "-f", "-otrace", "-esendto,recvfrom"]
+    first = spawn([*traced, *two.command("recv", "--follow", "--exec", COMMAND)], stderr=open("said", "w"))
     until(lambda: lines("said"), 60, "recv said nothing of its office")
     two.start()
     stuck = [field.send(hub, b"", "&channel=stuck") for _ in range(3)]
@@ -49,8 +58,8 @@ def test():
     body = os.urandom(9 * MIB)
     slow = field.send(hub, body, "&channel=slow")
     until(lambda: slow in lines("tries"), 120, "the large file did not reach the command")
-    if one.json("POST", "/v1/inbox/claim?wait_s=13")["messages"]:
-        return "another worker got the message of a command that was still at work"
+    if not within(has_extended, 60, 0.5):
+        return "the lease of a command that was still at work was not extended"
     first.kill()
     first.wait()
     Path("go").touch()

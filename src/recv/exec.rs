@@ -13,6 +13,7 @@ use std::process::{ChildStderr, Command, Stdio};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
+const META: &str = "SPLITMESH_META_";
 /// `EX_DATAERR` of sysexits.h.
 const REJECTS: i32 = 65;
 /// A process that the command leaves behind may keep its standard error open for ever.
@@ -21,6 +22,10 @@ const LAST_WORDS: Duration = Duration::from_secs(1);
 /// Gives the command's reason if it has rejected the message.
 pub fn run(command: &str, item: &Item, client: &Client) -> Result<Option<String>> {
     let mut shell = Command::new("sh");
+    // Those of a command that has started this process would pass for the message's.
+    for (inherited, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with(META)) {
+        shell.env_remove(inherited);
+    }
     shell.args(["-c", command]).envs(environment(&item.entry)).stdin(whole_body(item, client)?).stderr(Stdio::piped());
     let mut child = shell.spawn().context("cannot run sh")?;
     let (stderr, last_line) = (child.stderr.take().expect("it is piped"), Arc::new(Mutex::default()));
@@ -55,6 +60,7 @@ fn environment(entry: &InboxEntry) -> Vec<(String, String)> {
     let variables = [
         ("ID", &*entry.id),
         ("FROM", &entry.from),
+        ("AUTHOR", entry.author.as_deref().unwrap_or_default()),
         ("CHANNEL", &entry.channel),
         ("SUBJECT", entry.subject.as_deref().unwrap_or_default()),
         ("FILENAME", &filename),
@@ -63,7 +69,9 @@ fn environment(entry: &InboxEntry) -> Vec<(String, String)> {
         ("REDELIVERED", flag(entry.redelivered)),
         ("SENDER_REVOKED", flag(entry.sender_revoked)),
     ];
-    variables.map(|(name, value)| (format!("SPLITMESH_{name}"), value.replace(char::is_control, " "))).into()
+    let own = variables.into_iter().map(|(name, value)| (format!("SPLITMESH_{name}"), value));
+    let meta = entry.meta.iter().map(|(name, value)| (META.to_owned() + &name.to_uppercase().replace('-', "_"), value));
+    own.chain(meta).map(|(name, value)| (name, value.replace(char::is_control, " "))).collect()
 }
 
 fn pass_on(mut stderr: ChildStderr, last_line: &Mutex<LastLine>) -> io::Result<()> {

@@ -9,8 +9,6 @@ from rig.program import spawn
 from rig.verdict import run, until, within
 
 
-
-
 def contents(folder):
     return sorted(path.read_bytes() for path in folder.glob("[!.]*"))
 

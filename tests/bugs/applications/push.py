@@ -43,12 +43,13 @@ def test():
     two.start()
     stuck = [field.send(hub, b"", "&channel=stuck") for _ in range(3)]
     subject = quote("$(touch run)\r\n'`touch run`")
-    other = field.send(hub, b"x", f"&subject={subject}&filename=../../.x")
+    ada = field.scoped("ada", "--can", "send")
+    other = ada.send(hub, b"x", f"&subject={subject}&filename=../../.x", Meta_Job_Id="7")
     if not within(lambda: field.state(other) == "collected" and lines("tries").count(stuck[0]) > 1, 120):
         return f"a failing message was not tried again, or held up another channel; recv has exit code {first.poll()}"
     env = json.loads(Path(f"{other}.env").read_text())
-    got = [env[f"SPLITMESH_{name}"] for name in ("FROM", "SUBJECT", "FILENAME")]
-    if got != [field.name, "$(touch run)  '`touch run`", "x"] or Path("run").exists():
+    got = [env[f"SPLITMESH_{name}"] for name in ("FROM", "SUBJECT", "FILENAME", "AUTHOR", "META_JOB_ID")]
+    if got != [field.name, "$(touch run)  '`touch run`", "x", "ada", "7"] or Path("run").exists():
         return f"the command was given {got}"
     Path("mended").touch()
     within(lambda: field.state(stuck[2]) == "collected", 120)

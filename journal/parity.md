@@ -57,4 +57,4 @@ The repair must still give no wrong answer.
 
 ## Not covered
 
-A page whose only copy is in `store.db-wal`, which has the last nine commits at most. A start then refuses, and names the way on without them. `bodies` has no parity: a bad block there costs one message.
+A page whose only copy is in `store.db-wal`: the log got [sums of its own](log-parity.md) later. `bodies` has no parity: a bad block there costs one message.

@@ -1,5 +1,5 @@
-//! Bytes are written over a killed office's database, log and parity. It opens with all that it had, or is refused. With
-//! no more than two bad pages, and the other files sound, it opens.
+//! Bytes are written over a killed office's database, log, parity and spares. It opens with all that it had, or is
+//! refused. With no more than two bad pages and one bad block of the log, and the other files sound, it opens.
 #![no_main]
 
 use splitmesh_protocol::{Incarnation, store};
@@ -39,16 +39,21 @@ fn open(dir: &Path) -> Result<Store> {
 libfuzzer_sys::fuzz_target!(|writes: Vec<(u8, u8, u16, &[u8])>| {
     let (dir, mut files, mut bad) = (tempfile::tempdir().unwrap(), SOUND.clone(), BTreeSet::new());
     for (file, page, within, bytes) in writes {
-        let file = usize::from(file % 3);
+        let file = usize::from(file % 4);
         for (at, byte) in (usize::from(page) * PAGE + usize::from(within) % PAGE..).zip(bytes) {
             let at = at % files[file].len();
+            // Without the counts, a bad log is a power cut.
+            if file == 3 && [0, 3 * PAGE].iter().any(|count| (*count..count + 24).contains(&at)) {
+                continue;
+            }
             files[file][at] = *byte;
             bad.insert((file, at / PAGE));
         }
     }
     FILES.iter().zip(files).for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
+    let bad_in = |wanted| bad.iter().filter(|(file, _)| *file == wanted).count();
     match open(dir.path()).and_then(|store| store.reader()) {
         Ok(reader) => DOCUMENTS.iter().for_each(|(name, bytes)| assert_eq!(reader.document(name).unwrap(), *bytes)),
-        Err(error) => assert!(bad.len() > 2 || bad.iter().any(|(file, _)| *file > 0), "{error}"),
+        Err(error) => assert!(bad_in(0) > 2 || bad_in(1) > 1 || bad_in(2) + bad_in(3) > 0, "{error}"),
     }
 });

@@ -186,11 +186,11 @@ impl Commit<'_> {
         if let Role::Replica { member, .. } = self.store.role {
             self.settle_placements(member)?;
         }
-        self.make_durable()?;
+        let totals = self.make_durable()?;
 
         self.written.clear();
         match &mut self.store.role {
-            Role::Plain { .. } => self.store.commit_count.note(self.totals.commits),
+            Role::Plain { .. } => self.store.commit_count.note_with_spare(self.totals.commits, totals, &self.store.db),
             // It may lose its last commits in a power cut, and then takes them from the log again.
             Role::Replica { placements, .. } => placements.events.append(&mut self.events),
         }
@@ -211,7 +211,8 @@ impl Commit<'_> {
         Ok(mem::take(&mut self.progressed))
     }
 
-    fn make_durable(&mut self) -> Result<()> {
+    /// Gives the row of totals that it wrote.
+    fn make_durable(&mut self) -> Result<Vec<u8>> {
         // Content first, so that no durable row ever names bytes that are not.
         if let Some(bodies) = self.store.bodies().filter(|_| !self.written.is_empty()) {
             bodies.sync()?;
@@ -219,10 +220,11 @@ impl Commit<'_> {
         self.totals.commits += 1;
         self.totals.space = self.totals.space + space(&self.written) - space(&self.freed);
         self.totals.running_time = self.now;
-        self.execute("UPDATE totals SET row = ?", [self.store.db.cipher.seal(&self.totals)])?;
+        let totals = self.store.db.cipher.seal(&self.totals);
+        self.execute("UPDATE totals SET row = ?", [&totals])?;
         let _watchers = self.store.history_watchers.before_commit(&self.history_changes);
         match self.execute("COMMIT", []) {
-            Ok(_) => Ok(()),
+            Ok(_) => Ok(totals),
             Err(error) if error.is_lack_of_room() && self.store.db.void_failed_commit(&self.store.dir).is_ok() => {
                 Err(error)
             }

@@ -21,7 +21,7 @@ use std::time::SystemTime;
 pub const FILE: &str = "store.db";
 pub const LOG_INDEX_FILE: &str = "store.db-shm";
 pub const LOG_FILE: &str = "store.db-wal";
-const LOG_COPY_FILE: &str = "store.db-wal.new";
+pub const LOG_COPY_FILE: &str = "store.db-wal.new";
 pub const FORMAT: u32 = 6;
 
 pub struct Schema {

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `store.db` | SQLite: outbox, inbox, ledgers and conversations, and no content |
 //! | `bodies` | Bodies, envelopes, keys and documents, overwritten with zeros once they are done with |
-//! | `commits` | The number of the last commit, which exposes a database that has lost its end |
+//! | `commits` | The number of the last commit, which exposes a database that has lost its end, and sums over the log |
 //! | `parity` | Sums over a plain office's pages, which give back bad ones |
 //! | `ballast` | Nothing. A plain office gives its room up when the disk is full |
 //!
@@ -253,9 +253,19 @@ impl Store {
             self.sync_and_count()?;
         }
         match self.db.checkpoint() {
-            Err(Error::Damaged(_)) if !self.is_replica() => self.db.empty_log_unchecked(&self.dir),
+            Err(Error::Damaged(_)) if !self.is_replica() => match self.mend_log() {
+                true => self.db.checkpoint(),
+                false => self.db.empty_log_unchecked(&self.dir),
+            },
             copied => copied,
         }
+    }
+
+    /// Says whether the log had a bad block, and is now whole.
+    fn mend_log(&mut self) -> bool {
+        let is_mended = parity::mend_log(&self.dir).is_ok_and(|blocks| blocks > 0);
+        self.parity.iter_mut().filter(|_| is_mended).for_each(|parity| parity.cover_mended(&self.db));
+        is_mended
     }
 
     fn cover_with_parity(&mut self) {
@@ -263,8 +273,8 @@ impl Store {
     }
 
     /// For a plain office that stops. A bad page that it has met may lie in the log.
-    pub fn empty_suspect_log(&self) -> Result<()> {
-        if !self.dir.join(SUSPECT_MARK).exists() {
+    pub fn empty_suspect_log(&mut self) -> Result<()> {
+        if !self.dir.join(SUSPECT_MARK).exists() || self.mend_log() {
             return Ok(());
         }
         // No repair replaces these, so it is better to lose the end of the log.

@@ -92,7 +92,7 @@ fn number_at(offset: u64) -> u32 {
     (offset / PAGE_BYTES as u64 + 1) as u32
 }
 
-fn number_in(frame: &[u8; FRAME_BYTES]) -> u32 {
+pub fn number_in(frame: &[u8; FRAME_BYTES]) -> u32 {
     u32::from_be_bytes([frame[0], frame[1], frame[2], frame[3]])
 }
 

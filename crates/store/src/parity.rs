@@ -5,9 +5,11 @@
 //! crash all the pages that it has summed are still there, in the database or in its log.
 
 mod image;
+mod log;
 mod sums;
 
 pub use image::Image;
+pub use log::{Frames, LogSums, NewVersions, Version};
 
 use crate::cipher::{checksummed, unchecksummed};
 use crate::database::{self, Database};
@@ -70,6 +72,23 @@ impl Parity {
     /// Takes in all that has been committed. Call it before each checkpoint.
     pub fn cover(&mut self, db: &Database) {
         self.cover_reading(db, CHECKED_WHOLE);
+    }
+
+    /// Takes in the pages that it had left out, once the log has been mended.
+    pub fn cover_mended(&mut self, db: &Database) {
+        let mut left_out = std::mem::take(&mut self.slot.left_out).into_iter();
+        self.is_spoilt |= left_out.try_for_each(|number| self.slot.add(&self.image, number)).is_err();
+        self.is_saved = false;
+        self.cover(db);
+    }
+
+    /// Those of the schema and the keyring, if they are sound.
+    pub fn first_pages(&self) -> Option<[Page; 2]> {
+        let sound = |number| {
+            let mut page = [0; _];
+            self.slot.read(&self.image, number, self.image.logged(number), &mut page).ok()?.then_some(page)
+        };
+        Some([sound(1)?, sound(2)?])
     }
 
     /// Mail goes on without it, as on a full disk.
@@ -165,6 +184,11 @@ impl Slot {
         }
         Ok(())
     }
+}
+
+/// Writes a bad block of a plain office's log anew, and says how many it has. Nothing may commit meanwhile.
+pub fn mend_log(dir: &Path) -> io::Result<usize> {
+    Frames::open(dir)?.filter(Frames::have_changed).map_or(Ok(0), Frames::mend)
 }
 
 /// Writes every bad page of the database anew, or changes nothing, and says how many they were. Nothing may have it open.

@@ -9,6 +9,7 @@ use crate::cipher::DiskKey;
 use crate::database::{self, Database, NewDatabase, Schema, for_each, sync_folder};
 use crate::error::unless_damaged;
 use crate::pages::SUSPECT_MARK;
+use crate::repair::BROKEN_LOG_FILE;
 use crate::upgrade::FIRST_ENCRYPTED;
 use crate::{Error, Result, commit_count, parity};
 use rangemap::RangeSet;
@@ -105,6 +106,7 @@ pub fn resume(dir: &Path) -> Result<()> {
         set_former_aside(dir)?;
         shred(&replaced)?;
         shred(&dir.join(database::LOG_FILE))?;
+        shred(&dir.join(BROKEN_LOG_FILE))?;
         shred(&dir.join(commit_count::FILE))?;
         shred(&dir.join(parity::FILE))?;
         // A reader of the old database may still have its index mapped, so the new one must get another.
@@ -119,6 +121,10 @@ pub fn resume(dir: &Path) -> Result<()> {
         shred(&dir.join(SUSPECT_MARK))?;
     } else if replaced.try_exists()? {
         fs::rename(replaced, dir.join(database::FILE))?;
+        sync_folder(dir)?;
+    }
+    if dir.join(BROKEN_LOG_FILE).try_exists()? {
+        replace(&dir.join(database::LOG_FILE), &dir.join(BROKEN_LOG_FILE))?;
         sync_folder(dir)?;
     }
     Ok(abandon(dir)?)

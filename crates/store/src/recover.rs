@@ -128,8 +128,12 @@ impl Store {
             Role::Plain { bodies, .. } => (bodies.file(db.cipher.clone()), bodies.pins()),
             Role::Replica { .. } => (BodyFile::open(dir, db.cipher.clone())?, Default::default()),
         };
+        let parity = matches!(role, Role::Plain { .. }).then(|| Parity::open(dir, &db)).transpose()?;
+        if let Some(parity) = &parity {
+            commit_count.keep_spares(parity.first_pages())?;
+        }
         let store = Self {
-            parity: matches!(role, Role::Plain { .. }).then(|| Parity::open(dir, &db)).transpose()?,
+            parity,
             dir: dir.to_owned(),
             key: key.clone(),
             pins,

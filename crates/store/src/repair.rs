@@ -4,11 +4,14 @@
 //! trusts only the rows, which are sealed. All that finds them is made afresh, and what is gone leaves a tombstone.
 
 mod burial;
+mod first_pages;
 mod leaves;
+mod log;
 mod write_off;
 
 pub(crate) use burial::bury_without_ids;
 pub use leaves::for_each_leaf_row;
+pub(crate) use log::BROKEN_LOG_FILE;
 pub use write_off::WrittenOff;
 
 use crate::backup::{Loss, unpack, write_rows};
@@ -17,7 +20,7 @@ use crate::database::{self, Database, NewDatabase};
 use crate::error::is_bad_sector;
 use crate::pages::SUSPECT_MARK;
 use crate::recover::read_live_rows;
-use crate::{DiskKey, Error, Owner, Result, Survey, bodies, history, parity, rebuild, upgrade};
+use crate::{DiskKey, Error, Owner, Result, Survey, Totals, bodies, history, parity, rebuild, upgrade};
 use rangemap::RangeSet;
 use std::fs;
 use std::io::{self, BufWriter};
@@ -61,6 +64,9 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
         Ok((unchecked, checked))
     };
     let mend = || parity::mend(dir).map_or_else(|error| tracing::error!(%error, "cannot mend the database"), drop);
+    if let Err(error) = parity::mend_log(dir).map_err(Into::into).and_then(|_| log::rewrite_if_nothing_is_lost(dir)) {
+        tracing::error!(%error, "cannot mend the database's log");
+    }
     // No other check reads a free page, and a bad one takes up the parity as any does.
     let is_small = dir.join(database::FILE).metadata()?.len() <= CHECKED_WHOLE;
     is_small.then(mend);
@@ -102,7 +108,13 @@ pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> R
     if !crate::recover::has_database(dir)? {
         return Err(Error::Backup(format!("{} has no database to repair", dir.display())));
     }
-    let mended_pages = parity::mend(dir)?;
+    let mended_pages = parity::mend_log(dir)? + parity::mend(dir)?;
+    first_pages::StandIns::read(dir)?.map_or(Ok(()), |pages| pages.write_over_bad_pages(dir))?;
+    let repaired = log::with_every_commit(dir, || repair_rows(dir, owner, key, may_lose_mail))?;
+    Ok(Repaired { mended_pages, ..repaired })
+}
+
+fn repair_rows(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> Result<Repaired> {
     let unchecked = Database::unlock(database::connect(dir)?, key)?;
     refuse_if_wrong(&unchecked, dir, owner)?;
     // That would upgrade it, and so give up its log.
@@ -113,12 +125,24 @@ pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> R
         ));
     }
     let loss = if may_lose_mail { Loss::Mail } else { Loss::UnreadableHistory };
-    Ok(Repaired { mended_pages, ..replace(unchecked, dir, loss)? })
+    replace(unchecked, dir, loss)
 }
 
 fn refuse_if_wrong(db: &Database, dir: &Path, owner: Owner) -> Result<()> {
     let (found, commits) = upgrade::owner_and_commits(db)?;
     if found == owner { CommitCount::open(dir, commits).map(drop) } else { Err(Error::Foreign) }
+}
+
+/// Totals that come from `commits` are old if the last writes of that file failed. The counts of rows are checked later.
+fn refuse_if_behind(totals: &Totals, copy: &Database) -> Result<()> {
+    let header = totals.header;
+    for (table, last) in [("sent", header.accepted), ("inbox", header.received)] {
+        database::for_each(copy, &format!("SELECT row FROM {table} WHERE ord > ?"), [last], |columns| {
+            let is_sound = copy.cipher.unseal::<()>(database::blob(columns, 0)?, table).is_ok();
+            if is_sound { Err(Error::damaged("its totals are older than its rows")) } else { Ok(()) }
+        })?;
+    }
+    Ok(())
 }
 
 fn check_pages(db: &Database, dir: &Path, opener: Opener) -> Result<()> {
@@ -142,6 +166,7 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<Repaired> {
             leaves::add_unreached_rows(&unchecked, parity::Image::open(dir)?, &copy)?;
         }
         let (mut totals, mut used, mut placed) = (copy.totals()?, RangeSet::new(), Vec::new());
+        refuse_if_behind(&totals, &copy)?;
         if loss == Loss::Mail {
             written_off = write_off::write_off(&unchecked, &copy, &mut totals)?;
         } else if burial::bury_sent(&unchecked, &copy, &mut totals)? > 0 && loss == Loss::Nothing {

@@ -81,7 +81,7 @@ fn add_times(sum: &mut [u8], bytes: &[u8], factor: u32) {
     bits(factor).for_each(|bit| add(&mut sum[bit..], bytes));
 }
 
-fn add(sum: &mut [u8], bytes: &[u8]) {
+pub fn add(sum: &mut [u8], bytes: &[u8]) {
     for (sum, word) in sum.as_chunks_mut().0.iter_mut().zip(bytes.as_chunks().0) {
         *sum = (u64::from_ne_bytes(*sum) ^ u64::from_ne_bytes(*word)).to_ne_bytes();
     }

@@ -19,7 +19,7 @@ use std::io::ErrorKind;
 const USABLE: usize = PAGE_BYTES - TRAILER_BYTES;
 const MOST_ON_LEAF: usize = USABLE - 35;
 const LEAST_ON_LEAF: usize = (USABLE - 12) * 32 / 255 - 23;
-const TABLE_LEAF: u8 = 13;
+pub const TABLE_LEAF: u8 = 13;
 const FREE_LIST_AT: usize = 32;
 
 /// Whether a sealed row with these other columns is the table's.

@@ -71,7 +71,8 @@ fn no_flipped_bit_in_the_database_or_its_log_loses_or_changes_anything_silently(
             let at = in_use[u32::from_le_bytes([draw[0], draw[1], draw[2], 0]) as usize % in_use.len()];
             refused += usize::from(reopen(&files, &sent, file, |bytes| bytes[at] ^= 1 << (draw[3] % 8)).is_err());
         }
-        assert!(refused > 50, "only {refused} flips in {file} were refused");
+        // These files lack the parity, and have the sums over the log.
+        assert!(if checkpointed { refused > 50 } else { refused == 0 }, "{refused} flips in {file} were refused");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Bad pages that the parity gives back.
 
 use super::*;
-use crate::pages::PAGE_BYTES;
+use crate::pages::{FRAME_BYTES, LOG_HEADER_BYTES, PAGE_BYTES};
 use std::collections::BTreeMap;
 
 /// A store that was killed, with every kind of page in use.
@@ -72,6 +72,13 @@ impl Killed {
     }
 }
 
+fn change_log(dir: &TempDir, change: impl FnOnce(&mut [u8])) -> Vec<u8> {
+    let mut bytes = fs::read(dir.path().join(database::LOG_FILE)).unwrap();
+    change(&mut bytes);
+    fs::write(dir.path().join(database::LOG_FILE), &bytes).unwrap();
+    bytes
+}
+
 fn zero(pages: impl IntoIterator<Item = usize>) -> impl FnOnce(&mut [u8]) {
     |bytes| pages.into_iter().for_each(|page| bytes[page * PAGE_BYTES..][..PAGE_BYTES].fill(0))
 }
@@ -87,6 +94,86 @@ fn no_bad_page_loses_anything_alone_or_with_another() {
             });
             killed.assert_whole(&dir, (page, other));
         }
+    }
+}
+
+#[test]
+fn no_bad_block_of_the_log_loses_anything_alone_or_with_a_bad_page() {
+    for is_copied in [false, true] {
+        let (dir, mut store, sent) = filled(10);
+        store.checkpoint().unwrap();
+        apply(&mut store, [deliver(1)]);
+        apply(&mut store, [settle(sent[0])]);
+        let blocks = store.db.log_frames().unwrap() as usize + 1;
+        is_copied.then(|| store.checkpoint().unwrap());
+        let killed = Killed::now(&dir, &store);
+        for block in 0..blocks {
+            let dir = killed.damaged(zero((block % 2 == 1).then_some(block)));
+            change_log(&dir, zero([block]));
+            killed.assert_whole(&dir, (is_copied, block));
+        }
+    }
+}
+
+#[test]
+fn a_running_office_mends_its_log_and_covers_those_pages_again() {
+    let (dir, mut store, _) = filled(10);
+    store.checkpoint().unwrap();
+    apply(&mut store, [deliver(1)]);
+    let rows = all_rows(&store);
+    // The totals lie there.
+    change_log(&dir, |bytes| bytes[2000] ^= 1);
+    store.checkpoint().unwrap();
+    let killed = Killed { rows, ..Killed::now(&dir, &store) };
+    let dir = killed.damaged(zero([2]));
+    fs::remove_file(dir.path().join(database::LOG_FILE)).unwrap();
+    killed.assert_whole(&dir, ());
+}
+
+#[test]
+fn any_number_of_bad_frames_lose_nothing_if_later_frames_or_the_database_have_their_pages() {
+    let (dir, mut store, _) = filled(10);
+    store.checkpoint().unwrap();
+    apply(&mut store, [deliver(1)]);
+    let outdated = store.db.log_frames().unwrap() as usize;
+    apply(&mut store, [deliver(2)]);
+    for blocks in [outdated, store.db.log_frames().unwrap() as usize] {
+        let killed = Killed::now(&dir, &store);
+        let dir = killed.damaged(|_| ());
+        change_log(&dir, zero(0..blocks));
+        killed.assert_whole(&dir, blocks);
+        store.checkpoint().unwrap();
+    }
+}
+
+#[test]
+fn frames_that_are_beyond_the_sums_cost_their_own_rows_and_no_older_page_passes_for_them() {
+    let (dir, mut store, _) = filled(10);
+    store.checkpoint().unwrap();
+    collect(&mut store, &[incoming(0)]);
+    apply(&mut store, [deliver(1)]);
+    apply(&mut store, [deliver(2)]);
+    let later = accept_new(&mut store, [10])[0].id;
+    let (killed, versions) = (Killed::now(&dir, &store), commit_count::logged_versions(dir.path()).unwrap());
+    for (table, lost) in [("totals", Some(0)), ("inbox", Some(2)), ("records", None)] {
+        let sql = "SELECT rootpage FROM sqlite_schema WHERE name = ?";
+        let root: u32 = store.db.query_row(sql, [table], |row| row.get(0)).unwrap();
+        let frames = (0..versions.len()).filter(|&at| versions[at].number == root);
+        let starts = Vec::from_iter(frames.map(|at| LOG_HEADER_BYTES as usize + at * FRAME_BYTES));
+        let dir = killed.damaged(|_| ());
+        let broken = change_log(&dir, |bytes| {
+            starts.iter().for_each(|&start| bytes.copy_within(starts[0]..starts[0] + FRAME_BYTES, start));
+            zero(0..2)(bytes);
+        });
+        assert!(open(dir.path(), 2).is_err_and(|error| error.is_damage()), "{table}");
+        if lost != Some(0) {
+            assert!(repair(dir.path(), OWNER, &KEY, lost.is_none()).unwrap_err().is_damage());
+            assert!(fs::read(dir.path().join(database::LOG_FILE)).unwrap() == broken);
+        }
+        let Some(received) = lost else { continue };
+        let written_off = repair(dir.path(), OWNER, &KEY, true).unwrap().written_off;
+        assert_eq!(written_off, WrittenOff { received, ..Default::default() });
+        assert!(open(dir.path(), 2).unwrap().0.reader().unwrap().sent(later).unwrap().is_some());
     }
 }
 

@@ -94,24 +94,51 @@ fn bad_interior_pages_cost_no_row_beneath_them_and_bring_back_none_that_is_gone(
 }
 
 #[test]
-#[should_panic(expected = "sound rows are given up")]
 fn the_rows_of_a_store_outlive_its_first_page_and_its_parity() {
-    let (dir, store, _) = filled(40);
-    spoil_roots(&dir, store, &["sqlite_schema"]);
-    repair(dir.path(), OWNER, &KEY, true).expect("sound rows are given up");
+    let first = ["sqlite_schema", "keyring", "totals"];
+    for trees in first.chunks(1).chain([&first[..]]) {
+        let (dir, mut store, sent) = filled(300);
+        apply(&mut store, sent[..260].iter().map(|&id| settle(id)));
+        pass(&mut store, 13 * HOUR);
+        assert_eq!(count(&store, "pragma_freelist_count WHERE freelist_count > 0"), 1);
+        let (rows, header) = (super::parity::all_rows(&store), store.totals.header);
+        spoil_roots(&dir, store, trees);
+        assert!(open(dir.path(), 2).is_err_and(|error| error.is_damage()));
+        assert_eq!(repair(dir.path(), OWNER, &KEY, false).expect("sound rows are given up"), Repaired::default());
+        let store = Store::open(dir.path(), OWNER, &KEY, Incarnation(2), LIMITS).unwrap().0;
+        assert_eq!((&super::parity::all_rows(&store)[2..], store.totals.header), (&rows[2..], header), "{trees:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "sound commits are given up")]
+fn no_old_totals_and_no_other_stores_pages_stand_in() {
+    let counts = |dir: &TempDir| dir.path().join(commit_count::FILE);
+    let (dir, mut store, sent) = filled(10);
+    let old = fs::read(counts(&dir)).unwrap();
+    // The outbox is then as long as it was.
+    accept_new(&mut store, [10]);
+    apply(&mut store, [settle(sent[0])]);
+    spoil_roots(&dir, store, &["totals"]);
+    let before = fs::read(dir.path().join(database::FILE)).unwrap();
+    fs::copy(counts(&filled(10).0), counts(&dir)).unwrap();
+    assert!(repair(dir.path(), OWNER, &KEY, true).unwrap_err().is_damage());
+    assert!(fs::read(dir.path().join(database::FILE)).unwrap() == before);
+    fs::write(counts(&dir), old).unwrap();
+    assert!(repair(dir.path(), OWNER, &KEY, true).unwrap_err().is_damage());
+    assert!(open(dir.path(), 2).is_err_and(|error| error.is_damage()));
+}
+
+#[test]
 fn a_bad_frame_of_the_log_costs_no_later_commit() {
     let (dir, mut store, _) = filled(40);
     store.checkpoint().unwrap();
     (4..7).for_each(|seq| drop(apply(&mut store, [deliver(seq)])));
     drop(store);
-    // Each later commit has that page again.
     let log = database::open_private(&dir.path().join(database::LOG_FILE)).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&log, b"bad", 2000).unwrap();
-    repair(dir.path(), OWNER, &KEY, true).expect("sound commits are given up");
+    let repaired = repair(dir.path(), OWNER, &KEY, true).expect("sound commits are given up");
+    assert_eq!(repaired, Repaired { mended_pages: 1, ..Default::default() });
+    assert_eq!(uncollected(&open(dir.path(), 2).unwrap().1).len(), 7);
 }
 
 #[test]

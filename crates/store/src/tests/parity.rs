@@ -299,6 +299,25 @@ fn more_bad_pages_than_it_can_give_back_are_left_as_they_are() {
 }
 
 #[test]
+#[ignore = "gives the figures of journal/log-parity.md"]
+fn cost_of_the_logs_sums() {
+    for batch in [1, 100] {
+        let (mut stores, mut times) = ([fresh(), fresh()], [Vec::new(), Vec::new()]);
+        stores[0].1.commit_count = CommitCount::open(stores[0].0.path(), u64::MAX).unwrap();
+        for n in 0..400 {
+            for ((_, store), times) in stores.iter_mut().zip(&mut times) {
+                let start = std::time::Instant::now();
+                apply(store, (n * batch..(n + 1) * batch).map(|seq| delivery(incoming(seq), content(0))));
+                times.push(start.elapsed());
+                store.is_checkpoint_due().then(|| store.checkpoint().unwrap());
+            }
+        }
+        let [without, with] = times.map(|mut times| *times.select_nth_unstable(200).1);
+        println!("{batch} in a commit: {without:?} without, {with:?} with");
+    }
+}
+
+#[test]
 #[ignore = "gives the figures of journal/parity.md"]
 fn cost_of_parity() {
     for batch in [1, 100] {

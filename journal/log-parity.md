@@ -37,7 +37,17 @@ The totals are taken only if both slots are sound, since a bad one may have been
 
 ## What it costs
 
-COSTS
+`cargo test -p splitmesh-store --lib cost_of_the_logs_sums -- --ignored --nocapture`, in a development build, with a load of over 200 on 32 cores. Medians of 400 commits, with and without in turn. Each was run once.
+
+| disk | deliveries in a commit | without | with | the first version: without, with |
+| --- | --- | --- | --- | --- |
+| virtual | 1 | 1.35 ms | 1.40 ms | 3.76 ms, 4.75 ms |
+| virtual | 100 | 2.27 ms | 2.41 ms | 16.6 ms, 17.7 ms |
+| in memory | 1 | 44 µs | 56 µs | 39 µs, 51 µs |
+| in memory | 100 | 1.17 ms | 1.23 ms | 1.62 ms, 1.76 ms |
+
+**A wrong guess:** that a second write under the same sync is free. The first version appended to the list at each commit, and a small commit took a quarter longer. The list's end now waits in the slot.
+The disk was busier in that run, so the cause is likely and not proven. The frames are read back to be summed. Summing them as they are written would save some of the 12 µs, and was not tried.
 
 ## What is left
 

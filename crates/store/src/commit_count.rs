@@ -24,6 +24,8 @@ const SLOTS: [u64; 2] = [0, SLOT_BYTES];
 const SECOND_SLOT_UNTIL_FORMAT_5: u64 = 4096;
 const FIRST_PAGES_AT: u64 = 2 * SLOT_BYTES;
 const VERSIONS_AT: u64 = FIRST_PAGES_AT + 2 * PAGE_BYTES as u64;
+/// The end of that list waits in the slot, so that most commits write in one place.
+const VERSION_BYTES_IN_SLOT: usize = 2048;
 const COUNT_LEN: usize = 8 + TAG_LEN;
 
 /// As of one commit.
@@ -34,6 +36,7 @@ struct Spare {
     #[serde(with = "serde_bytes")]
     totals: Vec<u8>,
     log: LogSums,
+    versions: NewVersions,
 }
 
 pub struct CommitCount {
@@ -46,7 +49,6 @@ pub struct CommitCount {
 struct Plain {
     log: File,
     spare: Spare,
-    versions: NewVersions,
     /// Until they are written.
     first_pages: Option<[Page; 2]>,
 }
@@ -76,8 +78,7 @@ impl CommitCount {
     /// For a plain office, once its log is the file that it will stay.
     pub fn keep_spares(&mut self, first_pages: Option<[Page; 2]>) -> io::Result<()> {
         let log = File::open(self.dir.join(database::LOG_FILE))?;
-        self.plain =
-            Some(Box::new(Plain { log, spare: Spare::default(), versions: NewVersions::default(), first_pages }));
+        self.plain = Some(Box::new(Plain { log, spare: Spare::default(), first_pages }));
         Ok(())
     }
 
@@ -89,9 +90,11 @@ impl CommitCount {
 
     /// For a plain office, whose last commit wrote this row of totals.
     pub fn note_with_spare(&mut self, commits: u64, totals: Vec<u8>, db: &Database) {
-        if let Some(Plain { log, spare, versions, .. }) = self.plain.as_deref_mut() {
+        if let Some(Plain { log, spare, .. }) = self.plain.as_deref_mut() {
             (spare.commits, spare.totals) = (commits, totals);
-            if let Err(error) = db.log_frames().and_then(|frames| Ok(spare.log.cover(log, frames, versions)?)) {
+            if let Err(error) =
+                db.log_frames().and_then(|frames| Ok(spare.log.cover(log, frames, &mut spare.versions)?))
+            {
                 tracing::warn!(%error, "cannot sum the end of the database's log");
             }
         }
@@ -125,10 +128,13 @@ impl CommitCount {
 
 impl Plain {
     fn write(&mut self, file: &File, count: &[u8], slot: u64) -> io::Result<()> {
-        let (spare, NewVersions { offset, bytes }) = (checksummed(&self.spare), &mut self.versions);
-        file.write_all_at(&[count, &(spare.len() as u16).to_le_bytes(), &spare].concat(), slot)?;
-        file.write_all_at(bytes, VERSIONS_AT + *offset)?;
-        *offset += std::mem::take(bytes).len() as u64;
+        let (NewVersions { offset, bytes }, mut listed) = (&mut self.spare.versions, Ok(()));
+        if bytes.len() > VERSION_BYTES_IN_SLOT {
+            listed = file.write_all_at(bytes, VERSIONS_AT + *offset);
+            *offset += std::mem::take(bytes).len() as u64;
+        }
+        let spare = checksummed(&self.spare);
+        file.write_all_at(&[count, &(spare.len() as u16).to_le_bytes(), &spare].concat(), slot).and(listed)?;
         if let Some(pages) = &self.first_pages {
             file.write_all_at(pages.as_flattened(), FIRST_PAGES_AT)?;
             self.first_pages = None;
@@ -165,11 +171,10 @@ pub fn log_sums(dir: &Path) -> Option<LogSums> {
 }
 
 pub fn logged_versions(dir: &Path) -> Option<Vec<Version>> {
-    let file = File::open(dir.join(FILE)).ok()?;
-    log_sums(dir)?.versions(|len| {
-        let mut list = vec![0; len.min(file.metadata().ok()?.len()) as usize];
-        file.read_exact_at(&mut list, VERSIONS_AT).ok().map(|()| list)
-    })
+    let (file, Spare { log, versions, .. }) = (File::open(dir.join(FILE)).ok()?, spares(dir).pop()?);
+    let mut list = vec![0; versions.offset.min(file.metadata().ok()?.len()) as usize];
+    file.read_exact_at(&mut list, VERSIONS_AT).ok()?;
+    log.versions(&[list, versions.bytes].concat())
 }
 
 /// `None` if either slot is bad, since that may have been the later one.

@@ -16,7 +16,6 @@ use std::path::Path;
 /// A block lies in two frames at most, and those are neighbours.
 const STRIPES: u64 = 2;
 const FRAMES_IN_A_READ: u64 = 16;
-const VERSION_BYTES: u64 = 8;
 
 /// These are from SQLite's file format. Each header ends with the running checksum.
 const MAGIC: Range<usize> = 0..4;
@@ -45,10 +44,11 @@ pub struct Version {
     pub checksum: [u8; 4],
 }
 
-/// The end of the list of versions, which has yet to be written.
-#[derive(Default)]
+/// The end of the list of versions, which has yet to join the rest.
+#[derive(Default, Serialize, Deserialize)]
 pub struct NewVersions {
     pub offset: u64,
+    #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
 }
 
@@ -89,10 +89,9 @@ impl LogSums {
         &mut self.stripes[(frame % STRIPES) as usize].0
     }
 
-    /// What each frame held, if `read` gives the list that [`Self::cover`] made.
-    pub fn versions(&self, read: impl FnOnce(u64) -> Option<Vec<u8>>) -> Option<Vec<Version>> {
-        let list =
-            read(self.frames.checked_mul(VERSION_BYTES)?).filter(|it| crc32fast::hash(it) == self.list_checksum)?;
+    /// What each frame held, if this is the list that [`Self::cover`] made.
+    pub fn versions(&self, list: &[u8]) -> Option<Vec<Version>> {
+        let list = Some(list).filter(|list| crc32fast::hash(list) == self.list_checksum)?;
         let version = |&[number, checksum]: &[[u8; 4]; 2]| Version { number: u32::from_be_bytes(number), checksum };
         Some(list.as_chunks().0.as_chunks().0.iter().map(version).collect())
     }

@@ -135,6 +135,12 @@ fn any_number_of_bad_frames_lose_nothing_if_later_frames_or_the_database_have_th
     let (dir, mut store, _) = filled(10);
     store.checkpoint().unwrap();
     apply(&mut store, [deliver(1)]);
+    // Their list outgrows a slot.
+    while store.db.log_frames().unwrap() < 270 {
+        let mut commit = store.begin().unwrap();
+        commit.keep_time();
+        commit.finish().unwrap();
+    }
     let outdated = store.db.log_frames().unwrap() as usize;
     apply(&mut store, [deliver(2)]);
     for blocks in [outdated, store.db.log_frames().unwrap() as usize] {

@@ -172,8 +172,10 @@ fn enrol(signatory: Signatory, application: &Application, new_sites: NewSites) -
         Outcome::Unchanged => find(&signatory.roster, name).map(|(id, office)| (id, office.clone()))?,
         Outcome::Revoked => anyhow::bail!("that key of {name:?} was revoked: use `splitmesh delegate succeed`"),
     };
+    let new_groups = import::note_on_new_groups(&signatory.roster, [&entry]);
     let mut report = sign(signatory, id, entry, "is enrolled")?;
     report.lines.extend(sites.notes());
+    report.lines.extend(new_groups);
     Ok(report)
 }
 

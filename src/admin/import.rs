@@ -109,6 +109,14 @@ fn groups(names: &str) -> Vec<String> {
     BTreeSet::from_iter(names).into_iter().map(str::to_owned).collect()
 }
 
+/// An office in a mistyped group would miss its bulletins unnoticed.
+pub fn note_on_new_groups<'a>(roster: &Roster, entries: impl IntoIterator<Item = &'a OfficeEntry>) -> Option<String> {
+    let known = BTreeSet::from_iter(roster.offices().flat_map(|(_, office)| &office.groups).map(|it| spelling(it)));
+    let named = BTreeSet::from_iter(entries.into_iter().flat_map(|entry| &entry.groups).map(String::as_str));
+    let new = Vec::from_iter(named.into_iter().filter(|group| !known.contains(&spelling(group))));
+    (!new.is_empty()).then(|| format!("New groups: {}.", new.join(", ")))
+}
+
 /// Names with commas or semicolons between, or spaces if that is the only way to read them.
 fn operators(roster: &Roster, names: &str) -> Result<Vec<OperatorId>> {
     let mut ids = BTreeSet::new();
@@ -190,6 +198,7 @@ pub fn run(mut signatory: Signatory, csv: &Path, dry_run: bool, new_sites: NewSi
     let mut report = Report::new(format!("Offices: {new} new, {changed} changed, {unchanged} unchanged."), json);
     report.lines.extend(revoked.iter().map(|name| format!("Passed over {name}: the key in its row was revoked.")));
     report.lines.extend(sites.notes());
+    report.lines.extend(note_on_new_groups(&signatory.roster, entries.values()));
     if dry_run {
         report.lines.push("A dry run: nothing was signed.".into());
         return Ok(report);

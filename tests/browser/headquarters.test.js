@@ -1,11 +1,12 @@
 // What headquarters does with the page: bulletins, and the fleet.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { appendFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { network, open, setUp } from "./browser.js";
-import { call, list, splitmesh, until } from "./network.js";
+import { binary, call, list, splitmesh, until } from "./network.js";
 
 setUp(10);
 
@@ -87,4 +88,15 @@ test("the fleet shows only at an observer and to a token that may see it, with t
   await tab.inspect("fleet-phone");
   await tab.page.getByRole("searchbox").fill("camp 2989");
   assert.equal(await rows.count(), 1);
+});
+
+test("a bulletin can go to the offices of a group", async () => {
+  const hq = network.office(1);
+  const { offices } = JSON.parse(execFileSync(binary, ["roster", "show", hq.dir, "--json"]).toString());
+  const enrol = ["delegate", "enrol", "--dir", join(network.dir, "keys", "delegate"), "--office", hq.dir];
+  for (const { name, key } of offices.slice(0, 3))
+    execFileSync(binary, [...enrol, name, "--key", key, "--group=kenya"]);
+  const tab = await open(hq);
+  await tab.write({ to: ["kenya"] });
+  await tab.sees("Bulletin to 2 offices", tab.page.locator("#chosen"));
 });

@@ -125,6 +125,17 @@ test("a large file is forwarded a stretch at a time, and Send waits for all of i
   assert.match(steps.join(""), /^G+P+G+P+G+P+$/);
 });
 
+test("search finds a word inside Chinese or Thai text", async () => {
+  await deliver(sender(), recipient(), { subject: "Chinese" }, "救援物资已经运到仓库");
+  await deliver(sender(), recipient(), { subject: "Thai" }, "รถบรรทุกน้ำดื่มมาถึงแล้ว");
+  const tab = await open(recipient());
+  await tab.lists(["Thai", "Chinese"]);
+  await tab.search.fill("物资");
+  await tab.lists(["Chinese"]);
+  await tab.search.fill("น้ำดื่ม");
+  await tab.lists(["Thai"]);
+});
+
 test("300 messages come newest first, and can be searched, filtered, paged and marked", async () => {
   await deliverReports(300);
   const tab = await open(recipient());

@@ -14,7 +14,8 @@ def groups(net):
     sheet = net.home / "offices.csv"
     sheet.write_text(f"name,key,groups\n{hq},{keys[hq.name]},congo\n{goma},{keys[goma.name]},health Congo\n")
     must("delegate", "import", *delegate, sheet)
-    must("delegate", "enrol", *delegate, juba, "--key", keys[juba.name], "--group", "health", "--group", "sudan")
+    report = must("delegate", "enrol", *delegate, juba, "--key", keys[juba.name], "--group=health", "--group=sudan")
+    yield "the report", [line for line in report.splitlines() if "group" in line], ["New groups: sudan."]
 
     def await_groups(*expected):
         until(lambda: tuple(it["groups"] for it in hq.get("/v1/offices").get("offices", [])) == expected, 60, "groups")

@@ -17,6 +17,7 @@ A revocation then read "Published", and two minutes later the revoked office rea
 **Fix.** Relays and offices wait for such an office until it drops its claim, which it now does with no role too, or its key is out of force. `--former-is-stopped` sets a role bit of its own (16),
 so that a person's word differs from an erasure.
 
-**Still open.** The leak returns once the publisher and a quorum's worth of relays have all restarted during the cut. From reading, it also remains if a rotation suspends the anchor's *key*, since its profile ends with that.
+**What that left.** The leak returned once the publisher and a quorum's worth of relays had all restarted during the cut, or if a rotation suspended the anchor's *key*.
+[Relays now note the anchor's term](../noted-anchors.md).
 
-**Tests.** `rotation_drops_cut_off_anchor`, `restored_delegate_drops_cut_off_anchor` and `anchor_outlasts_rotations`. `restarts_forget_anchor_with_no_role` is expected to fail.
+**Tests.** `rotation_drops_cut_off_anchor`, `restored_delegate_drops_cut_off_anchor`, `anchor_outlasts_rotations` and `restarts_forget_anchor_with_no_role`.

@@ -22,7 +22,8 @@ pub fn name(mut signatory: Signatory, id: OfficeId, former_is_stopped: bool) -> 
     let others = |roster: &Roster| {
         Vec::from_iter(roster.acting_anchors().filter(|other| *other != id).map(|other| name_of(roster, other)))
     };
-    signatory.record(signatory.roster.sign_anchor(&signatory.identity, id, former_is_stopped))?;
+    let stopped = former_is_stopped.then(|| signatory.unlisted_anchors()).transpose()?;
+    signatory.record(signatory.roster.sign_anchor(&signatory.identity, id, stopped.as_deref()))?;
     let started = Instant::now();
     while signatory.level_with_a_quorum()? && started.elapsed() < HANDING_OVER {
         if others(&signatory.roster).is_empty() {

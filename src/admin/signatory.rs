@@ -4,8 +4,9 @@ use super::publishing::Publisher;
 use super::{Report, files};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use splitmesh_api::Status;
 use splitmesh_node::folder::Folder;
-use splitmesh_roster::{Error, Identity, OfficeEntry, OfficeId, Roster, Signer, Update, file};
+use splitmesh_roster::{Error, Identity, OfficeEntry, OfficeId, Roster, Signer, TermTag, Update, file};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -62,6 +63,12 @@ impl Signatory {
 
     pub fn dir(&self) -> &Path {
         &self.args.dir
+    }
+
+    /// Those that the office waits for, though no roster shows them.
+    pub fn unlisted_anchors(&self) -> Result<Vec<TermTag>> {
+        let Some(office) = &self.args.office else { return Ok(Vec::new()) };
+        Ok(Publisher::open(office)?.client.get::<Status>("status", &[])?.office.unlisted_anchors)
     }
 
     /// Whether this key has signed anything that the office lacks.

@@ -73,6 +73,10 @@ impl Folder {
         self.path.join("voters")
     }
 
+    pub fn anchors_path(&self) -> PathBuf {
+        self.path.join("anchors")
+    }
+
     pub fn seat_path(&self) -> PathBuf {
         self.path.join("member.toml")
     }

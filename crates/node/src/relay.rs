@@ -1,6 +1,7 @@
 //! The relay process: one thread of links, those that save its files, and another if it serves metrics.
 
 mod exporter;
+mod kept;
 mod scheduling;
 mod standing;
 mod starts;
@@ -19,7 +20,7 @@ use standing::StandingFile;
 use starts::Starts;
 use std::path::Path;
 use std::time::SystemTime;
-use voters::VotersFile;
+use voters::VotersFiles;
 
 /// Files that links may not take: the node's own, and the connections of one turn, which come before any is evicted.
 const SPARE_FILES: u64 = 96;
@@ -80,7 +81,7 @@ pub fn run_with<T: Transport, R: Relaying>(
     node.relay().limit_links(files.saturating_sub(spare_files).max(files / 2).try_into().unwrap_or(usize::MAX));
     let mut links = Links::new(&identity, transport, Clock::starting_at(Time::ZERO))?;
     let exporter = settings.metrics.map(|address| Exporter::start(address, links.waker())).transpose()?;
-    let voters = VotersFile::open(&folder, node.relay())?;
+    let voters = VotersFiles::open(&folder, node.relay())?;
     let mut notices = Notices::new(folder.roster_file()?, node.relay().roster().clone())?;
     let starts = Starts::open(dir, node.relay())?;
     let mut standing = StandingFile::start(&folder)?;

@@ -1,6 +1,7 @@
 //! What offices and relays both do with a link: find out who is on it, and queue for it.
 
 mod anchors;
+mod noted;
 mod other_versions;
 mod rate_limit;
 mod ration;
@@ -16,7 +17,7 @@ pub(crate) use witnesses::witnesses_asked;
 
 use crate::fair_queue::{FairQueue, Queue, Source};
 use crate::tuning::{LinkTuning, RelayTuning, Tuning};
-use crate::wire::{Caveats, Frame, FrameError, OutgoingFrame, Refusal, cost_on_link};
+use crate::wire::{Caveats, Frame, FrameError, OutgoingFrame, Refusal, UnlistedAnchor, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, UnsealedAction, Warning};
 use anchors::Anchors;
 use ration::Ration;
@@ -474,9 +475,20 @@ impl Links {
         let [lead, lead_showing] = leads.map(|lead| (lead != UNOPPOSED).then_some(lead));
         let (is_unconfirmed, caveats) =
             ((!is_confirmed).then_some(true), (caveats != Caveats::default()).then_some(caveats));
+        let told = Vec::from_iter(self.witnesses.anchors.to_tell().map(UnlistedAnchor));
+        let unlisted_anchors = (!told.is_empty()).then_some(told);
         self.send_upkeep(
             link,
-            &Frame::Pong { roster_digest, clock_ms, edition, is_unconfirmed, lead, lead_showing, caveats },
+            &Frame::Pong {
+                roster_digest,
+                clock_ms,
+                edition,
+                is_unconfirmed,
+                lead,
+                lead_showing,
+                caveats,
+                unlisted_anchors,
+            },
         );
     }
 
@@ -537,6 +549,9 @@ impl Links {
             }
             (Some(member), Frame::NextPage) => self.send_next_page(now, link, member),
             (Some(member), frame) => {
+                if let (Member::Relay(slot), Frame::Pong { unlisted_anchors, .. }) = (member, &frame) {
+                    self.witnesses.anchors.hear(&self.roster, slot, unlisted_anchors.iter().flatten().map(|it| it.0));
+                }
                 if let Frame::Pong { roster_digest, edition, is_unconfirmed, lead, lead_showing, caveats, .. } = frame {
                     let testimony = Testimony { edition, is_confirmed: is_unconfirmed != Some(true) };
                     let [lead, lead_showing] = [lead, lead_showing].map(|lead| lead.unwrap_or(UNOPPOSED));

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::electorate::Voters;
-use splitmesh_roster::{Applied, Identity, Member, OfficeId, PublicKey, Roster, Update};
+use splitmesh_roster::{AnchorTerm, Applied, Identity, Member, OfficeId, PublicKey, Roster, Update};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -153,6 +153,16 @@ impl Relay {
     /// To be saved, since no roster says which voters were settled. An older save only makes the relay ask for more.
     pub fn poll_voters(&mut self) -> Option<Voters> {
         self.links.poll_voters()
+    }
+
+    /// What [`Self::poll_anchors`] last gave in an earlier run.
+    pub fn restore_anchors(&mut self, terms: Vec<AnchorTerm>) {
+        self.links.restore_anchors(terms);
+    }
+
+    /// To be saved, since a later roster may not show an anchor that still acts.
+    pub fn poll_anchors(&mut self) -> Option<Vec<AnchorTerm>> {
+        self.links.poll_anchors()
     }
 
     pub fn slot(&self) -> Slot {

@@ -321,7 +321,7 @@ impl Roster {
         let relays: Vec<_> = self.relays.iter().map(|list| list.digest()).collect();
         let statements = (relays, self.offices.digest(), self.roles.digest());
         // An anchor's claim counts with the lists, so that whoever publishes a change knows whom to wait for.
-        let voting = (Vec::from_iter(self.acting_anchors()), self.attestation_rank());
+        let voting = (Vec::from_iter(self.acting_terms()), self.attestation_rank());
         let lists = (self.network, self.charters.len(), statements, self.progress_of_pins(), voting);
         let claims = self.cards.sum() ^ self.profiles.sum();
         self.digest = short_hash(blake3::hash(&encode(&lists)).into()) & !CLAIM_BITS | claims & CLAIM_BITS;

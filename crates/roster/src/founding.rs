@@ -191,7 +191,7 @@ impl Founded {
     }
 
     pub fn name_anchor(&mut self, office: OfficeId) -> Result<Vec<Update>, Error> {
-        let updates = self.roster.sign_anchor(&self.delegate, office, false)?;
+        let updates = self.roster.sign_anchor(&self.delegate, office, None)?;
         updates.into_iter().map(|update| self.applied(update)).collect()
     }
 

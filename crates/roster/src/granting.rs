@@ -40,9 +40,21 @@ impl Roster {
         offices: &[OfficeId],
         change: impl Fn(OfficeId, u64) -> u64,
     ) -> Result<Vec<Update>, Error> {
-        let mut changed = BTreeMap::new();
         for office in offices {
             require!(self.office(*office).is_some(), "there is no office {}", office.0);
+        }
+        self.change_roles_at(delegate, offices, change)
+    }
+
+    /// Also at ids whose offices a rotation has dropped.
+    pub(crate) fn change_roles_at(
+        &self,
+        delegate: &Identity,
+        offices: &[OfficeId],
+        change: impl Fn(OfficeId, u64) -> u64,
+    ) -> Result<Vec<Update>, Error> {
+        let mut changed = BTreeMap::new();
+        for office in offices {
             let (old, change) = (self.role_bits(*office), |bits| change(*office, bits));
             // A role that only a retired key has given must not come with the take-over.
             let waiting = self.roles.standing(office.0, Reading::Adopted).item.map_or(0, |roles| roles.0);

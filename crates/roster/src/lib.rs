@@ -45,6 +45,7 @@ mod tests;
 mod update;
 mod view;
 
+pub use anchor::{AnchorTerm, TermTag};
 pub use applied::Applied;
 pub use charter::{Charter, MAX_SLOTS, OperatorEntry, Proposal, Roots, SigningKey};
 pub use edition::Edition;

@@ -28,6 +28,9 @@ impl Epoch {
     }
 }
 
+/// The epoch comes before the version, so that nothing an older store signs can displace a later one.
+pub(crate) type ProfileRank = (Option<Epoch>, u32);
+
 /// A field that is added must be optional, so that earlier profiles still decode.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(map)]
@@ -42,9 +45,9 @@ pub(crate) struct Profile {
     /// The office has had more members since this, and since all before it.
     #[n(3)]
     pub outgrown: Option<LoneSpell>,
-    /// It may vouch to relays as the anchor.
+    /// It may vouch to relays as the anchor, since the profile of this rank.
     #[n(4)]
-    pub acts_as_anchor: Option<bool>,
+    pub anchor_since: Option<ProfileRank>,
 }
 
 /// A time in which an office's group had one member.
@@ -109,8 +112,7 @@ impl EncodedProfile {
 
 impl Content for EncodedProfile {
     const PURPOSE: &'static str = "splitmesh roster 1 profile";
-    /// The epoch comes first, so that nothing an older store signs can displace a later one.
-    type Rank = (Option<Epoch>, u32);
+    type Rank = ProfileRank;
     type View = Profile;
 
     fn validate(&self) -> Result<(), Error> {

@@ -1,4 +1,3 @@
-# Expected to fail: on the word of an anchor with no role
 """After a rotation has erased the anchor's role, every node on the quorum's side restarts. See rig/lost_role.py."""
 
 from rig.lost_role import leaks, rotate

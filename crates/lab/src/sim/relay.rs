@@ -8,7 +8,7 @@ use crate::tap::Tap;
 use splitmesh_flow::Slot;
 use splitmesh_protocol::{Relay, StartError, Time, Tuning};
 use splitmesh_roster::electorate::Voters;
-use splitmesh_roster::{Identity, Roster};
+use splitmesh_roster::{AnchorTerm, Identity, Roster};
 use std::sync::Arc;
 
 pub struct RelayNode {
@@ -21,6 +21,7 @@ pub struct RelayNode {
     jammed_in_earlier_runs: u64,
     /// What its disk keeps.
     voters: Option<Voters>,
+    anchors: Vec<AnchorTerm>,
     pub process: Option<Tap<Jammer>>,
 }
 
@@ -35,6 +36,7 @@ impl RelayNode {
             jamming: Jamming::default(),
             jammed_in_earlier_runs: 0,
             voters: None,
+            anchors: Vec::new(),
             process: None,
         }
     }
@@ -46,6 +48,7 @@ impl RelayNode {
     pub fn start(&mut self, context: &mut Context, identity: &Identity, roster: Roster) -> Result<(), StartError> {
         let mut relay = Relay::with_tuning(identity, roster, context.random.u64(..), Time::ZERO, self.tuning.clone())?;
         self.voters.iter().for_each(|voters| relay.restore_voters(voters.clone()));
+        relay.restore_anchors(self.anchors.clone());
         self.process = Some(Tap::new(Jammer::new(relay, context.random.u64(..)), self.observe.into()));
         self.jam(self.jamming);
         Ok(())
@@ -61,7 +64,9 @@ impl RelayNode {
         self.read_tap(context);
         self.jammed_in_earlier_runs = self.jammed();
         self.saved_voters();
-        self.process = None;
+        if let Some(anchors) = self.process.take().and_then(|mut tap| tap.inner_mut().relay_mut().poll_anchors()) {
+            self.anchors = anchors;
+        }
     }
 
     pub fn saved_voters(&mut self) -> Option<&Voters> {

@@ -7,7 +7,7 @@ use splitmesh_lab::sim::{Options, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Jam, Node, Target};
 use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::wire::Frame;
-use splitmesh_roster::{OfficeId, Update};
+use splitmesh_roster::{OfficeId, Undoing, Update};
 
 const ANCHOR: usize = SENDER;
 const FIELD: usize = 2;
@@ -154,7 +154,7 @@ fn a_change_of_anchor_counts_only_once_a_quorum_has_shown_it() {
     let mut sim = anchored_network();
     let acting = |sim: &Sim| Vec::from_iter(sim.roster_of(Node::Relay(0)).unwrap().acting_anchors().map(|id| id.0));
     act(&mut sim, six_operators().map(Action::Kill));
-    let naming = sim.founded().roster.sign_anchor(&sim.founded().delegate, OfficeId(3), false).unwrap();
+    let naming = sim.founded().roster.sign_anchor(&sim.founded().delegate, OfficeId(3), None).unwrap();
     assert!(!publishes(&mut sim, RECIPIENT, &naming));
     assert_confirmed_throughout(&mut sim, &[FIELD], 70);
     assert_eq!(acting(&sim), [0]);
@@ -164,6 +164,34 @@ fn a_change_of_anchor_counts_only_once_a_quorum_has_shown_it() {
     assert_eq!(acting(&sim), [3]);
     act(&mut sim, six_operators().chain([office(ANCHOR)]).map(Action::Kill));
     assert_confirmed_throughout(&mut sim, &[FIELD], 130);
+}
+
+#[test]
+fn an_anchor_whose_key_a_rotation_suspends_is_awaited_through_restarts_and_a_whole_new_fleet() {
+    let mut sim = network(4);
+    let mut early = sim.founded().clone();
+    sim.succeed(ANCHOR, true).unwrap();
+    assert!(sim.run_until(minutes(2), |sim| sim.status(ANCHOR).is_some_and(|it| it.margin.anchor_vouches)));
+    act(&mut sim, [Action::Cut(office(ANCHOR))]);
+    let rotation = early.rotate_delegate(Undoing::default()).unwrap();
+    assert!(!publishes(&mut sim, RECIPIENT, &rotation));
+
+    let all = || (0..72).map(relay).chain([office(RECIPIENT)]);
+    act(&mut sim, all().map(Action::Kill).chain(all().map(Action::Start)));
+    sim.run_for(seconds(20));
+    assert!(!publishes(&mut sim, RECIPIENT, &rotation), "restarts forgot it");
+    for relay in 0..72 {
+        act(&mut sim, [Action::Leave { relay }]);
+        sim.replace(relay).unwrap();
+        sim.run_for(seconds(5));
+    }
+    restart(&mut sim, RECIPIENT);
+    sim.run_for(seconds(20));
+    assert!(!publishes(&mut sim, RECIPIENT, &rotation), "new relays never heard of it");
+
+    let unlisted = sim.status(RECIPIENT).unwrap().unlisted_anchors;
+    let word = early.roster.sign_anchor(&early.delegate, OfficeId(3), Some(&unlisted)).unwrap();
+    assert!(publishes(&mut sim, RECIPIENT, &word));
 }
 
 #[test]

@@ -188,7 +188,7 @@ fn an_import_of_30_000_offices_spreads_from_one_office_within_a_minute() {
 
 /// Makes the fourth office the anchor in the sender's place, for the far side of a split.
 fn far_anchor(sim: &mut Sim) -> Target {
-    let naming = sim.founded().roster.sign_anchor(&sim.founded().delegate, OfficeId(3), false).unwrap();
+    let naming = sim.founded().roster.sign_anchor(&sim.founded().delegate, OfficeId(3), None).unwrap();
     assert!(naming.iter().all(|update| sim.hand_over(Node::Office(3), update)));
     sim.run_for(seconds(20));
     office(3)

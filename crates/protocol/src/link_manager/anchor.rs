@@ -7,7 +7,7 @@ use super::LinkManager;
 use crate::Time;
 use crate::links::OwnWord;
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_roster::{Edition, Update};
+use splitmesh_roster::{AnchorTerm, Edition, TermTag, Update};
 
 /// What a member has read from a majority of its office's voters, itself included.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +30,10 @@ pub(super) struct Duty {
 impl LinkManager {
     pub fn is_on_duty(&self) -> bool {
         self.duty.is_on
+    }
+
+    pub fn unlisted_anchors(&self) -> Vec<TermTag> {
+        self.links.witnesses().anchors.unlisted().iter().map(AnchorTerm::tag).collect()
     }
 
     pub fn on_fellows(&mut self, fellows: Fellows) {
@@ -65,7 +69,7 @@ impl LinkManager {
     pub fn corrected_duty(&self) -> Option<Update> {
         let (is_named, Duty { is_on, has_members, fellows }) = (self.is_named_anchor(), &self.duty);
         let are_fellows_off = !has_members || fellows.is_some_and(|it| it.all_hold.is_some() && !it.is_any_on_duty);
-        let is_due = is_named != self.roster().claims_duty(self.office)
+        let is_due = is_named != self.roster().claimed_term(self.office).is_some()
             && self.links.witnesses().has_quorum_shown_lists()
             && if is_named { !self.links.witnesses().is_young(self.roster()) } else { !is_on && are_fellows_off };
         is_due.then(|| self.roster().sign_acting(self.identity(), is_named).ok())?

@@ -4,6 +4,7 @@
 use super::LinkManager;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{End, OperatorId};
+use splitmesh_roster::OfficeId;
 use splitmesh_roster::quorum::Lead;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -138,10 +139,17 @@ impl LinkManager {
 
     pub fn why_unpublished(&self) -> Option<String> {
         let (roster, witnesses) = (self.roster(), self.links.witnesses());
-        let acting = Vec::from_iter(witnesses.anchors().filter_map(|id| Some(roster.office(id)?.name.as_str())));
+        let name = |id: OfficeId| roster.office(id).map_or_else(|| format!("#{}", id.0), |office| office.name.clone());
+        let acting = Vec::from_iter(roster.acting_anchors().map(name));
+        let unlisted = Vec::from_iter(witnesses.anchors.unlisted().iter().map(|term| name(term.office)));
         Some(match self.relays_of_other_versions() {
             Some(relays) => format!("{relays} relays run another version"),
             None if witnesses.is_published() => return None,
+            None if witnesses.has_quorum_shown_lists() && !unlisted.is_empty() => format!(
+                "a quorum of relays shows it, but not yet the anchor ({}), whose role or key is no longer in force. If that \
+                 office is stopped, say so with `delegate anchor NAME --office DIR --former-is-stopped`",
+                unlisted.join(" and ")
+            ),
             None if witnesses.has_quorum_shown_lists() => {
                 format!("a quorum of relays shows it, but not yet the anchor ({})", acting.join(" and "))
             }

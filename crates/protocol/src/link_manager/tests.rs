@@ -34,6 +34,7 @@ fn run_with_early_pongs(mesh: &mut Mesh, time: Time, roster_digest: u64, check: 
                     lead: None,
                     lead_showing: None,
                     caveats: None,
+                    unlisted_anchors: None,
                 },
             )
         });

@@ -2,7 +2,7 @@
 
 use super::Links;
 use crate::{LinkId, Time};
-use splitmesh_roster::{Edition, OfficeId, PublicKey, Roster};
+use splitmesh_roster::{AnchorTerm, Edition, OfficeId, PublicKey, Roster};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -52,7 +52,15 @@ impl Links {
     /// For a relay.
     pub fn anchor_may_lack_rules(&self) -> bool {
         self.anchors.0.values().any(|word| word.holds != Some(self.roster.edition()))
-            || self.witnesses.has_anchor_lost_role(&self.roster)
+            || !self.witnesses.anchors.unlisted().is_empty()
+    }
+
+    pub fn restore_anchors(&mut self, terms: Vec<AnchorTerm>) {
+        self.witnesses.anchors.follow(&self.roster, terms);
+    }
+
+    pub fn poll_anchors(&mut self) -> Option<Vec<AnchorTerm>> {
+        self.witnesses.anchors.poll_unsaved()
     }
 
     fn is_at_hand(&self, word: &Word) -> bool {

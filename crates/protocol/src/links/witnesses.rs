@@ -7,6 +7,7 @@
 //! A relay also needs the word of a [`Quorum`] or of [the anchor](super::anchors), and a change is published once both
 //! show it. So where the network splits, the side that lacks a published change confirms nothing.
 
+use super::noted::NotedAnchors;
 use super::seat::Seat;
 use crate::Time;
 use crate::tuning::RelayTuning;
@@ -16,7 +17,7 @@ use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::electorate::Voters;
 use splitmesh_roster::quorum::{Lead, Quorum, tally};
-use splitmesh_roster::{Edition, Member, OfficeId, Roster, Signer};
+use splitmesh_roster::{Edition, Member, Roster, Signer};
 use std::collections::BTreeSet;
 
 /// So many that the honest ones among them outnumber the jammers.
@@ -60,8 +61,7 @@ pub(crate) struct Witnesses {
     digest: u64,
     /// Whether this office is the named anchor, and whether it acts as one.
     duty: [bool; 2],
-    /// Those that this node has seen act, and whose claims stand. One that is cut off acts on if its role is erased.
-    anchors: BTreeSet<OfficeId>,
+    pub anchors: NotedAnchors,
     by_slot: FxHashMap<Slot, Witness>,
     heard_at: Time,
     /// The start, or the end of the last cut.
@@ -90,7 +90,7 @@ impl Witnesses {
             seat: if let Some(Member::Relay(slot)) = own { Some(Seat::new(slot, roster, None)) } else { None },
             digest: roster.digest(),
             duty: duty_of(own, roster),
-            anchors: roster.acting_anchors().collect(),
+            anchors: NotedAnchors::of(roster),
             testimony_life: tuning.gossip.testimony_life,
             cut_off: tuning.cut_off(),
             upkeep_pause: tuning.upkeep_pause,
@@ -241,14 +241,6 @@ impl Witnesses {
             .filter(|(_, it)| roster.has_same_lists(it.digest))
     }
 
-    pub fn anchors(&self) -> impl Iterator<Item = OfficeId> {
-        self.anchors.iter().copied()
-    }
-
-    pub(super) fn has_anchor_lost_role(&self, roster: &Roster) -> bool {
-        self.anchors.len() > roster.acting_anchors().count()
-    }
-
     pub fn say_anchor_vouches(&self, roster: &Roster) -> bool {
         roster.acting_anchors().next().is_some() && self.say_lately(roster, |caveats| !caveats.is_anchor_away)
     }
@@ -325,8 +317,7 @@ impl Witnesses {
         if matches!(signer, Signer::Root | Signer::Operator(_)) {
             self.quorum = Quorum::of(roster);
         }
-        self.anchors.retain(|id| roster.claims_duty(*id));
-        self.anchors.extend(roster.acting_anchors());
+        self.anchors.follow(roster, []);
         self.have_shown_lists &= !was_handed_over;
         if !roster.has_same_lists(std::mem::replace(&mut self.digest, roster.digest())) {
             self.seat.iter_mut().for_each(|seat| seat.follow(roster, signer));
@@ -355,7 +346,7 @@ impl Witnesses {
         // A whole quorum must have seen the rules at the anchor. One of those then tells it, if it starts on an old disk.
         let is_published =
             is_shown(|caveats| !caveats.anchor_may_lack_rules || is_planted(Bug::PublishedWithoutAnchor))
-                && !self.has_anchor_lost_role(roster);
+                && self.anchors.unlisted().is_empty();
         (self.has_quorum_shown_lists, self.is_published) =
             (self.has_quorum_shown_lists || is_shown(|_| true), is_published);
     }

@@ -237,6 +237,7 @@ impl Office {
             rules_confirmed: links.rules_are_confirmed(now),
             roster_published: links.roster_is_published(),
             why_unpublished: links.why_unpublished(),
+            unlisted_anchors: links.unlisted_anchors(),
             margin: links.margin(self.stoppage().is_none()),
             refused: links.refused(),
             revoked: self.is_revoked(),

@@ -3,6 +3,7 @@
 use crate::wire::Refusal;
 use crate::{Margin, OperatorStatus};
 use serde::{Deserialize, Serialize};
+use splitmesh_roster::TermTag;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OfficeStatus {
@@ -17,6 +18,9 @@ pub struct OfficeStatus {
     /// Enough relays have shown every update that this office was handed or started with.
     pub roster_published: bool,
     pub why_unpublished: Option<String>,
+    /// Anchors that may still act, though the roster no longer shows them. Nothing is published until they end.
+    #[serde(default)]
+    pub unlisted_anchors: Vec<TermTag>,
     #[serde(default)]
     pub margin: Margin,
     /// Why a relay last turned this office away, unless it has a live link.

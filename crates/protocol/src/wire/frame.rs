@@ -7,7 +7,7 @@ use super::cbor::{number, optional_number, postcard_bytes};
 use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;
-use splitmesh_roster::{Edition, OfficeId, SignedPresence, Update, Versions};
+use splitmesh_roster::{AnchorTerm, Edition, OfficeId, SignedPresence, Update, Versions};
 
 /// The longest header of a forwarding frame, and the length prefix that the link puts before it.
 const HEADER_ROOM: usize = 16;
@@ -68,6 +68,8 @@ pub enum Frame<'a> {
         lead_showing: Option<i16>,
         #[n(6)]
         caveats: Option<Caveats>,
+        #[n(7)]
+        unlisted_anchors: Option<Vec<UnlistedAnchor>>,
     },
     /// Asks for the roster updates past `versions`, and with `mutual` for the other side's versions too.
     /// The answer comes in pages, all but the last ended by `MoreUpdates`.
@@ -161,6 +163,10 @@ pub struct Caveats {
     #[n(3)]
     pub is_anchor_away: bool,
 }
+
+/// A term that has not ended, though the roster no longer shows it.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct UnlistedAnchor(#[cbor(n(0), with = "postcard_bytes")] pub AnchorTerm);
 
 /// The part of an office that one of its members serves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

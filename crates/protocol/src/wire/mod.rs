@@ -22,7 +22,9 @@ pub use control::{
 };
 pub use control::{Grant, Want};
 pub(crate) use frame::cost_on_link;
-pub use frame::{Assignment, Caveats, Frame, FrameError, Malformed, MuteTarget, Refusal, StartRank, forward_header};
+pub use frame::{
+    Assignment, Caveats, Frame, FrameError, Malformed, MuteTarget, Refusal, StartRank, UnlistedAnchor, forward_header,
+};
 pub use health::Health;
 pub use manifest::{Manifest, Spend, TransferId};
 pub(crate) use outgoing::ShareHead;

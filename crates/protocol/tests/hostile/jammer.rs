@@ -32,6 +32,7 @@ fn false_digests_do_not_keep_a_revocation_from_an_office() {
                         lead: None,
                         lead_showing: None,
                         caveats: None,
+                        unlisted_anchors: None,
                     }
                     .encode(),
                 );

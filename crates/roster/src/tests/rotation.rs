@@ -248,6 +248,26 @@ fn a_take_over_adopts_no_successor_of_an_office_that_the_new_key_has_revoked() {
 }
 
 #[test]
+fn an_old_word_that_the_anchor_is_stopped_ends_no_later_term() {
+    let mut net = network();
+    let serve = |net: &mut Founded| {
+        net.name_anchor(GOMA).unwrap();
+        assert_eq!(net.roster.acting_terms().count(), 0);
+        net.roster.apply(&net.roster.sign_acting(&net.offices[1], true).unwrap()).unwrap();
+        net.roster.acting_terms().next().unwrap()
+    };
+    let first = serve(&mut net);
+    net.roster.apply_all(&net.roster.sign_anchor(&net.delegate, OfficeId(0), Some(&[])).unwrap()).unwrap();
+    let (file, second) = (net.roster.clone(), serve(&mut net));
+    assert!(file.has_ended(first));
+    let undoing = Undoing { is_all_but_named: true, ..theft(&file, &[]) };
+    rotate(&mut net, file.clone(), (Signer::Delegate, &identity(1)), undoing);
+    assert!(net.roster.role_bits(GOMA) == file.role_bits(GOMA) && !net.roster.has_ended(second));
+    net.roster.apply(&net.roster.sign_acting(&net.offices[1], false).unwrap()).unwrap();
+    assert!(net.roster.has_ended(second));
+}
+
+#[test]
 fn whoever_holds_the_roots_file_drops_no_revocation_by_closing_early() {
     let mut net = network();
     let mut holder = net.roster.clone();

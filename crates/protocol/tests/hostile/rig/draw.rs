@@ -281,6 +281,7 @@ impl<'a> Draw<'a> {
                 is_unconfirmed: self.maybe(Self::any),
                 lead_showing: self.maybe(|draw| draw.number() as i16),
                 lead: self.maybe(|draw| draw.number() as i16),
+                unlisted_anchors: None,
                 caveats: self.maybe(|draw| splitmesh_protocol::wire::Caveats {
                     is_unsettled: draw.any(),
                     is_new: draw.any(),

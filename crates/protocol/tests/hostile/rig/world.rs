@@ -165,6 +165,7 @@ impl World {
                     lead: None,
                     lead_showing: None,
                     caveats: None,
+                    unlisted_anchors: None,
                 },
             ),
             Frame::Hello { serves: false, nonce: Some(_), .. } => {

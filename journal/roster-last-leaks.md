@@ -28,7 +28,7 @@ statement past 60,000 bytes. My first plan left the stamps among the former keys
 | **The file and the exporting office together** | Chosen. The export names that office, the root's review shows it, and it signs the closing. |
 
 Whoever has both has all that the honest closer has, so no rule can tell them apart. `roster update` therefore refuses a rotation whose exporter has been revoked since, which keeps the root's signature from
-someone who has seized that office with the draft.
+someone who has seized that office with the draft. The relays can tell them apart, though, and [now do](closings-need-a-quorum.md).
 
 ## A grant that changes after it was listed
 

@@ -1,6 +1,7 @@
 //! What offices and relays both do with a link: find out who is on it, and queue for it.
 
 mod anchors;
+mod closings;
 mod noted;
 mod other_versions;
 mod rate_limit;
@@ -20,6 +21,7 @@ use crate::tuning::{LinkTuning, RelayTuning, Tuning};
 use crate::wire::{Caveats, Frame, FrameError, OutgoingFrame, Refusal, UnlistedAnchor, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, UnsealedAction, Warning};
 use anchors::Anchors;
+use closings::HeldClosings;
 use ration::Ration;
 use rustc_hash::FxHashMap;
 use spacing::{Meter, Spacer};
@@ -98,6 +100,7 @@ pub(crate) struct Links {
     spacing_ms: u8,
     witnesses: Witnesses,
     anchors: Anchors,
+    closings: Option<HeldClosings>,
     pub own_word: OwnWord,
     /// The answers to syncs that have more pages.
     answers: BTreeMap<LinkId, Answer>,
@@ -120,6 +123,7 @@ impl Links {
         anchors.follow(&roster);
         Self {
             anchors,
+            closings: None,
             own_word: OwnWord::default(),
             witnesses: Witnesses::new(roster.member(&own_key), &roster, &tuning.relay),
             own: roster.member(&own_key),
@@ -498,7 +502,8 @@ impl Links {
         let claims_newer_rules = !self.roster.covers(testimony.edition);
         match member {
             Member::Relay(slot) => {
-                self.witnesses.note(now, &self.roster, slot, shown, pinged_at.map(|at| (testimony, at)))
+                self.witnesses.note(now, &self.roster, slot, shown, pinged_at.map(|at| (testimony, at)));
+                self.take_closings_if_shown(now, link);
             }
             Member::Office(office) => {
                 let vouched_at = pinged_at.filter(|_| testimony.is_confirmed && !claims_newer_rules);

@@ -58,6 +58,10 @@ impl Roster {
     pub fn apply(&mut self, update: &Update) -> Result<Applied, Error> {
         let applied = self.judge(update)?;
         if applied == Applied::New {
+            if self.would_lose_by(update) {
+                // It no longer covers the editions that it has had.
+                self.voids_held = Arc::default();
+            }
             let changed = self.admit(update);
             if matches!(update.kind, Kind::Roles(_)) || update.signer() == Signer::Root {
                 self.find_anchors();
@@ -86,7 +90,7 @@ impl Roster {
         Ok(new)
     }
 
-    fn judge(&self, update: &Update) -> Result<Applied, Error> {
+    pub(crate) fn judge(&self, update: &Update) -> Result<Applied, Error> {
         if update.format != FORMAT {
             return Err(Error::Format(update.format));
         }

@@ -10,8 +10,8 @@ use crate::list::{List, Reading};
 use crate::pin::{ClosedBy, Closing, Page, Pin, Pinned};
 use crate::signed::Signed;
 use crate::update::Kind;
+use crate::{Applied, Member, OfficeId};
 use crate::{Charter, Error, Identity, MAX_UPDATE, OfficeEntry, Proposal, PublicKey, Roster, Signer, Update};
-use crate::{Member, OfficeId};
 use splitmesh_flow::Slot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -353,6 +353,26 @@ impl Roster {
             file.iter().filter_map(|it| if let Kind::HeldBack(closing) = &it.kind { Some(closing) } else { None });
         let sign = |closing: &Closing| Kind::Closing(Signed::new(office, self.network, closing.clone()));
         held.filter(is_due).map(sign).map(Update::new).collect()
+    }
+
+    /// Whether this is an office's closing that may drop what earlier keys have signed. Its closer should have seen that
+    /// no quorum holds any such statement, but only the relays can bear that out.
+    pub fn would_lose_by(&self, update: &Update) -> bool {
+        fn loses<T: Item>(open: &List<T>, closed: &List<T>) -> bool {
+            let unadopted = |list| adoptions(list, &BTreeSet::new(), &BTreeSet::new());
+            open.basis().awaited.is_some() || unadopted(open) != unadopted(closed)
+        }
+        let Kind::Closing(closing) = &update.kind else { return false };
+        if !matches!(self.judge(update), Ok(Applied::New)) {
+            return false;
+        }
+        let mut closed = self.clone();
+        closed.admit(update);
+        match closing.body.list {
+            ListId::Offices => loses(&self.offices, &closed.offices),
+            ListId::Roles => loses(&self.roles, &closed.roles),
+            ListId::Relays(id) => loses(&self.relays[usize::from(id.0)], &closed.relays[usize::from(id.0)]),
+        }
     }
 
     /// The offices that a version up to 0.5 has brought back. A node that missed that would revoke them again, since only the

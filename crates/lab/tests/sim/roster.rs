@@ -5,7 +5,7 @@ use splitmesh_lab::sim::{Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Target};
 use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::wire::{Body, Frame};
-use splitmesh_roster::{Card, Identity, OfficeEntry, OfficeId, Update};
+use splitmesh_roster::{Card, Choice, Identity, OfficeEntry, OfficeId, Signer, Undoing, Update};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
@@ -308,4 +308,48 @@ fn online_offices_hear_of_a_merger_and_a_revocation_without_waiting_for_a_ping()
         let lagging = (0..11).filter(|office| !sim.roster_of(Node::Office(*office)).unwrap().covers(edition));
         assert_eq!(lagging.count(), 0);
     }
+}
+
+#[test]
+fn a_thief_of_the_exporting_office_drops_no_revocation_by_closing_early() {
+    let (mut sim, exporter, seized) = (network(4), SENDER, OfficeId(3));
+    let publish = |sim: &mut Sim, office, updates: &[Update]| {
+        assert!(updates.iter().all(|update| sim.hand_over(Node::Office(office), update)));
+        assert!(sim.run_until(minutes(2), |sim| sim.status(office).unwrap().roster_published));
+    };
+    // The duty goes to an office that never runs again, so no anchor acts.
+    let mut agency = sim.founded().clone();
+    act(&mut sim, [Action::Kill(office(3))]);
+    let naming = agency.roster.sign_anchor(&agency.delegate, seized, Some(&[])).unwrap();
+    agency.roster.apply_all(&naming).unwrap();
+    publish(&mut sim, RECIPIENT, &naming);
+    sim.run_for(minutes(1));
+
+    let mut root = agency.clone();
+    let rotation = root.rotate_delegate(Undoing::default()).unwrap();
+    let closings = root.roster.closings_due(&rotation, &root.offices[exporter]);
+    assert_eq!(closings.len(), 2);
+    let absent = [office(exporter), Target::Operator(0), Target::Operator(1)];
+    act(&mut sim, absent.map(Action::Kill));
+    let revocation = [agency.revoke(seized).unwrap()];
+    publish(&mut sim, RECIPIENT, &revocation);
+
+    // Two operators hear from the thief first. All others are offered its closings before the pages, and after.
+    act(&mut sim, absent.map(Action::Start));
+    let nodes = || (0..72).map(Node::Relay).chain((0..3).map(Node::Office));
+    for node in nodes() {
+        for update in [&rotation[..1], &closings, &rotation[1..], &closings].concat() {
+            assert!(sim.hand_over(node, &update));
+        }
+    }
+    sim.run_for(minutes(3));
+    let holders = |sim: &Sim| nodes().filter(|it| sim.roster_of(*it).unwrap().office(seized).unwrap().revoked).count();
+    assert_eq!(holders(&sim), 60 + 2, "the seized key is in force again");
+    assert!(sim.status(RECIPIENT).unwrap().rules_confirmed && !sim.status(exporter).unwrap().rules_confirmed);
+
+    root.roster.apply_all(&revocation).unwrap();
+    publish(&mut sim, RECIPIENT, &root.roster.sign_adoptions(&root.delegate, Choice::default()).unwrap());
+    sim.run_for(minutes(3));
+    assert_eq!(holders(&sim), 72 + 3);
+    assert!(nodes().all(|node| !sim.roster_of(node).unwrap().awaits_take_over(Signer::Delegate)));
 }

@@ -111,6 +111,10 @@ impl Links {
     }
 
     pub fn apply(&mut self, now: Time, update: &Update, from: Option<LinkId>) -> Result<Applied, Error> {
+        if self.holds_back(update) { Ok(Applied::Known) } else { self.take(now, update, from) }
+    }
+
+    pub(super) fn take(&mut self, now: Time, update: &Update, from: Option<LinkId>) -> Result<Applied, Error> {
         let contested: BTreeSet<PublicKey> = self.roster.contested_keys().collect();
         let disputed: BTreeSet<Member> = self.roster.disputes().collect();
         let applied = self.roster.apply(update)?;

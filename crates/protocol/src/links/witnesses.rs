@@ -337,12 +337,26 @@ impl Witnesses {
 
     /// It goes by the leads that relays have seen these lists at. Who is in touch would not do, since a cut takes some
     /// seconds to notice, and "published" is final.
-    fn count_publication(&mut self, roster: &Roster, jammers: usize) {
-        let is_shown = |counts: fn(Caveats) -> bool| {
-            let voters = || self.showing_voters(roster).filter(|(_, shown)| counts(shown.caveats));
-            voters().count() > jammers
-                && self.quorum.is_met_by(voters().map(|(slot, it)| (slot.operator, it.lead_showing)))
-        };
+    fn is_shown_by(&self, quorum: &Quorum, roster: &Roster, counts: fn(Caveats) -> bool) -> bool {
+        let voters = || self.showing_voters(roster).filter(|(_, shown)| counts(shown.caveats));
+        voters().count() > roster.rules().policy.jammers.into()
+            && quorum.is_met_by(voters().map(|(slot, it)| (slot.operator, it.lead_showing)))
+    }
+
+    /// Whether a quorum shows these lists, which are not this node's. An office may reach none, and goes by confirmed relays.
+    pub(super) fn bear_out(&self, other: &Roster) -> bool {
+        match self.seat {
+            Some(_) => self.is_shown_by(&Quorum::of(other), other, |_| true),
+            None => {
+                let is_confirmed = |slot| self.by_slot[&slot].testimony.is_some_and(|(said, _)| said.is_confirmed);
+                self.showing_lists(other).filter(|(slot, _)| is_confirmed(*slot)).count()
+                    > other.rules().policy.jammers.into()
+            }
+        }
+    }
+
+    fn count_publication(&mut self, roster: &Roster) {
+        let is_shown = |counts| self.is_shown_by(&self.quorum, roster, counts);
         // A whole quorum must have seen the rules at the anchor. One of those then tells it, if it starts on an old disk.
         let is_published =
             is_shown(|caveats| !caveats.anchor_may_lack_rules || is_planted(Bug::PublishedWithoutAnchor))
@@ -356,7 +370,7 @@ impl Witnesses {
         self.have_shown_lists = self.have_shown_lists || self.showing_lists(roster).count() > jammers;
         self.settle_voters(roster);
         if self.seat.is_none() && !self.is_published {
-            self.count_publication(roster, jammers);
+            self.count_publication(roster);
         }
 
         let testimonies = || self.by_slot.iter().filter_map(|(slot, witness)| Some((*slot, witness.testimony?)));

@@ -289,10 +289,8 @@ fn whoever_holds_the_roots_file_drops_no_revocation_by_closing_early() {
     assert!(net.roster.office(GOMA).unwrap().revoked, "the seized key is in force again");
 }
 
-/// Expected to fail. With no anchor, a draft names whichever office it was exported from as its closer.
 #[test]
-#[should_panic(expected = "the seized key is in force again")]
-fn a_thief_of_the_exporting_office_drops_no_revocation_by_closing_early() {
+fn a_roster_that_a_closing_costs_a_revocation_no_longer_covers_its_holders() {
     let mut net = network();
     assert_eq!(net.roster.named_anchors().count(), 0);
     let mut thief = net.roster.clone();
@@ -302,8 +300,11 @@ fn a_thief_of_the_exporting_office_drops_no_revocation_by_closing_early() {
         roster.apply_all(&updates).unwrap();
     }
     assert!(net.roster.office(GOMA).unwrap().revoked, "the rotation alone undid the revocation");
-    _ = net.roster.apply_all(&thief.closings_due(&updates, &net.offices[0]));
-    assert!(net.roster.office(GOMA).unwrap().revoked, "the seized key is in force again");
+    let (closings, before) = (thief.closings_due(&updates, &net.offices[0]), net.roster.edition());
+    assert!(closings.iter().map(|it| net.roster.would_lose_by(it)).eq([true, false]));
+    assert!(!closings.iter().any(|it| thief.would_lose_by(it)));
+    net.roster.apply_all(&closings).unwrap();
+    assert!(!net.roster.covers(before));
 }
 
 #[test]

@@ -20,3 +20,6 @@
 | Each relay's last word | None, but the usual pings take minutes to come round a large fleet, and the margin is too high meanwhile. |
 | Ping an operator's relays when one changes its word (not built) | A jammer buys a dozen pings with each lie, and every restart of the anchor makes every office ping every relay. |
 | Each relay's last word, but none of an operator's if its last two say no (chosen) | No frame. An operator that the anchor reaches only in part may count for too little. |
+
+**A wrong guess.** The first version passed in the simulator and failed the script. A relay that knows of no anchor does not call it away, so pongs from before the duty began counted as hearing it.
+A word now counts only once the relay has shown lists in which the anchor acts. Relays with no such word are taken to fare as their operator's last two.

@@ -51,13 +51,13 @@ impl LinkManager {
         reach
     }
 
-    /// Among one operator's relays. It takes minutes to ask them all, so the last two can overrule the older answers.
+    /// Among one operator's relays. It takes minutes to ask them all, so the last two answers speak for the rest.
     fn count_hearing_anchor(&self, relays: &[End]) -> usize {
         let live = relays.iter().filter(|it| self.table.live_link(it.slot).is_some());
-        let mut words = Vec::from_iter(live.filter_map(|it| self.links.witnesses().word_on_anchor(it.slot)));
+        let mut words = Vec::from_iter(live.clone().filter_map(|it| self.links.witnesses().word_on_anchor(it.slot)));
         words.sort_unstable();
         let is_in_reach = words.iter().rev().take(2).any(|(_, hears)| *hears);
-        words.iter().filter(|(_, hears)| is_in_reach && *hears).count()
+        if is_in_reach { live.count() - words.iter().filter(|(_, hears)| !hears).count() } else { 0 }
     }
 
     /// With no quorum, more relays than there are jammers must hear both the anchor and this office.

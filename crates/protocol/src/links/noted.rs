@@ -36,6 +36,10 @@ impl NotedAnchors {
         self.unlisted = self.terms.difference(&acting).copied().collect();
     }
 
+    pub fn terms(&self) -> &BTreeSet<AnchorTerm> {
+        &self.terms
+    }
+
     pub fn unlisted(&self) -> &[AnchorTerm] {
         &self.unlisted
     }

@@ -46,6 +46,8 @@ struct Witness {
     shown: Shown,
     /// With when it was asked for.
     testimony: Option<(Testimony, Time)>,
+    /// It has shown lists in which the newest anchor acts. Until then, it has no reason to call that one away.
+    knows_anchor: bool,
 }
 
 pub(crate) struct Witnesses {
@@ -247,7 +249,7 @@ impl Witnesses {
 
     /// When the relay was last asked, and whether it then heard the anchor.
     pub fn word_on_anchor(&self, slot: Slot) -> Option<(Time, bool)> {
-        let witness = self.by_slot.get(&slot)?;
+        let witness = self.by_slot.get(&slot).filter(|it| it.knows_anchor)?;
         Some((witness.testimony?.1, !witness.shown.caveats.is_anchor_away))
     }
 
@@ -297,6 +299,7 @@ impl Witnesses {
             self.has_lost_support |=
                 witness.testimony.is_some() && shown.lead < witness.shown.lead && votes(shown) < votes(witness.shown);
             (witness.shown, witness.testimony) = (shown, said.or(witness.testimony));
+            witness.knows_anchor |= !self.anchors.terms().is_empty() && roster.has_same_lists(shown.digest);
             let is_office = self.seat.is_none();
             if is_office && said.is_some_and(|(testimony, _)| !testimony.is_confirmed) {
                 self.doubt(now);
@@ -316,6 +319,9 @@ impl Witnesses {
     pub(super) fn on_roster_changed(&mut self, roster: &Roster, signer: Signer, was_handed_over: bool) {
         if matches!(signer, Signer::Root | Signer::Operator(_)) {
             self.quorum = Quorum::of(roster);
+        }
+        if roster.acting_terms().any(|term| !self.anchors.terms().contains(&term)) {
+            self.by_slot.values_mut().for_each(|witness| witness.knows_anchor = false);
         }
         self.anchors.follow(roster, []);
         self.have_shown_lists &= !was_handed_over;

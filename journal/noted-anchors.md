@@ -27,6 +27,8 @@ that noted it, or that took the note from seven others. Offices keep no file: re
 
 - One role bit for "stopped" seemed enough. But an old export or a restored delegate brings an old bit back, after that office has been named again. The roles now hold 24 bits of the term's hash.
   A stopped anchor that is named again therefore claims a new term, and holds nothing up before it runs.
+- `--former-is-stopped` first named only the terms that its office knew. One that was claimed a second before was missed, and `anchor_outlasts_rotations` stuck in 5 runs of 8, after passing once.
+  The command now signs again for each term that relays tell of as it publishes.
 - A counter of terms in the profile would have been smaller than a rank. An office that is restored offline sets it back, and its note would then never end.
 
 ## What it costs

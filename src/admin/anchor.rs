@@ -18,12 +18,27 @@ fn name_of(roster: &Roster, id: OfficeId) -> String {
     roster.office(id).map(|office| office.name.clone()).unwrap_or_default()
 }
 
+/// The office may hear of the former anchor's last claim only as it publishes.
+fn replace_stopped(signatory: &mut Signatory, id: OfficeId) -> Result<()> {
+    let mut stopped = Vec::new();
+    loop {
+        stopped.extend(signatory.unlisted_anchors()?);
+        signatory.record(signatory.roster.sign_anchor(&signatory.identity, id, Some(&stopped)))?;
+        if !signatory.look_for_anchors(&stopped)? {
+            return Ok(());
+        }
+    }
+}
+
 pub fn name(mut signatory: Signatory, id: OfficeId, former_is_stopped: bool) -> Result<Report> {
     let others = |roster: &Roster| {
         Vec::from_iter(roster.acting_anchors().filter(|other| *other != id).map(|other| name_of(roster, other)))
     };
-    let stopped = former_is_stopped.then(|| signatory.unlisted_anchors()).transpose()?;
-    signatory.record(signatory.roster.sign_anchor(&signatory.identity, id, stopped.as_deref()))?;
+    if former_is_stopped {
+        replace_stopped(&mut signatory, id)?;
+    } else {
+        signatory.record(signatory.roster.sign_anchor(&signatory.identity, id, None))?;
+    }
     let started = Instant::now();
     while signatory.level_with_a_quorum()? && started.elapsed() < HANDING_OVER {
         if others(&signatory.roster).is_empty() {

@@ -40,6 +40,16 @@ impl Publisher {
     /// Hands the office whatever it lacks. Returns whether the office's roster is then published.
     /// It fails if the office would refuse what one of `signers` has signed.
     pub fn publish(&self, roster: &Roster, signers: &[Signer]) -> Result<bool> {
+        self.publish_unless(roster, signers, |_| false)
+    }
+
+    /// The same, but it waits no longer once the office `is_held_up`.
+    pub fn publish_unless(
+        &self,
+        roster: &Roster,
+        signers: &[Signer],
+        is_held_up: impl Fn(&OfficeStatus) -> bool,
+    ) -> Result<bool> {
         let mut held = self.roster()?;
         let mut lacking = files::take_in(&mut held, roster, signers)?;
         // An office asks its relays afresh only when it is handed something, and it may have got the change by a link.
@@ -60,7 +70,9 @@ impl Publisher {
         }
         let _progress = spinner("waiting for the relays to show it");
         let is_hopeless = |status: &Status| has_tried_its_links(status) && !can_publish(&held, &status.office);
-        Ok(self.status_once(|it| it.office.roster_published || is_hopeless(it))?.roster_published)
+        Ok(self
+            .status_once(|it| it.office.roster_published || is_hopeless(it) || is_held_up(&it.office))?
+            .roster_published)
     }
 
     /// What to tell of the outcome of [`Self::publish`].

@@ -71,6 +71,14 @@ impl Signatory {
         Ok(Publisher::open(office)?.client.get::<Status>("status", &[])?.office.unlisted_anchors)
     }
 
+    /// Publishes this roster, until that is done or the office hears of an unlisted anchor that is not `known`.
+    pub fn look_for_anchors(&self, known: &[TermTag]) -> Result<bool> {
+        let Some(office) = &self.args.office else { return Ok(false) };
+        let has_news = |terms: &[TermTag]| terms.iter().any(|term| !known.contains(term));
+        Publisher::open(office)?.publish_unless(&self.roster, &[self.signer], |it| has_news(&it.unlisted_anchors))?;
+        Ok(has_news(&self.unlisted_anchors()?))
+    }
+
     /// Whether this key has signed anything that the office lacks.
     fn unpublished(&self) -> Result<bool> {
         let Some(office) = &self.args.office else { return Ok(false) };

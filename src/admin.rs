@@ -8,6 +8,7 @@ mod files;
 mod impact;
 mod import;
 mod init;
+mod joining;
 mod key;
 mod listed;
 mod network;

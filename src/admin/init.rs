@@ -1,6 +1,7 @@
 //! `splitmesh init`: a node's folder and private key, made on the host where it will run.
 
 use super::import::Links;
+use super::joining::newcomer::{self, JoinArgs};
 use super::sites::{NewSites, Sites};
 use super::{Report, files, key, operator_named, roster};
 use anyhow::{Context, Result, ensure};
@@ -11,11 +12,12 @@ use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::{OfficeSettings, RelaySettings, Settings};
 use splitmesh_roster::{Enrolment, NetworkId, PublicKey, RelayEntry, Roster, check_address, file};
 use std::io::Read;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 const REQUEST_PREFIX: &str = "relay1-";
 const USUAL_MBIT_S: u32 = 1000;
+const USUAL_PORT: u16 = 7400;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -36,20 +38,22 @@ pub enum Command {
         #[arg(long, conflicts_with = "LockArgs")]
         unlocked: bool,
     },
-    /// Make a relay's folder, and print the request for its operator to enrol
+    /// Make a relay's folder. Enrol it with --join, or print the request for its operator to enrol
     Relay {
         /// The new folder
         #[arg(long)]
         dir: PathBuf,
         /// The network's roster
-        #[arg(long, value_name = "FILE")]
-        roster: PathBuf,
+        #[arg(long, value_name = "FILE", required_unless_present = "join")]
+        roster: Option<PathBuf>,
         /// The operator that runs it
-        #[arg(long)]
-        operator: String,
+        #[arg(long, required_unless_present = "join")]
+        operator: Option<String>,
         /// Which of the operator's slots it takes, from 0
-        #[arg(long)]
-        slot: u16,
+        #[arg(long, required_unless_present = "join")]
+        slot: Option<u16>,
+        #[command(flatten)]
+        joining: JoinArgs,
         #[command(flatten)]
         details: Box<RelayDetails>,
     },
@@ -58,7 +62,7 @@ pub enum Command {
     Errand,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct RelayDetails {
     /// Where others reach it, as host:port. Needed unless it replaces a relay and keeps that one's
     #[arg(long)]
@@ -125,13 +129,14 @@ pub fn run(command: Command) -> Result<Report> {
             );
             Ok(key::report(key))
         }
-        Command::Relay { dir, roster, operator, slot, details } => {
+        Command::Relay { dir, roster: Some(roster), operator: Some(operator), slot: Some(slot), details, .. } => {
             let roster = files::read(&roster)?;
             let slot = Slot { operator: operator_named(roster.charter(), &operator)?, index: slot };
             let report = create_relay(&Folder::at(&dir), details.order(&roster, slot)?)?;
             roster::update(&Folder::at(dir), &roster, false)?;
             Ok(report)
         }
+        Command::Relay { dir, joining, details, .. } => newcomer::run(joining, &dir, &details),
         Command::Errand => {
             let mut bytes = Vec::new();
             std::io::stdin().take(file::MAX_FILE).read_to_end(&mut bytes)?;
@@ -160,6 +165,15 @@ impl Errand {
 }
 
 impl RelayDetails {
+    /// For a relay that did not choose its slot, and so takes only its name from the last one there.
+    pub fn on_new_host(mut self, host: IpAddr) -> Self {
+        let port = self.listen.map_or(USUAL_PORT, |listen| listen.port());
+        self.address.get_or_insert_with(|| SocketAddr::new(host, port).to_string());
+        self.site.get_or_insert_default();
+        self.mbit_s.get_or_insert(USUAL_MBIT_S);
+        self
+    }
+
     /// Fills the gaps from the relay that holds the slot now.
     pub fn order(self, roster: &Roster, slot: Slot) -> Result<RelayOrder> {
         let operator = roster.charter().operator(slot.operator).context("there is no such operator")?;
@@ -204,7 +218,7 @@ fn listener_for(address: &str) -> Result<SocketAddr> {
 }
 
 /// Safe to repeat. The folder keeps its request, because a key must never ask for a second slot.
-fn create_relay(folder: &Folder, order: RelayOrder) -> Result<Report> {
+pub fn create_relay(folder: &Folder, order: RelayOrder) -> Result<Report> {
     let kept = folder.path().join("request");
     let is_new = !kept.exists();
     // The settings come first, since they show that a key with no request is from a run of this that was cut off.

@@ -2,6 +2,7 @@
 
 use super::Report;
 use super::init::{Errand, RelayDetails, parse_request};
+use super::joining::{service, tokens};
 use super::rotation::TakeOverArgs;
 use super::signatory::{Signatory, SignatoryArgs};
 use anyhow::{Context, Result, bail, ensure};
@@ -9,7 +10,7 @@ use serde_json::json;
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_roster::{Enrolment, Roster, Signer, file};
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 #[derive(clap::Subcommand)]
@@ -48,6 +49,10 @@ pub enum Command {
         /// The slot's number, or the name of the relay in it
         slot: String,
     },
+    /// Run a service that gives vacant and long-dead slots to new relays that have a token
+    Serve(service::ServeArgs),
+    /// Make a token for `splitmesh init relay --join`, or list or revoke them
+    Token(tokens::TokenArgs),
     /// With a new key: adopt what the old one has taken away since the root's draft, list what it has granted, and end its say
     #[command(alias = "reissue")]
     TakeOver(TakeOverArgs),
@@ -100,6 +105,8 @@ pub fn run(command: Command) -> Result<Report> {
             signatory.record(signatory.roster.sign_vacancy(&signatory.identity, slot).map(|update| vec![update]))?;
             signatory.hand_out(Report::new(format!("Slot {} is vacant.", slot.index), json!({ "slot": slot.index })))
         }
+        Command::Serve(args) => match service::run(args)? {},
+        Command::Token(args) => tokens::run(args),
         Command::TakeOver(args) => args.terms.run(open(args.signatory)?.0),
     }
 }
@@ -112,7 +119,11 @@ fn open(args: SignatoryArgs) -> Result<(Signatory, OperatorId)> {
     Ok((signatory, id))
 }
 
-fn slots(roster: &Roster, operator: OperatorId) -> impl Iterator<Item = Slot> {
+pub fn open_at(dir: &Path) -> Result<(Signatory, OperatorId)> {
+    open(SignatoryArgs::at(dir))
+}
+
+pub fn slots(roster: &Roster, operator: OperatorId) -> impl Iterator<Item = Slot> {
     (0..roster.charter().operator(operator).map_or(0, |entry| entry.slots)).map(move |index| Slot { operator, index })
 }
 

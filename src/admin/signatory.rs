@@ -24,6 +24,12 @@ pub struct SignatoryArgs {
     out: Option<PathBuf>,
 }
 
+impl SignatoryArgs {
+    pub fn at(dir: &Path) -> Self {
+        Self { dir: dir.into(), office: None, out: None }
+    }
+}
+
 pub struct Signatory {
     pub identity: Identity,
     pub roster: Roster,

@@ -5,7 +5,7 @@ use splitmesh_roster::Roster;
 use splitmesh_roster::names::{slips, spelling};
 use std::collections::BTreeMap;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct NewSites {
     /// A site that is meant as it is written, though it is close to a relay's. Can be repeated
     #[arg(long = "new-site", value_name = "SITE")]

@@ -9,6 +9,7 @@
 //! ```
 
 mod alarm;
+mod call;
 mod dialler;
 mod gathering;
 mod handover;
@@ -28,6 +29,7 @@ mod tls;
 mod transport;
 mod tunnel;
 
+pub use call::{Call, WrongKey};
 pub use links::{Carrier, LinkStats, Links};
 pub use member_connector::member_connector;
 pub use meter::{ByteCounts, Meter, Metered};

@@ -6,6 +6,7 @@ mod noted;
 mod other_versions;
 mod rate_limit;
 mod ration;
+mod roll;
 mod seat;
 mod spacing;
 mod sync;
@@ -53,6 +54,7 @@ struct Link {
     /// A stranger's ping and hello count once it is admitted.
     owed_pong: bool,
     early_hello: Option<Vec<u8>>,
+    has_had_roll: bool,
     /// When the oldest ping that is unanswered left.
     pinged_at: Option<Time>,
     fetch: Option<Fetch>,
@@ -544,6 +546,7 @@ impl Links {
             (_, Frame::MoreUpdates) => self.on_page_end(link),
             (None, Frame::Ping) => state.owed_pong = true,
             (None, hello @ Frame::Hello { .. }) => state.early_hello = Some(hello.encode()),
+            (None, Frame::RollCall(versions)) => self.answer_roll_call(now, link, &versions),
             (None, _) => {}
             (Some(_), Frame::Ping) => self.send_pong(now, link),
             (Some(Member::Office(_)), Frame::Space { millis }) => {

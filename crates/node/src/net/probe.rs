@@ -54,7 +54,7 @@ pub fn probe(identity: &Identity, address: &str, proxy: &Proxy, timeout: Duratio
     }
 }
 
-fn connect(address: &str, timeout: Duration) -> Result<TcpStream, ProbeError> {
+pub(super) fn connect(address: &str, timeout: Duration) -> Result<TcpStream, ProbeError> {
     let mut failure = ProbeError::Resolve(ErrorKind::NotFound.into());
     for address in alternate_families(address.to_socket_addrs().map_err(ProbeError::Resolve)?) {
         match TcpStream::connect_timeout(&address, timeout) {
@@ -79,7 +79,7 @@ fn open_tunnel(mut stream: TcpStream, mut tunnel: Tunnel, deadline: Instant) -> 
     Ok(stream)
 }
 
-fn read_before(stream: &mut TcpStream, deadline: Instant, buffer: &mut [u8]) -> io::Result<usize> {
+pub(super) fn read_before(stream: &mut TcpStream, deadline: Instant, buffer: &mut [u8]) -> io::Result<usize> {
     stream.set_read_timeout(Some(deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?))?;
     match stream.read(buffer) {
         Ok(0) => Err(ErrorKind::UnexpectedEof.into()),

@@ -13,7 +13,7 @@ pub(crate) struct Seat {
     is_unsaved: bool,
     /// The last pong of each other relay of its operator, by index.
     siblings: BTreeMap<u16, Shown>,
-    in_touch: BTreeSet<u16>,
+    pub in_touch: BTreeSet<u16>,
     /// Of the siblings that it is in touch with, and itself.
     pub lead: Lead,
     /// Of those that have also shown its lists.

@@ -49,6 +49,20 @@ fn an_operator_that_signs_a_slot_5000_times_is_rationed_and_holds_up_no_other_si
 }
 
 #[test]
+fn only_its_own_operator_gets_the_roll_and_the_roster_and_only_once_a_link() {
+    let (network, mut relay) = start();
+    let own = usize::from(relay.slot().operator.0);
+    let callers = [&Identity::from_seed([9; 32]), &network.operators[own + 1], &network.operators[own]];
+    let [stranger, rival, owner] = callers.map(|caller| connect(&mut relay, caller));
+    let is_answered = |link| {
+        while relay.poll_link().is_some() {}
+        relay.on_frame(SECOND, link, &Frame::RollCall(Default::default()).encode());
+        relay.poll_link().is_some()
+    };
+    assert_eq!([stranger, rival, owner, owner].map(is_answered), [false, false, true, false]);
+}
+
+#[test]
 fn forgeries_spend_only_their_bearers_ration() {
     let (mut network, mut relay) = start();
     let [jammer, honest] = [1, 2].map(|bearer| connect(&mut relay, &network.relays[bearer]));

@@ -145,6 +145,17 @@ pub enum Frame<'a> {
     /// Asks for the next page.
     #[n(14)]
     NextPage,
+    /// From an operator's key to one of its relays, once a link. The answer is all updates past these, and a `Roll`.
+    #[n(15)]
+    RollCall(#[cbor(n(0), with = "postcard_bytes")] Versions),
+    #[n(16)]
+    Roll {
+        #[n(0)]
+        has_quorum: bool,
+        /// The indices of the operator's other relays that answer this one.
+        #[n(1)]
+        in_touch: Vec<u16>,
+    },
 }
 
 /// What a pong adds while the network changes or the anchor is away. It is left out if all is false.

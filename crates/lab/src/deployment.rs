@@ -3,10 +3,10 @@
 use crate::workload::{Office, Relay, Workload};
 use anyhow::Result;
 use splitmesh_flow::{OperatorId, Policy, Slot};
+use splitmesh_node::settings::OfficeSettings;
 use splitmesh_roster::founding::{Blueprint, Founded, Keys, OfficeSpec, OperatorSpec, RelaySpec};
 use splitmesh_roster::{Card, Identity, OfficeId};
 
-const FIELD_MEMORY_MB: u32 = 40;
 const HUB_MEMORY_MB: u32 = 256;
 /// Every slot of a fleet up to this size. Past it, a hub's links must not grow with the network.
 const MOST_HUB_LINKS: u16 = 600;
@@ -25,13 +25,18 @@ pub struct Options {
     /// Leave the links' rates out of the offices' settings, as a default install does
     #[arg(long)]
     pub unknown_rates: bool,
+    /// The offices' `key_ahead` setting
+    #[arg(long, value_name = "BOOL", action = clap::ArgAction::Set, default_value_t = Options::default().key_ahead)]
+    pub key_ahead: bool,
     #[arg(skip)]
     pub policy: Policy,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { office_links: 240, unknown_reach: false, unknown_rates: false, policy: Policy::default() }
+        let OfficeSettings { links, key_ahead, .. } = OfficeSettings::default();
+        let office_links = links.unwrap_or(MOST_HUB_LINKS);
+        Self { office_links, unknown_reach: false, unknown_rates: false, key_ahead, policy: Policy::default() }
     }
 }
 
@@ -117,12 +122,13 @@ fn relay_spec(workload: &Workload, relay: &Relay, address: String) -> RelaySpec 
 fn office_setup(office: &Office, is_hub: bool, options: &Options) -> OfficeSetup {
     let hub_threads = (office.up_mbit_s / MBIT_S_PER_HUB_THREAD).ceil().min(MOST_HUB_THREADS) as u16;
     let declared = |mbit_s: f64| (!options.unknown_rates).then_some((mbit_s * 1e3).round() as u32);
+    let defaults = OfficeSettings::default();
     OfficeSetup {
         links: Some(if is_hub { MOST_HUB_LINKS } else { options.office_links }),
         uplink_kbit_s: declared(office.up_mbit_s),
         downlink_kbit_s: declared(office.down_mbit_s),
-        memory_mb: if is_hub { HUB_MEMORY_MB } else { FIELD_MEMORY_MB },
-        threads: if is_hub { hub_threads } else { 0 },
+        memory_mb: if is_hub { HUB_MEMORY_MB } else { defaults.memory_mb },
+        threads: if is_hub { hub_threads } else { defaults.threads },
     }
 }
 

@@ -51,7 +51,7 @@ impl Run<'_> {
                     memory_mb: setup.memory_mb,
                     threads: setup.threads,
                     mailbox: self.workload.mailbox_of(office),
-                    key_ahead: true,
+                    key_ahead: self.args.deployment.key_ahead,
                     outbox_mb: self.args.outbox_mb,
                     ..OfficeSettings::default()
                 };

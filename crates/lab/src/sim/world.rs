@@ -55,7 +55,8 @@ impl Options {
         Self {
             seed,
             observe: 1,
-            deployment: Default::default(),
+            // The checks must cover stock, whatever the default is.
+            deployment: deployment::Options { key_ahead: true, ..Default::default() },
             tuning: Arc::default(),
             wide: false,
             any_mailbox: false,
@@ -132,7 +133,7 @@ impl Sim {
             downlink_kbit_s: setup.downlink_kbit_s,
             memory_bytes: (setup.memory_mb as usize) << 20,
             mailbox: self.workload.mailbox_of(index),
-            key_ahead: true,
+            key_ahead: self.options.deployment.key_ahead,
             tuning: self.options.tuning.clone(),
             ..OfficeConfig::default()
         };

@@ -12,7 +12,7 @@ fn assert_caught(bug: Bug, actions: &[(f64, Action)], breach: &str) {
     let mut workload = regular_mail();
     workload.faults = actions.iter().map(|&(at_ms, action)| Fault { at_ms, action }).collect();
     let bench = Bench::new(&workload);
-    let mut command = bench.command("run workload --out out --seed 1 --drain-s 20");
+    let mut command = bench.command("run workload --out out --seed 1 --drain-s 20 --key-ahead true");
     let output = command.env("SPLITMESH_LAB_PLANT", format!("{bug:?}")).output().unwrap();
     let said = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.code() == Some(1) && said.contains(breach), "{said}");

@@ -124,7 +124,7 @@ pub fn regular_mail() -> Workload {
 fn stock_is_spent_past_six_jammers_and_the_taps_account_for_every_share() {
     let workload = Workload { faults: shipped("small-mission").faults, ..regular_mail() };
     let bench = Bench::new(&workload);
-    let record = bench.run("");
+    let record = bench.run("--key-ahead true");
     bench.assert_all_read();
     let spenders: BTreeSet<_> = record.observed.stock().spendings.iter().map(|spending| spending.id).collect();
     assert!(!spenders.is_empty(), "no stock was spent");

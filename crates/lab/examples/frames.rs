@@ -75,6 +75,7 @@ fn main() -> Result<()> {
     let spec = Spec {
         role: Role::Relay,
         shaping,
+        is_bare: false,
         has_one_core: false,
         observe: 1,
         seed: 0,

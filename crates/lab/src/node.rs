@@ -10,15 +10,15 @@ pub use panel::{Counters, Panel};
 pub use rig::{MemberLinks, Rig, Role, SharedLink, Spec};
 
 use crate::jammer::Jammer;
-use crate::shaper::Shaper;
+use crate::shaper::{Bare, Shaper};
 use crate::tap::{Entry, Tap, TapFile};
 use anyhow::Result;
-use splitmesh_node::net::Tcp;
+use splitmesh_node::net::{Tcp, Transport};
 use splitmesh_node::relay::Relaying;
 use splitmesh_node::{logging, relay};
 use splitmesh_office as office;
 use splitmesh_protocol::Relay;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 #[derive(clap::Args, Debug)]
@@ -42,10 +42,18 @@ pub fn run(args: &Args) -> Result<()> {
     plant_chosen_bug();
     skew::follow(panel.clone());
     let _log = logging::init()?;
-    let shape = |tcp| Shaper::new(tcp, spec.clone(), panel.clone());
+    if spec.is_bare {
+        run_over(&args.dir, &rig, &spec, |tcp| Ok(Bare { tcp, panel: panel.clone() }))
+    } else {
+        run_over(&args.dir, &rig, &spec, |tcp| Shaper::new(tcp, spec.clone(), panel.clone()))
+    }
+}
+
+fn run_over<T: Transport>(dir: &Path, rig: &Rig, spec: &Spec, shape: impl Fn(Tcp) -> Result<T>) -> Result<()> {
+    let panel = rig.panel();
     match spec.role {
-        Role::Office => office::run_with(&args.dir, shape(Tcp::for_process(None)?)?),
-        Role::Relay => relay::run_with(&args.dir, shape, |relay| {
+        Role::Office => office::run_with(dir, shape(Tcp::for_process(None)?)?),
+        Role::Relay => relay::run_with(dir, shape, |relay| {
             let mut jammer = Jammer::new(relay, spec.seed);
             jammer.set(panel.jamming());
             let machine = Tap::new(jammer, spec.observe).sampling();

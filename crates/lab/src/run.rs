@@ -51,7 +51,8 @@ pub fn run(args: &Args) -> Result<bool> {
 
     let threads = std::thread::available_parallelism()?.get().min(MOST_CLIENT_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let run = Run { args, workload: workload.clone(), seed, layout: &layout, scratch: &scratch, journal };
+    let is_bare = args.no_shaping && !workload.cuts_or_blocks();
+    let run = Run { args, workload: workload.clone(), seed, is_bare, layout: &layout, scratch: &scratch, journal };
     // Nodes are started only from here, because each dies with the thread that started it.
     let mut record = runtime.block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -84,6 +85,7 @@ struct Run<'a> {
     args: &'a Args,
     workload: Arc<Workload>,
     seed: u64,
+    is_bare: bool,
     layout: &'a Layout,
     scratch: &'a Scratch,
     journal: Arc<Journal>,

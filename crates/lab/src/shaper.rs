@@ -4,6 +4,7 @@
 //! them until they have crossed the path and its downlink. So bytes in flight outlive their sender, as on a real
 //! network. Loss, slow start and TCP's acknowledgements are not modelled.
 
+mod bare;
 mod chunk;
 mod member_line;
 mod member_socket;
@@ -14,6 +15,7 @@ mod sockets;
 #[cfg(test)]
 mod tests;
 
+pub use bare::Bare;
 pub use pipe::wire_bytes;
 
 use crate::node::{Panel, Rig, Spec};

@@ -365,6 +365,13 @@ impl Workload {
         rates.iter().map(|&rate| rate >= HUB_MBIT_S && stands_out(rate)).collect()
     }
 
+    pub fn cuts_or_blocks(&self) -> bool {
+        use Action::{Block, Cut, OnMember};
+        let silences = |action| matches!(action, Cut(_) | Block { .. } | OnMember { fault: ProcessFault::Cut, .. });
+        self.faults.iter().any(|fault| silences(fault.action))
+            || self.offices.iter().any(|office| !office.blocked_operators.is_empty())
+    }
+
     /// When the last message is due, or the last fault if that is later.
     pub fn last_event_ms(&self) -> f64 {
         self.last_due_ms().max(self.faults.last().map_or(0.0, |fault| fault.at_ms))

@@ -34,6 +34,7 @@ impl Setup {
         let spec = Spec {
             role: Role::Relay,
             shaping: true,
+            is_bare: false,
             has_one_core: false,
             observe: 1,
             seed: 1,

@@ -23,6 +23,8 @@ pub struct Spec {
     pub role: Role,
     /// Without it there are no delays or rates. Bytes are still counted, and cuts and blocks still hold.
     pub shaping: bool,
+    /// The run has no shaping, cut or block, so no node has a shaper.
+    pub is_bare: bool,
     /// All its threads share one processor.
     pub has_one_core: bool,
     /// The tap keeps one message in this many.

@@ -103,6 +103,7 @@ impl Run<'_> {
         Spec {
             role,
             shaping: !self.args.no_shaping,
+            is_bare: self.is_bare,
             has_one_core: self.args.one_core.as_deref() == Some(self.workload.name_of(process.node)),
             observe: self.args.observe.into(),
             seed: self.layout.place(process) as u64,

@@ -4,8 +4,10 @@ use super::chunk::{self, Chunk};
 use super::sockets::FAR;
 use super::{Place, Shaper, monotonic_now, wire_bytes};
 use crate::node::Panel;
+use bytes::{Buf, Bytes};
 use splitmesh_node::net::{Event, SocketId, Transport};
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::time::Duration;
@@ -53,7 +55,8 @@ pub struct Arrival {
 pub struct Inbound {
     /// The start of a chunk whose rest has not come.
     unfinished: Vec<u8>,
-    delivered: Vec<u8>,
+    /// Kept in their chunks, so that a byte is copied once however far behind the node is.
+    delivered: VecDeque<Bytes>,
     /// Pulled and not yet read, whether delivered or not.
     held: usize,
     last_arrival: Duration,
@@ -67,7 +70,7 @@ pub struct Inbound {
 
 impl Inbound {
     pub fn unread(&self) -> usize {
-        self.delivered.len()
+        self.delivered.iter().map(Bytes::len).sum()
     }
 }
 
@@ -256,11 +259,9 @@ impl Shaper {
             if bytes.is_empty() {
                 inbound.end_delivered = true;
                 events.push(Event::HungUp(id));
-            } else if inbound.delivered.is_empty() {
-                inbound.delivered = bytes;
-                events.push(Event::Readable(id));
             } else {
-                inbound.delivered.extend_from_slice(&bytes);
+                events.extend(inbound.delivered.is_empty().then_some(Event::Readable(id)));
+                inbound.delivered.push_back(bytes.into());
             }
         }
     }
@@ -270,9 +271,15 @@ impl Shaper {
         if inbound.delivered.is_empty() && !inbound.end_delivered {
             return Err(ErrorKind::WouldBlock.into());
         }
-        let len = buffer.len().min(inbound.delivered.len());
-        buffer[..len].copy_from_slice(&inbound.delivered[..len]);
-        inbound.delivered = inbound.delivered[len..].to_vec();
+        let mut len = 0;
+        while len < buffer.len()
+            && let Some(chunk) = inbound.delivered.front_mut()
+        {
+            let end = buffer.len().min(len + chunk.len());
+            chunk.copy_to_slice(&mut buffer[len..end]);
+            len = end;
+            inbound.delivered.pop_front_if(|chunk| chunk.is_empty());
+        }
         inbound.held -= len;
         self.held -= len;
         if inbound.stalled {

@@ -16,6 +16,7 @@ fn spec(delay_ms: u32, up_bit_s: u64, down_bit_s: u64) -> Spec {
     Spec {
         role: Role::Relay,
         shaping: true,
+        is_bare: false,
         has_one_core: false,
         observe: 1,
         seed: 0,

@@ -93,10 +93,15 @@ class Run:
     def costs(self) -> Figures:
         offices = set(self.offices)
         up_bytes = sum(int(node["up_bytes"]) for name, node in self.nodes.items() if name.partition("#")[0] in offices)
+        hub = [node for name, node in self.nodes.items() if name.partition("#")[0] == self.offices[0]]
+        hub_read = max(1, sum(self.of_hub(row) and self.read[row] < inf for row in self.rows))
         return {
             "unread": self.read.count(inf),
             "cpu_ms_a_message": 1e3 * sum(float(node["cpu_s"]) for node in self.nodes.values()) / len(self.rows),
+            "syncs_a_message": sum(int(node.get("syncs", 0)) for node in self.nodes.values()) / len(self.rows),
             "uplink_bytes_a_byte": up_bytes / sum(int(row["bytes"]) for row in self.traffic),
+            "hub_syncs_a_message": sum(int(node.get("syncs", 0)) for node in hub) / hub_read,
+            "hub_cpu_us_a_message": 1e6 * sum(float(node["cpu_s"]) for node in hub) / hub_read,
         }
 
     def processors(self) -> Figures:
@@ -186,7 +191,12 @@ def second_half(bench: Bench) -> Figures:
 
 def cpu(bench: Bench) -> Figures:
     costs = bench.play().costs()
-    return {name: costs[name] for name in ("unread", "cpu_ms_a_message")}
+    return {name: costs[name] for name in ("unread", "syncs_a_message", "cpu_ms_a_message")}
+
+
+def hub_cpu(bench: Bench) -> Figures:
+    run = bench.play()
+    return run.processors() | {"p99_ms": run.wait(run.rows, 0.99)} | run.costs()
 
 
 def roll_call(bench: Bench) -> Figures:
@@ -288,7 +298,8 @@ def one_rate(bench: Bench) -> Figures:
     """One step of `overload`, and where its time went."""
     run = bench.play()
     thirds = {f"read_a_second_in_third_{n + 1}": read_a_second(run, n / 3, (n + 1) / 3) for n in range(3)}
-    return run.costs() | run.processors() | thirds
+    peak_mb = max(float(node["peak_rss_mb"]) for name, node in run.nodes.items() if name.partition("#")[0] == "hq")
+    return run.costs() | run.processors() | {"peak_rss_mb": peak_mb} | thirds
 
 
 def overload(bench: Bench) -> Figures:
@@ -356,6 +367,7 @@ def accepting(bench: Bench) -> Figures:
 
 TENFOLD = "--load 10 --links 10 --members 3"
 LARGE = "--observe 10"
+CROWD = "fan-in --offices 501 --relays 120 --seconds 20 --mbit-s 1000 --rate=466"
 # What to compute, the arguments of variants.py, and those of `splitmesh-lab run`.
 CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "mission": (second_half, "plain --seconds 900", LARGE),
@@ -386,6 +398,8 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "urgent-thin-restart": (urgent, "urgent --mbit-s 0.256 --restart", "--drain-s 30"),
     "cunning-jammers": (jammed, "cunning-jammers --seconds 180 --relays 120 --bytes 204800", ""),
     "hub-part": (hub_part, "hub-part --load 10 --links 10 --seconds 40", "--observe 100"),
+    "hub-cpu": (hub_cpu, f"{CROWD} --mixed", "--observe 100 --no-shaping"),
+    "hub-cpu-notes": (hub_cpu, f"{CROWD} --bytes 4096", "--observe 100 --no-shaping"),
     "one-pair": (waits, "one-pair --relays 120 --offices 3 --seconds 10", "--observe 50 --no-shaping"),
     "hub-load": (hub_load, f"plain {TENFOLD} --seconds 300", "--observe 100"),
     "hub-rate": (hub_rate, "hub-ramp --load 25 --links 25 --members 3 --seconds 80", "--observe 100 --drain-s 0"),
@@ -424,12 +438,18 @@ def main() -> None:
     parser.add_argument("--own-cores", type=int, default=0, help="set so many aside for the first office")
     parser.add_argument("--others-in", type=Path, help="for all folders but the first office's, as /dev/shm")
     parser.add_argument("--once", action="store_true", help="play an overload case at its --rate alone")
+    parser.add_argument("--unknown-rates", action="store_true", help="leave the links' rates out of the settings")
+    parser.add_argument("--key-ahead", choices=["true", "false"], help="in place of the product's default")
     args, overrides = parser.parse_known_args()
     if not args.played and not args.lab.is_file():
         parser.error(f"{args.lab} is missing: run `cargo build --release`, or give --lab")
     compute, variant, options = CASES[args.case]
     if args.drain_s is not None:
         options = f"{re.sub(r'--drain-s [0-9]+', '', options)} --drain-s {args.drain_s}"
+    if args.unknown_rates and "--unknown-rates" not in options:
+        options += " --unknown-rates"
+    if args.key_ahead:
+        options += f" --key-ahead {args.key_ahead}"
     verb = ["sim", f"--seed={args.seed}", "--idle-s=0"] if args.simulate else ["run"]
     arguments = variant.split() + overrides, options.split()
     bench = Bench(

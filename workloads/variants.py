@@ -281,7 +281,10 @@ def fan_in(draft: Draft) -> None:
     """All others write --bytes to headquarters, whose link has --mbit-s, at --rate in all. Only the jammers fail."""
     draft.offices = [replace(office, up=draft.args.mbit_s, down=draft.args.mbit_s) for office in draft.offices]
     hq, *others = (office.name for office in draft.offices)
-    draft.traffic = [(at, draft.rng.choice(others), hq, draft.args.bytes) for at in draft.arrivals(draft.args.rate)]
+    draft.traffic = [
+        (at, draft.rng.choice(others), hq, draft.size() if draft.args.mixed else draft.args.bytes)
+        for at in draft.arrivals(draft.args.rate)
+    ]
     draft.faults = [fault for fault in draft.faults if fault[0] == 0]
 
 
@@ -433,6 +436,7 @@ def parse_args() -> argparse.Namespace:
     parser.add_argument("--tolerates", type=int, choices=[1, 2], help="lost members; default: the most possible")
     parser.add_argument("--silently", action="store_true", help="the member of --kill-member is cut off instead")
     parser.add_argument("--kill-member", type=int, metavar="N", help="it dies halfway; the first leads at the start")
+    parser.add_argument("--mixed", action="store_true", help="for `fan-in`: the mission's sizes, in place of --bytes")
     parser.add_argument("--restart", action="store_true", help="for `urgent`")
     parser.add_argument("--no-mailboxes", action="store_true", help="for `office-hours`")
     parser.add_argument("--no-faults", action="store_true", help="the same traffic with no faults")

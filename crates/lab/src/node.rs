@@ -4,6 +4,7 @@ pub mod jamming_relay;
 mod panel;
 mod rig;
 mod skew;
+mod syncs;
 
 pub use crate::place::Place;
 pub use panel::{Counters, Panel};
@@ -19,7 +20,10 @@ use splitmesh_node::{logging, relay};
 use splitmesh_office as office;
 use splitmesh_protocol::Relay;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+
+/// This process's own, for the functions that stand in for the C library's.
+static PANEL: OnceLock<Arc<Panel>> = OnceLock::new();
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
@@ -40,7 +44,7 @@ pub fn run(args: &Args) -> Result<()> {
         rustix::thread::sched_setaffinity(None, &core)?;
     }
     plant_chosen_bug();
-    skew::follow(panel.clone());
+    PANEL.get_or_init(|| panel.clone());
     let _log = logging::init()?;
     if spec.is_bare {
         run_over(&args.dir, &rig, &spec, |tcp| Ok(Bare { tcp, panel: panel.clone() }))

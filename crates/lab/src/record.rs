@@ -95,6 +95,8 @@ pub struct NodeUse {
     pub up_bytes: u64,
     pub down_bytes: u64,
     pub jammed: u64,
+    /// Calls of `fsync` and `fdatasync`.
+    pub syncs: u64,
 }
 
 /// How the record was made. It is kept in `run.json`, and a record without one has the defaults.

@@ -1,5 +1,6 @@
 //! How a run ends: its record is checked, and the figures are written and summed up.
 
+mod busiest;
 mod chart;
 pub mod figures;
 mod floor;

@@ -24,6 +24,7 @@ pub struct Counters {
     pub up_bytes: u64,
     pub down_bytes: u64,
     pub jammed: u64,
+    pub syncs: u64,
 }
 
 /// All zeros is an honest node with no faults.
@@ -32,6 +33,7 @@ struct Cells {
     up_bytes: AtomicU64,
     down_bytes: AtomicU64,
     jammed: AtomicU64,
+    syncs: AtomicU64,
     cut: AtomicU64,
     isolated: AtomicU64,
     blocked_operators: AtomicU64,
@@ -153,6 +155,7 @@ impl Panel {
             up_bytes: cells.up_bytes.load(Relaxed),
             down_bytes: cells.down_bytes.load(Relaxed),
             jammed: cells.jammed.load(Relaxed),
+            syncs: cells.syncs.load(Relaxed),
         }
     }
 
@@ -162,6 +165,10 @@ impl Panel {
 
     pub(crate) fn count_down(&self, bytes: u64) {
         self.cells().down_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub(crate) fn count_sync(&self) {
+        self.cells().syncs.fetch_add(1, Relaxed);
     }
 
     pub(crate) fn count_jammed(&self, frames: u64) {

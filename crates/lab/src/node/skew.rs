@@ -2,17 +2,10 @@
 //!
 //! The lab's binary defines `clock_gettime` itself, and the linker prefers that to the C library's.
 
-use super::panel::Panel;
+use super::PANEL;
 use rustix::time::{ClockId, clock_gettime as kernel_time};
-use std::sync::{Arc, OnceLock};
 
 const NANOS_PER_SECOND: i128 = 1_000_000_000;
-
-static PANEL: OnceLock<Arc<Panel>> = OnceLock::new();
-
-pub fn follow(panel: Arc<Panel>) {
-    PANEL.get_or_init(|| panel);
-}
 
 /// # Safety
 /// `time` must be valid for writes.

@@ -23,6 +23,7 @@ const STOCK: [&str; 8] = ["relay", "from", "to", "incarnation", "start", "column
 const SPENT: [&str; 8] = ["id", "sharing", "n", "z", "k", "start", "columns", "rows"];
 const SAMPLES: [&str; 2] = ["kind", "bytes"];
 const NODES: [&str; 6] = ["name", "cpu_s", "peak_rss_mb", "up_bytes", "down_bytes", "jammed"];
+const SYNCS: [&str; 1] = ["syncs"];
 
 impl Record {
     pub fn write(&self, dir: &Path) -> Result<()> {
@@ -38,7 +39,7 @@ impl Record {
             .iter()
             .map(|r| (&r.office, &r.from, &r.id, hex::encode(r.sha256), ms(r.at_ms), r.redelivered));
         table::write(&dir.join("received.csv"), &[&RECEIVED[..], &REDELIVERED].concat(), received)?;
-        table::write(&dir.join("nodes.csv"), &NODES, &self.nodes)?;
+        table::write(&dir.join("nodes.csv"), &[&NODES[..], &SYNCS].concat(), &self.nodes)?;
         write_observed(&self.observed, dir)?;
         Ok(fs::write(dir.join("run.json"), serde_json::to_string_pretty(&self.run)?)?)
     }
@@ -78,7 +79,8 @@ impl Record {
                 Ok(())
             },
         )?;
-        table::read(&dir.join("nodes.csv"), NODES, |[name, cpu_s, peak_rss_mb, up_bytes, down_bytes, jammed]| {
+        table::read_with(&dir.join("nodes.csv"), NODES, SYNCS, |fields, [syncs]| {
+            let [name, cpu_s, peak_rss_mb, up_bytes, down_bytes, jammed] = fields;
             record.nodes.push(NodeUse {
                 name: name.to_owned(),
                 cpu_s: amount("cpu_s", cpu_s)?,
@@ -86,6 +88,7 @@ impl Record {
                 up_bytes: parse("up_bytes", up_bytes)?,
                 down_bytes: parse("down_bytes", down_bytes)?,
                 jammed: parse("jammed", jammed)?,
+                syncs: if syncs.is_empty() { 0 } else { parse("syncs", syncs)? },
             });
             Ok(())
         })?;

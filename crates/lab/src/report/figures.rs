@@ -1,5 +1,6 @@
 //! The numbers of `report.json`. JSON has no infinity, so an infinitely late percentile is `null` there.
 
+use super::busiest::BusiestOffice;
 use super::floor;
 use super::stalls::{Stall, Stalls};
 use crate::check::{Breach, Excused, Exposure, Marks, Promise, Verdict};
@@ -44,6 +45,8 @@ pub struct Figures {
     pub office_up_kbit_s: f64,
     pub office_down_kbit_s: f64,
     pub cpu_ms_per_message: f64,
+    pub syncs_per_message: f64,
+    pub busiest_office: Option<BusiestOffice>,
     pub jammed_frames: u64,
     pub nodes: BTreeMap<&'static str, KindUse>,
     pub by_sender_link: Vec<Group>,
@@ -206,6 +209,8 @@ impl Figures {
             office_up_kbit_s: kbit_s_each(up_bytes),
             office_down_kbit_s: kbit_s_each(down_bytes),
             cpu_ms_per_message: nodes.values().map(|used| used.cpu_s).sum::<f64>() * 1e3 / traffic.len() as f64,
+            syncs_per_message: record.nodes.iter().map(|node| node.syncs as f64).sum::<f64>() / traffic.len() as f64,
+            busiest_office: BusiestOffice::of(workload, &record.nodes, &verdict.read_ms),
             jammed_frames: record.nodes.iter().map(|node| node.jammed).sum(),
             by_sender_link: waits.grouped(|row| link_type(&workload.offices[traffic[row].from]), link_words),
             by_size: waits.grouped(
@@ -251,9 +256,11 @@ impl Figures {
             ("uplink bytes a byte", number(self.uplink_bytes_per_message_byte)),
             ("mean office, kbit/s", format!("{up} up, {down} down")),
             ("CPU a message, ms", number(self.cpu_ms_per_message)),
+            ("syncs a message", number(self.syncs_per_message)),
             ("peak memory, MB", memory.join(", ")),
             ("jammed frames", self.jammed_frames.to_string()),
         ];
+        lines.extend(self.busiest_office.as_ref().map(|office| ("busiest office", office.words())));
         if self.run.lab_cpu_s > 0.0 {
             let ([lag, cpu], inbox) = ([self.run.lab_lag_ms, self.run.lab_cpu_s].map(number), self.run.longest_inbox);
             lines.push(("the lab's clients", format!("p99 {lag} ms late, {cpu} s of CPU, at most {inbox} unread")));

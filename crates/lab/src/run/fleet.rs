@@ -145,9 +145,9 @@ impl Fleet {
         }
     }
 
-    /// Each process's bytes up, bytes down and frames jammed.
-    pub fn counters(&self) -> Vec<[u64; 3]> {
-        let listed = |Counters { up_bytes, down_bytes, jammed }| [up_bytes, down_bytes, jammed];
+    /// Each process's bytes up, bytes down, frames jammed and syncs.
+    pub fn counters(&self) -> Vec<[u64; 4]> {
+        let listed = |Counters { up_bytes, down_bytes, jammed, syncs }| [up_bytes, down_bytes, jammed, syncs];
         self.nodes.values().map(|node| listed(node.rig.counters())).collect()
     }
 
@@ -161,12 +161,20 @@ impl Fleet {
     }
 
     /// Adds what the stopped nodes used and saw.
-    pub fn gather(&self, counters_at_zero: &[[u64; 3]], record: &mut Record) -> Result<()> {
+    pub fn gather(&self, counters_at_zero: &[[u64; 4]], record: &mut Record) -> Result<()> {
         for ((node, now), zero) in self.nodes.values().zip(self.counters()).zip(counters_at_zero) {
-            let [up_bytes, down_bytes, jammed] = std::array::from_fn(|i| now[i].saturating_sub(zero[i]));
+            let [up_bytes, down_bytes, jammed, syncs] = std::array::from_fn(|i| now[i].saturating_sub(zero[i]));
             let [cpu_s, peak_rss_mb] =
                 [node.used.cpu_s, node.used.peak_rss_mb].map(|x| (x.max(0.0) * 100.0).round() / 100.0);
-            record.nodes.push(NodeUse { name: node.name.clone(), cpu_s, peak_rss_mb, up_bytes, down_bytes, jammed });
+            record.nodes.push(NodeUse {
+                name: node.name.clone(),
+                cpu_s,
+                peak_rss_mb,
+                up_bytes,
+                down_bytes,
+                jammed,
+                syncs,
+            });
         }
         record.run.crashes.clone_from(&self.crashes);
 

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 pub enum Event {
     /// A digest of what must be the same when a host resumes.
     Began(String),
-    CountersAtZero(Vec<[u64; 3]>),
+    CountersAtZero(Vec<[u64; 4]>),
     FaultsPlayed(usize),
     /// The host started all its nodes again at this time.
     Resumed(f64),
@@ -29,7 +29,7 @@ pub enum Event {
 pub struct Notes {
     file: Option<File>,
     began: Option<String>,
-    pub counters_at_zero: Option<Vec<[u64; 3]>>,
+    pub counters_at_zero: Option<Vec<[u64; 4]>>,
     pub faults_played: usize,
     pub resumed_ms: Vec<f64>,
     /// By row, once it has been offered.

@@ -47,6 +47,7 @@ fn a_small_mission_is_delivered_past_six_jammers() {
     let report = bench.report();
     assert!(report["wait_over_floor"]["p50"].as_f64().unwrap() > 1.0, "nothing beats the floor on shaped links");
     assert!(report["uplink_bytes_per_message_byte"].as_f64().unwrap() > 1.5, "120 relays allow no cheaper code");
+    assert!(report["syncs_per_message"].as_f64().unwrap() > 0.0, "accepting mail takes a sync");
     let left: Vec<_> = bench.path("out").read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(left.iter().all(|path| path.is_file()), "{left:?}");
 

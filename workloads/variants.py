@@ -279,7 +279,9 @@ def urgent(draft: Draft) -> None:
 
 def fan_in(draft: Draft) -> None:
     """All others write --bytes to headquarters, whose link has --mbit-s, at --rate in all. Only the jammers fail."""
-    draft.offices = [replace(office, up=draft.args.mbit_s, down=draft.args.mbit_s) for office in draft.offices]
+    for place, office in enumerate(draft.offices):
+        # The lab sets an office up as a hub only if its link is four times the median.
+        office.up = office.down = draft.args.mbit_s / (4 if place else 1)
     hq, *others = (office.name for office in draft.offices)
     draft.traffic = [
         (at, draft.rng.choice(others), hq, draft.size() if draft.args.mixed else draft.args.bytes)

@@ -1,6 +1,7 @@
 //! Setting up a network and changing who belongs to it.
 
 mod anchor;
+mod ban;
 mod delegate;
 mod differences;
 mod draft;

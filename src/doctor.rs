@@ -111,6 +111,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
         if findings.iter().all(|finding| finding.problem.is_none()) {
             findings.push(office::sending(status, &roster, settings.links));
         }
+        findings.extend(office::jammers(status, &roster));
         findings.extend(office::mailbox(status));
         findings.extend(office::roster_saved(status));
         findings.extend(office::budget(status));

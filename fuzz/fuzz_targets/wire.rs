@@ -1,7 +1,7 @@
 //! Frames and bodies: whatever parses is written back to bytes that parse the same, and no tag is forged.
 #![no_main]
 
-use splitmesh_protocol::wire::{Address, Author, Body, Control, Frame, ShareFrame, StockFrame};
+use splitmesh_protocol::wire::{Address, Author, Body, Control, Echo, Findings, Frame, Note, Sealed, Waybill, ShareFrame, StockFrame};
 use splitmesh_roster::{Identity, NetworkId, OfficeId};
 use splitmesh_sharing::TagKey;
 use std::sync::LazyLock;
@@ -42,6 +42,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         }
         Ok(Body::Control(sealed)) => assert!(sealed.open(&other_key).is_none()),
         Ok(Body::Health(sealed)) => assert!(sealed.open(&other_key).is_none()),
+        Ok(Body::Waybill(sealed)) => assert!(sealed.open(&other_key).is_none()),
+        Ok(Body::Echo(sealed)) => assert!(sealed.open(&other_key).is_none()),
+        Ok(Body::Findings(sealed)) => assert!(sealed.open(&other_key).is_none()),
         Ok(Body::Seek | Body::Absent | Body::OtherVersion | Body::Unknown) | Err(_) => {}
     }
 
@@ -51,7 +54,26 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(control) = open(&body) {
         assert_eq!(open(&control.seal(&KEY, &AUTHOR)), Some(control));
     }
+    for kind in [Waybill::KIND, Echo::KIND, Findings::KIND] {
+        let mut body = [&[kind], bytes].concat();
+        KEY.seal(&[kind], &mut body, 1);
+        if let Some(resealed) = reseal(&body) {
+            assert_eq!(reseal(&resealed), Some(resealed));
+        }
+    }
 });
+
+fn reseal(body: &[u8]) -> Option<Vec<u8>> {
+    fn again<T: Note>(sealed: Sealed<T>) -> Option<Vec<u8>> {
+        Some(sealed.open(&KEY).expect("it is well tagged").ok()?.seal(&KEY))
+    }
+    match Body::parse(body) {
+        Ok(Body::Waybill(sealed)) => again(sealed),
+        Ok(Body::Echo(sealed)) => again(sealed),
+        Ok(Body::Findings(sealed)) => again(sealed),
+        _ => panic!("not a note"),
+    }
+}
 
 fn open(body: &[u8]) -> Option<Control> {
     let Ok(Body::Control(sealed)) = Body::parse(body) else { panic!("not a control frame") };

@@ -94,6 +94,16 @@ pub enum Command {
         #[command(flatten)]
         signatory: SignatoryArgs,
     },
+    /// Have every office stop using a relay. It still votes until its operator replaces it
+    Ban {
+        #[command(flatten)]
+        signatory: SignatoryArgs,
+        /// Its name, or its key
+        relay: String,
+        /// End that
+        #[arg(long)]
+        remove: bool,
+    },
     /// Let an always-on office hold mail for others, once they name it as their `mailbox`
     Mailbox {
         #[command(flatten)]
@@ -145,6 +155,7 @@ pub fn run(command: Command) -> Result<Report> {
             super::anchor::name(signatory, id, former_is_stopped)
         }
         Command::AttestStopped { signatory } => super::anchor::attest_stopped(open(signatory)?),
+        Command::Ban { signatory, relay, remove } => super::ban::run(open(signatory)?, &relay, !remove),
         Command::Mailbox { signatory, name, offices, remove, .. } => {
             allow_mailbox(open(signatory)?, &name, &offices, !remove)
         }

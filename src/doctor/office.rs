@@ -20,6 +20,21 @@ pub fn sending(status: &Status, roster: &Roster, links_wanted: Option<u16>) -> F
     Finding::bad("sending", "no_safe_plan", format!("over the office's {links}: {why}"), advice)
 }
 
+pub fn jammers(status: &Status, roster: &Roster) -> Option<Finding> {
+    let (names, borne) = (&status.office.jammers, usize::from(roster.rules().policy.jammers));
+    let detail = format!(
+        "shares are lost, delayed or spoilt by {}, and plans allow for {borne}: {}",
+        count(names.len(), "relay"),
+        some_of(names)
+    );
+    let advice = "Have their operators replace them. Meanwhile the delegate can run `splitmesh delegate ban RELAY`.";
+    match names.len() {
+        0 => None,
+        found if found <= borne => Some(Finding::warning("jammers", "jammers", detail, advice)),
+        _ => Some(Finding::bad("jammers", "too_many_jammers", detail, advice)),
+    }
+}
+
 pub fn twin(status: &Status) -> Option<Finding> {
     let detail =
         "another copy of this office is running, and has proved that it holds the key, so this one takes no mail";

@@ -125,7 +125,8 @@ impl Prober {
 
     /// Takes each operator's relays in turn.
     fn try_sample<'a>(&self, roster: &'a Roster) -> Vec<Probed<'a>> {
-        let relays: Vec<_> = roster.relays().collect();
+        let banned = roster.banned();
+        let relays: Vec<_> = roster.relays().filter(|(slot, _)| !banned.contains(slot)).collect();
         let operators: Vec<_> = relays.chunk_by(|a, b| a.0.operator == b.0.operator).collect();
         let in_turn = (0..PROBES).flat_map(|turn| operators.iter().filter_map(move |own| own.get(turn)));
         let sample: Vec<_> = in_turn.take(PROBES).collect();

@@ -1,5 +1,7 @@
 //! Every office's last report, at an observer: as JSON and for Prometheus.
 
+mod relays;
+
 use crate::error::{Error, Result};
 use crate::health;
 use crate::inbox::rfc3339;
@@ -30,7 +32,7 @@ pub async fn json(api: App) -> Result<Json<Fleet>> {
     let reports = reports(&api).await?.ok_or_else(not_named)?;
     let network_time = api.office.ask(|office, _, now| office.report_clock(now)).await?;
     let now_s = network_time.or(SystemTime::UNIX_EPOCH.elapsed().ok()).unwrap_or_default().as_secs();
-    let roster = api.office.roster();
+    let (relays, roster) = (relays::list(&api).await?, api.office.roster());
     let offices = roster.offices().map(|(id, office)| {
         let health = reports.get(&id);
         FleetOffice {
@@ -52,7 +54,7 @@ pub async fn json(api: App) -> Result<Json<Fleet>> {
             trouble: trouble(health, now_s).filter(|_| !office.revoked),
         }
     });
-    Ok(Json(Fleet { offices: offices.collect() }))
+    Ok(Json(Fleet { offices: offices.collect(), relays }))
 }
 
 fn trouble(health: Option<&Health>, now_s: u64) -> Option<Trouble> {
@@ -69,6 +71,7 @@ fn trouble(health: Option<&Health>, now_s: u64) -> Option<Trouble> {
 
 pub async fn add_metrics(api: &Api, metrics: &mut Metrics) -> Result<()> {
     let Some(reports) = reports(api).await? else { return Ok(()) };
+    let suspects = relays::list(api).await?.into_iter().filter(|relay| relay.suspect && !relay.banned);
     let roster = api.office.roster();
     let offices =
         || roster.offices().filter(|(_, office)| !office.revoked).map(|(id, office)| (&office.name, reports.get(&id)));
@@ -97,6 +100,11 @@ pub async fn add_metrics(api: &Api, metrics: &mut Metrics) -> Result<()> {
     let mut versions = std::collections::BTreeMap::<&str, u64>::new();
     offices().filter_map(|(_, health)| health).for_each(|health| *versions.entry(&health.version).or_default() += 1);
     metrics.gauges("splitmesh_fleet_offices", "Offices by the version that they last reported.", "version", versions);
+    metrics.gauge(
+        "splitmesh_fleet_suspect_relays",
+        "Relays that are found to jam, and not banned.",
+        suspects.count() as u64,
+    );
     Ok(())
 }
 

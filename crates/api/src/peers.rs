@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitmesh_node::runtime::{Failure, Peers};
 use splitmesh_protocol::store::Reason;
+use splitmesh_protocol::wire::RelayFinding;
 use splitmesh_protocol::{Activity, MessageId, Office};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
@@ -47,6 +48,7 @@ enum Question {
     Relayed(u16, Box<Question>),
     RosterUpdates(Holding),
     FetchRoster,
+    RelayFindings,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -174,6 +176,10 @@ pub async fn have_roster_fetched(api: &Api) {
     ask_all_heard::<()>(api, &Question::FetchRoster).await;
 }
 
+pub async fn relay_findings(api: &Api) -> Vec<Vec<(OfficeId, Vec<RelayFinding>)>> {
+    ask_all(api, &Question::RelayFindings).await
+}
+
 fn own_activities(office: &Office, ids: &[(MessageId, Priority)]) -> Vec<Activity> {
     ids.iter().map(|&(id, priority)| office.activity(id, priority)).collect()
 }
@@ -236,6 +242,9 @@ async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
         Question::Undelivered => {
             let status = office.ask(|office, _, now| office.status(now)).await.ok()?;
             postcard::to_stdvec(&(status.undelivered, status.oldest_waiting_s))
+        }
+        Question::RelayFindings => {
+            postcard::to_stdvec(&office.ask(|office, _, now| office.relay_findings(now)).await.ok()?)
         }
         Question::Reports => {
             let reports = office.ask(|office, _, _| office.health_reports().clone()).await.ok()?;

@@ -362,6 +362,23 @@ pub struct WarningCount {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fleet {
     pub offices: Vec<FleetOffice>,
+    #[serde(default)]
+    pub relays: Vec<FleetRelay>,
+}
+
+/// What the offices have lately held against a relay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FleetRelay {
+    pub name: String,
+    pub key: String,
+    pub operator: String,
+    pub version: Option<String>,
+    pub missing: u32,
+    pub late: u32,
+    pub bad: u32,
+    pub witnesses: usize,
+    pub suspect: bool,
+    pub banned: bool,
 }
 
 /// An office as it last reported itself. All after `revoked` is null if it never has.

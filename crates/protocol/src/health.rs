@@ -4,7 +4,7 @@
 use crate::Time;
 use crate::conversation::{Intake, Keys};
 use crate::link_manager::LinkManager;
-use crate::wire::{Frame, Health, SealedHealth};
+use crate::wire::{Frame, Health, Note, Sealed};
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::{Identity, OfficeId};
 use std::collections::BTreeMap;
@@ -48,22 +48,22 @@ impl HealthReports {
 
     /// Returns its cost on the uplink.
     pub fn send(&mut self, now: Time, links: &mut LinkManager, mut health: Health) -> usize {
-        let mut cost = 0;
         self.local_clock = Some((now, Duration::from_secs(health.sent_at)));
         health.sent_at = links.network_time(now).map_or(health.sent_at, |time| time.as_secs());
-        for observer in links.roster().observers().collect::<Vec<_>>() {
-            if observer == self.id {
-                self.latest.insert(observer, health.clone());
-            } else if let Some(keys) = Keys::agree(&self.identity, links.roster(), self.id, observer) {
-                let body = health.seal(keys.sending());
-                for lane in self.lanes_to(links, observer) {
-                    cost += links.send(
-                        now,
-                        lane.first,
-                        observer,
-                        Frame::Forward { to: observer, via: lane.second, body: &body }.encode(),
-                    );
-                }
+        if links.roster().observers().any(|observer| observer == self.id) {
+            self.latest.insert(self.id, health.clone());
+        }
+        self.tell_observers(now, links, &health)
+    }
+
+    /// All but this office. Returns the cost on the uplink.
+    pub fn tell_observers(&mut self, now: Time, links: &mut LinkManager, note: &impl Note) -> usize {
+        let mut cost = 0;
+        for to in Vec::from_iter(links.roster().observers().filter(|observer| *observer != self.id)) {
+            let Some(keys) = Keys::agree(&self.identity, links.roster(), self.id, to) else { continue };
+            let body = note.seal(keys.sending());
+            for lane in self.lanes_to(links, to) {
+                cost += links.send(now, lane.first, to, Frame::Forward { to, via: lane.second, body: &body }.encode());
             }
         }
         cost
@@ -81,19 +81,26 @@ impl HealthReports {
         lanes
     }
 
-    pub fn receive(&mut self, now: Time, links: &LinkManager, from: OfficeId, sealed: SealedHealth) -> Intake {
+    /// Opens a note that only an observer is sent.
+    pub fn open<T: Note>(&mut self, links: &LinkManager, from: OfficeId, sealed: Sealed<T>) -> Result<T, Intake> {
         let roster = links.roster();
         if !roster.observers().any(|observer| observer == self.id) {
-            return Intake::Useless;
+            return Err(Intake::Useless);
         }
         if self.keys.get(&from).is_none_or(|keys| Some(keys.theirs) != Keys::in_force(roster, from)) {
-            let Some(keys) = Keys::agree(&self.identity, roster, self.id, from) else { return Intake::Useless };
-            self.keys.insert(from, keys);
+            self.keys.insert(from, Keys::agree(&self.identity, roster, self.id, from).ok_or(Intake::Useless)?);
         }
-        let Some(opened) = sealed.open(self.keys[&from].receiving()) else { return Intake::BadTag };
+        sealed.open(self.keys[&from].receiving()).ok_or(Intake::BadTag)?.map_err(|_| Intake::Useless)
+    }
+
+    pub fn receive(&mut self, now: Time, links: &LinkManager, from: OfficeId, sealed: Sealed<Health>) -> Intake {
+        let health = match self.open(links, from, sealed) {
+            Ok(health) => health,
+            Err(intake) => return intake,
+        };
         let local_time = self.local_clock.map(|(at, time)| time + now.saturating_sub(at));
         let latest_allowed = links.network_time(now).or(local_time).map_or(0, |time| (time + MOST_AHEAD).as_secs());
-        let is_news = opened.is_ok_and(|health| health.sent_at <= latest_allowed && self.keep(from, health));
+        let is_news = health.sent_at <= latest_allowed && self.keep(from, health);
         if is_news { Intake::Taken } else { Intake::Useless }
     }
 }

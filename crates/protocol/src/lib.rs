@@ -8,6 +8,7 @@ mod fair_queue;
 mod guards;
 mod health;
 mod ids;
+mod jamming;
 mod job;
 mod link_manager;
 mod links;
@@ -27,6 +28,7 @@ pub mod wire;
 
 pub use driver::{Activity, OfficeConfig, Task};
 pub use ids::{BadMessageId, Incarnation, MessageId, QueueId, StoreId, Stream, StreamKey};
+pub use jamming::{RelayVerdict, verdicts};
 pub use job::{Done, HeapScratch, Job, LogName, Scratch, ShareLog, Spilled};
 pub use link_manager::{Fellows, Margin, OperatorStatus, links_per_operator};
 pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError, UnsealedAction};

@@ -154,7 +154,7 @@ impl LinkManager {
         self.dialler.follow_roster(now, &self.fleet, self.office, self.site, &changed);
     }
 
-    fn jammers(&self) -> usize {
+    pub fn jammers(&self) -> usize {
         self.rules.policy.jammers.into()
     }
 
@@ -179,7 +179,7 @@ impl LinkManager {
         self.detector.suspect(now, suspicion, &self.table, &mut self.links);
     }
 
-    fn ping(&mut self, now: Time, slot: Slot) {
+    pub fn ping(&mut self, now: Time, slot: Slot) {
         self.suspect(now, Suspicion::Question(slot));
     }
 

@@ -8,7 +8,7 @@ pub use offices::Served;
 
 use crate::links::{LinkEvent, Links, backoff, jitter, witnesses_asked};
 use crate::tuning::RelayTuning;
-use crate::wire::{Body, Frame, MuteTarget};
+use crate::wire::{Body, Echo, Frame, MuteTarget, Note};
 use crate::{LinkAction, LinkId, Machine, Notice, StartError, Time, UnsealedAction, Warning};
 use offices::{NoRoute, Offices};
 use rustc_hash::FxHashMap;
@@ -208,6 +208,10 @@ impl Relay {
                 if let Err(NoRoute::NotLinked) = self.offices.route(now, from, None, to, Body::SEEK) {
                     self.forward(link, from, Ok(link), &Frame::Deliver { from: to, via: None, body: Body::ABSENT });
                 }
+            }
+            // It goes back to the very member that sent it.
+            (Member::Office(from), Frame::Forward { to, via: None, body: body @ [Echo::KIND, ..] }) if to == from => {
+                self.forward(link, from, Ok(link), &Frame::Deliver { from, via: None, body });
             }
             (Member::Office(from), Frame::Forward { to, via, body }) => match via.or_else(|| self.planted_detour()) {
                 None => self.deliver(now, link, from, None, to, body),

@@ -42,6 +42,7 @@ impl Roster {
             profiles: Claims::new(),
             anchors: Vec::new(),
             attestation: None,
+            bans: None,
             contested: BTreeSet::new(),
             digest: 0,
         };
@@ -105,6 +106,7 @@ impl Roster {
             Kind::Closing(it) => self.pins_of(it.body.list, it.body.epoch)?.judge_closing(it, self.network),
             Kind::HeldBack(_) | Kind::Origin(_) => Ok(Applied::Known),
             Kind::Attestation(signed) => self.judge_attestation(signed),
+            Kind::Bans(signed) => self.judge_bans(signed),
         }?;
         if applied == Applied::New {
             require!(update.fits(), "an update takes at most {MAX_UPDATE} bytes");
@@ -200,7 +202,7 @@ impl Roster {
             Kind::Card(signed) => signed.body.content.validate(),
             Kind::Profile(signed) => signed.body.content.validate(),
             Kind::Page(page) => self.check_page(page),
-            Kind::Closing(_) | Kind::HeldBack(_) | Kind::Origin(_) | Kind::Attestation(_) => Ok(()),
+            Kind::Closing(_) | Kind::HeldBack(_) | Kind::Origin(_) | Kind::Attestation(_) | Kind::Bans(_) => Ok(()),
         }
     }
 
@@ -254,6 +256,7 @@ impl Roster {
             Kind::Page(page) => self.change_pins(page.list, |pins| pins.insert_page(page)),
             Kind::Closing(closing) => self.change_pins(closing.body.list, |pins| pins.insert_closing(closing)),
             Kind::Attestation(signed) => self.attestation = Some(signed.clone()),
+            Kind::Bans(signed) => self.bans = Some(signed.clone()),
             Kind::Relays(_) | Kind::HeldBack(_) | Kind::Origin(_) => {}
         }
         Vec::new()
@@ -291,7 +294,7 @@ impl Roster {
         if charter.delegate.epoch == charter.version {
             Arc::make_mut(&mut self.offices).appoint(charter.version);
             Arc::make_mut(&mut self.roles).appoint(charter.version);
-            self.attestation = None;
+            (self.attestation, self.bans) = (None, None);
         }
         for pin in &charter.terms.pins {
             Arc::make_mut(&mut self.pins).entry(pin.list).or_default();
@@ -323,7 +326,7 @@ impl Roster {
         self.contested = suspects.filter(|&key| self.slots_of(key).nth(1).is_some()).collect();
         self.remember_edition();
         let relays: Vec<_> = self.relays.iter().map(|list| list.digest()).collect();
-        let statements = (relays, self.offices.digest(), self.roles.digest());
+        let statements = (relays, self.offices.digest(), self.roles.digest(), self.bans_rank());
         // An anchor's claim counts with the lists, so that whoever publishes a change knows whom to wait for.
         let voting = (Vec::from_iter(self.acting_terms()), self.attestation_rank());
         let lists = (self.network, self.charters.len(), statements, self.progress_of_pins(), voting);

@@ -2,11 +2,10 @@
 //! good. No node can tell either from a split.
 
 use crate::electorate::{Outline, Voters};
-use crate::error::require;
 use crate::identity::Statement;
 use crate::signed::Signed;
 use crate::update::Kind;
-use crate::{Applied, Error, Identity, Roster, Signer, Update};
+use crate::{Applied, Error, Identity, Roster, Update};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -38,15 +37,10 @@ impl Statement for Attested {
 impl Roster {
     /// Settles this roster's relays as the voters, without a quorum of the earlier ones.
     pub fn sign_attestation(&self, delegate: &Identity) -> Result<Update, Error> {
-        let key = self.charter().delegate;
-        if delegate.public() != key.key {
-            return Err(Error::NotASigner(delegate.public()));
-        }
-        let last = self.attestation_rank().map_or(0, |held| held.version);
-        require!(last < u32::MAX, "the delegate has used up its versions: appoint a new key");
+        let (epoch, version) = self.next_word(delegate, self.attestation_rank().map(|held| held.version))?;
         let voters = Voters::of(self);
         let hash @ [a, b, c, d, ..] = voters.hash();
-        let rank = Attestation { epoch: key.epoch, version: last + 1, tie_break: [a, b, c, d] };
+        let rank = Attestation { epoch, version, tie_break: [a, b, c, d] };
         let body = Attested { rank, voters: hash, outline: voters.outline() };
         Ok(Update::new(Kind::Attestation(Signed::new(delegate, self.network, body))))
     }
@@ -66,14 +60,7 @@ impl Roster {
     }
 
     pub(crate) fn judge_attestation(&self, signed: &SignedAttestation) -> Result<Applied, Error> {
-        let (key, signer, offered) = (self.charter().delegate, Signer::Delegate, signed.body.rank);
-        match self.attestation_rank() {
-            _ if offered.epoch > key.epoch => Err(Error::Gap(signer)),
-            Some(held) if held == offered => Ok(Applied::Known),
-            held if held > Some(offered) || offered.epoch < key.epoch => {
-                Err(Error::Outdated { signer, version: offered.version })
-            }
-            _ => signed.verify(self.network, key.key, signer).map(|()| Applied::New),
-        }
+        let rank = signed.body.rank;
+        self.judge_word(signed, (rank.epoch, rank.version), Some(rank).cmp(&self.attestation_rank()))
     }
 }

@@ -10,6 +10,7 @@ mod anchor;
 mod applied;
 mod apply;
 mod attestation;
+mod bans;
 mod charter;
 mod claims;
 mod delta;
@@ -44,6 +45,7 @@ mod sync;
 mod tests;
 mod update;
 mod view;
+mod word;
 
 pub use anchor::{AnchorTerm, TermTag};
 pub use applied::Applied;

@@ -1,6 +1,7 @@
 //! The roster, and the questions that it answers.
 
 use crate::attestation::SignedAttestation;
+use crate::bans::SignedBans;
 use crate::claims::Claims;
 use crate::delta::ListId;
 use crate::item::Trust;
@@ -45,6 +46,7 @@ pub struct Roster {
     pub(crate) anchors: Vec<OfficeId>,
     /// The latest by the delegate's present key.
     pub(crate) attestation: Option<SignedAttestation>,
+    pub(crate) bans: Option<SignedBans>,
     pub(crate) contested: BTreeSet<PublicKey>,
     pub(crate) digest: u64,
 }

@@ -1,6 +1,7 @@
 //! Finding what another copy of the roster lacks.
 
 use crate::attestation::Attestation;
+use crate::bans::BansRank;
 use crate::claims::Buckets;
 use crate::delta::ListId;
 use crate::layer::Summary;
@@ -26,6 +27,7 @@ pub struct Versions {
     relays: Vec<Summaries>,
     pins: BTreeMap<ListId, Progress>,
     attestation: Option<Attestation>,
+    bans: Option<BansRank>,
     /// `None` if claims are not to be compared.
     claims: Option<Buckets>,
 }
@@ -38,6 +40,7 @@ impl Default for Versions {
             roles: Summaries::new(),
             pins: BTreeMap::new(),
             attestation: None,
+            bans: None,
             relays: Vec::new(),
             claims: Some(Buckets::new()),
         }
@@ -67,6 +70,7 @@ impl Roster {
             relays: self.relays.iter().map(|list| list.summaries()).collect(),
             pins: self.progress_of_pins(),
             attestation: self.attestation_rank(),
+            bans: self.bans_rank(),
             claims: claims.then(|| self.buckets()),
         }
     }
@@ -107,6 +111,7 @@ impl Roster {
         let statements = offices.chain(roles).chain(relays.map(Kind::Relays));
         let attestation =
             self.attestation.clone().filter(|_| self.attestation_rank() > theirs.attestation).map(Kind::Attestation);
-        charters.chain(statements).chain(pins).chain(attestation).chain(claims).map(Update::new).collect()
+        let bans = self.bans.clone().filter(|_| self.bans_rank() > theirs.bans).map(Kind::Bans);
+        charters.chain(statements).chain(pins).chain(attestation).chain(bans).chain(claims).map(Update::new).collect()
     }
 }

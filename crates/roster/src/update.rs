@@ -1,6 +1,7 @@
 //! The signed changes that travel between nodes.
 
 use crate::attestation::SignedAttestation;
+use crate::bans::SignedBans;
 use crate::claims::SignedClaim;
 use crate::delta::{Ending, SignedDelta};
 use crate::identity::encode;
@@ -40,6 +41,7 @@ pub(crate) enum Kind {
     /// The office that a file was exported from. No roster takes it either.
     Origin(PublicKey),
     Attestation(SignedAttestation),
+    Bans(SignedBans),
 }
 
 impl Kind {
@@ -56,7 +58,7 @@ impl Update {
     /// False if [`crate::Roster::member`] is sure to say of `key` what it `was` before. It is far quicker than asking.
     pub fn may_change(&self, key: PublicKey, was: Option<Member>) -> bool {
         match (&self.kind, was) {
-            (Kind::Card(_) | Kind::Profile(_) | Kind::Roles(_) | Kind::Attestation(_), _) => false,
+            (Kind::Card(_) | Kind::Profile(_) | Kind::Roles(_) | Kind::Attestation(_) | Kind::Bans(_), _) => false,
             (Kind::Offices(_), Some(member)) => matches!(member, Member::Office(_)),
             (Kind::Relays(delta), Some(member)) if delta.body.ending == Ending::Open => {
                 matches!(member, Member::Relay(slot) if slot.operator.0 == delta.body.list) || self.enrols(key)
@@ -133,7 +135,7 @@ impl Update {
             | Kind::HeldBack(_)
             | Kind::Origin(_) => Signer::Root,
             Kind::Relays(delta) => Signer::Operator(splitmesh_flow::OperatorId(delta.body.list)),
-            Kind::Offices(_) | Kind::Roles(_) | Kind::Attestation(_) => Signer::Delegate,
+            Kind::Offices(_) | Kind::Roles(_) | Kind::Attestation(_) | Kind::Bans(_) => Signer::Delegate,
             Kind::Card(card) => Signer::Office(card.body.office),
             Kind::Profile(profile) => Signer::Office(profile.body.office),
         }

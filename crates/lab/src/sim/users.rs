@@ -249,6 +249,20 @@ impl Sim {
         Some(self.office_node(office).office()?.status(self.host(Node::Office(office)).context.clock_at(self.now)))
     }
 
+    pub fn network_time(&self, office: usize) -> Option<Duration> {
+        self.office_node(office).office()?.report_clock(self.host(Node::Office(office)).context.clock_at(self.now))
+    }
+
+    /// What `fleet --relays` shows at a plain office.
+    pub fn verdicts(
+        &self,
+        observer: usize,
+    ) -> Option<BTreeMap<splitmesh_flow::Slot, splitmesh_protocol::RelayVerdict>> {
+        let (office, now) =
+            (self.office_node(observer).office()?, self.host(Node::Office(observer)).context.clock_at(self.now));
+        Some(splitmesh_protocol::verdicts(office.roster(), office.id(), office.relay_findings(now)))
+    }
+
     /// `None` while the node is down.
     pub fn roster_of(&self, node: Node) -> Option<&splitmesh_roster::Roster> {
         self.host(node).role.roster()

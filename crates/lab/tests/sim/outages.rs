@@ -206,6 +206,6 @@ fn a_backlog_on_a_link_that_drops_for_a_second_loses_little_more_than_that() {
         sim.wait_of(rows[9]).unwrap()
     };
     let calm = finish(None);
-    let lost = [2_000, 3_100, 4_200, 6_000].map(|at| finish(Some(at)).saturating_sub(calm));
+    let lost = [1_400, 2_000, 2_500, 3_100, 3_600, 4_200, 5_000, 6_000].map(|at| finish(Some(at)).saturating_sub(calm));
     assert!(lost.iter().all(|lost| *lost <= ms(1_600)), "it loses {lost:?}");
 }

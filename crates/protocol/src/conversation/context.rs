@@ -1,6 +1,7 @@
 //! All that a conversation sees of its office, and all that it can do to it.
 
 use crate::guards::Excess;
+use crate::jamming::Samples;
 use crate::job::{Job, LogEdit, Work};
 use crate::link_manager::LinkManager;
 use crate::order::Lineage;
@@ -23,6 +24,8 @@ pub(crate) struct Context<'a> {
     /// Only a cache: what it remembers never changes a plan.
     pub planner: &'a mut Planner,
     pub events: &'a mut Events,
+    /// Only told of shares: no mail depends on it.
+    pub samples: &'a mut Samples,
 }
 
 /// What the office can spare for this conversation now.

@@ -1,4 +1,4 @@
-//! The roster's relays, and which of them an office keeps links to.
+//! The roster's relays that are not banned, and which of them an office keeps links to.
 
 use crate::wire::LinkReport;
 use splitmesh_flow::{End, OperatorId, Slot};
@@ -34,8 +34,8 @@ pub fn quota(links: Option<u16>, usable: &[usize]) -> usize {
 
 impl Fleet {
     pub fn new(roster: &Roster) -> Self {
-        let mut sites = std::collections::BTreeMap::new();
-        let ends = roster.relays().map(|(slot, relay)| {
+        let (mut sites, banned) = (std::collections::BTreeMap::new(), roster.banned());
+        let ends = roster.relays().filter(|(slot, _)| !banned.contains(slot)).map(|(slot, relay)| {
             let site = *sites.entry(&relay.site).or_insert_with(|| site_number(&relay.site));
             End { slot, mbit_s: relay.mbit_s, site, delay_ms: 0 }
         });

@@ -2,8 +2,8 @@
 
 use super::detector::Suspicion;
 use super::{Fleet, LinkManager, OperatorStatus};
-use crate::Time;
 use crate::wire::{LinkReport, Refusal};
+use crate::{LinkId, Time};
 use splitmesh_flow::{End, OperatorId, Slot};
 use splitmesh_roster::OfficeId;
 
@@ -90,6 +90,16 @@ impl LinkManager {
 
     pub fn is_live(&self, slot: Slot) -> bool {
         self.table.live_link(slot).is_some()
+    }
+
+    pub fn has_trusted_since(&self, slot: Slot, time: Time) -> bool {
+        self.table.get(slot).is_some_and(|entry| entry.is_trusted() && entry.since <= time)
+    }
+
+    /// The slot's link, if it carries mail and owes no pong.
+    pub fn calm_link(&self, slot: Slot) -> Option<LinkId> {
+        let entry = self.table.get(slot).filter(|entry| entry.is_trusted())?;
+        entry.live_link().filter(|_| self.serves() && self.detector.pinged_at(slot).is_none())
     }
 
     pub fn is_known_dead(&self, slot: Slot) -> bool {

@@ -111,7 +111,9 @@ impl LinkTable {
     pub fn follow_roster(&mut self, fleet: &Fleet, links: &mut Links) -> Vec<Slot> {
         self.operators =
             fleet.by_operator().map(|ends| ends[0].slot.operator).map(|id| (id, self.operator(id))).collect();
-        let left = self.slots_where(|slot, entry| links.roster().relay(slot).is_none_or(|it| it.key != entry.holder));
+        let left = self.slots_where(|slot, entry| {
+            fleet.end(slot).is_none() || links.roster().relay(slot).is_none_or(|it| it.key != entry.holder)
+        });
         left.iter().for_each(|slot| self.forget(*slot, links));
         self.is_outdated = true;
         left

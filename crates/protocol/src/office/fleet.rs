@@ -1,10 +1,12 @@
-//! An office's part in the view of the fleet. Its driver decides when to report.
+//! An office's part in the view of the fleet. Its driver decides when to report its health.
 
 use super::Office;
-use crate::wire::Health;
+use crate::conversation::Intake;
+use crate::wire::{Findings, Health, RelayFinding, Sealed};
 use crate::{Time, Warning};
+use splitmesh_flow::Slot;
 use splitmesh_roster::OfficeId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 impl Office {
     /// Sends it once to each observer. `health.sent_at` is by the driver's clock, which the relays' time overrides.
@@ -12,6 +14,45 @@ impl Office {
         if !self.links.is_standing_down() && self.owned.keeper_since().is_some() {
             self.counters.sent_bytes.control += self.health.send(now, &mut self.links, health) as u64;
         }
+    }
+
+    /// Returns when to be called again.
+    pub(super) fn watch_for_jammers(&mut self) -> Time {
+        let (now, may_send) = (self.now, !self.is_budget_spent);
+        // Trials during an outage slowed the recovery from it. Looking for a plan is too dear for every turn.
+        let may_probe = may_send && now >= self.watch.due() && self.links.rules_are_confirmed(now) && self.can_plan();
+        let mut sent = self.watch.advance(now, &mut self.links, may_probe);
+        if may_send
+            && let Some(relays) = self.findings.take_report(now, &self.watch)
+            && let Some(time) = self.links.network_time(now)
+        {
+            let findings = Findings { sent_at: time.as_secs(), relays, member: self.member };
+            sent += self.health.tell_observers(now, &mut self.links, &findings);
+        }
+        self.counters.sent_bytes.control += sent as u64;
+        self.watch.due()
+    }
+
+    pub(super) fn on_findings(&mut self, from: OfficeId, sealed: Sealed<Findings>) -> Intake {
+        match self.health.open(&self.links, from, sealed) {
+            Ok(findings) => self.findings.receive(self.now, &self.links, from, findings, &mut self.watch),
+            Err(intake) => intake,
+        }
+    }
+
+    pub fn linked_slots(&self) -> BTreeSet<Slot> {
+        self.links.ends().iter().map(|end| end.slot).collect()
+    }
+
+    /// Those that it has found and still uses.
+    pub(super) fn names_of_jammers(&self, now: Time) -> Vec<String> {
+        let in_use = self.watch.jammers(now).filter(|slot| self.links.fleet().end(*slot).is_some());
+        in_use.filter_map(|slot| Some(self.roster().relay(slot)?.name.clone())).collect()
+    }
+
+    /// Its own, and at an observer those of others, for [`crate::verdicts`].
+    pub fn relay_findings(&self, now: Time) -> Vec<(OfficeId, Vec<RelayFinding>)> {
+        self.findings.heard(now).chain([(self.id(), self.watch.findings(now))]).collect()
     }
 
     /// For what its driver finds, so that all warnings are counted and logged alike.

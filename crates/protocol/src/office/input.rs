@@ -243,6 +243,7 @@ impl Office {
             revoked: self.is_revoked(),
             standing_down: links.is_standing_down(),
             operators: links.operator_status(),
+            jammers: self.names_of_jammers(now),
             undelivered: self.conversations.all().map(|it| it.undelivered() as usize).sum(),
             oldest_waiting_s: oldest.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64()),
             memory_bytes: self.outbound.memory().used()
@@ -278,6 +279,9 @@ impl Office {
             Ok(Body::Control(_)) if self.resuming.has_unread_from(from) => Intake::NoRoom,
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
             Ok(Body::Health(sealed)) => self.health.receive(self.now, &self.links, from, sealed),
+            Ok(Body::Findings(sealed)) => self.on_findings(from, sealed),
+            Ok(Body::Waybill(sealed)) => self.watch.samples.on_waybill(self.now, &self.links, from, back, sealed),
+            Ok(Body::Echo(sealed)) => self.watch.on_echo(self.now, &self.links, from, back, sealed),
             Ok(Body::Stock(frame)) => self.call_and_book(from, |it, cx| it.on_stock(cx, &frame, back)),
             Ok(Body::Absent) if self.conversations.get(from).is_some() => {
                 // No tag vouches for it, so it does not count as a frame from the office.
@@ -308,7 +312,10 @@ impl Office {
             Intake::Spare | Intake::NoRoom => {}
             Intake::Useless => self.links.note_useless(self.now, from, back, body.len()),
             Intake::BadTag if self.may_be_under_old_key(from, body.len()) => self.links.note_old_tag(from),
-            Intake::BadTag => self.links.note_bad_tag(self.now, from, back, body.len()),
+            Intake::BadTag => {
+                self.watch.on_bad_tag(self.now, &self.links, from, back);
+                self.links.note_bad_tag(self.now, from, back, body.len());
+            }
         }
         self.counters.dropped_frames += u64::from(matches!(intake, Intake::NoRoom | Intake::Useless | Intake::BadTag));
         if intake == Intake::TakenWithNews {

@@ -36,6 +36,7 @@ pub use status::{BytesByPurpose, MailboxStatus, OfficeCounters, OfficeStatus};
 
 use crate::conversation::Events;
 use crate::health::HealthReports;
+use crate::jamming::{FindingsDesk, JammerWatch};
 use crate::link_manager::LinkManager;
 use crate::mailbox::Mailroom;
 use crate::order::Lineage;
@@ -58,6 +59,8 @@ pub struct Office {
     lineage: Lineage,
     claims: epoch::Claims,
     health: HealthReports,
+    watch: JammerWatch,
+    findings: FindingsDesk,
     mailroom: Mailroom,
     deadlines: deadlines::Deadlines,
     conversations: conversations::Conversations,

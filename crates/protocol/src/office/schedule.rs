@@ -57,6 +57,7 @@ impl Office {
         let uplink_due = self.fill_uplink();
         let reclaim_due = self.reclaim_send_memory().min(self.relieve_receive_memory());
         self.work_on_share_log();
+        let deadline = deadline.min(self.watch_for_jammers());
         let probe_due = self.outbound.probes().next(now, self.probe_allowance()).map_or(Time::MAX, |(_, at)| at);
         let arrivals_due = if self.inbound.has_any_to_serve(&self.tuning.office) { now } else { Time::MAX };
         [self.links.advance(now), deadline, uplink_due, reclaim_due, probe_due, self.agenda.due(now), arrivals_due]

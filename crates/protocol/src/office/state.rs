@@ -16,6 +16,7 @@ use super::witnesses::Witnesses;
 use crate::conversation::{Context, Conversation, Event, Events, Headroom, Keys, LinkHint};
 use crate::health::HealthReports;
 use crate::ids::short_hash;
+use crate::jamming::JammerWatch;
 use crate::link_manager::{LinkConfig, LinkManager};
 use crate::mailbox::Mailroom;
 use crate::order::{Lineage, Past};
@@ -94,6 +95,8 @@ impl Office {
             claims: Claims::new(now, stored, living.era.epoch, rng.u64(..)),
             card: Default::default(),
             health: HealthReports::new(identity, id, seed),
+            watch: JammerWatch::new(seed),
+            findings: Default::default(),
             mailroom: Mailroom::new(identity, &config),
             deadlines: Deadlines::new(&stored.header),
             conversations: Conversations::new(now, rng),
@@ -193,7 +196,7 @@ impl Office {
             let (epoch, term) = (roster.epoch(peer).map(|epoch| epoch.number), self.owned.term_of(peer));
             Conversation::new(self.now, keys, epoch, term.unwrap_or_default(), &self.tuning, seed)
         });
-        let Self { now, links, lineage, tuning, tasks, planner, events, .. } = self;
+        let Self { now, links, lineage, tuning, tasks, planner, events, watch, .. } = self;
         let mut cx = Context {
             now: *now,
             peer,
@@ -204,6 +207,7 @@ impl Office {
             durable: tasks.durable(),
             planner,
             events,
+            samples: &mut watch.samples,
         };
         let result = action(conversation, &mut cx);
         self.handle_events(peer);
@@ -271,7 +275,10 @@ impl Office {
             Event::AwaitsStamp => self.deadlines.stamps.hurry(),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,
-            Event::Links(LinkHint::Suspect(slots)) => self.links.probe(now, slots),
+            Event::Links(LinkHint::Suspect(slots)) => {
+                self.watch.doubt(now, self.links.roster(), slots.iter().copied());
+                self.links.probe(now, slots);
+            }
             Event::Links(LinkHint::Sweep) => self.links.sweep(now),
             Event::Links(LinkHint::Compare(report)) => self.links.compare(now, peer, &report),
             Event::Links(LinkHint::Need(slots)) => self.links.demand(now, peer, slots),

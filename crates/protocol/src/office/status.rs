@@ -30,6 +30,9 @@ pub struct OfficeStatus {
     /// It yields to another running copy of itself.
     pub standing_down: bool,
     pub operators: Vec<OperatorStatus>,
+    /// The relays that this office has found to jam, by name.
+    #[serde(default)]
+    pub jammers: Vec<String>,
     /// Messages not yet delivered or failed.
     pub undelivered: usize,
     /// How long a recipient has gone without taking any of the mail that waits for it, at most, since the start.

@@ -3,27 +3,32 @@
 //! ```text
 //! shares:  0, or 128 + token | CBOR [index, stripe, offset] | CBOR manifest | the shares' bytes | tag
 //! control: 1 | encrypted(CBOR control frame | signature) | tag
-//! health:  2 | encrypted CBOR health report | tag
+//! a note:  2, or 16 to 18 | encrypted CBOR | tag
 //! stock:   3 | CBOR [incarnation, start, row, rows, unspent] | random bytes | tag
 //! ```
 
 use super::cbor::append;
 use super::{Author, CheckedFrame, Control, ControlSignature, Health, Malformed, Manifest, TransferId, forward_header};
+use super::{Echo, Findings, Waybill};
 use crate::Incarnation;
 use crate::job::Block;
 use minicbor::{Decode, Decoder, Encode};
 use splitmesh_flow::Clearance;
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::{TAG_LEN, TagKey};
+use std::marker::PhantomData;
 use std::ops::Range;
 
 const SHARES: u8 = 0;
 const CONTROL: u8 = 1;
-const HEALTH: u8 = 2;
+pub(super) const HEALTH: u8 = 2;
 const STOCK: u8 = 3;
 const SEEK: u8 = 5;
 const ABSENT: u8 = 6;
 const OTHER_VERSION: u8 = 7;
+pub(super) const WAYBILL: u8 = 16;
+pub(super) const ECHO: u8 = 17;
+pub(super) const FINDINGS: u8 = 18;
 /// Added to the token of shares that bear one.
 const SHARES_WITH_TOKEN: u8 = 128;
 /// Control frames are padded to a multiple of this, so that their length says little of the numbers in them.
@@ -39,7 +44,10 @@ pub fn tag_key(secret: &[u8; 32], network: NetworkId, from: OfficeId, to: Office
 pub enum Body<'a> {
     Shares(ShareFrame<'a>),
     Control(SealedControl<'a>),
-    Health(SealedHealth<'a>),
+    Health(Sealed<'a, Health>),
+    Waybill(Sealed<'a, Waybill>),
+    Echo(Sealed<'a, Echo>),
+    Findings(Sealed<'a, Findings>),
     Stock(StockFrame<'a>),
     /// Asks a relay whether the office is linked to it.
     Seek,
@@ -62,7 +70,10 @@ impl<'a> Body<'a> {
         match bytes.split_first().ok_or(Malformed)? {
             (&(SHARES | SHARES_WITH_TOKEN..), _) => ShareFrame::parse(bytes).map(Self::Shares).ok_or(Malformed),
             (&CONTROL, sealed) => Ok(Self::Control(SealedControl { sealed, checked: None })),
-            (&HEALTH, sealed) => Ok(Self::Health(SealedHealth(sealed))),
+            (&HEALTH, sealed) => Ok(Self::Health(Sealed(sealed, PhantomData))),
+            (&WAYBILL, sealed) => Ok(Self::Waybill(Sealed(sealed, PhantomData))),
+            (&ECHO, sealed) => Ok(Self::Echo(Sealed(sealed, PhantomData))),
+            (&FINDINGS, sealed) => Ok(Self::Findings(Sealed(sealed, PhantomData))),
             (&STOCK, _) => StockFrame::parse(bytes).map(Self::Stock).ok_or(Malformed),
             (&SEEK, []) => Ok(Self::Seek),
             (&ABSENT, []) => Ok(Self::Absent),
@@ -315,23 +326,34 @@ impl Control {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct SealedHealth<'a>(&'a [u8]);
+/// A body that needs no session, and gets no answer.
+pub trait Note: Encode<()> + for<'b> Decode<'b, ()> {
+    const KIND: u8;
 
-impl SealedHealth<'_> {
-    /// `None` if its tag is wrong.
-    pub fn open(self, key: &TagKey) -> Option<Result<Health, Malformed>> {
-        let plain = key.open(&[HEALTH], self.0)?;
-        Some(minicbor::decode(&plain).ok().filter(Health::is_within_limits).ok_or(Malformed))
+    fn is_within_limits(&self) -> bool {
+        true
+    }
+
+    /// The body that carries it.
+    fn seal(&self, key: &TagKey) -> Vec<u8> {
+        let mut bytes = padded(Self::KIND, self);
+        key.seal(&[Self::KIND], &mut bytes, 1);
+        bytes
     }
 }
 
-impl Health {
-    /// The body that carries it.
-    pub fn seal(&self, key: &TagKey) -> Vec<u8> {
-        let mut bytes = padded(HEALTH, self);
-        key.seal(&[HEALTH], &mut bytes, 1);
-        bytes
+#[derive(Debug)]
+pub struct Sealed<'a, T>(&'a [u8], PhantomData<T>);
+
+impl<T: Note> Sealed<'_, T> {
+    /// `None` if its tag is wrong.
+    pub fn open(&self, key: &TagKey) -> Option<Result<T, Malformed>> {
+        let plain = key.open(&[T::KIND], self.0)?;
+        Some(minicbor::decode(&plain).ok().filter(T::is_within_limits).ok_or(Malformed))
+    }
+
+    pub(crate) fn byte_len(&self) -> usize {
+        1 + self.0.len()
     }
 }
 

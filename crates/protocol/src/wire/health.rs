@@ -1,5 +1,6 @@
 //! What an office tells the fleet's observers of itself.
 
+use super::body::{HEALTH, Note};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +37,12 @@ pub struct Health {
 
 impl Health {
     const LONGEST_VERSION: usize = 32;
+}
 
-    pub(super) fn is_within_limits(&self) -> bool {
+impl Note for Health {
+    const KIND: u8 = HEALTH;
+
+    fn is_within_limits(&self) -> bool {
         self.version.len() <= Self::LONGEST_VERSION && self.version.bytes().all(|byte| byte.is_ascii_graphic())
     }
 }

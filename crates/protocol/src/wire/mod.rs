@@ -7,6 +7,7 @@ pub(crate) mod cbor;
 mod control;
 mod frame;
 mod health;
+mod jamming;
 mod manifest;
 mod outgoing;
 mod report;
@@ -16,7 +17,7 @@ pub use crate::mailbox::{Address, Item, Opened, PairSecret, Receipt, SealedDeadl
 pub use authorship::{Author, AuthorsKey, ControlSignature, Signature};
 pub use bits::Bits;
 pub(crate) use body::Progress;
-pub use body::{Body, SealedControl, SealedHealth, ShareFrame, StockFrame, StockHeader, Token, tag_key};
+pub use body::{Body, Note, Sealed, SealedControl, ShareFrame, StockFrame, StockHeader, Token, tag_key};
 pub use control::{
     Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, Settled, StockAck, TransferAck,
 };
@@ -26,6 +27,7 @@ pub use frame::{
     Assignment, Caveats, Frame, FrameError, Malformed, MuteTarget, Refusal, StartRank, UnlistedAnchor, forward_header,
 };
 pub use health::Health;
+pub use jamming::{Echo, Findings, RelayFinding, ShareFaults, Waybill};
 pub use manifest::{Manifest, Spend, TransferId};
 pub(crate) use outgoing::ShareHead;
 pub use outgoing::{OutgoingFrame, UnsealedShare};

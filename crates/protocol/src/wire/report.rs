@@ -70,7 +70,7 @@ impl LinkReport {
     }
 }
 
-fn encode_slots<C, W: encode::Write>(
+pub(super) fn encode_slots<C, W: encode::Write>(
     slots: &[(OperatorId, Bits)],
     encoder: &mut Encoder<W>,
     _: &mut C,
@@ -78,7 +78,7 @@ fn encode_slots<C, W: encode::Write>(
     encoder.encode(encode::MapIter::new(slots.iter().map(|(operator, bits)| (operator.0, bits))))?.ok()
 }
 
-fn decode_slots<C>(decoder: &mut Decoder, _: &mut C) -> Result<Vec<(OperatorId, Bits)>, decode::Error> {
+pub(super) fn decode_slots<C>(decoder: &mut Decoder, _: &mut C) -> Result<Vec<(OperatorId, Bits)>, decode::Error> {
     decoder.map_iter()?.map(|entry| entry.map(|(operator, bits)| (OperatorId(operator), bits))).collect()
 }
 

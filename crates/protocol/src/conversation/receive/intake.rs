@@ -37,7 +37,13 @@ impl Receiver {
         let is_taken = matches!(intake, Intake::Taken | Intake::TakenWithNews);
         if is_taken {
             self.log_share(cx, id, frame);
+        } else if intake == Intake::NoRoom {
+            cx.samples.on_refusal(cx.now, cx.peer);
         }
+        if intake == Intake::TakenWithNews && self.transfers.get(id).is_some_and(|partial| partial.shares() == 1) {
+            cx.samples.on_first_share(cx.now, cx.peer, id, key);
+        }
+        cx.samples.on_share(cx.now, (id, cx.peer), frame, back, key);
         // A spare's tag is checked only if the frame would change something.
         let is_genuine = || is_taken || frame.is_tagged_by(key);
         let received = self.transfers.get(id).filter(|_| is_taken).map_or(0, Partial::received);

@@ -396,6 +396,13 @@ impl Sender {
             if !self.transfers[at].credit.spend(cx.now, out.len, bytes) {
                 self.window.spend(priority, out.len);
             }
+            if let Some(lane) = out.opening_lane {
+                let transfer = &self.transfers[at];
+                if frames.is_empty() && transfer.last_sent.is_none() {
+                    cx.samples.on_departure(cx.now, cx.peer, transfer.id, key);
+                }
+                cx.samples.on_sent(cx.now, cx.peer, transfer.id, lane);
+            }
             cost += bytes;
             frames.push(out);
         }

@@ -14,7 +14,7 @@ use crate::links::backoff;
 use crate::store::{Command, Keying, Load, Message, PatchKeying};
 use crate::wire::{Bits, Manifest, OutgoingFrame, Progress, ShareHead, Token, TransferAck, TransferId, UnsealedShare};
 use crate::{MessageId, OfficeTuning, QueueId, Task, Time};
-use splitmesh_flow::{Checked, Permit, Slot, Unsynced};
+use splitmesh_flow::{Checked, Lane, Permit, Slot, Unsynced};
 use splitmesh_sharing::{Key, Priority, Shares, TagKey, Train};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -95,6 +95,8 @@ pub(crate) struct ShareOut {
     pub frame: OutgoingFrame,
     pub is_repair: bool,
     pub(super) len: usize,
+    /// Its lane, if it is of the first stripe's first wave.
+    pub(super) opening_lane: Option<Lane>,
 }
 
 impl Transfer {
@@ -401,6 +403,7 @@ impl Transfer {
                 frame,
                 is_repair: self.waves[stripe].is_repair(),
                 len: data.len(),
+                opening_lane: (stripe == 0 && !self.waves[0].is_repair()).then_some(clearance.lane()),
             };
             if let Cache::Some(shares) = &mut self.cache {
                 shares.remove(&next);

@@ -1,0 +1,154 @@
+//! Finds out which relays jam. It only tells people: no plan, link or vote depends on it.
+//!
+//! [`samples`] of real mail raise doubts, each relay's [`dossier`] weighs them and has it tried with echoes, and
+//! [`findings`] go to the observers. Only lanes of one relay count, since on any other either relay may be at fault.
+
+mod dossier;
+mod findings;
+mod samples;
+
+pub(crate) use findings::FindingsDesk;
+pub use findings::{RelayVerdict, verdicts};
+pub(crate) use samples::Samples;
+
+use crate::Time;
+use crate::conversation::{Intake, Keys};
+use crate::link_manager::LinkManager;
+use crate::pacer::bytes_in;
+use crate::wire::{Echo, Findings, Frame, Note, RelayFinding, Sealed};
+use dossier::{Dossier, ECHOES, Outcome};
+use splitmesh_flow::{Lane, Slot};
+use splitmesh_roster::{OfficeId, Roster};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+/// Between rounds of trials.
+const ROUND: Time = Time::from_secs(5);
+/// Trials take at most one part in so many of the office's link, whoever raises doubts.
+const LINK_PARTS: u32 = 100;
+/// The echoes and the ping, with their headers.
+const TRIAL_BYTES: usize = 700;
+const MOST_TRIALS: usize = 24;
+
+pub(crate) struct JammerWatch {
+    pub samples: Samples,
+    /// Only for relays that something has lately been held against.
+    dossiers: BTreeMap<Slot, Dossier>,
+    /// This office's with itself, from its first trial on.
+    keys: Option<Keys>,
+    next_round: Time,
+    next_review: Time,
+    rng: fastrand::Rng,
+}
+
+impl JammerWatch {
+    pub fn new(seed: u64) -> Self {
+        let (samples, dossiers, keys, next_round, next_review) = Default::default();
+        Self { samples, dossiers, keys, next_round, next_review, rng: fastrand::Rng::with_seed(seed) }
+    }
+
+    fn dossier(&mut self, roster: &Roster, slot: Slot) -> Option<&mut Dossier> {
+        let holder = roster.relay(slot)?.key;
+        Some(self.dossiers.entry(slot).or_insert_with(|| Dossier::new(holder))).filter(|it| it.holder == holder)
+    }
+
+    /// Has these relays tried. Anyone's word will do for that.
+    pub fn doubt(&mut self, now: Time, roster: &Roster, slots: impl IntoIterator<Item = Slot>) {
+        for slot in slots {
+            self.dossier(roster, slot).into_iter().for_each(|dossier| dossier.doubt(now));
+        }
+    }
+
+    pub fn on_bad_tag(&mut self, now: Time, links: &LinkManager, from: OfficeId, back: Lane) {
+        let is_own = from == links.office();
+        if back.second.is_none()
+            && (is_own || links.knows_this_key(now, from))
+            && let Some(dossier) = self.dossier(links.roster(), back.first)
+        {
+            if is_own { dossier.on_proof(now) } else { dossier.note(now, from, Outcome::Bad) }
+        }
+    }
+
+    pub fn on_echo(
+        &mut self,
+        now: Time,
+        links: &LinkManager,
+        from: OfficeId,
+        back: Lane,
+        echo: Sealed<Echo>,
+    ) -> Intake {
+        let keys = self.keys.as_ref().filter(|_| from == links.office() && back.second.is_none());
+        let Some(keys) = keys else { return Intake::Useless };
+        let Some(Ok(echo)) = echo.open(keys.receiving()) else { return Intake::BadTag };
+        let is_first = self.dossiers.get_mut(&back.first).is_some_and(|dossier| dossier.on_echo(now, echo));
+        if is_first { Intake::Spare } else { Intake::Useless }
+    }
+
+    /// Returns the bytes that it has sent.
+    pub fn advance(&mut self, now: Time, links: &mut LinkManager, may_send: bool) -> usize {
+        let repeaters = self.samples.take_repeaters();
+        self.doubt(now, links.roster(), repeaters);
+        for (from, slot, outcome) in self.samples.judge(now, links) {
+            if outcome != Outcome::Prompt || self.dossiers.contains_key(&slot) {
+                self.dossier(links.roster(), slot).into_iter().for_each(|dossier| dossier.note(now, from, outcome));
+            }
+        }
+        let waybill = self.samples.take_waybill(now, links, &mut self.rng).filter(|_| may_send);
+        let mut sent = waybill.map_or(0, |(to, slot, body)| send(now, links, slot, to, &body));
+        if now >= self.next_review && !self.dossiers.is_empty() {
+            self.dossiers.retain(|slot, dossier| dossier.review(now, *slot, links));
+            if now >= self.next_round {
+                self.next_round = now + ROUND;
+                sent += if may_send { self.begin_trials(now, links) } else { 0 };
+            }
+            self.next_review = self.dossiers.values().map(Dossier::due).fold(self.next_round, Time::min);
+        }
+        sent
+    }
+
+    pub fn due(&self) -> Time {
+        self.samples.due().min(if self.dossiers.is_empty() { Time::MAX } else { self.next_review })
+    }
+
+    fn begin_trials(&mut self, now: Time, links: &mut LinkManager) -> usize {
+        let waiting = self.dossiers.iter_mut();
+        let waiting =
+            waiting.filter_map(|(slot, it)| Some((it.place_in_line(now)?, *slot, links.calm_link(*slot)?, it)));
+        let mut waiting = Vec::from_iter(waiting);
+        waiting.sort_by_key(|(place, ..)| *place);
+        let rate = links.uplink().kbit_s().into_iter().chain(links.downlink_kbit_s()).min();
+        let affordable = rate.map_or(MOST_TRIALS, |kbit_s| bytes_in(ROUND / LINK_PARTS, kbit_s) / TRIAL_BYTES);
+        let (own, mut sent) = (links.office(), 0);
+        for (_, slot, link, dossier) in waiting.into_iter().take(affordable.clamp(1, MOST_TRIALS)) {
+            self.keys = self.keys.take().or_else(|| Keys::agree(links.identity(), links.roster(), own, own));
+            let Some(keys) = &self.keys else { break };
+            let echoes: [Echo; ECHOES] = std::array::from_fn(|_| Echo(self.rng.u64(..)));
+            sent += echoes.iter().map(|echo| send(now, links, slot, own, &echo.seal(keys.sending()))).sum::<usize>();
+            links.ping(now, slot);
+            dossier.begin_trial(now, link, echoes);
+        }
+        sent
+    }
+
+    pub fn jammers(&self, now: Time) -> impl Iterator<Item = Slot> {
+        self.dossiers.iter().filter(move |(_, dossier)| dossier.jams(now)).map(|(slot, _)| *slot)
+    }
+
+    /// The worst first.
+    pub fn findings(&self, now: Time) -> Vec<RelayFinding> {
+        let all = self.dossiers.iter().map(|(&slot, dossier)| RelayFinding {
+            slot,
+            holder: RelayFinding::holder_with(dossier.holder),
+            faults: dossier.faults,
+            jams: dossier.jams(now),
+        });
+        let mut findings = Vec::from_iter(all.filter(|it| it.jams || it.faults.total() > 0));
+        findings.sort_by_key(|it| Reverse((it.jams, it.faults.total())));
+        findings.truncate(Findings::MAX_RELAYS);
+        findings
+    }
+}
+
+fn send(now: Time, links: &mut LinkManager, slot: Slot, to: OfficeId, body: &[u8]) -> usize {
+    links.send(now, slot, to, Frame::Forward { to, via: None, body }.encode())
+}

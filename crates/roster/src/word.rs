@@ -1,0 +1,36 @@
+//! A statement of the delegate that takes the place of its last one of that kind, and ends with its key.
+
+use crate::error::require;
+use crate::identity::Statement;
+use crate::signed::Signed;
+use crate::{Applied, Error, Identity, Roster, Signer};
+use std::cmp::Ordering;
+
+impl Roster {
+    /// The epoch and version that follow `last`.
+    pub(crate) fn next_word(&self, delegate: &Identity, last: Option<u32>) -> Result<(u32, u32), Error> {
+        let (key, last) = (self.charter().delegate, last.unwrap_or(0));
+        if delegate.public() != key.key {
+            return Err(Error::NotASigner(delegate.public()));
+        }
+        require!(last < u32::MAX, "the delegate has used up its versions: appoint a new key");
+        Ok((key.epoch, last + 1))
+    }
+
+    pub(crate) fn judge_word<T: Statement>(
+        &self,
+        signed: &Signed<T>,
+        (epoch, version): (u32, u32),
+        against_held: Ordering,
+    ) -> Result<Applied, Error> {
+        let (key, signer) = (self.charter().delegate, Signer::Delegate);
+        match against_held {
+            _ if epoch > key.epoch => Err(Error::Gap(signer)),
+            Ordering::Equal => Ok(Applied::Known),
+            Ordering::Greater if epoch == key.epoch => {
+                signed.verify(self.network, key.key, signer).map(|()| Applied::New)
+            }
+            _ => Err(Error::Outdated { signer, version }),
+        }
+    }
+}

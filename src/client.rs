@@ -61,6 +61,7 @@ pub struct Draft<'a> {
     pub priority: Option<Priority>,
     pub key: Option<&'a str>,
     pub deadline: Option<Duration>,
+    pub compress: bool,
 }
 
 /// Where a list of the inbox starts, and which channel it keeps to.
@@ -139,6 +140,7 @@ impl Client {
             ("channel", draft.channel),
             ("priority", priority.as_deref()),
             ("deadline_s", deadline.as_deref()),
+            ("compress", draft.compress.then_some("true")),
         ];
         let request = self.authorised(self.agent.post(self.url_of(path))).query_pairs(given(query));
         // As bytes, since text must be ASCII.

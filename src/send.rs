@@ -73,6 +73,9 @@ pub struct Args {
     /// The content type that the recipient sees [default: by the file name]
     #[arg(long, value_name = "TYPE")]
     content_type: Option<String>,
+    /// Compress it on the way; not for a secret beside text that an outsider chose, since relays see the size
+    #[arg(long)]
+    compress: bool,
     /// Print one JSON object in place of the id: on acceptance, or with --wait at the end
     #[arg(long)]
     json: bool,
@@ -119,6 +122,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         priority: args.priority,
         key: args.key.as_deref(),
         deadline: args.deadline,
+        compress: args.compress,
     };
     match input {
         Input::Message(body) if args.to.is_none() => bulletin::send(&client, &Draft { body: &body, ..draft }, &args),

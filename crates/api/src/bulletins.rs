@@ -13,7 +13,6 @@ use axum::Json;
 use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
-use bytes::Bytes;
 use splitmesh_node::runtime::{Failure, Precondition};
 use splitmesh_protocol::store::{Admission, Content, Draft, Progress, Reason, Refusal, RetryKey};
 use splitmesh_protocol::{Incarnation, MessageId};
@@ -91,6 +90,7 @@ struct Audience {
     group: Option<String>,
     /// Each office there that is not revoked, but for this one.
     offices: Vec<OfficeId>,
+    compress: bool,
     blank: Draft,
 }
 
@@ -110,7 +110,13 @@ impl Audience {
             .filter(|(_, office)| is_in_group(&office.groups))
             .map(|(to, _)| to)
             .collect();
-        Ok(Self { site, group, offices, blank: send::blank_draft_for(api.office.id, access, options)? })
+        Ok(Self {
+            site,
+            group,
+            offices,
+            compress: options.compress,
+            blank: send::blank_draft_for(api.office.id, access, options)?,
+        })
     }
 
     fn require_anyone(&self) -> Result<()> {
@@ -155,12 +161,14 @@ async fn accept(
         }
     }
     audience.require_anyone()?;
-    let (digest, body) = (blake3::hash(&body), Bytes::from(body));
+    let digest = blake3::hash(&body);
+    let content = Content { body: body.into(), envelope: audience.blank.content.envelope.clone() };
+    let content = send::compressed_if(audience.compress, content).await?;
     let fill = |&to: &OfficeId| {
         let (key, blank) = (key.map(|key| key_for(key, to)), Draft { to, ..audience.blank.clone() });
         // The digest stands in for the body, which would otherwise be hashed for each recipient.
         let draft = send::fill(blank, key.as_deref(), digest.as_bytes().to_vec());
-        Draft { content: Content { body: body.clone(), ..draft.content }, ..draft }
+        Draft { content: content.clone(), ..draft }
     };
     let (mut drafts, memory) = (Vec::from_iter(audience.offices.iter().map(fill)), Arc::new(memory));
     let outcome = async { accept_where_room(api, drafts.clone(), None, provided?, memory.clone()).await }.await;

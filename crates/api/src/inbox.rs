@@ -254,7 +254,7 @@ pub async fn load(api: &Api, id: MessageId, range: Range<u32>) -> Result<Option<
             return Ok(None);
         };
         if !(has_waited && piece.message.damaged) {
-            let memory = api.downloads.reserve(piece.message.body_len as usize).await?;
+            let memory = api.downloads.reserve(piece.message.own_len() as usize).await?;
             match api.office.bodies(&[piece]).await.remove(0) {
                 Err(store::Error::Damaged(_)) => has_waited = true,
                 content => {

@@ -51,6 +51,8 @@ pub struct Options {
     pub subject: Option<String>,
     pub channel: Option<String>,
     pub priority: Option<Priority>,
+    #[serde(default)]
+    pub compress: bool,
     /// It comes in headers.
     #[serde(skip)]
     pub meta: Meta,
@@ -81,6 +83,7 @@ pub struct Addressed {
     /// What its recipient was called.
     pub name: String,
     pub key: Option<Vec<u8>>,
+    pub compress: bool,
 }
 
 impl Addressed {
@@ -91,7 +94,7 @@ impl Addressed {
             Some(id) => recipient_by_id(api, &id)?,
             None => or_earlier_recipient(api, access, recipient(api, &options), &name, key.as_deref()).await?,
         };
-        Ok(Self { blank: blank_draft_for(to, access, options)?, name, key })
+        Ok(Self { compress: options.compress, blank: blank_draft_for(to, access, options)?, name, key })
     }
 
     /// For a body that is not in it.
@@ -160,7 +163,8 @@ async fn in_memory(
     body: Vec<u8>,
     memory: impl Send + Sync + 'static,
 ) -> Result<Admission> {
-    let draft = addressed_as(&message.name, fill(message.blank, message.key.as_deref(), body));
+    let mut draft = addressed_as(&message.name, fill(message.blank, message.key.as_deref(), body));
+    draft.content = compressed_if(message.compress, draft.content).await?;
     Ok(admit(api, vec![draft], None, memory).await?.remove(0))
 }
 
@@ -207,7 +211,7 @@ async fn streamed(api: &Arc<Api>, message: Addressed, body: Body) -> Result<Admi
         };
         let is_last = body.has_ended()?;
         fingerprint.update(&piece);
-        staging.append(piece.into(), memory).await?;
+        staging.append(compressed_if(message.compress, Content::of_bytes(piece)).await?, memory).await?;
         if is_last {
             return Ok(admit(api, vec![message.draft(fingerprint.finish())], Some(staging.staged()), ())
                 .await?
@@ -257,7 +261,9 @@ pub async fn batch(
         named.iter().for_each(|to| _ = recipients.insert(options.to.clone(), *to));
         let name = options.to.clone().unwrap_or_default();
         let to = or_earlier_recipient(&api, &access, named, &name, key.as_deref()).await.map_err(in_part)?;
+        let compress = options.compress;
         let mut draft = fill(blank_draft_for(to, &access, options).map_err(in_part)?, key.as_deref(), body);
+        draft.content = compressed_if(compress, draft.content).await?;
         draft.retry = draft.retry.map(|key| if batch_key.is_some() { among(key, count) } else { key });
         drafts.push(addressed_as(&name, draft));
     }
@@ -330,6 +336,7 @@ fn part_options(part: &HeaderMap, defaults: Options) -> Result<Options> {
     encoding::check_part(part)?;
     let header = |name| text(part, name);
     let priority = |name: String| parse_name(&name).map_err(|error| Error::bad_request(format!("`Priority`: {error}")));
+    let compress = |text: String| text.parse().map_err(|_| Error::bad_request("`Compress` must be `true` or `false`"));
     Ok(Options {
         to: header("to")?.or(defaults.to).or_else(|| disposition(part, "name")),
         site: defaults.site,
@@ -340,6 +347,7 @@ fn part_options(part: &HeaderMap, defaults: Options) -> Result<Options> {
         subject: header("subject")?.or(defaults.subject),
         channel: header("channel")?.or(defaults.channel),
         priority: header("priority")?.map(priority).transpose()?.or(defaults.priority),
+        compress: header("compress")?.map_or(Ok(defaults.compress), compress)?,
         meta: meta(part, defaults.meta)?,
     })
 }
@@ -404,6 +412,11 @@ pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
     fingerprint.update(&body);
     draft.content.body = body.into();
     Fingerprint::mark(fingerprint.finish(), draft)
+}
+
+/// Comes after the fingerprint, so that a repeat need not ask for the same.
+pub async fn compressed_if(is_asked: bool, content: Content) -> Result<Content> {
+    Ok(if is_asked { tokio::task::spawn_blocking(|| content.compressed()).await? } else { content })
 }
 
 /// Before the body is read, so that a refusal costs the office nothing.

@@ -115,11 +115,11 @@ pub async fn stage(
     api: &Api,
     id: UploadId,
     stored: u32,
-    piece: Bytes,
+    piece: Content,
     memory: impl Send + Sync + 'static,
 ) -> Result<()> {
-    let len = piece.len() as u32;
-    write(api, Command::Stage { id, stored, piece: Content::of_bytes(piece) }, len, memory).await
+    let len = piece.own_len() as u32;
+    write(api, Command::Stage { id, stored, piece }, len, memory).await
 }
 
 /// For a repeat, whose `label` has all that is kept of its bytes.
@@ -148,8 +148,8 @@ impl Staging {
     }
 
     /// Only the last piece may be short.
-    pub async fn append(&mut self, piece: Bytes, memory: OwnedSemaphorePermit) -> Result<()> {
-        let len = piece.len() as u32;
+    pub async fn append(&mut self, piece: Content, memory: OwnedSemaphorePermit) -> Result<()> {
+        let len = piece.own_len() as u32;
         stage(&self.api, self.id, self.stored, piece, memory).await.map(|()| self.stored += len)
     }
 
@@ -159,7 +159,7 @@ impl Staging {
         loop {
             match timeout(REQUESTS_LIFE / 6, &mut client).await {
                 Ok(outcome) => return outcome,
-                Err(_) => stage(&self.api, self.id, self.stored, Bytes::new(), ()).await?,
+                Err(_) => stage(&self.api, self.id, self.stored, Content::of_bytes(Bytes::new()), ()).await?,
             }
         }
     }

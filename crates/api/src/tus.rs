@@ -18,9 +18,11 @@ use axum::routing::post;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{self as store, Command, Upload, UploadId};
+use splitmesh_protocol::store::{self as store, Command, Content, Upload, UploadId};
 use splitmesh_roster::OfficeId;
+use splitmesh_sharing::{Piece, expand};
 use splitmesh_store::{ResumableHasher, staged_name};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -198,7 +200,7 @@ async fn advance(
 ) -> Result<(u32, Option<MessageId>)> {
     let mut at = offset(&upload, len);
     if upload.stored < len && upload.accepted.is_none() {
-        at = if upload.is_repeat { compare(api, id, at, body).await? } else { take_in(api, id, at, body).await? };
+        at = if upload.is_repeat { compare(api, id, at, body).await? } else { take_in(api, id, at..len, body).await? };
     } else {
         // The store has these bytes.
         body.pass(|bytes| at += bytes.len() as u32).await?;
@@ -210,7 +212,8 @@ async fn advance(
 }
 
 /// Gives the offset at which the body has ended.
-async fn take_in(api: &Api, id: UploadId, mut at: u32, mut body: Stretches) -> Result<u32> {
+async fn take_in(api: &Api, id: UploadId, rest: Range<u32>, mut body: Stretches) -> Result<u32> {
+    let (mut at, compress) = (rest.start, options(&label(api, id).await?.metadata)?.compress);
     while !body.has_ended()? {
         let (number, begun) = (at / PIECE as u32, at as usize % PIECE);
         let (more, memory) = body.next(&api.uploads, PIECE - begun, begun).await?;
@@ -222,7 +225,9 @@ async fn take_in(api: &Api, id: UploadId, mut at: u32, mut body: Stretches) -> R
             _ => [stored(api, id, store::Staged::Piece(number as u16)).await?, more].concat(),
         };
         let end = number * PIECE as u32 + piece.len() as u32;
-        staging::stage(api, id, at, piece.into(), memory).await?;
+        let is_whole = piece.len() == PIECE || end == rest.end;
+        let piece = send::compressed_if(compress && is_whole, Content::of_bytes(piece)).await?;
+        staging::stage(api, id, at, piece, memory).await?;
         at = end;
     }
     Ok(at)
@@ -246,11 +251,15 @@ async fn finish(api: &Api, access: &Access, id: UploadId, len: u32) -> Result<Me
     let (name, mut fingerprint) = (options.to.clone().unwrap_or_default(), Fingerprint::under(key.as_deref()));
     for number in (0..len.div_ceil(PIECE as u32)).filter(|_| key.is_some() && compared.is_none()) {
         let _memory = api.uploads.reserve(PIECE).await?;
-        fingerprint.update(&stored(api, id, store::Staged::Piece(number as u16)).await?);
+        let piece = stored(api, id, store::Staged::Piece(number as u16)).await?;
+        // Only one that is compressed is shorter than its place in the file.
+        let own_len = Piece { index: number as u16, file_len: len }.body_len();
+        fingerprint.update(&expand(&piece, own_len).unwrap_or(piece));
         tokio::task::yield_now().await;
     }
     let of_body = compared.map(ResumableHasher::finish).or(fingerprint.finish());
-    let draft = Addressed { blank: send::blank_draft_for(to, access, options)?, name, key }.draft(of_body);
+    let draft = Addressed { compress: options.compress, blank: send::blank_draft_for(to, access, options)?, name, key }
+        .draft(of_body);
     Ok(send::admit(api, vec![draft], Some(Staged { upload: id, len }), ()).await?[0].id())
 }
 

@@ -28,6 +28,7 @@ const UNDATED_AT: u8 = 21;
 const AUTHOR: u8 = 22;
 /// The one kind that may come again: its values are joined.
 const META: u8 = 23;
+const EXPANDED_LEN: u8 = 24;
 
 /// Orders turns on a link. The most pressing sorts first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -67,6 +68,8 @@ pub struct Envelope {
     /// The same in all that one start of an office accepts for one recipient. A thief of its key does not know it.
     pub password: Option<u64>,
     pub origin: Option<Origin>,
+    /// The body is [compressed](crate::compress), and was this long.
+    pub expanded_len: Option<u32>,
     pub part: Option<Part>,
     pub piece: Option<Piece>,
     /// For a piece that is not the last: the time to its deadline when it was accepted, in seconds.
@@ -103,6 +106,11 @@ impl Envelope {
         self.channel.as_deref() == Some(PARCELS)
     }
 
+    /// The length that clients know, for a body that is stored in so many bytes.
+    pub fn own_len(&self, stored_len: usize) -> usize {
+        self.expanded_len.map_or(stored_len, |len| len as usize)
+    }
+
     pub fn validate(&self) -> Result<(), Error> {
         self.encode().map(drop)
     }
@@ -132,6 +140,7 @@ impl Envelope {
         for (kind, name, number) in numbers {
             number.iter().for_each(|number| visit(kind, name, &number.to_le_bytes()));
         }
+        self.expanded_len.iter().for_each(|len| visit(EXPANDED_LEN, "length", &len.to_le_bytes()));
         self.origin.iter().for_each(|origin| visit(ORIGIN, "origin", &to_varints(origin)));
         self.part.iter().for_each(|part| visit(PART, "part", &to_varints(part)));
         self.old_piece.iter().for_each(|piece| visit(OLD_PIECE, "piece", &to_varints(piece)));
@@ -180,6 +189,7 @@ impl Envelope {
                 (PART, _) => envelope.part = Some(postcard::from_bytes(value).ok()?),
                 (OLD_PIECE, _) => envelope.old_piece = Some(postcard::from_bytes(value).ok()?),
                 (PIECE, _) => envelope.piece = Some(postcard::from_bytes(value).ok()?),
+                (EXPANDED_LEN, _) => envelope.expanded_len = Some(u32::from_le_bytes(value.try_into().ok()?)),
                 (AUTHOR, _) => envelope.author = Some(text()?),
                 (META, _) => {
                     meta.extend(value);

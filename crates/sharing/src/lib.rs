@@ -17,6 +17,7 @@
 //! ```
 
 mod codec;
+mod compression;
 mod envelope;
 mod error;
 mod kem;
@@ -31,6 +32,7 @@ mod tag;
 mod threads;
 mod train;
 
+pub use compression::{compress, expand, is_readable};
 pub use envelope::{Envelope, Origin, PARCELS, Part, Priority};
 pub use error::Error;
 pub use kem::{CAPSULE_LEN, KemKey, encapsulate};

@@ -7,7 +7,7 @@
 //! The digest is BLAKE3 of the two lengths, the envelope and the body. The envelope's first field may be a signature.
 
 use crate::limits::{DIGEST_LEN, HEADER_LEN, MAX_BODY, MAX_PARCEL, MIN_PAYLOAD, SIGNATURE_LEN};
-use crate::{Envelope, Error, Key, Shape, Threads};
+use crate::{Envelope, Error, Key, Shape, Threads, is_readable};
 use splitmesh_planted::{Bug, is_planted};
 
 /// The kind and the length of the signature's field.
@@ -90,6 +90,9 @@ pub(crate) fn unpack(threads: Threads, mut payload: Vec<u8>) -> Result<Unpacked,
     }
     let envelope = Envelope::decode(&payload[HEADER_LEN..body_start]).ok_or(Error::MalformedEnvelope)?;
     check_len(&envelope, body_end - body_start)?;
+    if !is_readable(&envelope, &payload[body_start..body_end]) {
+        return Err(Error::MalformedEnvelope);
+    }
     let signed = payload[HEADER_LEN..body_start].strip_prefix(&SIGNATURE).and_then(<[u8]>::split_first_chunk);
     let signed =
         signed.map(|(signature, fields)| (hash_of(threads, fields, &payload[body_start..body_end]), *signature));

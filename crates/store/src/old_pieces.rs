@@ -32,7 +32,11 @@ impl OldPiece {
         let name = value("file=")?.trim_start_matches('0').to_ascii_lowercase();
         let file = OldFile { name, len: piece.file_len, sha256: value("sha256=").map(str::to_ascii_lowercase) };
         let content_type = value("type=").map(|text| percent_decode_str(text).decode_utf8_lossy().into_owned());
-        piece.describes(body_len as usize).then_some(Self { file, piece, content_type })
+        (envelope.expanded_len.is_none() && piece.describes(body_len as usize)).then_some(Self {
+            file,
+            piece,
+            content_type,
+        })
     }
 }
 

@@ -250,7 +250,7 @@ impl From<OutboxRow> for SentRow {
             accepted_at: message.sent_at_ms / 1000,
             channel,
             priority: message.stream.priority(),
-            bytes: message.body_len,
+            bytes: message.expanded_len.unwrap_or(message.body_len),
             changed,
             content: message.has_content().then_some(content),
             is_held: (message.progress, message.carriage) == (Progress::Pending, Carriage::Held),
@@ -333,7 +333,7 @@ impl InboxRow {
     }
 
     pub fn bytes(&self) -> u32 {
-        self.message.piece.filter(|_| self.is_file()).map_or(self.message.body_len, |piece| piece.of.file_len)
+        self.message.piece.filter(|_| self.is_file()).map_or(self.message.own_len(), |piece| piece.of.file_len)
     }
 
     /// Its channel's and its sender's. An inner piece has none, which keeps it out of every list.

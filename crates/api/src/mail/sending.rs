@@ -15,7 +15,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
-use splitmesh_protocol::store::{Admission, Draft, RetryKey};
+use splitmesh_protocol::store::{Admission, Content, Draft, RetryKey};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{MAX_BODY, Part, Priority};
 use splitmesh_store::{DocumentEdit, retry_key};
@@ -142,7 +142,8 @@ impl<'a> Plan<'a> {
         let mut staging = Staging::begin(&mail.api, Some(slice.len as u32), drafts).await?;
         for start in (0..slice.len).step_by(PIECE) {
             let memory = mail.api.uploads.reserve(PIECE).await?;
-            staging.append(self.body(mail, slice, start..slice.len.min(start + PIECE as u64))?, memory).await?;
+            let piece = self.body(mail, slice, start..slice.len.min(start + PIECE as u64))?;
+            staging.append(Content::of_bytes(piece), memory).await?;
         }
         Ok(staging)
     }

@@ -72,6 +72,7 @@ impl Request {
             password: None,
             origin: None,
             piece: None,
+            expanded_len: None,
             ..content.envelope.clone()
         };
         envelope == self.envelope() && content.body == self.body()

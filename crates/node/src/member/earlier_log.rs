@@ -265,6 +265,7 @@ impl From<Parcel> for store::Incoming {
             in_doubt,
             damaged,
             piece: None,
+            expanded_len: None,
         }
     }
 }

@@ -14,7 +14,7 @@ use minicbor::{Decode, Decoder, Encode};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::{NetworkId, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::{
-    CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, SIGNATURE_LEN, TAG_LEN, TagKey, encapsulate,
+    CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, SIGNATURE_LEN, TAG_LEN, TagKey, encapsulate, is_readable,
 };
 
 const MAIL: u8 = 2;
@@ -252,6 +252,7 @@ fn read_mail(plain: Bytes) -> Option<Opened> {
     let is_in_stream = !matches!(header.item, Item::Message { .. }) || Stream::of(&content.envelope) == header.stream;
     let is_within_limits = header.follows.len() <= SealedHeader::MAX_FOLLOWS
         && header.asks.len() <= SealedHeader::MAX_ASKS
-        && content.body.len() <= MAX_BODY;
+        && content.body.len() <= MAX_BODY
+        && is_readable(&content.envelope, &content.body);
     (is_in_stream && is_within_limits && !header.stream.is_of_parcels()).then_some(Opened::Mail(header, content))
 }

@@ -287,6 +287,7 @@ pub fn number<T: Tables>(
         carriage: Carriage::Direct,
         charge,
         piece: draft.content.envelope.piece,
+        expanded_len: draft.content.envelope.expanded_len,
     };
     let envelope = &mut draft.content.envelope;
     let start = tables.header().start.filter(|_| !stream.is_of_parcels());

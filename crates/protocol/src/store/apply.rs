@@ -30,6 +30,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             let upload = Upload {
                 len,
                 stored: 0,
+                compressed: Default::default(),
                 to,
                 priority,
                 payer,

@@ -43,7 +43,7 @@ pub fn deliver<T: Tables>(
     // Only a stolen sender gives one id to two messages. The second is dropped.
     let is_second = tables.incoming(id)?.is_some();
     let fit =
-        if is_second { Fit::Stray } else { cursor.fit(position, id.seq, content.envelope.piece, content.body.len()) };
+        if is_second { Fit::Stray } else { cursor.fit(position, id.seq, content.envelope.piece, content.own_len()) };
     let mut changes = Vec::new();
     if fit != Fit::Continues {
         changes = remove_unfinished(tables, context, queue, &mut cursor)?;
@@ -90,6 +90,7 @@ fn insert<T: Tables>(
         in_doubt,
         damaged: false,
         piece: content.envelope.piece.map(|of| InboxPiece { of, after }),
+        expanded_len: content.envelope.expanded_len,
     };
     header.inbox_pieces += u64::from(message.is_inner_piece());
     tables.insert_incoming(&message, content)
@@ -235,7 +236,11 @@ pub fn mark_sound<T: Tables>(tables: &mut T, id: MessageId) -> Result<(), T::Err
 }
 
 pub fn heal<T: Tables>(tables: &mut T, id: MessageId, content: &Content) -> Result<(), T::Error> {
-    let fits = |message: &Incoming| message.damaged && message.body_len as usize == content.body.len();
+    let fits = |message: &Incoming| {
+        message.damaged
+            && message.body_len as usize == content.body.len()
+            && message.expanded_len == content.envelope.expanded_len
+    };
     let Some(mut row) = tables.incoming(id)?.filter(|row| fits(row.borrow())) else { return Ok(()) };
     row.borrow_mut().damaged = false;
     tables.update_incoming(row, Some(content))

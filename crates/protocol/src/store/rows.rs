@@ -146,6 +146,8 @@ pub struct Outgoing {
     pub carriage: Carriage,
     pub charge: Charge,
     pub piece: Option<Piece>,
+    /// The length that clients know, if the body is compressed.
+    pub expanded_len: Option<u32>,
 }
 
 /// What a message has to do with mailboxes.
@@ -325,6 +327,27 @@ pub struct Content {
 impl Content {
     pub fn of_bytes(body: impl Into<Bytes>) -> Self {
         Self { envelope: Envelope::default(), body: body.into() }
+    }
+
+    /// The length that clients know.
+    pub fn own_len(&self) -> usize {
+        self.envelope.own_len(self.body.len())
+    }
+
+    /// Leaves a body as it is unless that makes it shorter.
+    pub fn compressed(mut self) -> Self {
+        if let Some(compressed) = splitmesh_sharing::compress(&self.body) {
+            (self.envelope.expanded_len, self.body) = (Some(self.body.len() as u32), compressed.into());
+        }
+        self
+    }
+
+    /// As its sender's client gave it.
+    pub fn expanded(mut self) -> Option<Self> {
+        if let Some(len) = self.envelope.expanded_len.take() {
+            self.body = splitmesh_sharing::expand(&self.body, len)?.into();
+        }
+        Some(self)
     }
 }
 
@@ -514,6 +537,8 @@ pub struct Incoming {
     /// Its content failed its checksum, and is being fetched again.
     pub damaged: bool,
     pub piece: Option<InboxPiece>,
+    /// Only if the body is compressed.
+    pub expanded_len: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -524,6 +549,11 @@ pub struct InboxPiece {
 }
 
 impl Incoming {
+    /// The length that clients know. It is what counts against the sender's share of the inbox.
+    pub fn own_len(&self) -> u32 {
+        self.expanded_len.unwrap_or(self.body_len)
+    }
+
     /// No client sees it, since only a file's last piece stands for the file.
     pub fn is_inner_piece(&self) -> bool {
         self.piece.is_some_and(|piece| !piece.of.is_last())

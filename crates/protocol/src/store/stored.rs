@@ -86,7 +86,7 @@ impl Stored {
     /// For each message in the inbox, in any order.
     pub fn add_incoming(&mut self, message: &Incoming) {
         let inbox = self.inbox.entry(message.queue()).or_default();
-        inbox.add(message.position, message.body_len as usize);
+        inbox.add(message.position, message.own_len() as usize);
         if message.damaged {
             inbox.damaged.insert(message.position..message.position + 1);
         }

@@ -88,7 +88,7 @@ impl Cursor {
         let position = content.envelope.position.unwrap_or(seq);
         let Some(last) = self.unfinished.as_mut().filter(|last| last.erased.contains(position)) else { return false };
         let piece = Piece { index: (position - last.positions().start) as u16, ..last.piece };
-        if seq != last.seq_at(position) || content.envelope.piece != Some(piece) || !piece.describes(content.body.len())
+        if seq != last.seq_at(position) || content.envelope.piece != Some(piece) || !piece.describes(content.own_len())
         {
             return false;
         }

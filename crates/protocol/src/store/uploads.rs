@@ -8,7 +8,7 @@ use crate::{MessageId, Time};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, Piece, Priority};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// A file's pieces times its recipients, which one commit must hold. Their keys alone would fill an outbox of the default size.
@@ -25,6 +25,8 @@ pub struct Upload {
     /// `None` if only its end will show that.
     pub len: Option<u32>,
     pub stored: u32,
+    /// The pieces that are compressed, and to what lengths.
+    pub compressed: BTreeMap<u16, u32>,
     pub to: Vec<OfficeId>,
     pub priority: Priority,
     pub payer: Payer,
@@ -152,22 +154,24 @@ pub fn stage<T: Tables>(
     stored: u32,
     piece: &Content,
 ) -> Result<Vec<Change>, T::Error> {
-    let Some(upload) = find(tables, context, id)? else { return refused(Refusal::NoSuchUpload) };
+    let Some(mut upload) = find(tables, context, id)? else { return refused(Refusal::NoSuchUpload) };
     if piece.body.is_empty() {
         return renew(tables, context, id, upload).map(|()| Vec::new());
     }
     let index = stored / Piece::LEN;
-    let end = u64::from(index * Piece::LEN) + piece.body.len() as u64;
+    let end = u64::from(index * Piece::LEN) + piece.own_len() as u64;
     if upload.accepted.is_some() || upload.is_repeat || stored != upload.stored || end <= stored.into() {
         return refused(Refusal::WrongOffset);
     }
-    if piece.body.len() > Piece::LEN as usize || end > upload.len.unwrap_or(Piece::LARGEST_FILE).into() {
+    if piece.own_len() > Piece::LEN as usize || end > upload.len.unwrap_or(Piece::LARGEST_FILE).into() {
         return refused(Refusal::TooLarge);
     }
     if let Some(refusal) = upload.refusal(tables, context, upload.len.unwrap_or(end as u32))? {
         return refused(refusal);
     }
     tables.put_staged(id, Staged::Piece(index as u16), Some(piece))?;
+    upload.compressed.remove(&(index as u16));
+    upload.compressed.extend(piece.envelope.expanded_len.map(|_| (index as u16, piece.body.len() as u32)));
     renew(tables, context, id, Upload { stored: end as u32, ..upload }).map(|()| Vec::new())
 }
 
@@ -235,12 +239,15 @@ pub fn accept<T: Tables>(
     let mut admissions: Vec<Admission> = Vec::with_capacity(drafts.len());
     for (index, copies) in (0..).zip(drafts.chunks(recipients)) {
         let (piece, first) = (Piece { index, file_len: len }, admissions.len());
+        let compressed_len = upload.compressed.get(&index).copied();
         let shared_body = (new.len() > 1).then(|| tables.header().accepted + 1);
         for (nth, draft) in copies.iter().enumerate() {
             admissions.push(match originals[nth] {
                 Err(original) if original == nth => {
                     let charge = Charge { account: upload.payer.account, shared_body, ..Charge::default() };
-                    let (message, draft) = accept::number(tables, context, draft.clone(), piece.body_len(), charge);
+                    let (mut draft, body_len) = (draft.clone(), compressed_len.unwrap_or(piece.body_len()));
+                    draft.content.envelope.expanded_len = compressed_len.map(|_| piece.body_len());
+                    let (message, draft) = accept::number(tables, context, draft, body_len, charge);
                     super::outbox::recount(tables, None, &message);
                     let draft = (usize::from(index) * recipients + nth, &draft);
                     tables.insert_outgoing(&message, draft, (len > 0).then_some((id, Staged::Piece(index))))?;

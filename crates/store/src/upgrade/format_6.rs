@@ -135,6 +135,7 @@ impl From<old::OutboxRow> for OutboxRow {
             carriage: old.carriage,
             charge: Charge { account, shared_body, key_len, is_released },
             piece: None,
+            expanded_len: None,
         };
         let old::OutboxRow { channel, content, shared_body, keying, changed, .. } = old;
         Self {
@@ -180,6 +181,7 @@ impl From<old::InboxRow> for InboxRow {
             in_doubt: old.in_doubt,
             damaged: old.damaged,
             piece: None,
+            expanded_len: None,
         };
         Self {
             message,

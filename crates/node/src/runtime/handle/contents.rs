@@ -3,7 +3,7 @@
 use super::Handle;
 use splitmesh_protocol::store::Content;
 use splitmesh_sharing::Envelope;
-use splitmesh_store::{InboxRow, Locator, Opened, Part, Reader, Result, SentRow};
+use splitmesh_store::{Error, InboxRow, Locator, Opened, Part, Reader, Result, SentRow};
 use std::sync::atomic::Ordering::Relaxed;
 
 impl Handle {
@@ -14,7 +14,13 @@ impl Handle {
 
     /// `None` for a message that has been collected since its row was read. The caller bounds the bytes.
     pub async fn bodies(&self, rows: &[InboxRow]) -> Vec<Result<Option<Content>>> {
-        self.read(rows, Part::Whole, Reader::content, |content| content).await
+        let read = self.read(rows, Part::Whole, Reader::content, |content| content).await;
+        let expand = |(row, read): (&InboxRow, Result<Option<Content>>)| {
+            read?
+                .map(|content| content.expanded().ok_or_else(|| Error::Damaged(row.message.id.to_string())))
+                .transpose()
+        };
+        rows.iter().zip(read).map(expand).collect()
     }
 
     /// Whether a new message would only queue behind those that the members have yet to store.

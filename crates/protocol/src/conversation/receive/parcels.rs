@@ -91,6 +91,7 @@ impl Receiver {
                 in_doubt: Some(place.2) < offered.doubt_below,
                 damaged: false,
                 piece: None,
+                expanded_len: None,
             };
             Some(Arrival { content, parcel })
         })

@@ -24,7 +24,8 @@ impl Cursors {
         body_len: usize,
     ) -> Fit {
         let key = (place.0, place.1);
-        let fit = self.queues.entry(key).or_default().cursor.fit(place.2, seq, envelope.piece, body_len);
+        let fit =
+            self.queues.entry(key).or_default().cursor.fit(place.2, seq, envelope.piece, envelope.own_len(body_len));
         if fit != Fit::Continues && self.may_have_unfinished {
             let channel = self.known_channel(key.0).unwrap_or_else(|| Stream::by_name(envelope));
             let overtaken = self.latest(channel).filter(|_| fit == Fit::Begins);

@@ -24,9 +24,10 @@ Each replaces what earlier pages say of its subject.
 | [fault-model](fault-model.md) | Attempts to refute each case that is called beyond any design |
 | [audit-by-recipients](audit-by-recipients.md), [fixed-votes](fixed-votes.md) | Recipients as witnesses of a rollback; why the charter alone cannot prevent a second quorum |
 | [anchor](anchor.md), [roster-last-leaks](roster-last-leaks.md) | A quorum or the anchor; who may close a handover |
+| [first-voters](first-voters.md), [noted-anchors](noted-anchors.md), [closings-need-a-quorum](closings-need-a-quorum.md) | The last ways to a second quorum, or past a revocation |
 | [rescues](rescues.md), [outages](outages.md), [figures-outages](figures-outages.md), [dials-and-paced-mail](dials-and-paced-mail.md) | Finishing mail whose lanes have gone; judging lanes through an outage |
 | [horizon](horizon.md) | Which mail a recipient may have forgotten |
-| [parity](parity.md), [idle-files-give-way](idle-files-give-way.md) | Mending a lone office's pages; the room of files and keys |
+| [parity](parity.md), [log-parity](log-parity.md), [idle-files-give-way](idle-files-give-way.md) | Mending a lone office's pages; the room of files and keys |
 | [zones](zones.md), [slow-member](slow-member.md), [testament](testament.md), [history-later](history-later.md) | Members' failures that need no person |
 | [lockstep](lockstep.md) | Real members under seeded faults |
 | [record-0.6](record-0.6.md), [figures-0.6](figures-0.6.md), [changed-checks-0.6](changed-checks-0.6.md) | The check of the record; what the redesigns cost; each test that was replaced |

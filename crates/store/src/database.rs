@@ -326,7 +326,11 @@ fn connect_with(dir: &Path, key: Option<u32>, has_peers: bool) -> Result<Connect
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // Otherwise a statement with a bound LIMIT is compiled afresh for each use.
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
-    check_format(format(&db)?)?;
+    let found = format(&db)?;
+    if found != FORMAT && has_checksums(&db)? && is_sound_but_for_its_format(dir, checksum_key(&db)?) {
+        return Err(Error::damaged(format!("the format number of {FILE} fails its page's checksum")));
+    }
+    check_format(found)?;
     db.pragma_update(None, "query_only", key.is_none())?;
     db.pragma_update(None, "cache_size", -CACHE_KIB)?;
     // Every page on the disk then has its checksum, and is written to the log whole.
@@ -407,6 +411,15 @@ pub fn sync_folder(dir: &Path) -> io::Result<()> {
 
 pub fn format(db: &Connection) -> Result<u32> {
     Ok(db.pragma_query_value(None, "user_version", |row| row.get(0))?)
+}
+
+/// A later format may have other checksums, so only a first page that is sound with this one's number shows damage.
+fn is_sound_but_for_its_format(dir: &Path, key: u32) -> bool {
+    const NUMBER_AT: usize = 60;
+    let mut page = [0; PAGE_BYTES];
+    let read = File::open(dir.join(FILE)).and_then(|file| file.read_exact_at(&mut page, 0));
+    page[NUMBER_AT..][..4].copy_from_slice(&FORMAT.to_be_bytes());
+    read.is_ok() && pages::is_sound(key, 1, &page)
 }
 
 pub fn check_format(found: u32) -> Result<()> {

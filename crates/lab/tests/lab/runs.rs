@@ -208,7 +208,7 @@ fn a_refused_message_is_infinitely_late_and_holds_up_no_other() {
 fn with_too_few_relays_messages_wait_and_no_share_is_sent() {
     let mut workload = two_offices(2, 0.0);
     workload.relays.truncate(35);
-    let record = Bench::new(&workload).run("--no-shaping --drain-s 3");
+    let record = Bench::new(&workload).run("--no-shaping --drain-s 20");
     assert!(record.sent.iter().all(|sent| sent.state == State::Waiting), "{:?}", record.sent);
     assert!(record.observed.sightings().is_empty());
 }

@@ -151,13 +151,14 @@ fn set_former_aside(dir: &Path) -> io::Result<()> {
 
 /// Versions 0.3 and 0.4 left an unencrypted store usable beside its finished copy, so it may have taken mail since.
 fn refuse_if_both_may_be_in_use(dir: &Path) -> Result<()> {
-    let mut header = [0; 64];
+    let mut header = [0; 72];
     match File::open(dir.join(database::FILE)).and_then(|mut file| file.read_exact(&mut header)) {
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => return Ok(()),
         read => read?,
     }
-    // SQLite keeps the format in the last four of these bytes.
-    if header.starts_with(b"SQLite") && u32::from(header[63]) < FIRST_ENCRYPTED {
+    // A key of checksums shows a later store, whose format number is damaged.
+    let (format, checksum_key) = (u32::from(header[63]), &header[68..]);
+    if header.starts_with(b"SQLite") && format < FIRST_ENCRYPTED && checksum_key == [0; 4] {
         return Err(Error::Backup(format!(
             "an earlier upgrade was cut off, and has left the old store beside its copy. If 0.1 or 0.2 has run here \
              since, move `{FOLDER}` out of this folder. If neither has, move `{}` out. Keep what you move",

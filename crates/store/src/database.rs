@@ -418,8 +418,9 @@ fn is_sound_but_for_its_format(dir: &Path, key: u32) -> bool {
     const NUMBER_AT: usize = 60;
     let mut page = [0; PAGE_BYTES];
     let read = File::open(dir.join(FILE)).and_then(|file| file.read_exact_at(&mut page, 0));
+    let is_damaged = read.is_ok() && !pages::is_sound(key, 1, &page);
     page[NUMBER_AT..][..4].copy_from_slice(&FORMAT.to_be_bytes());
-    read.is_ok() && pages::is_sound(key, 1, &page)
+    is_damaged && pages::is_sound(key, 1, &page)
 }
 
 pub fn check_format(found: u32) -> Result<()> {

@@ -57,9 +57,14 @@ impl StockPermit {
         Self(checked.0)
     }
 
-    /// The lanes of the first `z` shares, which are the only ones that stock may take.
+    /// No coalition sees more of its lanes than this. The first so many may carry stock.
+    pub fn z(&self) -> u16 {
+        self.0.z()
+    }
+
+    /// Each carries a share of the stock's seed. They are a first wave for one piece of message.
     pub fn lanes(&self) -> &[Lane] {
-        &self.0.lanes()[..self.0.z().into()]
+        &self.0.lanes()[..usize::from(self.0.first_wave() - self.0.k() + 1)]
     }
 
     /// Stock is never repaired, so it goes on its own lane or not at all.

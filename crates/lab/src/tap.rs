@@ -11,7 +11,7 @@ pub use stock::{Spending, StockEvent, StockId, StockRow};
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
-use splitmesh_protocol::wire::{Body, Frame, Manifest, ShareFrame, StockFrame, StockHeader};
+use splitmesh_protocol::wire::{Body, Frame, Manifest, ShareFrame, Spend, StockFrame, StockHeader};
 use splitmesh_protocol::{Incarnation, LinkAction, LinkId, Machine, MessageId, Notice, Time};
 use splitmesh_roster::{Member, OfficeId, PublicKey};
 use splitmesh_sharing::{Shape, TAG_LEN};
@@ -130,7 +130,7 @@ impl<M: Machine + KnowsMembers> Tap<M> {
             Ok(Body::Shares(shares)) => {
                 self.sample(SampleKind::ShareHeader, header(shares.data));
                 let manifest = shares.manifest().ok()?;
-                self.observe_spending([from, to], &manifest);
+                shares.spend.into_iter().for_each(|spend| self.observe_spending([from, to], &manifest, spend));
                 self.observe_shares([from, to], &manifest, &shares);
                 Some(())
             }
@@ -158,19 +158,19 @@ impl<M: Machine + KnowsMembers> Tap<M> {
         })
     }
 
-    fn observe_spending(&mut self, offices: [OfficeId; 2], manifest: &Manifest) {
-        let Some(spend) = &manifest.spends else { return };
+    fn observe_spending(&mut self, offices: [OfficeId; 2], manifest: &Manifest, spend: Spend) {
         for (id, Shape { n, z, k, share_len, .. }, column) in self.messages(offices, manifest) {
             let columns = usize::from(spend.columns).saturating_sub(column).min(share_len as usize) as u16;
             let (sharing, start) = (manifest.sharing, spend.start + column as u64);
-            let spending = || Spending { id, sharing, n, z, k, start, columns, rows: spend.rows.iter().collect() };
+            let spending = || Spending { id, sharing, n, z, k, start, columns, rows: spend.rows() };
             self.stock.extend((columns > 0).then(|| StockEvent::Spent(spending())));
         }
     }
 
     fn observe_shares(&mut self, offices: [OfficeId; 2], manifest: &Manifest, frame: &ShareFrame) {
         let ShareFrame { index, stripe, data, .. } = *frame;
-        let (width, in_stock) = (manifest.train.columns(stripe.into()).len(), manifest.stocked(index, stripe));
+        let width = manifest.train.columns(stripe.into()).len();
+        let in_stock = frame.spend.map_or(0, |spend| spend.stocked(index, stripe));
         let left_out = if data.len() < width { in_stock } else { 0 };
         for (id, Shape { n, z, k, share_len, .. }, column) in self.messages(offices, manifest) {
             let end = width.min(column + share_len as usize).max(column);

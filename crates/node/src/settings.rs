@@ -79,7 +79,7 @@ pub struct OfficeSettings {
     pub memory_mb: u32,
     /// Extra threads that split and join messages. From 2 up, as many again carry the links.
     pub threads: u16,
-    /// Whether key is sent ahead of mail, which is safe only on a machine that is never resumed twice from one image.
+    /// Whether key is sent ahead of regular mail, which shortens its wait.
     pub key_ahead: bool,
     pub outbox_mb: u64,
     pub outbox_messages: u64,
@@ -110,7 +110,7 @@ impl Default for OfficeSettings {
             mailbox_mb_per_office: 1024,
             memory_mb: 40,
             threads: 0,
-            key_ahead: false,
+            key_ahead: true,
             outbox_mb: 40_960,
             outbox_messages: 1_000_000,
             outbox_mb_per_recipient: None,

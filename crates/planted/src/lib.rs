@@ -62,6 +62,18 @@ pub enum Bug {
     StockOutlivesRecipient,
     /// Where stock has fewer than `z` rows, zeros stand for the rest.
     StockPaddedWithZeros,
+    /// The nonce of a stock's mask is fixed before its message is, so a memory image holds it.
+    NonceInImage,
+    /// A stock's mask is the same in every column.
+    MaskIgnoresColumn,
+    /// The same in every row.
+    MaskIgnoresRow,
+    /// A coalition sees enough shares of a stock's seed to rebuild it.
+    SeedWithinReach,
+    /// Stock is spent before its recipient has said that it holds the seed.
+    SeedUnacknowledged,
+    /// The key that is stored lacks the masked stock, so a repair sends other bytes.
+    UnmaskedKeyStored,
     /// All messages of a train have the first one's key.
     TrainHasOneKey,
     /// A member's commands still count after their conversation has gone to another.

@@ -18,7 +18,7 @@ pub struct OfficeConfig {
     pub mailbox: Option<String>,
     /// What this office holds for each one that it is the mailbox of.
     pub mailbox_quota_bytes: u64,
-    /// Whether it sends stock. A memory image that is resumed twice would spend that twice.
+    /// Whether it sends stock.
     pub key_ahead: bool,
     /// Only simulations change it, to shrink limits until they are reached.
     pub tuning: Arc<Tuning>,
@@ -33,7 +33,7 @@ impl Default for OfficeConfig {
             memory_bytes: 40 << 20,
             mailbox: None,
             mailbox_quota_bytes: 1 << 30,
-            key_ahead: false,
+            key_ahead: true,
             tuning: Arc::default(),
         }
     }

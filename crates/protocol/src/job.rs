@@ -17,8 +17,11 @@ use crate::wire::{Author, AuthorsKey, Manifest, PairSecret, SealedHeader};
 use bytes::Bytes;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::{Entropy, Error, Key, Shares, Threads, Train, Unpacked, hash_to_sign};
+use splitmesh_sharing::{
+    Batch, Entropy, Error, Key, Nonce, SeedShare, Shares, Stock, Threads, Train, Unpacked, hash_to_sign,
+};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 pub struct Job {
@@ -36,15 +39,19 @@ pub struct Done {
 
 pub(crate) enum Work {
     /// A message with no key has one drawn and is signed, and the first shares then begin with the rows of stock.
-    Split(Box<(Manifest, Author)>, Vec<(Content, Option<Key>)>, Stock),
+    Split(Box<(Manifest, Author)>, Vec<(Content, Option<Key>)>, Option<Stock>),
     /// Some shares of a message are shared as this train.
     SplitPatch(Box<(Patch, Train, PatchSecrets)>),
     /// One stripe, while others are still to come.
     Decode(Train, usize, Stripe),
     /// All stripes, in order.
     Join(Box<(Manifest, AuthorsKey)>, Vec<Stripe>),
-    /// So many random bytes, for stock.
-    Draw(usize),
+    /// A batch of stock, with the `n` and `z` of its seed's sharing.
+    Draw {
+        columns: Range<u64>,
+        rows: usize,
+        seed: (usize, usize),
+    },
     Seal(Box<Sealing>),
     /// Writes so many bytes of arriving mail to the scratch disk.
     Spill {
@@ -68,7 +75,11 @@ pub(crate) struct Sealing {
 /// The message's content and key, and the patch's key unless that is to be drawn.
 pub(crate) type PatchSecrets = (Content, Key, Option<Key>);
 
-pub(crate) type Stock = Vec<Vec<u8>>;
+/// With the nonce of the stock's mask, if it spent any.
+pub(crate) type Split = (Vec<Key>, Shares, Option<Nonce>);
+
+/// A batch of stock, and the shares of its seed.
+pub(crate) type Drawn = (Batch, Vec<SeedShare>);
 
 pub(crate) enum Stripe {
     Gathered(Gathered),
@@ -76,10 +87,10 @@ pub(crate) enum Stripe {
 }
 
 pub(crate) enum Output {
-    Split(Result<(Vec<Key>, Shares), Error>),
+    Split(Result<Split, Error>),
     Decoded(Result<Vec<u8>, Error>),
     Joined(Result<Vec<Content>, Error>),
-    Drawn(Result<Vec<u8>, Error>),
+    Drawn(Result<Drawn, Error>),
     Sealed(Result<Vec<Bytes>, Error>),
     Spilled(usize, io::Result<()>),
     ReadBack(Vec<Vec<u8>>),
@@ -96,7 +107,8 @@ impl Job {
             Work::SplitPatch(of) => needed_bytes(&of.0.of.train) + needed_bytes(&of.1),
             Work::Join(of, _) => needed_bytes(&of.0.train),
             Work::Decode(train, stripe, _) => train.shape().needed() * train.columns(*stripe).len(),
-            Work::Draw(bytes) | Work::Spill { bytes, .. } | Work::ReadBack(_, bytes) => *bytes,
+            Work::Draw { columns, rows, .. } => (columns.end - columns.start) as usize * rows,
+            Work::Spill { bytes, .. } | Work::ReadBack(_, bytes) => *bytes,
             Work::Log(work) => work.bytes(),
             Work::Seal(sealing) => sealing.mail.iter().map(|(_, content)| content.body.len()).sum(),
         }
@@ -112,15 +124,12 @@ impl Job {
             Work::Split(of, messages, stock) => Output::Split(split(&of, threads, messages, stock, entropy)),
             Work::SplitPatch(of) => {
                 let (patch, train, secrets) = *of;
-                Output::Split(patch.split(&train, secrets, threads, entropy))
+                Output::Split(patch.split(&train, secrets, threads, entropy).map(|(keys, shares)| (keys, shares, None)))
             }
             Work::Decode(train, at, stripe) => {
                 decode(&train, threads, at, stripe).map_or_else(Output::Unreadable, Output::Decoded)
             }
-            Work::Draw(len) => {
-                let mut bytes = vec![0; len];
-                Output::Drawn(entropy.fill(&mut bytes).map(|()| bytes))
-            }
+            Work::Draw { columns, rows, seed } => Output::Drawn(Batch::draw(columns, rows, seed, entropy)),
             Work::Seal(sealing) => {
                 let Sealing { secret, author, public, mail } = *sealing;
                 let seal = |(header, content)| secret.seal_mail(&author, &public, &header, &content, entropy);
@@ -152,9 +161,9 @@ fn split(
     (Manifest { incarnation, seqs, train, .. }, author): &(Manifest, Author),
     threads: Threads,
     messages: Vec<(Content, Option<Key>)>,
-    stock: Stock,
+    stock: Option<Stock>,
     entropy: &mut dyn Entropy,
-) -> Result<(Vec<Key>, Shares), Error> {
+) -> Result<Split, Error> {
     let (contents, keys): (Vec<Content>, Vec<Option<Key>>) = messages.into_iter().unzip();
     let fresh: Vec<usize> = (0..keys.len()).filter(|nth| keys[*nth].is_none()).collect();
     let mut draw = |nth: usize| {
@@ -166,11 +175,9 @@ fn split(
     let messages: Vec<_> =
         keys.iter().zip(&contents).map(|(key, content)| (key, &content.envelope, &content.body[..])).collect();
     let mut shares = train.split(threads, &messages)?;
-    if !stock.is_empty() {
-        train.fit_to_stock(threads, &mut keys, &mut shares, &stock)?;
-    }
+    let nonce = stock.map(|stock| stock.spend(train, threads, (&mut keys, &mut shares), entropy)).transpose()?;
     fresh.into_iter().for_each(|nth| shares.bind(nth, &mut keys[nth]));
-    Ok((keys, shares))
+    Ok((keys, shares, nonce))
 }
 
 fn decode(train: &Train, threads: Threads, at: usize, stripe: Stripe) -> io::Result<Result<Vec<u8>, Error>> {

@@ -174,6 +174,6 @@ impl Train {
 }
 
 /// Adds in the field, as far as the shorter goes.
-fn add(sum: &mut [u8], term: &[u8]) {
+pub(crate) fn add(sum: &mut [u8], term: &[u8]) {
     sum.iter_mut().zip(term).for_each(|(sum, term)| *sum ^= term);
 }

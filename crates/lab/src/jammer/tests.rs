@@ -44,7 +44,6 @@ fn train(seqs: &[u64], index: u16) -> Vec<u8> {
         sharing: Incarnation(5),
         seqs: seqs.to_vec(),
         train,
-        spends: None,
         waiver: None,
     };
     ShareFrame::seal(&manifest.encode(), index, 0, &data, &key())
@@ -142,16 +141,24 @@ fn a_tap_sees_each_share_with_its_bytes_and_samples_the_rest() {
 #[test]
 fn a_tap_sees_stock_and_who_spends_it_and_a_short_frame_as_it_does_a_whole_one() {
     let mut bench = Bench::new(Jamming::default().with(Jam::DropControl { fraction: 1.0 }));
-    let header = StockHeader { incarnation: Incarnation(5), start: 1000, row: 4, rows: 30, unspent: 0 };
+    let header = StockHeader {
+        incarnation: Incarnation(5),
+        start: 1000,
+        row: 4,
+        z: 30,
+        unspent: 0,
+        columns: 500,
+        seed_share: [1; 32],
+    };
     bench.hand_over(&StockFrame::seal(&header, &[7; 500], &key()), None);
     assert_eq!(bench.output().len(), 1, "stock is no control frame");
 
     let plain = share(0);
     let Ok(Body::Shares(frame)) = Body::parse(&plain) else { unreachable!() };
-    let spends = Some(Spend { start: 1010, columns: 300, rows: [4, 9].into_iter().collect() });
-    let manifest = Manifest { spends, ..frame.manifest().unwrap() };
+    let spend = Spend { start: 1010, columns: 300, row_bits: 1 << 4 | 1 << 9, nonce: [2; 16] };
+    let manifest = frame.manifest().unwrap();
     for data in [&frame.data[300..], frame.data] {
-        bench.hand_over(&ShareFrame::seal(&manifest.encode(), 0, 0, data, &key()), None);
+        bench.hand_over(&ShareFrame::seal_spending(&manifest.encode(), (0, 0, Some(spend)), data, &key()), None);
     }
     let seen = observed(&mut bench.first);
     assert_eq!(seen[..2], seen[2..]);

@@ -56,17 +56,8 @@ impl Thief {
         let (train, seqs) = (Train::new(vec![shape]).ok()?, vec![self.next_seq]);
         self.next_seq += 1;
         Some(
-            Manifest {
-                incarnation,
-                sharing: incarnation,
-                rescue: 0,
-                patches: None,
-                seqs,
-                train,
-                spends: None,
-                waiver: None,
-            }
-            .encode(),
+            Manifest { incarnation, sharing: incarnation, rescue: 0, patches: None, seqs, train, waiver: None }
+                .encode(),
         )
     }
 

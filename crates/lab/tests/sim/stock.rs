@@ -4,7 +4,6 @@ use crate::support::*;
 use splitmesh_lab::sim::{Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Jam, Node, Target};
 use splitmesh_planted::{Bug, plant};
-use splitmesh_protocol::OfficeConfig;
 use splitmesh_protocol::wire::{Body, Frame};
 
 /// Only a thin path is given stock.
@@ -161,6 +160,46 @@ fn stock_that_left_before_a_merger_is_not_spent() {
     assert_all_delivered(&mut sim, minutes(1));
 }
 
+#[test]
+#[should_panic(expected = "!next_message_spends_stock")]
+fn a_seed_that_outlives_a_merger_is_caught() {
+    plant(Some(Bug::StockOutlivesRecipient));
+    stock_that_left_before_a_merger_is_not_spent();
+}
+
+/// All the rows arrive, and with them one share of the seed too few.
+#[test]
+fn stock_is_not_spent_while_its_recipient_lacks_the_seed() {
+    let mut sim = thin_network(72);
+    sim.set_filter(Some(Box::new(|_, frame| match frame {
+        Frame::Deliver { body, .. } => !matches!(Body::parse(body), Ok(Body::Stock(it)) if it.data.is_empty()),
+        _ => true,
+    })));
+    for _ in 0..10 {
+        sim.send(SENDER, RECIPIENT, 1_000_000);
+        sim.run_for(seconds(5));
+    }
+    assert!(count_of(&sim, "row of stock sent") > 0);
+    assert_eq!(count_of(&sim, "message keyed with stock"), 0, "spent without its seed");
+    assert_all_delivered(&mut sim, minutes(1));
+}
+
+#[test]
+#[should_panic(expected = "spent without its seed")]
+fn a_seed_that_was_never_acknowledged_is_caught() {
+    plant(Some(Bug::SeedUnacknowledged));
+    stock_is_not_spent_while_its_recipient_lacks_the_seed();
+}
+
+#[test]
+fn an_office_can_do_without_key_ahead() {
+    let mut sim = thin_network(72);
+    sim.configure(SENDER, |config| config.key_ahead = false);
+    restart(&mut sim, SENDER);
+    earn_stock(&mut sim);
+    assert_eq!(count_of(&sim, "row of stock sent"), 0);
+}
+
 /// The relays that saw the stock, their successors and the holders of copies all count against the train.
 #[test]
 fn a_train_on_stock_stays_under_its_cap_when_every_relay_is_replaced_and_it_is_repaired() {
@@ -183,12 +222,10 @@ fn a_train_on_stock_stays_under_its_cap_when_every_relay_is_replaced_and_it_is_r
 }
 
 /// Two runs of one seed stand for two copies of a memory image, whose kernels then draw afresh.
-fn key_bytes_in_common(key_ahead: bool) -> usize {
+fn key_bytes_in_common() -> usize {
     let [one, other] = [1, 2].map(|copy| {
         let mut sim = thin_network(72);
-        sim.configure(SENDER, |config| config.key_ahead = key_ahead);
-        restart(&mut sim, SENDER);
-        earn_stock(&mut sim);
+        stock_up(&mut sim);
         sim.reseed(SENDER, copy);
         let row = sim.send(SENDER, RECIPIENT, 10_000 + copy as usize);
         let key = |sim: &Sim| Some(sim.key_of(sim.id(row)?)?.to_vec());
@@ -200,8 +237,9 @@ fn key_bytes_in_common(key_ahead: bool) -> usize {
 
 #[test]
 fn a_machine_that_is_resumed_twice_uses_no_key_twice() {
-    assert_eq!(key_bytes_in_common(OfficeConfig::default().key_ahead), 0);
-    assert!(key_bytes_in_common(true) > 0, "the test cannot see stock that serves twice");
+    assert_eq!(key_bytes_in_common(), 0);
+    plant(Some(Bug::NonceInImage));
+    assert!(key_bytes_in_common() > 0, "the test cannot see stock that serves twice");
 }
 
 #[test]

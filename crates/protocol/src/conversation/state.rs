@@ -283,7 +283,7 @@ impl Conversation {
     pub fn on_done(&mut self, cx: &mut Context, ticket: u64, output: Output) {
         match output {
             Output::Split(split) => self.sender.on_split(cx, ticket, split),
-            Output::Drawn(bytes) => self.sender.on_drawn(ticket, bytes.ok()),
+            Output::Drawn(drawn) => self.sender.on_drawn(ticket, drawn.ok()),
             Output::Sealed(sealed) => self.sender.on_sealed(cx, ticket, sealed),
             other => self.receiver.on_done(cx, ticket, other),
         }

@@ -1,12 +1,13 @@
 //! What offices say to each other. A body's first byte gives its kind, and its last 16 are a tag.
 //!
 //! ```text
-//! shares:  0, or 128 + token | CBOR [index, stripe, offset] | CBOR manifest | the shares' bytes | tag
+//! shares:  0, or 128 + token | CBOR [index, stripe, offset, spend] | CBOR manifest | the shares' bytes | tag
 //! control: 1 | encrypted(CBOR control frame | signature) | tag
 //! a note:  2, or 16 to 18 | encrypted CBOR | tag
-//! stock:   3 | CBOR [incarnation, start, row, rows, unspent] | random bytes | tag
+//! stock:   3 | CBOR [incarnation, start, row, z, unspent, columns, share of the seed] | random bytes | tag
 //! ```
 
+use super::Spend;
 use super::cbor::append;
 use super::{Author, CheckedFrame, Control, ControlSignature, Health, Malformed, Manifest, TransferId, forward_header};
 use super::{Echo, Findings, Waybill};
@@ -15,7 +16,7 @@ use crate::job::Block;
 use minicbor::{Decode, Decoder, Encode};
 use splitmesh_flow::Clearance;
 use splitmesh_roster::{NetworkId, OfficeId};
-use splitmesh_sharing::{TAG_LEN, TagKey};
+use splitmesh_sharing::{Seed, SeedShare, TAG_LEN, TagKey};
 use std::marker::PhantomData;
 use std::ops::Range;
 
@@ -93,12 +94,14 @@ pub(super) struct Place {
     /// Left out until the transfer has a grant.
     #[n(2)]
     offset_kib: Option<u32>,
+    #[n(3)]
+    spend: Option<Spend>,
 }
 
 impl Place {
-    pub fn new(index: u16, stripe: u16, offset: Option<u64>) -> Self {
+    pub fn new(index: u16, stripe: u16, offset: Option<u64>, spend: Option<Spend>) -> Self {
         let offset_kib = offset.map(|offset| u32::try_from(offset >> 10).unwrap_or(u32::MAX));
-        Self { index, stripe: (stripe > 0).then_some(stripe), offset_kib }
+        Self { index, stripe: (stripe > 0).then_some(stripe), offset_kib, spend }
     }
 }
 
@@ -155,6 +158,8 @@ pub struct ShareFrame<'a> {
     pub token: Token,
     /// All the bytes of shares that its transfer has sent up to this one, to the KiB below.
     pub offset: Option<u64>,
+    /// The stock that its transfer spends. Only some of a transfer's frames name it.
+    pub spend: Option<Spend>,
     pub data: &'a [u8],
     manifest: &'a [u8],
     tagged: &'a [u8],
@@ -172,9 +177,9 @@ impl<'a> ShareFrame<'a> {
     pub(super) fn laid_out(body: &'a [u8], layout: Layout, checked: Option<&'a CheckedFrame>) -> Self {
         let (tagged, tag) = body.split_last_chunk().expect("a layout leaves room for the tag");
         let (manifest, data) = (&body[layout.manifest_at..layout.data_at], &body[layout.data(body.len())]);
-        let Layout { token, place: Place { index, stripe, offset_kib }, .. } = layout;
+        let Layout { token, place: Place { index, stripe, offset_kib, spend }, .. } = layout;
         let (stripe, offset) = (stripe.unwrap_or(0), offset_kib.map(|kib| u64::from(kib) << 10));
-        Self { index, stripe, token, offset, data, manifest, tagged, tag, layout, checked }
+        Self { index, stripe, token, offset, spend, data, manifest, tagged, tag, layout, checked }
     }
 
     /// The body that it was parsed from.
@@ -206,7 +211,17 @@ impl<'a> ShareFrame<'a> {
 
     /// For tests that play a stolen office. An office sends shares only with a [`Clearance`].
     pub fn seal(manifest: &[u8], index: u16, stripe: u16, data: &[u8], key: &TagKey) -> Vec<u8> {
-        append_tagged(Vec::new(), SHARES, &Place::new(index, stripe, None), [manifest, data], key)
+        Self::seal_spending(manifest, (index, stripe, None), data, key)
+    }
+
+    /// The same, for a frame that may name stock.
+    pub fn seal_spending(
+        manifest: &[u8],
+        (index, stripe, spend): (u16, u16, Option<Spend>),
+        data: &[u8],
+        key: &TagKey,
+    ) -> Vec<u8> {
+        append_tagged(Vec::new(), SHARES, &Place::new(index, stripe, None, spend), [manifest, data], key)
     }
 }
 
@@ -228,14 +243,31 @@ pub struct StockHeader {
     /// The number of its first column. An incarnation never gives one number to two columns for one recipient.
     #[n(1)]
     pub start: u64,
+    /// Past the last row, a frame brings only its share of the seed.
     #[n(2)]
     pub row: u16,
-    /// How many rows the batch has.
+    /// This many shares of the batch's seed say nothing of it.
     #[n(3)]
-    pub rows: u16,
+    pub z: u16,
     /// How many columns before `start` are still to be spent. The recipient can forget all earlier ones.
     #[n(4)]
     pub unspent: u32,
+    #[n(5)]
+    pub columns: u16,
+    #[cbor(n(6), with = "minicbor::bytes")]
+    pub seed_share: SeedShare,
+}
+
+impl StockHeader {
+    /// How many rows the batch has.
+    pub fn rows(&self) -> u16 {
+        self.z.min(Spend::MAX_ROWS)
+    }
+
+    /// The length of this frame's row.
+    pub fn row_len(&self) -> usize {
+        if self.row < self.rows() { self.columns.into() } else { 0 }
+    }
 }
 
 /// Key shares of messages that are yet to be written.
@@ -253,9 +285,9 @@ impl<'a> StockFrame<'a> {
         let mut decoder = Decoder::new(tagged.get(1..)?);
         let header: StockHeader = decoder.decode().ok()?;
         let data = &decoder.input()[decoder.position()..];
-        let is_sound = !data.is_empty()
-            && header.row < header.rows
-            && header.rows <= u8::MAX.into()
+        let is_sound = data.len() == header.row_len()
+            && header.row < Seed::SHARES
+            && (1..Seed::SHARES).contains(&header.z)
             && header.start < u64::MAX / 2;
         is_sound.then_some(Self { header, data, tagged, tag })
     }

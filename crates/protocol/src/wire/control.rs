@@ -293,7 +293,7 @@ pub struct StockAck {
     /// The KiB of further stock that the recipient would hold.
     #[n(0)]
     pub room_kib: u16,
-    /// The first column and the rows that it holds, for the newest batches.
+    /// The first column and the rows that it holds, for the newest batches whose seeds it has rebuilt.
     #[n(1)]
     pub batches: Vec<(u64, Bits)>,
 }

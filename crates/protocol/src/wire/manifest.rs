@@ -1,7 +1,7 @@
 //! Says which messages a transfer carries, and how they are shared.
 
 use super::cbor::append;
-use super::{Bits, Malformed, Signature};
+use super::{Malformed, Signature};
 use crate::Incarnation;
 use crate::ids::short_hash;
 use minicbor::bytes::ByteArray;
@@ -31,21 +31,8 @@ pub struct Manifest {
     /// The numbers in the messages' ids, rising, with one for each of the train's shapes.
     pub seqs: Vec<u64>,
     pub train: Train,
-    pub spends: Option<Spend>,
     /// The sender's signed word that these messages have no signature of its present key.
     pub waiver: Option<Box<Signature>>,
-}
-
-/// The stock that a transfer's first shares begin with. It is from the incarnation that keyed them.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Spend {
-    #[n(0)]
-    pub start: u64,
-    #[n(1)]
-    pub columns: u16,
-    /// Share `i` begins with the `i`th of these rows.
-    #[n(2)]
-    pub rows: Bits,
 }
 
 #[derive(Encode, Decode)]
@@ -70,8 +57,6 @@ struct Fields {
     /// Left out if it is `incarnation`.
     #[n(8)]
     sharing: Option<Incarnation>,
-    #[n(9)]
-    spends: Option<Spend>,
     #[n(10)]
     waiver: Option<ByteArray<SIGNATURE_LEN>>,
     #[n(11)]
@@ -82,12 +67,6 @@ struct Fields {
 
 impl Manifest {
     pub const MAX_MESSAGES: usize = 1024;
-
-    /// The columns at the start of a frame's share that the recipient has in stock. A first wave leaves them out.
-    pub fn stocked(&self, index: u16, stripe: u16) -> usize {
-        let spend = self.spends.as_ref().filter(|spend| stripe == 0 && usize::from(index) < spend.rows.count());
-        spend.map_or(0, |spend| spend.columns.into())
-    }
 
     /// The most that its recipient holds if its stripes come in order: the payload, and the key's part of one stripe.
     pub fn peak_bytes(&self) -> usize {
@@ -116,7 +95,6 @@ impl Manifest {
                 k,
                 more,
                 sharing,
-                spends: self.spends.clone(),
                 waiver: self.waiver.as_deref().copied().map(ByteArray::from),
                 rescue: (self.rescue > 0).then_some(self.rescue),
                 patches: self.patches,
@@ -127,21 +105,8 @@ impl Manifest {
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let Fields {
-            incarnation,
-            first_seq,
-            first_share_len,
-            codec,
-            n,
-            z,
-            k,
-            more,
-            sharing,
-            spends,
-            waiver,
-            rescue,
-            patches,
-        } = minicbor::decode(bytes).map_err(|_| Malformed)?;
+        let Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing, waiver, rescue, patches } =
+            minicbor::decode(bytes).map_err(|_| Malformed)?;
         let (mut seqs, mut shapes, mut next) = (Vec::new(), Vec::new(), first_seq);
         for step in std::iter::once(first_share_len.into()).chain(more.unwrap_or_default()) {
             if step >= 0 {
@@ -152,19 +117,9 @@ impl Manifest {
             next = next.checked_add(passed).filter(|_| seqs.len() <= Self::MAX_MESSAGES).ok_or(Malformed)?;
         }
         let train = Train::new(shapes).map_err(|_| Malformed)?;
-        let fits = |spend: &Spend| {
-            (1..=train.stock_columns()).contains(&spend.columns.into())
-                && spend.rows.byte_len() <= 32
-                && spend.rows.count() <= z.into()
-                && spend.start < u64::MAX / 2
-        };
         let (sharing, rescue) = (sharing.unwrap_or(incarnation), rescue.unwrap_or(0));
         let waiver = waiver.map(|waiver| Box::new(waiver.into()));
-        spends
-            .as_ref()
-            .is_none_or(fits)
-            .then_some(Self { incarnation, sharing, rescue, patches, seqs, train, spends, waiver })
-            .ok_or(Malformed)
+        Ok(Self { incarnation, sharing, rescue, patches, seqs, train, waiver })
     }
 }
 
@@ -183,7 +138,6 @@ mod tests {
                 patches: None,
                 seqs,
                 train,
-                spends: None,
                 waiver: None,
             }
         };
@@ -205,7 +159,7 @@ mod tests {
     fn impossible_sizes_and_numbers_are_refused() {
         let Shape { codec, n, z, k, share_len } = Shape::new(60, 40, 1, 8 << 20).unwrap();
         let decodes = |first_seq, first_share_len, n, k| {
-            let (incarnation, (more, sharing, spends, waiver, rescue, patches), mut bytes) =
+            let (incarnation, (more, sharing, waiver, rescue, patches), mut bytes) =
                 (Incarnation(1), Default::default(), Vec::new());
             append(
                 &Fields {
@@ -218,7 +172,6 @@ mod tests {
                     k,
                     more,
                     sharing,
-                    spends,
                     waiver,
                     rescue,
                     patches,

@@ -11,6 +11,7 @@ mod jamming;
 mod manifest;
 mod outgoing;
 mod report;
+mod spend;
 mod tag_checker;
 
 pub use crate::mailbox::{Address, Item, Opened, PairSecret, Receipt, SealedDeadline, SealedHeader};
@@ -28,8 +29,9 @@ pub use frame::{
 };
 pub use health::Health;
 pub use jamming::{Echo, Findings, RelayFinding, ShareFaults, Waybill};
-pub use manifest::{Manifest, Spend, TransferId};
+pub use manifest::{Manifest, TransferId};
 pub(crate) use outgoing::ShareHead;
 pub use outgoing::{OutgoingFrame, UnsealedShare};
 pub use report::LinkReport;
+pub use spend::Spend;
 pub use tag_checker::{CheckedFrame, TagChecker};

@@ -1,7 +1,7 @@
 //! Frames on their way to a link. A share is copied and tagged last of all, so that a hub's link threads can do it.
 
-use super::Frame;
 use super::body::{Place, Progress};
+use super::{Frame, Spend};
 use minicbor::encode::write::Cursor;
 use splitmesh_flow::Clearance;
 use splitmesh_roster::OfficeId;
@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// The longest forwarding header, kind and place.
-const HEAD_ROOM: usize = 26;
+const HEAD_ROOM: usize = 65;
 /// The length that the link puts before a frame.
 const PREFIX_ROOM: usize = 2;
 
@@ -25,14 +25,20 @@ pub(crate) struct ShareHead {
 
 impl ShareHead {
     /// For the lane that the ledger cleared.
-    pub fn new(clearance: &Clearance, stripe: u16, to: OfficeId, Progress { token, offset }: Progress) -> Self {
+    pub fn new(
+        clearance: &Clearance,
+        (stripe, spend): (u16, Option<Spend>),
+        to: OfficeId,
+        Progress { token, offset }: Progress,
+    ) -> Self {
         let mut cursor = Cursor::new([0; HEAD_ROOM]);
         let header = Frame::Forward { to, via: clearance.lane().second, body: &[] };
         minicbor::encode(header, &mut cursor).expect("the longest head fits");
         let body_start = cursor.position();
         // One byte is left for the kind, which is not CBOR.
         minicbor::encode(0_u8, &mut cursor).expect("the longest head fits");
-        minicbor::encode(Place::new(clearance.index(), stripe, offset), &mut cursor).expect("the longest head fits");
+        minicbor::encode(Place::new(clearance.index(), stripe, offset, spend), &mut cursor)
+            .expect("the longest head fits");
         let (len, mut bytes) = (cursor.position(), cursor.into_inner());
         bytes[body_start] = token.kind();
         Self { bytes, len: len as u8, body_start: body_start as u8 }
@@ -111,7 +117,8 @@ mod tests {
     fn the_longest_head_fits() {
         let via = Some(Slot { operator: OperatorId(u16::MAX), index: splitmesh_roster::MAX_SLOTS - 1 });
         let header = Frame::Forward { to: OfficeId(u32::MAX), via, body: &[] }.encode();
-        let place = minicbor::to_vec(Place::new(u16::MAX, u16::MAX, Some(u64::MAX))).unwrap();
+        let spend = Spend { start: u64::MAX, columns: u16::MAX, row_bits: u64::MAX, nonce: Default::default() };
+        let place = minicbor::to_vec(Place::new(u16::MAX, u16::MAX, Some(u64::MAX), Some(spend))).unwrap();
         assert!(header.len() + 1 + place.len() <= HEAD_ROOM);
     }
 }

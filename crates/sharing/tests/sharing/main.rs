@@ -3,6 +3,7 @@
 mod bad_input;
 mod decoding;
 mod format;
+mod resumed;
 mod secrecy;
 mod support;
 mod tags;

@@ -9,14 +9,14 @@ use splitmesh_sharing::{Entropy, Envelope, Error, Key, OsEntropy, Shape, Shares,
 
 /// The linear span of some bit vectors.
 #[derive(Default)]
-struct Span {
+pub struct Span {
     /// Each vector, after the place of a bit that no later vector has.
     basis: Vec<(usize, u8, Vec<u8>)>,
 }
 
 impl Span {
     /// Returns whether the vector was outside the span.
-    fn insert(&mut self, mut vector: Vec<u8>) -> bool {
+    pub fn insert(&mut self, mut vector: Vec<u8>) -> bool {
         for (byte, bit, member) in &self.basis {
             if vector[*byte] & bit != 0 {
                 vector.iter_mut().zip(member).for_each(|(a, b)| *a ^= b);

@@ -9,7 +9,7 @@ use crate::workload::Workload;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use splitmesh_flow::{Ledger, OperatorId, Rules, Slot};
 use splitmesh_protocol::store::{Content, Keying};
-use splitmesh_protocol::wire::{Body, Frame, ShareFrame};
+use splitmesh_protocol::wire::{Body, Frame, ShareFrame, Spend};
 use splitmesh_protocol::{Incarnation, MessageId, Office};
 use splitmesh_roster::{OfficeId, Roster};
 use std::collections::BTreeMap;
@@ -21,8 +21,8 @@ const RECOVERY: Nanos = 120 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct SharingId {
-    message: MessageId,
-    keyed_by: Incarnation,
+    pub(super) message: MessageId,
+    pub(super) keyed_by: Incarnation,
     rescue: u8,
 }
 
@@ -44,8 +44,6 @@ pub struct Sharing {
     claimed: u16,
     /// The rules that its sender knew, or had to, when it last sent a share. Nothing can take back what went before.
     rules: usize,
-    /// How many of its shares begin with stock, unless its content was too damaged to tell.
-    stocked: Option<usize>,
     in_record: Option<SharingRef>,
     /// A hash of its part of each frame.
     frames: FxHashMap<Part, u64>,
@@ -80,13 +78,12 @@ pub fn report_of_frame(office: &Office, first: Slot, frame: &[u8], is_twin: bool
         Body::Shares(shares) => report_of_shares(from, to, office.roster().clone(), shares)?,
         Body::Stock(stock) => {
             let (lane, bytes): (Vec<Slot>, _) = ([first].into_iter().chain(via).collect(), stock.data.to_vec());
-            let owner = (to, stock.header.incarnation);
-            let roster = office.roster().clone();
+            let (header, roster) = (stock.header, office.roster().clone());
             Box::new(move |checker| {
                 if checker.rules_in_force(from, to, &roster) != *roster.rules() {
                     checker.breach(Promise::Secrecy, format_args!("office {} sent stock under old rules", from.0));
                 }
-                checker.stock_sent(from, owner, &lane, bytes);
+                checker.stock_sent([from, to], header, (&lane, roster.rules()), bytes);
             })
         }
         _ => return None,
@@ -107,13 +104,17 @@ fn report_of_shares(from: OfficeId, to: OfficeId, roster: Roster, shares: ShareF
         (id, Part { index: shares.index, stripe: shares.stripe, stocked }, FxBuildHasher.hash_one(bytes))
     };
     let parts: Vec<_> = manifest.seqs.iter().zip(manifest.train.shapes()).map(part).collect();
-    let rows = manifest.spends.filter(|spend| spend.columns >= 15).map_or(0, |spend| spend.rows.count());
+    let spend = shares.spend;
     let bytes = shares.data.len() as u64;
     Some(Box::new(move |checker| {
         checker.share_bytes += bytes;
-        let first = parts[0].0;
-        if checker.sharings.get(&first).is_some_and(|sharing| sharing.stocked.is_some_and(|stocked| stocked < rows)) {
-            checker.breach(Promise::SameBytes, format_args!("{first} does not begin with the stock that it names"));
+        if let Some(spend) = spend {
+            let mut start = spend.start;
+            for ((id, ..), shape) in parts.iter().zip(manifest.train.shapes()) {
+                let end = spend.range().end.min(start + u64::from(shape.share_len));
+                checker.stock_spent(*id, Spend { start, columns: (end - start) as u16, ..spend });
+                start = end;
+            }
         }
         let rules = checker.rules_in_force(from, to, &roster);
         parts.into_iter().for_each(|(id, part, hash)| checker.sent(id, part, hash, &rules));
@@ -153,10 +154,9 @@ impl Checker {
             self.note_left(message);
         }
         let rules = self.number_of(rules);
-        let sharing = Sharing { ledger, claimed, rules, stocked: None, in_record: None, frames: FxHashMap::default() };
+        let sharing = Sharing { ledger, claimed, rules, in_record: None, frames: FxHashMap::default() };
         self.sharings.insert(id, sharing);
-        let stocked = content.map(|content| self.find_stock(message, &keying, &content));
-        self.sharings.entry(id).and_modify(|sharing| sharing.stocked = stocked);
+        content.into_iter().for_each(|content| self.note_first_shares(message, &keying, &content));
     }
 
     fn number_of(&mut self, rules: &Rules) -> usize {

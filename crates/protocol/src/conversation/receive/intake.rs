@@ -89,6 +89,13 @@ impl Receiver {
             return Intake::NoRoom;
         }
         let Some(partial) = self.transfers.get_mut(id) else { return Intake::NoRoom };
+        if let Some(spend) = frame.spend.filter(|_| frame.stripe == 0) {
+            let living = self.offer.as_ref().map(|standing| standing.serial.incarnation);
+            partial.add_stock(|manifest| match living == Some(manifest.sharing) && spend.fits(&manifest.train) {
+                true => self.stock.take(&spend),
+                false => Vec::new(),
+            });
+        }
         let (allocated, completes_stripe) = partial.add(cx.now, frame);
         cx.events.queue.extend((allocated > 0).then_some(Event::Buffered(allocated)));
         if completes_stripe && !partial.is_arriving() {
@@ -127,12 +134,7 @@ impl Receiver {
             }
             return false;
         }
-        let mut partial = Partial::new(cx.now, manifest);
-        let is_of_living =
-            self.offer.as_ref().is_some_and(|standing| standing.serial.incarnation == partial.manifest.sharing);
-        if let Some(spend) = partial.manifest.spends.as_ref().filter(|_| is_of_living) {
-            partial.add_stock(self.stock.take(spend));
-        }
+        let partial = Partial::new(cx.now, manifest);
         if !partial.wants(frame) {
             return false;
         }

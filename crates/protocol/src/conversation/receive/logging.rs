@@ -4,7 +4,7 @@ use super::Receiver;
 use crate::Time;
 use crate::conversation::context::{Context, Event};
 use crate::job::{LogEdit, LogName};
-use crate::wire::{Manifest, ShareFrame, TransferId};
+use crate::wire::{ShareFrame, TransferId};
 use splitmesh_sharing::{MAX_BODY, TagKey};
 
 /// A transfer that will take longer yet is worth writing twice.
@@ -65,9 +65,7 @@ impl Receiver {
         key: &TagKey,
     ) -> bool {
         for frame in frames {
-            let Ok(manifest) = frame.manifest() else { continue };
-            // Stock ends with this office's incarnation, so the sender starts the transfer again as one that spends none.
-            let id = TransferId::of(&Manifest { spends: None, ..manifest }.encode());
+            let id = frame.transfer();
             self.take_share(cx, id, &frame, key);
             self.logged.extend(self.transfers.get(id).map(|_| (name, id)));
         }

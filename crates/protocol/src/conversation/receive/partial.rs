@@ -1,7 +1,7 @@
 //! A transfer that has begun to arrive. Each stripe is decoded as soon as it can be, which frees its key's part.
 
 use crate::Time;
-use crate::job::{Buffer, Extent, Gathered, Patch, Stock, Stripe, Work};
+use crate::job::{Buffer, Extent, Gathered, Patch, Stripe, Work};
 use crate::wire::{AuthorsKey, Manifest, ShareFrame, TransferAck, TransferId};
 use bytes::Bytes;
 use splitmesh_sharing::Shape;
@@ -27,8 +27,8 @@ enum Stage {
 pub(super) struct Partial {
     pub manifest: Manifest,
     stage: Stage,
-    /// The stock that its first shares begin with, until the rest of each comes.
-    stock: Stock,
+    /// The stock that its first shares begin with, until the rest of each comes. `None` until a frame names it.
+    stock: Option<Vec<Vec<u8>>>,
     /// Its one job that is under way: the ticket, and the memory that it works in.
     job: Option<(u64, usize)>,
     /// The shares that it has taken, and their bytes.
@@ -48,7 +48,7 @@ impl Partial {
         Self {
             manifest,
             stage,
-            stock: Vec::new(),
+            stock: None,
             job: None,
             shares: 0,
             received: 0,
@@ -59,23 +59,30 @@ impl Partial {
         }
     }
 
-    /// Takes the stock that its manifest spends. Rows that are whole shares count as arrived.
-    pub fn add_stock(&mut self, stock: Stock) {
-        let (train, Stage::Arriving(stripes)) = (&self.manifest.train, &mut self.stage) else { return };
-        if stock.first().is_none_or(|row| row.len() < train.columns(0).len()) {
-            self.stock = stock;
-            return;
-        }
-        let mut gathered = Gathered::new(train.shape().needed(), train.columns(0).len());
-        (0..).zip(&stock).for_each(|(index, row)| _ = gathered.add(index, row));
-        stripes[0] = StripeState::Gathering(gathered);
+    /// Takes the stock that it spends, unless it has done so.
+    pub fn add_stock(&mut self, take: impl FnOnce(&Manifest) -> Vec<Vec<u8>>) {
+        self.stock.get_or_insert_with(|| take(&self.manifest));
+    }
+
+    /// Rows of stock that are whole shares count as arrived. Returns the memory that it allocated.
+    fn gather_stock(&mut self) -> usize {
+        let is_whole = |row: &Vec<u8>| row.len() == self.manifest.train.columns(0).len();
+        let rows = self.stock.as_mut().filter(|rows| rows.first().is_some_and(is_whole)).map(std::mem::take);
+        (0..).zip(rows.iter().flatten()).map(|(index, row)| self.add_if_lacking(0, index, row).unwrap_or(0)).sum()
+    }
+
+    fn add_if_lacking(&mut self, stripe: u16, index: u16, share: &[u8]) -> Option<usize> {
+        self.lacks(stripe, index).then(|| self.gathering(stripe).map_or(0, |gathered| gathered.add(index, share)))
     }
 
     /// What comes before a frame's own bytes in its share. A repair brings the whole share.
     fn prefix(&self, frame: &ShareFrame) -> Option<&[u8]> {
         let lacking = self.manifest.train.columns(frame.stripe.into()).len().checked_sub(frame.data.len())?;
-        let row = self.stock.get(usize::from(frame.index)).filter(|row| frame.stripe == 0 && row.len() == lacking);
-        if lacking == 0 { Some(&[]) } else { row.map(Vec::as_slice) }
+        if lacking == 0 {
+            return Some(&[]);
+        }
+        let row = self.stock.as_ref()?.get(usize::from(frame.index))?;
+        (frame.stripe == 0 && row.len() == lacking).then_some(row)
     }
 
     fn stripes(&self) -> &[StripeState] {
@@ -138,7 +145,7 @@ impl Partial {
             + size_of_val(self.stripes())
             + self.manifest.seqs.len() * 2 * size_of::<Shape>()
             + self.waiting * size_of::<Self>()
-            + self.stock.iter().map(Vec::len).sum::<usize>()
+            + self.stock.iter().flatten().map(Vec::len).sum::<usize>()
     }
 
     pub fn working(&self) -> usize {
@@ -151,7 +158,8 @@ impl Partial {
     }
 
     pub fn wants(&self, frame: &ShareFrame) -> bool {
-        let fits = frame.index < self.manifest.train.shape().n && self.prefix(frame).is_some();
+        let brings_stock = frame.spend.is_some() && frame.stripe == 0 && self.stock.is_none();
+        let fits = frame.index < self.manifest.train.shape().n && (brings_stock || self.prefix(frame).is_some());
         fits && self.lacks(frame.stripe, frame.index)
     }
 
@@ -171,16 +179,18 @@ impl Partial {
 
     /// Takes a frame that it wants. Returns the memory that it allocated, and whether the stripe now has enough.
     pub fn add(&mut self, now: Time, frame: &ShareFrame) -> (usize, bool) {
-        let share = self.prefix(frame).filter(|prefix| !prefix.is_empty()).map(|prefix| [prefix, frame.data].concat());
+        let Some(prefix) = self.prefix(frame) else { return (0, false) };
+        let share = (!prefix.is_empty()).then(|| [prefix, frame.data].concat());
         let share = share.as_deref().unwrap_or(frame.data);
         let Some(gathered) = self.gathering(frame.stripe) else { return (0, false) };
         let allocated =
             gathered.add_or_keep(frame.index, share, || frame.take_block().filter(|block| block.len() == share.len()));
-        let is_enough = gathered.is_enough();
+        let allocated = allocated + self.gather_stock();
+        let is_enough = !self.stripes()[usize::from(frame.stripe)].lacks_shares();
         (self.shares, self.received, self.progress_at) =
             (self.shares + 1, self.received + frame.data.len() as u64, now);
         if frame.stripe == 0 && is_enough {
-            self.stock = Vec::new();
+            self.stock = Some(Vec::new());
         }
         (allocated, is_enough)
     }
@@ -189,8 +199,8 @@ impl Partial {
     pub fn add_patch(&mut self, now: Time, body: &[u8]) -> usize {
         let (train, mut allocated) = (self.manifest.train.clone(), 0);
         for (stripe, index, share) in Patch::read(body, &train) {
-            if self.lacks(stripe, index) {
-                allocated += self.gathering(stripe).map_or(0, |gathered| gathered.add(index, share));
+            if let Some(more) = self.add_if_lacking(stripe, index, share) {
+                allocated += more;
                 self.progress_at = now;
             }
         }

@@ -1,34 +1,55 @@
 //! Key shares that a sender has sent ahead of its messages. They live only in memory.
 
 use crate::conversation::context::Context;
-use crate::job::Stock;
 use crate::wire::{Bits, Spend, StockAck, StockFrame};
 use crate::{OfficeTuning, Time};
+use splitmesh_sharing::{Batch, Seed, SeedShare, Stock};
 use std::collections::BTreeMap;
 
 /// An ack lists so many batches, in case the one before it was lost.
 const BATCHES_ACKED: usize = 2;
 
-struct Batch {
-    width: usize,
-    /// Room for all its rows, end to end.
-    bytes: Vec<u8>,
+enum Content {
+    /// Room for all its rows, end to end, and the shares of its seed while they are too few.
+    Arriving(Vec<u8>, Vec<(u16, SeedShare)>),
+    Usable(Batch),
+}
+
+struct Held {
+    content: Content,
+    columns: u16,
+    z: u16,
+    /// The frames that have come.
     have: Bits,
-    spent_columns: usize,
+    spent_columns: u64,
     begun_at: Time,
+}
+
+impl Held {
+    fn usable(&self) -> Option<&Batch> {
+        if let Content::Usable(batch) = &self.content { Some(batch) } else { None }
+    }
+
+    fn bytes(&self) -> usize {
+        size_of::<Self>()
+            + match &self.content {
+                Content::Arriving(bytes, shares) => bytes.len() + shares.capacity() * size_of::<(u16, SeedShare)>(),
+                Content::Usable(batch) => batch.bytes.len(),
+            }
+    }
 }
 
 #[derive(Default)]
 pub(super) struct HeldStock {
     /// By first column.
-    batches: BTreeMap<u64, Batch>,
+    batches: BTreeMap<u64, Held>,
     /// The sender has no use for any column below this.
     floor: u64,
 }
 
 impl HeldStock {
     pub fn bytes(&self) -> usize {
-        self.batches.values().map(|batch| batch.bytes.len() + size_of::<Batch>()).sum()
+        self.batches.values().map(Held::bytes).sum()
     }
 
     /// No sender may hold more than is still free, so there is always room for the next.
@@ -37,72 +58,76 @@ impl HeldStock {
         cx.room.for_their_stock.min(most).saturating_sub(self.bytes())
     }
 
-    pub fn wants(&self, cx: &Context, frame: &StockFrame) -> bool {
-        let (header, width) = (frame.header, frame.data.len());
+    pub fn wants(&self, cx: &Context, &StockFrame { header, .. }: &StockFrame) -> bool {
         match self.batches.get(&header.start) {
-            Some(batch) => {
-                (batch.width, batch.bytes.len()) == (width, width * usize::from(header.rows))
-                    && !batch.have.contains(header.row)
-            }
+            Some(held) => (held.columns, held.z) == (header.columns, header.z) && !held.have.contains(header.row),
             None => {
                 header.start >= self.floor
-                    && cx.tuning.stock_batch.contains(&width)
-                    && width * usize::from(header.rows) <= self.room(cx)
+                    && cx.tuning.stock_batch.contains(&header.columns.into())
+                    && usize::from(header.columns) * usize::from(header.rows()) <= self.room(cx)
             }
         }
     }
 
-    /// Takes a frame that it wants. Returns whether its batch now has all its rows.
-    pub fn add(&mut self, now: Time, frame: &StockFrame) -> bool {
-        let (header, width) = (frame.header, frame.data.len());
-        self.floor = self.floor.max(header.start.saturating_sub(header.unspent.into()));
-        self.batches.retain(|start, batch| start + batch.width as u64 > self.floor);
-        let new = || Batch {
-            width,
-            bytes: vec![0; width * usize::from(header.rows)],
+    /// Takes a frame that it wants. Returns whether its batch now has its seed and all its rows.
+    pub fn add(&mut self, now: Time, &StockFrame { header, data, .. }: &StockFrame) -> bool {
+        let (start, width, needed) = (header.start, usize::from(header.columns), usize::from(header.z) + 1);
+        self.floor = self.floor.max(start.saturating_sub(header.unspent.into()));
+        self.batches.retain(|start, held| start + u64::from(held.columns) > self.floor);
+        let held = self.batches.entry(start).or_insert_with(|| Held {
+            content: Content::Arriving(vec![0; width * usize::from(header.rows())], Vec::with_capacity(needed)),
+            columns: header.columns,
+            z: header.z,
             have: Bits::default(),
             spent_columns: 0,
             begun_at: now,
-        };
-        let batch = self.batches.entry(header.start).or_insert_with(new);
-        batch.bytes[usize::from(header.row) * width..][..width].copy_from_slice(frame.data);
-        batch.have.insert(header.row);
-        batch.have.count() == usize::from(header.rows)
+        });
+        held.have.insert(header.row);
+        let (Content::Arriving(bytes, _) | Content::Usable(Batch { bytes, .. })) = &mut held.content;
+        if let Some(row) = bytes.chunks_mut(width).nth(header.row.into()) {
+            row.copy_from_slice(data);
+        }
+        if let Content::Arriving(bytes, shares) = &mut held.content {
+            shares.push((header.row, header.seed_share));
+            if shares.len() == needed
+                && let Ok(seed) = Seed::join(shares)
+            {
+                held.content = Content::Usable(Batch { start, width, bytes: std::mem::take(bytes), seed });
+            }
+        }
+        held.usable().is_some() && (0..header.rows()).all(|row| held.have.contains(row))
     }
 
-    /// The rows that a transfer spends, or none if any part of them is missing. Its sender then repairs it.
-    pub fn take(&mut self, spend: &Spend) -> Stock {
-        let (mut stock, mut column, end) =
-            (vec![Vec::new(); spend.rows.count()], spend.start, spend.start + u64::from(spend.columns));
-        while column < end {
-            let Some((&start, batch)) = self.batches.range_mut(..=column).next_back() else { return Vec::new() };
-            let within = (column - start) as usize..batch.width.min((end - start) as usize);
-            if within.is_empty() || !spend.rows.iter().all(|row| batch.have.contains(row)) {
-                return Vec::new();
-            }
-            for (bytes, row) in stock.iter_mut().zip(spend.rows.iter()) {
-                bytes.extend_from_slice(&batch.bytes[usize::from(row) * batch.width..][within.clone()]);
-            }
-            (batch.spent_columns, column) = (batch.spent_columns + within.len(), column + within.len() as u64);
+    /// What a transfer's first shares begin with, or nothing if any part of that is missing. Its sender then repairs it.
+    pub fn take(&mut self, spend: &Spend) -> Vec<Vec<u8>> {
+        let (columns, rows) = (spend.range(), spend.rows());
+        let whole = self.batches.values().filter(|held| rows.iter().all(|row| held.have.contains(*row)));
+        let Some(stock) = Stock::cut(whole.filter_map(Held::usable), columns.clone(), rows.clone()) else {
+            return Vec::new();
+        };
+        for (start, held) in self.batches.range_mut(..columns.end) {
+            let end = columns.end.min(start + u64::from(held.columns));
+            held.spent_columns += end.saturating_sub(columns.start.max(*start));
         }
         while let Some(first) =
-            self.batches.first_entry().filter(|first| first.get().spent_columns >= first.get().width)
+            self.batches.first_entry().filter(|first| first.get().spent_columns >= first.get().columns.into())
         {
-            let (start, batch) = first.remove_entry();
-            self.floor = self.floor.max(start + batch.width as u64);
+            let (start, held) = first.remove_entry();
+            self.floor = self.floor.max(start + u64::from(held.columns));
         }
-        stock
+        stock.masked(&spend.nonce)
     }
 
     /// Drops what its sender can no longer spend. Returns when to look again.
     pub fn expire(&mut self, now: Time, tuning: &OfficeTuning) -> Time {
-        let ends_at = |batch: &Batch| batch.begun_at + tuning.stock_life + tuning.idle_transfer;
+        let ends_at = |batch: &Held| batch.begun_at + tuning.stock_life + tuning.idle_transfer;
         self.batches.retain(|_, batch| now < ends_at(batch));
         self.batches.values().map(ends_at).min().unwrap_or(Time::MAX)
     }
 
     pub fn ack(&self, cx: &Context) -> Option<StockAck> {
-        let newest = self.batches.iter().rev().take(BATCHES_ACKED).map(|(start, batch)| (*start, batch.have.clone()));
+        let usable = self.batches.iter().filter(|(_, held)| held.usable().is_some());
+        let newest = usable.rev().take(BATCHES_ACKED).map(|(start, batch)| (*start, batch.have.clone()));
         let ack =
             StockAck { room_kib: u16::try_from(self.room(cx) >> 10).unwrap_or(u16::MAX), batches: newest.collect() };
         (ack != StockAck::default()).then_some(ack)

@@ -8,12 +8,12 @@ use super::{Path, Sender};
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::peer_links::Basis;
 use crate::conversation::routes::Routes;
-use crate::job::Patch;
+use crate::job::{Patch, Split};
 use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Load, Loaded, Message, Reason};
-use crate::wire::{Control, Manifest, TransferId};
+use crate::wire::{Control, Manifest};
 use crate::{QueueId, Stream, Time, Warning};
-use splitmesh_sharing::{Error, Key, Priority, Shares};
+use splitmesh_sharing::{Error, Priority};
 
 impl Sender {
     /// Returns when it next has something to do unprompted.
@@ -305,14 +305,14 @@ impl Sender {
         }
         let sharing = messages[0].keying.as_ref().map_or(cx.incarnation(), |keying| keying.sharing);
         let seqs = messages.iter().map(|message| message.seq).collect();
-        let (checked, spends, stock) = match new_keying {
+        let (checked, spent) = match new_keying {
             Some(0) => self.stock.get_or_insert_with(|| Box::new(OwnStock::new(self.term))).spend(
                 cx,
                 path.links,
                 (&plan.train, self.transfers.is_empty()),
                 plan.checked,
             ),
-            _ => (plan.checked, None, Vec::new()),
+            _ => (plan.checked, None),
         };
         let mut manifest = Manifest {
             incarnation: queue.id.incarnation,
@@ -321,17 +321,13 @@ impl Sender {
             patches: None,
             seqs,
             train: plan.train,
-            spends,
             waiver: None,
         };
         // One incarnation keyed them all, so they have one signer.
         if messages[0].keying.as_ref().is_some_and(|keying| !cx.author().has_signed(&keying.key, &keying.shape)) {
             manifest.waiver = Some(cx.author().waive(&manifest));
         }
-        let begun = self.stock.as_mut().and_then(|stock| stock.take_dropped(&manifest));
-        let begun = begun.filter(|begun| self.recipient.resumable(TransferId::of(&begun.encode())).is_some());
-        let manifest = begun.unwrap_or(manifest);
-        let mut transfer = Transfer::start(cx, queue.id, (manifest, checked), (messages, stock), turn);
+        let mut transfer = Transfer::start(cx, queue.id, (manifest, checked), (messages, spent), turn);
         if let Some(ack) = self.recipient.resumable(transfer.id) {
             transfer.resume(ack, cx.jammers() + 2);
             transfer.note_sent(cx.now, path.count, cx.tuning);
@@ -358,7 +354,7 @@ impl Sender {
         }
     }
 
-    pub fn on_split(&mut self, cx: &mut Context, ticket: u64, split: Result<(Vec<Key>, Shares), Error>) {
+    pub fn on_split(&mut self, cx: &mut Context, ticket: u64, split: Result<Split, Error>) {
         let Some(at) = self.transfers.iter().position(|transfer| transfer.awaits(ticket)) else { return };
         let transfer = &self.transfers[at];
         let (queue, Some(first)) = (transfer.queue, transfer.message_ids(cx.lineage.office).next()) else { return };

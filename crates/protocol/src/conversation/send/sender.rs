@@ -13,6 +13,7 @@ use super::window::FirstWindow;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::peer_links::{Basis, PeerLinks};
 use crate::conversation::routes::Routes;
+use crate::job::Drawn;
 use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Losses, Outgoing, Reason, StoredQueue};
 use crate::throughput::Throughput;
@@ -243,7 +244,6 @@ impl Sender {
     pub(super) fn drop_transfers(&mut self, goes: impl Fn(&Transfer) -> bool) {
         for transfer in self.transfers.extract_if(.., |transfer| goes(transfer)) {
             self.keyings.on_transfer_dropped();
-            self.stock.iter_mut().for_each(|stock| stock.note_dropped(&transfer.manifest));
             self.outbox
                 .get_mut(transfer.queue)
                 .into_iter()
@@ -424,9 +424,9 @@ impl Sender {
         self.stock.as_ref().map_or(0, |stock| stock.bytes())
     }
 
-    pub fn on_drawn(&mut self, ticket: u64, bytes: Option<Vec<u8>>) {
+    pub fn on_drawn(&mut self, ticket: u64, drawn: Option<Drawn>) {
         if let Some(stock) = &mut self.stock {
-            stock.on_drawn(ticket, bytes);
+            stock.on_drawn(ticket, drawn);
         }
     }
 

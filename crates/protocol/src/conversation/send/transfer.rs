@@ -9,13 +9,15 @@ use super::rescue::Stuck;
 use super::wave::Wave;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::routes::Routes;
-use crate::job::{Patch, PatchSecrets, Stock, Work};
+use crate::job::{Patch, PatchSecrets, Split, Work};
 use crate::links::backoff;
 use crate::store::{Command, Keying, Load, Message, PatchKeying};
-use crate::wire::{Bits, Manifest, OutgoingFrame, Progress, ShareHead, Token, TransferAck, TransferId, UnsealedShare};
+use crate::wire::{
+    Bits, Manifest, OutgoingFrame, Progress, ShareHead, Spend, Token, TransferAck, TransferId, UnsealedShare,
+};
 use crate::{MessageId, OfficeTuning, QueueId, Task, Time};
-use splitmesh_flow::{Checked, Lane, Permit, Slot, Unsynced};
-use splitmesh_sharing::{Key, Priority, Shares, TagKey, Train};
+use splitmesh_flow::{Checked, Lane, Ledger, Permit, Slot, Unsynced};
+use splitmesh_sharing::{Key, Priority, Shares, Stock, TagKey, Train};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -70,6 +72,8 @@ pub(super) struct Transfer {
     pub patch: Option<Box<Patch>>,
     pub manifest: Manifest,
     encoded_manifest: Arc<[u8]>,
+    /// The stock that it was keyed with. The nonce is filled in by the split, before any share can leave.
+    spend: Option<Spend>,
     stage: Stage,
     cache: Cache,
     waves: Vec<Wave>,
@@ -105,15 +109,16 @@ impl Transfer {
         cx: &mut Context,
         queue: QueueId,
         (manifest, checked): (Manifest, Checked),
-        (messages, stock): (Vec<Message>, Stock),
+        (messages, spent): (Vec<Message>, Option<(Spend, Stock)>),
         turn: Time,
     ) -> Self {
         let (positions, rescues) = (messages.iter().map(|message| message.position).collect(), messages[0].rescues);
         let is_new = messages[0].keying.is_none();
+        let (spend, stock) = spent.unzip();
         let cache = split(cx, &manifest, messages, stock);
         Self {
             rescues: rescues.max(manifest.rescue),
-            ..Self::new(queue, positions, manifest, (checked, is_new), cache, turn)
+            ..Self::new(queue, positions, (manifest, spend), (checked, is_new), cache, turn)
         }
     }
 
@@ -132,29 +137,27 @@ impl Transfer {
             patches: Some(patch.base()),
             seqs: vec![message.seq],
             train,
-            spends: None,
             waiver: None,
         };
         Self {
             patch: Some(patch.clone().into()),
-            ..Self::new(queue, vec![message.position], manifest, (checked, true), cache, turn)
+            ..Self::new(queue, vec![message.position], (manifest, None), (checked, true), cache, turn)
         }
     }
 
     fn new(
         queue: QueueId,
         positions: Vec<u64>,
-        manifest: Manifest,
+        (manifest, spend): (Manifest, Option<Spend>),
         (checked, is_new): (Checked, bool),
         cache: Cache,
         turn: Time,
     ) -> Self {
         let (encoded_manifest, ledger) = (manifest.encode(), checked.ledger());
-        let stocked_rows = manifest.spends.as_ref().map_or(0, |spend| spend.rows.count() as u16);
         let waves = (0..manifest.train.stripes())
             .map(|stripe| {
-                let is_whole = manifest.stocked(0, stripe as u16) == manifest.train.columns(stripe).len();
-                Wave::new(ledger.n(), ledger.first_wave(), if is_whole { stocked_rows } else { 0 })
+                let whole = spend.filter(|it| it.stocked(0, stripe as u16) == manifest.train.columns(stripe).len());
+                Wave::new(ledger.n(), ledger.first_wave(), whole.map_or(0, |spend| spend.shares()))
             })
             .collect();
         Self {
@@ -165,6 +168,7 @@ impl Transfer {
             patch: None,
             manifest,
             encoded_manifest: encoded_manifest.into(),
+            spend,
             stage: Stage::Checked(checked, is_new),
             cache,
             waves,
@@ -306,7 +310,7 @@ impl Transfer {
             return false;
         }
         self.cache = match (&self.patch, &messages[..]) {
-            (None, _) => split(cx, &self.manifest, messages, Vec::new()),
+            (None, _) => split(cx, &self.manifest, messages, None),
             (
                 Some(patch),
                 [Message { content, keying: Some(Keying { key, patch_key: own @ Some(_), .. }), rescues, .. }],
@@ -331,7 +335,10 @@ impl Transfer {
     }
 
     /// Stores new keys, and notes that in `stored`.
-    pub fn on_split(mut self, cx: &mut Context, (keys, shares): (Vec<Key>, Shares), stored: &mut Keyings) -> Self {
+    pub fn on_split(mut self, cx: &mut Context, (keys, shares, nonce): Split, stored: &mut Keyings) -> Self {
+        if let Some((spend, nonce)) = self.spend.as_mut().zip(nonce) {
+            spend.nonce = nonce;
+        }
         self.cache = Cache::Whole(Arc::new(shares));
         let mut command = 0;
         if let Stage::Checked(checked, true) = &self.stage
@@ -387,10 +394,11 @@ impl Transfer {
             let Stage::Permitted(permit) = &self.stage else { return None };
             let Some(clearance) = self.waves[stripe].take_next(permit, routes, rng) else { continue };
             self.slowest_lane = self.slowest_lane.max(routes.delay(clearance.lane()));
-            let stocked = if self.waves[stripe].is_repair() { 0 } else { self.manifest.stocked(next.1, stripe as u16) };
+            let spend = self.spend.filter(|spend| stripe == 0 && names_stock(permit.ledger(), spend, next.1));
+            let stocked = spend.filter(|_| !self.waves[0].is_repair()).map_or(0, |spend| spend.stocked(next.1, 0));
             let data = &self.share(next)?[stocked..];
             let progress = Progress { token, offset: self.credit.offset_after(data.len()) };
-            let head = ShareHead::new(&clearance, stripe as u16, self.queue.peer, progress);
+            let head = ShareHead::new(&clearance, (stripe as u16, spend), self.queue.peer, progress);
             let frame = if let Cache::Whole(shares) = &self.cache {
                 let (whole, manifest) = (self.manifest.train.columns(stripe), self.encoded_manifest.clone());
                 let (shares, index, columns) = (shares.clone(), next.1, whole.start + stocked..whole.end);
@@ -495,7 +503,13 @@ impl Transfer {
     }
 }
 
-fn split(cx: &mut Context, manifest: &Manifest, messages: Vec<Message>, stock: Stock) -> Cache {
+/// Fewer shares leave the stock unnamed than it takes to finish the stripe with it.
+fn names_stock(ledger: &Ledger, spend: &Spend, index: u16) -> bool {
+    let lacking = ledger.z() + ledger.k() - spend.shares();
+    !(ledger.first_wave() - (lacking - 1)..ledger.first_wave()).contains(&index)
+}
+
+fn split(cx: &mut Context, manifest: &Manifest, messages: Vec<Message>, stock: Option<Stock>) -> Cache {
     let messages =
         messages.into_iter().map(|message| (message.content, message.keying.map(|keying| keying.key))).collect();
     let of = Box::new((manifest.clone(), cx.author()));

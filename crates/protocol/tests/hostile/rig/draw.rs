@@ -236,7 +236,6 @@ impl<'a> Draw<'a> {
             sharing: self.incarnation(),
             seqs,
             train,
-            spends: self.maybe(Self::spend),
             waiver: (self.below(8) == 7).then(|| Box::new([self.any(); SIGNATURE_LEN])),
         }
     }
@@ -246,13 +245,26 @@ impl<'a> Draw<'a> {
         self.number().saturating_mul(self.pick(&[1024, 1024, 1024, 1]))
     }
 
-    fn spend(&mut self) -> Spend {
-        Spend { start: self.column(), columns: self.pick(&[1, 4, 1024, 2048, u16::MAX]), rows: self.bits() }
+    pub fn spend(&mut self) -> Spend {
+        Spend {
+            start: self.column(),
+            columns: self.pick(&[1, 4, 1024, 2048, u16::MAX]),
+            row_bits: self.pick(&[0, 1, 3, 5, 63, u64::MAX]),
+            nonce: [self.any(); 16],
+        }
     }
 
     pub fn stock_header(&mut self) -> StockHeader {
-        let (row, rows) = (self.number() as u16, self.pick(&[1, 2, 6, 255, u16::MAX]));
-        StockHeader { incarnation: self.incarnation(), start: self.column(), row, rows, unspent: self.column() as u32 }
+        let (row, z) = (self.number() as u16, self.pick(&[1, 2, 6, 254, u16::MAX]));
+        StockHeader {
+            incarnation: self.incarnation(),
+            start: self.column(),
+            row,
+            z,
+            unspent: self.column() as u32,
+            columns: 0,
+            seed_share: [self.any(); 32],
+        }
     }
 
     fn start(&mut self) -> StartRank {

@@ -75,14 +75,16 @@ impl Play<'_> {
     fn make_move(&mut self) {
         let Self { world, draw, .. } = self;
         let noise = |world: &World, draw: &mut Draw| {
-            world.thief.noise(&draw.manifest(), draw.number() as u16, draw.pick(&[0, 0, 0, 1, 2, u16::MAX]))
+            let place = (draw.number() as u16, draw.pick(&[0, 0, 0, 1, 2, u16::MAX]), draw.maybe(Draw::spend));
+            world.thief.noise_spending(&draw.manifest(), place)
         };
         match draw.below(20) {
             18 | 19 => self.play_along(),
             16 | 17 => {
-                let (header, data) = (draw.stock_header(), vec![7; draw.pick(&[1024, 1024, 4096, 1, 60_000])]);
+                let (header, columns) = (draw.stock_header(), draw.pick(&[1024, 2048, 4096, 1, 60_000]));
                 for row in (header.row..=u16::MAX).take(draw.pick(&[1, 6])) {
-                    world.inject(&StockFrame::seal(&StockHeader { row, ..header }, &data, &world.thief.key));
+                    let header = StockHeader { row, columns, ..header };
+                    world.inject(&StockFrame::seal(&header, &vec![7; header.row_len()], &world.thief.key));
                 }
             }
             0..5 => self.send_control(),

@@ -6,7 +6,7 @@ use super::world::{STOLEN, VICTIM};
 use splitmesh_protocol::store::Authors;
 use splitmesh_protocol::store::Content;
 use splitmesh_protocol::wire::{
-    Address, Author, Body, Control, Manifest, QueueAck, QueueOffer, Serial, ShareFrame, TransferId, tag_key,
+    Address, Author, Body, Control, Manifest, QueueAck, QueueOffer, Serial, ShareFrame, Spend, TransferId, tag_key,
 };
 use splitmesh_protocol::{Incarnation, Ranges, Stream};
 use splitmesh_roster::founding::Founded;
@@ -35,7 +35,6 @@ pub fn manifest(incarnation: Incarnation, seq: u64, shape: Shape) -> Manifest {
         sharing: incarnation,
         seqs: vec![seq],
         train: Train::new(vec![shape]).unwrap(),
-        spends: None,
         waiver: None,
     }
 }
@@ -139,9 +138,18 @@ impl Thief {
 
     /// One stripe of a share, of the right length and with no meaning.
     pub fn noise(&self, manifest: &Manifest, index: u16, stripe: u16) -> Vec<u8> {
+        self.noise_spending(manifest, (index, stripe, None))
+    }
+
+    /// The same, less the stock that it names.
+    pub fn noise_spending(
+        &self,
+        manifest: &Manifest,
+        place @ (index, stripe, spend): (u16, u16, Option<Spend>),
+    ) -> Vec<u8> {
         let len = manifest.train.columns(stripe.into()).len();
-        let data = vec![7; len.saturating_sub(manifest.stocked(index, stripe))];
-        ShareFrame::seal(&manifest.encode(), index, stripe, &data, &self.key)
+        let data = vec![7; len.saturating_sub(spend.map_or(0, |spend| spend.stocked(index, stripe)))];
+        ShareFrame::seal_spending(&manifest.encode(), place, &data, &self.key)
     }
 
     /// Just enough bodies to decode a true message of `len` bytes, padded to fill `shape`.

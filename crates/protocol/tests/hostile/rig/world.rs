@@ -47,8 +47,8 @@ impl World {
         let mut world = Self {
             now: Time::ZERO,
             began_at,
-            victim: Driver::on(store, network, 0, OfficeConfig { key_ahead: true, ..victims_config }),
-            friend: Driver::new(network, 1, OfficeConfig { key_ahead: true, ..OfficeConfig::default() }),
+            victim: Driver::on(store, network, 0, victims_config),
+            friend: Driver::new(network, 1, OfficeConfig::default()),
             thief: Thief::new(network),
             is_friend_deaf: false,
             roster: network.roster.clone(),

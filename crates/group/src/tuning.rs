@@ -12,6 +12,9 @@ pub struct Tuning {
     pub tick: Duration,
     /// Ticks without an answer, after which a member is silent.
     pub silence: u32,
+    /// The same for a member that has answered every pulse within its tick, for the last `punctuality` ticks.
+    pub sudden_silence: u32,
+    pub punctuality: u32,
     /// How long after a heartbeat a voter refuses to depose its leader. Shorter than `silence`.
     pub lease: Duration,
     /// The most ticks between campaigns. The gap doubles up to this, for slow disks.
@@ -61,6 +64,8 @@ impl Default for Tuning {
         Self {
             tick: Duration::from_millis(200),
             silence: 5,
+            sudden_silence: 3,
+            punctuality: 50,
             lease: Duration::from_millis(600),
             longest_campaign: 32,
             grace: 25,

@@ -20,17 +20,17 @@ pub async fn run(process: Arc<Process>, mut breaks: mpsc::UnboundedReceiver<(Mem
                 let tick = process.health.lock().ticks;
                 take_pulse(process, member, tick).await;
             }),
-            Break::Refused => note_death(&process, member).await,
+            Break::Refused => note_death(&process, member, "a member refuses connections").await,
         }
     }
 }
 
-async fn note_death(process: &Process, member: MemberId) {
+pub async fn note_death(process: &Process, member: MemberId, sign: &str) {
     let has_led = process.log.leader().is_some_and(|leader| leader.member == member);
-    if !process.health.lock().note_refusal(member, has_led) {
+    if !process.health.lock().note_death(member, has_led) {
         return;
     }
-    tracing::warn!(member, "a member refuses connections");
+    tracing::warn!(member, "{sign}");
     process.peers.hang_up(member);
     if let Some(raft) = process.raft().filter(|_| has_led) {
         // A handover from the dead leader to itself elects nobody. It ends the lease that would hold up an election.

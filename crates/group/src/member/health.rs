@@ -54,6 +54,8 @@ pub struct Contact {
     /// Ticks since the oldest pulse that has had no answer.
     pub unanswered: Option<u32>,
     pub is_calling: bool,
+    /// Ticks since it last answered a pulse late.
+    pub punctual_for: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -90,7 +92,7 @@ impl Health {
     }
 
     /// Counts the member as silent from now on. Returns whether that is news.
-    pub fn note_refusal(&mut self, member: MemberId, has_led: bool) -> bool {
+    pub fn note_death(&mut self, member: MemberId, has_led: bool) -> bool {
         let is_news = !self.is_silent(member);
         let Some(contact) = self.contacts.get_mut(&member).filter(|_| is_news) else { return false };
         contact.unanswered = Some(self.tuning.silence);

@@ -4,13 +4,14 @@ use super::election::Election;
 use super::health::Heard;
 use super::leading::Leader;
 use super::process::Process;
-use super::{report, retention, slowness, start};
+use super::{failover, report, retention, slowness, start};
 use crate::config::MemberId;
 use crate::entry::{Membership, next_index};
 use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
 use crate::status::Phase;
 use crate::task::spawn;
+use crate::tuning::Tuning;
 use std::sync::Arc;
 use tokio::time::{Instant, sleep};
 
@@ -18,7 +19,9 @@ pub async fn run(process: &Arc<Process>) {
     let (mut election, mut leader, mut hurry_until) = (Election::default(), Leader::default(), Instant::now());
     loop {
         let membership = process.membership();
-        send_pulses(process, &membership);
+        for member in send_pulses(process, &membership) {
+            failover::note_death(process, member, "a member has gone silent").await;
+        }
         check_health(process, &membership);
         slowness::tick(process);
         if !process.is_stopping() {
@@ -65,8 +68,11 @@ async fn react(process: &Arc<Process>, election: &mut Election, leader: &mut Lea
 }
 
 /// Two followers that have a leader, no call open and no doubt of their disks, pulse each other only once in `silence` ticks.
-fn send_pulses(process: &Arc<Process>, membership: &Membership) {
-    let (mut health, silence) = (process.health.lock(), process.tuning.silence);
+///
+/// Returns the punctual members that have just stopped answering. One that has lately stalled is waited for longer.
+fn send_pulses(process: &Arc<Process>, membership: &Membership) -> Vec<MemberId> {
+    let Tuning { silence, sudden_silence, punctuality, .. } = *process.tuning;
+    let (mut health, mut gone) = (process.health.lock(), Vec::new());
     health.ticks += 1;
     health.contacts.retain(|member, _| membership.addresses.contains_key(member));
     let (tick, leader) = (health.ticks, process.log.leader().filter(|_| health.hears_leader()));
@@ -75,7 +81,10 @@ fn send_pulses(process: &Arc<Process>, membership: &Membership) {
         let is_comparing = health.slowness.is_suspect();
         let contact = health.contacts.entry(member).or_default();
         contact.unanswered = contact.unanswered.map(|ticks| ticks.saturating_add(1));
-        if contact.unanswered == Some(silence) {
+        contact.punctual_for = contact.punctual_for.saturating_add(1);
+        if contact.unanswered == Some(sudden_silence) && contact.punctual_for > punctuality {
+            gone.push(member);
+        } else if contact.unanswered == Some(silence) {
             tracing::warn!(member, "a member has gone silent");
             process.peers.hang_up(member);
         }
@@ -88,6 +97,7 @@ fn send_pulses(process: &Arc<Process>, membership: &Membership) {
             spawn(take_pulse(process.clone(), member, tick));
         }
     }
+    gone
 }
 
 pub async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: u64) {
@@ -95,6 +105,9 @@ pub async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: 
     process.health.lock().contacts.entry(member).and_modify(|contact| {
         contact.is_calling = false;
         if let Some(Reply::Pulse(pulse)) = reply {
+            if contact.unanswered > Some(0) {
+                contact.punctual_for = 0;
+            }
             (contact.heard, contact.unanswered) = (Some(Heard { pulse, asked_at_tick, at: Instant::now() }), None);
         }
     });

@@ -70,6 +70,24 @@ fn a_dead_member_is_out_of_the_view_within_two_seconds() {
 }
 
 #[test]
+fn a_punctual_leader_outlasts_half_a_second_of_silence_and_is_replaced_within_one() {
+    for count in [3, 6] {
+        with_group(count, 10, |world| async move {
+            let (leader, before) = (world.leader().unwrap(), view(&world, 0));
+            let owner = world.computer(leader).owner.unwrap();
+            pause(11_000..=12_000).await;
+            simulated::pause(owner);
+            pause(500..=500).await;
+            simulated::resume(owner);
+            pause(11_000..=12_000).await;
+            assert_eq!((world.leader(), view(&world, 0)), (Some(leader), before));
+            let time = time_to_drop(&world, leader, World::cut_power).await;
+            assert!(time < Duration::from_millis(950), "{time:?}");
+        });
+    }
+}
+
+#[test]
 fn slow_disks_cause_no_failover_and_still_allow_one() {
     with_group(3, 10, |world| async move {
         let (leader, before) = (world.leader().unwrap(), view(&world, 0));

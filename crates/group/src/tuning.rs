@@ -52,7 +52,10 @@ pub struct Tuning {
     pub absence_bytes: usize,
     /// The size at which a message or a batch is closed.
     pub batch_bytes: usize,
+    /// For each round that may be under way.
     pub submits_in_flight: usize,
+    /// Between the rounds of the log, where members are so far apart that they overlap.
+    pub round_gap: Duration,
     pub longest_body: usize,
     pub most_members: usize,
     /// Entries after which a replica remembers its digest, for members that are behind it.
@@ -86,6 +89,7 @@ impl Default for Tuning {
             absence_bytes: 512 * MIB,
             batch_bytes: 2 * MIB,
             submits_in_flight: 4,
+            round_gap: Duration::from_millis(3),
             longest_body: 256 * MIB,
             most_members: 16,
             digests_kept: 60_000,

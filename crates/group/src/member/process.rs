@@ -25,7 +25,7 @@ use crate::tuning::Tuning;
 use crate::upgrade::Upgrade;
 
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
@@ -110,8 +110,8 @@ pub struct StartState {
     pub declared_dead: BTreeSet<MemberId>,
     /// The leader whose history is known to hold all that is committed here.
     pub vouched: Option<Vote>,
-    /// With the process that said so.
-    pub leader_has_synced: Option<(LogId, u64)>,
+    /// How far each other voter has synced, with the process that said so.
+    pub synced: BTreeMap<MemberId, (LogId, u64)>,
 }
 
 pub struct Submission {
@@ -233,6 +233,11 @@ impl Process {
     pub fn membership(&self) -> Membership {
         let (applied, logged) = (self.applied(), self.log.memberships.borrow());
         logged.last().filter(|logged| logged.id > applied.membership.id).unwrap_or(&applied.membership).clone()
+    }
+
+    /// How many rounds of the log may be under way at once.
+    pub fn most_rounds(&self) -> usize {
+        self.peers.rounds_to(self.applied().membership.addresses.keys().copied())
     }
 
     pub fn is_silent(&self, member: MemberId) -> bool {

@@ -25,7 +25,7 @@ async fn submit_for_ever(process: &Arc<Process>, session: Session) {
     loop {
         let (mut next, mut submitted) = (ProposalId { session, sequence: 0 }, FuturesUnordered::new());
         loop {
-            let has_room = submitted.len() < process.tuning.submits_in_flight;
+            let has_room = submitted.len() < process.tuning.submits_in_flight * process.most_rounds();
             tokio::select! {
                 biased;
                 Some(is_committed) = submitted.next() => match is_committed {

@@ -7,6 +7,7 @@ use crate::net::wire::{Reply, Request};
 use crate::task::spawn;
 use futures_util::future::Either;
 use futures_util::{FutureExt, StreamExt, stream};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -37,8 +38,9 @@ pub fn receive(process: &Process, command: Command) -> impl Future<Output = Repl
 }
 
 /// Logs in rounds, since each costs every member a sync however much it holds. A round begins once the last is committed.
+/// Between distant members that is mostly time on the line, so there the rounds overlap.
 pub async fn run(process: Arc<Process>, mut submissions: mpsc::UnboundedReceiver<Submission>) {
-    let mut round = Vec::new();
+    let (mut round, mut under_way) = (Vec::new(), VecDeque::new());
     while submissions.recv_many(&mut round, usize::MAX).await > 0 {
         let now = process.now();
         // A silent member would be dropped again at the next tick.
@@ -48,12 +50,19 @@ pub async fn run(process: Arc<Process>, mut submissions: mpsc::UnboundedReceiver
         if let Some(raft) = process.leading().filter(|_| !commands.is_empty())
             && let Ok(results) = raft.client_write_many(commands, Default::default()).await
         {
-            let (done, is_done) = oneshot::channel();
+            let (done, mut is_done) = oneshot::channel();
             let answers = results.zip(stream::iter(waiters)).for_each(async |(result, committed)| {
                 _ = committed.send(matches!(result, Ok(Ok(_))));
             });
             spawn(answers.map(|()| _ = done.send(())));
-            _ = timeout(process.tuning.tick, is_done).await;
+            if timeout(process.tuning.round_gap, &mut is_done).await.is_err() {
+                under_way.push_back(is_done);
+            }
+            let surplus = (under_way.len() + 1).saturating_sub(process.most_rounds());
+            let awaited = under_way.drain(..surplus).next_back();
+            if let Some(is_done) = awaited {
+                _ = timeout(process.tuning.tick, is_done).await;
+            }
         }
     }
 }

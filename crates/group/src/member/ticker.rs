@@ -101,6 +101,7 @@ fn send_pulses(process: &Arc<Process>, membership: &Membership) -> Vec<MemberId>
 }
 
 pub async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: u64) {
+    let asked_at = Instant::now();
     let reply = process.peers.tell(member, Lane::Control, &Request::Pulse).await;
     process.health.lock().contacts.entry(member).and_modify(|contact| {
         contact.is_calling = false;
@@ -113,6 +114,7 @@ pub async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: 
     });
     match reply {
         Some(Reply::Pulse(pulse)) => {
+            process.peers.note_round_trip(member, asked_at.elapsed());
             process.advance_clock(pulse.now);
             process.standing.lock().declared_dead.remove(&member);
         }

@@ -40,6 +40,7 @@ struct Known {
     processes: BTreeMap<MemberId, (u64, u64)>,
     superseded: BTreeSet<u64>,
     predecessors: BTreeMap<MemberId, u64>,
+    round_trips: BTreeMap<MemberId, Duration>,
 }
 
 impl Peers {
@@ -76,6 +77,20 @@ impl Peers {
 
     pub fn is_superseded(&self, process: u64) -> bool {
         self.known.lock().superseded.contains(&process)
+    }
+
+    /// A busy member is not a distant one, so the estimate falls at once and rises slowly.
+    pub fn note_round_trip(&self, member: MemberId, time: Duration) {
+        let (mut known, tuning) = (self.known.lock(), &self.dialler.tuning);
+        let least = known.round_trips.entry(member).or_insert(time);
+        *least = time.min(*least + tuning.round_gap / 4).min(tuning.tick);
+    }
+
+    /// How many rounds of the log it takes to keep the line to the furthest of these members busy.
+    pub fn rounds_to(&self, members: impl IntoIterator<Item = MemberId>) -> usize {
+        let known = self.known.lock();
+        let longest = members.into_iter().filter_map(|member| known.round_trips.get(&member)).max();
+        1 + longest.map_or(0, |time| time.div_duration_f64(self.dialler.tuning.round_gap) as usize)
     }
 
     pub fn call(

@@ -73,7 +73,7 @@ pub enum Request {
     /// A voter's digest after this entry. It has no reply.
     #[n(17)]
     Announce(#[n(0)] LogId, #[n(1)] Digest),
-    /// The leader has synced its log up to this entry. It has no reply.
+    /// A voter has synced its log up to this entry. It has no reply.
     #[n(18)]
     Synced(#[n(0)] LogId),
     #[n(19)]

@@ -71,9 +71,14 @@ impl Client {
     }
 
     /// One that is catching up gets large requests, which must not pile up.
-    fn serves_with_slow_disk(&self) -> bool {
-        let applied = self.clients.applied.borrow();
-        applied.roll.slow.contains(&self.member) && applied.session_of(self.member).is_some()
+    fn most_appends(&self) -> usize {
+        let applied = self.clients.applied.borrow().clone();
+        match applied.session_of(self.member) {
+            None => 1,
+            Some(_) if applied.roll.slow.contains(&self.member) => MOST_UNDER_WAY,
+            // Word of a commit goes between each two rounds.
+            Some(_) => 2 * self.clients.peers.rounds_to([self.member]) - 1,
+        }
     }
 
     async fn append(&self, lane: Lane, request: AppendEntriesRequest<Types>) -> Appended {
@@ -125,8 +130,8 @@ impl RaftNetworkV2<Types> for Client {
         self.append(lane, request).await
     }
 
-    /// One request at a time, so that what gathers meanwhile shares a sync. A member whose disk is slow gets each at
-    /// once: it applies what the others have committed without waiting for its own syncs.
+    /// A near member gets one request at a time, so that what gathers meanwhile shares a sync. One whose disk is slow gets
+    /// each at once: it applies what the others have committed without waiting for its own syncs.
     fn stream_append<'s, S>(
         &'s mut self,
         requests: S,
@@ -147,8 +152,7 @@ impl RaftNetworkV2<Types> for Client {
         let results = stream::unfold(Some((requests.fuse(), FuturesOrdered::new())), move |state| async move {
             let (mut requests, mut under_way) = state?;
             loop {
-                let is_slow = client.serves_with_slow_disk();
-                let has_room = under_way.len() < if is_slow { MOST_UNDER_WAY } else { 1 };
+                let has_room = under_way.len() < client.most_appends();
                 tokio::select! {
                     biased;
                     Some((goes_on, result)) = under_way.next() => {

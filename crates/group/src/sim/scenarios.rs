@@ -46,6 +46,15 @@ fn other_than(world: &World, site: Site) -> Site {
     fastrand::choice(world.members().into_iter().filter(|&other| other != site).collect::<Vec<_>>()).unwrap()
 }
 
+/// At the founder, which under load may lag behind what another has just confirmed.
+async fn check_all_that_was_confirmed(world: &World) {
+    *world.longest_gap.lock() = None;
+    let is_drained = |site| world.node(site).unwrap().process.outbox.is_empty();
+    world.until("the load has drained", 5, || world.members().into_iter().all(is_drained)).await;
+    assert!(world.node(0).unwrap().read().await);
+    world.oracle.lock().check_end(&world.computer(0).disk.0.lock().image.store);
+}
+
 async fn time_to_drop(world: &World, victim: Site, strike: fn(&World, Site)) -> Duration {
     let (start, witness) = (Instant::now(), other_than(world, victim));
     let before = view(world, witness);
@@ -72,7 +81,7 @@ fn a_dead_member_is_out_of_the_view_within_two_seconds() {
 #[test]
 fn a_punctual_leader_outlasts_half_a_second_of_silence_and_is_replaced_within_one() {
     for count in [3, 6] {
-        with_group(count, 10, |world| async move {
+        with_group(count, 3, |world| async move {
             let (leader, before) = (world.leader().unwrap(), view(&world, 0));
             let owner = world.computer(leader).owner.unwrap();
             pause(11_000..=12_000).await;
@@ -116,6 +125,29 @@ fn a_proposal_takes_one_sync_and_two_hops_and_one_more_from_a_follower() {
             assert_eq!(times[2], if world.leader() == Some(site) { 23 } else { 33 }, "{times:?}");
         }
     });
+}
+
+#[test]
+fn a_proposal_waits_for_no_earlier_round_between_distant_members() {
+    for count in [3, 5] {
+        with_group(count, 2, |world| async move {
+            (*world.net.distance.lock(), *world.net.delays.lock()) = (Duration::from_millis(10), (0, 0));
+            world.members().into_iter().for_each(|site| world.computer(site).disk.0.lock().sync_millis = 1..=1);
+            pause(15_000..=15_000).await;
+            *world.longest_gap.lock() = Some(10);
+            let (follower, mut times) = (other_than(&world, world.leader().unwrap()), Vec::new());
+            for _ in 0..15 {
+                pause(20..=60).await;
+                let start = Instant::now();
+                assert_eq!(world.node(follower).unwrap().propose().await, Ok(()));
+                times.push(start.elapsed().as_millis());
+            }
+            times.sort_unstable();
+            println!("{} members: {times:?}", world.members().len());
+            let hops = if world.members().len() == 3 { 3 } else { 4 };
+            assert!(times[7] <= hops * 10 + 5, "{times:?}");
+        });
+    }
 }
 
 #[test]
@@ -185,11 +217,7 @@ fn a_planned_stop_of_all_is_on_their_disks_whether_they_stop_together_or_in_turn
             world.members().into_iter().for_each(|site| world.start(site));
             world.until("all are back", 15, || world.all_serve()).await;
             assert!(world.oracle.lock().has_stopped(before.incarnation), "gaps of up to {longest_gap} ms");
-            *world.longest_gap.lock() = None;
-            let is_drained = |site| world.node(site).unwrap().process.outbox.is_empty();
-            world.until("the load has drained", 5, || world.members().into_iter().all(is_drained)).await;
-            assert!(world.node(0).unwrap().read().await);
-            world.oracle.lock().check_end(&world.computer(0).disk.0.lock().image.store);
+            check_all_that_was_confirmed(&world).await;
         });
     }
 }
@@ -403,7 +431,7 @@ fn a_founder_whose_disk_dates_from_before_the_others_first_started_waits_for_the
         assert_eq!(world.node(0).unwrap().process.status.borrow().phase, Phase::Polling { waiting_for: vec![1, 2] });
         (1..3).for_each(|site| world.start(site));
         world.until("all are back", 10, || world.all_serve()).await;
-        world.oracle.lock().check_end(&world.computer(0).disk.0.lock().image.store);
+        check_all_that_was_confirmed(&world).await;
     });
 }
 

@@ -11,11 +11,14 @@ use splitmesh_planted::{Bug, plant};
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::thread;
+use std::time::Duration;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 /// Seeds from here on draw bad pages besides their other faults.
 const WITH_BAD_PAGES: u64 = 1_000_000_000;
+/// From here on the members are also so far apart that rounds overlap.
+const WITH_DISTANCE: u64 = 2_000_000_000;
 
 #[derive(Debug, PartialEq)]
 struct Summary {
@@ -38,13 +41,16 @@ fn draw_tuning() -> Tuning {
     }
 }
 
-async fn simulate(has_bad_pages: bool) -> Summary {
+async fn simulate(seed: u64) -> Summary {
     let (count, mut oracle) =
         (*fastrand::choice(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 7]).unwrap(), Oracle::default());
     oracle.is_lossy = chance(20);
     let world = World::grow(count, draw_tuning(), 0..=*fastrand::choice(&[1, 5, 30]).unwrap(), oracle).await;
     *world.longest_gap.lock() = Some(*fastrand::choice(&[60, 150, 300]).unwrap() * count as u64);
-    Nemesis::rage(world.clone(), fastrand::usize(2..=12), has_bad_pages).await;
+    if seed >= WITH_DISTANCE {
+        *world.net.distance.lock() = Duration::from_millis(fastrand::u64(2..=15));
+    }
+    Nemesis::rage(world.clone(), fastrand::usize(2..=12), seed >= WITH_BAD_PAGES).await;
     world.note("healed");
     world.members().into_iter().for_each(|site| world.computer(site).disk.0.lock().image.store.has_flipped_bit = false);
     // A batch with a wrong outcome may still be on its way to a disk.
@@ -74,7 +80,7 @@ async fn simulate(has_bad_pages: bool) -> Summary {
 
 fn run(seed: u64) -> Result<Summary, String> {
     fastrand::seed(seed);
-    catch_unwind(|| simulated::run(simulate(seed >= WITH_BAD_PAGES))).map_err(|panic| {
+    catch_unwind(|| simulated::run(simulate(seed))).map_err(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         format!("seed {seed}: {:.150}", text.unwrap_or_default())
     })
@@ -121,6 +127,11 @@ fn promises_hold_under_faults() {
 #[test]
 fn promises_hold_under_faults_and_bad_pages() {
     run_all(WITH_BAD_PAGES..WITH_BAD_PAGES + 150, 2);
+}
+
+#[test]
+fn promises_hold_between_distant_members() {
+    run_all(WITH_DISTANCE..WITH_DISTANCE + 60, 2);
 }
 
 /// `SEEDS=FIRST..END`, and `THREADS`. A single seed prints its log.

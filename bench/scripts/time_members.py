@@ -4,7 +4,7 @@
 accept   --rate messages a second, and how long each takes to be accepted
 flood    as many as --clients can send
 repair   --gigabytes in the outbox and --rate a second; a member loses its disk, and the others make its copies again
-history  --gigabytes of history and --rate a second; a member loses its disk, and takes a snapshot
+history  --messages in the last day's history and --rate a second; a member loses its disk, and takes a snapshot
 """
 
 import argparse
@@ -15,10 +15,10 @@ import os
 import random
 import shutil
 import signal
-import sqlite3
 import subprocess
 import tempfile
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
@@ -26,19 +26,8 @@ from pathlib import Path
 from typing import Any
 
 THREADS = 16
+OFFICES = 13
 NOISE = memoryview(random.Random(0).randbytes(2 << 20))
-
-# As at a hub that writes to 3,000 offices: blocks of 128 messages, their index, and the keys of the last twentieth.
-# The rows are noise, under numbers that no message reaches, so they are copied and never read.
-FILL_HISTORY = """
-    PRAGMA journal_mode = OFF;
-    INSERT INTO history {count_to} {blocks}) SELECT (1 << 40) + n, 0, randomblob(17000) FROM numbers;
-    INSERT INTO history_index {count_to} {blocks} * 128) SELECT n * 3000 / ({blocks} * 128), n, n >> 12 FROM numbers;
-    INSERT INTO keys {count_to} {blocks} * 128 / 20) SELECT (1 << 47) + n, random() >> 20, randomblob(52) FROM numbers;
-    PRAGMA journal_mode = WAL;
-"""
-COUNT_TO = "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n <"
-BYTES_A_BLOCK = 19_400
 
 
 @dataclass
@@ -65,9 +54,16 @@ def size_of_message(draw: random.Random) -> int:
 
 
 def call(
-    connection: http.client.HTTPConnection, token: str, method: str, path: str, body: memoryview | None = None
+    connection: http.client.HTTPConnection,
+    token: str,
+    method: str,
+    path: str,
+    body: memoryview | None = None,
+    key: str = "",
 ) -> tuple[int, dict[str, str]]:
-    connection.request(method, path, body, {"Authorization": f"Bearer {token}"})
+    connection.request(
+        method, path, body, {"Authorization": f"Bearer {token}"} | ({"Idempotency-Key": key} if key else {})
+    )
     answer = connection.getresponse()
     return answer.status, json.loads(answer.read() or "{}")
 
@@ -142,36 +138,37 @@ def repair(options: argparse.Namespace, load: Load, members: list[dict[str, Any]
     return {"lost_mb": lost_bytes // 10**6, "seconds": seconds, "before": figures(before), "during": figures(during)}
 
 
-def history(options: argparse.Namespace, load: Load, members: list[dict[str, Any]]) -> dict[str, Any]:
-    def fill(member: dict[str, Any]) -> None:
-        with closing(sqlite3.connect(Path(member["dir"]) / "data/store.db")) as db:
-            db.executescript(FILL_HISTORY.format(count_to=COUNT_TO, blocks=options.gigabytes * 2**30 // BYTES_A_BLOCK))
+def write_history(load: Load, bulletins: int) -> None:
+    """A cancelled bulletin leaves a row for each recipient, and its key."""
 
+    def write(number: int) -> None:
+        with closing(http.client.HTTPConnection(load.members[number % len(load.members)], timeout=60)) as connection:
+            for _ in range(number, bulletins, THREADS):
+                _, answer = call(connection, load.token, "POST", "/v1/bulletins", NOISE[:100], key=uuid.uuid4().hex)
+                call(connection, load.token, "DELETE", f"/v1/bulletins/{answer['id']}")
+
+    with ThreadPoolExecutor(THREADS) as pool:
+        list(pool.map(write, range(THREADS)))
+
+
+def history(options: argparse.Namespace, load: Load, members: list[dict[str, Any]]) -> dict[str, Any]:
     def wait_until_whole() -> None:
         while failures_to_spare(options.binary, members[0]) == 0:
             time.sleep(0.2)
 
+    writers = max(load.clients // THREADS, 1)
+    with multiprocessing.get_context("spawn").Pool(writers) as processes:
+        processes.starmap(write_history, [(load, options.messages // (OFFICES - 1) // writers)] * writers)
     *kept, lost = members
-    for member in members:
-        os.kill(member["pid"], signal.SIGTERM)
-    time.sleep(5)
-    with ExitStack() as running, ThreadPoolExecutor() as pool:
-
-        def start(member: dict[str, Any]) -> subprocess.Popen[bytes]:
-            process = subprocess.Popen([options.binary, "office", "--dir", member["dir"]], stderr=subprocess.DEVNULL)
-            running.callback(running.enter_context(process).kill)
-            return process
-
-        list(pool.map(fill, kept))
-        *_, doomed = map(start, members)
-        wait_until_whole()
-        load.members, load.seconds = load.members[:-1], 5
-        before, during, most_wal = play(load), list[Sent](), 0
-        doomed.kill()
-        time.sleep(2)
-        shutil.rmtree(Path(lost["dir"]) / "data")
+    load.members, load.seconds = load.members[:-1], 5
+    before, during, most_wal = play(load), list[Sent](), 0
+    os.kill(lost["pid"], signal.SIGKILL)
+    time.sleep(2)
+    shutil.rmtree(Path(lost["dir"]) / "data")
+    with ThreadPoolExecutor() as pool, ExitStack() as running:
         began = time.time()
-        start(lost)
+        returned = subprocess.Popen([options.binary, "office", "--dir", lost["dir"]], stderr=subprocess.DEVNULL)
+        running.callback(running.enter_context(returned).kill)
         whole = pool.submit(wait_until_whole)
         ended = list[float]()
         whole.add_done_callback(lambda _: ended.append(time.time()))
@@ -222,9 +219,10 @@ def main() -> None:
     parser.add_argument("--tolerate", type=int, help="lost members; default: the most possible")
     for name, default in ("members", 3), ("rate", 77), ("clients", 32), ("seconds", 20), ("gigabytes", 4):
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
+    parser.add_argument("--messages", type=int, default=500_000, help="default: 500,000")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
-        size = ["--offices", "13", "--relays", "0", "--members", str(options.members)]
+        size = ["--offices", str(OFFICES), "--relays", "0", "--members", str(options.members)]
         command = [options.binary, "up", "--dir", folder, *size]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as network:
             try:

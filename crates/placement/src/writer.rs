@@ -173,8 +173,15 @@ impl Writer {
 
     /// With the offset of each of the put's blobs.
     pub fn on_stored(&mut self, now: Duration, id: u64, stored: Result<Vec<u64>, Refusal>) {
-        let answered = |line: &mut Line| Some((line.holder(), line.end_put(now, id, stored.as_ref().err())?));
-        let Some((holder, slots)) = self.lines.values_mut().find_map(answered) else { return };
+        let answered = |line: &mut Line| {
+            let (was_ready, slots) = (line.is_ready(now), line.end_put(now, id, stored.as_ref().err())?);
+            Some((line.holder(), slots, !was_ready && line.is_ready(now)))
+        };
+        let Some((holder, slots, has_caught_up)) = self.lines.values_mut().find_map(answered) else { return };
+        if has_caught_up {
+            // With no holder to spare, all that came while this one was late has waited for it.
+            self.retry_at = self.retry_at.map(|_| now);
+        }
         match stored {
             Ok(offsets) => {
                 for (slot, offset) in slots.into_iter().zip(offsets) {

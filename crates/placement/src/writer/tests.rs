@@ -46,6 +46,18 @@ fn a_silent_holder_is_passed_over_until_it_answers() {
 }
 
 #[test]
+fn what_waits_while_all_holders_are_late_goes_as_soon_as_one_answers() {
+    let mut writer = writer();
+    submit(&mut writer, Duration::ZERO, 1000);
+    let [(2, first)] = puts(&mut writer, Duration::ZERO)[..] else { panic!("its reader holds it") };
+    assert!(matches!(puts(&mut writer, 100 * MS)[..], [(3, _)]));
+    submit(&mut writer, 200 * MS, 1000);
+    assert_eq!(puts(&mut writer, 200 * MS), []);
+    writer.on_stored(201 * MS, first, Ok(vec![0]));
+    assert!(matches!(puts(&mut writer, 201 * MS)[..], [(2, _)]));
+}
+
+#[test]
 fn a_busy_holder_has_one_window_under_way_and_nothing_is_written_twice() {
     let mut writer = writer();
     (0..64).for_each(|_| submit(&mut writer, Duration::ZERO, 256 << 10));

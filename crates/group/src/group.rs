@@ -20,6 +20,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::io;
 use std::net::TcpListener;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -175,16 +176,17 @@ impl Group {
         if let Some((Reply::Done, answer)) = call.await { Ok(answer) } else { Err(Error::Unreachable(member)) }
     }
 
-    /// Sends at once to another member, on the lane's own connection. It fails when that breaks or the member is silent.
+    /// Sends at once to another member, on the connection of one of the lanes, so only a single lane keeps the order.
+    /// It fails when that breaks or the member is silent.
     pub fn transfer(
         &self,
         member: MemberId,
-        lane: u8,
+        lanes: Range<u8>,
         request: Transfer,
     ) -> impl Future<Output = Result<Transfer>> + Send + use<> {
         let _context = self.0.content_runtime.enter();
-        let call =
-            self.0.process.peers.call(member, Lane::Transfer(lane), &Request::Transfer(request.head), request.content);
+        let lane = self.0.process.peers.lane_with_room(member, lanes);
+        let call = self.0.process.peers.call(member, lane, &Request::Transfer(request.head), request.content);
         async move {
             let Some((Reply::Transfer(head), content)) = call.await else { return Err(Error::Unreachable(member)) };
             Ok(Transfer { head, content })

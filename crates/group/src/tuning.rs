@@ -56,6 +56,8 @@ pub struct Tuning {
     pub submits_in_flight: usize,
     /// Between the rounds of the log, where members are so far apart that they overlap.
     pub round_gap: Duration,
+    /// Under way on one connection, before a transfer takes the next.
+    pub lane_bytes: usize,
     pub longest_body: usize,
     pub most_members: usize,
     /// Entries after which a replica remembers its digest, for members that are behind it.
@@ -90,6 +92,7 @@ impl Default for Tuning {
             batch_bytes: 2 * MIB,
             submits_in_flight: 4,
             round_gap: Duration::from_millis(3),
+            lane_bytes: MIB / 2,
             longest_body: 256 * MIB,
             most_members: 16,
             digests_kept: 60_000,

@@ -10,6 +10,7 @@ use crate::task::spawn;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
@@ -118,6 +119,13 @@ impl Peers {
         }
         let call = known.links.get(&(member, lane)).map(|link| link.call(request, blob));
         async { call?.await }
+    }
+
+    /// A later lane is used only under load, since TCP starts slowly on a connection that has been idle.
+    pub fn lane_with_room(&self, member: MemberId, lanes: Range<u8>) -> Lane {
+        let (links, step) = (&self.known.lock().links, self.dialler.tuning.lane_bytes);
+        let load = |lane: &Lane| links.get(&(member, *lane)).map_or(0, |link| link.backlog() / step);
+        lanes.map(Lane::Transfer).min_by_key(load).expect("there is a lane")
     }
 
     /// A call with no blob either way.

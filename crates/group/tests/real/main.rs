@@ -33,7 +33,8 @@ async fn a_group_grows_loses_its_leader_and_takes_it_back_empty() {
         assert!(machine.group().now() >= Duration::from_secs(1000));
     }
     assert_eq!(machines[2].group().ask(1, "who am I: ".into()).await.unwrap(), Bytes::from("who am I: \0\x02"));
-    let answer = machines[2].group().transfer(1, 0, Transfer { head: "head".into(), content: "content".into() }).await;
+    let answer =
+        machines[2].group().transfer(1, 0..1, Transfer { head: "head".into(), content: "content".into() }).await;
     assert_eq!(answer.unwrap(), Transfer { head: "content".into(), content: "head".into() });
 
     let before = machines[0].until(|status| status.leader.is_some() && status.failures_to_spare == 1).await;

@@ -19,8 +19,9 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 /// Reads have a connection of their own, so that none waits behind a window of puts.
-const PUTS: u8 = 0;
-const READS: u8 = 1;
+const READS: Range<u8> = 0..1;
+/// A full link is shared by the connection, and shares have hundreds.
+const PUTS: Range<u8> = 1..9;
 /// After a read from a holder has failed.
 const ASKED_LAST_FOR: Duration = Duration::from_secs(30);
 

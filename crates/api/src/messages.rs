@@ -43,7 +43,7 @@ fn exposure_view(exposure: &Exposure, roster: &Roster) -> ExposureView {
 type StateAndReason = (State, Option<&'static str>);
 
 /// Durable states come from the rows. Only the protocol knows whether a pending message is moving.
-async fn states(api: &Api, rows: &[SentRow]) -> Result<Vec<StateAndReason>> {
+pub async fn states(api: &Api, rows: &[SentRow]) -> Result<Vec<StateAndReason>> {
     let pending = rows.iter().filter(|row| row.progress == Progress::Pending && !row.is_held);
     let pending: Vec<_> = pending.map(|row| (row.moving(), row.priority)).collect();
     let mut activities = Vec::new();
@@ -100,10 +100,6 @@ fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: 
 pub async fn views(api: &Api, rows: &[SentRow]) -> Result<Vec<Message>> {
     let each = rows.iter().zip(states(api, rows).await?).zip(api.office.sent_envelopes(rows).await);
     Ok(each.map(|((row, state), envelope)| message(api, row, state, envelope)).collect())
-}
-
-pub async fn view(api: &Api, id: MessageId) -> Result<Message> {
-    Ok(views(api, &[row(api, id)?]).await?.remove(0))
 }
 
 pub fn row(api: &Api, id: MessageId) -> Result<SentRow> {

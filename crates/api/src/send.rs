@@ -154,7 +154,7 @@ pub async fn one(
     } else {
         streamed(&api, message, body).await.map_err(as_passing)?
     };
-    Ok((StatusCode::ACCEPTED, Json(receipt(&api, admission).await?)))
+    Ok((StatusCode::ACCEPTED, Json(receipts(&api, &[admission]).await?.remove(0))))
 }
 
 async fn in_memory(
@@ -267,10 +267,7 @@ pub async fn batch(
         draft.retry = draft.retry.map(|key| if batch_key.is_some() { among(key, count) } else { key });
         drafts.push(addressed_as(&name, draft));
     }
-    let mut messages = Vec::with_capacity(count);
-    for admission in admit(&api, drafts, None, memory).await? {
-        messages.push(receipt(&api, admission).await?);
-    }
+    let messages = receipts(&api, &admit(&api, drafts, None, memory).await?).await?;
     Ok((StatusCode::ACCEPTED, Json(Messages { messages })))
 }
 
@@ -444,12 +441,20 @@ pub async fn admit(
     api.office.accept(drafts, staged, None, memory).await?.map_err(|refusal| Error::refused(refusal, &api.office))
 }
 
-async fn receipt(api: &Api, admission: Admission) -> Result<Receipt> {
-    let (id, state) = match admission {
-        Admission::New(outgoing, _) => (outgoing.id, State::Waiting),
-        Admission::Repeat(id) => (id, messages::view(api, id).await?.state),
+/// Repeats are looked up together, since at a member each look takes round trips, and a failover repeats whole batches.
+async fn receipts(api: &Api, admissions: &[Admission]) -> Result<Vec<Receipt>> {
+    let repeated = |admission: &Admission| match admission {
+        Admission::New(..) => None,
+        Admission::Repeat(id) => Some(messages::row(api, *id)),
     };
-    Ok(Receipt { id: id.to_string(), state })
+    let rows = admissions.iter().filter_map(repeated).collect::<Result<Vec<_>>>()?;
+    let states = if rows.is_empty() { Vec::new() } else { messages::states(api, &rows).await? };
+    let mut states = states.into_iter().map(|(state, _)| state);
+    let receipt = |admission: &Admission| match admission {
+        Admission::New(outgoing, _) => Receipt { id: outgoing.id.to_string(), state: State::Waiting },
+        Admission::Repeat(id) => Receipt { id: id.to_string(), state: states.next().expect("each row has one") },
+    };
+    Ok(admissions.iter().map(receipt).collect())
 }
 
 pub fn text(headers: &HeaderMap, name: &str) -> Result<Option<String>> {

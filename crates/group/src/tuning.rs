@@ -91,7 +91,7 @@ impl Default for Tuning {
             absence_bytes: 512 * MIB,
             batch_bytes: 2 * MIB,
             submits_in_flight: 4,
-            round_gap: Duration::from_millis(3),
+            round_gap: Duration::from_millis(5),
             lane_bytes: MIB / 2,
             longest_body: 256 * MIB,
             most_members: 16,

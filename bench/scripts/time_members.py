@@ -193,8 +193,10 @@ def usage(member: dict[str, Any]) -> tuple[float, int]:
 def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
     while not (folder / "nodes.json").exists():
         time.sleep(0.2)
-    office, *others = json.loads((folder / "nodes.json").read_text())["offices"]
-    for other in others:
+    nodes = json.loads((folder / "nodes.json").read_text())
+    office, *others = nodes["offices"]
+    # The relays were needed only for the members to join.
+    for other in others + nodes["relays"]:
         os.kill(other["pid"], signal.SIGTERM)
     members = office.get("members") or [office]
     if options.tolerate:
@@ -222,7 +224,7 @@ def main() -> None:
     parser.add_argument("--messages", type=int, default=500_000, help="default: 500,000")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
-        size = ["--offices", str(OFFICES), "--relays", "0", "--members", str(options.members)]
+        size = ["--offices", str(OFFICES), "--relays", "12", "--members", str(options.members)]
         command = [options.binary, "up", "--dir", folder, *size]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as network:
             try:

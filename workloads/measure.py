@@ -359,6 +359,18 @@ def member_dies(bench: Bench) -> Figures:
     return figures | {"p99_growth_ms": figures["after_p99_ms"] - figures["before_p99_ms"]}
 
 
+def zone_outage(bench: Bench) -> Figures:
+    """The headline is p99 over the floor in the worst minute, without the 10 s after the zone goes and returns."""
+    run = bench.play()
+    faults = [float(fault["at_ms"]) for fault in run.faults if "@" in fault["target"]]
+    calm = [row for row in run.rows if not any(0 <= run.due[row] - at < 10_000 for at in faults)]
+    minutes = [run.over_floor(rows) for _, rows in groupby(calm, key=lambda row: run.due[row] // 60_000)]
+    times = [run.accepted[row] - run.due[row] for row in run.rows if run.traffic[row]["from"] == run.offices[0]]
+    figures = {"accepted_p50_ms": floor.percentile(times, 0.5), "longest_to_accepted_ms": max(times)}
+    worst = max(minute["p99_over_floor"] for minute in minutes)
+    return run.costs() | run.stalls() | figures | {"worst_p99_over_floor": worst}
+
+
 def accepting(bench: Bench) -> Figures:
     run = bench.play()
     times = [run.accepted[row] - run.due[row] for row in run.rows if run.traffic[row]["from"] == run.offices[0]]
@@ -366,6 +378,7 @@ def accepting(bench: Bench) -> Figures:
 
 
 TENFOLD = "--load 10 --links 10 --members 3"
+ZONES = "--members 6 --zones 3 --zone-delay-ms 10 --zone-outage"
 LARGE = "--observe 10"
 CROWD = "fan-in --offices 501 --relays 120 --seconds 20 --mbit-s 1000 --rate=466"
 # What to compute, the arguments of variants.py, and those of `splitmesh-lab run`.
@@ -404,6 +417,8 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "hub-load": (hub_load, f"plain {TENFOLD} --seconds 300", "--observe 100"),
     "hub-rate": (hub_rate, "hub-ramp --load 25 --links 25 --members 3 --seconds 80", "--observe 100 --drain-s 0"),
     "member-dies": (member_dies, f"hub-part {TENFOLD} --seconds 60 --kill-member 1", "--observe 100"),
+    "zone-outage": (zone_outage, f"plain {TENFOLD} {ZONES} --seconds 600", "--observe 100"),
+    "hub-zone-outage": (zone_outage, f"hub-part {TENFOLD} {ZONES} --seconds 60", "--observe 100"),
     "accepting": (accepting, "hub-part --members 3 --seconds 60", LARGE),
     "overload-link": (overload, "fan-in --offices 41 --seconds 24 --mbit-s 100 --rate=150", f"{LARGE} --drain-s 0"),
     "overload-cpu": (

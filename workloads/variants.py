@@ -417,6 +417,15 @@ VARIANTS: dict[str, Callable[[Draft], None]] = {
 }
 
 
+def lose_zone(draft: Draft) -> None:
+    """The leader's zone and an operator are dark for the third and fourth fifths. One member returns empty."""
+    hq, operator = draft.offices[0].name, draft.rng.choice(draft.relays)[1]
+    begin, end = draft.end_ms * 2 // 5, draft.end_ms * 4 // 5
+    for target in (f"{hq}@1", operator):
+        draft.faults += [(begin, "cut", target, ""), (end, "heal", target, "")]
+    draft.faults.append((end, "wipe", f"{hq}#1", ""))
+
+
 def parse_args() -> argparse.Namespace:
     listing = "\n".join(f"  {name:<17}{variant.__doc__}" for name, variant in VARIANTS.items())
     parser = argparse.ArgumentParser(
@@ -438,6 +447,10 @@ def parse_args() -> argparse.Namespace:
     parser.add_argument("--tolerates", type=int, choices=[1, 2], help="lost members; default: the most possible")
     parser.add_argument("--silently", action="store_true", help="the member of --kill-member is cut off instead")
     parser.add_argument("--kill-member", type=int, metavar="N", help="it dies halfway; the first leads at the start")
+    parser.add_argument("--zones", type=int, help="over which the members are dealt")
+    parser.add_argument("--zone-delay-ms", type=int, help="between two zones, one way")
+    parser.add_argument("--member-mbit-s", type=int, help="caps each member's traffic with the others")
+    parser.add_argument("--zone-outage", action="store_true", help=lose_zone.__doc__)
     parser.add_argument("--mixed", action="store_true", help="for `fan-in`: the mission's sizes, in place of --bytes")
     parser.add_argument("--restart", action="store_true", help="for `urgent`")
     parser.add_argument("--no-mailboxes", action="store_true", help="for `office-hours`")
@@ -457,6 +470,8 @@ def parse_args() -> argparse.Namespace:
         parser.error("--members must be 1 or more, and --kill-member one of them")
     if args.tolerates and args.members <= 2 * args.tolerates:
         parser.error("--tolerates 1 takes three members, and 2 takes five")
+    if args.zone_outage and (args.zones or 0) < 3:
+        parser.error("--zone-outage takes --zones 3 or more")
     return args
 
 
@@ -476,6 +491,8 @@ def main() -> None:
     VARIANTS[args.variant](draft)
     if args.no_faults:
         draft.faults = [draft.last_action()]
+    if args.zone_outage:
+        lose_zone(draft)
     if args.kill_member:
         action = "cut" if args.silently else "kill"
         draft.faults.append((draft.end_ms // 2, action, f"{draft.offices[0].name}#{args.kill_member}", ""))
@@ -490,9 +507,10 @@ def main() -> None:
     ]
     if args.members > 1 or draft.mailboxes:
         rows = [(*row, args.members if row is rows[0] else 1, draft.mailboxes.get(row[0], "")) for row in rows]
-    if args.tolerates:
-        rows[0] = (*rows[0], args.tolerates)
-    columns = "name,region,up_mbit_s,down_mbit_s,delay_ms,blocked_operators,members,mailbox,tolerates"
+    if args.members > 1 and any(layout := (args.tolerates, args.zones, args.zone_delay_ms, args.member_mbit_s)):
+        rows[0] = (*rows[0], *(value or "" for value in layout))
+    columns = "name,region,up_mbit_s,down_mbit_s,delay_ms,blocked_operators,members,mailbox"
+    columns += ",tolerates,zones,zone_delay_ms,member_mbit_s"
     write_padded(args.out / "offices.csv", columns, rows, 6)
     traffic = sorted(draft.traffic, key=lambda row: row[0])
     write_padded(args.out / "traffic.csv", "at_ms,from,to,bytes,channel,priority", traffic, 4)

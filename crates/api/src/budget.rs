@@ -3,9 +3,9 @@
 //! A turn is short, however slow the client: a body that outlasts it moves to a spool on disk.
 
 use crate::error::{Error, Result};
-use crate::spool::Spool;
 use crate::types::Code;
 use splitmesh_sharing::MAX_BODY;
+use splitmesh_store::Spool;
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -37,7 +37,6 @@ mod roster;
 mod routes;
 mod send;
 mod server;
-mod spool;
 mod staging;
 mod state;
 mod status;
@@ -51,7 +50,7 @@ mod upload;
 
 pub use group::{GroupStatus, MemberStatus, Phase, Role};
 pub use server::Server;
-pub use spool::{Replay, Spool};
+pub use splitmesh_store::{Replay, Spool};
 use state::{Api, App};
 pub use tls::{Certificate, Expiry};
 pub use tokens::{Scope, TokenFiles, Way, check_name as check_token_name};

@@ -148,11 +148,20 @@ impl Holder {
         take(&mut self.freed).into_iter().for_each(|blocks| self.syncing.insert(blocks));
     }
 
-    /// Call once it has ended well, unless a backup may still want what was freed.
+    /// Call once it has ended well.
     pub fn after_sync(&mut self) {
-        for blocks in take(&mut self.syncing) {
-            self.named.remove(blocks.clone());
-            self.space().into_iter().for_each(|space| space.release(blocks.clone()));
+        self.after_sync_but_for(|_| RangeSet::new());
+    }
+
+    /// `held_of` gives the parts of freed blocks that a backup may still want. They wait for a later sync.
+    pub fn after_sync_but_for(&mut self, held_of: impl Fn(&Range<u64>) -> RangeSet<u64>) {
+        for freed in take(&mut self.syncing) {
+            let held = held_of(&freed);
+            for blocks in held.gaps(&freed) {
+                self.named.remove(blocks.clone());
+                self.space().into_iter().for_each(|space| space.release(blocks.clone()));
+            }
+            self.syncing.extend(held);
         }
     }
 

@@ -2,6 +2,7 @@
 //! Rows and content stay encrypted as they are. Taking one needs no free disk and holds up no commit.
 
 mod history;
+mod outlet;
 mod probing;
 mod salvage;
 mod stream;
@@ -12,15 +13,15 @@ pub use salvage::Loss;
 pub use stream::Lacks;
 pub use unpacking::unpack;
 
-use crate::bodies::{self, Pins};
 use crate::cipher::{Cipher, DiskKey};
 use crate::database::{self, Database};
 use crate::error::unless_damaged;
 use crate::history::{Table, Watchers};
 use crate::placed::{Copies, Gathering, Peers, Sealer};
 use crate::recover::read_live_rows;
-use crate::{Result, upgrade};
+use crate::{Pins, Result, bodies, upgrade};
 use history::HistoryCopy;
+use outlet::Outlet;
 use salvage::Salvage;
 use splitmesh_placement::MemberId;
 use splitmesh_protocol::Ranges;
@@ -96,7 +97,8 @@ impl Backups {
 
     fn write_with(&self, out: impl Write, gather_from: Option<&Copies>, loss: Loss, left_out: Ranges) -> Result<()> {
         let db = Database::open(&self.dir, self.cipher.clone())?;
-        let (mut stream, salvage) = (EntryWriter::new(out, database::FORMAT), &mut Salvage::new(loss, true));
+        let (mut stream, salvage) =
+            (EntryWriter::new(Outlet::new(out), database::FORMAT), &mut Salvage::new(loss, true));
         if !left_out.is_empty() {
             stream.add(&Entry::LeftOut(left_out.clone()));
         }
@@ -104,10 +106,14 @@ impl Backups {
             HistoryCopy { db: &db, left_out, watcher: self.watchers.watch(), stream: &mut stream, salvage };
         history.send_ahead()?;
         // Pinned before the snapshot begins, so all that the snapshot names stays where it is.
-        let _pins = gather_from.and(self.peers.as_ref()).map(|(_, peers)| peers.pin()).transpose()?;
-        let _pin = self.pins.read();
+        let peers_pin = gather_from.and(self.peers.as_ref()).map(|(_, peers)| peers.pin()).transpose()?;
+        let pin = self.pins.take();
         history.begin_and_catch_up()?;
         drop(history);
+        pin.snapshot_has_begun();
+        peers_pin.iter().for_each(|snapshot_has_begun| snapshot_has_begun());
+        let file = fs::File::open(self.dir.join(bodies::FILE))?;
+        stream.out.run_ahead(&self.dir, &file);
         read_live_rows(&db, &db.totals()?, drop)?;
         let (mut pieces, mut lacks) = (Vec::new(), Lacks::default());
         db.visit_pieces(|_, piece| pieces.push(piece))?;
@@ -128,9 +134,10 @@ impl Backups {
             }
         }
         drop(db);
+        stream.out.catch_up()?;
 
         // What is damaged goes as it is, and fails its checksum after a restore as it does now.
-        let (file, mut damaged) = (fs::File::open(self.dir.join(bodies::FILE))?, BTreeSet::new());
+        let mut damaged = BTreeSet::new();
         for piece in pieces {
             let (start, (sealed, opened)) = (piece.bytes().start, piece.read(&file, &self.cipher));
             damaged.extend(opened.is_none().then_some(start));

@@ -8,7 +8,7 @@ use crate::database::Database;
 use crate::disk::Disk;
 use crate::placed::{Copies, Part, Peers};
 use crate::write_behind::{Write, WriteBehind};
-use crate::{Error, Result, bad_sectors, database};
+use crate::{Error, Pins, Result, bad_sectors, database};
 use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -292,9 +292,6 @@ fn cut_short(what: fmt::Arguments) -> Error {
     Error::damaged(format!("{what} is cut short"))
 }
 
-/// While a backup holds this for reading, no space is reused or erased.
-pub type Pins = Arc<parking_lot::RwLock<()>>;
-
 /// Writes and erases a plain office's content.
 pub struct Bodies {
     disk: BodyDisk,
@@ -344,6 +341,7 @@ impl Bodies {
         let len = sealed_len(bytes.len()) + envelope.as_ref().map_or(0, |envelope| sealed_len(envelope.len()));
         let (salt, blocks) = (random()?, self.space.allocate(len as u64));
         let extent = Extent { offset: blocks.start, len: bytes.len() as u32, salt };
+        self.pins.note_written(blocks.clone());
         let fits = self.disk.grow_to(blocks.end);
         if let Err(error) = fits.and_then(|()| self.write_chunks(blocks.clone(), salt, bytes, envelope)) {
             self.abandon_writes();
@@ -388,7 +386,12 @@ impl Bodies {
 
     /// Call only once no durable row names the bytes.
     pub fn release(&mut self, bytes: Range<u64>) {
-        if self.pins.is_locked() { self.freed_while_pinned.push(bytes) } else { self.space.release(blocks(bytes)) }
+        let freed = blocks(bytes);
+        if self.pins.held_of(&freed).is_empty() {
+            self.space.release(freed)
+        } else {
+            self.freed_while_pinned.push(freed)
+        }
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {
@@ -406,7 +409,7 @@ impl Bodies {
             self.sync()?;
         }
         let has_more = self.disk.end_round_if_done(&mut self.space)?;
-        if !has_more {
+        if !has_more && !self.pins.is_locked() {
             std::mem::take(&mut self.freed_while_pinned).into_iter().for_each(|bytes| self.release(bytes));
         }
         Ok(has_more)

@@ -37,6 +37,7 @@ mod outbox_reading;
 mod pages;
 mod parity;
 mod pieces;
+mod pins;
 mod placed;
 mod prune;
 mod reader;
@@ -52,6 +53,7 @@ mod scrub;
 mod shared_bodies;
 mod snapshot;
 mod spares;
+mod spool;
 mod syncer;
 mod tables;
 mod times;
@@ -63,7 +65,6 @@ mod write_behind;
 mod tests;
 
 pub use backup::{Backups, Lacks, verify_backup};
-pub use bodies::Pins;
 pub use body_disk::BodyDisk;
 pub use cipher::DiskKey;
 pub use cipher::{ValueKey, random};
@@ -78,6 +79,7 @@ pub use history::Offer;
 pub use keys::{ResumableHasher, RetryKeyHasher, among, retry_key, with_name};
 pub use old_pieces::{OLD_PIECE_TYPE, OldFile, OldPiece};
 pub use pages::SUSPECT_MARK;
+pub use pins::Pins;
 pub use placed::{
     Adoption, Copies, Item, Locator, Opened, Page, Part, Peers, Placements, Sealer, Slot, Staged, Staging, Survey,
     wait_for,
@@ -91,6 +93,7 @@ pub use rows::Owner;
 pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};
 pub use scrub::Scrub;
 pub use snapshot::Snapshot;
+pub use spool::{Replay, Spool};
 pub use syncer::Syncer;
 pub use times::{Fate, Progressed, Times};
 pub use upkeep::Upkeep;

@@ -2,10 +2,9 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use splitmesh_placement::{BLOCK, Holder, MemberId, Members, Named, Put, Refusal};
+use splitmesh_placement::{BLOCK, Holder, MemberId, Members, Named, Put, Refusal, blocks};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_store::{BodyDisk, Disk, Error, Pins, Placements};
-use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -46,7 +45,7 @@ struct Signals {
     cannot_write: AtomicBool,
     bytes_in_use: AtomicU64,
     room_for_keys: AtomicU64,
-    pinned_until: Mutex<BTreeMap<MemberId, Instant>>,
+    pins: Pins,
 }
 
 impl Signals {
@@ -66,10 +65,10 @@ pub struct Holding {
 
 impl Holding {
     pub fn start(me: MemberId, dir: &Path, named: Named, pins: Pins) -> io::Result<Self> {
-        let ((work, to_do), signals) = (mpsc::channel(), Arc::<Signals>::default());
+        let ((work, to_do), signals) = (mpsc::channel(), Arc::new(Signals { pins, ..Signals::default() }));
         let (disk, to_sync) = open(dir, &signals)?;
         let holder = Holder::new(me, named);
-        let thread = Thread { me, holder, disk, to_sync, pins, signals: signals.clone(), erase_at: None };
+        let thread = Thread { me, holder, disk, to_sync, signals: signals.clone(), erase_at: None };
         let thread = thread::Builder::new().name("bodies".into()).spawn(move || thread.run(&to_do))?;
         Ok(Self { work, signals, thread: Mutex::new(Some(thread)) })
     }
@@ -114,8 +113,8 @@ impl Holding {
         sync().inspect(|()| self.send(Work::AfterSync))
     }
 
-    pub fn pin_for(&self, member: MemberId, life: Duration) {
-        self.signals.pinned_until.lock().insert(member, Instant::now() + life);
+    pub fn pin_for(&self, member: MemberId, life: Duration, has_snapshot: bool) {
+        self.signals.pins.take_for(member, life, has_snapshot);
     }
 
     /// Nothing is written or erased while `accept` adds a snapshot's content to the file. If that succeeds, it stays so
@@ -174,7 +173,6 @@ struct Thread {
     holder: Holder,
     disk: BodyDisk,
     to_sync: mpsc::Sender<Written>,
-    pins: Pins,
     signals: Arc<Signals>,
     erase_at: Option<Instant>,
 }
@@ -227,17 +225,12 @@ impl Thread {
             }
             Work::Probe => self.probe(),
             Work::BeforeSync => self.holder.before_sync(),
-            Work::AfterSync if self.is_pinned() => {}
-            Work::AfterSync => self.holder.after_sync(),
+            Work::AfterSync => self.holder.after_sync_but_for(|freed| self.signals.pins.held_of(freed)),
             Work::Reopen(named, disk, to_sync) => {
                 (self.holder, self.disk, self.to_sync) = (Holder::new(self.me, named), disk, to_sync);
             }
             Work::Pause(..) | Work::Stop => {}
         }
-    }
-
-    fn is_pinned(&self) -> bool {
-        self.pins.is_locked() || self.signals.pinned_until.lock().values().any(|until| *until > Instant::now())
     }
 
     fn write(&mut self, put: &Put, blobs: &[Bytes]) -> Stored {
@@ -252,6 +245,9 @@ impl Thread {
             return Err(Refusal::NoRoom);
         }
         let offsets = self.holder.allocate(put)?;
+        for (&offset, blob) in offsets.iter().zip(blobs) {
+            self.signals.pins.note_written(blocks(offset..offset + blob.len() as u64));
+        }
         self.disk.measure_room_afresh();
         let written = offsets.iter().zip(blobs).try_for_each(|(offset, blob)| self.disk.write_blocks(*offset, blob));
         let Err(error) = written.map_err(Error::from) else {
@@ -316,10 +312,13 @@ mod tests {
             let put = Put { writer: session, holder: session, is_new_mail: false, leaves_room: 0, since, blobs };
             wait_for(holding.put(put, vec![vec![1].into()])).unwrap()[0]
         };
-        holding.pin_for(2, PIN_LIFE);
+        holding.pin_for(2, PIN_LIFE, true);
         holding.on_logged(Placements { freed: first.collect(), ..Placements::default() }, Some((members, true)));
         assert_eq!(next_offset(), BLOCK);
-        holding.pin_for(2, Duration::from_millis(1));
+        let later = std::iter::once(BLOCK..2 * BLOCK).collect();
+        holding.on_logged(Placements { freed: later, ..Placements::default() }, None);
+        assert_eq!(next_offset(), BLOCK, "what was written after the snapshot began is not held");
+        holding.pin_for(2, Duration::from_millis(1), true);
         thread::sleep(Duration::from_millis(2));
         assert_eq!(next_offset(), 0);
         holding.stop();

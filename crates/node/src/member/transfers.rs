@@ -16,7 +16,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::watch;
 
 /// Reads have a connection of their own, so that none waits behind a window of puts.
 const READS: Range<u8> = 0..1;
@@ -31,8 +31,11 @@ enum Request {
     Put(Put),
     Read(Vec<Range<u64>>),
     Suspect(Address),
-    /// Erase nothing for this long.
-    Pin(Duration),
+    /// For this long, erase nothing that a backup's snapshot may name.
+    Pin {
+        life: Duration,
+        has_snapshot: bool,
+    },
     /// Is its own copy of this damaged? This and the next are answered with content for a yes.
     Lacks(Item),
     HasSoundHistory(u64),
@@ -103,9 +106,9 @@ impl Transfers {
         postcard::from_bytes(&self.ask(member, &Request::OutboxSettings).await?).ok()
     }
 
-    async fn pin_all(&self, life: Duration) {
+    async fn pin_all(&self, life: Duration, has_snapshot: bool) {
         let members: Vec<_> = self.shared.placement.lock().members.ids().collect();
-        join_all(members.into_iter().map(|member| self.ask(member, &Request::Pin(life)))).await;
+        join_all(members.into_iter().map(|member| self.ask(member, &Request::Pin { life, has_snapshot }))).await;
     }
 }
 
@@ -131,18 +134,19 @@ impl Peers for Transfers {
         drop(self.ask(member, &Request::Suspect(address)));
     }
 
-    fn pin(&self) -> store::Result<Box<dyn Send>> {
-        wait_for(self.pin_all(PIN_LIFE));
-        let ((guard, mut dropped), transfers) = (oneshot::channel::<()>(), self.clone());
+    fn pin(&self) -> store::Result<Box<dyn Fn() + Send>> {
+        wait_for(self.pin_all(PIN_LIFE, false));
+        let ((guard, mut news), transfers) = (watch::channel(false), self.clone());
         self.runtime.spawn(async move {
-            while tokio::time::timeout(PIN_LIFE / 4, &mut dropped).await.is_err() {
-                transfers.pin_all(PIN_LIFE).await;
+            while !matches!(tokio::time::timeout(PIN_LIFE / 4, news.changed()).await, Ok(Err(_dropped))) {
+                let has_snapshot = *news.borrow();
+                transfers.pin_all(PIN_LIFE, has_snapshot).await;
             }
-            transfers.pin_all(Duration::ZERO).await;
+            transfers.pin_all(Duration::ZERO, true).await;
         });
         // A holder may have erased what was collected just before, and this replica must not list that.
         wait_for(self.group.barrier()).map_err(|_| store::Error::Unavailable("the office's mail".into()))?;
-        Ok(Box::new(guard))
+        Ok(Box::new(move || _ = guard.send_replace(true)))
     }
 }
 
@@ -170,7 +174,7 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
             return ready(Transfer { head: Bytes::new(), content: head(&shared.own_settings) }).boxed();
         }
         Ok(Request::Suspect(address)) => drop(shared.nudges.try_send(Nudge::Suspect(address))),
-        Ok(Request::Pin(life)) => shared.holding.pin_for(from, life),
+        Ok(Request::Pin { life, has_snapshot }) => shared.holding.pin_for(from, life, has_snapshot),
         Ok(Request::Put(_)) | Err(_) => {}
     }
     ready(Transfer::default()).boxed()

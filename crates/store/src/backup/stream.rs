@@ -64,7 +64,7 @@ impl Column<'_> {
 
 /// Entries gather in memory until they are sent, so that a transaction need not wait for a slow reader.
 pub struct EntryWriter<W> {
-    out: W,
+    pub out: W,
     digest: blake3::Hasher,
     unsent: Vec<u8>,
 }

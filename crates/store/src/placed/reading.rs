@@ -26,7 +26,8 @@ pub trait Peers: Send + Sync {
     /// Has the member look at its copy, which seems to be damaged.
     fn suspect(&self, member: MemberId, address: Address);
     /// Until the guard is dropped, the members that answer erase nothing that this one lists from now on. It blocks.
-    fn pin(&self) -> Result<Box<dyn Send>>;
+    /// Call the guard once the snapshot has begun, so that they stop holding what is written later.
+    fn pin(&self) -> Result<Box<dyn Fn() + Send>>;
 }
 
 /// Blocks. It may be called on a runtime, since what it waits for runs on other threads.

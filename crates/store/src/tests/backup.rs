@@ -48,6 +48,41 @@ fn a_backup_is_the_store_as_it_was_though_it_changes_meanwhile() {
     assert!(restore(&backup[..], copy.path(), OWNER, &KEY, None).unwrap_err().to_string().contains("not empty"));
 }
 
+struct SlowReader<F>(Vec<u8>, F);
+
+impl<F: FnMut()> io::Write for SlowReader<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.1();
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn mail_that_passes_during_a_slow_backup_grows_neither_the_file_of_bodies_nor_the_log() {
+    let (dir, mut store, sent) = filled(20);
+    let (backups, mut lengths) = (store.backups(), Vec::new());
+    let pass_mail = || {
+        let first = 100 + 10 * lengths.len() as u64;
+        let passing = accept_new(&mut store, first..first + 10).into_iter().map(|message| message.id);
+        apply(&mut store, passing.chain(sent.clone()).map(settle));
+        lengths.push(dir.path().join(bodies::FILE).metadata().unwrap().len());
+        let (frames, copied): (u64, u64) =
+            store.db.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |row| Ok((row.get(1)?, row.get(2)?))).unwrap();
+        assert_eq!(frames, copied, "a transaction waits for the reader");
+    };
+    let mut backup = SlowReader(Vec::new(), pass_mail);
+    backups.write(&mut backup).unwrap();
+    let (backup, copy) = (backup.0, tempfile::tempdir().unwrap());
+    assert!(lengths.len() > 20 && lengths.iter().all(|len| *len <= lengths[0] + (64 << 10)), "{lengths:?}");
+    restore(&backup, copy.path(), OWNER, &KEY, None).unwrap();
+    let mut restored = open(copy.path(), 2).unwrap().0;
+    assert!(sent.iter().all(|&id| is_intact(&mut restored, id)));
+}
+
 #[test]
 fn a_cut_or_altered_backup_restores_nothing() {
     let (_dir, store, _) = filled(10);
@@ -72,7 +107,7 @@ fn space_that_was_freed_during_a_backup_is_not_cut_off_before_it_is_zeroed() {
     file.set_len(2 * HALF).unwrap();
     let mut bodies = Bodies::open(dir.path(), cipher, &std::iter::once(0..2 * HALF).collect()).unwrap();
     let pins = bodies.pins();
-    let backup = pins.read();
+    let backup = pins.take();
     bodies.release(0..4096);
     bodies.release(4096..2 * HALF);
     drop(backup);

@@ -32,13 +32,22 @@ impl Spool {
         Ok(Replay { file: self.file, key: self.key, left: self.len, records: 0, record: Vec::new(), offset: 0 })
     }
 
+    /// The same with no further write, so it works after one has failed.
+    pub(crate) fn replay_as_it_is(self) -> impl Read {
+        let left = self.len - self.record.len() as u64;
+        let on_disk = Replay { file: self.file, key: self.key, left, records: 0, record: Vec::new(), offset: 0 };
+        on_disk.chain(io::Cursor::new(self.record))
+    }
+
     fn write_record(&mut self) -> io::Result<()> {
+        let (mut sealed, offset) = (self.record.clone(), self.records * (RECORD + AES_256_GCM.tag_len()) as u64);
+        self.key
+            .seal_in_place_append_tag(nonce(self.records + 1), Aad::empty(), &mut sealed)
+            .map_err(io::Error::other)?;
+        self.file.write_all_at(&sealed, offset)?;
         self.records += 1;
-        let sealed = self.key.seal_in_place_append_tag(nonce(self.records), Aad::empty(), &mut self.record);
-        sealed.map_err(io::Error::other)?;
-        let written = self.file.write_all(&self.record);
         self.record.clear();
-        written
+        Ok(())
     }
 }
 

@@ -9,6 +9,7 @@ use crate::params::{self, Query};
 use crate::{Api, App, peers};
 use axum::body::Body;
 use axum::response::IntoResponse;
+use splitmesh_node::http::WorkedThrough;
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::Content;
 use splitmesh_sharing::Envelope;
@@ -74,7 +75,7 @@ async fn respond(mut batches: Batches) -> Result<impl IntoResponse> {
         }
         download.flush().await
     });
-    Ok((AS_ATTACHMENT, body))
+    Ok((AS_ATTACHMENT, axum::Extension(WorkedThrough), body))
 }
 
 fn line(api: &Api, row: &InboxRow, envelope: Envelope) -> Part {
@@ -251,6 +252,38 @@ impl Batches {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Whether a client gets all of a long answer and then another, if it works for 1,000 s before each.
+    async fn outlasts_slow_work(mark: Option<axum::Extension<WorkedThrough>>) -> std::io::Result<usize> {
+        use splitmesh_node::http::{Connections, listener::accept_local};
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        const LEN: usize = 16 << 20;
+        let (dir, request) = (tempfile::tempdir()?, b"GET / HTTP/1.1\r\n\r\n");
+        let router = axum::Router::new().fallback(move || async move { (mark, vec![0; LEN]) });
+        let path = dir.path().join("socket");
+        tokio::spawn(accept_local(tokio::net::UnixListener::bind(&path)?, router, Connections::new(64)));
+        let work = async || {
+            tokio::time::pause();
+            for _ in 0..100 {
+                tokio::time::sleep(Duration::from_secs(10)).await;
+            }
+            tokio::time::resume();
+        };
+        let mut client = tokio::net::UnixStream::connect(&path).await?;
+        client.write_all(request).await?;
+        while client.read_u8().await? != 0 {}
+        work().await;
+        client.read_exact(&mut vec![0; LEN - 1]).await?;
+        work().await;
+        client.write_all(request).await?;
+        client.read_exact(&mut [0]).await
+    }
+
+    #[tokio::test]
+    async fn only_a_client_that_works_through_its_answer_may_be_slow() {
+        outlasts_slow_work(Some(axum::Extension(WorkedThrough))).await.unwrap();
+        outlasts_slow_work(None).await.unwrap_err();
+    }
 
     #[test]
     fn batches_grow_only_while_a_quick_client_waits_for_other_members() {

@@ -3,5 +3,7 @@
 mod connections;
 pub mod listener;
 pub mod passed;
+mod patience;
 
 pub use connections::{Connection, Connections, Holder};
+pub use patience::WorkedThrough;

@@ -1,11 +1,13 @@
 //! Takes HTTP connections, within bounds that no client can push it past. A relay's metrics use it too.
 
 use super::connections::{Connection, Connections, Holder};
+use super::patience::{LONGEST_UNREAD, Patience};
 use axum::Router;
+use futures_util::TryFutureExt;
 use futures_util::future::select;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use std::net::SocketAddr;
 use std::pin::pin;
@@ -20,8 +22,6 @@ const BACKLOG: u32 = 1024;
 const LONGEST_HEAD: usize = 32 << 10;
 const CONNECTION_BUFFER: usize = 128 << 10;
 const IDLE_CONNECTION: Duration = Duration::from_secs(600);
-/// A client that stops reading holds memory, or keeps a backup open, for no longer than this.
-const LONGEST_UNREAD: Duration = Duration::from_secs(45);
 const LINGER: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 
@@ -67,7 +67,12 @@ pub async fn accept_local(listener: UnixListener, router: Router, connections: C
         let mut stream = TimeoutStream::new(stream);
         stream.set_write_timeout(Some(LONGEST_UNREAD));
         connection.belongs_to(Holder::Stranger);
-        serve(Box::pin(stream), router, &connection).await
+        let patience = Patience::default();
+        let stream = patience.govern(Box::pin(stream), |stream, limit| {
+            stream.as_mut().set_write_timeout_pinned(Some(limit));
+            Ok(())
+        });
+        serve(stream, router, &connection, patience).await
     };
     accept_each(next, serve, connections).await
 }
@@ -107,28 +112,41 @@ async fn serve_once_it_speaks(stream: TcpStream, tls: Option<TlsAcceptor>, route
         return;
     }
     connection.belongs_to(Holder::Stranger);
+    let patience = Patience::default();
+    let stream = patience.govern(stream, |it, limit| socket2::SockRef::from(&*it).set_tcp_user_timeout(Some(limit)));
     // Boxed, so that a silent connection takes no memory for it.
     match tls {
-        None => Box::pin(serve(stream, router, &connection)).await,
-        Some(tls) => Box::pin(serve_over_tls(tls, stream, router, &connection)).await,
+        None => Box::pin(serve(stream, router, &connection, patience)).await,
+        Some(tls) => Box::pin(serve_over_tls(tls, stream, router, &connection, patience)).await,
     }
 }
 
-async fn serve_over_tls(tls: TlsAcceptor, stream: TcpStream, router: Router, connection: &Connection) {
+async fn serve_over_tls(
+    tls: TlsAcceptor,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    connection: &Connection,
+    patience: Patience,
+) {
     match timeout(IDLE_CONNECTION, tls.accept(stream)).await.unwrap_or_else(|late| Err(late.into())) {
-        Ok(stream) => serve(stream, router, connection).await,
+        Ok(stream) => serve(stream, router, connection, patience).await,
         Err(error) => tracing::debug!(%error, "an HTTP connection did not finish its TLS handshake"),
     }
 }
 
-async fn serve(mut stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, connection: &Connection) {
+async fn serve(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    connection: &Connection,
+    patience: Patience,
+) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request| {
         request.extensions_mut().insert(connection.clone());
-        router.call(request)
+        router.call(request).inspect_ok(|answer| patience.follow(answer))
     });
     let served = http1::Builder::new()
-        .timer(TokioTimer::new())
+        .timer(patience.clone())
         .header_read_timeout(IDLE_CONNECTION)
         .max_header_size(LONGEST_HEAD)
         .max_buf_size(CONNECTION_BUFFER)

@@ -167,17 +167,20 @@ impl Inbox {
         let cursor = query.after.as_deref().filter(|cursor| !cursor.is_empty());
         let after = cursor.map(|cursor| place(cursor, api.office.incarnation)).transpose()?.flatten();
         let (mut poll, mut arrivals) = (LongPoll::new(query.wait_s), api.office.signals.inbox.subscribe());
-        let (inbox, mut passed) = (Self { api, selection, order: query.order }, after);
+        // Any message ends a wait that has no cursor, so it looks in the order in which they come.
+        let order = if after.is_none() { Order::Oldest } else { query.order };
+        let (inbox, mut passed) = (Self { api, selection, order }, after);
         while !poll.is_last_look() && !inbox.finds_any(&mut passed).await? {
-            passed = if inbox.order == Order::Oldest { passed } else { after };
             poll.wait(&inbox.api, arrivals.changed()).await?;
         }
-        Ok((inbox, passed))
+        Ok((Self { order: query.order, ..inbox }, if query.order == Order::Oldest { passed } else { after }))
     }
 
-    /// Moves `passed` over the messages of other parts, so that a wait reads each of those once.
+    /// Moves `passed` over the messages of other senders and parts, so that a wait reads each of those once.
     async fn finds_any(&self, passed: &mut Option<u64>) -> Result<bool> {
         let asked = if self.selection.part.is_some() { LOOK_AHEAD } else { 1 };
+        let skips_senders = self.selection.from.is_some() && self.order == Order::Oldest;
+        let arrived = if skips_senders { Some(self.api.office.reader().totals()?.header.received) } else { None };
         loop {
             let rows = self.of_all_parts(*passed, asked)?;
             for row in &rows {
@@ -187,6 +190,7 @@ impl Inbox {
                 *passed = Some(row.message.order);
             }
             if rows.len() < asked {
+                *passed = arrived.max(*passed);
                 return Ok(false);
             }
             tokio::task::yield_now().await;

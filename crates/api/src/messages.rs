@@ -241,12 +241,28 @@ struct Sent {
     state: Option<State>,
 }
 
+impl Sent {
+    /// A filter may pass over the whole outbox and history for one page, so that is done off the API's thread.
+    async fn rows(&self, filter: Filter<'static>, asked: usize) -> Result<Vec<SentRow>> {
+        let (api, channels) = (&self.api, self.channels.clone());
+        if filter.stage.is_none() && filter.to.is_none() && channels.is_none() {
+            return Ok(api.office.reader().list_sent(filter, asked)?);
+        }
+        let turn = api.searching.clone().lock_owned().await;
+        let reader = api.office.reader().another()?;
+        let search = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            reader.list_sent(Filter { channels: channels.as_deref(), ..filter }, asked)
+        });
+        Ok(search.await.map_err(|_| splitmesh_node::runtime::Stopping)??)
+    }
+}
+
 impl Source for Sent {
     type Item = Message;
 
     async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<Message>> {
-        let filter = Filter { after, channels: self.channels.as_deref(), ..self.filter };
-        let mut rows = self.api.office.reader().list_sent(filter, asked)?;
+        let mut rows = self.rows(Filter { after, ..self.filter }, asked).await?;
         let resume_after = listing::resume_after(&rows, asked, |row| row.order);
         // Not in the store's filter, where a token with little mail would have all the history read in one step.
         rows.retain(|row| self.access.has_sent(row));

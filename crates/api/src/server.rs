@@ -70,6 +70,7 @@ impl Server {
             listener: Listener { address, has_tls: tls.is_some() },
             turns: Default::default(),
             clock,
+            searching: Default::default(),
             backups: Arc::new(Semaphore::new(1)),
         });
         runtime.spawn(OptionFuture::from(certificate.map(Certificate::warn_before_expiry)));

@@ -32,6 +32,8 @@ pub struct Api {
     pub clock: splitmesh_store::Clock,
     /// The fleet's reports as the store has them, once they have been read.
     pub saved_reports: Mutex<Option<Reports>>,
+    /// Held for each page of a search of the sent mail, which takes a thread and a connection to the store.
+    pub searching: Arc<Mutex<()>>,
     /// One at a time, since each takes a thread and keeps settled messages from being erased.
     pub backups: Arc<Semaphore>,
 }

@@ -19,6 +19,8 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+const MANY_CHANNELS: usize = 64;
+
 pub struct Reader {
     pub(crate) dir: PathBuf,
     pub(crate) db: Database,
@@ -223,6 +225,11 @@ impl Reader {
     }
 
     pub fn list_inbox(&self, filter: InboxFilter, limit: usize) -> Result<Vec<InboxRow>> {
+        if let (Some(from), None) = (filter.from, filter.channels)
+            && let Some(rows) = self.seek_sender(from, filter, limit)?
+        {
+            return Ok(rows);
+        }
         let (beyond, direction, after) = paging(filter.after, filter.newest_first);
         let channel = if filter.channels.is_some() { "AND channel = ?2" } else { "AND +channel IS NOT NULL" };
         let sender = if filter.from.is_some() { "AND sender = ?3" } else { "" };
@@ -239,12 +246,34 @@ impl Reader {
         Ok(first_page(rows, |row| row.message.order, filter.newest_first, limit))
     }
 
+    /// Reads no other sender's rows. The index is by channel first, so it gives up if those are many.
+    fn seek_sender(&self, from: OfficeId, filter: InboxFilter, limit: usize) -> Result<Option<Vec<InboxRow>>> {
+        let _snapshot = self.db.unchecked_transaction()?;
+        let (channels, mut orders) = (self.channel_columns(MANY_CHANNELS)?, Vec::new());
+        if channels.len() == MANY_CHANNELS {
+            return Ok(None);
+        }
+        let (beyond, direction, after) = paging(filter.after, filter.newest_first);
+        let sql = format!(
+            "SELECT ord FROM inbox WHERE channel = ? AND sender = ? AND ord {beyond} ? ORDER BY ord {direction} LIMIT ?"
+        );
+        for channel in channels {
+            let values = [channel, self.db.cipher.sender_column(from), after, as_column(limit as u64)];
+            orders.extend(self.db.numbers::<u64, Vec<_>>(&sql, values)?);
+        }
+        let mut rows = Vec::new();
+        for order in first_page(orders, |order| *order, filter.newest_first, limit) {
+            rows.extend(self.db.all::<InboxRow>("SELECT row FROM inbox WHERE ord = ?", [order], InboxRow::WHAT)?);
+        }
+        Ok(Some(rows))
+    }
+
     /// The oldest message of each sender in each channel, oldest first. It takes no longer for the messages behind those.
     pub fn inbox_heads(&self, channels: Option<&[Option<String>]>) -> Result<Vec<InboxRow>> {
         let _snapshot = self.db.unchecked_transaction()?;
         let columns = match channels {
             Some(channels) => channels.iter().map(|channel| self.db.cipher.channel_column(channel)).collect(),
-            None => self.channel_columns()?,
+            None => self.channel_columns(usize::MAX)?,
         };
         let sql = "SELECT row FROM inbox WHERE channel = ? AND sender >= ? ORDER BY sender, ord LIMIT 1";
         let mut heads = Vec::new();
@@ -263,17 +292,18 @@ impl Reader {
     /// Oldest first.
     pub fn oldest_of_each_channel(&self) -> Result<Vec<InboxRow>> {
         let (sql, mut rows) = ("SELECT row FROM inbox WHERE channel = ? ORDER BY ord LIMIT 1", Vec::<InboxRow>::new());
-        for channel in self.channel_columns()? {
+        for channel in self.channel_columns(usize::MAX)? {
             rows.extend(self.db.all(sql, [channel], InboxRow::WHAT)?);
         }
         Ok(first_page(rows, |row| row.message.order, false, usize::MAX))
     }
 
-    fn channel_columns(&self) -> Result<Vec<i64>> {
+    fn channel_columns(&self, most: usize) -> Result<Vec<i64>> {
         let mut next =
             self.db.prepare_cached("SELECT channel FROM inbox WHERE channel >= ? ORDER BY channel LIMIT 1")?;
         let mut columns: Vec<i64> = Vec::new();
-        while let Some(from) = columns.last().map_or(Some(i64::MIN), |last| last.checked_add(1))
+        while columns.len() < most
+            && let Some(from) = columns.last().map_or(Some(i64::MIN), |last| last.checked_add(1))
             && let Some(column) = next.query_row([from], |row| row.get::<_, i64>(0)).optional()?
         {
             columns.push(column.max(from));

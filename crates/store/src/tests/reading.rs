@@ -38,6 +38,22 @@ fn the_inbox_is_listed_by_channel_and_sender_in_either_order() {
 }
 
 #[test]
+fn a_list_of_one_sender_reads_no_page_of_the_others_mail() {
+    let (dir, mut store) = fresh();
+    deliver_mixed(&mut store, 60);
+    store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    let sql = "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size WHERE name = 'inbox'";
+    let table: usize = store.db.query_row(sql, [], |row| row.get(0)).unwrap();
+    let path = dir.path().join(database::FILE);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[table..][..512].fill(0);
+    fs::write(path, bytes).unwrap();
+    let list = |from| store.reader().unwrap().list_inbox(InboxFilter { from: Some(from), ..Default::default() }, 1);
+    assert!(numbers(list(OfficeId(9))).is_empty());
+    assert!(list(PEER).is_err(), "a read of the table would have shown");
+}
+
+#[test]
 fn a_sent_message_keeps_its_channel_and_priority_when_it_is_packed() {
     let (_dir, mut store) = fresh();
     let labelled = |n: u64| {

@@ -56,6 +56,9 @@ pub fn run(command: Command) -> Result<ExitCode> {
             let [channels, send_channels, read_channels] =
                 [channel, send_channel, read_channel].map(|names| names.map(BTreeSet::from_iter));
             let scope = Scope { can: can.into_iter().collect(), channels, send_channels, read_channels, outbox_mb };
+            if scope.channels_to(Way::Read).is_some_and(|names| names.count() == 0) {
+                eprintln!("This token reads no channel, since none is named with --read-channel or --channel.");
+            }
             let token = match Records::of(&office)? {
                 Records::Files { files, _lock } => files.create(&name, scope)?,
                 Records::Members(client) => {
@@ -102,9 +105,10 @@ pub fn all(office: &OfficeDir) -> Result<Vec<NamedToken>> {
 }
 
 fn describe_channels(scope: &Scope) -> String {
-    let [sent, read] = [Way::Send, Way::Read].map(|way| match scope.channels_to(way) {
+    let [sent, read] = [Way::Send, Way::Read].map(|way| match scope.channels_to(way).map(Vec::from_iter) {
         None => "all channels".into(),
-        Some(names) => format!("channels {}", Vec::from_iter(names.map(plain)).join(", ")),
+        Some(names) if names.is_empty() => "no channel".into(),
+        Some(names) => format!("channels {}", plain(&names.join(", "))),
     });
     match [Right::Send, Right::Read].map(|right| scope.can.contains(&right)) {
         [true, true] if sent != read => format!("{sent} (to send) and {read} (to read)"),

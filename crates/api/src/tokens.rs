@@ -64,7 +64,9 @@ impl Scope {
             Way::Read => &self.read_channels,
         };
         let named = self.channels.iter().chain(one_way).flatten().map(String::as_str);
-        (self.channels.is_some() || one_way.is_some()).then_some(named)
+        // Whoever names a channel to send on does not mean to open everyone's mail.
+        let is_implied = matches!(way, Way::Read) && self.can.contains(&Right::Read) && self.send_channels.is_some();
+        (self.channels.is_some() || one_way.is_some() || is_implied).then_some(named)
     }
 
     pub fn opens(&self, way: Way, channel: &str) -> bool {

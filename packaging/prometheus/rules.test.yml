@@ -159,6 +159,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'splitmesh_fleet_suspect_relays{instance="bad"}', values: '0x9 1x20'}
+      - {series: 'splitmesh_fleet_suspect_relays{instance="good"}', values: '1x17 0x9'}
+    alert_rule_test:
+      - alertname: SplitmeshSuspectRelays
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "A relay jams. Run `splitmesh fleet --relays`."}
+
+  - interval: 1m
+    input_series:
       - {series: 'splitmesh_warnings_total{instance="bad", kind="damaged"}', values: '0x9 1x20'}
       - {series: 'splitmesh_warnings_total{instance="good", kind="damaged"}', values: '1x30'}
     alert_rule_test:

@@ -71,6 +71,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Shares arrive altered through {{ $labels.operator }}."}
 
+      - alert: SplitmeshSuspectRelays
+        expr: splitmesh_fleet_suspect_relays > 0
+        labels: {severity: warning}
+        annotations: {summary: "A relay jams. Run `splitmesh fleet --relays`."}
+
       - alert: SplitmeshWarning
         expr: |
           increase(splitmesh_warnings_total[15m]) > 0

@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 
 from rig.network import Network
 from rig.office import request
-from rig.program import spawn
+from rig.program import must, spawn
 from rig.verdict import run, say, until, within
 
 RULES = Path(__file__).resolve().parents[3] / "packaging/prometheus/rules.yml"
@@ -52,6 +52,7 @@ def test():
     net = Network(3, 48, members=3)
     net.ready()
     hub, plain, absent = net.offices
+    must("delegate", "observer", hub.name, "--dir", net.keys / "delegate", "--office", hub.dir)
     absent.stop()
     net.relays[0].stop()
     net.relays[0].configure(f'metrics = "{RELAY}"')

@@ -37,7 +37,7 @@ The office takes a Basic password and never asks for one. A challenge would have
 | `/proc/*/fd` | Other users' processes, without `CAP_SYS_PTRACE`, which would let it read their memory. |
 | A read lease (`F_SETLEASE`), which the kernel refuses while a writer has the file | A writer that closes between writes. Other users' files, without `CAP_LEASE`. |
 
-It uses the first and the last. Where the kernel will not answer, as for root in a container, refusing every such file would make the folder useless, so it waits a minute and says so.
+It uses the first and the last. Where the kernel will not answer, as for root in a container, refusing every such file would make the folder useless, so at first it waited a minute and said so. That [sent half a file](bugs/apps-1-half-of-another-users-file.md), and another user's now waits for the capability.
 No design can tell a finished file from one whose writer has died.
 
 **Once, going out.** A key made from the name, time or content would swallow a second, equal file. So one rename moves the file to a folder whose random name is its key. The office forgets a key a day after the message is collected.

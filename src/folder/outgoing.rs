@@ -4,18 +4,19 @@ use super::job::{self, Job};
 use super::writers;
 use crate::client::Client;
 use crate::send::Version;
-use anyhow::{Context, Error, Result, anyhow};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use rustix::fs::{Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsStr;
 use std::fs::{self, DirEntry, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 /// A file must stay as it is for so long, since some writers close it between their writes.
 const QUIET: Duration = Duration::from_secs(5);
-/// And for so long where the kernel does not say whether it is open.
+/// And for so long on a file system that cannot say whether it is open.
 const QUIET_IF_UNSURE: Duration = Duration::from_secs(60);
 /// How programs end the name of a file that they will rename.
 const UNFINISHED: [&str; 5] = [".tmp", ".part", ".partial", ".filepart", ".crdownload"];
@@ -106,6 +107,10 @@ impl<'a> Outgoing<'a> {
         let (version, since) = &self.seen[path];
         if let Ok(file) = job::open_regular(path) {
             let is_open = match writers::has_any(&file) {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => bail!(
+                    "it is another user's, and only CAP_LEASE tells whether it is still being written. \
+                     Use the unit splitmesh-folder@, which has that, or give the file to this user"
+                ),
                 Err(_) if since.elapsed() >= QUIET_IF_UNSURE => false,
                 answer => answer.context("it must stay unchanged for a minute, as nothing says whether it is open")?,
             };

@@ -3,10 +3,13 @@
 //! The file has no name, and each write has a key of its own that is kept only in memory. So what is dropped is
 //! erased, and nothing is left after a crash.
 
+mod space;
+
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use rustix::fs::{FallocateFlags, fallocate};
+use space::Space;
 use splitmesh_protocol::{Scratch, Spilled};
 use splitmesh_store::random;
 use std::fs::File;
@@ -24,8 +27,7 @@ pub struct ScratchFile {
 
 struct Shared {
     file: File,
-    /// Its last range runs on without end.
-    free: Mutex<RangeSet<u64>>,
+    free: Mutex<Space>,
 }
 
 struct SealedBlocks {
@@ -44,19 +46,9 @@ impl ScratchFile {
         if let Some(shared) = open.upgrade() {
             return Ok(shared);
         }
-        let free = Mutex::new(std::iter::once(0..u64::MAX).collect());
-        let shared = Arc::new(Shared { file: tempfile::tempfile_in(&self.folder)?, free });
+        let shared = Arc::new(Shared { file: tempfile::tempfile_in(&self.folder)?, free: Mutex::default() });
         *open = Arc::downgrade(&shared);
         Ok(shared)
-    }
-}
-
-impl Shared {
-    fn allocate(&self, len: u64) -> Range<u64> {
-        let mut free = self.free.lock();
-        let start = free.iter().find(|range| range.end - range.start >= len).map_or(0, |range| range.start);
-        free.remove(start..start + len);
-        start..start + len
     }
 }
 
@@ -78,7 +70,7 @@ impl Scratch for ScratchFile {
         let mut written = SealedBlocks { shared: self.open()?, key: random()?, places: Vec::new() };
         let (cipher, mut sealed) = (written.cipher()?, Vec::new());
         for block in blocks {
-            let place = written.shared.allocate((block.len() + AES_256_GCM.tag_len()) as u64);
+            let place = written.shared.free.lock().take((block.len() + AES_256_GCM.tag_len()) as u64);
             written.places.push(place.clone());
             sealed.clear();
             sealed.reserve((place.end - place.start) as usize);
@@ -108,15 +100,14 @@ impl Spilled for SealedBlocks {
 impl Drop for SealedBlocks {
     fn drop(&mut self) {
         let mut free = self.shared.free.lock();
-        let end = |free: &RangeSet<u64>| free.last().map_or(0, |last| last.start);
-        let before = end(&free);
+        let before = free.end();
         let freed: RangeSet<u64> = self.places.drain(..).collect();
-        free.extend(freed.iter().cloned());
+        freed.iter().for_each(|place| free.give_back(place.clone()));
         // Space that is not given back now is used again, and goes with the process.
-        if end(&free) < before {
-            let _ = self.shared.file.set_len(end(&free));
+        if free.end() < before {
+            let _ = self.shared.file.set_len(free.end());
         }
-        for place in freed.iter().filter(|place| place.start < end(&free)) {
+        for place in freed.iter().filter(|place| place.start < free.end()) {
             let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
             let _ = fallocate(&self.shared.file, hole, place.start, place.end - place.start);
         }

@@ -196,7 +196,7 @@ def cpu(bench: Bench) -> Figures:
 
 def hub_cpu(bench: Bench) -> Figures:
     run = bench.play()
-    return run.processors() | {"p99_ms": run.wait(run.rows, 0.99)} | run.costs()
+    return run.processors() | {"p50_ms": run.wait(run.rows, 0.5), "p99_ms": run.wait(run.rows, 0.99)} | run.costs()
 
 
 def roll_call(bench: Bench) -> Figures:

@@ -24,6 +24,9 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+/// So many are coded in the time that one is checked.
+const BYTES_A_SIGNATURE: usize = 48 << 10;
+
 pub struct Job {
     pub(crate) peer: OfficeId,
     /// Tells a result that is still wanted from one whose work was dropped and begun again.
@@ -86,6 +89,13 @@ pub(crate) enum Stripe {
     Decoded(Buffer),
 }
 
+impl Stripe {
+    fn is_resident(&self) -> bool {
+        let (Self::Gathered(Gathered { blocks, .. }) | Self::Decoded(blocks)) = self;
+        blocks.is_resident()
+    }
+}
+
 pub(crate) enum Output {
     Split(Result<Split, Error>),
     Decoded(Result<Vec<u8>, Error>),
@@ -112,6 +122,16 @@ impl Job {
             Work::Log(work) => work.bytes(),
             Work::Seal(sealing) => sealing.mail.iter().map(|(_, content)| content.body.len()).sum(),
         }
+    }
+
+    /// Its time, as bytes of coding. Only that of a split, or of a join that reads no disk, can be foreseen.
+    pub fn cost(&self) -> Option<usize> {
+        let signatures = match &self.work {
+            Work::Split(of, ..) => of.0.seqs.len(),
+            Work::Join(of, stripes) if stripes.iter().all(Stripe::is_resident) => of.0.seqs.len(),
+            _ => return None,
+        };
+        Some(self.bytes() + signatures * BYTES_A_SIGNATURE)
     }
 
     pub fn run(self, entropy: &mut dyn Entropy) -> Done {

@@ -160,27 +160,26 @@ impl Driver {
     pub fn hand_out_tasks(&mut self, now: Time) -> bool {
         let (mut requests, mut jobs) = (Vec::new(), Vec::new());
         let mut has_news = false;
-        while let Some(task) = self.office.poll_task() {
-            match (task, &self.workers) {
-                (Task::Apply(command), _) => requests.push(Request::Apply(command)),
-                (Task::Load(load), _) => match &self.loader {
-                    Some(loader) => loader.submit(load),
-                    None => requests.push(Request::Load(load)),
-                },
-                (Task::Work(job), Some(_)) => jobs.push(job),
-                (Task::Work(job), None) => {
-                    // The disk works while this thread does.
-                    self.send(std::mem::take(&mut requests));
-                    self.office.on_done(now, job.run(&mut OsEntropy));
-                    has_news = true;
+        loop {
+            while let Some(task) = self.office.poll_task() {
+                match (task, &self.loader) {
+                    (Task::Apply(command), _) => requests.push(Request::Apply(command)),
+                    (Task::Load(load), Some(loader)) => loader.submit(load),
+                    (Task::Load(load), None) => requests.push(Request::Load(load)),
+                    (Task::Work(job), _) => jobs.push(job),
                 }
             }
+            // The disk works while this thread does.
+            self.send(std::mem::take(&mut requests));
+            if let Some(workers) = self.workers.as_ref().filter(|_| Workers::are_worth_waking_for(&jobs)) {
+                workers.submit(std::mem::take(&mut jobs));
+            }
+            if jobs.is_empty() {
+                return has_news;
+            }
+            jobs.drain(..).for_each(|job| self.office.on_done(now, job.run(&mut OsEntropy)));
+            has_news = true;
         }
-        self.send(requests);
-        if let Some(workers) = &self.workers {
-            workers.submit(jobs);
-        }
-        has_news
     }
 
     fn send(&self, requests: Vec<Request>) {

@@ -6,6 +6,9 @@ use splitmesh_protocol::Job;
 use splitmesh_sharing::Threads;
 use std::sync::Arc;
 
+/// As a [`Job::cost`]. Waking the pool, its search for more work and waking the machine again cost about as much.
+const LEAST_WORTH_WAKING: usize = 256 << 10;
+
 /// The threads end when this is dropped and their jobs are done.
 #[derive(Clone)]
 pub struct Workers {
@@ -19,12 +22,14 @@ impl Workers {
         (threads > 0).then(|| Ok(Self { pool: Arc::new(pool()?), driver: driver.clone() })).transpose()
     }
 
+    /// A machine that falls behind has more jobs in each turn, so it then keeps none for itself.
+    pub fn are_worth_waking_for(jobs: &[Job]) -> bool {
+        jobs.iter().map(Job::cost).sum::<Option<usize>>().is_none_or(|cost| cost > LEAST_WORTH_WAKING)
+    }
+
     /// The queue is bounded by the protocol, which charges each job to its memory budget. Waking a thread is a system
     /// call, so the caller makes one, and a worker the rest.
     pub fn submit(&self, mut jobs: Vec<Job>) {
-        if jobs.is_empty() {
-            return;
-        }
         let workers = self.clone();
         self.pool.spawn_fifo(move || {
             for job in jobs.drain(1..) {

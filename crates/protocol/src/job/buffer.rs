@@ -124,6 +124,10 @@ impl Buffer {
         self.resident_bytes
     }
 
+    pub(super) fn is_resident(&self) -> bool {
+        self.extents.is_empty()
+    }
+
     /// Hands over what is in memory, for a job to write.
     pub fn begin_spill(&mut self) -> Option<Extent> {
         let blocks = Some(std::mem::take(&mut self.resident)).filter(|blocks| !blocks.is_empty())?;

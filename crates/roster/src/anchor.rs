@@ -64,7 +64,9 @@ impl Roster {
     }
 
     fn is_said_stopped(&self, term: AnchorTerm) -> bool {
-        self.role_bits(term.office) & STOPPED_ANCHOR == term.tag().term
+        // Every turn of an office asks, and a tag takes a hash.
+        let stopped = self.role_bits(term.office) & STOPPED_ANCHOR;
+        stopped != 0 && stopped == term.tag().term
     }
 
     /// Only the anchor's own later word ends a term, or a person's: that it is stopped, or that its key is void.

@@ -9,6 +9,7 @@
 //! ```
 
 mod alarm;
+mod borrowing;
 mod call;
 mod dialler;
 mod gathering;

@@ -64,7 +64,7 @@ impl Inputs {
         self.checked_bytes >= LARGE_BATCH
     }
 
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.list.is_empty() && self.checked.is_empty()
     }
 
@@ -153,6 +153,7 @@ struct Waiting {
     actions: VecDeque<UnsealedAction>,
     action_bytes: usize,
     turn_gap: Time,
+    are_links_wanted: bool,
 }
 
 /// Each side wakes the other only with the first of what it leaves, so a busy side takes more at a time.
@@ -211,8 +212,11 @@ impl Handover {
     }
 
     /// Leaves the deputy's inputs and gives it the machine's actions. It blocks while the machine is far behind.
-    pub fn trade(&self, deputy: &mut Deputy) {
-        let is_full = |waiting: &mut Waiting| waiting.inputs.bytes() > MOST_INPUT && !self.links.is_stopped();
+    /// Says whether the machine wants the links.
+    pub fn trade(&self, deputy: &mut Deputy) -> bool {
+        let is_full = |waiting: &mut Waiting| {
+            waiting.inputs.bytes() > MOST_INPUT && !waiting.are_links_wanted && !self.links.is_stopped()
+        };
         let mut waiting = self.inputs_taken.wait_while(self.lock(), is_full).unwrap_or_else(PoisonError::into_inner);
         let is_first = waiting.inputs.is_empty() && !deputy.inputs.is_empty();
         waiting.inputs.append(&mut deputy.inputs);
@@ -220,10 +224,18 @@ impl Handover {
         deputy.turn_gap = waiting.turn_gap;
         let _spent = mem::take(&mut waiting.spent);
         let was_behind = mem::take(&mut waiting.action_bytes) > MOST_OUTPUT;
+        let are_links_wanted = waiting.are_links_wanted;
         drop(waiting);
         if is_first || was_behind {
             self.machine.wake();
         }
+        are_links_wanted
+    }
+
+    pub fn set_links_wanted(&self, are_wanted: bool) {
+        self.lock().are_links_wanted = are_wanted;
+        self.inputs_taken.notify_one();
+        self.links.wake();
     }
 
     pub fn stop(&self) {

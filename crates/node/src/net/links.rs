@@ -79,27 +79,10 @@ impl<T: Transport> Carrier for Links<T> {
         while let Some(action) = machine.poll_link() {
             self.carry_out(action, machine);
         }
-        while let Some(socket) = self.write_queue.pop_front() {
-            self.write(socket, machine);
-        }
-
-        self.advance_dials(machine);
-
+        let is_busy = self.flush(machine);
         let due = due.min(self.dialler.due());
-        let busy = mem::take(&mut self.machine_has_news) || !self.read_queue.is_empty();
-        let sleep = if busy { Duration::ZERO } else { self.pause_for_burst(due).min(LONGEST_SLEEP) };
-        let mut events = mem::take(&mut self.events);
-        self.transport.wait(sleep, &mut events).context("cannot wait for the network")?;
-
-        let now = self.now();
-        for event in events.drain(..) {
-            self.on_event(event, machine, now);
-        }
-        self.events = events;
-        self.gathering.on_turn(now, self.read_queue.len(), machine.turn_gap());
-        self.read_in_turns(machine, now);
-        self.machine_has_news = false;
-        Ok(())
+        let sleep = if is_busy { Duration::ZERO } else { self.pause_for_burst(due).min(LONGEST_SLEEP) };
+        self.sleep_and_feed(machine, sleep).map(drop)
     }
 }
 
@@ -137,6 +120,32 @@ impl<T: Transport> Links<T> {
         LinkStats { sockets: self.sockets.len(), ..self.stats }
     }
 
+    /// Writes what actions have queued, and dials. Says whether there is more to do before any sleep.
+    pub(super) fn flush(&mut self, machine: &mut impl Machine) -> bool {
+        while let Some(socket) = self.write_queue.pop_front() {
+            self.write(socket, machine);
+        }
+        self.advance_dials(machine);
+        mem::take(&mut self.machine_has_news) || !self.read_queue.is_empty()
+    }
+
+    /// Says whether any link had input.
+    pub(super) fn sleep_and_feed(&mut self, machine: &mut impl Machine, sleep: Duration) -> Result<bool> {
+        let mut events = mem::take(&mut self.events);
+        self.transport.wait(sleep, &mut events).context("cannot wait for the network")?;
+
+        let now = self.now();
+        for event in events.drain(..) {
+            self.on_event(event, machine, now);
+        }
+        self.events = events;
+        let links_with_input = self.read_queue.len();
+        self.gathering.on_turn(now, links_with_input, machine.turn_gap());
+        self.read_in_turns(machine, now);
+        self.machine_has_news = false;
+        Ok(links_with_input > 0)
+    }
+
     /// Returns the time that is then left until `due`.
     fn pause_for_burst(&self, due: Time) -> Duration {
         if let Some(until) = self.gathering.pause_until() {
@@ -145,7 +154,7 @@ impl<T: Transport> Links<T> {
         due.saturating_sub(self.now())
     }
 
-    fn carry_out(&mut self, action: LinkAction, machine: &mut impl Machine) {
+    pub(super) fn carry_out(&mut self, action: LinkAction, machine: &mut impl Machine) {
         match action {
             LinkAction::Send { link, frame } => self.send(link, frame, machine),
             LinkAction::Close { link } => self.close(link),

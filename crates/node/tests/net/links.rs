@@ -333,3 +333,34 @@ fn a_machine_that_is_behind_pushes_back_loses_nothing_and_can_be_stopped() {
     flood(&mut servers[0]);
     hub.links.stop().unwrap();
 }
+
+#[test]
+fn frames_keep_their_order_while_the_machine_borrows_the_links_and_gives_them_back() {
+    const FRAMES: usize = 600;
+    let mut servers = [1, 2, 3, 4].map(Node::new);
+    let mut hub = Hub::linked_to(&mut servers);
+    let frame = |nth: usize| nth.to_le_bytes().repeat(1 + nth * 37 % 1000);
+    let started = Instant::now();
+    for turn in 0.. {
+        assert!(started.elapsed() < PATIENCE, "it never happened");
+        for (link, server) in (0..).zip(&mut servers) {
+            if turn < FRAMES {
+                hub.machine.actions.push_back(LinkAction::Send { link: LinkId(link), frame: frame(turn) });
+                server.machine.actions.push_back(LinkAction::Send { link: FIRST_IN, frame: frame(turn) });
+            }
+            server.turn();
+        }
+        // The last frames pass with no thread's help.
+        hub.links.exchange_borrowing(&mut hub.machine, Time::ZERO, turn % 11 < 7 || turn > FRAMES - 50).unwrap();
+        if hub.machine.frames.len() == 4 * FRAMES && servers.iter().all(|it| it.machine.frames.len() == FRAMES) {
+            break;
+        }
+    }
+    for (link, server) in (0..).zip(&servers) {
+        let received = hub.machine.frames.iter().filter(|(by, _)| by.0 == link);
+        assert!(received.map(|(_, frame)| frame.clone()).eq((0..FRAMES).map(frame)));
+        assert!(server.machine.frames.iter().map(|(_, frame)| frame.clone()).eq((0..FRAMES).map(frame)));
+    }
+    hub.links.stop().unwrap();
+    run_until(servers.each_mut(), |all| all.iter().all(|it| !it.closed.is_empty()));
+}

@@ -9,6 +9,8 @@ pub const POLL_PERIOD: Time = Time::from_millis(1);
 const WINDOW: Time = Time::from_millis(100);
 /// A machine that has worked so long with no sleep needs help before its window ends.
 const LONGEST_RUN: Time = Time::from_millis(20);
+/// Past this, large messages are so common that reading them on one thread delays the median one.
+const MOST_READ_IN_A_WINDOW: u64 = 5 << 20;
 /// After it has needed help. Each try that fails delays mail.
 const RETRY_AFTER: Time = Time::from_secs(1);
 
@@ -23,6 +25,7 @@ struct Window {
     worked_before: Time,
     slept: Time,
     batches: u32,
+    bytes_read: u64,
 }
 
 #[derive(Default)]
@@ -44,11 +47,16 @@ impl Borrowing {
         self.window.batches += batches as u32;
     }
 
+    pub fn on_read(&mut self, bytes: u64) {
+        self.window.bytes_read += bytes;
+    }
+
     /// The limits are wider for going on than for beginning, since the links about double the machine's work.
     pub fn is_wise(&mut self, now: Time, worked: Time) -> bool {
-        let Window { start, worked_before, slept, batches } = self.window;
+        let Window { start, worked_before, slept, batches, bytes_read } = self.window;
         let span = now - start;
         let mut is_busy = worked >= *self.worked_before_run.get_or_insert(worked) + LONGEST_RUN;
+        is_busy |= bytes_read > MOST_READ_IN_A_WINDOW;
         let was_wise = self.is_wise;
         if span >= WINDOW {
             let (most_work, least_sleep, polls_a_batch) =
@@ -100,5 +108,8 @@ mod tests {
         }
         assert!(play(300, [800, 200, 0]) && !play(300, [400, 600, 0]));
         assert!(!play(500, [800, 200, 0]), "too soon after it needed help");
+        assert!(play(1500, [800, 200, 0]));
+        borrowing.on_read(6 << 20);
+        assert!(!borrowing.is_wise(now, worked));
     }
 }

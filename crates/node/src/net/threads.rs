@@ -150,7 +150,9 @@ impl<T: Transport> LinkThreads<T> {
         self.sleep(due.min(self.fed_at + POLL_PERIOD).saturating_sub(self.now()))?;
         self.fed_at = self.now();
         for links in &mut self.borrowed {
+            let read_before = links.stats().bytes_read;
             self.borrowing.on_input(links.sleep_and_feed(machine, Duration::ZERO)?.into());
+            self.borrowing.on_read(links.stats().bytes_read - read_before);
         }
         Ok(())
     }

@@ -19,7 +19,10 @@ pub struct Classes {
 
 impl Classes {
     pub fn new(routes: Routes, width: &Width, seed: u64) -> Self {
-        let kind = |route: &Route| (route.owners, route.delay_ms > width.horizon_ms, route.lane.second.is_some());
+        let kind = |route: &Route| {
+            let fresh = !route.is_stocked;
+            (route.owners, fresh, fresh && route.delay_ms > width.horizon_ms, fresh && route.lane.second.is_some())
+        };
         let mut all = routes.all;
         // A lane across owners counts twice, so it is offered only where their own lanes leave room.
         all.retain(|route| route.owners[0] == route.owners[1] || route.level as usize <= width.cap);
@@ -31,9 +34,9 @@ impl Classes {
         let mut classes = Vec::new();
         let mut start = 0;
         for members in all.chunk_by(|a, b| kind(a) == kind(b)) {
-            let (owners, late, two_relays) = kind(&members[0]);
+            let (owners, fresh, late, two_relays) = kind(&members[0]);
             let lanes = members.len().min(width.cap) as u16;
-            classes.push((Class { owners, late, two_relays, lanes }, start..start + members.len()));
+            classes.push((Class { owners, fresh, late, two_relays, lanes }, start..start + members.len()));
             start += members.len();
         }
         drop_outdone(&mut classes, width.cap as u16);
@@ -43,8 +46,9 @@ impl Classes {
         classes.retain(|(class, _)| class.owners[0] != class.owners[1] || usize::from(class.owners[0]) < most_shares);
 
         let (classes, members) = classes.into_iter().unzip();
-        let Width { first_wave, timely, cap: highest_cap, margin, .. } = *width;
-        let program = Program { first_wave, timely, reserve_short_by: margin.reserve_short_by, highest_cap, classes };
+        let Width { first_wave, timely, cap: highest_cap, lowest_cap, margin, .. } = *width;
+        let program =
+            Program { first_wave, timely, reserve_short_by: margin.reserve_short_by, highest_cap, lowest_cap, classes };
         Self { routes: all, members, program }
     }
 
@@ -87,11 +91,12 @@ fn drop_outdone(classes: &mut Vec<(Class, Range<usize>)>, cap: u16) {
 /// The solver breaks ties by number, so owners that are alike are numbered at random, and none is always left out.
 /// The program stays the same however they are numbered.
 fn number_owners_by_profile(classes: &mut [(Class, Range<usize>)], owners: usize, seed: u64) {
-    let mut order: Vec<_> = (0..owners as u32).map(|owner| ([0; 4], hash(!seed, owner), owner)).collect();
+    let mut order: Vec<_> = (0..owners as u32).map(|owner| ([0; 5], hash(!seed, owner), owner)).collect();
     for (class, _) in classes.iter() {
         let [first, last] = class.owners.map(usize::from);
         if first == last {
-            order[first].0[usize::from(class.late) * 2 + usize::from(class.two_relays)] = class.lanes;
+            let kind = usize::from(class.fresh) + usize::from(class.late) * 2 + usize::from(class.two_relays);
+            order[first].0[kind] = class.lanes;
         } else {
             // Joined by a lane, they are like no others, and take no part in the draw.
             (order[first].1, order[last].1) = (u32::MAX, u32::MAX);

@@ -62,9 +62,9 @@ impl StockPermit {
         self.0.z()
     }
 
-    /// Each carries a share of the stock's seed. They are a first wave for one piece of message.
+    /// Each carries a share of the stock's seed.
     pub fn lanes(&self) -> &[Lane] {
-        &self.0.lanes()[..usize::from(self.0.first_wave() - self.0.k() + 1)]
+        self.0.lanes()
     }
 
     /// Stock is never repaired, so it goes on its own lane or not at all.

@@ -3,7 +3,8 @@
 use crate::classes::Classes;
 use crate::program::{Flow, Program};
 use crate::routes::{Route, Routes};
-use crate::{Lane, Ledger, NoPlan, Prices, Request, width};
+use crate::width::Width;
+use crate::{Ahead, Lane, Ledger, NoPlan, Prices, Request, width};
 use std::collections::BTreeMap;
 
 /// The cache is emptied when its programs have this many classes in all, which is about 300 KB.
@@ -30,7 +31,25 @@ impl Planner {
 
     /// The same, with slack for the shares that TCP will have to resend on a path that loses this part of its packets.
     pub fn plan_for_loss(&mut self, request: &Request, loss: f64) -> Result<Ledger, NoPlan> {
-        self.find(request, loss).ok_or_else(|| NoPlan::new(request.rules.policy, &Routes::between(request)))
+        let plan = self.plan_with_stock(request, loss, &Ahead::default());
+        plan.map(|(ledger, _)| ledger).ok_or_else(|| NoPlan::new(request.rules.policy, &Routes::between(request)))
+    }
+
+    /// The same, with how many of the first shares are to begin with stock. Their lanes are in the stock's order.
+    pub fn plan_with_stock(&mut self, request: &Request, loss: f64, ahead: &Ahead) -> Option<(Ledger, usize)> {
+        let (policy, prices) = (request.rules.policy.enforced(), self.prices);
+        let priced = |stocked: &[Lane]| {
+            let routes = Routes::with_stock(request, stocked);
+            Some((width::choose(request, policy, prices, loss, (&routes, ahead.columns))?, routes))
+        };
+        let stocked = (!ahead.lanes.is_empty()).then(|| priced(&ahead.lanes)).flatten();
+        // Stock that runs out ties the rest of its shares to far lanes, which a plan without it may beat.
+        let is_ample = stocked.as_ref().is_some_and(|(width, _)| width.unstocked_len == 0 && width.cost.0 == 0);
+        let fresh = if is_ample { None } else { priced(&[]) };
+        let stocked = stocked.filter(|(width, _)| fresh.as_ref().is_none_or(|(fresh, _)| width.cost < fresh.cost));
+        stocked
+            .and_then(|it| self.fill(request, it, ahead))
+            .or_else(|| self.fill(request, fresh.or_else(|| priced(&[]))?, ahead))
     }
 
     /// How many plans were not in the cache.
@@ -38,18 +57,20 @@ impl Planner {
         self.solves
     }
 
-    fn find(&mut self, request: &Request, loss: f64) -> Option<Ledger> {
+    fn fill(&mut self, request: &Request, (width, routes): (Width, Routes), ahead: &Ahead) -> Option<(Ledger, usize)> {
         let policy = request.rules.policy.enforced();
-        let routes = Routes::between(request);
-        let width = width::choose(request, policy, self.prices, loss, &routes)?;
         let classes = Classes::new(routes, &width, request.seed);
         let flow = self.solve(&classes.program)?;
 
         let z = flow.cap + policy.coalition_relays();
         let k = width::pieces(policy, width.first_wave, flow.cap, width.margin.slack)?;
-        let lanes = in_sending_order(&classes.draw(flow, request.seed), width.first_wave, request.seed)?;
+        let mut fresh = classes.draw(flow, request.seed);
+        let mut lanes: Vec<Lane> = fresh.extract_if(.., |route| route.is_stocked).map(|route| route.lane).collect();
+        lanes.sort_by_cached_key(|lane| ahead.lanes.iter().position(|it| it == lane));
+        let stocked = lanes.len();
+        lanes.extend(in_sending_order(&fresh, width.first_wave - stocked, request.seed)?);
         let slots_of = |operator| request.rules.slots(operator);
-        Some(Ledger::propose(z as u16, k as u16, width.first_wave as u16, lanes, slots_of))
+        Some((Ledger::propose(z as u16, k as u16, width.first_wave as u16, lanes, slots_of), stocked))
     }
 
     fn solve(&mut self, program: &Program) -> Option<&Flow> {

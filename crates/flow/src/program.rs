@@ -8,7 +8,8 @@
 //! secrecy    Σ x touching o ≤ cap            for every owner o; z = cap + spies + jammers
 //! decoding   Σ x ≥ first wave                k = first wave − jammers − slack − z
 //! reserve    Σ x − cap ≥ first wave − short  still a first wave without the largest owner
-//! delay      Σ x within the horizon ≥ timely
+//! delay      Σ x within the horizon ≥ timely   stock is there already, and is not counted
+//! stock      x = the lanes in the class      for each class that has stock
 //! capacity   0 ≤ x ≤ the lanes in the class
 //! ```
 
@@ -24,6 +25,8 @@ const LATE_COST: f64 = 0.000_2;
 pub struct Class {
     /// The owners of the first and the last relay.
     pub owners: [u16; 2],
+    /// It has no stock.
+    pub fresh: bool,
     /// Beyond the horizon.
     pub late: bool,
     pub two_relays: bool,
@@ -43,6 +46,7 @@ pub struct Program {
     pub reserve_short_by: Option<usize>,
     /// A cap under which whole shares are known to fit.
     pub highest_cap: usize,
+    pub lowest_cap: usize,
     pub classes: Vec<Class>,
 }
 
@@ -62,7 +66,7 @@ struct Model {
 impl Program {
     /// The best flow in whole shares. `None` if the solver finds none.
     pub fn solve(&self) -> Option<Flow> {
-        let model = self.model(0, false);
+        let model = self.model(self.lowest_cap, false);
         let relaxed = model.solve()?;
         let cap = (relaxed.var_value(model.cap) - 1e-6).ceil();
         let at_whole_cap = relaxed.fix_var(model.cap, cap).ok()?.into_solution().ok()?;
@@ -79,7 +83,9 @@ impl Program {
             true => problem.add_integer_var(cost, (low as f64, high as f64)),
             false => problem.add_var(cost, (low as f64, high as f64)),
         };
-        let shares: Vec<_> = self.classes.iter().map(|class| variable(class.cost(), 0, class.lanes.into())).collect();
+        let least = |class: &Class| if class.fresh { 0 } else { class.lanes.into() };
+        let shares: Vec<_> =
+            self.classes.iter().map(|class| variable(class.cost(), least(class), class.lanes.into())).collect();
         let cap = variable(1.0, lowest_cap, self.highest_cap);
         let terms = || self.classes.iter().zip(&shares).map(|(class, &shares)| (class, (shares, 1.0)));
 
@@ -102,7 +108,7 @@ impl Program {
         if let Some(short) = self.reserve_short_by {
             problem.add_constraint(all().chain(less_cap()), ComparisonOp::Ge, self.first_wave as f64 - short as f64);
         }
-        let timely = terms().filter(|(class, _)| !class.late).map(|(_, term)| term);
+        let timely = terms().filter(|(class, _)| class.fresh && !class.late).map(|(_, term)| term);
         problem.add_constraint(timely, ComparisonOp::Ge, self.timely as f64);
         Model { problem, cap, shares }
     }
@@ -131,11 +137,18 @@ mod tests {
     use super::*;
 
     fn class(owners: [u16; 2], late: bool, two_relays: bool, lanes: u16) -> Class {
-        Class { owners, late, two_relays, lanes }
+        Class { owners, fresh: true, late, two_relays, lanes }
     }
 
     fn program(first_wave: usize, timely: usize, classes: &[Class]) -> Program {
-        Program { first_wave, timely, reserve_short_by: None, highest_cap: 100, classes: classes.to_vec() }
+        Program {
+            first_wave,
+            timely,
+            reserve_short_by: None,
+            highest_cap: 100,
+            lowest_cap: 0,
+            classes: classes.to_vec(),
+        }
     }
 
     #[test]

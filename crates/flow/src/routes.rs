@@ -22,6 +22,8 @@ pub struct Route {
     pub owners: [u16; 2],
     pub level: u32,
     pub delay_ms: u32,
+    /// Its share has gone ahead, in whole or in part.
+    pub is_stocked: bool,
     /// Of its weaker relay.
     pub mbit_s: u32,
 }
@@ -34,7 +36,7 @@ impl Route {
 }
 
 pub struct Routes {
-    /// Each owner's own lanes, nearest first, and then those across two owners.
+    /// Each owner's own lanes, those with stock and then the nearest first, and then those across two owners.
     pub all: Vec<Route>,
     pub owners: usize,
 }
@@ -49,13 +51,29 @@ struct Spare {
 
 impl Routes {
     pub fn between(request: &Request) -> Self {
-        let (sender, recipient) = (in_slot_order(request.sender), in_slot_order(request.recipient));
+        Self::with_stock(request, &[])
+    }
+
+    /// Those of `stocked` whose links both offices still have stay as they are, and the other links are joined.
+    pub fn with_stock(request: &Request, stocked: &[Lane]) -> Self {
+        let (mut sender, mut recipient) = (in_slot_order(request.sender), in_slot_order(request.recipient));
+        let end_at = |ends: &[End], slot| ends.binary_search_by_key(&slot, |end| end.slot).ok().map(|at| ends[at]);
+        let ends_of = |lane: &Lane| Some([end_at(&sender, lane.first)?, end_at(&recipient, lane.last())?]);
+        let stocked: Vec<[End; 2]> = stocked.iter().filter_map(ends_of).collect();
+        if !stocked.is_empty() {
+            let mut taken: Vec<_> = stocked.as_flattened().iter().map(|end| end.slot.rank()).collect();
+            taken.sort_unstable();
+            for ends in [&mut sender, &mut recipient] {
+                ends.to_mut().retain(|end| taken.binary_search(&end.slot.rank()).is_err());
+            }
+        }
         let mut joiner = Joiner::new(&sender, &recipient);
         let mut operators: Vec<_> = request.rules.operators.iter().map(|(&id, listed)| (listed.owner, id)).collect();
         operators.sort_unstable();
         let mut owners = 0;
         for (group, owner) in operators.chunk_by(|a, b| a.0 == b.0).zip(0..=u16::MAX) {
-            joiner.join_within(owner, group.iter().map(|&(_, id)| id), request.rules);
+            let stocked = stocked.iter().filter(|[first, _]| group.iter().any(|&(_, id)| id == first.slot.operator));
+            joiner.join_within(owner, group.iter().map(|&(_, id)| id), stocked.copied(), request.rules);
             owners += 1;
         }
         Self { all: joiner.join_across(), owners }
@@ -149,8 +167,16 @@ impl<'a> Joiner<'a> {
     }
 
     /// One owner's lanes: through one relay where both offices have it, then two at one site, then any two.
-    fn join_within(&mut self, owner: u16, operators: impl Iterator<Item = OperatorId>, rules: &Rules) {
+    fn join_within(
+        &mut self,
+        owner: u16,
+        operators: impl Iterator<Item = OperatorId>,
+        stocked: impl Iterator<Item = [End; 2]>,
+        rules: &Rules,
+    ) {
         let start = self.routes.len();
+        stocked.for_each(|[first, last]| self.join(&first, &last, [owner; 2], 0));
+        self.routes[start..].iter_mut().for_each(|route| route.is_stocked = true);
         for operator in operators {
             let slots = rules.slots(operator);
             let ends = [self.sender.at(operator, slots), self.recipient.at(operator, slots)];
@@ -163,7 +189,7 @@ impl<'a> Joiner<'a> {
         }
 
         let own = &mut self.routes[start..];
-        own.sort_by_key(|route| route.delay_ms);
+        own.sort_by_key(|route| (!route.is_stocked, route.delay_ms));
         for (route, level) in own.iter_mut().zip(1..) {
             route.level = level;
         }
@@ -229,7 +255,7 @@ impl<'a> Joiner<'a> {
         let mbit_s = first.mbit_s.min(last.mbit_s).max(1);
         let middle = if lane.second.is_some() { self.middle_hop_ms(first, last) } else { 0 };
         let delay_ms = u32::from(first.delay_ms) + middle + u32::from(last.delay_ms) + QUEUED_KBIT / mbit_s;
-        self.routes.push(Route { lane, owners, level, delay_ms, mbit_s });
+        self.routes.push(Route { lane, owners, level, delay_ms, is_stocked: false, mbit_s });
     }
 
     /// No office measures the hop between two relays. By the triangle inequality it is at most the way round through

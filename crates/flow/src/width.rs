@@ -80,23 +80,58 @@ impl Margin {
 #[derive(Clone, Copy, Debug)]
 pub struct Width {
     pub first_wave: usize,
-    /// This many of the first wave are to take no longer than `horizon_ms`.
+    /// This many of the first wave, besides the stock, are to take no longer than `horizon_ms`.
     pub timely: usize,
     pub horizon_ms: u32,
     /// Shares on any one owner that are enough for this width.
     pub cap: usize,
+    /// The least under which all the stock can be spent.
+    pub lowest_cap: usize,
     pub margin: Margin,
+    /// How many fuller margins it cannot afford, and its price. Less is better.
+    pub cost: (usize, f64),
+    /// The bytes of a stocked share that are still to be sent.
+    pub unstocked_len: usize,
+}
+
+/// The lanes whose shares have gone ahead.
+#[derive(Clone, Copy, Default)]
+struct Stocked {
+    lanes: usize,
+    columns: usize,
+    delay_ms: u32,
+    lowest_cap: usize,
+}
+
+impl Stocked {
+    fn of(routes: &Routes, columns: usize, policy: Policy) -> Self {
+        let mut all = Self { columns, ..Self::default() };
+        for route in routes.all.iter().filter(|route| route.is_stocked) {
+            all.lanes += 1;
+            all.delay_ms = all.delay_ms.max(route.delay_ms);
+            all.lowest_cap = all.lowest_cap.max(route.level as usize);
+        }
+        // Only key shares can go ahead.
+        Self { lowest_cap: all.lowest_cap.max(all.lanes.saturating_sub(policy.coalition_relays())), ..all }
+    }
 }
 
 /// The cheapest width with the fullest margin that the message can afford. `None` if no width is safe.
-pub fn choose(request: &Request, policy: Policy, prices: Prices, loss: f64, routes: &Routes) -> Option<Width> {
+pub fn choose(
+    request: &Request,
+    policy: Policy,
+    prices: Prices,
+    loss: f64,
+    (routes, stock_columns): (&Routes, usize),
+) -> Option<Width> {
     let payload_len = request.payload_len.max(1);
     let least_bytes = least_copies(policy, routes)? * payload_len as f64;
     let two_relay = routes.all.iter().filter(|route| route.lane.second.is_some()).count();
     let ms_per_byte_sent = 8.0 / f64::from(request.kbit_s.unwrap_or(UNKNOWN_KBIT_S).max(1));
     let search = Search {
         policy,
-        bands: Bands::of(routes),
+        bands: Bands::of(routes)?,
+        stocked: Stocked::of(routes, stock_columns, policy),
         payload_len,
         loss,
         most_share_bytes: least_bytes + (least_bytes * MOST_ADDED).max(BYTES_ALWAYS_AFFORDED),
@@ -107,7 +142,7 @@ pub fn choose(request: &Request, policy: Policy, prices: Prices, loss: f64, rout
         ms_per_frame: prices.frame * (1.0 + 0.5 * two_relay as f64 / routes.all.len() as f64),
         slow_code_ms: prices.frame * payload_len as f64 / SLOW_CODE_BYTES_PER_FRAME,
     };
-    Margin::all(policy).into_iter().find_map(|margin| search.cheapest(margin))
+    Margin::all(policy).into_iter().enumerate().find_map(|(rank, margin)| search.cheapest(rank, margin))
 }
 
 /// The pieces of message that a first wave carries with `cap` shares on its largest owner, if any.
@@ -124,7 +159,7 @@ fn least_copies(policy: Policy, routes: &Routes) -> Option<f64> {
     copies.min_by(f64::total_cmp)
 }
 
-/// Lanes counted by level and by band of delay. Bands are 8 ms wide at first, and wider farther out.
+/// Lanes without stock, counted by level and by band of delay. Bands are 8 ms wide at first, and wider farther out.
 struct Bands {
     /// The longest delay in each band that has a lane, nearest first.
     delays_ms: Vec<u32>,
@@ -133,15 +168,16 @@ struct Bands {
 }
 
 impl Bands {
-    fn of(routes: &Routes) -> Self {
-        let nearest = routes.all.iter().map(|route| route.delay_ms).min().unwrap_or(0);
+    fn of(routes: &Routes) -> Option<Self> {
+        let fresh = || routes.all.iter().filter(|route| !route.is_stocked);
+        let nearest = fresh().map(|route| route.delay_ms).min()?;
         let step_of = |delay_ms: u32| {
             let detour = delay_ms - nearest + 64;
             let doublings = detour.ilog2() - 6;
             (doublings * 8 + (detour >> (doublings + 3)) - 8) as usize
         };
         let mut longest = [None; 128];
-        for route in &routes.all {
+        for route in fresh() {
             let step = step_of(route.delay_ms);
             longest[step] = longest[step].max(Some(route.delay_ms));
         }
@@ -155,7 +191,7 @@ impl Bands {
         let bands = delays_ms.len();
         let levels = routes.all.iter().map(|route| route.level as usize).max().unwrap_or(0);
         let mut lanes = vec![0; levels * bands];
-        for route in &routes.all {
+        for route in fresh() {
             lanes[(route.level as usize - 1) * bands + band_of_step[step_of(route.delay_ms)]] += 1;
         }
         for level in 0..levels {
@@ -165,13 +201,14 @@ impl Bands {
                 lanes[place] = in_level + place.checked_sub(bands).map_or(0, |below| lanes[below]);
             }
         }
-        Self { delays_ms, lanes }
+        Some(Self { delays_ms, lanes })
     }
 }
 
 struct Search {
     policy: Policy,
     bands: Bands,
+    stocked: Stocked,
     payload_len: usize,
     /// The part of the packets that are lost, and resent.
     loss: f64,
@@ -183,22 +220,30 @@ struct Search {
 }
 
 impl Search {
-    fn cheapest(&self, margin: Margin) -> Option<Width> {
+    fn cheapest(&self, rank: usize, margin: Margin) -> Option<Width> {
         let late = (usize::from(self.policy.jammers) + margin.slack).saturating_sub(LIKELY_LOST);
         let (mut best, mut best_price) = (None, f64::INFINITY);
         let mut widest_below = 0;
-        for (lanes, cap) in self.bands.lanes.chunks(self.bands.delays_ms.len()).zip(1..) {
-            let widest = lanes[lanes.len() - 1].min(MAX_SHARES).saturating_sub(margin.reserve(cap));
+        let Stocked { lanes: stocked, lowest_cap, columns, .. } = self.stocked;
+        // Only the fast code takes stock.
+        let most_shares = if stocked > 0 { FAST_CODE_SHARES } else { MAX_SHARES };
+        let levels = self.bands.lanes.chunks(self.bands.delays_ms.len()).zip(1..);
+        for (lanes, cap) in levels.filter(|(_, cap)| *cap >= lowest_cap) {
+            let widest = (stocked + lanes[lanes.len() - 1]).min(most_shares).saturating_sub(margin.reserve(cap));
             // Each band filled, all lanes, and, where a level adds many lanes, steps down to the level before.
-            let band_ends = lanes.iter().map(|timely| timely + late).take_while(|&width| width < widest);
+            let band_ends = lanes.iter().map(|timely| stocked + timely + late).take_while(|&width| width < widest);
             let steps = std::iter::successors(Some(widest), |width| Some(width * 7 / 8).filter(|&w| w > widest_below));
             for first_wave in band_ends.chain(steps) {
                 let Some(k) = pieces(self.policy, first_wave, cap, margin.slack) else { continue };
-                let timely = first_wave - late;
+                let timely = first_wave - late - stocked;
                 let code_ms = if first_wave + margin.reserve(cap) > FAST_CODE_SHARES { self.slow_code_ms } else { 0.0 };
                 if let Some((price, horizon_ms)) = self.price(lanes, first_wave, timely, k, best_price - code_ms) {
-                    let margin = Margin { slack: margin.slack + self.slack_for_loss(first_wave, k), ..margin };
-                    (best, best_price) = (Some(Width { first_wave, timely, horizon_ms, cap, margin }), price + code_ms);
+                    let margin =
+                        Margin { slack: margin.slack + self.slack_for_loss(first_wave - stocked, k), ..margin };
+                    best_price = price + code_ms;
+                    let (cost, unstocked_len) =
+                        ((rank, best_price), self.payload_len.div_ceil(k).saturating_sub(columns));
+                    best = Some(Width { first_wave, timely, horizon_ms, cap, lowest_cap, margin, cost, unstocked_len });
                 }
             }
             widest_below = widest;
@@ -220,13 +265,24 @@ impl Search {
         if self.payload_len as f64 * first_wave as f64 > self.most_share_bytes * k as f64 {
             return None;
         }
-        let bytes = wire_bytes(self.payload_len.div_ceil(k)) as f64;
-        let spent = first_wave as f64 * (bytes * self.ms_per_byte_spent + self.ms_per_frame);
-        let (mut wait_ms, mut nearer) = (0.0_f64, 0);
+        let (share_len, stocked) = (self.payload_len.div_ceil(k), self.stocked.lanes);
+        let price_of = |shares: usize, bytes: f64| shares as f64 * (bytes * self.ms_per_byte_spent + self.ms_per_frame);
+        let (bytes, ahead) = (wire_bytes(share_len) as f64, share_len.min(self.stocked.columns));
+        // Stock that is spent is sent anew, so its bytes cost as much as any.
+        let mut spent = price_of(first_wave - stocked, bytes) + (stocked * ahead) as f64 * self.ms_per_byte_spent;
+        let (mut wait_ms, mut start_ms, mut nearer) = (0.0_f64, 0.0, 0);
+        // What the stock does not cover goes first, on the stock's own lanes.
+        if stocked > 0 && ahead < share_len {
+            let rest = wire_bytes(share_len - ahead) as f64;
+            spent += price_of(stocked, rest);
+            start_ms = stocked as f64 * rest * self.ms_per_byte_sent;
+            wait_ms = start_ms + f64::from(self.stocked.delay_ms);
+        }
         // The slowest lanes are sent first, so a band's last share leaves when only nearer bands are left.
         for (&delay_ms, &up_to_band) in self.bands.delays_ms.iter().zip(lanes) {
             if up_to_band > nearer {
-                wait_ms = wait_ms.max(f64::from(delay_ms) + (timely - nearer) as f64 * bytes * self.ms_per_byte_sent);
+                let left_ms = start_ms + (timely - nearer) as f64 * bytes * self.ms_per_byte_sent;
+                wait_ms = wait_ms.max(left_ms + f64::from(delay_ms));
             }
             if spent + wait_ms >= to_beat {
                 return None;

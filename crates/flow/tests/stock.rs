@@ -1,29 +1,61 @@
-//! A plan takes the lanes of stock that was sent under another.
+//! Stock goes on far lanes, and a plan that spends it sends the rest on near ones.
 
 mod common;
 
 use common::*;
-use splitmesh_flow::{Lane, Request, StockPermit};
+use splitmesh_flow::{Ahead, End, Lane, Ledger, Planner, Request, StockPermit};
+
+/// Of each operator's twenty relays, four are near.
+fn near_and_far() -> Vec<End> {
+    ends(&[20; 12]).into_iter().map(|end| End { delay_ms: if end.slot.index < 4 { 5 } else { 60 }, ..end }).collect()
+}
+
+fn is_near(lane: &Lane) -> bool {
+    lane.slots().all(|slot| slot.index < 4)
+}
+
+fn stock_for(request: &Request, columns: usize) -> Ahead {
+    let request = Request { payload_len: 4096, ..*request };
+    let ledger = checked_plan(&request).unwrap().for_stock(&request).unwrap();
+    let permit = StockPermit::new(ledger.check(request.rules).unwrap());
+    Ahead { lanes: permit.lanes()[..permit.z().into()].to_vec(), columns }
+}
+
+fn plan(request: &Request, ahead: &Ahead) -> (Ledger, usize) {
+    let (ledger, stocked) = Planner::default().plan_with_stock(request, 0.0, ahead).unwrap();
+    assert!(ledger.clone().check(request.rules).is_ok() && stocked <= ledger.z().into());
+    (ledger, stocked)
+}
 
 #[test]
-fn a_plan_of_any_width_takes_nearly_all_of_the_stock_first_and_exposes_no_more() {
-    let (rules, ends) = (rules(&[50; 12]), ends(&[20; 12]));
-    for (seed, payload_len) in (2..).zip([4096, 40_000, 400_000, LARGE].repeat(5)) {
-        let narrow = checked_plan(&Request { seed: !seed, ..request(&rules, &ends, &ends, 4096) }).unwrap();
-        let stock = StockPermit::new(narrow.check(&rules).unwrap());
-        let plan = checked_plan(&Request { seed, ..request(&rules, &ends, &ends, payload_len) }).unwrap();
-        let (ledger, taken) = plan.starting_with(stock.lanes());
-        let first: Vec<Lane> = taken.iter().map(|place| stock.lanes()[*place]).collect();
-        assert!(ledger.lanes().starts_with(&first) && taken.len() * 10 >= stock.lanes().len() * 9, "{taken:?}");
-        assert_eq!((ledger.exposure(&rules), ledger.first_wave()), (plan.exposure(&rules), plan.first_wave()));
-        ledger.check(&rules).unwrap();
+fn a_plan_of_any_width_begins_with_all_of_an_ample_stock() {
+    let (rules, ends) = (rules(&[50; 12]), near_and_far());
+    for (seed, payload_len) in (2..).zip([4096, 40_000, 400_000, 2_000_000].repeat(5)) {
+        let request = Request { seed, ..request(&rules, &ends, &ends, payload_len) };
+        let ahead = stock_for(&request, 16_000);
+        let (ledger, stocked) = plan(&request, &ahead);
+        assert_eq!(ledger.lanes()[..stocked], ahead.lanes);
     }
 }
 
 #[test]
-fn a_lane_that_would_use_a_slot_twice_or_another_operator_is_not_taken() {
-    let plan = plan_over(&[6; 12], 4096).unwrap();
-    let crossing = Lane { first: plan.lane(0).first, second: Some(plan.lane(1).first) };
-    let foreign = Lane { first: slot(12, 0), second: None };
-    assert_eq!(plan.starting_with(&[crossing, foreign]), (plan, Vec::new()));
+fn stock_spares_a_message_the_far_lanes() {
+    let (rules, ends) = (rules(&[50; 12]), near_and_far());
+    let request = request(&rules, &ends, &ends, 20_000);
+    let is_all_near = |ahead: &Ahead| {
+        let (ledger, stocked) = plan(&request, ahead);
+        let near = ledger.lanes()[stocked..ledger.first_wave().into()].iter().filter(|lane| is_near(lane)).count();
+        assert!(ledger.survives_any_operator(&rules));
+        stocked + near >= usize::from(ledger.z() + ledger.k())
+    };
+    assert!(is_all_near(&stock_for(&request, 4096)) && !is_all_near(&Ahead::default()));
+}
+
+#[test]
+fn a_row_whose_link_is_gone_is_left_out() {
+    let (rules, ends) = (rules(&[50; 12]), near_and_far());
+    let ahead = stock_for(&request(&rules, &ends, &ends, 4096), 4096);
+    let fewer: Vec<End> = ends.iter().filter(|end| end.slot != ahead.lanes[0].last()).copied().collect();
+    let (ledger, stocked) = plan(&request(&rules, &ends, &fewer, 20_000), &ahead);
+    assert_eq!(ledger.lanes()[..stocked], ahead.lanes[1..]);
 }

@@ -2,7 +2,9 @@ use crate::{Bench, shipped};
 use splitmesh_lab::record::{Record, ShareBytes, State};
 use splitmesh_lab::tap::SampleKind;
 use splitmesh_lab::workload::{Action, Claims, Fault, Jam, Message, Node, Priority, Target, Workload};
+use splitmesh_planted::Bug;
 use std::collections::BTreeSet;
+use std::process::Output;
 
 pub const HQ: usize = 0;
 pub const COUNTRY: usize = 1;
@@ -121,14 +123,31 @@ pub fn regular_mail() -> Workload {
     workload
 }
 
+/// Stock goes ahead only while its pair is idle. So the mail is spaced ever wider, until this machine has had the time
+/// for three messages to spend some. That run's output is the one to judge.
+pub fn run_on_stock(faults: &[Fault], bug: Option<Bug>) -> (Bench, Output) {
+    let run = |stretch: f64| {
+        let mut workload = Workload { faults: faults.to_vec(), ..regular_mail() };
+        workload.traffic.iter_mut().for_each(|message| message.at_ms *= stretch);
+        let bench = Bench::new(&workload);
+        let mut command = bench.command("run workload --out out --seed 1");
+        if let Some(bug) = bug {
+            command.env("SPLITMESH_LAB_PLANT", format!("{bug:?}")).args(["--drain-s", "20"]);
+        }
+        let output = command.output().unwrap();
+        let record = Record::read(&bench.path("out")).unwrap();
+        let spenders: BTreeSet<_> = record.observed.stock().spendings.iter().map(|spending| spending.id).collect();
+        (spenders.len() >= 3).then_some((bench, output))
+    };
+    [1.0, 3.0, 9.0].into_iter().find_map(run).expect("no stock was spent")
+}
+
 #[test]
 fn stock_is_spent_past_six_jammers_and_the_taps_account_for_every_share() {
-    let workload = Workload { faults: shipped("small-mission").faults, ..regular_mail() };
-    let bench = Bench::new(&workload);
-    let record = bench.run("--key-ahead true");
+    let (bench, output) = run_on_stock(&shipped("small-mission").faults, None);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    assert!(Record::read(&bench.path("out")).unwrap().run.crashes.is_empty());
     bench.assert_all_read();
-    let spenders: BTreeSet<_> = record.observed.stock().spendings.iter().map(|spending| spending.id).collect();
-    assert!(!spenders.is_empty(), "no stock was spent");
     bench.expect(0, "check workload out");
 }
 

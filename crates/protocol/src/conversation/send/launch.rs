@@ -260,11 +260,12 @@ impl Sender {
 
     fn plan(&mut self, cx: &mut Context, path: &Path, at: usize) -> Option<Result<Plan, Reason>> {
         let queue = &self.outbox.queues()[at];
-        if queue.next_keying(queue.ready.front()?).is_none() {
-            return Some(stored_plan(cx, queue));
-        }
+        let Some(keying) = queue.next_keying(queue.ready.front()?) else { return Some(stored_plan(cx, queue)) };
+        // A rescue spends none.
+        let stock = self.stock.as_mut().filter(|_| keying == 0);
+        let ahead = stock.map(|stock| stock.ahead(cx, path.links)).unwrap_or_default();
         let (was_waiting, kbit_s) = (self.planning.awaits_links(), self.kbit_s(cx));
-        let plan = self.planning.plan(cx, path.links, &self.outbox.queues()[at], kbit_s, self.rng.u64(..));
+        let plan = self.planning.plan(cx, path.links, &self.outbox.queues()[at], kbit_s, (&ahead, self.rng.u64(..)));
         // The answer to an offer brings the recipient's newest report.
         self.outbox.is_outdated |= plan.is_none() && !was_waiting;
         plan.map(Ok)
@@ -305,15 +306,8 @@ impl Sender {
         }
         let sharing = messages[0].keying.as_ref().map_or(cx.incarnation(), |keying| keying.sharing);
         let seqs = messages.iter().map(|message| message.seq).collect();
-        let (checked, spent) = match new_keying {
-            Some(0) => self.stock.get_or_insert_with(|| Box::new(OwnStock::new(self.term))).spend(
-                cx,
-                path.links,
-                (&plan.train, self.transfers.is_empty()),
-                plan.checked,
-            ),
-            _ => (plan.checked, None),
-        };
+        let stock = (new_keying == Some(0)).then(|| self.stock.get_or_insert_with(|| OwnStock::new(self.term).into()));
+        let spent = stock.and_then(|stock| stock.spend(cx, &plan, self.transfers.is_empty()));
         let mut manifest = Manifest {
             incarnation: queue.id.incarnation,
             sharing,
@@ -327,7 +321,7 @@ impl Sender {
         if messages[0].keying.as_ref().is_some_and(|keying| !cx.author().has_signed(&keying.key, &keying.shape)) {
             manifest.waiver = Some(cx.author().waive(&manifest));
         }
-        let mut transfer = Transfer::start(cx, queue.id, (manifest, checked), (messages, spent), turn);
+        let mut transfer = Transfer::start(cx, queue.id, (manifest, plan.checked), (messages, spent), turn);
         if let Some(ack) = self.recipient.resumable(transfer.id) {
             transfer.resume(ack, cx.jammers() + 2);
             transfer.note_sent(cx.now, path.count, cx.tuning);

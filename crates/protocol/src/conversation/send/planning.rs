@@ -9,8 +9,8 @@ use crate::job::Patch;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Message, Reason};
 use crate::wire::Manifest;
-use splitmesh_flow::{Checked, End, Request, Slot, wire_bytes};
-use splitmesh_sharing::{Shape, Train, signed_payload_len};
+use splitmesh_flow::{Ahead, Checked, End, Ledger, Planner, Request, Slot, wire_bytes};
+use splitmesh_sharing::{Envelope, Shape, Train, payload_len, signed_payload_len};
 use std::borrow::Cow;
 use std::sync::Arc;
 
@@ -18,6 +18,8 @@ use std::sync::Arc;
 pub(super) struct Plan {
     pub train: Train,
     pub checked: Checked,
+    /// How many of its first shares are to begin with stock.
+    pub stocked: usize,
 }
 
 impl Plan {
@@ -91,17 +93,38 @@ pub(super) fn stored_plan(cx: &Context, queue: &Queue) -> Result<Plan, Reason> {
     let train =
         train.filter(|_| (ledger.n(), ledger.z(), ledger.k()) == (shape.n, shape.z, shape.k)).ok_or(Reason::Corrupt)?;
     let checked = (**ledger).clone().check(cx.links.roster().rules()).map_err(|_| Reason::PolicyTightened)?;
-    Ok(Plan { train, checked })
+    Ok(Plan { train, checked, stocked: 0 })
 }
 
-/// A checked ledger for so much payload, on the links that both offices are known to have.
-pub(super) fn find_ledger(
+/// Whether the shortest message could go now.
+pub(super) fn has_safe_plan(cx: &mut Context, theirs: &PeerLinks, kbit_s: Option<u32>) -> bool {
+    let load = (payload_len(&Envelope::default(), 0), kbit_s);
+    let plan = |planner: &mut Planner, request: &Request, loss| Some((planner.plan_for_loss(request, loss).ok()?, ()));
+    find_ledger(cx, theirs, load, (&[], 0), plan).or_else(|| ask_for_links(cx, theirs)).is_some()
+}
+
+/// The narrowest plan has the fewest key shares, so every message can spend all the rows of a stock that is cut to it.
+pub(super) fn ledger_for_stock(
+    cx: &mut Context,
+    theirs: &PeerLinks,
+    kbit_s: Option<u32>,
+    seed: u64,
+) -> Option<Checked> {
+    let load = (payload_len(&Envelope::default(), 0), kbit_s);
+    let plan =
+        |planner: &mut Planner, request: &Request, _| Some((planner.plan(request).ok()?.for_stock(request)?, ()));
+    find_ledger(cx, theirs, load, (&[], seed), plan).map(|(checked, ())| checked)
+}
+
+/// A checked ledger for so much payload, on the links that both offices are known to have. `propose` is also given the
+/// path's loss.
+fn find_ledger<T>(
     cx: &mut Context,
     theirs: &PeerLinks,
     (payload_len, kbit_s): (usize, Option<u32>),
-    shunned: &[Slot],
-    seed: u64,
-) -> Option<Checked> {
+    (shunned, seed): (&[Slot], u64),
+    propose: impl Fn(&mut Planner, &Request, f64) -> Option<(Ledger, T)>,
+) -> Option<(Checked, T)> {
     let (links, on_card) = (cx.links, theirs.basis == Basis::Card);
     let reported = Routes::new(cx, &theirs.report).their_ends();
     // The peer may not have noticed yet what this office has. Both lists are by slot, and a live link needs no look-up.
@@ -124,14 +147,20 @@ pub(super) fn find_ledger(
     let loss = [links.report(), &theirs.report].map(|it| f64::from(it.loss_per_mille.unwrap_or(0)) / 1e3).iter().sum();
     let plan = |recipient: &Vec<End>| {
         let recipient = &*without(recipient, shunned);
-        cx.planner.plan_for_loss(&Request { rules, sender, recipient, payload_len, kbit_s, seed }, loss).ok()
+        propose(cx.planner, &Request { rules, sender, recipient, payload_len, kbit_s, seed }, loss)
     };
-    let ledger = choices.into_iter().find_map(plan);
-    if ledger.is_none() && !on_card && shunned.is_empty() {
+    let (ledger, more) = choices.into_iter().find_map(plan)?;
+    // A card is not reissued for the loss of one operator, so a plan on a card must survive that.
+    let checked = ledger.check(rules).ok().filter(|it| !on_card || it.ledger().survives_any_operator(rules))?;
+    Some((checked, more))
+}
+
+/// Mail has no plan, which more links may mend.
+fn ask_for_links<T>(cx: &mut Context, theirs: &PeerLinks) -> Option<T> {
+    if theirs.basis != Basis::Card {
         cx.emit(Event::Links(LinkHint::NeedMore));
     }
-    // A card is not reissued for the loss of one operator, so a plan on a card must survive that.
-    ledger.filter(|ledger| !on_card || ledger.survives_any_operator(rules))?.check(rules).ok()
+    None
 }
 
 fn without<'a>(ends: &'a [End], shunned: &[Slot]) -> Cow<'a, [End]> {
@@ -155,16 +184,18 @@ impl Planning {
         cx: &mut Context,
         theirs: &PeerLinks,
         load: (usize, Option<u32>),
-        seed: u64,
-    ) -> Option<Checked> {
+        (ahead, seed): (&Ahead, u64),
+    ) -> Option<(Checked, usize)> {
+        let plan = |planner: &mut Planner, request: &Request, loss| planner.plan_with_stock(request, loss, ahead);
         let shunned = self.shunned.as_deref().filter(|(_, until)| cx.now < *until);
-        let wary = shunned.and_then(|(slots, _)| find_ledger(cx, theirs, load, slots, seed)).filter(|checked| {
-            let copies = usize::from(checked.ledger().first_wave() / checked.ledger().k());
-            load.0 <= cx.tuning.small_message || copies < cx.tuning.wasteful_copies
-        });
+        let wary =
+            shunned.and_then(|(slots, _)| find_ledger(cx, theirs, load, (slots, seed), plan)).filter(|(checked, _)| {
+                let copies = usize::from(checked.ledger().first_wave() / checked.ledger().k());
+                load.0 <= cx.tuning.small_message || copies < cx.tuning.wasteful_copies
+            });
         wary.or_else(|| {
             self.shunned = None;
-            find_ledger(cx, theirs, load, &[], seed)
+            find_ledger(cx, theirs, load, (&[], seed), plan).or_else(|| ask_for_links(cx, theirs))
         })
     }
 
@@ -201,7 +232,7 @@ impl Planning {
         theirs: &PeerLinks,
         queue: &Queue,
         kbit_s: Option<u32>,
-        seed: u64,
+        (ahead, seed): (&Ahead, u64),
     ) -> Option<Plan> {
         let (ready, rate) = (&queue.ready, kbit_s.unwrap_or(cx.tuning.nominal_kbit_s));
         let (limit, largest) =
@@ -224,11 +255,11 @@ impl Planning {
         // Each byte holds up the mail for all others too, so a bulletin takes leaner plans than a lone message.
         let others = cx.room.recipients.saturating_sub(1).max(1) as u32;
         let kbit_s = kbit_s.into_iter().chain(cx.links.uplink().kbit_s().map(|kbit_s| kbit_s / others)).min();
-        let plan = self.find_ledger(cx, theirs, (total, kbit_s), seed).and_then(|checked| {
+        let plan = self.find_ledger(cx, theirs, (total, kbit_s), (ahead, seed)).and_then(|(checked, stocked)| {
             let ledger = checked.ledger();
             let train =
                 longest_train(lens.iter().map_while(|len| Shape::new(ledger.n(), ledger.z(), ledger.k(), *len).ok()))?;
-            Some(Plan { train, checked })
+            Some(Plan { train, checked, stocked })
         });
         let Some(plan) = plan else {
             self.state = State::NoPlan(theirs.versions(cx.links).into());

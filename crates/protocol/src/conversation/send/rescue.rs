@@ -3,7 +3,7 @@
 //! A rescue is a patch of the shares that the recipient lacks, or else the whole payload under a new key. Once it is
 //! launched, it is a transfer like any other.
 
-use super::planning::find_ledger;
+use super::planning::has_safe_plan;
 use super::transfer::Transfer;
 use super::{Path, Sender};
 use crate::Time;
@@ -12,7 +12,6 @@ use crate::conversation::routes::Routes;
 use crate::job::Patch;
 use crate::pacer::time_to_send;
 use crate::wire::{Ack, TransferAck};
-use splitmesh_sharing::{Envelope, payload_len};
 
 /// Why a transfer may need a rescue.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,9 +53,8 @@ impl Sender {
                 self.polling.end_backoff();
             }
             transfer.stuck = plight.map(|plight| {
-                let least = (payload_len(&Envelope::default(), 0), kbit_s);
                 let can_go = cx.links.is_ready_for(transfer.payload_bytes(), &path.links.report)
-                    && *has_plan.get_or_insert_with(|| find_ledger(cx, path.links, least, &[], 0).is_some());
+                    && *has_plan.get_or_insert_with(|| has_safe_plan(cx, path.links, kbit_s));
                 let since = before.and_then(|it| it.has_plan_since).unwrap_or(cx.now);
                 Stuck { plight, has_plan_since: can_go.then_some(since) }
             });

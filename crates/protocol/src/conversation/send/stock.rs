@@ -3,17 +3,22 @@
 //! Stock is a table of random bytes with a row for each of `z` lanes. A message takes the next columns, under a mask,
 //! as the start of its first shares. It lives only in memory: stock that a restore brought back would serve twice.
 
-use super::planning::find_ledger;
+use super::planning::{Plan, ledger_for_stock};
 use crate::Time;
 use crate::conversation::context::Context;
 use crate::conversation::peer_links::{Basis, PeerLinks};
 use crate::conversation::routes::Routes;
 use crate::job::{Drawn, Work};
 use crate::wire::{Bits, Serial, Spend, StockAck, StockFrame, StockHeader};
-use splitmesh_flow::{Checked, Lane, Slot, StockPermit};
+use splitmesh_flow::{Ahead, Lane, Slot, StockPermit};
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_sharing::{Batch, Envelope, Seed, Stock, TagKey, Train, payload_len};
+use splitmesh_sharing::{Batch, Seed, Stock, TagKey};
 use std::collections::VecDeque;
+
+/// So many recipients that are sent much find memory for a full stock, however many are sent a little.
+const REGULARS: usize = 3;
+/// A seed has so many shares beyond those that jammers can take.
+const CLOSED_LANES_BORNE: usize = 2;
 
 enum Stage {
     Drawing {
@@ -49,8 +54,8 @@ pub(super) struct OwnStock {
     permit: Option<Box<StockPermit>>,
     /// Consecutive.
     held: VecDeque<Held>,
-    /// The batch after those, and when it was begun.
-    next: Option<(Stage, Time)>,
+    /// The batch after those, and when it was begun. The box keeps a quiet conversation small.
+    next: Option<Box<(Stage, Time)>>,
     /// Every column below the first is spent or given up, for good. The second is the next new one.
     spent_below: u64,
     end: u64,
@@ -87,7 +92,7 @@ impl OwnStock {
     pub fn step(&mut self, cx: &mut Context, idle: Option<(&PeerLinks, Option<u32>)>, rng: &mut fastrand::Rng) -> Time {
         let (now, tuning) = (cx.now, cx.tuning);
         self.expire(cx);
-        let begun_at = self.held.front().map(|held| held.begun_at).or(self.next.as_ref().map(|(_, at)| *at));
+        let begun_at = self.held.front().map(|held| held.begun_at).or(self.next.as_deref().map(|(_, at)| *at));
         let expires_at = begun_at.map_or(Time::MAX, |at| at + tuning.stock_life);
         let is_wanted = self.sent.bursts.round() >= tuning.bursts_for_stock as f32 && self.next.is_none();
         let Some((links, kbit_s)) = idle.filter(|(links, kbit_s)| {
@@ -106,16 +111,23 @@ impl OwnStock {
         let allowance =
             (self.sent.bytes as usize / tuning.sent_parts_for_stock).saturating_sub(self.sent.wasted as usize);
         let target = (allowance / rows).min(tuning.stock_columns);
+        // The less a recipient has earned, the more memory it leaves to those that are written to most.
+        let free = cx.room.for_own_stock.saturating_sub((tuning.stock_columns - target) * rows * REGULARS);
         // A quarter more than is planned for leaves room for a ledger with more rows.
-        let room = self.their_room.min(cx.room.for_own_stock / 2) / (rows + rows / 4);
+        let room = self.their_room.min(free / 2) / (rows + rows / 4);
         let width =
             target.saturating_sub((self.end - self.spent_below) as usize).min(room).min(*tuning.stock_batch.end());
         if width < *tuning.stock_batch.start() {
             return expires_at;
         }
+        // Stock on lanes that have closed is wasted. So that ledger's stock runs out, and the next gets a new one.
+        let routes = Routes::new(cx, &links.report);
+        let closed = self.permit.iter().flat_map(|permit| permit.lanes()).filter(|lane| !routes.is_open(**lane));
+        if !self.held.is_empty() && closed.count() > CLOSED_LANES_BORNE {
+            return expires_at;
+        }
         if self.held.is_empty() {
-            // The narrowest plan has the fewest key shares, so every message can spend all of its rows.
-            let checked = find_ledger(cx, links, (payload_len(&Envelope::default(), 0), kbit_s), &[], rng.u64(..));
+            let checked = ledger_for_stock(cx, links, kbit_s, rng.u64(..));
             self.permit = checked
                 .map(|checked| Box::new(StockPermit::new(checked)))
                 .filter(|permit| permit.lanes().len() <= Seed::SHARES.into());
@@ -123,7 +135,7 @@ impl OwnStock {
         if let Some(permit) = self.permit.as_ref().filter(|_| self.rows() * width <= self.their_room) {
             let (columns, seed) = (self.end..self.end + width as u64, (permit.lanes().len(), permit.z().into()));
             let ticket = cx.start_job(Work::Draw { columns, rows: self.rows(), seed });
-            self.next = Some((Stage::Drawing { ticket }, now));
+            self.next = Some((Stage::Drawing { ticket }, now).into());
             self.end += width as u64;
         }
         // Nothing more is begun before the recipient has spoken again.
@@ -140,14 +152,14 @@ impl OwnStock {
             cx.now >= *begun_at + cx.tuning.stock_life
                 || matches!(stage, Stage::Sent(_, at) if cx.now >= *at + cx.tuning.idle_transfer)
         };
-        if self.next.as_ref().is_some_and(is_lost) {
+        if self.next.as_deref().is_some_and(is_lost) {
             self.discard();
         }
     }
 
     /// `None` if the random source failed.
     pub fn on_drawn(&mut self, awaited: u64, drawn: Option<Drawn>) {
-        let Some((stage, _)) = &mut self.next else { return };
+        let Some((stage, _)) = self.next.as_deref_mut() else { return };
         if !matches!(stage, Stage::Drawing { ticket } if *ticket == awaited) {
             return;
         }
@@ -159,12 +171,13 @@ impl OwnStock {
     }
 
     pub fn has_unsent(&self) -> bool {
-        matches!(self.next, Some((Stage::Sending(_), _)))
+        matches!(self.next.as_deref(), Some((Stage::Sending(_), _)))
     }
 
     /// The next frame, and the slot to hand it to.
     pub fn next_frame(&mut self, cx: &Context, key: &TagKey) -> Option<(Slot, Vec<u8>)> {
-        let (Some(permit), Some((Stage::Sending((batch, seed_shares)), _))) = (&self.permit, &mut self.next) else {
+        let (Some(permit), Some((Stage::Sending((batch, seed_shares)), _))) = (&self.permit, self.next.as_deref_mut())
+        else {
             return None;
         };
         let (seed_share, row) = (seed_shares.pop()?, seed_shares.len() as u16);
@@ -179,8 +192,8 @@ impl OwnStock {
         };
         let clearance = permit.clear(row)?;
         let frame = StockFrame::forward(&clearance, header, batch.row(row), cx.peer, key);
-        if let Some((Stage::Sending((batch, _)), begun_at)) = self.next.take_if(|_| row == 0) {
-            self.next = Some((Stage::Sent(batch, cx.now), begun_at));
+        if let Some((Stage::Sending((batch, _)), begun_at)) = self.next.take_if(|_| row == 0).map(|next| *next) {
+            self.next = Some((Stage::Sent(batch, cx.now), begun_at).into());
             if is_planted(Bug::SeedUnacknowledged) {
                 self.on_ack(StockAck { room_kib: 0, batches: vec![(header.start, (0..header.rows()).collect())] });
             }
@@ -191,8 +204,10 @@ impl OwnStock {
     pub fn on_ack(&mut self, ack: StockAck) {
         self.their_room = usize::from(ack.room_kib) << 10;
         for (start, rows) in ack.batches {
-            let is_sent = |(stage, _): &mut (Stage, Time)| matches!(stage, Stage::Sent(it, _) if it.start == start);
-            if let Some((Stage::Sent(batch, _), begun_at)) = self.next.take_if(is_sent) {
+            let is_sent = |stage: &Stage| matches!(stage, Stage::Sent(it, _) if it.start == start);
+            if let Some((Stage::Sent(batch, _), begun_at)) =
+                self.next.take_if(|next| is_sent(&next.0)).map(|next| *next)
+            {
                 self.held.push_back(Held { batch, rows, begun_at });
             } else if let Some(held) = self.held.iter_mut().find(|held| held.batch.start == start) {
                 held.rows = rows;
@@ -200,57 +215,55 @@ impl OwnStock {
         }
     }
 
-    /// For a train that is about to be keyed: its ledger, with the lanes of the stock that it spends first, and that
-    /// stock. The columns are gone from here whatever becomes of the train.
-    pub fn spend(
-        &mut self,
-        cx: &Context,
-        links: &PeerLinks,
-        (train, begins_burst): (&Train, bool),
-        checked: Checked,
-    ) -> (Checked, Option<(Spend, Stock)>) {
-        let fade = 0.5f32.powf((cx.now - self.sent.at).div_duration_f32(cx.tuning.sent_half_life));
-        let payload = (usize::from(train.shape().k) * train.width()) as f32;
-        let Sent { bytes, bursts, wasted, .. } = self.sent;
-        self.sent = Sent {
-            bytes: bytes * fade + payload,
-            bursts: bursts * fade + f32::from(begins_burst),
-            wasted: wasted * fade,
-            at: cx.now,
-        };
+    /// What the next train may spend.
+    pub fn ahead(&mut self, cx: &Context, links: &PeerLinks) -> Ahead {
         self.expire(cx);
-        match self.take(cx, &Routes::new(cx, &links.report), train.stock_columns(), &checked) {
-            Some((checked, spend, stock)) => (checked, Some((spend, stock))),
-            None => (checked, None),
+        let (Some(permit), Some(last)) = (&self.permit, self.held.back()) else { return Ahead::default() };
+        if is_planted(Bug::StockOffLedger) {
+            return Ahead::default();
         }
+        let routes = Routes::new(cx, &links.report);
+        // The ledger is final, and the rest of the share may need its lane.
+        let usable = |(row, lane): (u16, &Lane)| {
+            (self.held.iter().all(|held| held.rows.contains(row)) && routes.is_open(*lane)).then_some(*lane)
+        };
+        let lanes = (0..self.rows() as u16).zip(permit.lanes()).filter_map(usable).collect();
+        Ahead { lanes, columns: (last.batch.end() - self.spent_below) as usize }
     }
 
-    fn take(
-        &mut self,
-        cx: &Context,
-        routes: &Routes,
-        most_columns: usize,
-        plan: &Checked,
-    ) -> Option<(Checked, Spend, Stock)> {
+    /// For a train that was just planned with [`Self::ahead`]. The columns are gone from here whatever becomes of it.
+    pub fn spend(&mut self, cx: &Context, plan: &Plan, begins_burst: bool) -> Option<(Spend, Stock)> {
+        self.note_sent(cx, usize::from(plan.train.shape().k) * plan.train.width(), begins_burst);
         let (start, lanes) = (self.spent_below, self.permit.as_ref()?.lanes());
-        let held = || self.held.iter().take_while(|held| held.batch.start < start + most_columns as u64);
-        let end = held().last()?.batch.end().min(start + most_columns as u64);
-        // The ledger is final, and the rest of the share may need its lane.
-        let is_usable =
-            |row: &u16| held().all(|held| held.rows.contains(*row)) && routes.is_open(lanes[usize::from(*row)]);
-        let rows: Vec<u16> = (0..self.rows() as u16).filter(is_usable).collect();
-        let row_lanes: Vec<Lane> = rows.iter().map(|row| lanes[usize::from(*row)]).collect();
-        let (ledger, taken) = plan.ledger().starting_with(&row_lanes);
-        let ledger = if is_planted(Bug::StockOffLedger) { plan.ledger().clone() } else { ledger };
-        let checked = ledger.check(cx.links.roster().rules()).ok().filter(|_| !taken.is_empty() && start < end)?;
-
-        let rows: Vec<u16> = taken.into_iter().map(|place| rows[place]).collect();
+        let end = self.held.back()?.batch.end().min(start + plan.train.stock_columns() as u64);
+        let row_of = |lane| lanes.iter().position(|it| it == lane).map(|row| row as u16);
+        let mut rows: Vec<u16> = plan.checked.ledger().lanes()[..plan.stocked].iter().map_while(row_of).collect();
+        if is_planted(Bug::StockOffLedger) {
+            rows = (0..self.rows() as u16)
+                .filter(|row| self.held.iter().all(|it| it.rows.contains(*row)))
+                .take(plan.train.shape().z.into())
+                .collect();
+        }
+        if rows.is_empty() || !rows.is_sorted() || start == end {
+            return None;
+        }
         let row_bits = rows.iter().map(|row| 1 << row).sum();
-        let stock = Stock::cut(held().map(|held| &held.batch), start..end, rows)?;
+        let stock = Stock::cut(self.held.iter().map(|held| &held.batch), start..end, rows)?;
         if !is_planted(Bug::StockSpentTwice) {
             self.spent_below = end;
             self.held.retain(|held| held.batch.end() > end);
         }
-        Some((checked, Spend { start, columns: (end - start) as u16, row_bits, nonce: Default::default() }, stock))
+        Some((Spend { start, columns: (end - start) as u16, row_bits, nonce: Default::default() }, stock))
+    }
+
+    fn note_sent(&mut self, cx: &Context, payload: usize, begins_burst: bool) {
+        let fade = 0.5f32.powf((cx.now - self.sent.at).div_duration_f32(cx.tuning.sent_half_life));
+        let Sent { bytes, bursts, wasted, .. } = self.sent;
+        self.sent = Sent {
+            bytes: bytes * fade + payload as f32,
+            bursts: bursts * fade + f32::from(begins_burst),
+            wasted: wasted * fade,
+            at: cx.now,
+        };
     }
 }

@@ -125,7 +125,7 @@ impl Transfer {
     pub fn start_patch(
         cx: &mut Context,
         queue: QueueId,
-        (patch, Plan { train, checked }): (&Patch, Plan),
+        (patch, Plan { train, checked, .. }): (&Patch, Plan),
         (message, keying): (&Message, &Keying),
         turn: Time,
     ) -> Self {

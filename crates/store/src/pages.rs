@@ -109,6 +109,8 @@ struct PageFile {
     assembling: Option<(u64, usize)>,
     /// The flags of a sync that SQLite asked for between two of those pieces.
     deferred_sync: Option<c_int>,
+    /// Only the one connection that writes the log can know.
+    is_log_synced: Option<bool>,
     checkpoint: Checkpoint,
 }
 
@@ -123,7 +125,18 @@ enum Checkpoint {
 impl PageFile {
     fn new(plain: Plain, dir: PathBuf, key: Option<u32>, is_log: bool, has_peers: bool) -> Self {
         let (frame, checkpoint) = ([0; _], Checkpoint::None);
-        Self { plain, dir, key, is_log, has_peers, frame, assembling: None, deferred_sync: None, checkpoint }
+        Self {
+            plain,
+            dir,
+            key,
+            is_log,
+            has_peers,
+            frame,
+            assembling: None,
+            deferred_sync: None,
+            is_log_synced: None,
+            checkpoint,
+        }
     }
 
     fn read(&mut self, bytes: &mut [u8], offset: u64) -> Outcome {
@@ -175,6 +188,7 @@ impl PageFile {
     }
 
     fn write(&mut self, bytes: &[u8], offset: u64) -> Outcome {
+        self.is_log_synced = self.is_log.then_some(false);
         match self.key {
             None => self.plain.write(bytes, offset),
             Some(_) if self.is_log && offset < LOG_HEADER_BYTES => self.plain.write(bytes, offset),
@@ -208,7 +222,7 @@ impl PageFile {
         let (number, sync) = (number_in(&self.frame), self.deferred_sync.take());
         seal(key, number, &mut self.frame[FRAME_HEADER_BYTES..]);
         self.plain.write(&self.frame, start)?;
-        sync.map_or(Ok(()), |flags| self.plain.sync(flags))
+        sync.map_or(Ok(()), |flags| self.sync(flags))
     }
 
     fn sync(&mut self, flags: c_int) -> Outcome {
@@ -217,7 +231,17 @@ impl PageFile {
             self.deferred_sync = Some(flags);
             return Ok(());
         }
-        if let Checkpoint::Copied(synced) = self.checkpoint { synced } else { self.plain.sync(flags) }
+        match self.checkpoint {
+            Checkpoint::Copied(synced) => synced,
+            // SQLite syncs the log before each checkpoint, even if the last commit has.
+            _ if self.is_log_synced == Some(true) => Ok(()),
+            _ => self.plain.sync(flags).inspect(|()| self.is_log_synced = self.is_log_synced.and(Some(true))),
+        }
+    }
+
+    fn truncate(&mut self, len: i64) -> Outcome {
+        self.is_log_synced = None;
+        self.plain.truncate(len)
     }
 
     fn begin_checkpoint(&mut self) {

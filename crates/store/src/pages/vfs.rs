@@ -81,6 +81,10 @@ impl Plain {
         self.noting(unsafe { call!(self, xSync, flags) })
     }
 
+    pub fn truncate(&self, len: i64) -> Outcome {
+        self.noting(unsafe { call!(self, xTruncate, len) })
+    }
+
     pub fn has_moved(&self) -> bool {
         self.ask(ffi::SQLITE_FCNTL_HAS_MOVED) != 0
     }
@@ -179,7 +183,7 @@ static METHODS: sqlite3_io_methods = sqlite3_io_methods {
         code(file.write(slice::from_raw_parts(bytes.cast(), len as usize), offset as u64))
     }),
     xSync: method!(|file, flags: c_int| -> c_int { code(file.sync(flags)) }),
-    xTruncate: method!(|file, len: i64| -> c_int { code(file.plain.noting(call!(file.plain, xTruncate, len))) }),
+    xTruncate: method!(|file, len: i64| -> c_int { code(file.truncate(len)) }),
     xFileControl: method!(|file, operation: c_int, argument: *mut c_void| -> c_int {
         match operation {
             ffi::SQLITE_FCNTL_CKPT_START => file.begin_checkpoint(),

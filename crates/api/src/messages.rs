@@ -147,7 +147,7 @@ async fn whole_view(api: &Api, id: MessageId) -> Result<Message> {
 pub async fn show(api: App, access: Access, Id(id): Id, Query(query): Query<ShowQuery>) -> Result<Json<Message>> {
     opened(&api, &access, id)?;
     let mut poll = LongPoll::new(query.wait_s);
-    let mut watches: Vec<_> = old_files::rows(&api, id)?.iter().map(|row| api.office.signals.watch(row.id)).collect();
+    let mut watches: Vec<_> = old_files::rows(&api, id)?.iter().map(|row| api.office.watch(row.id)).collect();
     let has_failed = |row: &SentRow| matches!(row.progress, Progress::Failed { .. });
     let is_open = |rows: Vec<SentRow>| rows.iter().any(is_undecided) && !rows.iter().any(has_failed);
     while !poll.is_last_look() && is_open(old_files::rows(&api, id)?) {

@@ -12,13 +12,14 @@ use splitmesh_protocol::store::{Applier, Change, Command, Issuer, Refusal, Verdi
 use splitmesh_store::{Commit, Error, Result, Store, Upkeep};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
 /// How long a command that nobody waits on may wait for company.
-const LINGER: Duration = Duration::from_millis(30);
+const LINGER: Duration = Duration::from_millis(250);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 impl From<&Stall> for Failure {
@@ -124,7 +125,7 @@ impl Committer {
         for request in first.into_iter().chain(requests.try_iter().flatten()) {
             match request {
                 Request::Apply(command) => {
-                    self.commit_within(if self.can_linger(&command) { LINGER } else { Duration::ZERO });
+                    self.commit_within(LINGER);
                     self.commands.push_back(command);
                 }
                 Request::MapVersion(_) | Request::Load(_) => unreachable!("only a member asks this of its store"),
@@ -136,12 +137,19 @@ impl Committer {
                 Request::Stop { is_clean } => return Some(is_clean),
             }
         }
+        self.signals.may_hold_commands.store(!self.commands.is_empty(), Relaxed);
+        if !self.commands.iter().all(|command| self.can_linger(command)) {
+            self.commit_within(Duration::ZERO);
+        }
         None
     }
 
     fn can_linger(&self, command: &Command) -> bool {
         match command {
-            Command::Settle { queue, verdict: Verdict::Delivered, .. } => !self.signals.is_watching(*queue),
+            // The office must hear of what a parcel's settling does.
+            Command::Settle { queue, verdict: Verdict::Delivered | Verdict::Collected, .. } => {
+                !queue.stream.is_of_parcels() && !self.signals.is_watching(*queue)
+            }
             command => matches!(command, Command::SetClock { .. }),
         }
     }

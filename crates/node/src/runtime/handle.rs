@@ -5,14 +5,15 @@ mod contents;
 use super::mailbox::Mailbox;
 use super::peers::Peers;
 use super::request::{Client, Failure, Operation, Precondition, Request};
-use super::signals::Signals;
+use super::signals::{MessageWatch, Signals};
 use crate::net::Notices;
 use parking_lot::{Mutex, MutexGuard};
 use splitmesh_group::Group;
 use splitmesh_protocol::store::Admission;
-use splitmesh_protocol::{Incarnation, Office, Time};
+use splitmesh_protocol::{Incarnation, MessageId, Office, Time};
 use splitmesh_roster::{OfficeId, Roster};
 use splitmesh_store::{Backups, Reader};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 use tokio::sync::{oneshot, watch};
@@ -79,6 +80,15 @@ impl Handle {
 
     pub fn reader(&self) -> MutexGuard<'_, Reader> {
         self.reader.lock()
+    }
+
+    /// While it is held, the message's receipts are stored at once.
+    pub fn watch(&self, id: MessageId) -> MessageWatch<'_> {
+        let watch = self.signals.watch(id);
+        if self.signals.may_hold_commands.load(Relaxed) {
+            let _ = self.committer.send(Vec::new());
+        }
+        watch
     }
 
     pub fn roster(&self) -> watch::Ref<'_, Roster> {

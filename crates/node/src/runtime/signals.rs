@@ -74,6 +74,8 @@ pub struct Signals {
     pub key_percent: AtomicU64,
     /// A plain office's. The driver takes it away to have the committer report the inbox's room afresh.
     pub gauge: Mutex<Option<Gauge>>,
+    /// A plain office's committer sets it before it asks who is watching, so that a later watcher wakes it.
+    pub may_hold_commands: AtomicBool,
     /// Set if the process is to start again once it has stopped, and with a seat, as the first member of a group.
     pub restart: Mutex<Option<Option<Seat>>>,
     pub outcomes: Outcomes,
@@ -101,6 +103,7 @@ impl Signals {
             released_rows: AtomicU64::new(0),
             key_percent: AtomicU64::new(0),
             gauge: Mutex::default(),
+            may_hold_commands: AtomicBool::new(false),
             restart: Mutex::default(),
             outcomes: Outcomes::default(),
             disk_refusal: Mutex::default(),

@@ -36,6 +36,7 @@ pub const SUSPECT_MARK: &str = "suspect";
 pub const LOG_HEADER_BYTES: u64 = 32;
 pub const FRAME_HEADER_BYTES: usize = 24;
 pub const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
+const FRAMES_IN_A_WRITE: usize = 16;
 
 pub type Page = [u8; PAGE_BYTES];
 
@@ -96,6 +97,11 @@ pub fn number_in(frame: &[u8; FRAME_BYTES]) -> u32 {
     u32::from_be_bytes([frame[0], frame[1], frame[2], frame[3]])
 }
 
+/// Only such a frame has the size of the database.
+fn ends_a_commit(frame: &[u8; FRAME_BYTES]) -> bool {
+    frame[4..8] != [0; 4]
+}
+
 /// One connection's database, or its log.
 struct PageFile {
     plain: Plain,
@@ -107,6 +113,8 @@ struct PageFile {
     frame: [u8; FRAME_BYTES],
     /// SQLite writes a frame in pieces. These are its offset, and how many of its bytes have come.
     assembling: Option<(u64, usize)>,
+    /// Whole frames that wait for the rest of their commit, after the offset of the first.
+    unwritten: (u64, Vec<u8>),
     /// The flags of a sync that SQLite asked for between two of those pieces.
     deferred_sync: Option<c_int>,
     /// Only the one connection that writes the log can know.
@@ -133,6 +141,7 @@ impl PageFile {
             has_peers,
             frame,
             assembling: None,
+            unwritten: Default::default(),
             deferred_sync: None,
             is_log_synced: None,
             checkpoint,
@@ -221,8 +230,25 @@ impl PageFile {
         }
         let (number, sync) = (number_in(&self.frame), self.deferred_sync.take());
         seal(key, number, &mut self.frame[FRAME_HEADER_BYTES..]);
-        self.plain.write(&self.frame, start)?;
+        self.append_frame(start)?;
         sync.map_or(Ok(()), |flags| self.sync(flags))
+    }
+
+    /// A commit's frames go to the kernel together. Nothing reads them before the last.
+    fn append_frame(&mut self, start: u64) -> Outcome {
+        let (from, frames) = &mut self.unwritten;
+        // Any that end elsewhere are of a commit that was given up.
+        if *from + frames.len() as u64 != start {
+            *from = start;
+            frames.clear();
+        }
+        frames.extend_from_slice(&self.frame);
+        if !ends_a_commit(&self.frame) && frames.len() < FRAMES_IN_A_WRITE * FRAME_BYTES {
+            return Ok(());
+        }
+        let written = self.plain.write(frames, *from);
+        frames.clear();
+        written
     }
 
     fn sync(&mut self, flags: c_int) -> Outcome {

@@ -109,10 +109,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-/// A checkpoint takes three syncs, so it waits for both of these. A longer log would take longer to reach the length
-/// at which it is overwritten in place, and an overwrite syncs faster than an append.
+/// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
 const COMMITS_TO_CHECKPOINT: u64 = 9;
-const FRAMES_TO_CHECKPOINT: u64 = 200;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -246,10 +244,7 @@ impl Store {
         if matches!(self.role, Role::Replica { member, .. } if !self.members.is_full(member)) {
             return self.totals.commits > self.checkpointed && self.db.has_long_log();
         }
-        // Without ballast the disk is short, or has yet to be measured.
-        let may_grow =
-            || self.has_ballast == Some(true) && self.db.log_frames().is_ok_and(|frames| frames < FRAMES_TO_CHECKPOINT);
-        self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT && !may_grow()
+        self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT
     }
 
     /// Copies the log into the database, so that the next commit starts it afresh. A plain office loses nothing by an

@@ -182,25 +182,17 @@ fn a_read_that_races_with_collecting_gets_nothing_rather_than_other_bytes() {
     assert_eq!(reader.body(&row).unwrap(), None);
 }
 
-fn log_after_many_commits(has_ballast: bool) -> u64 {
+#[test]
+fn checkpoints_keep_the_log_short() {
     let (dir, mut store) = fresh();
-    if has_ballast {
-        store.keep_room_for_database().unwrap();
-    }
     for seq in 0..400 {
         apply(&mut store, [deliver(seq)]);
         if store.is_checkpoint_due() {
             store.checkpoint().unwrap();
         }
     }
-    dir.path().join(database::LOG_FILE).metadata().unwrap().len()
-}
-
-#[test]
-fn checkpoints_keep_the_log_short() {
-    let [on_a_short_disk, with_room] = [false, true].map(log_after_many_commits);
-    assert!(on_a_short_disk < 300 << 10, "{on_a_short_disk}");
-    assert!((800 << 10..1 << 20).contains(&with_room), "{with_room}");
+    let log = dir.path().join(database::LOG_FILE).metadata().unwrap().len();
+    assert!(log < 300 << 10, "{log}");
 }
 
 #[test]

@@ -46,8 +46,9 @@ millisecond and whenever it is woken. That is wasteful in a quiet office, so the
 
 - **Judging the machine's load by the clock.** A wait for a processor then counted as work, so on a full machine the links went back to their threads about half the time:
   1,906 µs. The thread's own CPU time decides now. Hardly sleeping at all still ends a loan, since five threads get more of a contended machine than one.
-- **Borrowing until three quarters busy.** One pair at 556 a second gained no CPU, and its p50 rose from 16.5 to between 18.2 and 21.2 ms, probably because a sender's hundred writes
-  went one after another. The limit is now a half.
+- **Borrowing until three quarters busy.** One pair's p50 at 556 a second rose from 16.5 to between 18.2 and 21.2 ms. A limit of a half left it at 19.2 to 20.9: the recipient still
+  borrowed, and read 90 MB a second on one thread. That saved it over a third of its links', machine's and workers' time, and gave `hub-cpu` 0.88 (`Let a hub's machine borrow its links while
+  it has time to spare`). The wait ranks higher, so a loan now ends at about 50 MB a second.
 - **Fetching shares into the cache before decoding.** 38% of the decoder's samples are its first loads of each share. Touching every line first took the decoder from 3.3 or 3.5
   times the hash's samples to 2.9, which is about 1% of the hub. Left out.
 - **Huge pages for the heap.** 2,821 µs against 3,023 and 2,678, with the mission's sizes. No clear gain.
@@ -87,15 +88,17 @@ here gets the network to 0.6 without fewer frames or a longer wait.
 
 ## The result
 
-One run each, in turn. The later build has other changes too, such as key ahead by default.
+The two builds ran in turn on each seed. The later one has other changes too, such as key ahead by default.
 
-| | before | after | ratio | target |
+| case and seed | the hub's µs a message | ratio | p50, ms | p99, ms |
 | --- | --- | --- | --- | --- |
-| `hub-cpu-notes` (seed 17042), µs | 2,214 | 1,294 | 0.58 | 0.42 |
-| its p50; p99, ms | 12.0; 46 | 10.8; 37 | | |
-| `hub-cpu` (seed 17900), µs | 2,546 | 2,237 | 0.88 | 0.43 |
-| its p50; p99, ms | 18.8; 259 | 21.3; 249 | | |
-| `one-pair` (seed 26656, twice): p50, ms | 17.4, 17.4 | 20.9, 19.6 | | |
-| its p99, ms | 71, 255 | 128, 118 | | |
+| `hub-cpu-notes`, 32707 | 2,159 to 1,464 | 0.68 | 10.2 to 10.6 | 27 to 35 |
+| 10464 | 2,368 to 1,481 | 0.63 | 9.4 to 11.9 | 30 to 32 |
+| 7091 | 2,263 to 1,361 | 0.60 | 9.3 to 10.0 | 34 to 34 |
+| `hub-cpu`, 22633 | 2,525 to 2,480 | 0.98 | 21.3 to 20.7 | 203 to 190 |
+| `hub-cpu --rate=150`, 20225 | 5,051 to 3,226 | 0.64 | 14.7 to 12.3 | 381 to 249 |
+| `one-pair`, 8671 | 1,527 to 1,563 | 1.02 | 16.5 to 16.9 | 374 to 441 |
+| again | 1,453 to 1,486 | 1.02 | 15.2 to 16.6 | 156 to 333 |
 
-With the mission's sizes at 466 a second, the threads still do most of the links' work. `one-pair` gains no CPU, and its median is 2 to 3 ms worse.
+The targets were 0.42 for notes and 0.43 for the mission's sizes. A note's median wait is about a millisecond longer, of which polling explains half. `one-pair`'s p99 was worse in both
+pairs, but the earlier build alone gave from 71 to 374 ms. The whole network went from 36.3 to 34.2 ms a message (seed 14837, before the limit on bytes), which is within the noise.

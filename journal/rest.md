@@ -19,7 +19,7 @@ All but the last row are computed, not built.
 | A ping every 7.8 s, the fewest that R24 allows | 3.8 | Misses the aim. Each is three packets. |
 | Close most links | under 2 | The first message waits for handshakes. |
 | Relays push whole pongs | 3.1 | Just misses it. |
-| **Relays push two bytes, each where TCP would have probed** | MEASURED | Two more frames, and a timetable at each relay. |
+| **Relays push two bytes, each where TCP would have probed** | 2.77, by the kernel's count of segments | Two more frames, and a timetable at each relay. |
 
 A beat and its acknowledgement are 130 bytes, only 26 more than the probe that they replace. That is why 31 links beat seldom, and not 7 often, which would come to 3.5 MB.
 

@@ -14,8 +14,8 @@ pub(crate) struct Keys {
     own_id: OfficeId,
     peer: OfficeId,
     /// A cipher's state is large, so it is kept only while it is in use.
-    sending: OnceCell<TagKey>,
-    receiving: OnceCell<TagKey>,
+    sending: OnceCell<Box<TagKey>>,
+    receiving: OnceCell<Box<TagKey>>,
 }
 
 impl Keys {
@@ -31,11 +31,11 @@ impl Keys {
     }
 
     pub fn sending(&self) -> &TagKey {
-        self.sending.get_or_init(|| tag_key(&self.secret, self.network, self.own_id, self.peer))
+        self.sending.get_or_init(|| tag_key(&self.secret, self.network, self.own_id, self.peer).into())
     }
 
     pub fn receiving(&self) -> &TagKey {
-        self.receiving.get_or_init(|| tag_key(&self.secret, self.network, self.peer, self.own_id))
+        self.receiving.get_or_init(|| tag_key(&self.secret, self.network, self.peer, self.own_id).into())
     }
 
     pub fn for_parcels(&self) -> PairSecret {

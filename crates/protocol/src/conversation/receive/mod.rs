@@ -476,7 +476,6 @@ impl Receiver {
         self.offer.iter_mut().for_each(|standing| standing.offer.queues.shrink_to_fit());
         self.transfers.trim();
         self.cursors.trim();
-        self.offer.iter_mut().for_each(|standing| standing.offer.queues.shrink_to_fit());
     }
 }
 

@@ -4,7 +4,7 @@
 
 ## The problem
 
-With 60 links an idle office used 7.65 MB a day, and its budget counted 2.39. A ping, its pong and TCP's acknowledgement are about 235 bytes, every 2.6 s. Keeping the links' NAT mappings costs 104 bytes each
+With 60 links an idle office used 7.49 MB a day, and its budget counted 2.39. A ping, its pong and TCP's acknowledgement are about 235 bytes, every 2.6 s. Keeping the links' NAT mappings costs 104 bytes each
 every 220 s, or 2.4 MB a day. The aim was 0.4 of the old figure, which leaves 0.6 MB for all else.
 
 R24 sets the least that must be heard: 7 relays in every 60 s, and no silence of 12 s.
@@ -19,9 +19,14 @@ All but the last row are computed, not built.
 | A ping every 7.8 s, the fewest that R24 allows | 3.8 | Misses the aim. Each is three packets. |
 | Close most links | under 2 | The first message waits for handshakes. |
 | Relays push whole pongs | 3.1 | Just misses it. |
-| **Relays push two bytes, each where TCP would have probed** | 2.77, by the kernel's count of segments | Two more frames, and a timetable at each relay. |
+| **Relays push two bytes, each where TCP would have probed** | 2.74 | Two more frames, and a timetable at each relay. |
 
 A beat and its acknowledgement are 130 bytes, only 26 more than the probe that they replace. That is why 31 links beat seldom, and not 7 often, which would come to 3.5 MB.
+
+`bench/link_bytes.py --idle-s 222` gave 7.49 for 0.5 and 2.74 with beats, of which the budget counted 2.74. That is one run each, of a debug build on a shared machine, before the changes under "What failed".
+An earlier run read 7.65 and 8.98, while the budget counted 2.77. Its tap knew connections only by their local ports, and so probably counted links between relays too.
+
+In the simulator, the first mail after a rest took 0.67 s when half the operators had just been cut off.
 
 ## Why a beat may vouch
 

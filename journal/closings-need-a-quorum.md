@@ -33,7 +33,7 @@ Two things were easy to miss:
 Nodes that lacked the statement take the closing, and then refuse the statement. They are unconfirmed until `take-over`. If the old key signs in the instant between the closer's check and the
 closing's spread, neither side may have a quorum, and all mail waits for that command. Before, the closing won at once. We took a stop over a leak. No test draws that race.
 
-Commands on a stopped node's folder cannot ask relays, and take a closing from any roster that they are given. That node is then unconfirmed in the same way.
+Commands cannot ask relays, so [a closing that comes by file](bugs/closings-by-file.md) is left out at a node's folder, and still taken at a signer's.
 
 ## Tests
 

@@ -18,10 +18,27 @@ pub fn held_by(folder: &Folder) -> Result<Roster> {
 
 /// Adds what `other` has to `roster`, and returns the number of updates that were new.
 pub fn merge(roster: &mut Roster, other: &Roster) -> Result<usize> {
+    Ok(roster.apply_all(&offer(roster, other)?)?)
+}
+
+/// The same for a node's roster, less any closing that would drop a statement. The node takes that once its relays show it.
+pub fn merge_for_node(roster: &mut Roster, other: &Roster) -> Result<usize> {
+    let (mut updates, mut new) = (&offer(roster, other)?[..], 0);
+    while let Some(at) = updates.iter().position(Update::is_closing) {
+        new += roster.apply_all(&updates[..at])?;
+        if !roster.would_lose_by(&updates[at]) {
+            new += roster.apply_all(&updates[at..=at])?;
+        }
+        updates = &updates[at + 1..];
+    }
+    Ok(new + roster.apply_all(updates)?)
+}
+
+fn offer(roster: &Roster, other: &Roster) -> Result<Vec<Update>> {
     let (ours, theirs) = (roster.network(), other.network());
     ensure!(ours == theirs, "these are rosters of two different networks, {ours} and {theirs}");
     // Everything, not only what the versions call for, which may take two rounds.
-    Ok(roster.apply_all(&other.updates_since(&Default::default()))?)
+    Ok(other.updates_since(&Default::default()))
 }
 
 /// Adds what `other` has to `roster`, and returns it. Only a refused update of these `signers` is an error, so that

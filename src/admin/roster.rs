@@ -82,7 +82,8 @@ fn take(folder: &Folder, offered: &Roster, enclosed: &[Update], removed_are_stop
     let is_first = !folder.roster_path().exists();
     let before = if is_first { offered.clone() } else { folder.roster()? };
     let mut roster = before.clone();
-    let new = files::merge(&mut roster, offered)?;
+    let merge = if folder.settings_path().exists() { files::merge_for_node } else { files::merge };
+    let new = merge(&mut roster, offered)?;
     files::refuse_new_disputes(&before, &roster)?;
     refuse_revoked_closer(&before, offered, &roster, folder)?;
     let is_old = new == 0 && roster.digest() != offered.digest();

@@ -95,6 +95,10 @@ impl Update {
         }
     }
 
+    pub fn is_closing(&self) -> bool {
+        matches!(self.kind, Kind::Closing(_))
+    }
+
     pub fn is_vacancy(&self) -> bool {
         matches!(&self.kind, Kind::Relays(delta) if matches!(delta.body.items[..], [(_, None)]))
     }

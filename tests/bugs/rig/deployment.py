@@ -89,10 +89,10 @@ class Deployment:
         self.cli("network", "sign", draft, "--dir", "root", "--yes")
         self.cli("roster", "update", "--dir", folder, draft)
 
-    def rotate(self, draft, *terms, folder="new-delegate"):
-        """The same, and hands it to HQ."""
+    def rotate(self, draft, *terms, folder="new-delegate", through="HQ"):
+        """The same, and hands it to an office."""
         self.draft_rotation(draft, *terms, folder=folder)
-        return self.cli("roster", "update", "--dir", "HQ", draft, show=True, timeout=200)
+        return self.cli("roster", "update", "--dir", through, draft, show=True, timeout=200)
 
     def revoke_unpublished(self, *args):
         done = self.cli("delegate", "revoke", *args, must=False, show=True)

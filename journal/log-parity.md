@@ -52,5 +52,5 @@ The disk was busier in that run, so the cause is likely and not proven. The fram
 ## What is left
 
 - A lost page of `records` still ends the store, in the log as in the database.
-- A log that is cut short is refused, as before. So is a bad log or first page together with a bad `commits`.
+- A log that is cut short [takes a repair](bugs/cut-log.md), and is refused if its header is gone. So is a bad log or first page together with a bad `commits`.
 - All this takes the last sums in `commits` for those of the last confirmed commit. If that file ceases to be synced with each commit, they can be older after a power cut. Mending is then still safe. Writing the log anew, and the spare totals, are not.

@@ -108,6 +108,7 @@ pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> R
     if !crate::recover::has_database(dir)? {
         return Err(Error::Backup(format!("{} has no database to repair", dir.display())));
     }
+    parity::Frames::pad(dir)?;
     let mended_pages = parity::mend_log(dir)? + parity::mend(dir)?;
     first_pages::StandIns::read(dir)?.map_or(Ok(()), |pages| pages.write_over_bad_pages(dir))?;
     let repaired = log::with_every_commit(dir, || repair_rows(dir, owner, key, may_lose_mail))?;

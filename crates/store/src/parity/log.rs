@@ -134,6 +134,17 @@ impl Frames {
         Ok(Some(Self { log, sums, found_header, has_broken_chain: chain.is_none() }))
     }
 
+    /// Gives a log that was cut short its length again, so that its lost end counts as bad blocks.
+    pub fn pad(dir: &Path) -> io::Result<()> {
+        let path = dir.join(database::LOG_FILE);
+        let Some(sums) = commit_count::log_sums(dir).filter(|_| path.exists()) else { return Ok(()) };
+        let (log, end) = (File::options().read(true).write(true).open(path)?, offset_of(sums.frames));
+        if (LOG_HEADER_BYTES..end).contains(&log.metadata()?.len()) && read_past_bad_sectors(&log, 0)? == sums.header {
+            log.set_len(end)?;
+        }
+        Ok(())
+    }
+
     pub fn have_changed(&self) -> bool {
         self.has_broken_chain || self.found_header != self.sums.header
     }

@@ -184,6 +184,31 @@ fn frames_that_are_beyond_the_sums_cost_their_own_rows_and_no_older_page_passes_
 }
 
 #[test]
+fn a_repair_takes_the_lost_end_of_a_cut_log_from_the_sums_or_the_database() {
+    for is_copied in [false, true] {
+        let (dir, mut store, _) = filled(10);
+        store.checkpoint().unwrap();
+        apply(&mut store, [deliver(1)]);
+        apply(&mut store, [deliver(2)]);
+        let frames = store.db.log_frames().unwrap();
+        is_copied.then(|| store.checkpoint().unwrap());
+        let killed = Killed::now(&dir, &store);
+        for kept in 0..frames {
+            let dir = killed.damaged(|_| ());
+            let log = database::open_private(&dir.path().join(database::LOG_FILE)).unwrap();
+            log.set_len(LOG_HEADER_BYTES + kept * FRAME_BYTES as u64).unwrap();
+            match repair(dir.path(), OWNER, &KEY, false) {
+                Ok(_) => assert_eq!(all_rows(&open(dir.path(), 2).unwrap().0)[2..], killed.rows[2..], "{kept}"),
+                Err(error) => {
+                    assert!(error.is_damage() && !is_copied && kept + 2 < frames, "{kept} of {frames}: {error}");
+                    assert!(open(dir.path(), 2).is_err_and(|error| error.is_damage()));
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn no_flipped_bit_in_the_header_loses_anything() {
     // The log has the first page in one, and not in the other.
     for commits in [0, 1] {

@@ -4,7 +4,7 @@ attests the new ones, as `doctor` advises. See rig/early_closing.py.
 """
 
 from rig.early_closing import leaks
-from rig.verdict import run
+from rig.verdict import run, until
 
 
 def replace_relays_and_attest(net):
@@ -15,11 +15,11 @@ def replace_relays_and_attest(net):
             new = net.relays[operator][slot] = f"{operator}-new{slot}"
             net.cli("operator", "replace", "--dir", operator, slot, "--relay-dir", new, "--address", net.address())
             net.stop(old)
-        net.cli("roster", "update", "--dir", "new-delegate", operator)
-    net.cli("delegate", "attest-stopped", "--dir", "new-delegate")
     for folder in (*net.all_relays(), "HQ"):
-        net.cli("roster", "update", "--dir", folder, "new-delegate")
+        net.cli("roster", "update", "--dir", folder, "east")
         net.start(folder)
+    until(lambda: net.status("HQ").get("links_up") == 9, 120, "HQ does not reach the new relays", 0.2)
+    net.cli("delegate", "attest-stopped", "--dir", "new-delegate", "--office", "HQ", must=False, show=True)
 
 
 run(lambda: leaks(replace_relays_and_attest))

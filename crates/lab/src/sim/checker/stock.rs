@@ -78,8 +78,8 @@ struct Keyed {
 pub struct Stock {
     /// By recipient, the sender's incarnation and first column.
     batches: BTreeMap<(OfficeId, Incarnation, u64), Batch>,
-    /// How each row begins.
-    heads: FxHashSet<[u8; UNIQUE_BYTES]>,
+    /// Every run of `UNIQUE_BYTES` in any row.
+    runs: FxHashSet<[u8; UNIQUE_BYTES]>,
     keyed: FxHashMap<SharingId, Keyed>,
 }
 
@@ -97,7 +97,7 @@ impl Checker {
         let stock = self.stock.entry(from).or_default();
         let new = || Batch { header, rows: BTreeMap::new(), spent: Ranges::default(), begun_at, recipient_starts };
         let batch = stock.batches.entry((to, header.incarnation, header.start)).or_insert_with(new);
-        let has_new_bytes = bytes.first_chunk().is_none_or(|head| stock.heads.insert(*head));
+        let has_new_bytes = bytes.array_windows().all(|run| stock.runs.insert(*run));
         let row = Row { bytes, seed_share: header.seed_share, lane: lane.to_vec(), seen_by };
         let is_new = batch.rows.insert(header.row, row).is_none() && has_new_bytes;
         if batch.worst_coalition(rules) > header.z.into() {
@@ -115,6 +115,11 @@ impl Checker {
             let heads = (0..keying.shape.z).filter_map(|index| shares.get(index).first_chunk().copied()).collect();
             let keyed = Keyed { ledger: keying.ledger.clone(), heads, at, recipient_starts_met };
             stock.keyed.insert(SharingId::of(id, keying), keyed);
+            // Whether or not a frame ever says so.
+            let is_bare = |share: &[u8]| share.array_windows().take(UNIQUE_BYTES).any(|run| stock.runs.contains(run));
+            if let Some(index) = (0..keying.shape.n).find(|index| is_bare(shares.get(*index))) {
+                self.breach(Promise::Secrecy, format_args!("share {index} of {id} begins with stock without a mask"));
+            }
         }
     }
 

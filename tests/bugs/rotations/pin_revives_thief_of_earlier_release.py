@@ -14,7 +14,7 @@ def test():
     for name in ("HQ", "Goma"):
         net.enrol(name)
     net.run("HQ")
-    real = net.office_in("HQ", "Goma")
+    real = net.office_in("HQ", "Goma") | {"groups": []}  # 0.5 shows no such field.
     net.cli("roster", "export", "--dir", "HQ", "good.roster")
     net.cli("delegate", "succeed", "--dir", "delegate", "Goma", "--key", net.init_office("Thief"), "--office", "HQ")
     net.cli("roster", "export", "--dir", "HQ", "change.roster")

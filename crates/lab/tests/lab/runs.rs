@@ -124,7 +124,7 @@ pub fn regular_mail() -> Workload {
 }
 
 /// Stock goes ahead only while its pair is idle. So the mail is spaced ever wider, until this machine has had the time
-/// for three messages to spend some. That run's output is the one to judge.
+/// for three messages to spend some. With no bug, every run must pass.
 pub fn run_on_stock(faults: &[Fault], bug: Option<Bug>) -> (Bench, Output) {
     let run = |stretch: f64| {
         let mut workload = Workload { faults: faults.to_vec(), ..regular_mail() };
@@ -136,6 +136,8 @@ pub fn run_on_stock(faults: &[Fault], bug: Option<Bug>) -> (Bench, Output) {
         }
         let output = command.output().unwrap();
         let record = Record::read(&bench.path("out")).unwrap();
+        let has_passed = output.status.success() && record.run.crashes.is_empty();
+        assert!(has_passed || bug.is_some(), "{}", String::from_utf8_lossy(&output.stdout));
         let spenders: BTreeSet<_> = record.observed.stock().spendings.iter().map(|spending| spending.id).collect();
         (spenders.len() >= 3).then_some((bench, output))
     };
@@ -144,9 +146,7 @@ pub fn run_on_stock(faults: &[Fault], bug: Option<Bug>) -> (Bench, Output) {
 
 #[test]
 fn stock_is_spent_past_six_jammers_and_the_taps_account_for_every_share() {
-    let (bench, output) = run_on_stock(&shipped("small-mission").faults, None);
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
-    assert!(Record::read(&bench.path("out")).unwrap().run.crashes.is_empty());
+    let (bench, _) = run_on_stock(&shipped("small-mission").faults, None);
     bench.assert_all_read();
     bench.expect(0, "check workload out");
 }

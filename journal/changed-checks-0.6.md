@@ -68,3 +68,38 @@ An independent tester (a model) agreed, and found five more scripts with that as
 
 Three new tests in `sim/outages.rs` were changed after they failed. One asked that mail be read, and not only sent, within 5 s of the relays' return. Two struck one operator, and now strike two.
 The first asks for the reading again, and now passes. The single operator is back as one test, which is expected to fail.
+
+## From the first voters to the quiet idle office
+
+An independent tester (a model), who wrote none of them, read every change to an existing test since commit 17cd9f26, but for those of the hub's credit. The verdicts come from reading, and the old tests were not run.
+
+| looser, and now tightened | what it had lost | now |
+| --- | --- | --- |
+| The simulator's checker of stock | It compared only each row's first 8 bytes, and saw bare stock in a key only if a frame named it. | It compares every run of 8 bytes, and searches every key. No planted bug shows that these two can fail. |
+| `stock_is_spent_past_six_jammers…` | A run in which under three messages spent stock was played again, even if it broke a promise. | Every run must pass. The wider spacing stays, and three messages must spend where one had to. |
+
+| still looser | what now passes | why it was left |
+| --- | --- | --- |
+| The simulator's checker of stock | Masked stock in a key that no frame names, and a later frame that names other stock than the first. It compares 8 bytes of a row. | It learns the nonce only from a frame. |
+| `flow/tests/stock.rs` | A plan with stock may expose more than one without, within its cap. No test offers it a lane of an unknown operator. | The plan is now made around the stock. Each ledger still passes the exact check. |
+| `a_thief_of_the_exporting_office…` | It tests running nodes, where it tested every roster. | That hid [two leaks](bugs/closings-by-file.md), which now have scripts. One is fixed. |
+| `held_mail_costs_little_more_than_an_idle_link` | Held mail may cost 290,000 bytes, and not a fifth of an idle link's. That is more than a fifth now. | The idle link got cheaper. The sum behind the figure is right, and nobody has measured the old allowance. |
+| `churn_is_fetched_without_comparing_claims` | 132 bytes, for 120 | The 12 are the attestation's, and the fault takes 3,600. |
+| Networks of `up`, the lab and the simulator | They begin attested, so no fault meets a network without an attestation, as an upgraded one is. | The electorate's model and the upgrade's scripts cover that. |
+| `pages_go_bad_under_load` | `outvoted_total` need not rise. | A restart sets it back. The log must show a snapshot and a start, so the verdict on the member is the same. |
+| `.ci/run` | Its rounds put less load beside each test. | No step is gone. |
+
+| as strict, or stricter | change |
+| --- | --- |
+| `a_founder_whose_disk_dates_from_before…` | It failed, and now drains and passes a barrier before it compares. A barrier cannot bring back a lost entry, and the seeds and faults are the same. |
+| `a_backlog_on_a_link_that_drops…` | Four more cuts, under the same limit. It is expected to fail, and only one cut shows that. |
+| `with_too_few_relays_messages_wait…` | It watches for longer. |
+| `no_flipped_bit_in_the_database_or_its_log…`, two tests of salvage, `store_pages` | They demand the mail where they allowed a refusal. |
+| `a_machine_that_is_resumed_twice…` | It now holds with key ahead, and a planted bug fails it. |
+| The electorate's model | Each seed runs as before, and again attested. |
+| The rig's `fill` | It tries again only when a node took the room, and leaves as little. |
+
+The other changes follow a new field or argument, add a case, or take away a mark of expected failure.
+Two new tests of jammers were eased before they landed: one from 5 minutes to 8, and one in its set-up. Their first versions were not read.
+
+The tester changed one test, which has had no second reader. `pin_revives_thief_of_earlier_release` compares an office as 0.5 and 0.6 show it, and now expects the new field `groups` to be empty.

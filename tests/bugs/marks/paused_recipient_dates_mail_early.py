@@ -1,5 +1,5 @@
 # Expected to fail at times: `received_at` is early
-"""A running office is paused for three days with all its clocks, and stores mail before its relays have told it the time.
+"""A running office is paused for three days with all its clocks, and stores mail before it has heard the time.
 
 --control: no day passes.
 """

@@ -1,5 +1,5 @@
 # Expected to fail: a published revocation is undone
-"""The operators catch up from a roster with a thief's closing, and then replace their relays. Mail waits, and the delegate
+"""The operators catch up from a roster with a thief's closing, and replace their relays. Mail waits, and the delegate
 attests the new ones, as `doctor` advises. See rig/early_closing.py.
 """
 

@@ -1,6 +1,7 @@
 # The syncs of a message
 
-**Decision.** Relays sync news of mail in batches, receipts ride on the next commit, and a checkpoint does not sync a log that is synced already. A message takes 14.6 syncs where it took 18.5.
+**Decision.** Receipts ride on the next commit, and a checkpoint does not sync a log that is synced already. Relays also synced news of mail in batches, and a message then took 14.6 syncs where it took 18.5.
+**The batches [weakened a promise, and are undone](bugs/relays-power-cut-hides-rollback.md).** The figures below include them. Without them the sum comes to about 16.6, which was not measured.
 **The target of 9 is missed.** Its four confirmed steps take 11, and each way below that was unsafe or too large to finish.
 
 All runs are of real processes on 10 cores and one ext4 disk with no journal, on a machine that others kept busy, with no link-time optimisation. A preloaded library logged each sync and write from the first message on.
@@ -30,7 +31,7 @@ The gains are read from the counts by file, and not from a run of each alone.
 
 | change | gain | cost |
 | --- | --- | --- |
-| A relay writes news at once, and syncs it within 5 s. It syncs a new start at once, and all as it stops. | 2.0 to 10.4 syncs | A relay's power cut can take 5 s of news, where it took milliseconds. No answer ever waited for that sync, and a relay that leaves takes all of it. A kill takes nothing. |
+| Since undone: a relay writes news at once, and syncs it within 5 s. It syncs a new start at once, and all as it stops. | 2.0 to 10.4 syncs | A relay's power cut can take 5 s of news, where it took milliseconds. No answer ever waited for that sync, and a relay that leaves takes all of it. A kill takes nothing. |
 | `delivered` and `collected` wait up to 250 ms for another commit, unless a client asks after that queue. Only `delivered` did, for 30 ms. | 0.53 commits, so 1.3 syncs | A list shows a receipt that much later, and the spare is erased that much later. |
 | SQLite's sync of the log before a checkpoint is skipped if the connection has synced all that it wrote. | 0.54 syncs | |
 | A commit's frames are one write, and its padding another. | 2.1 writes for a delivery's 7.2 frames, which had one each. Counted in the store's tests, and not in the runs above. | |

@@ -8,20 +8,18 @@ use splitmesh_protocol::{Relay, Served};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Seek, SeekFrom};
+use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// An entry, `true`, zeros, and a hash of those.
 const PLACE: usize = 128;
 const HASHED: usize = PLACE - 16;
 const RETRY: Duration = Duration::from_secs(10);
-/// Nothing waits for that sync, and offices on the same disk wait behind it: journal/syncs.md.
-const SYNC_NEWS_WITHIN: Duration = Duration::from_secs(5);
 
 type Unsaved = BTreeMap<OfficeId, Served>;
 
@@ -64,57 +62,18 @@ impl Drop for Starts {
 }
 
 fn run(folder: &Folder, shared: &Mutex<Unsaved>, woken: &Receiver<()>) {
-    let (mut writer, mut is_failing, mut is_stopping) = (Writer::default(), false, false);
-    while !is_stopping {
-        let pause = if is_failing { RETRY } else { writer.sync_due_in(Instant::now()) };
-        is_stopping = woken.recv_timeout(pause) == Err(mpsc::RecvTimeoutError::Disconnected);
-        writer.unwritten.append(&mut shared.lock().unwrap_or_else(PoisonError::into_inner));
-        let saved = writer.save(folder, Instant::now(), is_stopping);
-        if let Some(error) = saved.as_ref().err().filter(|_| !is_failing) {
-            tracing::warn!(%error, "cannot save the offices' starts, so a restart would forget them");
+    let (mut unsaved, mut is_failing) = (Unsaved::new(), false);
+    while woken.recv_timeout(if is_failing { RETRY } else { Duration::MAX })
+        != Err(mpsc::RecvTimeoutError::Disconnected)
+    {
+        unsaved.append(&mut shared.lock().unwrap_or_else(PoisonError::into_inner));
+        let written = write(folder, &unsaved);
+        match &written {
+            Ok(()) => unsaved.clear(),
+            Err(_) if is_failing => {}
+            Err(error) => tracing::warn!(%error, "cannot save the offices' starts, so a restart would forget them"),
         }
-        is_failing = saved.is_err();
-    }
-}
-
-/// Writes all at once, and syncs a new start at once. News of how far a start has got waits for company.
-#[derive(Default)]
-struct Writer {
-    unwritten: Unsaved,
-    unsynced: Unsaved,
-    sync_at: Option<Instant>,
-}
-
-impl Writer {
-    fn sync_due_in(&self, now: Instant) -> Duration {
-        self.sync_at.map_or(Duration::MAX, |at| at.saturating_duration_since(now))
-    }
-
-    fn save(&mut self, folder: &Folder, now: Instant, is_last: bool) -> io::Result<()> {
-        if self.unwritten.is_empty() && self.unsynced.is_empty() {
-            return Ok(());
-        }
-        self.write_and_sync(folder, now, is_last).inspect_err(|_| {
-            // After a failed sync, Linux takes the pages for written.
-            self.unsynced.append(&mut self.unwritten);
-            self.unwritten = std::mem::take(&mut self.unsynced);
-        })
-    }
-
-    fn write_and_sync(&mut self, folder: &Folder, now: Instant, is_last: bool) -> io::Result<()> {
-        let file = open(folder)?;
-        for (office, served) in &self.unwritten {
-            let is_same_start = read(&file, *office).is_some_and(|known| known.is_same_start(served));
-            let at = if is_same_start { now + SYNC_NEWS_WITHIN } else { now };
-            self.sync_at = Some(self.sync_at.map_or(at, |earlier| earlier.min(at)));
-            write(&file, *office, served)?;
-        }
-        self.unsynced.extend(std::mem::take(&mut self.unwritten));
-        if is_last || self.sync_due_in(now).is_zero() {
-            file.sync_data()?;
-            *self = Self::default();
-        }
-        Ok(())
+        is_failing = written.is_err();
     }
 }
 
@@ -132,61 +91,19 @@ fn read(file: &File, office: OfficeId) -> Option<Served> {
     Some(if counts_keyings { served } else { served.without_keyings() })
 }
 
-fn open(folder: &Folder) -> io::Result<File> {
+fn write(folder: &Folder, unsaved: &Unsaved) -> io::Result<()> {
     let path = &folder.starts_path();
-    let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
-    // Once a file's times have been read, a sync may have to write its inode too.
-    if (&file).seek(SeekFrom::End(0))? == 0 {
+    let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    if file.metadata()?.len() == 0 {
         folder.give_to_owner(path)?;
         splitmesh_durable::sync_name(path)?;
     }
-    Ok(file)
-}
-
-fn write(file: &File, office: OfficeId, served: &Served) -> io::Result<()> {
-    let mut place = [0; PLACE];
-    let (entry, hash) = place.split_at_mut(HASHED);
-    postcard::to_slice(&(served, true), entry).map_err(io::Error::other)?;
-    hash.copy_from_slice(&blake3::hash(entry).as_bytes()[..PLACE - HASHED]);
-    file.write_all_at(&place, offset_of(office))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use splitmesh_protocol::wire::StartRank;
-
-    const OFFICE: OfficeId = OfficeId(3);
-
-    fn served(number: u64, received: u64) -> Served {
-        let start =
-            StartRank { epoch: 0, number, received: (0, received), accepted: None, incarnation: None, keyings: None };
-        postcard::from_bytes(postcard::to_slice(&([7u8; 32], number, start), &mut [0; PLACE]).unwrap()).unwrap()
+    for (office, served) in unsaved {
+        let mut place = [0; PLACE];
+        let (entry, hash) = place.split_at_mut(HASHED);
+        postcard::to_slice(&(served, true), entry).map_err(io::Error::other)?;
+        hash.copy_from_slice(&blake3::hash(entry).as_bytes()[..PLACE - HASHED]);
+        file.write_all_at(&place, offset_of(*office))?;
     }
-
-    #[test]
-    fn all_is_written_at_once_and_only_news_of_mail_waits_for_its_sync() {
-        let (dir, mut writer, began) = (tempfile::tempdir().unwrap(), Writer::default(), Instant::now());
-        let folder = Folder::at(dir.path());
-        let steps = [(0, served(1, 0)), (1, served(1, 1)), (5, served(1, 2)), (6, served(1, 3)), (7, served(2, 3))];
-        let are_synced = steps.map(|(seconds, served)| {
-            writer.unwritten.insert(OFFICE, served);
-            writer.save(&folder, began + Duration::from_secs(seconds), false).unwrap();
-            assert_eq!(read(&open(&folder).unwrap(), OFFICE), Some(served));
-            writer.unsynced.is_empty()
-        });
-        assert_eq!(are_synced, [true, false, false, true, true]);
-    }
-
-    #[test]
-    fn what_a_failure_left_unsynced_is_written_again() {
-        let (dir, mut writer, now) = (tempfile::tempdir().unwrap(), Writer::default(), Instant::now());
-        let folder = Folder::at(dir.path());
-        writer.unsynced.insert(OFFICE, served(1, 1));
-        std::fs::create_dir(folder.starts_path()).unwrap();
-        assert!(writer.save(&folder, now, true).is_err());
-        std::fs::remove_dir(folder.starts_path()).unwrap();
-        writer.save(&folder, now, true).unwrap();
-        assert_eq!(read(&open(&folder).unwrap(), OFFICE), Some(served(1, 1)));
-    }
+    file.sync_data()
 }

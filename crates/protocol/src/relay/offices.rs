@@ -102,11 +102,6 @@ pub struct Served {
 }
 
 impl Served {
-    /// They then differ only in how much mail that start has had.
-    pub fn is_same_start(&self, other: &Self) -> bool {
-        (self.key, self.incarnation) == (other.key, other.incarnation)
-    }
-
     pub fn without_keyings(self) -> Self {
         Self { start: StartRank { keyings: None, ..self.start }, ..self }
     }

@@ -59,3 +59,48 @@ fn a_row_whose_link_is_gone_is_left_out() {
     let (ledger, stocked) = plan(&request(&rules, &ends, &fewer, 20_000), &ahead);
     assert_eq!(ledger.lanes()[..stocked], ahead.lanes[1..]);
 }
+
+/// A train that spent more rows than `z` would fail as corrupt, and one whose plan fails the check would wait.
+#[test]
+fn stock_never_takes_a_plan_away_or_spoils_it() {
+    let (mut rng, mut spent) = (fastrand::Rng::with_seed(1), 0);
+    for seed in 0..1000 {
+        let slots: Vec<u16> = (0..rng.usize(2..40))
+            .map(|_| {
+                let most = rng.u16(2..60);
+                rng.u16(1..most)
+            })
+            .collect();
+        let mut rules = rules(&slots);
+        if rng.bool() {
+            let owner = rules.operators[&slot(0, 0).operator].owner;
+            rules.operators.get_mut(&slot(1, 0).operator).unwrap().owner = owner;
+        }
+        let mut some_of = |ends: &[End], least: f64| -> Vec<End> {
+            let kept = least + rng.f64();
+            let draw = |end: &End| (rng.f64() < kept).then(|| End { delay_ms: rng.u16(1..200), ..*end });
+            ends.iter().filter_map(draw).collect()
+        };
+        let then = [(); 2].map(|()| some_of(&ends(&slots), 0.3));
+        let now = then.each_ref().map(|ends| some_of(ends, 0.6));
+        let old = Request { seed, ..request(&rules, &then[0], &then[1], 4096) };
+        let Some(ledger) = checked_plan(&old).ok().and_then(|plan| plan.for_stock(&old)) else { continue };
+        let permit = StockPermit::new(ledger.check(&rules).unwrap());
+        let rows = permit.lanes().iter().take(permit.z().min(64).into());
+        let ahead =
+            Ahead { lanes: rows.filter(|_| rng.u8(..12) > 0).copied().collect(), columns: rng.usize(1..12_000) };
+        let new = Request {
+            seed,
+            kbit_s: Some(rng.u32(64..16_000)),
+            ..request(&rules, &now[0], &now[1], 4096 << rng.u8(..12))
+        };
+        let loss = if rng.bool() { 0.0 } else { rng.f64() / 20.0 };
+        let Ok(fresh) = Planner::default().plan_for_loss(&new, loss) else { continue };
+        let (ledger, stocked) = Planner::default().plan_with_stock(&new, loss, &ahead).unwrap();
+        assert!(ledger.clone().check(&rules).is_ok() && stocked <= ledger.z().into(), "{seed}");
+        assert!(ledger.lanes()[..stocked].iter().all(|lane| ahead.lanes.contains(lane)), "{seed}");
+        assert!(ledger.survives_any_operator(&rules) || !fresh.survives_any_operator(&rules), "{seed}");
+        spent += usize::from(stocked > 0);
+    }
+    assert!(spent > 500, "only {spent} plans had stock");
+}

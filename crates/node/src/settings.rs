@@ -79,7 +79,7 @@ pub struct OfficeSettings {
     pub memory_mb: u32,
     /// Extra threads that split and join messages. From 2 up, as many again carry the links.
     pub threads: u16,
-    /// Whether key is sent ahead of regular mail, which shortens its wait.
+    /// Whether key goes ahead of regular mail, both ways, which shortens its wait. A monthly budget turns it off.
     pub key_ahead: bool,
     pub outbox_mb: u64,
     pub outbox_messages: u64,

@@ -325,7 +325,8 @@ fn config(settings: &OfficeSettings) -> OfficeConfig {
         memory_bytes: (settings.memory_mb as usize) << 20,
         mailbox: settings.mailbox.clone(),
         mailbox_quota_bytes: settings.mailbox_mb_per_office.saturating_mul(1 << 20),
-        key_ahead: settings.key_ahead,
+        // Stock saves time and costs bytes.
+        key_ahead: settings.key_ahead && settings.monthly_budget_mb.is_none(),
         ..OfficeConfig::default()
     }
 }
@@ -344,5 +345,16 @@ fn limits(settings: &OfficeSettings) -> Limits {
         outbox,
         retention: Duration::from_secs(u64::from(settings.ledger_retention_days) * 24 * 3600),
         history_bytes: bytes(settings.history_mb),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_metered_office_does_without_key_ahead() {
+        let has_it = |monthly_budget_mb| config(&OfficeSettings { monthly_budget_mb, ..Default::default() }).key_ahead;
+        assert!(has_it(None) && !has_it(Some(5000)));
     }
 }

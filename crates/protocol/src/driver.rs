@@ -18,7 +18,7 @@ pub struct OfficeConfig {
     pub mailbox: Option<String>,
     /// What this office holds for each one that it is the mailbox of.
     pub mailbox_quota_bytes: u64,
-    /// Whether it sends stock.
+    /// Whether it sends stock, and has room for its peers'.
     pub key_ahead: bool,
     /// Only simulations change it, to shrink limits until they are reached.
     pub tuning: Arc<Tuning>,

@@ -7,13 +7,13 @@ use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::wire::{Body, Frame};
 
 /// Only a thin path is given stock.
-fn thin_network(relays: usize) -> Sim {
+pub fn thin_network(relays: usize) -> Sim {
     let mut workload = uniform_workload(12, relays, 2);
     workload.offices[RECIPIENT].down_mbit_s = 12.0;
     up(&workload)
 }
 
-fn earn_stock(sim: &mut Sim) {
+pub fn earn_stock(sim: &mut Sim) {
     for _ in 0..7 {
         sim.send(SENDER, RECIPIENT, 1_000_000);
         assert!(sim.settle(minutes(1)));
@@ -21,7 +21,7 @@ fn earn_stock(sim: &mut Sim) {
     sim.run_for(seconds(10));
 }
 
-fn stock_up(sim: &mut Sim) {
+pub fn stock_up(sim: &mut Sim) {
     let before = count_of(sim, "row of stock sent");
     earn_stock(sim);
     assert!(count_of(sim, "row of stock sent") > before);

@@ -108,7 +108,7 @@ impl Office {
             ),
             outbound: Outbound::new(now, sending),
             resuming: Resuming::default(),
-            stock_memory: StockMemory::new([if config.key_ahead { stock[0] } else { 0 }, stock[1]]),
+            stock_memory: StockMemory::new(if config.key_ahead { stock } else { [0; 2] }),
             is_budget_spent: false,
             witnesses: Witnesses::new(&stored.header),
             is_stopping: false,

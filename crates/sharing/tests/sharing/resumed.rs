@@ -6,7 +6,7 @@
 use crate::secrecy::Span;
 use crate::support::*;
 use splitmesh_planted::{Bug, plant};
-use splitmesh_sharing::{Batch, Envelope, Key, Nonce, Seed, Shape, Shares, Stock, Threads, Train};
+use splitmesh_sharing::{Batch, Entropy, Envelope, Error, Key, Nonce, Seed, Shape, Shares, Stock, Threads, Train};
 
 /// What one copy of the image sends.
 struct Sent {
@@ -112,4 +112,61 @@ fn a_seed_that_a_coalition_can_rebuild_is_caught() {
 fn a_stored_key_without_the_mask_is_caught() {
     plant(Some(Bug::UnmaskedKeyStored));
     an_image_that_is_resumed_twice_shows_a_coalition_nothing();
+}
+
+/// A kernel whose first so many draws are in the image.
+struct Forked {
+    draws_in_image: usize,
+    image: Seeded,
+    own: Seeded,
+}
+
+impl Entropy for Forked {
+    fn fill(&mut self, bytes: &mut [u8]) -> Result<(), Error> {
+        let Some(left) = self.draws_in_image.checked_sub(1) else { return self.own.fill(bytes) };
+        self.draws_in_image = left;
+        self.image.fill(bytes)
+    }
+}
+
+/// The draws are the seed, the stock, the key and the nonce. From the key on, the copies have the same mail, and their
+/// views overlap. They say nothing of the mail if adding it to them raises no rank.
+#[test]
+fn an_image_shows_nothing_between_whichever_draws_it_is_taken() {
+    let (n, z, k, len) = (12, 4, 3, 1500);
+    let train = Train::new(vec![Shape::new(n, z, k, len * usize::from(k)).unwrap()]).unwrap();
+    let (envelope, no_key) = (Envelope::default(), Key::from_bytes(vec![0; key_len(train.shape())]));
+    for (draws_in_image, rows) in (0..=4).flat_map(|draws| [(draws, z), (draws, z / 2)]) {
+        let copies = ["one", "two", "three"].map(|name| {
+            let kernel = &mut Forked { draws_in_image, image: Seeded::new("image"), own: Seeded::new(name) };
+            let (batch, _) = Batch::draw(0..train.width() as u64, rows.into(), (n.into(), z.into()), kernel).unwrap();
+            let body = Seeded::new(&format!("mail {}", if draws_in_image > 2 { "" } else { name })).bytes(4300);
+            let split = |key: &Key| train.split(Threads::Current, &[(key, &envelope, &body[..])]).unwrap();
+            let mut keys = [Key::draw(train.shape(), kernel).unwrap()];
+            let mut shares = split(&keys[0]);
+            all_of(&batch, rows).spend(&train, Threads::Current, (&mut keys, &mut shares), kernel).unwrap();
+            (batch, shares, split(&no_key))
+        });
+        for coalition in Seeded::new("coalitions").sample_subsets(n, z.into(), 4) {
+            let (mut of_key, mut of_mail) = (Vec::new(), Vec::new());
+            for ((batch, shares, keyless), index) in
+                copies.iter().flat_map(|it| coalition.iter().map(move |at| (it, *at)))
+            {
+                of_key.extend([batch.row(index).to_vec(), xor(shares.get(index), keyless.get(index))]);
+                of_mail.extend([vec![0; batch.row(index).len()], keyless.get(index).to_vec()]);
+            }
+            let vector = |seen: &[Vec<u8>], at: usize| seen.iter().filter_map(|bytes| bytes.get(at).copied()).collect();
+            let mut span = Span::default();
+            (0..len).for_each(|at| _ = span.insert(vector(&of_key, at)));
+            let leaks = (0..len).any(|at| span.insert(vector(&of_mail, at)));
+            assert!(!leaks, "an image with {draws_in_image} draws leaks to {coalition:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "with 2 draws leaks")]
+fn a_nonce_that_is_drawn_before_the_mail_is_caught() {
+    plant(Some(Bug::NonceInImage));
+    an_image_shows_nothing_between_whichever_draws_it_is_taken();
 }

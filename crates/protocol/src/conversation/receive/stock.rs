@@ -21,7 +21,8 @@ struct Held {
     z: u16,
     /// The frames that have come.
     have: Bits,
-    spent_columns: u64,
+    /// The columns that have been taken, counted from its first.
+    spent: Bits,
     begun_at: Time,
 }
 
@@ -32,6 +33,7 @@ impl Held {
 
     fn bytes(&self) -> usize {
         size_of::<Self>()
+            + self.spent.byte_len()
             + match &self.content {
                 Content::Arriving(bytes, shares) => bytes.len() + shares.capacity() * size_of::<(u16, SeedShare)>(),
                 Content::Usable(batch) => batch.bytes.len(),
@@ -79,7 +81,7 @@ impl HeldStock {
             columns: header.columns,
             z: header.z,
             have: Bits::default(),
-            spent_columns: 0,
+            spent: Bits::default(),
             begun_at: now,
         });
         held.have.insert(header.row);
@@ -99,23 +101,28 @@ impl HeldStock {
     }
 
     /// What a transfer's first shares begin with, or nothing if any part of that is missing. Its sender then repairs it.
+    /// A column is given once, so that stock from another copy of the sender's memory cannot spoil the repair too.
     pub fn take(&mut self, spend: &Spend) -> Vec<Vec<u8>> {
         let (columns, rows) = (spend.range(), spend.rows());
         let whole = self.batches.values().filter(|held| rows.iter().all(|row| held.have.contains(*row)));
         let Some(stock) = Stock::cut(whole.filter_map(Held::usable), columns.clone(), rows.clone()) else {
             return Vec::new();
         };
+        let mut is_new = true;
         for (start, held) in self.batches.range_mut(..columns.end) {
-            let end = columns.end.min(start + u64::from(held.columns));
-            held.spent_columns += end.saturating_sub(columns.start.max(*start));
+            let within = |column: u64| column.saturating_sub(*start).min(held.columns.into()) as u16;
+            for column in within(columns.start)..within(columns.end) {
+                is_new &= !held.spent.contains(column);
+                held.spent.insert(column);
+            }
         }
         while let Some(first) =
-            self.batches.first_entry().filter(|first| first.get().spent_columns >= first.get().columns.into())
+            self.batches.first_entry().filter(|first| first.get().spent.count() >= first.get().columns.into())
         {
             let (start, held) = first.remove_entry();
             self.floor = self.floor.max(start + u64::from(held.columns));
         }
-        stock.masked(&spend.nonce)
+        if is_new { stock.masked(&spend.nonce) } else { Vec::new() }
     }
 
     /// Drops what its sender can no longer spend. Returns when to look again.

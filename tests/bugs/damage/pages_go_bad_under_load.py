@@ -42,8 +42,13 @@ def test():
             write_database(member, draw.randrange(1, pages) * PAGE + 2000, os.urandom(8))
             return member.said("database is damaged")
 
+        def is_back(member=member):
+            # No metric would do: a member whose copies' catalog is damaged too starts itself again.
+            since_damage = member.logged().rpartition("database is damaged")[2]
+            return '"phase":"Serving"' in since_damage.partition("taking a snapshot")[2] and member.serves()
+
         until(has_noticed, 120, "no damage was met", 0.2)
-        if not within(lambda member=member: member.metric("outvoted_total") and member.serves(), 120):
+        if not within(is_back, 120):
             return f"a damaged member does not come back: {member.last_words()}"
         net.healthy()
     is_over.set()

@@ -4,9 +4,11 @@ their log has that. They are upgraded. What was cancelled must stay so, and the 
 The cut is made by putting back the databases alone. --control: they stay.
 """
 
+import shutil
 import time
 from signal import SIGCONT, SIGSTOP
 
+from rig.disks import roll_back, snapshot
 from rig.group import Group
 from rig.program import PROGRAM, release
 from rig.verdict import CONTROL, need, run, within
@@ -14,12 +16,35 @@ from rig.verdict import CONTROL, need, run, within
 DATABASE = "store.db", "store.db-wal", "commits"
 
 
-def upgrade(net, program):
-    net.down()
+def start(net, program):
     for node in net.relays + net.machines():
         node.program = program
         node.launch()
-    return within(lambda: all(machine.can_send() for machine in net.machines()), 120)
+
+    def has_refused():
+        return any(member.is_dead() for member in net.members)
+
+    return within(lambda: has_refused() or all(it.can_send() for it in net.machines()), 120) and not has_refused()
+
+
+def upgrade(net, program):
+    net.down()
+    return start(net, program)
+
+
+def reach_05(net):
+    """0.3 at times stops with an entry unapplied. 0.5 refuses that, so the folders go back and 0.3 runs once more."""
+    for _ in range(12):
+        net.down()
+        copies = {machine: snapshot(machine) for machine in net.machines()}
+        if start(net, release("0.5")):
+            return True
+        net.down()
+        for machine, copy in copies.items():
+            roll_back(machine, copy)
+            shutil.rmtree(copy)
+        need(start(net, release("0.3")), "0.3 does not serve again")
+    return False
 
 
 def test():
@@ -32,7 +57,7 @@ def test():
 
     wanted = [send(b"of 0.3")]
     hub.await_state(wanted[0][0], "delivered")
-    need(upgrade(net, release("0.5")), "0.5 does not serve")
+    need(reach_05(net), "0.5 does not serve")
     # The others keep their log for one that is away.
     *living, absent = net.members
     absent.stop()

@@ -33,6 +33,10 @@ def holds_within(seconds: float, check: Callable[[], bool]) -> bool:
     return holds
 
 
+def serves(office: Office) -> bool:
+    return all(call(it, "GET", "/healthz")[0][3] == 200 for it in office.members)
+
+
 def strike(nodes: list[Node], random: Random) -> str:
     how = random.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
     for node in nodes:
@@ -52,7 +56,7 @@ def strike_office(clients: Clients, random: Random) -> None:
     while not clients.calm.wait(random.uniform(2, 6 if office.members[1:] else 14)):
         start, nodes = monotonic(), office.members if random.random() < 0.1 else [random.choice(office.members)]
         how = strike(nodes, random)
-        if not holds_within(120, lambda: all(call(it, "GET", "/healthz")[0][3] == 200 for it in office.members)):
+        if not holds_within(120, partial(serves, office)):
             clients.note("odd", start, what=f"it does not serve after {how}")
         is_whole = nodes == office.members
         kind = "restart" if is_whole and how != "SIGSTOP" else "fault"
@@ -76,9 +80,11 @@ def leftovers(office: Office) -> list[str]:
     return counted + [f"{node.folder.name} has {it}" for node in office.members for it in residue(node.folder / "data")]
 
 
-def play(network: Network, rows: list[Row], seed: int, seconds: float, outages: bool) -> None:
+def play(network: Network, rows: list[Row], seed: int, seconds: float, outages: bool, extras: bool) -> None:
     calm, done, names = Event(), Event(), [office.name for office in network.offices]
     everyone = [Clients(office, names + names[:1], rows, calm, done) for office in network.offices]
+    for clients in everyone:
+        clients.has_extras = extras
     zones = form_zones(network.offices[0]) if outages else []
     with ThreadPoolExecutor(64) as pool:
         at_relays = strike_operators if outages else strike_relays
@@ -148,6 +154,8 @@ def main() -> int:
     parser.add_argument("--binary", type=lambda path: Path(path).resolve(), default=BUILT)
     parser.add_argument("--mailboxes", action="store_true", help="make the first office the others' mailbox")
     parser.add_argument("--outages", action="store_true", help="strike only whole operators, and the anchor's zones")
+    parser.add_argument("--extras", action="store_true", help="send fields of one's own, and compress most mail")
+    parser.add_argument("--threads", type=int, help="the first office's `threads`")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs after a pass too")
     parser.add_argument("--record", type=Path, help="run nothing, and judge this record.json")
     arguments = parser.parse_args()
@@ -163,7 +171,13 @@ def main() -> int:
                 node.stop(signal.SIGTERM)
                 change_setting(node.folder, "mailbox", network.offices[0].name)
                 node.start()
-            play(network, rows, arguments.seed, arguments.seconds, arguments.outages)
+            for node in network.offices[0].members if arguments.threads else []:
+                node.stop(signal.SIGTERM)
+                change_setting(node.folder, "threads", arguments.threads)
+                node.start()
+                if not holds_within(120, partial(serves, network.offices[0])):
+                    raise RuntimeError(f"{node.folder.name} does not serve with its new setting")
+            play(network, rows, arguments.seed, arguments.seconds, arguments.outages, arguments.extras)
     finally:
         (out / "record.json").write_text(json.dumps(rows))
     passed = verdict(rows)

@@ -21,6 +21,16 @@ TUS = {"Tus-Resumable": "1.0.0"}
 AGAIN = (*NO_SERVICE, TIMED_OUT)
 
 
+def compressible(size: int, random: Random) -> bytes:
+    """Runs of noise, of zeros and of a repeated line, so that a file's pieces shrink unevenly or not at all."""
+    body = bytearray()
+    while len(body) < size:
+        length = random.randint(1, min(size, 6 * MIB))
+        unit = random.choice([os.urandom(length), bytes(1), os.urandom(37)])
+        body += (unit * (length // len(unit) + 1))[:length]
+    return bytes(body[:size])
+
+
 class Clients:
     """Those of one office. Each request goes to any member, dead or alive."""
 
@@ -28,6 +38,7 @@ class Clients:
         self.office, self.peers, self.record, self.calm, self.done = office, peers, record, calm, done
         self.open: dict[str, float] = {}  # When to ask after each unsettled id.
         self.to_cancel: dict[str, float] = {}
+        self.has_extras = False  # Fields of the sender's own, and compression.
 
     def note(self, kind: str, start: float, **fields: object) -> None:
         self.record.append({"kind": kind, "office": self.office.name, "start": start, "end": monotonic(), **fields})
@@ -82,21 +93,27 @@ class Clients:
             subject, channel = f"{self.office.name}.{name}.{number}", f"{name}{random.randrange(2)}"
             fields = {"to": random.choice(self.peers), "channel": channel, "subject": subject}
             fields |= {"deadline_s": str(deadline)} if deadline else {}
+            meta: dict[str, str] = {}
+            if self.has_extras:
+                body, fields["compress"] = compressible(size, random), random.choice(["true", "true", "false"])
+                meta = {f"f{it}": random.randbytes(6).hex() for it in range(random.choice([0, 1, 3, 64]))}
             path = "/v1/messages?" + "&".join(map("=".join, fields.items()))
+            own = {f"Meta-{field}": value for field, value in meta.items()}
             facts = fields | {
                 "number": number,
                 "size": size,
                 "sha256": sha256(body).hexdigest(),
                 "deadline_s": deadline,
+                "meta": meta,
             }
-            start, draw, key = monotonic(), random.random(), {"Idempotency-Key": subject}
+            start, draw, key = monotonic(), random.random(), {"Idempotency-Key": subject} | own
             if is_file and draw < 0.3:
                 call(self.office, "POST", path, body, key, random.randrange(size))
                 if draw < 0.15:
                     self.note("broken_off", start, subject=subject)
                     continue
             if by_tus := is_file and draw > 0.65:
-                self.upload(fields, body, random)
+                self.upload(fields | own, body, random)
                 ids = [it["id"] for it in self.expect((200,), "GET", f"/v1/messages?key={subject}")["messages"]]
             else:
                 ids = [self.expect((202,), "POST", path, body, **key).get("id")]
@@ -132,7 +149,8 @@ class Clients:
     def claim(self, key: str, lease_s: int, limit: int) -> list[dict[str, Any]]:
         start, path = monotonic(), f"/v1/inbox/claim?wait_s=1&lease_s={lease_s}&limit={limit}"
         entries: list[Row] = self.expect((200,), "POST", path, Idempotency_Key=key).get("messages", [])
-        kept = [{it: entry[it] for it in ("id", "from", "channel", "subject", "attempts")} for entry in entries]
+        names = ("id", "from", "channel", "subject", "attempts", "bytes", "meta")
+        kept = [{it: entry[it] for it in names} for entry in entries]
         self.note("claim", start, key=key, lease_s=lease_s, entries=kept)
         return entries
 

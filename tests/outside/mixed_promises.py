@@ -78,6 +78,13 @@ def only_what_was_sent(record: Record) -> Breaches:
     yield from (f"not one id: {send}" for send in record.all["send"] if len(set(send["ids"])) != 1)
 
 
+def same_size_and_fields(record: Record) -> Breaches:
+    for entry in (entry for claim in record.all["claim"] for entry in claim["entries"]):
+        send = record.sent.get(entry["id"])
+        if send and (entry["bytes"], entry["meta"]) != (send["size"], send["meta"]):
+            yield f"{send} is shown as {entry}"
+
+
 def once(record: Record) -> Breaches:
     for claim in record.all["claim"]:
         for entry in claim["entries"]:
@@ -196,6 +203,7 @@ def planted(record: Record) -> Iterator[tuple[Callable[[Record], Breaches], Row]
     yield ends_are_true, final | end | {"state": "rejected"}
     yield same_bytes, record.of["read", id][0] | {"status": 200, "sha256": "other"}
     yield only_what_was_sent, claim | {"entries": [claim["entries"][0] | {"id": "other"}]}
+    yield same_size_and_fields, claim | {"entries": [claim["entries"][0] | {"meta": {"f0": "other"}}]}
     yield once, claim | end
     yield order, claim | {"start": 0, "end": 0, "entries": [it for it in claim["entries"] if it["id"] == id]}
     yield failed_is_not_shown, final | end | {"state": "failed"}

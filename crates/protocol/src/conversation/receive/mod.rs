@@ -271,7 +271,10 @@ impl Receiver {
             work += partial.work_to_decode(cx.tuning);
             if is_active && self.grants.as_ref().is_none_or(|it| it.last_moved(id).is_none()) {
                 unscheduled += partial.to_come();
-                work += cx.tuning.work_to_come(partial.work_to_come(cx.tuning), self.round_trip);
+                // Old shares from jammers begin transfers whose rest never comes.
+                if partial.shares() > cx.jammers() && partial.progress_at > self.pace.expected_since(cx) {
+                    work += cx.tuning.work_to_come(partial.work_to_come(cx.tuning), self.round_trip);
+                }
             }
         }
         DownlinkUse { is_active, unscheduled: unscheduled.min(most), work, ..usage }

@@ -99,3 +99,41 @@ The long stalls came while six operators were out: [a file that awaits links sto
 In those two runs, 19% of the notes passed their deadlines of 1 to 12 s, against 5% in the third.
 
 Not checked: splits, revocations or a change of anchor during an outage; two zones; a zone that returns with old disks; power cuts; wrong clocks; damaged pages; full disks.
+
+## After stock, the window of work and overlapping rounds
+
+A third independent tester (a model) repeated the check. No run that finished showed mail lost, changed, repeated, out of order or over the cap, beyond what a lost disk excuses.
+It found one stall, which is fixed: [after a restart, one jammer nearly stopped a busy hub](bugs/credit-old-shares-fill-the-window.md). `K` is `lab_check.py`, which runs L.
+
+| from | new promise | check |
+| --- | --- | --- |
+| promises.md, protocol.md | Stock counts in its message's cap, and no crash or restore makes it serve twice. | K `stock`, from the taps. It fails unless 20 messages spend stock. |
+| protocol.md | An overloaded hub does not collapse. | K `restart` and `overload`: all mail is read within 120 s of the last send. |
+| members.md | Overlapping rounds lose nothing with a zone. | K `zones`; M `--outages` |
+| api.md | Compressed mail has its original bytes and length. A sender's own fields arrive as sent. | M `--extras`: `same_bytes`, `same_size_and_fields` |
+
+Two faults were planted in the product itself, under K `stock --seed 6311`: `StockSpentTwice` gave 270 breaches, and `StockOffLedger` 235. M caught all 15 of its doctored rows in each run.
+
+Build A is `eba1d710`, and B is `b1da135c` with the fix. The machine's load was 250 to 550 on 32 cores. Runs marked * had ten cores ahead of other work.
+
+| build | check | messages | result |
+| --- | --- | --- | --- |
+| A | K `stock --seed 6311` | 441, of which 170 spent stock; 12 rescues | held. A lost disk excuses one loss and one repeat. |
+| A | K `zones --seed 6313` | 16,172, of which 118 spent stock; 84 rescues | held |
+| A | M `--seed 6321 --seconds 70 --mailboxes --extras --threads 4` | 793, with 13 files | held |
+| A | M `--seed 6322 --seconds 100 --outages --extras --threads 4` | 2,862, with 47 files | held. The longest stall was 13.7 s. |
+| A | K `restart --seed 6312` | 45,000 | **29,251 still waited at the end**, and 14,858 in a second run* |
+| B | The same* | 45,000; 484 rescues | all read |
+| B | K `overload --seed 6312`* | 120,000; 855 rescues among the fifth that the taps kept | held. The longest wait was 49 s. |
+| A | O `--seed 6301 --seconds 60 --members --churn --jammers` | 1,874 | **broke off** |
+| A | O `--seed 6302 --seconds 45 --members --churn --jammers` | 1,629 | **`waits` was breached 15 times.** Its other checks held. |
+
+Neither run of O was repeated, so this check has no pass of O.
+
+- In the first, four members heard little of each other for 8 s, probably because the test's proxy was starved. `member remove` then said that no member answers, which ended the run.
+  It gives up after one silent survey of 2 s, though it allows a leader 15 s. The record has no last lists, so loss cannot be judged. The checks that need none held.
+- In the second, mail waited up to 75 s at an office with four large files to send. It sent about 13 Mbit/s throughout, so that was no stop. Whether the machine or its own estimate of its link held it to that is unknown.
+
+`restart` was first written as the case of overload, which must have 3,000 messages unread before its first fault. On free cores it had 1,363, and failed for that. So `overload` keeps that limit at 4,000 a second, and `restart` keeps the first load without it.
+
+Not checked: a memory image that is resumed twice; the taps on compressed mail; compressed batches and bulletins; overloaded members; urgent mail's wait under overload; power cuts.

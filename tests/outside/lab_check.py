@@ -80,15 +80,21 @@ def stock(case: Case) -> None:
     case.least = {"spent stock": 20, "spent stock in the second half": 5}
 
 
-def overload(case: Case) -> None:
+def restart(case: Case, a_second: int = 1500) -> None:
     case.office("hq", 1000, 1000, 1)  # At that rate the lab gives it `threads = 4`.
-    case.crowd(60, 1500, 0, 30)
+    case.crowd(60, a_second, 0, 30)
     case.strike(8, "pause", "hq", 2)
     case.outage(12, "kill", 4, 25)
     case.strike(20, "kill", "hq", 1)
     for number in range(20):
         case.strike(case.random.uniform(3, 35), case.random.choice(list(UNDO)), f"crowd-{number}", 2)
-    case.options, case.least = ["--one-core", "hq"], {"unread before the first fault": 3000}
+    case.options = ["--one-core", "hq"]
+
+
+def overload(case: Case) -> None:
+    restart(case, 4000)
+    case.options += ["--observe", "5"]
+    case.least = {"unread before the first fault": 3000}
 
 
 def zones(case: Case) -> None:
@@ -148,7 +154,7 @@ def shortfalls(case: Case, workload: Path, record: Path) -> Iterator[str]:
 
 
 def main() -> int:
-    cases = {it.__name__: it for it in (stock, overload, zones)}
+    cases = {it.__name__: it for it in (stock, restart, overload, zones)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case", choices=cases)
     parser.add_argument("out", type=Path, help="the folder for the workload and the record")

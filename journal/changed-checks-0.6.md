@@ -86,7 +86,7 @@ An independent tester (a model), who wrote none of them, read every change to an
 | `held_mail_costs_little_more_than_an_idle_link` | Held mail may cost 290,000 bytes, and not a fifth of an idle link's. That is more than a fifth now. | The idle link got cheaper. The sum behind the figure is right, and nobody has measured the old allowance. |
 | `churn_is_fetched_without_comparing_claims` | 132 bytes, for 120 | The 12 are the attestation's, and the fault takes 3,600. |
 | Networks of `up`, the lab and the simulator | They begin attested, so no fault meets a network without an attestation, as an upgraded one is. | The electorate's model and the upgrade's scripts cover that. |
-| `pages_go_bad_under_load` | `outvoted_total` need not rise. | A restart sets it back. The log must show a snapshot and a start, so the verdict on the member is the same. |
+| `pages_go_bad_under_load` | `outvoted_total` need not rise. | A restart sets it back. The log must show a snapshot and then that it serves, so the verdict on the member is the same. |
 | `.ci/run` | Its rounds put less load beside each test. | No step is gone. |
 
 | as strict, or stricter | change |
@@ -97,9 +97,10 @@ An independent tester (a model), who wrote none of them, read every change to an
 | `no_flipped_bit_in_the_database_or_its_log…`, two tests of salvage, `store_pages` | They demand the mail where they allowed a refusal. |
 | `a_machine_that_is_resumed_twice…` | It now holds with key ahead, and a planted bug fails it. |
 | The electorate's model | Each seed runs as before, and again attested. |
+| `replayed_send_in_channel_of_03` | Its set-up tries the step from 0.3 to 0.5 up to twelve times. This version still gets one try, and the same verdict. |
 | The rig's `fill` | It tries again only when a node took the room, and leaves as little. |
 
 The other changes follow a new field or argument, add a case, or take away a mark of expected failure.
-Two new tests of jammers were eased before they landed: one from 5 minutes to 8, and one in its set-up. Their first versions were not read.
+Two new tests of jammers were eased before they landed: one from 5 minutes to 8, and one in its set-up. So were two of outages: `notes_pass_a_file…` got twice the line and the time, and `large_mail_waits_only_seconds…` a mark of expected failure. Only their authors' accounts of these four were read.
 
 The tester changed one test, which has had no second reader. `pin_revives_thief_of_earlier_release` compares an office as 0.5 and 0.6 show it, and now expects the new field `groups` to be empty.

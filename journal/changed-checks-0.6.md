@@ -103,4 +103,4 @@ An independent tester (a model), who wrote none of them, read every change to an
 The other changes follow a new field or argument, add a case, or take away a mark of expected failure.
 Two new tests of jammers were eased before they landed: one from 5 minutes to 8, and one in its set-up. So were two of outages: `notes_pass_a_file…` got twice the line and the time, and `large_mail_waits_only_seconds…` a mark of expected failure. Only their authors' accounts of these four were read.
 
-The tester changed one test, which has had no second reader. `pin_revives_thief_of_earlier_release` compares an office as 0.5 and 0.6 show it, and now expects the new field `groups` to be empty.
+The tester changed one test, which a second reader found as strict. `pin_revives_thief_of_earlier_release` compares an office as 0.5 and 0.6 show it, and now expects the new field `groups` to be empty.

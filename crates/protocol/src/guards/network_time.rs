@@ -81,10 +81,6 @@ impl NetworkTime {
         self.inquiry.as_ref()?.latest
     }
 
-    pub fn is_inquiring(&self) -> bool {
-        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.latest.is_none())
-    }
-
     pub fn has_answered(&self, relay: Slot) -> bool {
         self.inquiry.as_ref().is_some_and(|inquiry| inquiry.answers.contains_key(&relay))
     }

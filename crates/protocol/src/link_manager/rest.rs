@@ -127,10 +127,10 @@ impl LinkManager {
         self.rest.turn_ends_at
     }
 
-    /// Beats do not tell it, so it takes pings to renew it before it lapses, to catch up after a pause, or to date mail.
+    /// Beats do not tell it, so it takes pings to renew it before it lapses, or to catch up after a pause.
     fn is_sure_of_the_time(&self, now: Time) -> bool {
         let soon = self.network_time(now + self.tuning.links.retry.longest);
-        soon > self.latest_network_time(now) && !self.guards.clock.is_inquiring()
+        soon > self.latest_network_time(now)
     }
 
     /// For the turn that is ending, in which a pong stands in for the beat.
@@ -206,15 +206,6 @@ mod tests {
         dead.into_iter().for_each(|relay| mesh.lateness[relay] = SECOND * 1000);
         frames_sent_in(&mut mesh, 55);
         assert_eq!(mesh.processes[0].links.ends().len(), RELAYS - 6);
-    }
-
-    #[test]
-    fn a_resting_office_pings_until_it_has_dated_its_mail() {
-        let mut mesh = resting();
-        mesh.processes[0].links.begin_time_inquiry(mesh.now);
-        frames_sent_in(&mut mesh, 40);
-        assert!(mesh.processes[0].links.latest_time_of_inquiry().is_some());
-        assert_eq!(frames_sent_in(&mut mesh, 60), 0);
     }
 
     #[test]

@@ -76,7 +76,8 @@ impl Proposer {
         *self.shared.limits.lock()
     }
 
-    /// A body is best held by the member that holds the conversation in which it goes on.
+    /// A body is best held by the member that holds the conversation in which it goes on. Gives only bodies that go on:
+    /// a delivery's memory is counted once, so its sealed copy must take the place of the plain one.
     fn stage(&self, staging: &mut Staging, command: &mut Command) -> io::Result<Vec<Option<Content>>> {
         let peers = match &*command {
             Command::Accept(drafts) | Command::AcceptOverSpares(drafts) | Command::AcceptUpload { drafts, .. } => {
@@ -90,7 +91,8 @@ impl Proposer {
         let view_state = self.shared.view_state.borrow();
         let readers: Vec<_> = peers.into_iter().map(|peer| view_state.shard_map.owner_of(peer)).collect();
         drop(view_state);
-        staging.add_command(command, readers.into_iter())
+        let contents = staging.add_command(command, readers.iter().copied())?;
+        Ok(contents.into_iter().map(|content| content.filter(|_| !readers.is_empty())).collect())
     }
 
     fn propose_commands(&self, chain: &mut Chain, sealer: &Sealer) -> io::Result<()> {

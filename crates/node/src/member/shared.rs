@@ -81,7 +81,7 @@ pub struct Placement {
     pub is_in_view: bool,
 }
 
-/// Who waits for an entry. `contents` has the body in each of its slots.
+/// Who waits for an entry. `contents` has the body in each of its slots, if that is to be sent on.
 pub enum Proposed {
     /// With it, so many of the office's commands are durable.
     Office {

@@ -1,10 +1,15 @@
 //! Gives freed memory back to the system. glibc would keep the room of the largest message that each thread has seen.
 
 use splitmesh_protocol::Time;
+use std::sync::OnceLock;
 
 /// Rare enough that taking the pages again costs nothing that shows.
 const TRIM_INTERVAL: Time = Time::from_secs(60);
 const BUDGET_AN_ARENA: usize = 16 << 20;
+const LOOK_INTERVAL: Time = Time::from_millis(100);
+
+/// The budget, if there are several arenas. What one has freed is of no use to the others, so their peaks add up.
+static SHARED_BUDGET: OnceLock<usize> = OnceLock::new();
 
 /// Buffers over a 64th of the budget go back at once: a burst of them would stretch the heap, and any small allocation
 /// behind them would keep it so. Smaller ones are reused.
@@ -16,6 +21,9 @@ const BUDGET_AN_ARENA: usize = 16 << 20;
 pub fn fit_heap_to(memory_bytes: usize) {
     let arenas = (memory_bytes / BUDGET_AN_ARENA).saturating_sub(1).max(1) as i32;
     let [largest_reused, free_at_top] = [64, 12].map(|part| (memory_bytes / part).min(8 << 20) as i32);
+    if arenas > 1 {
+        SHARED_BUDGET.get_or_init(|| memory_bytes);
+    }
     // SAFETY: the calls take no pointer, and glibc locks its arena for them.
     #[cfg(target_env = "gnu")]
     unsafe {
@@ -25,24 +33,44 @@ pub fn fit_heap_to(memory_bytes: usize) {
     }
 }
 
+/// Trims each minute, and a hub also whenever it grows while it is near its budget.
 pub struct Trimmer {
     trimmed_at: Time,
+    looked_at: Time,
+    /// The least resident size since the last trim.
+    least_resident: usize,
 }
 
 impl Trimmer {
     pub fn new(now: Time) -> Self {
-        Self { trimmed_at: now }
+        Self { trimmed_at: now, looked_at: now, least_resident: 0 }
     }
 
     #[allow(unsafe_code)]
     pub fn trim_if_due(&mut self, now: Time) {
-        if now >= self.trimmed_at + TRIM_INTERVAL {
-            self.trimmed_at = now;
+        if now >= self.trimmed_at + TRIM_INTERVAL || self.is_pressed(now) {
             // SAFETY: it takes no pointer, and locks each arena that it looks at.
             #[cfg(target_env = "gnu")]
             unsafe {
                 libc::malloc_trim(0);
             }
+            self.trimmed_at = now;
+            self.least_resident = SHARED_BUDGET.get().and_then(|_| resident_bytes()).unwrap_or(0);
         }
     }
+
+    fn is_pressed(&mut self, now: Time) -> bool {
+        let Some(budget) = SHARED_BUDGET.get().filter(|_| now >= self.looked_at + LOOK_INTERVAL) else { return false };
+        self.looked_at = now;
+        let Some(resident) = resident_bytes() else { return false };
+        self.least_resident = self.least_resident.min(resident);
+        // Without growth, what is resident is in use, and another trim would free nothing.
+        resident > (budget / 4 * 3).max(self.least_resident + budget / 16)
+    }
+}
+
+fn resident_bytes() -> Option<usize> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib: usize = status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse().ok()?;
+    Some(kib << 10)
 }

@@ -49,7 +49,7 @@ Real processes, on a shared and very busy machine, with no link-time optimisatio
 
 Three members that share a full link of 100 Mbit/s read 35, 52 and 16 a second before, and 34, 51 and 8 after. A longer run with all three steps held about 50, with the link full.
 
-With three members short of processors, 200 senders offered 2,000 a second. All nodes shared ten full cores. **These show no gain, and may show a loss.**
+With three members short of processors, 200 senders offered 2,000 a second. All nodes shared ten full cores. **These show no gain, and may show a loss.** [Later runs](overload-memory.md) found none in the rate, and cured the one in memory.
 
 | seed | read a second in the last third, before and after | unread when the run ended | peak MB |
 | --- | --- | --- | --- |

@@ -12,12 +12,21 @@
 | 128 | 3 | 68 to 120 |
 | 256 | 3 | 110 to 167 |
 
-**Cause.** Not found. Request bodies have 12 MiB or an eighth on top of the setting, and a member keeps a sealed copy of each body that it is writing, and up to 32 MiB of others' puts.
+**Cause.** There are two. With 256, up to half of a member's resident memory [was free, in glibc's arenas](../overload-memory.md). With 40 it is in use, mostly outside the budget. At the script's peak the three members held:
 
-**Fix.** None. It is open.
+| what | MiB |
+| --- | --- |
+| shares and keys being sent, within the budget | 9 to 13 |
+| request bodies, by their size and pool | 9 |
+| sealed copies of bodies and keys | 8 to 15 |
+| the database's caches | 7 |
+| buffers of the members' connections | 4 |
+| others' puts, copies being repaired, and HTTP buffers | 3 to 8 |
+
+**Fix.** A hub now trims its heap near the budget. The second cause is open.
 
 **Tried.** We meant to halve a member's budget, to leave room for the sealed copies. The first two rows show that this would change nothing, and a plain office passes the setting as far.
-So what the script meets is not a member's, and lies outside the budget. The original figure could not be reached on one machine.
+The original figure could not be reached on one machine.
 
 **Test.** `tests/bugs/known/overloaded_member_passes_memory.py` is expected to fail at times.
 

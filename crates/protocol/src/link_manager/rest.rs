@@ -208,6 +208,16 @@ mod tests {
         assert_eq!(mesh.processes[0].links.ends().len(), RELAYS - 6);
     }
 
+    /// Expected to fail: beats do not tell the time.
+    #[test]
+    #[should_panic(expected = "it has no date")]
+    fn a_resting_office_dates_its_mail() {
+        let mut mesh = resting();
+        mesh.processes[0].links.begin_time_inquiry(mesh.now);
+        mesh.run_for(SECOND * 40);
+        assert!(mesh.processes[0].links.latest_time_of_inquiry().is_some(), "it has no date");
+    }
+
     #[test]
     fn beats_that_were_held_up_confirm_nothing() {
         let mut mesh = resting();

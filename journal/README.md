@@ -30,7 +30,7 @@ Each replaces what earlier pages say of its subject.
 | [parity](parity.md), [log-parity](log-parity.md), [idle-files-give-way](idle-files-give-way.md) | Mending a lone office's pages; the room of files and keys |
 | [zones](zones.md), [slow-member](slow-member.md), [testament](testament.md), [history-later](history-later.md) | Members' failures that need no person |
 | [lockstep](lockstep.md) | Real members under seeded faults |
-| [mended-lab](mended-lab.md), [window-of-work](window-of-work.md), [hub-wake-ups](hub-wake-ups.md), [readers-and-backups](readers-and-backups.md) | The hub: credit freed by finished work, its CPU, and what slowed it |
+| [mended-lab](mended-lab.md), [window-of-work](window-of-work.md), [overload-memory](overload-memory.md), [hub-wake-ups](hub-wake-ups.md), [readers-and-backups](readers-and-backups.md) | The hub: credit freed by finished work, its CPU, and what slowed it |
 | [members-add-up](members-add-up.md) | What members carry, and where a failover's time goes |
 | [masked-stock](masked-stock.md), [plans-with-stock](plans-with-stock.md) | Key ahead that is safe to resume, and what it gains |
 | [syncs](syncs.md), [median-wait](median-wait.md) | Each sync and each millisecond of a message |

@@ -1,7 +1,9 @@
 //! Frames and bodies: whatever parses is written back to bytes that parse the same, and no tag is forged.
 #![no_main]
 
-use splitmesh_protocol::wire::{Address, Author, Body, Control, Echo, Findings, Frame, Note, Sealed, Waybill, ShareFrame, StockFrame};
+use splitmesh_protocol::wire::{
+    Address, Author, Body, Control, Echo, Findings, Frame, Note, Sealed, ShareFrame, StockFrame, Waybill,
+};
 use splitmesh_roster::{Identity, NetworkId, OfficeId};
 use splitmesh_sharing::TagKey;
 use std::sync::LazyLock;

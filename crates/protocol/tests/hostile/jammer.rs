@@ -2,11 +2,12 @@
 
 use crate::rig::heap_of;
 use crate::rig::relay_script::Bench;
-use crate::rig::thief::manifest;
-use crate::rig::world::{FRIEND, STOLEN};
+use crate::rig::thief::{Thief, manifest};
+use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::{NETWORK, UPLINK_BYTES_S, field_office, keep_up};
-use splitmesh_protocol::wire::{Frame, Refusal};
-use splitmesh_protocol::{Incarnation, Machine, Time};
+use splitmesh_flow::Policy;
+use splitmesh_protocol::wire::{Frame, Refusal, tag_key};
+use splitmesh_protocol::{Incarnation, Machine, OfficeConfig, Time};
 use splitmesh_roster::{Card, OfficeId, PublicKey, Versions};
 use splitmesh_sharing::Shape;
 
@@ -113,4 +114,38 @@ fn forging_in_the_name_of_every_office_costs_little_memory() {
     assert_eq!(world.victim.office.status(world.now).counters.dropped_frames, 297);
     let each = (heap_of(world.victim.office) - heap_of(field_office().victim.office)) / 297;
     assert!(each < 2000, "{each} bytes for each name");
+}
+
+/// A well tagged share of an honest office's old message. The thief's tools seal it, under that office's key.
+fn old_share(from: OfficeId, seq: u64, index: u16) -> Vec<u8> {
+    let secret = NETWORK.offices[from.0 as usize].agree(NETWORK.roster.office(VICTIM).unwrap().key).unwrap();
+    let mut sender = Thief::new(&NETWORK);
+    sender.key = tag_key(&secret, NETWORK.roster.network(), from, VICTIM);
+    let body = &sender.noise(&manifest(Incarnation(0), seq, Shape::new(100, 70, 20, 400_000).unwrap()), index, 0);
+    Frame::Deliver { from, via: None, body }.encode()
+}
+
+/// A restarted office no longer knows which transfers had ended, so each old share begins one whose rest never comes.
+#[test]
+fn shares_that_a_jammer_held_over_a_restart_do_not_stop_grants() {
+    // In the second run the restart also cut transfers short, after more shares than jammers could have held.
+    for cut_short in [0, 200] {
+        let before = World::new(&NETWORK, OfficeConfig::default());
+        let mut world = World::with_store(&NETWORK, OfficeConfig::default(), before.victim.tables, None);
+        let mut old = (0..).flat_map(|seq| (3..23).map(move |from| (OfficeId(from), seq)));
+        for (from, seq) in old.by_ref().take(cut_short) {
+            (0..=Policy::default().jammers).for_each(|index| world.jam(&old_share(from, seq, index)));
+        }
+        let mut release = |world: &mut World| {
+            let (from, seq) = old.next().unwrap();
+            world.jam(&old_share(from, seq, 0));
+        };
+        keep_up(&mut world, 10, &mut release);
+        assert_eq!(world.victim.office.status(world.now).counters.dropped_frames, 0, "old shares were refused");
+
+        // It is larger than any first window, so it needs grants.
+        world.send(FRIEND, VICTIM, 5 << 20);
+        keep_up(&mut world, 5, &mut release);
+        assert_eq!(world.victim.inbox.len(), 1, "the honest message is held up, with {cut_short} cut short");
+    }
 }

@@ -104,3 +104,17 @@ The other changes follow a new field or argument, add a case, or take away a mar
 Two new tests of jammers were eased before they landed: one from 5 minutes to 8, and one in its set-up. So were two of outages: `notes_pass_a_file…` got twice the line and the time, and `large_mail_waits_only_seconds…` a mark of expected failure. Only their authors' accounts of these four were read.
 
 The tester changed one test, which a second reader found as strict. `pin_revives_thief_of_earlier_release` compares an office as 0.5 and 0.6 show it, and now expects the new field `groups` to be empty.
+
+## The check of the record after stock
+
+An independent tester (a model), who wrote neither, read the changes to `lab_check.py` and `mixed_check.py`, and the logs of their runs. No check of a promise was eased. The tester ran neither script.
+
+| check | verdict |
+| --- | --- |
+| `lab_check.py restart` | It has the first `overload`'s load, faults, seed and checks of promises, but no guard. Dropping that was right: the failed run read all 45,000 messages with no breach, and the hub was only too fast to be overloaded. |
+| `lab_check.py overload` | It keeps the guard of 3,000 unread at 4,000 a second, and had 8,422. It is looser in one way: the taps judged 24,912 sharings for 120,000 messages. `restart` still judges them all. |
+| `mixed_check.py` | Stricter. Without the new options it draws the same random numbers, so its load and faults are the same. `same_size_and_fields` runs always, and caught its planted row in both runs. |
+
+- Neither case in the lab limits a wait, except that all mail is read within 120 s of the last send. A shorter stall would pass.
+- The row that is planted for `same_size_and_fields` has wrong fields. None has a wrong size.
+- `mixed_check.py --record` cannot judge older records, which lack those fields.

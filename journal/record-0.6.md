@@ -128,7 +128,7 @@ Build A is `eba1d710`, and B is `b1da135c` with the fix. The machine's load was 
 | A | O `--seed 6301 --seconds 60 --members --churn --jammers` | 1,874 | **broke off** |
 | A | O `--seed 6302 --seconds 45 --members --churn --jammers` | 1,629 | **`waits` was breached 15 times.** Its other checks held. |
 
-Neither run of O was repeated, so this check has no pass of O.
+That tester repeated neither run of O. [Two later runs](#why-waits-was-breached) looked into the second.
 
 - In the first, four members heard little of each other for 8 s, probably because the test's proxy was starved. `member remove` then said that no member answers, which ended the run.
   It gives up after one silent survey of 2 s, though it allows a leader 15 s. The record has no last lists, so loss cannot be judged. The checks that need none held.
@@ -137,3 +137,18 @@ Neither run of O was repeated, so this check has no pass of O.
 `restart` was first written as the case of overload, which must have 3,000 messages unread before its first fault. On free cores it had 1,363, and failed for that. So `overload` keeps that limit at 4,000 a second, and `restart` keeps the first load without it.
 
 Not checked: a memory image that is resumed twice; the taps on compressed mail; compressed batches and bulletins; overloaded members; urgent mail's wait under overload; power cuts.
+
+### Why `waits` was breached
+
+The starved machine set it off. Another independent tester (a model) read the record, and ran build A twice more with the same seed and options, as controls. The breach stands as a failed run.
+
+| run | longest wait with nothing in its way | that office's rate with a backlog, Mbit/s |
+| --- | --- | --- |
+| The failed one, at a load of 400 | 75.4 s | 8 to 26 |
+| At a load of 30 to 75. It sent twice the mail, and every check held. | 4.9 s | up to 170 |
+| Held to one core for 44 s, then freed, at a load of up to 165. Every check held. | 37.0 s | 1 to 8, then 25 to 54 |
+
+In the failed run the office sent 170 MiB in 100 s, with no idle stretch of 4 s. Repairs were under 2% of that, and it evicted nothing, so there is no sign of a stall or of waste.
+
+The product may have made the wait longer. For 12 s near the end it sent an even 8 to 9 Mbit/s, while its API answered in 10 ms. A starved relay's late pongs look like a full link, and after a fall the measured rate rises by small steps.
+The record has neither measured rates nor grants, so this is a guess.

@@ -25,7 +25,7 @@ Each replaces what earlier pages say of its subject.
 | [audit-by-recipients](audit-by-recipients.md), [fixed-votes](fixed-votes.md) | Recipients as witnesses of a rollback; why the charter alone cannot prevent a second quorum |
 | [anchor](anchor.md), [roster-last-leaks](roster-last-leaks.md) | A quorum or the anchor; who may close a handover |
 | [first-voters](first-voters.md), [noted-anchors](noted-anchors.md), [closings-need-a-quorum](closings-need-a-quorum.md) | The last ways to a second quorum, or past a revocation |
-| [rescues](rescues.md), [outages](outages.md), [figures-outages](figures-outages.md), [dials-and-paced-mail](dials-and-paced-mail.md) | Finishing mail whose lanes have gone; judging lanes through an outage |
+| [rescues](rescues.md), [outages](outages.md), [figures-outages](figures-outages.md), [outage-waits](outage-waits.md), [dials-and-paced-mail](dials-and-paced-mail.md) | Finishing mail whose lanes have gone; judging lanes through an outage |
 | [horizon](horizon.md) | Which mail a recipient may have forgotten |
 | [parity](parity.md), [log-parity](log-parity.md), [idle-files-give-way](idle-files-give-way.md) | Mending a lone office's pages; the room of files and keys |
 | [zones](zones.md), [slow-member](slow-member.md), [testament](testament.md), [history-later](history-later.md) | Members' failures that need no person |

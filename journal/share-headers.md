@@ -17,7 +17,7 @@ These are computed for the same 64 shares:
 
 | design | bytes a byte | against |
 | --- | --- | --- |
-| Bare varints for the manifest, and one byte for the index | 4.30 | Gains 3% on the smallest notes, and less on all else. It was built, and `endless_repairs_do_not_fill_the_uplink` then saw too few repairs, for a reason not found. |
+| Bare varints for the manifest, and one byte for the index | 4.30 | Gains 3% on the smallest notes, and less on all else. It was built (commit a2ed6731), and `endless_repairs_do_not_fill_the_uplink` then saw too few repairs, for a reason not found. |
 | A manifest on only nine shares, and its hash on the rest | 4.26 | Shares wait in memory for their manifest. |
 | Bare varints, and no incarnation where the recipient knows it | 4.18 | The threads that check tags need each conversation's state. |
 | No manifest, kind or index at all | 4.05 | A bound, not a design. |

@@ -13,3 +13,5 @@ revoked office read new mail (`stopped_nodes_take_early_closing`). A node's fold
 | A signer's folder holds the closing back too | An operator's roster seldom has the revocation, so it sees nothing to lose. And it could never take an honest closing. |
 | `attest-stopped --office` first adopts what that office holds | The command without `--office`. |
 | An office takes a closing that drops a voiding only from the new key | An office that holds an unpublished voiding then waits for `take-over`. |
+
+Commit e37b90db narrows the open leak: `attest-stopped` first adopts what the old key took away. An attesting office that missed the revocation still undoes it. It is not in the tree, and no independent tester has tried it.

@@ -11,3 +11,5 @@ It also showed when the process was stopped for over a minute.
 | --- | --- |
 | Hold mail whose date is over a minute ahead until the relays have been asked | A round of pings, which a stolen sender can provoke. |
 | When the time steps, mark the mail that was stored since the last round | A new field, and a reader may have seen the date by then. |
+
+Commit 1e2f1634 cures it when the sender knows the time or the links are new, in about 150 lines. The script still fails, since its sender is stale too and its links live on. It is not in the tree, and no independent tester has tried it.

@@ -121,6 +121,73 @@ fn mail_that_had_too_few_relays_moves_within_five_seconds_of_their_return() {
     }
 }
 
+#[test]
+fn a_backlog_is_not_keyed_for_the_first_few_relays_that_return() {
+    let mut workload = uniform_workload(12, 240, 9);
+    workload.offices.iter_mut().for_each(|office| (office.up_mbit_s, office.delay_ms) = (10.0, 30.0));
+    let mut sim = up(&workload);
+    (1..9).for_each(|to| _ = sim.send(SENDER, to, 10));
+    assert_all_delivered(&mut sim, minutes(1));
+    let most = || (30..240).map(|relay| Target::Node(Node::Relay(relay)));
+    act(&mut sim, most().map(Action::Kill));
+    sim.run_for(seconds(5));
+    let rows: Vec<_> = (1..9).map(|to| sim.send(SENDER, to, 60_000)).collect();
+    sim.run_for(seconds(30));
+    act(&mut sim, most().map(Action::Start));
+    assert_all_delivered(&mut sim, minutes(1));
+    let waits: Vec<_> = rows.iter().map(|row| sim.wait_of(*row).unwrap() - seconds(30)).collect();
+    assert!(waits.iter().all(|wait| *wait <= seconds(5)), "{waits:?}");
+}
+
+fn assert_large_mail_awaits_half_the_operators_at_most(limit: Duration) {
+    for (relays, bytes) in [(96, 4_000_000), (120, 8_000_000)] {
+        let mut sim = up(&uniform_workload(12, relays, 2));
+        introduce(&mut sim);
+        act(&mut sim, (6..12).map(Target::Operator).map(Action::Kill));
+        sim.run_for(seconds(1));
+        // A pair waits for links once in an outage, so the second shows what sending alone takes.
+        let [first, second] = [(); 2].map(|()| {
+            let row = sim.send(SENDER, RECIPIENT, bytes);
+            assert_all_delivered(&mut sim, minutes(2));
+            sim.wait_of(row).unwrap()
+        });
+        assert!(second < seconds(20), "{relays} relays: {second:?}");
+        assert!(first <= second + limit, "it waits: {first:?}, then {second:?}");
+    }
+}
+
+#[test]
+fn large_mail_waits_for_half_the_operators_no_longer_than_it_takes_to_send() {
+    assert_large_mail_awaits_half_the_operators_at_most(seconds(15));
+}
+
+/// Expected to fail: shares are made whole, so it waits in the hope of staying within its memory.
+#[test]
+#[should_panic(expected = "it waits")]
+fn large_mail_waits_only_seconds_for_half_the_operators() {
+    assert_large_mail_awaits_half_the_operators_at_most(seconds(5));
+}
+
+#[test]
+fn notes_pass_a_file_to_another_office_on_a_satellite_that_reaches_four_operators() {
+    let mut workload = uniform_workload(12, 240, 4);
+    let sender = &mut workload.offices[SENDER];
+    (sender.up_mbit_s, sender.delay_ms, sender.blocked_operators) = (2.0, 300.0, (4..12).collect());
+    let mut sim = Sim::new(&workload, Options { thorough: false, ..Options::new(1) }).unwrap();
+    sim.bring_up();
+    (1..4).for_each(|to| _ = sim.send(SENDER, to, 10));
+    assert_all_delivered(&mut sim, minutes(1));
+    let (file, mut notes) = (sim.send(SENDER, 1, 1_000_000), Vec::new());
+    for tick in 0..360 {
+        notes.push(sim.send(SENDER, 2 + tick % 2, 4096));
+        sim.run_for(ms(200));
+    }
+    assert_all_delivered(&mut sim, minutes(1));
+    let longest = notes.iter().map(|row| sim.wait_of(*row).unwrap()).max().unwrap();
+    assert!(longest <= seconds(10), "a note waited {longest:?}");
+    assert_read_within(&mut sim, file, seconds(150));
+}
+
 fn links_up(sim: &Sim) -> [usize; 2] {
     [SENDER, RECIPIENT].map(|office| sim.status(office).unwrap().links_up)
 }

@@ -26,6 +26,8 @@ pub(crate) struct Needs {
     pub wake_at: Option<Time>,
     /// For each priority with a share that may go, its place in the uplink's queue.
     pub turns: [Option<Time>; 3],
+    /// For each priority, whether its next transfer is a small one.
+    pub notes: [bool; 3],
     /// It would call a peer that may be absent: how often it has, and its place among those that have as often.
     pub probe: Option<(u32, Time)>,
     /// It has stock to send, if the uplink is idle.
@@ -423,6 +425,7 @@ impl Conversation {
             if self.their_links.basis != Basis::Guess {
                 let (turns, paced_until) = self.sender.turns(cx);
                 (needs.turns, wake_at) = (turns, wake_at.min(paced_until));
+                needs.notes = self.sender.notes_in_front(cx.tuning);
                 let stock_at = self.sender.stock_at(cx);
                 needs.idle_uplink = stock_at <= cx.now;
                 wake_at = if needs.idle_uplink { wake_at } else { wake_at.min(stock_at) };

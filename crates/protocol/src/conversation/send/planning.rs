@@ -46,6 +46,8 @@ pub(super) struct Planning {
     state: State,
     /// When mail began to wait for the links that are missing. Small mail that passes meanwhile does not change it.
     waits_since: Option<Box<Time>>,
+    /// When the first plan was found after there were too few links for any. `Time::MAX` until then.
+    revived_at: Option<Box<Time>>,
     /// Slots that seem live and have lost shares, in order, and until when plans do without them if they can.
     shunned: Option<Box<(Vec<Slot>, Time)>>,
 }
@@ -263,6 +265,7 @@ impl Planning {
         });
         let Some(plan) = plan else {
             self.state = State::NoPlan(theirs.versions(cx.links).into());
+            self.revived_at = (theirs.basis == Basis::Report).then(|| Time::MAX.into());
             return None;
         };
         // A ledger is final, and links that are lost are usually on their way back. So a wasteful plan waits for them,
@@ -270,10 +273,11 @@ impl Planning {
         let shape = plan.train.shape();
         let (copies, reports) = (usize::from(shape.n / shape.k), [cx.links.report(), &theirs.report]);
         let is_short = reports.iter().any(|report| report.is_short);
-        // Shares are made whole, so one that would take most of the office's memory waits for as long as any may.
+        // Shares are made whole, so they can take most of the office's memory however fast the link is.
         let is_too_large = copies > 2 && plan.share_bytes() > cx.room.most_for_shares;
         // Lost links are not made again in the time that a short message takes.
-        let is_slow = time_to_send(plan.share_bytes(), rate) > cx.tuning.heartbeat;
+        let sending = time_to_send(plan.share_bytes(), rate);
+        let is_slow = sending > cx.tuning.heartbeat;
         let lacks_links = is_short || reports.iter().any(|report| report.is_partial);
         let is_wasteful = copies >= cx.tuning.wasteful_copies && is_slow && is_short && cx.links.is_settled()
             || is_too_large && lacks_links;
@@ -282,9 +286,14 @@ impl Planning {
             if is_wasteful { Some(since.into()) } else { self.waits_since.take().filter(|_| lacks_links) };
         // A rescue has waited for them already.
         let longest = if keying > Some(0) { cx.tuning.rescue_pauses[1] } else { Time::MAX };
-        let worth = if is_too_large { Time::MAX } else { time_to_send(plan.share_bytes(), rate).min(longest) };
+        let worth = sending.min(longest).max(if is_too_large { cx.tuning.stalled_after } else { Time::ZERO });
         let until = since + worth.min(cx.tuning.longest_wait_for_links());
-        self.state = if is_wasteful { State::AwaitingLinks { until } } else { State::Ready };
-        (!is_wasteful || cx.now >= until).then_some(plan)
+        // The first plan that returning links allow is the worst of all, and the rest are close behind them.
+        self.revived_at = self.revived_at.take().filter(|_| lacks_links).map(|at| cx.now.min(*at).into());
+        let revived_at = self.revived_at.as_deref().filter(|_| copies > 2);
+        let revived_by = revived_at.map(|at| *at + cx.tuning.rescue_pauses[1].min(sending * cx.tuning.patience));
+        let until = is_wasteful.then_some(until).max(revived_by.filter(|by| cx.now < *by));
+        self.state = until.map_or(State::Ready, |until| State::AwaitingLinks { until });
+        until.is_none_or(|until| cx.now >= until).then_some(plan)
     }
 }

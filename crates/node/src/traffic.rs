@@ -16,8 +16,9 @@ use std::time::{Duration, SystemTime};
 /// A crash loses the count of this long at most.
 const SAVE_PAUSE: Duration = Duration::from_secs(60);
 const MONTHS_KEPT: usize = 24;
-/// Idle, 240 links carry about 70 MiB a month. The rest is for restarts and relays that come and go.
-const UPKEEP_MB: u64 = 200;
+/// Idle, 240 links carry about 290 MiB a month. The rest is for restarts and relays that come and go.
+/// A budget under twice the most calls for fewer links, and sets less aside.
+const UPKEEP_MB: [u64; 2] = [200, 400];
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct MonthlyBudget {
@@ -29,15 +30,18 @@ impl MonthlyBudget {
     /// By default a tenth is left for urgent mail, however early in the month the rest is spent.
     pub fn new(limit_mb: u64, reserve_mb: Option<u64>) -> Self {
         let bytes = |mb: u64| mb.saturating_mul(1 << 20);
-        Self { limit_bytes: bytes(limit_mb), reserve_bytes: bytes(reserve_mb.unwrap_or(limit_mb / 10 + UPKEEP_MB)) }
+        let upkeep_mb = (limit_mb / 2).clamp(UPKEEP_MB[0], UPKEEP_MB[1]);
+        Self { limit_bytes: bytes(limit_mb), reserve_bytes: bytes(reserve_mb.unwrap_or(limit_mb / 10 + upkeep_mb)) }
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TrafficStatus {
+    /// On the sockets.
     pub since_start: ByteCounts,
     /// As `2027-01`, in UTC.
     pub month: String,
+    /// With TCP/IP's overhead.
     pub this_month: ByteCounts,
     pub budget: Option<MonthlyBudget>,
     /// No more than the reserve is left, so only urgent mail moves.
@@ -89,7 +93,10 @@ impl Traffic {
     }
 
     pub fn status(&self) -> TrafficStatus {
-        self.months.lock().book(self.meter.read(), SystemTime::now())
+        TrafficStatus {
+            since_start: self.meter.read(),
+            ..self.months.lock().book(self.meter.billed(), SystemTime::now())
+        }
     }
 
     /// All that was sent besides the frames of mail. Those are counted as they are queued, so it is held from falling.

@@ -218,6 +218,32 @@ impl Transport for Tcp {
             tracing::debug!(%error, "cannot set TCP's longest pause between resends, which needs Linux 6.15");
         }
     }
+
+    /// The headers of all its packets, with acknowledgements and probes, and what it has sent again.
+    #[cfg(target_os = "linux")]
+    fn overhead(&self, socket: SocketId) -> Option<super::ByteCounts> {
+        const HAS_TIMESTAMPS: u8 = 1;
+        let stream = self.stream(socket).ok()?;
+        let (info, ip_header) = (tcp_info(stream)?, if stream.local_addr().ok()?.is_ipv6() { 40 } else { 20 });
+        let headers = ip_header + if info.tcpi_options & HAS_TIMESTAMPS == 0 { 20 } else { 32 };
+        Some(super::ByteCounts {
+            sent_bytes: u64::from(info.tcpi_segs_out) * headers + info.tcpi_bytes_retrans,
+            received_bytes: u64::from(info.tcpi_segs_in) * headers,
+        })
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn tcp_info(stream: &TcpStream) -> Option<libc::tcp_info> {
+    let (mut info, mut len) =
+        (std::mem::MaybeUninit::<libc::tcp_info>::zeroed(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: the kernel writes at most `len` bytes of `info`, whose fields are all numbers.
+    unsafe {
+        let outcome =
+            libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut len);
+        (outcome == 0).then(|| info.assume_init())
+    }
 }
 
 #[cfg(target_os = "linux")]

@@ -51,6 +51,11 @@ pub trait Transport: Sized + Send + 'static {
     /// Caps TCP's pause between resends, or lifts that cap, if the system can.
     fn resend_often(&mut self, _socket: SocketId, _is_on: bool) {}
 
+    /// What TCP/IP has added to a socket's own bytes so far, if the system can tell.
+    fn overhead(&self, _socket: SocketId) -> Option<super::ByteCounts> {
+        None
+    }
+
     /// What stands between a member and its sockets to the other members.
     fn wrap_member_sockets(&self) -> Option<splitmesh_group::Wrap> {
         None

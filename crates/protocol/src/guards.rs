@@ -170,6 +170,7 @@ impl Guards {
                 }
                 twins.on_heard(now, links, || clock.read(now));
             }
+            Frame::Beat { .. } => twins.on_heard(now, links, || clock.read(now)),
             Frame::Deliver { body, .. } => floods.on_arrival(now, cost_on_link(body.len()) as u64),
             Frame::Vacancy { after_ms, has_missed_a_start, last_start } => {
                 if has_missed_a_start.is_some() || last_start.is_some_and(|last| twins.past.lacks(last)) {

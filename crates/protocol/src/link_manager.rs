@@ -17,6 +17,7 @@ mod queries;
 mod rates;
 mod readiness;
 mod reporter;
+mod rest;
 mod survey;
 mod table;
 #[cfg(test)]
@@ -90,6 +91,7 @@ pub(crate) struct LinkManager {
     readiness: readiness::Readiness,
     reporter: reporter::Reporter,
     survey: survey::Survey,
+    rest: rest::Rest,
     confirmation: confirmation::Confirmation,
     duty: anchor::Duty,
     guards: Guards,
@@ -123,6 +125,7 @@ impl LinkManager {
             readiness: Default::default(),
             reporter: reporter::Reporter::new(config.downlink_kbit_s, rng.u64(..)),
             survey: Default::default(),
+            rest: rest::Rest::from(now),
             confirmation: Default::default(),
             duty: Default::default(),
             guards: Guards::new(identity, seed),
@@ -268,7 +271,10 @@ impl LinkManager {
             let lag = self.table.note_round_trip(slot, now - pinged_at);
             self.detector.on_pong(now, slot, lag, &self.table, self.jammers());
             self.rates.on_pong(now, slot, pinged_at, lag);
+            self.rest.on_pong(link);
             self.report_rates();
+        } else if let Frame::Beat { roster_digest } = frame {
+            self.on_beat(now, link, slot, *roster_digest);
         } else if is_pong {
             self.table.on_guess(now, slot, link, &mut self.links);
         }

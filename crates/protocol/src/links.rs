@@ -1,6 +1,7 @@
 //! What offices and relays both do with a link: find out who is on it, and queue for it.
 
 mod anchors;
+mod beats;
 mod closings;
 mod noted;
 mod other_versions;
@@ -22,6 +23,7 @@ use crate::tuning::{LinkTuning, RelayTuning, Tuning};
 use crate::wire::{Caveats, Frame, FrameError, OutgoingFrame, Refusal, UnlistedAnchor, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, UnsealedAction, Warning};
 use anchors::Anchors;
+use beats::Beats;
 use closings::HeldClosings;
 use ration::Ration;
 use rustc_hash::FxHashMap;
@@ -102,6 +104,7 @@ pub(crate) struct Links {
     spacing_ms: u8,
     witnesses: Witnesses,
     anchors: Anchors,
+    beats: Beats,
     closings: Option<HeldClosings>,
     pub own_word: OwnWord,
     /// The answers to syncs that have more pages.
@@ -125,6 +128,7 @@ impl Links {
         anchors.follow(&roster);
         Self {
             anchors,
+            beats: Beats::default(),
             closings: None,
             own_word: OwnWord::default(),
             witnesses: Witnesses::new(roster.member(&own_key), &roster, &tuning.relay),
@@ -344,6 +348,7 @@ impl Links {
         self.queued_bytes -= self.queues.remove(&link).map_or(0, |queue| queue.bytes());
         self.spacer.forget(link);
         self.answers.remove(&link);
+        self.beats.cancel(link);
         self.events.push_back(LinkEvent::Down(link, state.member));
     }
 
@@ -460,6 +465,12 @@ impl Links {
     }
 
     fn send_pong(&mut self, now: Time, link: LinkId) {
+        let pong = self.pong(now);
+        self.beats.note_pong(now, link, &pong);
+        self.send_upkeep(link, &pong);
+    }
+
+    fn pong(&self, now: Time) -> Frame<'static> {
         let clock_ms = self.wall_clock.map(|(then, clock)| (clock + now.saturating_sub(then)).as_millis() as u64);
         let (roster_digest, edition) = (self.roster.digest(), self.roster.edition());
         let (is_confirmed, leads, caveats) = match self.witnesses.seat() {
@@ -483,19 +494,7 @@ impl Links {
             ((!is_confirmed).then_some(true), (caveats != Caveats::default()).then_some(caveats));
         let told = Vec::from_iter(self.witnesses.anchors.to_tell().map(UnlistedAnchor));
         let unlisted_anchors = (!told.is_empty()).then_some(told);
-        self.send_upkeep(
-            link,
-            &Frame::Pong {
-                roster_digest,
-                clock_ms,
-                edition,
-                is_unconfirmed,
-                lead,
-                lead_showing,
-                caveats,
-                unlisted_anchors,
-            },
-        );
+        Frame::Pong { roster_digest, clock_ms, edition, is_unconfirmed, lead, lead_showing, caveats, unlisted_anchors }
     }
 
     fn on_pong(&mut self, now: Time, link: LinkId, member: Member, shown: Shown, testimony: Testimony) {
@@ -552,6 +551,11 @@ impl Links {
             (Some(Member::Office(_)), Frame::Space { millis }) => {
                 self.spacer.set(link, Time::from_millis(millis.into()), &mut self.actions);
             }
+            (Some(Member::Office(_)), Frame::OrderBeats(None)) => self.beats.cancel(link),
+            (Some(Member::Office(_)), Frame::OrderBeats(Some(timetable))) => {
+                let [first, period] = [timetable.first_ms, timetable.period_ms].map(|ms| Time::from_millis(ms.into()));
+                self.beats.order(link, now + first, period.max(self.tuning.relay.timeout));
+            }
             (Some(member), Frame::Sync { versions, mutual, to_stranger }) => {
                 self.answer_sync(now, link, member, sync::Ask { versions, mutual, to_stranger });
             }
@@ -597,6 +601,7 @@ impl Links {
         while let Some(&(_, link)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now) {
             if self.unadmitted.contains_key(&link) { self.refuse(link, Refusal::Unknown) } else { self.close(link) }
         }
+        self.send_beats(now);
         let writable: Vec<LinkId> = self.queues.keys().copied().filter(|link| self.is_writable(*link)).collect();
         let mut more_queued = false;
         for link in writable {
@@ -604,7 +609,7 @@ impl Links {
         }
         self.spacer.release_due(now, &mut self.actions);
         let deadline = self.deadlines.first().map_or(Time::MAX, |(deadline, _)| *deadline);
-        if more_queued { now } else { deadline.min(self.spacer.due()) }
+        if more_queued { now } else { deadline.min(self.spacer.due()).min(self.beats.due()) }
     }
 
     /// Hands over only a helping, so that the driver can push back while the order is still ours to choose.

@@ -149,6 +149,23 @@ fn each_stage_of_a_spreading_outage_is_out_of_both_offices_plans_within_two_seco
     assert_all_delivered(&mut sim, seconds(5));
 }
 
+#[test]
+fn the_first_mail_after_a_rest_stalls_for_seconds_when_half_the_operators_have_gone() {
+    let mut sim = up(&uniform_workload(12, 120, 2));
+    introduce(&mut sim);
+    let half = || (0..6).map(Target::Operator);
+    for unnoticed_for in [0, 3, 6, 9, 20] {
+        sim.run_for(minutes(5));
+        act(&mut sim, half().map(Action::Cut));
+        sim.run_for(seconds(unnoticed_for));
+        let row = sim.send(SENDER, RECIPIENT, 100);
+        assert_read_within(&mut sim, row, seconds(5));
+        println!("after {unnoticed_for} s: {} ms", wait_ms(&sim, row));
+        act(&mut sim, half().map(Action::Heal));
+    }
+    assert_all_delivered(&mut sim, seconds(5));
+}
+
 /// Expected to fail: it stalls no mail, so only idle pings find it.
 #[test]
 #[should_panic(expected = "it is in plans")]

@@ -10,6 +10,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 use slab::Slab;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
+use splitmesh_protocol::LinkTuning;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
@@ -30,10 +31,9 @@ const BACKLOG: i32 = 4096;
 #[cfg(target_os = "linux")]
 const KERNEL_UNSENT: u32 = 32 << 10;
 
-/// Some address translators forget a connection that has been idle for four minutes. The kernel's probe costs 52 bytes
-/// each way, where a ping would cost three times that and wake the relay.
+/// The kernel's probe costs 52 bytes each way, where a ping would cost three times that and wake the relay.
 const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(220)).with_interval(Duration::from_secs(5)).with_retries(12);
+    TcpKeepalive::new().with_time(LinkTuning::KEEPALIVE).with_interval(Duration::from_secs(5)).with_retries(12);
 
 pub struct Tcp {
     poll: Poll,

@@ -109,7 +109,8 @@ impl LinkManager {
 
     fn seek_for_rules(&mut self, now: Time) -> Time {
         let of_rules = self.confirmation.of_rules.take();
-        if !self.links.witnesses().want_renewal(now) {
+        let (witnesses, notice) = (self.links.witnesses(), self.tuning.notice_at_rest());
+        if !witnesses.want_renewal(now) || self.has_just_rested(now) && !witnesses.lapse_within(now, notice) {
             return Time::MAX;
         }
         let mut rounds = of_rules.unwrap_or(Rounds::from(now));

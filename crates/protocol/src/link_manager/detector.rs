@@ -72,6 +72,8 @@ struct Answer {
 
 pub(super) struct FailureDetector {
     tuning: LinkTuning,
+    /// [Beats](super::rest) stand in for its rounds of pings.
+    pub rests: bool,
     pings: FxHashMap<Slot, Ping>,
     /// The newest rank, when it was first given, and to how many pings.
     batch: (u64, Time, usize),
@@ -114,6 +116,7 @@ impl FailureDetector {
     pub fn new(tuning: LinkTuning, seed: u64) -> Self {
         Self {
             tuning,
+            rests: false,
             pings: FxHashMap::default(),
             batch: Default::default(),
             doubted: BTreeSet::new(),
@@ -402,7 +405,9 @@ impl FailureDetector {
             || self.unanswered_since.take_if(|since| now >= *since + tuning.probe_wait()).is_some()
         {
             self.next_round = now + jitter(&mut self.rng, tuning.ping_interval);
-            self.ping_next_operator(now, table, links);
+            if !self.rests {
+                self.ping_next_operator(now, table, links);
+            }
         }
         self.allowance = self.lateness.shared(now, links.jammers(), table.operator_count() / 3) * 2;
         let allowance = self.allowance.max(own_lateness * 2);

@@ -204,7 +204,11 @@ impl Witnesses {
 
     /// The rules are not confirmed, or soon will not be unless more relays are asked.
     pub fn want_renewal(&self, now: Time) -> bool {
-        !self.confirm_rules(now) || self.is_in_doubt() || now + self.testimony_life / 3 >= self.vouched_until
+        self.lapse_within(now, self.testimony_life / 3)
+    }
+
+    pub fn lapse_within(&self, now: Time, notice: Time) -> bool {
+        !self.confirm_rules(now) || self.is_in_doubt() || now + notice >= self.vouched_until
     }
 
     pub fn was_unconfirmed(&self, slot: Slot) -> bool {
@@ -312,6 +316,14 @@ impl Witnesses {
             }
         } else if let Some(seat) = &mut self.seat {
             seat.note_sibling(slot.index, shown);
+        }
+    }
+
+    /// For a beat, which says the last pong again.
+    pub(super) fn renew(&mut self, now: Time, roster: &Roster, slot: Slot, new_digest: Option<u64>, true_at: Time) {
+        if let Some(&Witness { shown, testimony: Some((said, at)), .. }) = self.by_slot.get(&slot) {
+            let shown = Shown { digest: new_digest.unwrap_or(shown.digest), ..shown };
+            self.note(now, roster, slot, shown, Some((said, at.max(true_at))));
         }
     }
 

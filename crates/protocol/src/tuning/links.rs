@@ -1,4 +1,4 @@
-use crate::Time;
+use crate::{Time, Tuning};
 use splitmesh_flow::Policy;
 
 const fn ms(count: u64) -> Time {
@@ -30,6 +30,12 @@ pub struct LinkTuning {
     pub surveys: [Time; 7],
     /// Between reports of losses, which go to every recent peer. One that can wait goes at about the longest.
     pub announcing: Backoff,
+
+    // Resting.
+    /// After this long with no mail, beats take the place of pings.
+    pub rest_after: Time,
+    /// A beat is dated this much early, and may come this much late. Clocks that drift further only cost a new order.
+    pub beat_slack: Time,
 
     // Dialling.
     /// Between tries of a slot or an operator that is down. Whatever is tried in vain is still tried at the longest.
@@ -69,6 +75,9 @@ impl Default for LinkTuning {
             surveys: [ms(500), seconds(2), seconds(6), seconds(15), seconds(18), seconds(90), seconds(93)],
             announcing: Backoff { shortest: ms(500), percent: 100, longest: seconds(30) },
 
+            rest_after: seconds(30),
+            beat_slack: ms(500),
+
             retry: Backoff { shortest: ms(250), percent: 25, longest: seconds(60) },
             stuck_pause: seconds(2),
             need_life: seconds(15),
@@ -84,7 +93,25 @@ impl Default for LinkTuning {
     }
 }
 
+impl Tuning {
+    /// A resting office asks its witnesses again when their word has so little time left.
+    pub(crate) fn notice_at_rest(&self) -> Time {
+        self.relay.upkeep_pause * 2
+    }
+
+    /// How long a relay's turn to beat lasts, and how many turns there are. Enough relays speak before the first one's
+    /// word needs renewing, a missed beat is made good before the office counts as cut off, and no link waits for TCP's probe.
+    pub(crate) fn turns_at_rest(&self, jammers: usize) -> (Time, usize) {
+        let for_all = self.relay.gossip.testimony_life.saturating_sub(self.notice_at_rest() + self.links.timeout);
+        let turn = (for_all / (jammers as u32 + 1)).min(self.relay.cut_off() * 7 / 12).max(seconds(1));
+        (turn, ((LinkTuning::KEEPALIVE - self.links.timeout).as_millis() / turn.as_millis()) as usize)
+    }
+}
+
 impl LinkTuning {
+    /// TCP probes a link that has been idle for so long. Some address translators forget one after four minutes.
+    pub const KEEPALIVE: Time = seconds(220);
+
     /// Between verdicts on pongs that are overdue, and so between the bunches in which links are lost.
     pub(crate) fn check_pause(&self) -> Time {
         self.ping_grace / 2

@@ -156,6 +156,24 @@ pub enum Frame<'a> {
         #[n(1)]
         in_touch: Vec<u16>,
     },
+    /// Office to relay. It replaces the link's last order, and `None` only ends that.
+    #[n(17)]
+    OrderBeats(#[n(0)] Option<Timetable>),
+    /// Relay to office, by that timetable: its last pong is still true, but for a digest that has changed.
+    #[n(18)]
+    Beat {
+        #[n(0)]
+        roster_digest: Option<u64>,
+    },
+}
+
+/// Counted from the arrival of its order.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Timetable {
+    #[n(0)]
+    pub first_ms: u32,
+    #[n(1)]
+    pub period_ms: u32,
 }
 
 /// What a pong adds while the network changes or the anchor is away. It is left out if all is false.

@@ -281,7 +281,12 @@ impl<'a> Draw<'a> {
 
     /// Any kind of frame, whoever it is meant for, or plain bytes.
     pub fn frame(&mut self, body: &[u8], updates: &[Update]) -> Vec<u8> {
-        let frame = match self.below(19) {
+        let frame = match self.below(21) {
+            19 => Frame::OrderBeats(self.maybe(|draw| splitmesh_protocol::wire::Timetable {
+                first_ms: draw.number() as u32,
+                period_ms: draw.number() as u32,
+            })),
+            20 => Frame::Beat { roster_digest: self.maybe(Self::number) },
             0..3 => Frame::Forward { to: self.office(), via: self.maybe(Self::slot), body },
             3 | 4 => Frame::Pass { from: self.office(), to: self.office(), body },
             5 => Frame::Deliver { from: self.office(), via: self.maybe(Self::slot), body },

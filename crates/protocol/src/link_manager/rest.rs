@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 #[derive(Default)]
 pub(super) struct Rest {
-    /// The start, or the last frame to or from another office.
+    /// The start, the last frame to or from another office, or the last sign of news.
     pub busy_at: Time,
     rested_at: Option<Time>,
     /// Empty until the first rest. They go on while there is mail, since ending and ordering beats would cost more.
@@ -19,6 +19,7 @@ pub(super) struct Rest {
     turn_len: Time,
     /// When the first of them ends.
     turn_ends_at: Time,
+    was_last_turn_missed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -102,6 +103,11 @@ impl LinkManager {
         }
         let Some(&speaker) = self.rest.turns.front() else { return Time::MAX };
         if now >= self.rest.turn_ends_at {
+            // Two in a row mean news or an outage, of which pings learn sooner.
+            let is_missed = speaker.is_some_and(|speaker| speaker.state == State::Awaited);
+            if std::mem::replace(&mut self.rest.was_last_turn_missed, is_missed) && is_missed {
+                self.rest.busy_at = now;
+            }
             self.rest.turns[0] = match speaker {
                 Some(speaker) if speaker.state == State::HasSpoken => {
                     Some(Speaker { state: State::Awaited, ..speaker })

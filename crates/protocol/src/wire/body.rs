@@ -1,7 +1,7 @@
 //! What offices say to each other. A body's first byte gives its kind, and its last 16 are a tag.
 //!
 //! ```text
-//! shares:  0, or 128 + token | CBOR [index, stripe, offset, spend] | CBOR manifest | the shares' bytes | tag
+//! shares:  0, or 128 + token | CBOR [index, stripe, offset, spend] | manifest | the shares' bytes | tag
 //! control: 1 | encrypted(CBOR control frame | signature) | tag
 //! a note:  2, or 16 to 18 | encrypted CBOR | tag
 //! stock:   3 | CBOR [incarnation, start, row, z, unspent, columns, share of the seed] | random bytes | tag
@@ -13,7 +13,8 @@ use super::{Author, CheckedFrame, Control, ControlSignature, Health, Malformed, 
 use super::{Echo, Findings, Waybill};
 use crate::Incarnation;
 use crate::job::Block;
-use minicbor::{Decode, Decoder, Encode};
+use minicbor::encode::{self, Write};
+use minicbor::{Decode, Decoder, Encode, Encoder};
 use splitmesh_flow::Clearance;
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::{Seed, SeedShare, TAG_LEN, TagKey};
@@ -84,7 +85,7 @@ impl<'a> Body<'a> {
     }
 }
 
-#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub(super) struct Place {
     #[n(0)]
     index: u16,
@@ -105,6 +106,22 @@ impl Place {
     }
 }
 
+/// A place that has only an index below this is that one byte. A CBOR array begins with no such byte.
+const SHORT_PLACES: u8 = 128;
+
+pub(super) struct Shortened(pub Place);
+
+impl Encode<()> for Shortened {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>, (): &mut ()) -> Result<(), encode::Error<W::Error>> {
+        match self.0 {
+            Place { index, stripe: None, offset_kib: None, spend: None } if index < SHORT_PLACES.into() => {
+                encoder.writer_mut().write_all(&[index as u8]).map_err(encode::Error::write)
+            }
+            place => place.encode(encoder, &mut ()),
+        }
+    }
+}
+
 /// What parsing finds in a share's body.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Layout {
@@ -116,10 +133,14 @@ pub(super) struct Layout {
 
 impl Layout {
     fn of(body: &[u8]) -> Option<Self> {
-        let mut decoder = Decoder::new(body.get(1..body.len().checked_sub(TAG_LEN)?)?);
-        let (place, manifest_at) = (decoder.decode().ok()?, 1 + decoder.position());
-        decoder.skip().ok()?;
-        Some(Self { token: Token(body[0] & !SHARES_WITH_TOKEN), place, manifest_at, data_at: 1 + decoder.position() })
+        let tagged = &body[..body.len().checked_sub(TAG_LEN)?];
+        let mut decoder = Decoder::new(tagged.get(1..)?);
+        let (place, manifest_at) = match *tagged.get(1)? {
+            index @ ..SHORT_PLACES => (Place { index: index.into(), ..Place::default() }, 2),
+            _ => (decoder.decode().ok()?, 1 + decoder.position()),
+        };
+        let data_at = manifest_at + Manifest::len_in(&tagged[manifest_at..])?;
+        Some(Self { token: Token(body[0] & !SHARES_WITH_TOKEN), place, manifest_at, data_at })
     }
 
     pub fn data(&self, body_len: usize) -> Range<usize> {
@@ -221,7 +242,7 @@ impl<'a> ShareFrame<'a> {
         data: &[u8],
         key: &TagKey,
     ) -> Vec<u8> {
-        append_tagged(Vec::new(), SHARES, &Place::new(index, stripe, None, spend), [manifest, data], key)
+        append_tagged(Vec::new(), SHARES, &Shortened(Place::new(index, stripe, None, spend)), [manifest, data], key)
     }
 }
 

@@ -5,7 +5,8 @@ use super::{Malformed, Signature};
 use crate::Incarnation;
 use crate::ids::short_hash;
 use minicbor::bytes::ByteArray;
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Decoder, Encode};
+use serde::{Deserialize, Serialize};
 use splitmesh_sharing::{SIGNATURE_LEN, Shape, Train};
 
 /// A hash of a manifest. The same messages under the same keys make the same transfer, also after a restart.
@@ -35,34 +36,43 @@ pub struct Manifest {
     pub waiver: Option<Box<Signature>>,
 }
 
-#[derive(Encode, Decode)]
-struct Fields {
-    #[n(0)]
-    incarnation: Incarnation,
-    #[n(1)]
+/// That of sharings of up to 256 shares.
+const USUAL_CODEC: u8 = 2;
+
+/// What every manifest has. Each share repeats it, so it is in bare varints.
+#[derive(Serialize, Deserialize)]
+struct Head {
+    incarnation: [u8; 8],
     first_seq: u64,
-    #[n(2)]
-    first_share_len: u32,
-    #[n(3)]
-    codec: u8,
-    #[n(4)]
+    /// Doubled, and odd if a [`Tail`] follows.
+    first_share_len: u64,
     n: u16,
-    #[n(5)]
     z: u16,
-    #[n(6)]
     k: u16,
+}
+
+#[derive(Default, PartialEq, Encode, Decode)]
+struct Tail {
     /// The later messages' share lengths. A negative entry passes over so many numbers.
-    #[n(7)]
+    #[n(0)]
     more: Option<Vec<i64>>,
     /// Left out if it is `incarnation`.
-    #[n(8)]
+    #[n(1)]
     sharing: Option<Incarnation>,
-    #[n(10)]
-    waiver: Option<ByteArray<SIGNATURE_LEN>>,
-    #[n(11)]
+    #[n(2)]
+    codec: Option<u8>,
+    #[n(3)]
     rescue: Option<u8>,
-    #[n(12)]
+    #[n(4)]
     patches: Option<TransferId>,
+    #[n(5)]
+    waiver: Option<ByteArray<SIGNATURE_LEN>>,
+}
+
+impl Head {
+    fn has_tail(&self) -> bool {
+        self.first_share_len % 2 == 1
+    }
 }
 
 impl Manifest {
@@ -82,33 +92,41 @@ impl Manifest {
         };
         let more =
             (self.seqs.len() > 1).then(|| self.seqs.windows(2).zip(&self.train.shapes()[1..]).flat_map(step).collect());
-        let (incarnation, sharing) = (self.incarnation, (self.sharing != self.incarnation).then_some(self.sharing));
-        let mut bytes = Vec::new();
-        append(
-            &Fields {
-                incarnation,
-                first_seq: self.seqs[0],
-                first_share_len: share_len,
-                codec,
-                n,
-                z,
-                k,
-                more,
-                sharing,
-                waiver: self.waiver.as_deref().copied().map(ByteArray::from),
-                rescue: (self.rescue > 0).then_some(self.rescue),
-                patches: self.patches,
-            },
-            &mut bytes,
-        );
+        let tail = Tail {
+            more,
+            sharing: (self.sharing != self.incarnation).then_some(self.sharing),
+            codec: (codec != USUAL_CODEC).then_some(codec),
+            rescue: (self.rescue > 0).then_some(self.rescue),
+            patches: self.patches,
+            waiver: self.waiver.as_deref().copied().map(ByteArray::from),
+        };
+        let tail = Some(tail).filter(|tail| *tail != Tail::default());
+        let first_share_len = u64::from(share_len) * 2 + u64::from(tail.is_some());
+        let head =
+            Head { incarnation: self.incarnation.0.to_le_bytes(), first_seq: self.seqs[0], first_share_len, n, z, k };
+        let mut bytes = postcard::to_stdvec(&head).expect("numbers always encode");
+        tail.iter().for_each(|tail| append(tail, &mut bytes));
         bytes
     }
 
+    /// The length of the one that `bytes` begin with.
+    pub(super) fn len_in(bytes: &[u8]) -> Option<usize> {
+        let (head, rest): (Head, _) = postcard::take_from_bytes(bytes).ok()?;
+        let mut tail = Decoder::new(rest);
+        if head.has_tail() {
+            tail.skip().ok()?;
+        }
+        Some(bytes.len() - rest.len() + tail.position())
+    }
+
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing, waiver, rescue, patches } =
-            minicbor::decode(bytes).map_err(|_| Malformed)?;
+        let (head, rest): (Head, _) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
+        let Tail { more, sharing, codec, rescue, patches, waiver } =
+            if head.has_tail() { minicbor::decode(rest).map_err(|_| Malformed)? } else { Tail::default() };
+        let Head { incarnation, first_seq, first_share_len, n, z, k } = head;
+        let (incarnation, codec) = (Incarnation(u64::from_le_bytes(incarnation)), codec.unwrap_or(USUAL_CODEC));
         let (mut seqs, mut shapes, mut next) = (Vec::new(), Vec::new(), first_seq);
-        for step in std::iter::once(first_share_len.into()).chain(more.unwrap_or_default()) {
+        for step in std::iter::once((first_share_len / 2) as i64).chain(more.unwrap_or_default()) {
             if step >= 0 {
                 seqs.push(next);
                 shapes.push(Shape { codec, n, z, k, share_len: step.try_into().map_err(|_| Malformed)? });
@@ -157,28 +175,10 @@ mod tests {
 
     #[test]
     fn impossible_sizes_and_numbers_are_refused() {
-        let Shape { codec, n, z, k, share_len } = Shape::new(60, 40, 1, 8 << 20).unwrap();
-        let decodes = |first_seq, first_share_len, n, k| {
-            let (incarnation, (more, sharing, waiver, rescue, patches), mut bytes) =
-                (Incarnation(1), Default::default(), Vec::new());
-            append(
-                &Fields {
-                    incarnation,
-                    first_seq,
-                    first_share_len,
-                    codec,
-                    n,
-                    z,
-                    k,
-                    more,
-                    sharing,
-                    waiver,
-                    rescue,
-                    patches,
-                },
-                &mut bytes,
-            );
-            Manifest::decode(&bytes).is_ok()
+        let Shape { n, z, k, share_len, .. } = Shape::new(60, 40, 1, 8 << 20).unwrap();
+        let decodes = |first_seq, share_len: u32, n, k| {
+            let head = Head { incarnation: [1; 8], first_seq, first_share_len: u64::from(share_len) * 2, n, z, k };
+            Manifest::decode(&postcard::to_stdvec(&head).unwrap()).is_ok()
         };
         assert!(decodes(u64::MAX - 2, share_len, n, k));
         assert!(!decodes(u64::MAX, share_len, n, k) && !decodes(0, u32::MAX, n, k) && !decodes(0, share_len, 0, 0));

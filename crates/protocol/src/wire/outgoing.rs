@@ -1,6 +1,6 @@
 //! Frames on their way to a link. A share is copied and tagged last of all, so that a hub's link threads can do it.
 
-use super::body::{Place, Progress};
+use super::body::{Place, Progress, Shortened};
 use super::{Frame, Spend};
 use minicbor::encode::write::Cursor;
 use splitmesh_flow::Clearance;
@@ -37,7 +37,7 @@ impl ShareHead {
         let body_start = cursor.position();
         // One byte is left for the kind, which is not CBOR.
         minicbor::encode(0_u8, &mut cursor).expect("the longest head fits");
-        minicbor::encode(Place::new(clearance.index(), stripe, offset, spend), &mut cursor)
+        minicbor::encode(Shortened(Place::new(clearance.index(), stripe, offset, spend)), &mut cursor)
             .expect("the longest head fits");
         let (len, mut bytes) = (cursor.position(), cursor.into_inner());
         bytes[body_start] = token.kind();

@@ -138,7 +138,7 @@ mod tests {
     #[test]
     fn only_an_unaltered_frame_passes_and_only_for_the_key_that_it_was_checked_under() {
         let [old, new] = [1, 2].map(|secret| TagKey::derive(&[secret; 32], b""));
-        let body = ShareFrame::seal(b"\x80", 3, 0, &[7; 300], &old);
+        let body = ShareFrame::seal(&[0; 13], 3, 0, &[7; 300], &old);
         let frame = |from| Frame::Deliver { from, via: None, body: &body }.encode();
         let checker = TagChecker::default();
         assert!(checker.check(&frame(SENDER)).is_none());

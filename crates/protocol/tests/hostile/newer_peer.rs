@@ -43,7 +43,9 @@ fn unknown_fields_and_kinds_are_skipped_and_the_message_is_delivered() {
     key.seal(&[1], &mut sealed, 1);
 
     let shape = Shape::new(9, 1, 8, 4096).unwrap();
-    let newer_manifest = extend_array(&manifest(Incarnation(0), 0, shape).encode());
+    let mut newer_manifest = [manifest(Incarnation(0), 0, shape).encode(), extend_array(&[0x80])].concat();
+    // After the incarnation and the number comes the bit that announces a tail.
+    newer_manifest[9] |= 1;
     let reseal = |body: Vec<u8>| {
         let Ok(Body::Shares(shares)) = Body::parse(&body) else { panic!("not a share") };
         ShareFrame::seal(&newer_manifest, shares.index, shares.stripe, shares.data, &key)

@@ -63,12 +63,7 @@ impl HealthReports {
             let Some(keys) = Keys::agree(&self.identity, links.roster(), self.id, to) else { continue };
             let body = note.seal(keys.sending());
             for lane in self.lanes_to(links, to) {
-                cost += links.send_at_rest(
-                    now,
-                    lane.first,
-                    to,
-                    Frame::Forward { to, via: lane.second, body: &body }.encode(),
-                );
+                cost += links.send(now, lane.first, to, Frame::Forward { to, via: lane.second, body: &body }.encode());
             }
         }
         cost

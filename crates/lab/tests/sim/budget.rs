@@ -74,7 +74,8 @@ fn held_mail_costs_little_more_than_an_idle_link() {
                 }
             })
         });
-        assert!(holding < idle + idle / 5, "{holding} bytes against {idle}");
+        // A fifth of what pings would cost in that time.
+        assert!(holding < idle + 290_000, "{holding} bytes against {idle}");
     }
 }
 

@@ -47,7 +47,6 @@ impl LinkManager {
             if let Frame::Deliver { from, via, body } = frame
                 && self.serves()
             {
-                self.rest.busy_at = now;
                 self.measure_downlink(now);
                 delivery = Some(Delivery { from, back: Lane { first: slot, second: via }, body });
             }
@@ -87,12 +86,6 @@ impl LinkManager {
 
     /// Sends an encoded [`Frame::Forward`] for `peer`. Returns its cost on the uplink, or 0 if `first` has no live link.
     pub fn send(&mut self, now: Time, first: Slot, peer: OfficeId, frame: impl Into<OutgoingFrame>) -> usize {
-        self.rest.busy_at = now;
-        self.send_at_rest(now, first, peer, frame)
-    }
-
-    /// The same for a frame that no mail follows.
-    pub fn send_at_rest(&mut self, now: Time, first: Slot, peer: OfficeId, frame: impl Into<OutgoingFrame>) -> usize {
         let frame = frame.into();
         let cost = cost_on_link(frame.byte_len());
         let Some(link) = self.table.live_link(first).filter(|_| self.serves()) else { return 0 };

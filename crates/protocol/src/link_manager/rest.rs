@@ -11,8 +11,8 @@ use std::collections::VecDeque;
 
 #[derive(Default)]
 pub(super) struct Rest {
-    /// The start, the last frame to or from another office, or the last sign of news.
-    pub busy_at: Time,
+    /// The start, the last share sent or taken, or the last sign of news.
+    busy_at: Time,
     rested_at: Option<Time>,
     /// Empty until the first rest. They go on while there is mail, since ending and ordering beats would cost more.
     turns: VecDeque<Option<Speaker>>,
@@ -62,6 +62,11 @@ impl Rest {
 }
 
 impl LinkManager {
+    /// For a share. Polls, probes and health reports go on for days while no mail moves.
+    pub fn end_rest(&mut self, now: Time) {
+        self.rest.busy_at = now;
+    }
+
     /// Its links are empty, and its witnesses' word is older than pings would keep it.
     pub(super) fn has_just_rested(&self, now: Time) -> bool {
         self.rest.rested_at.is_some_and(|at| now < at + self.tuning.links.memory)

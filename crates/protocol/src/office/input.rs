@@ -272,6 +272,7 @@ impl Office {
             Ok(Body::Shares(frame)) => {
                 let intake = self.call(from, |it, cx| it.on_share(cx, &frame, back));
                 if matches!(intake, Intake::Taken | Intake::TakenWithNews) {
+                    self.links.end_rest(self.now);
                     self.note_share_from(from);
                 }
                 intake

@@ -176,6 +176,7 @@ impl Office {
             let mut sent = 1;
             for share in self.call(peer, |it, cx| it.send_shares(cx, priority, most)) {
                 let len = share.frame.byte_len() as u64;
+                self.links.end_rest(self.now);
                 let cost = self.links.send(self.now, share.first, peer, share.frame);
                 let bytes = &mut self.counters.sent_bytes;
                 *(if share.is_repair { &mut bytes.repair } else { &mut bytes.first_wave }) +=

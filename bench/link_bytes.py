@@ -35,8 +35,9 @@ class Tap:
 
     def __init__(self, office: dict[str, Any]) -> None:
         listing = subprocess.check_output(["ss", "-tnpH", "state", "established"], text=True)
-        ports = re.findall(rf":(\d+) +\S+ +users:.*pid={office['pid']},", listing)
-        self.ports = {int(port) for port in ports if f":{port}" not in office["api"]}
+        # Connections to different relays can have the same local port.
+        ports = re.findall(rf":(\d+) +\S+:(\d+) +users:.*pid={office['pid']},", listing)
+        self.ports = {(int(near), int(far)) for near, far in ports if f":{near}" not in office["api"]}
         self.packets: list[tuple[float, int, int]] = []
         threading.Thread(target=self.listen, daemon=True).start()
 
@@ -46,10 +47,9 @@ class Tap:
         raw.bind(("lo", IPV4))
         while True:
             length, source, target = struct.unpack("!2xH16xHH", raw.recv(24))
-            if source in self.ports or target in self.ports:
-                self.packets.append(
-                    (time.monotonic(), length * (source in self.ports), length * (target in self.ports))
-                )
+            is_up, is_down = (source, target) in self.ports, (target, source) in self.ports
+            if is_up or is_down:
+                self.packets.append((time.monotonic(), length * is_up, length * is_down))
 
 
 def cost_up(tap: Tap, sender: dict[str, Any], recipient: dict[str, Any], body: bytes, query: str = "") -> int:

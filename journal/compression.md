@@ -20,3 +20,7 @@ It is expanded once before delivery only to check it. `/v1/inbox/bodies` stops a
 can ask for, so a body is padded to at least a 64th of its length. A sender's share of the inbox counts the original lengths, which keeps the rules for a file's room as they were.
 
 Padding to a power of two wastes a third on average, and up to half. R2 asks for it, and it only slows someone who can add text to a message.
+
+## Measured
+
+`bench/link_bytes.py`, 120 relays, IP bytes on the sender's uplink: 1.7 MB of JSON rows cost 2.73 MB as they are, and 0.23 MB compressed.

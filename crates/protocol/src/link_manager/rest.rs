@@ -87,12 +87,11 @@ impl LinkManager {
     /// Returns when to be called again.
     pub(super) fn review_rest(&mut self, now: Time) -> Time {
         let (turn_len, count) = self.tuning.turns_at_rest(self.jammers());
-        // Beats do not tell the time, so pings renew that before it lapses.
         let rests = now >= self.rest.busy_at + self.tuning.links.rest_after
             && self.is_settled()
             && self.ends().len() >= count
             && self.rules_are_confirmed(now)
-            && self.network_time(now + self.tuning.links.retry.longest).is_some();
+            && self.is_sure_of_the_time(now);
         self.detector.rests = rests;
         if rests {
             self.rest.rested_at = Some(now);
@@ -126,6 +125,12 @@ impl LinkManager {
             self.rest.turn_ends_at += self.rest.turn_len;
         }
         self.rest.turn_ends_at
+    }
+
+    /// Beats do not tell it, so it takes pings to renew it before it lapses, or to catch up after a pause.
+    fn is_sure_of_the_time(&self, now: Time) -> bool {
+        let soon = self.network_time(now + self.tuning.links.retry.longest);
+        soon > self.latest_network_time(now)
     }
 
     /// For the turn that is ending, in which a pong stands in for the beat.

@@ -1,11 +1,12 @@
 //! The delegate's two words on quorums: who the anchor is, and that relays are stopped for good.
 
 use super::Report;
+use super::differences::{member_name, signer_name};
 use super::signatory::Signatory;
 use crate::output::{count, some_of};
 use anyhow::{Result, ensure};
 use serde_json::json;
-use splitmesh_roster::{OfficeId, Roster};
+use splitmesh_roster::{Choice, OfficeId, Roster, Signer};
 use std::time::{Duration, Instant};
 
 /// The longest that a former anchor is given to lay its duty down.
@@ -60,13 +61,41 @@ pub fn name(mut signatory: Signatory, id: OfficeId, former_is_stopped: bool) -> 
     signatory.hand_out(report)
 }
 
+/// Only the old quorum keeps an early closing from dropping what a retired key has published, so the new key adopts
+/// that before the quorum is given up. Returns whom the adopted changes are to.
+fn adopt_voidings(signatory: &mut Signatory) -> Result<Vec<String>> {
+    let mut held = signatory.roster_at_office()?;
+    let (mut names, mut adoptions) = (Vec::new(), Vec::new());
+    if held.is_exposed_to_closing(Signer::Delegate) {
+        names.extend(held.unadopted(Signer::Delegate).into_iter().map(|member| member_name(&held, member)));
+        adoptions = held.sign_adoptions(&signatory.identity, Choice::default())?;
+        held.apply_all(&adoptions)?;
+    }
+    let operators = held.charter().operators().filter(|(_, operator)| !operator.removed);
+    for signer in operators.map(|(id, _)| Signer::Operator(id)).chain([Signer::Delegate]) {
+        ensure!(
+            !held.is_exposed_to_closing(signer),
+            "nothing was signed. The old key of {} has made changes that new relays could undo. Have its new key adopt or \
+             drop each with `take-over` through this office, which needs no quorum for that. Then run this again",
+            signer_name(&held, signer)
+        );
+    }
+    signatory.record(Ok(adoptions))?;
+    Ok(names)
+}
+
 pub fn attest_stopped(mut signatory: Signatory) -> Result<Report> {
     ensure!(
         signatory.has_office(),
         "give --office, since the word holds only for the very relays that the network lists now"
     );
+    let adopted = adopt_voidings(&mut signatory)?;
     signatory.record(signatory.roster.sign_attestation(&signatory.identity).map(|update| vec![update]))?;
     let relays = signatory.roster.relays().count();
     let line = format!("Quorums are counted among the roster's {} alone.", count(relays, "relay"));
-    signatory.hand_out(Report::new(line, json!({ "relays": relays })))
+    let mut report = Report::new(line, json!({ "relays": relays, "changed": adopted }));
+    if !adopted.is_empty() {
+        report.lines.push(format!("Adopted what the old key has taken away from {}.", some_of(&adopted)));
+    }
+    signatory.hand_out(report)
 }

@@ -46,13 +46,19 @@ fn offer(roster: &Roster, other: &Roster) -> Result<Vec<Update>> {
 pub fn take_in(roster: &mut Roster, other: &Roster, signers: &[Signer]) -> Result<Vec<Update>> {
     let mut taken = Vec::new();
     for update in other.updates_since(&Default::default()) {
-        match roster.apply(&update) {
-            Ok(Applied::New) => taken.push(update),
-            Err(error) if signers.contains(&update.signer()) && !error.is_outdated() => return Err(error.into()),
-            _ => {}
+        if take_one(roster, &update, signers)? {
+            taken.push(update);
         }
     }
     Ok(taken)
+}
+
+/// The same for one update. Returns whether it was new.
+pub fn take_one(roster: &mut Roster, update: &Update, signers: &[Signer]) -> Result<bool> {
+    match roster.apply(update) {
+        Err(error) if signers.contains(&update.signer()) && !error.is_outdated() => Err(error.into()),
+        applied => Ok(matches!(applied, Ok(Applied::New))),
+    }
 }
 
 /// A copy of a signer's folder may give an id or a slot away again, which would take it from both holders.

@@ -67,6 +67,18 @@ impl Signatory {
         self.args.office.is_some()
     }
 
+    /// This roster as the office would hold it, with all that a closing in this folder has dropped.
+    pub fn roster_at_office(&self) -> Result<Roster> {
+        let Some(office) = &self.args.office else { return Ok(self.roster.clone()) };
+        let mut held = Publisher::open(office)?.roster()?;
+        for update in self.roster.updates_since(&Default::default()) {
+            if !held.would_lose_by(&update) {
+                files::take_one(&mut held, &update, &[self.signer])?;
+            }
+        }
+        Ok(held)
+    }
+
     pub fn dir(&self) -> &Path {
         &self.args.dir
     }

@@ -340,6 +340,18 @@ impl Roster {
         }
     }
 
+    /// Whether an office's closing could still undo a change on which the signer's present key has not decided.
+    pub fn is_exposed_to_closing(&self, signer: Signer) -> bool {
+        fn has_undecided<T: Item>(list: &List<T>) -> bool {
+            !adoptions(list, &BTreeSet::new(), &list.places()).is_empty()
+        }
+        !self.charter().closers(signer).is_empty()
+            && match signer {
+                Signer::Operator(id) => self.relays.get(usize::from(id.0)).is_some_and(|list| has_undecided(list)),
+                _ => has_undecided(&self.offices) || has_undecided(&self.roles),
+            }
+    }
+
     /// Of the closings that the root's file holds back, those that are this office's and would drop nothing. A quorum
     /// must have shown this roster, so that it lacks no change that was published.
     pub fn closings_due(&self, file: &[Update], office: &Identity) -> Vec<Update> {

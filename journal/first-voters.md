@@ -1,7 +1,7 @@
 # No relay founds a network
 
 **Decision.** The delegate's first enrolment of an office also attests the relays that it knows. A relay with no memory goes by the last attestation, as by an old memory.
-With neither, it waits for seven that have settled. A relay whose roster file is still in 0.5's format takes that roster's fleet as its memory. [The manual](../docs/relays.md#changing-the-voters) has the rules.
+With neither, it waits for seven that have settled. A relay that [has served under 0.5](bugs/old-command-adds-relays.md) takes its roster's fleet as its memory. [The manual](../docs/relays.md#changing-the-voters) has the rules.
 
 ## The problem
 

@@ -26,9 +26,12 @@ struct Seat {
 /// By the slot's index.
 type Seats = BTreeMap<u16, Seat>;
 
+static NO_SEATS: Seats = Seats::new();
+
 /// All in a roster that decides what a quorum is. The default is from before the first relay.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voters {
+    /// 0 if they are only presumed.
     charter: u32,
     operators: BTreeMap<OperatorId, Seats>,
 }
@@ -38,6 +41,13 @@ impl Voters {
         let operators = roster.charter().operators().filter(|(_, operator)| !operator.removed);
         let operators = operators.map(|(id, _)| (id, seats_in(roster, id))).collect();
         Self { charter: roster.charter().version, operators }
+    }
+
+    /// For a fleet that may never have been settled. Its operators keep their weight, but any of its relays may have
+    /// joined during a split. `None` if a relay has left, since it would then only keep its holder's word from counting.
+    pub fn presumed(roster: &Roster) -> Option<Self> {
+        let has_only_grown = |after: &Seats| Change { before: &Seats::new(), after }.lead(|_| true) == UNOPPOSED;
+        Some(Self { charter: 0, ..Self::of(roster) }).filter(|it| it.operators.values().all(has_only_grown))
     }
 
     pub(crate) fn hash(&self) -> [u8; 32] {
@@ -53,8 +63,11 @@ impl Voters {
     }
 
     fn seats(&self, operator: OperatorId) -> &Seats {
-        static NONE: Seats = Seats::new();
-        self.operators.get(&operator).unwrap_or(&NONE)
+        self.operators.get(&operator).unwrap_or(&NO_SEATS)
+    }
+
+    fn proven_seats(&self, operator: OperatorId) -> &Seats {
+        if self.charter == 0 { &NO_SEATS } else { self.seats(operator) }
     }
 }
 
@@ -247,7 +260,7 @@ impl Electorate {
     /// Whether the lead that a relay gives counts. One that `is_new` remembers no settled voters. If it has also joined
     /// since, it cannot know how many of those its side has.
     pub fn believes(&self, slot: Slot, is_new: bool, lead: Lead) -> bool {
-        let seat = |voters: &Voters| voters.seats(slot.operator).get(&slot.index).copied();
+        let seat = |voters: &Voters| voters.proven_seats(slot.operator).get(&slot.index).copied();
         !is_new || lead == UNOPPOSED || self.earlier().is_none_or(|settled| seat(settled) == seat(&self.current))
     }
 
@@ -258,7 +271,7 @@ impl Electorate {
         let after = self.current.seats(operator);
         let since = |before| Change { before, after }.lead(&is_on_side);
         match self.earlier() {
-            Some(settled) => Some(since(settled.seats(operator)))
+            Some(settled) => Some(since(settled.proven_seats(operator)))
                 .filter(|it| !self.quorum.has_all_votes(operator, *it))
                 .unwrap_or(UNOPPOSED),
             None if (Change { before: &Seats::new(), after }).lead(&is_on_side) == UNOPPOSED => UNOPPOSED,

@@ -1,4 +1,3 @@
-# Expected to fail: the seized office read new mail
 """Every node is upgraded while the network is whole, but the operators keep 0.5's command. The relays that they add
 on one side of a later cut have never run 0.5, and must give it no quorum. See rig/added_side.py.
 """

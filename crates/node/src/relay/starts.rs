@@ -5,7 +5,7 @@
 use crate::folder::Folder;
 use anyhow::Result;
 use splitmesh_protocol::{Relay, Served};
-use splitmesh_roster::OfficeId;
+use splitmesh_roster::{OfficeId, Roster};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -81,12 +81,21 @@ fn offset_of(office: OfficeId) -> u64 {
     u64::from(office.0) * PLACE as u64
 }
 
-fn read(file: &File, office: OfficeId) -> Option<Served> {
+/// Whether version 0.5 served an office from this folder, whose place has not been written since.
+pub fn has_entry_of_earlier_version(folder: &Folder, roster: &Roster) -> bool {
+    let Ok(file) = File::open(folder.starts_path()) else { return false };
+    roster.offices().any(|(office, _)| matches!(read_place(&file, office), Some((_, false))))
+}
+
+fn read_place(file: &File, office: OfficeId) -> Option<(Served, bool)> {
     let mut place = [0; PLACE];
     file.read_exact_at(&mut place, offset_of(office)).ok()?;
     let (entry, hash) = place.split_at(HASHED);
-    let (served, counts_keyings): (Served, bool) =
-        postcard::from_bytes(entry).ok().filter(|_| blake3::hash(entry).as_bytes().starts_with(hash))?;
+    postcard::from_bytes(entry).ok().filter(|_| blake3::hash(entry).as_bytes().starts_with(hash))
+}
+
+fn read(file: &File, office: OfficeId) -> Option<Served> {
+    let (served, counts_keyings) = read_place(file, office)?;
     // Version 0.5 wrote no `true`, and had a message's order in that field.
     Some(if counts_keyings { served } else { served.without_keyings() })
 }

@@ -1,6 +1,7 @@
 //! Keeps the last settled voters and the noted anchors on the relay's disk, so that a restart does not forget whose word it needs.
 
 use super::kept::{self, Kept};
+use super::starts;
 use crate::folder::Folder;
 use anyhow::{Context, Result};
 use splitmesh_protocol::Relay;
@@ -43,10 +44,16 @@ impl VotersFiles {
     }
 }
 
-/// Up to 0.5 a relay's voters were its roster's.
+/// Up to 0.5 a relay's voters were its roster's. But an old command can write any fleet into a folder, on one side of a
+/// split, so that holds only for a relay which has served under 0.5, and only once.
 fn inherited(folder: &Folder) -> Result<Option<Voters>> {
     let file = folder.roster_file()?;
-    Ok(if file.is_of_earlier_format()? { Some(Voters::of(&file.load()?)) } else { None })
+    if folder.voters_path().exists() || !file.is_of_earlier_format()? {
+        return Ok(None);
+    }
+    let roster = file.load()?;
+    let has_served = starts::has_entry_of_earlier_version(folder, &roster);
+    Ok(if has_served { Some(Voters::of(&roster)) } else { Voters::presumed(&roster) })
 }
 
 /// Call before changing the roster of a stopped relay, which may not have run since its upgrade.

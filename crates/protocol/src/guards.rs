@@ -8,6 +8,7 @@ mod tests;
 mod twins;
 
 pub(crate) use floods::{Excess, Junk, Kind};
+pub(crate) use network_time::NetworkTime;
 pub(crate) use twins::relays_told;
 
 use crate::links::Links;
@@ -16,7 +17,6 @@ use crate::wire::{Assignment, Frame, StartRank, cost_on_link};
 use crate::{Incarnation, LinkId, OfficeTuning, Time};
 use blame::Blame;
 use floods::Floods;
-use network_time::NetworkTime;
 use splitmesh_flow::{Lane, OperatorId, Slot};
 use splitmesh_roster::{Identity, OfficeId};
 use std::time::Duration;
@@ -162,6 +162,9 @@ impl Guards {
                 let (fresh_for, jammers) = (links.tuning().clock_life, links.jammers());
                 let is_prompt = pinged_at.is_some_and(|at| now < at + OfficeTuning::LONGEST_ROUND_TRIP);
                 clock_ms.iter().filter(|_| is_prompt).for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));
+                if let Some((ms, pinged_at)) = clock_ms.zip(pinged_at) {
+                    clock.on_recheck_answer(now, slot, pinged_at, ms, jammers);
+                }
                 // A ping that a cut has held up would make deadlines late by as much.
                 if let Some((ms, pinged_at)) = clock_ms.zip(pinged_at)
                     && now < pinged_at + links.link_tuning().timeout

@@ -164,6 +164,8 @@ pub(crate) enum LinkHint {
     PeerNeeds(Vec<Slot>),
     /// Messages wait for more relays.
     NeedMore,
+    /// Mail waits until the relays have borne out network time.
+    RecheckTime,
 }
 
 /// Events in order, and the counters that number them.

@@ -1,12 +1,15 @@
 //! The time of day, as the median of the relays' clocks. Jammers are under half of any set that it is taken from.
 
 use crate::Time;
+use crate::store::DATE_AGREEMENT;
 use splitmesh_flow::Slot;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A relay's clock agrees if it is this near.
 const AGREEMENT: Duration = Duration::from_secs(1);
+/// The old readings of relays that are out of reach can hold the median back, and must not stop mail for longer.
+const RECHECK_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -24,6 +27,28 @@ pub(crate) struct NetworkTime {
     highest: i64,
     inquiry: Option<Inquiry>,
     pub inquiry_heard_at: Time,
+    recheck: Option<Recheck>,
+    /// When the last one that has ended began, and `highest` as it ended.
+    pub rechecked_at: Time,
+    rechecked_highest: i64,
+}
+
+/// Whether the median is behind, as after a pause of the whole machine.
+struct Recheck {
+    since: Time,
+    ask_at: Time,
+    /// Set once more relays have answered than there are jammers.
+    ends_at: Option<Time>,
+    /// By pings that left since.
+    offsets: BTreeMap<Slot, i64>,
+}
+
+fn offset_of(clock_ms: u64, now: Time) -> i64 {
+    i64::try_from(clock_ms).unwrap_or(i64::MAX) - now.as_millis() as i64
+}
+
+fn is_ahead(offset: i64, of: i64, by: Duration) -> bool {
+    offset > of.saturating_add(by.as_millis() as i64)
 }
 
 /// How late it can have been at `since`. Only a ping that left after that moment can show it.
@@ -36,7 +61,7 @@ struct Inquiry {
 
 impl NetworkTime {
     pub fn note(&mut self, now: Time, relay: Slot, clock_ms: u64, fresh_for: Time, jammers: usize) {
-        let offset = i64::try_from(clock_ms).unwrap_or(i64::MAX) - now.as_millis() as i64;
+        let offset = offset_of(clock_ms, now);
         // A pong that waited in a queue reads early, so a relay's highest offset stands until it is getting old.
         if self.readings.get(&relay).is_some_and(|held| held.offset >= offset && now < held.taken_at + fresh_for / 2) {
             return;
@@ -50,6 +75,58 @@ impl NetworkTime {
             self.highest = readings.select_nth_unstable_by_key(spare + jammers, |reading| reading.offset).1.offset;
             (readings.select_nth_unstable_by_key(count / 2, |reading| reading.offset).1.offset, until)
         });
+        self.rechecked_highest = self.rechecked_highest.min(self.highest);
+    }
+
+    /// More relays than there are jammers have gone far ahead of the median since the last recheck.
+    pub fn may_be_behind(&self) -> bool {
+        self.median
+            .is_some_and(|(median, _)| is_ahead(self.highest, median.max(self.rechecked_highest), DATE_AGREEMENT))
+    }
+
+    /// Returns whether to ask more relays. A sender can provoke it, so one begins at most every `pause`.
+    pub fn recheck(&mut self, now: Time, pause: Time) -> bool {
+        if now < self.rechecked_at + pause {
+            return false;
+        }
+        // One for which no mail went on waiting may be from before a pause.
+        self.recheck.take_if(|it| now > it.ask_at + RECHECK_PATIENCE);
+        let recheck =
+            self.recheck.get_or_insert(Recheck { since: now, ask_at: now, ends_at: None, offsets: BTreeMap::new() });
+        if recheck.ends_at.is_some_and(|at| now >= at) {
+            self.end_recheck();
+            return false;
+        }
+        let is_due = now >= recheck.ask_at;
+        if is_due {
+            recheck.ask_at = now + pause / 4;
+        }
+        is_due
+    }
+
+    /// It ends once an honest relay is no later than the median.
+    pub fn on_recheck_answer(&mut self, now: Time, relay: Slot, pinged_at: Time, clock_ms: u64, jammers: usize) {
+        let Some(recheck) = self.recheck.as_mut().filter(|it| pinged_at >= it.since) else { return };
+        recheck.offsets.insert(relay, offset_of(clock_ms, now));
+        if recheck.offsets.len() > jammers {
+            recheck.ends_at.get_or_insert(now + RECHECK_PATIENCE);
+        }
+        let agrees = |offset: &&i64| self.median.is_some_and(|(median, _)| !is_ahead(**offset, median, AGREEMENT));
+        if recheck.offsets.values().filter(agrees).count() > jammers {
+            self.end_recheck();
+        }
+    }
+
+    fn end_recheck(&mut self) {
+        if let Some(recheck) = self.recheck.take() {
+            (self.rechecked_at, self.rechecked_highest) = (recheck.since, self.highest);
+        }
+    }
+
+    /// The relay has answered, and soon enough to count in the median.
+    pub fn is_rechecked(&self, relay: Slot) -> bool {
+        let answer = self.recheck.as_ref().and_then(|recheck| recheck.offsets.get(&relay));
+        answer.zip(self.readings.get(&relay)).is_some_and(|(answer, held)| !is_ahead(*answer, held.offset, AGREEMENT))
     }
 
     pub fn begin_inquiry(&mut self, since: Time) {
@@ -138,6 +215,58 @@ mod tests {
             (6..13).for_each(|relay| time.on_answer(MINUTE, slot(relay), MINUTE, then.as_millis() as u64, 6));
             assert_eq!(time.latest_time_of_inquiry(), Some(then + Duration::from_millis(1)));
         }
+    }
+
+    fn answer(time: &mut NetworkTime, relays: std::ops::Range<u16>, clock: Duration) {
+        for index in relays {
+            note(time, MINUTE, index..index + 1, clock);
+            time.on_recheck_answer(
+                MINUTE,
+                Slot { operator: OperatorId(0), index },
+                MINUTE,
+                clock.as_millis() as u64,
+                6,
+            );
+        }
+    }
+
+    const PAUSE: Time = Time::from_secs(2);
+
+    fn rechecking() -> NetworkTime {
+        let mut time = NetworkTime::default();
+        note(&mut time, Time::ZERO, 0..30, TRUE);
+        assert!(time.recheck(MINUTE, PAUSE));
+        time
+    }
+
+    #[test]
+    fn six_jammers_cannot_end_a_recheck_before_the_median_has_caught_up() {
+        let mut time = rechecking();
+        answer(&mut time, 0..6, TRUE + MINUTE);
+        answer(&mut time, 6..20, TRUE + HOUR);
+        assert_eq!((time.rechecked_at, time.may_be_behind()), (Time::ZERO, true));
+        answer(&mut time, 20..21, TRUE + HOUR);
+        assert_eq!((time.rechecked_at, time.may_be_behind(), time.read(MINUTE)), (MINUTE, false, Some(TRUE + HOUR)));
+    }
+
+    #[test]
+    fn a_false_alarm_takes_seven_answers_and_cannot_be_repeated_at_once() {
+        let mut time = rechecking();
+        answer(&mut time, 0..6, Duration::from_millis(u64::MAX));
+        assert!(!time.may_be_behind());
+        answer(&mut time, 6..13, TRUE + MINUTE);
+        assert_eq!((time.rechecked_at, time.read(MINUTE)), (MINUTE, Some(TRUE + MINUTE)));
+        assert!(!time.recheck(MINUTE + PAUSE / 2, PAUSE));
+        assert!(time.recheck(MINUTE + PAUSE, PAUSE));
+    }
+
+    #[test]
+    fn a_recheck_ends_though_most_relays_are_out_of_reach() {
+        let mut time = rechecking();
+        answer(&mut time, 0..13, TRUE + HOUR);
+        assert!(time.may_be_behind());
+        time.recheck(MINUTE + RECHECK_PATIENCE, PAUSE);
+        assert_eq!((time.rechecked_at, time.may_be_behind()), (MINUTE, false));
     }
 
     #[test]

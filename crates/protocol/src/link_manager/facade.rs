@@ -3,7 +3,7 @@
 
 use super::LinkManager;
 use super::rates::Direction;
-use crate::guards::{Excess, Junk, relays_told};
+use crate::guards::{Excess, Junk, NetworkTime, relays_told};
 use crate::links::OtherVersions;
 use crate::links::{LinkCounters, LinkEvent};
 use crate::order::Past;
@@ -254,8 +254,28 @@ impl LinkManager {
 
     /// Asks enough relays to end the inquiry, and one to spare.
     pub fn ask_the_time(&mut self, now: Time) {
+        self.ping_for_the_time(now, NetworkTime::has_answered);
+    }
+
+    pub fn time_may_be_behind(&self) -> bool {
+        self.guards.clock.may_be_behind()
+    }
+
+    /// Network time has caught up with any pause before this moment, as far as the relays in reach can make it.
+    pub fn time_rechecked_at(&self) -> Time {
+        self.guards.clock.rechecked_at
+    }
+
+    /// Call for as long as mail waits for either of those.
+    pub fn recheck_time(&mut self, now: Time) {
+        if self.guards.clock.recheck(now, self.tuning.office.heartbeat) {
+            self.ping_for_the_time(now, NetworkTime::is_rechecked);
+        }
+    }
+
+    fn ping_for_the_time(&mut self, now: Time, has_answered: fn(&NetworkTime, Slot) -> bool) {
         let is_unasked =
-            |slot: &Slot| !self.guards.clock.has_answered(*slot) && self.detector.pinged_at(*slot).is_none();
+            |slot: &Slot| !has_answered(&self.guards.clock, *slot) && self.detector.pinged_at(*slot).is_none();
         let unasked: Vec<Slot> = self.table.ends().iter().map(|end| end.slot).filter(is_unasked).collect();
         self.rng.choose_multiple(unasked, self.jammers() + 2).into_iter().for_each(|slot| self.ping(now, slot));
     }

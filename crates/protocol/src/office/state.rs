@@ -289,6 +289,7 @@ impl Office {
             Event::Links(LinkHint::Need(slots)) => self.links.demand(now, peer, slots),
             Event::Links(LinkHint::PeerNeeds(slots)) => self.links.request(now, peer, slots),
             Event::Links(LinkHint::NeedMore) => self.links.be_eager(now),
+            Event::Links(LinkHint::RecheckTime) => self.links.recheck_time(now),
         }
     }
 

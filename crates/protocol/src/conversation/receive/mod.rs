@@ -1,6 +1,7 @@
 //! The recipient's side of a conversation: gathers shares, grants credit, and delivers each stream in order.
 
 mod allowance;
+mod dates;
 mod files;
 mod grants;
 mod intake;
@@ -27,6 +28,7 @@ use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark};
 use crate::wire::{Ack, Demand, Latest, Offer, Serial, Token, TransferId, Want};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time, Warning};
 use allowance::Allowance;
+use dates::DateCheck;
 pub(crate) use files::FileRoom;
 use files::NextPiece;
 use grants::Grants;
@@ -74,6 +76,7 @@ pub(super) struct Receiver {
     /// The bytes of shares that have come since the last ack.
     unacked: u32,
     stock: HeldStock,
+    dates: DateCheck,
     offer: Option<Box<StandingOffer>>,
     /// The highest priority that has no disk, and the body that did not fit.
     full: Option<(Priority, u64)>,
@@ -336,7 +339,8 @@ impl Receiver {
         }
         let mut wake_at = self.expire(cx).min(self.unblock(cx)).min(self.stock.expire(now, tuning));
         self.erase_logs(cx);
-        wake_at = wake_at.min(self.ask_after_logged(cx)).min(pass_again_at).min(files_expire_at);
+        wake_at =
+            wake_at.min(self.ask_after_logged(cx)).min(pass_again_at).min(files_expire_at).min(self.dates.ask(cx));
         self.grants.take_if(|grants| grants.is_empty());
         if let Some(grants) = &mut self.grants {
             if grants.needs_repeating(cx) {
@@ -367,6 +371,9 @@ impl Receiver {
                     .first()
                     .copied()
                     .unwrap_or(due.place);
+            }
+            if self.transfers.peek(due.place).is_some_and(|(_, envelope)| self.dates.holds(cx, envelope)) {
+                break;
             }
             let Some(len) = self.transfers.fetch(due.place).filter(|_| !cx.room.disk_is_behind) else { break };
             self.has_parcel |= name.is_of_parcels();

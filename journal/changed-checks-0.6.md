@@ -118,3 +118,11 @@ An independent tester (a model), who wrote neither, read the changes to `lab_che
 - Neither case in the lab limits a wait, except that all mail is read within 120 s of the last send. A shorter stall would pass.
 - The row that is planted for `same_size_and_fields` has wrong fields. None has a wrong size.
 - `mixed_check.py --record` cannot judge older records, which lack those fields.
+
+## Two tests that each failed once on a busy machine
+
+`wrong_clocks_stop_nothing_and_expire_nothing` needed a log line during a skew of about a second. The first mend added a lasting skew and a restart at the end. An independent tester (a model) found that looser,
+since the restart could clear a stall. The test now keeps its schedule, with that tester's one lasting skew before an existing start.
+
+`mail_outlives_a_mailboxs_quota_its_disk_and_its_replacement` never saw its last three messages arrive, and then passed 243 runs of 243. The cause is not proven. By the same tester's reading,
+the mailbox's count can reach three with a parcel that is sent again, and the test then kills the sender too early. It now also waits until the sender reads `held`. A stall in the product is not ruled out.

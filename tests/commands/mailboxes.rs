@@ -116,6 +116,10 @@ fn mail_outlives_a_mailboxs_quota_its_disk_and_its_replacement() {
     start_with_mailbox(recipient, second).stop(Signal::TERM);
     let mut sending = sender.start();
     eventually("the new mailbox has the mail", || (parcels_in(second) >= 3).then_some(()));
+    // That count includes inquiries, and parcels that are being sent again.
+    for id in &ids {
+        sender.wait_for_state(id, "held");
+    }
     sending.stop(Signal::KILL);
 
     let _receiving = recipient.start();

@@ -37,7 +37,7 @@ Each replaces what earlier pages say of its subject.
 | [compression](compression.md), [rest](rest.md), [share-headers](share-headers.md) | A field office's bytes |
 | [push-and-drop-folder](push-and-drop-folder.md), [own-fields](own-fields.md), [groups-and-people](groups-and-people.md), [check-applications](check-applications.md) | Applications with no glue, and a check of each job |
 | [naming-jammers](naming-jammers.md), [alerts](alerts.md), [joining](joining.md) | Operators' tools |
-| [record-0.6](record-0.6.md), [figures-0.6](figures-0.6.md), [changed-checks-0.6](changed-checks-0.6.md) | The check of the record; what the redesigns cost; each test that was replaced |
+| [record-0.6](record-0.6.md), [figures-0.6](figures-0.6.md), [figures-hub](figures-hub.md), [changed-checks-0.6](changed-checks-0.6.md) | The check of the record; what the redesigns cost; each test that was replaced |
 | [quick-ci](quick-ci.md) | Where CI's time went, and the tests that failed at times |
 
 ## Sharing and planning

@@ -47,6 +47,42 @@ fn notes_for_a_hub_that_is_offered_five_times_its_limit_travel_together() {
     assert!(frames < 20 * notes, "{frames} frames");
 }
 
+/// Its link could carry all that is offered, and its processor a fifth.
+#[test]
+fn an_overloaded_hub_keeps_its_rate_lets_urgent_mail_pass_and_is_then_as_before() {
+    let (friend, senders, per_frame) = (1, 100, Duration::from_micros(600));
+    let mut workload = uniform_workload(12, 72, 2 + senders);
+    (workload.offices[HUB].up_mbit_s, workload.offices[HUB].down_mbit_s) = (1000.0, 1000.0);
+    let mut sim = up(&workload);
+    sim.slow_down(HUB, per_frame);
+    let calm_wait = |sim: &mut Sim| {
+        let row = sim.send(friend, HUB, 4096);
+        assert_all_delivered(sim, minutes(1));
+        sim.wait_of(row).unwrap()
+    };
+    let [_, before] = [(); 2].map(|()| calm_wait(&mut sim));
+    // In 4 s. A note that travels alone has a frame on nearly every lane.
+    let best = seconds(4).div_duration_f64(per_frame * 72) as usize;
+    let mut random = fastrand::Rng::with_seed(1);
+    let overload = |_| {
+        let read = sim.readings().len();
+        let urgent = sim.send_as(friend, HUB, 4096, Mail { priority: Priority::Urgent, ..Mail::default() });
+        for _ in 0..5 * best {
+            sim.send(2 + random.usize(..senders), HUB, 4096);
+            sim.run_for(seconds(4) / (5 * best) as u32);
+        }
+        (urgent, sim.readings().len() - read)
+    };
+    let steps: Vec<_> = (0..10).map(overload).collect();
+    assert_all_delivered(&mut sim, minutes(1));
+    let steps: Vec<_> = steps.into_iter().map(|(urgent, read)| (sim.wait_of(urgent).unwrap(), read)).collect();
+    // The first half has the crowd's first contacts. Left to queue, one frame a lane from each sender takes over 4 s.
+    assert!(steps[5..].iter().all(|(urgent, read)| *urgent < seconds(2) && *read >= best * 9 / 10), "{steps:?}");
+    sim.run_for(seconds(10));
+    let after = calm_wait(&mut sim);
+    assert!(after < before * 5 / 4, "{after:?}, and {before:?} before");
+}
+
 /// Calm, they exchange about ten.
 #[test]
 fn a_first_contact_whose_answers_are_seconds_late_costs_few_control_frames() {

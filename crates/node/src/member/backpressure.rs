@@ -1,10 +1,6 @@
-//! Tells the office how long copies queue, so that it grants no more than the members can store.
-//!
-//! Shares come over hundreds of connections and copies over a few, so on a full link it is the copies that wait. Their
-//! writer cannot mend that by granting less. The holder must.
+//! Finds that this member is strained, by how long copies and commands queue.
 
 use super::shared::Shared;
-use crate::runtime::Mailbox;
 use parking_lot::Mutex;
 use splitmesh_placement::{MemberId, Put, QueueDelay, Session};
 use std::collections::BTreeMap;
@@ -44,15 +40,12 @@ impl IncomingPuts {
     }
 }
 
-pub async fn run(shared: Arc<Shared>, driver: Mailbox) {
-    let (mut told, mut mean) = (Duration::ZERO, Duration::ZERO);
+pub async fn run(shared: Arc<Shared>) {
+    let mut mean = Duration::ZERO;
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let delay = shared.writing.command_delay().max(shared.incoming_puts.delay());
         mean = (mean * (LOOKS_AVERAGED - 1) + delay) / LOOKS_AVERAGED;
-        shared.is_granting_less.store(mean > STRAINED_PAST, Relaxed);
-        if std::mem::replace(&mut told, delay) != delay {
-            driver.ask(move |office, _, now| office.on_store_delay(now, delay)).await;
-        }
+        shared.has_long_queues.store(mean > STRAINED_PAST, Relaxed);
     }
 }

@@ -75,7 +75,7 @@ impl Replica for StoreReplica {
 
     fn holdings(&self) -> Holdings {
         let is_overloaded =
-            self.shared.writing.is_overloaded.load(Relaxed) || self.shared.is_granting_less.load(Relaxed);
+            self.shared.writing.is_overloaded.load(Relaxed) || self.shared.has_long_queues.load(Relaxed);
         let Placement { members, census, .. } = &*self.shared.placement.lock();
         let mut held = census.holdings(members);
         // Nobody has read every member's own copy of that, so any one may be the only good one.

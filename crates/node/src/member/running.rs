@@ -235,7 +235,7 @@ impl Member {
             parcels,
         }));
         self.runtime.spawn(readiness::run(proposer.clone(), driver.clone()));
-        self.runtime.spawn(backpressure::run(shared.clone(), driver.clone()));
+        self.runtime.spawn(backpressure::run(shared.clone()));
         let propose = move || {
             if let Err(error) = proposer.run(&requests, &sealer, &loader, &signals) {
                 tracing::error!(%error, "cannot encrypt mail, so this member stops");

@@ -38,7 +38,7 @@ pub struct Shared {
     pub is_damaged: AtomicBool,
     /// The last batch in which it refused something, unless a majority has since matched that. Otherwise 0.
     pub unmatched_refusal_in: AtomicU64,
-    pub is_granting_less: AtomicBool,
+    pub has_long_queues: AtomicBool,
     pub is_stopping: AtomicBool,
     pub backups: Mutex<Backups>,
     /// All that are in use, since a snapshot replaces what they read. It is locked while that happens.
@@ -131,7 +131,7 @@ impl Shared {
             is_disk_failing: AtomicBool::new(false),
             is_damaged: AtomicBool::new(false),
             unmatched_refusal_in: AtomicU64::new(0),
-            is_granting_less: AtomicBool::new(false),
+            has_long_queues: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             backups: Mutex::new(store.backups()),
             readers: Mutex::default(),

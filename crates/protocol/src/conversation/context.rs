@@ -140,6 +140,8 @@ pub(crate) enum Event {
     StoreIsBehind(Latest),
     /// A share has taken so much more memory.
     Buffered(usize),
+    /// So much work is finished once the last command is durable.
+    Delivered(usize),
     /// So many well-tagged bytes came by this lane, reversed, beyond what the peer has earned.
     Excess(Lane, usize, Excess),
     Log(LogEdit),

@@ -388,6 +388,9 @@ impl Conversation {
         if self.their_links.report.version > 0 && self.is_stranger(cx.now, cx.tuning) && !self.sender.has_transfers() {
             self.their_links = PeerLinks::default();
         }
+        if !self.sender.has_transfers() && self.heard_at.is_some_and(|at| cx.now >= at + cx.tuning.window_life()) {
+            self.their_links.crowded_window = None;
+        }
         self.their_links.derive(cx.links, cx.peer);
         let has_card = cx.links.roster().office(cx.peer).is_some_and(|office| office.card.blocked.is_some());
         self.their_links.basis = match self.their_links.report.version {

@@ -117,6 +117,11 @@ impl LinkManager {
         self.rates.downlink_proven_kbit_s()
     }
 
+    /// How late most pongs are. Unlike the downlink's queue, that may be the processor's, or the uplink's.
+    pub fn pong_lag(&self) -> Time {
+        self.rates.pong_lag()
+    }
+
     /// How long frames wait on their way in.
     pub fn downlink_queue(&self, now: Time) -> Time {
         self.rates.downlink_queue(now)

@@ -6,6 +6,7 @@
 mod controller;
 mod downlink;
 mod handshakes;
+mod lags;
 mod loss;
 mod probes;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use crate::pacer::{Pacer, kbit_s, time_to_send};
 use crate::tuning::{LinkTuning, RateTuning};
 use downlink::Downlink;
 use handshakes::Handshakes;
+use lags::Lags;
 use loss::LossMeter;
 use probes::Timing;
 use splitmesh_flow::Slot;
@@ -47,6 +49,7 @@ pub(super) struct RateEstimator {
     last_frame_bytes: usize,
     /// How late the last pong was whose ping left an idle uplink.
     idle_lag: Time,
+    lags: Lags,
     /// The older first. Traffic since then decides which direction a delay is put down to.
     totals: [Totals; 2],
     /// When the first pong is due of the pings since anything last arrived, and how many those are.
@@ -67,6 +70,7 @@ impl RateEstimator {
             loss: LossMeter::default(),
             last_frame_bytes: 0,
             idle_lag: Time::ZERO,
+            lags: Lags::default(),
             totals: Default::default(),
             awaited: None,
             silence_ended_at: None,
@@ -99,6 +103,10 @@ impl RateEstimator {
         self.downlink.queue(now, &self.tuning)
     }
 
+    pub fn pong_lag(&self) -> Time {
+        self.lags.median()
+    }
+
     pub fn loss_per_mille(&self) -> Option<u8> {
         Some(self.loss.per_mille()).filter(|loss| *loss > 0)
     }
@@ -122,6 +130,7 @@ impl RateEstimator {
 
     pub fn on_received(&mut self, now: Time, bytes: usize) {
         self.downlink.on_received(now, bytes, &self.tuning);
+        self.lags.on_frame(now, self.tuning.longest_delay / 2);
         // One lost packet holds up one pong.
         if let Some((due, 2..)) = self.awaited.take()
             && now > due + self.tuning.long_queue
@@ -182,6 +191,7 @@ impl RateEstimator {
 
     /// For the answer to any ping, which took `lag` longer than is usual for its link.
     pub fn on_pong(&mut self, now: Time, slot: Slot, pinged_at: Time, lag: Time) {
+        self.lags.on_pong(slot, pinged_at, lag, self.jammers);
         self.loss.on_pong(slot, pinged_at, lag, self.jammers);
         // A round trip crosses both directions, so a queue is laid at the door of the one that is busy.
         let (from, to) = (self.totals[0], self.totals(now));

@@ -5,7 +5,7 @@ use super::grant_queue::{Capacity, GrantQueue};
 use super::inbox_room::InboxRoom;
 use super::pool::Pool;
 use super::receive_memory::ReceiveMemory;
-use super::store_limit::StoreLimit;
+use super::work_window::WorkWindow;
 use crate::conversation::{ArrivingUse, Claim, DownlinkUse, ReceiveRoom};
 use crate::job::{Job, Scratch, Work};
 use crate::link_manager::LinkManager;
@@ -25,12 +25,9 @@ const NEWCOMER: usize = 256;
 #[derive(Clone, Copy, Default)]
 struct Downlink {
     kbit_s: u32,
-    /// How long a share waits before it is decoded, on the link and in this office.
-    queue: Time,
-    /// The same, or how long all first windows that have begun will take if that is longer.
+    /// How long a share waits on the link, or all first windows that have begun will take if that is longer.
     delay: Time,
     capacity: Capacity,
-    store_limit: StoreLimit,
     /// The highest `kbit_s` in this life of a link report and in the last, and when this one ends.
     highest: ([u32; 2], Time),
     /// The bytes that have lately arrived, and those since the last turn.
@@ -51,12 +48,13 @@ pub(super) struct Inbound {
     disk_for_shares: Pool,
     grant_queue: GrantQueue,
     downlink: Downlink,
+    window: WorkWindow,
     /// Shares may come on credit that an earlier incarnation or another member gave.
     has_predecessor: bool,
 }
 
 impl Inbound {
-    pub fn new(memory_bytes: usize, has_predecessor: bool) -> Self {
+    pub fn new(memory_bytes: usize, has_predecessor: bool, tuning: &OfficeTuning) -> Self {
         let (memory, inbox_room) = (ReceiveMemory::new(memory_bytes), InboxRoom::unmeasured());
         let (scratch, disk_for_shares, grant_queue, downlink) = Default::default();
         Self {
@@ -67,6 +65,7 @@ impl Inbound {
             disk_for_shares,
             grant_queue,
             downlink,
+            window: WorkWindow::new(tuning.least_work.min(memory_bytes / 2)),
             has_predecessor,
         }
     }
@@ -84,14 +83,19 @@ impl Inbound {
         self.was_measured_short |= is_disk_short(bytes);
     }
 
-    pub fn on_store_delay(&mut self, now: Time, delay: Time, tuning: &OfficeTuning) {
-        self.downlink.store_limit.on_delay(now, delay, tuning);
+    pub fn on_share_taken(&mut self, len: usize, tuning: &OfficeTuning) {
+        self.window.on_taken(tuning.work_of(1, len));
+    }
+
+    pub fn on_work_delivered(&mut self, command: u64, work: usize) {
+        self.window.on_delivery(command, work);
     }
 
     pub fn book(&mut self, now: Time, peer: OfficeId, arriving: ArrivingUse, downlink: DownlinkUse) {
         self.memory.book(now, peer, arriving);
         self.disk_for_shares.book(now, peer, Claim { held: arriving.most_disk, wanted: None });
-        self.grant_queue.book(peer, downlink);
+        self.grant_queue.book(peer, DownlinkUse { work: downlink.work.min(self.window.most_for_one()), ..downlink });
+        self.window.set_open(self.grant_queue.work());
     }
 
     /// Between bookings, a share has taken more memory.
@@ -111,6 +115,7 @@ impl Inbound {
     /// Says whether the inbox's room has grown.
     pub fn on_durable(&mut self, commands: u64) -> bool {
         self.memory.on_durable(commands);
+        self.window.on_durable(commands);
         self.inbox_room.on_durable(commands)
     }
 
@@ -118,6 +123,7 @@ impl Inbound {
         self.memory.trim();
         self.disk_for_shares.trim();
         self.grant_queue.trim();
+        self.window.trim();
     }
 
     /// Call once a turn.
@@ -131,21 +137,17 @@ impl Inbound {
         // A link whose rate is unknown is granted four times what it has lately carried, as in a slow start.
         let guess = (4 * arriving).max(rate_of(tuning.first_window));
         let rate = links.downlink_kbit_s().map_or(guess, u64::from).clamp(8, u64::from(u32::MAX / 2));
-        let (on_link, backlog) = (links.downlink_queue(now), self.memory.backlog(now));
+        let on_link = links.downlink_queue(now);
+        self.window.review(now, links.pong_lag(), !self.grant_queue.is_empty(), tuning);
         // Some senders are busy elsewhere, so while the link is not full more is granted than it carries. Once it is,
-        // a little less is, so that a queue drains. Mail that waits to be decoded cuts grants in proportion.
+        // a little less is, so that a queue drains.
         let drained = rate - rate / 10;
         let alone = if on_link > tuning.queue_target * 2 { drained } else { rate };
         let shared = (drained + 3 * alone.saturating_sub(arriving)).min(rate + rate / 4);
-        let target = tuning.queue_target * 4;
-        let cut =
-            |kbit_s: u64| (u128::from(kbit_s) * target.as_micros() / (target + backlog).as_micros()).max(8) as u32;
-        let most = downlink.store_limit.kbit_s(now, arriving.max(rate_of(tuning.first_window)), tuning);
-        let most = most.unwrap_or(u64::MAX);
-        downlink.capacity = Capacity { shared_kbit_s: cut(shared.min(most)), alone_kbit_s: cut(alone.min(most)) };
-        (downlink.kbit_s, downlink.queue) = (rate as u32, on_link + backlog);
+        downlink.capacity = Capacity { shared_kbit_s: shared as u32, alone_kbit_s: alone as u32 };
+        downlink.kbit_s = rate as u32;
         // Pings pass the shares that wait at relays, and tell of a crowd only when it has come.
-        downlink.delay = downlink.queue.max(time_to_send(self.grant_queue.unscheduled(), rate.min(most).max(8) as u32));
+        downlink.delay = on_link.max(time_to_send(self.grant_queue.unscheduled(), downlink.kbit_s));
         let ([highest, before], ends_at) = downlink.highest;
         downlink.highest = match now < ends_at {
             true => ([highest.max(downlink.kbit_s), before], ends_at),
@@ -180,7 +182,9 @@ impl Inbound {
         let (memory, space_limit) = (&self.memory, self.space_limit(tuning));
         let (space, spare_space) = memory.space_for(peer, space_limit);
         let (spare_kbit_s, senders) = self.grant_queue.spare(self.downlink.capacity);
-        let is_crowded = self.is_behind() || self.downlink.delay > tuning.queue_target * 4;
+        let work_delay = self.window.delay(tuning);
+        let delay = self.downlink.delay.max(work_delay);
+        let is_crowded = self.is_behind() || delay > tuning.crowded_delay();
         ReceiveRoom {
             lent_disk: self.inbox_room.lent(),
             has_room_for_shares: memory.has_room_for_shares(),
@@ -191,9 +195,13 @@ impl Inbound {
             quickest: memory.quickest(),
             downlink_kbit_s: self.downlink.kbit_s,
             highest_kbit_s: self.downlink.highest.0.into_iter().fold(0, u32::max),
-            delay: self.downlink.delay,
+            delay,
             first_window_kbit_s: if is_crowded { 0 } else { spare_kbit_s / senders.max(1) as u32 },
-            crowded_window: self.crowded_window(senders, tuning),
+            crowded_window: if work_delay > tuning.crowded_delay() {
+                Some(0)
+            } else {
+                self.crowded_window(senders, tuning)
+            },
             is_unused: senders == 0 && self.grant_queue.is_empty(),
             widest_window: (memory.limit() / 2).min(space.bytes + spare_space / 4) / senders.max(1),
             has_predecessor: self.has_predecessor,
@@ -201,7 +209,8 @@ impl Inbound {
     }
 
     fn next_grant(&self, tuning: &OfficeTuning) -> Option<(OfficeId, Priority, u32)> {
-        self.grant_queue.next(self.downlink.capacity, tuning.turn_costs).filter(|_| !self.is_behind())
+        let has_room = |granted| self.window.has_room(granted) && !self.is_behind();
+        self.grant_queue.next(self.downlink.capacity, tuning.turn_costs, has_room)
     }
 
     /// Someone who waits for memory or space that is now there.

@@ -18,6 +18,7 @@ struct Class {
     line: Line<Time>,
     held_kbit_s: u64,
     wanted_kbit_s: u64,
+    work: usize,
 }
 
 #[derive(Default)]
@@ -26,6 +27,7 @@ pub(super) struct GrantQueue {
     classes: [Class; 3],
     active: usize,
     unscheduled: usize,
+    work: usize,
 }
 
 /// What grants may add up to, and what a sender that is alone may have.
@@ -42,9 +44,11 @@ impl GrantQueue {
             if is_idle { self.accounts.remove(&peer) } else { self.accounts.insert(peer, usage) }.unwrap_or_default();
         self.active = self.active - usize::from(old.is_active) + usize::from(usage.is_active);
         self.unscheduled = self.unscheduled - old.unscheduled + usage.unscheduled;
+        self.work = self.work - old.work + usage.work;
         for (class, (old, new)) in self.classes.iter_mut().zip(old.flows.into_iter().zip(usage.flows)) {
             class.held_kbit_s = class.held_kbit_s - u64::from(old.held_kbit_s) + u64::from(new.held_kbit_s);
             class.wanted_kbit_s = class.wanted_kbit_s - u64::from(old.wanted_kbit_s) + u64::from(new.wanted_kbit_s);
+            class.work = class.work - old.work + new.work;
             if old.turn != new.turn {
                 class.line.set(peer, new.turn);
             }
@@ -62,11 +66,16 @@ impl GrantQueue {
         })
     }
 
-    /// The next grant, and the rate that is free for it.
-    pub fn next(&self, capacity: Capacity, turn_costs: [u64; 3]) -> Option<(OfficeId, Priority, u32)> {
+    /// The next grant, and the rate that is free for it. `has_room` is given the work that a priority's grants hold.
+    pub fn next(
+        &self,
+        capacity: Capacity,
+        turn_costs: [u64; 3],
+        has_room: impl Fn(usize) -> bool,
+    ) -> Option<(OfficeId, Priority, u32)> {
         Priority::ALL.into_iter().find_map(|priority| {
             let class = &self.classes[priority as usize];
-            let (_, peer) = class.line.first()?;
+            let (_, peer) = class.line.first().filter(|_| has_room(class.work))?;
             let FlowUse { held_kbit_s, wanted_kbit_s, is_due, .. } = self.accounts[&peer].flows[priority as usize];
             let all_wanted: u64 = self.classes.iter().map(|class| class.wanted_kbit_s).sum();
             let budget = match all_wanted == u64::from(wanted_kbit_s) {
@@ -90,6 +99,11 @@ impl GrantQueue {
         self.unscheduled
     }
 
+    /// The work that is still to come or to be decoded.
+    pub fn work(&self) -> usize {
+        self.work
+    }
+
     pub fn trim(&mut self) {
         self.accounts.shrink_to_fit();
         self.classes.iter_mut().for_each(|class| class.line.trim());
@@ -111,12 +125,12 @@ mod tests {
         let (mut queue, costs) = (GrantQueue::default(), crate::OfficeTuning::default().turn_costs);
         let book = |queue: &mut GrantQueue, priority: Priority, held_kbit_s, turn| {
             let mut usage = DownlinkUse::default();
-            usage.flows[priority as usize] = FlowUse { held_kbit_s, wanted_kbit_s: 6400, turn, is_due: true };
+            usage.flows[priority as usize] = FlowUse { held_kbit_s, wanted_kbit_s: 6400, turn, is_due: true, work: 0 };
             queue.book(OfficeId(priority as u32), usage);
         };
         priorities.iter().for_each(|priority| book(&mut queue, *priority, 0, Some(Time::ZERO)));
         let next = || {
-            let (_, priority, kbit_s) = queue.next(CAPACITY, costs)?;
+            let (_, priority, kbit_s) = queue.next(CAPACITY, costs, |_| true)?;
             book(&mut queue, priority, kbit_s, None);
             Some(kbit_s)
         };

@@ -273,6 +273,7 @@ impl Office {
                 let intake = self.call(from, |it, cx| it.on_share(cx, &frame, back));
                 if matches!(intake, Intake::Taken | Intake::TakenWithNews) {
                     self.note_share_from(from);
+                    self.inbound.on_share_taken(frame.data.len(), &self.tuning.office);
                 }
                 intake
             }

@@ -45,11 +45,6 @@ impl Office {
         self.deadlines.set_store_time(now, store_time, &self.tuning.office);
     }
 
-    /// How long copies of mail queue on their way to or from this member, or its commands on their way through the log.
-    pub fn on_store_delay(&mut self, now: Time, delay: Time) {
-        self.inbound.on_store_delay(now, delay, &self.tuning.office);
-    }
-
     /// Whether it is the anchor, and a quorum has shown its roster to it or to a member that it has read from.
     pub fn is_on_duty(&self) -> bool {
         self.links.is_on_duty()

@@ -26,10 +26,10 @@ mod stamps;
 mod state;
 mod status;
 mod stock_memory;
-mod store_limit;
 mod tasks;
 mod uplink;
 mod witnesses;
+mod work_window;
 
 pub use inbox_room::RoomReporter;
 pub use status::{BytesByPurpose, MailboxStatus, OfficeCounters, OfficeStatus};

@@ -155,6 +155,7 @@ impl ReceiveMemory {
 
     pub fn trim(&mut self) {
         self.accounts.shrink_to_fit();
+        self.unsynced.shrink_to_fit();
         self.largest.trim();
         self.quickest.iter_mut().chain([&mut self.idlest]).for_each(Line::trim);
         [&mut self.jobs, &mut self.space, &mut self.spare_space].into_iter().for_each(Pool::trim);
@@ -173,11 +174,6 @@ impl ReceiveMemory {
 
     pub fn is_disk_behind(&self) -> bool {
         self.unsynced_bytes > self.limit / 4
-    }
-
-    /// How long mail that has arrived waits for the disk or the processor.
-    pub fn backlog(&self, now: Time) -> Time {
-        self.jobs.waiting_since().map_or(Time::ZERO, |since| now.saturating_sub(since))
     }
 
     /// The scratch disk is behind, so more shares would only be dropped. One job is no backlog, though it has all of a sender's shares.

@@ -101,7 +101,11 @@ impl Office {
             deadlines: Deadlines::new(&stored.header),
             conversations: Conversations::new(now, rng),
             agenda: Agenda::default(),
-            inbound: Inbound::new(memory_bytes - sending - stock.iter().sum::<usize>(), has_predecessor),
+            inbound: Inbound::new(
+                memory_bytes - sending - stock.iter().sum::<usize>(),
+                has_predecessor,
+                &tuning.office,
+            ),
             outbound: Outbound::new(now, sending),
             resuming: Resuming::default(),
             stock_memory: StockMemory::new([if config.key_ahead { stock[0] } else { 0 }, stock[1]]),
@@ -270,6 +274,7 @@ impl Office {
                 self.claims.on_unknown_incarnation(latest, &mut self.lineage, &mut self.events);
             }
             Event::Buffered(bytes) => self.inbound.on_buffered(peer, bytes),
+            Event::Delivered(work) => self.inbound.on_work_delivered(self.tasks.issued(), work),
             Event::Excess(back, bytes, excess) => self.links.note_excess(now, peer, back, bytes, excess),
             Event::Log(edit) => self.resuming.edit(edit),
             Event::AwaitsStamp => self.deadlines.stamps.hurry(),

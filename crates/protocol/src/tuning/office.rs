@@ -48,6 +48,12 @@ pub struct OfficeTuning {
     pub horizon: Time,
     /// The queue that grants keep on a downlink that is full.
     pub queue_target: Time,
+    /// The window of work is what was taken in this long: several commits of a busy disk.
+    pub work_time: Time,
+    /// Its least width, if memory allows: a fifth of a second of one core, so that a calm hub's bursts fit.
+    pub least_work: usize,
+    /// Work is counted in bytes, and a frame costs a processor about as much as so many.
+    pub frame_work: usize,
     /// The disk that arriving mail may be spilled to: a third of what the inbox may take, within these bounds.
     pub scratch_bytes: std::ops::RangeInclusive<usize>,
     /// The most of that and of memory that one sender may hold.
@@ -183,6 +189,20 @@ impl OfficeTuning {
         self.stall + self.queue_target
     }
 
+    pub(crate) fn work_of(&self, frames: usize, bytes: usize) -> usize {
+        frames.saturating_mul(self.frame_work).saturating_add(bytes)
+    }
+
+    /// What work counts for while it is to come, if its path explains `on_path`. A far or slow sender makes no queue.
+    pub(crate) fn work_to_come(&self, work: usize, on_path: Time) -> usize {
+        (work as f64 * self.work_time.div_duration_f64(self.work_time + on_path)) as usize
+    }
+
+    /// With a longer queue, all mail waits for grants, and gathers in trains.
+    pub(crate) fn crowded_delay(&self) -> Time {
+        self.queue_target * 4
+    }
+
     /// The most queueing that a late answer is taken to show.
     pub(crate) fn longest_lag(&self) -> Time {
         self.stalled_after * 6
@@ -296,6 +316,9 @@ impl Default for OfficeTuning {
             widest_first_window: 4096 * KIB,
             horizon: seconds(1),
             queue_target: ms(100),
+            work_time: ms(500),
+            least_work: 64 << 20,
+            frame_work: 4 * KIB,
             scratch_bytes: 32 << 20..=2047 << 20,
             sender_quota: 128 << 20,
             idle_transfer: seconds(8),

@@ -24,6 +24,8 @@ pub(crate) struct DownlinkUse {
     pub is_active: bool,
     /// What is still to come of the transfers that it has begun with no grant.
     pub unscheduled: usize,
+    /// Its work that is still to come or to be decoded.
+    pub work: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,6 +37,8 @@ pub(crate) struct FlowUse {
     pub turn: Option<Time>,
     /// It needs a grant, even at the rate that it has.
     pub is_due: bool,
+    /// The work that is granted and still to come.
+    pub work: usize,
 }
 
 /// A transfer that its sender has asked for. Offsets count all the bytes of shares that it has sent, repairs too.
@@ -335,6 +339,12 @@ impl Grants {
         u32::try_from((bytes * 8).div_ceil(millis)).unwrap_or(u32::MAX)
     }
 
+    fn work_to_come(&self, bytes: u64, kbit_s: u32, tuning: &OfficeTuning) -> usize {
+        let bytes = bytes.min(u32::MAX.into()) as usize;
+        let work = tuning.work_of(bytes / (self.frame_len as usize).max(1), bytes);
+        tuning.work_to_come(work, self.round_trip + time_to_send(bytes, kbit_s.max(1)))
+    }
+
     pub fn usage(&mut self, cx: &Context) -> DownlinkUse {
         let (mut usage, downlink_kbit_s) = (DownlinkUse::default(), cx.room.receiving.downlink_kbit_s);
         // No one sender counts for all of the downlink, so one that lies about its pace or its progress stops no other.
@@ -368,7 +378,9 @@ impl Grants {
             let is_short = is_steady && is_holding && held_kbit_s < could_use;
             let turn = (is_waiting || is_short).then_some(turn);
             let wanted_kbit_s = if turn.is_some() { could_use.max(held_kbit_s) } else { held_kbit_s };
-            usage.flows[priority as usize] = FlowUse { held_kbit_s, wanted_kbit_s, turn, is_due: is_waiting };
+            let work = if is_holding { self.work_to_come(usable, flow.kbit_s, cx.tuning) } else { 0 };
+            usage.flows[priority as usize] = FlowUse { held_kbit_s, wanted_kbit_s, turn, is_due: is_waiting, work };
+            usage.work += work;
             most -= wanted_kbit_s.min(most - most / 16);
         }
         usage

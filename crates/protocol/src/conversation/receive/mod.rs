@@ -266,12 +266,15 @@ impl Receiver {
         let is_active = self.takes_part(cx);
         // A sender can begin transfers and never end them, so one alone does not make a crowd.
         let most = bytes_in(cx.tuning.queue_target * 2, cx.room.receiving.downlink_kbit_s).min(cx.tuning.first_window);
-        let unscheduled = self
-            .transfers
-            .iter()
-            .filter(|(id, _)| is_active && self.grants.as_ref().is_none_or(|it| it.last_moved(*id).is_none()));
-        let unscheduled = unscheduled.map(|(_, partial)| partial.to_come()).sum::<usize>().min(most);
-        DownlinkUse { is_active, unscheduled, ..usage }
+        let (mut unscheduled, mut work) = (0, usage.work);
+        for (id, partial) in self.transfers.iter() {
+            work += partial.work_to_decode(cx.tuning);
+            if is_active && self.grants.as_ref().is_none_or(|it| it.last_moved(id).is_none()) {
+                unscheduled += partial.to_come();
+                work += cx.tuning.work_to_come(partial.work_to_come(cx.tuning), self.round_trip);
+            }
+        }
+        DownlinkUse { is_active, unscheduled: unscheduled.min(most), work, ..usage }
     }
 
     fn is_active(&self, cx: &Context) -> bool {
@@ -394,9 +397,11 @@ impl Receiver {
         if self.cursors.awaits_erased(place, need.and_then(|need| need.piece)) {
             return false;
         }
+        let work = self.transfers.work_of(place, cx.tuning);
         let Some((seq, content)) = self.transfers.take(place) else { return false };
         cx.room.inbox -= need.map_or(0, |need| need.disk);
         self.cursors.deliver(cx, due, incoming_id(cx, place, seq), content, era);
+        cx.emit(Event::Delivered(work));
         true
     }
 

@@ -1,10 +1,10 @@
 //! A transfer that has begun to arrive. Each stripe is decoded as soon as it can be, which frees its key's part.
 
-use crate::Time;
 use crate::job::{Buffer, Extent, Gathered, Patch, Stripe, Work};
 use crate::wire::{AuthorsKey, Manifest, ShareFrame, TransferAck, TransferId};
+use crate::{OfficeTuning, Time};
 use bytes::Bytes;
-use splitmesh_sharing::Shape;
+use splitmesh_sharing::{STRIPE_LEN, Shape};
 
 enum StripeState {
     Empty,
@@ -105,6 +105,26 @@ impl Partial {
     pub fn to_come(&self) -> usize {
         let needed = self.manifest.train.shape().needed() * self.manifest.train.width();
         if self.is_arriving() { needed.saturating_sub(self.received as usize) } else { 0 }
+    }
+
+    pub fn work_to_come(&self, tuning: &OfficeTuning) -> usize {
+        tuning.work_of(self.to_come() / self.manifest.train.columns(0).len().max(1), self.to_come())
+    }
+
+    pub fn work_taken(&self, tuning: &OfficeTuning) -> usize {
+        tuning.work_of(self.shares(), self.received as usize)
+    }
+
+    /// The work that has come, and waits only for this office's processor.
+    pub fn work_to_decode(&self, tuning: &OfficeTuning) -> usize {
+        match self.job.is_some() || self.next_job_bytes().is_some() {
+            true if self.is_arriving() => {
+                let stripes = self.stripes().iter().filter(|stripe| stripe.is_decodable()).count();
+                stripes * self.manifest.train.shape().needed() * STRIPE_LEN
+            }
+            true => self.work_taken(tuning),
+            false => 0,
+        }
     }
 
     /// At its pace so far, once it has been arriving for `least`.

@@ -6,7 +6,7 @@ use crate::job::{Extent, Output};
 use crate::order::Place;
 use crate::store::Content;
 use crate::wire::{Control, Manifest, TransferAck, TransferId};
-use crate::{Incarnation, MessageId, Ranges, Stream, Time, Warning};
+use crate::{Incarnation, MessageId, OfficeTuning, Ranges, Stream, Time, Warning};
 use splitmesh_sharing::{Envelope, Error};
 use std::collections::BTreeMap;
 
@@ -162,6 +162,12 @@ impl Transfers {
     /// The number and envelope of a whole message.
     pub fn peek(&self, place: Place) -> Option<(u64, &Envelope)> {
         self.whole.get(&place).map(|whole| (whole.seq, &whole.envelope))
+    }
+
+    /// A whole message's part of its train's work.
+    pub fn work_of(&self, place: Place, tuning: &OfficeTuning) -> usize {
+        let partial = self.whole.get(&place).and_then(|whole| self.get(whole.transfer));
+        partial.map_or(0, |partial| partial.work_taken(tuning) / partial.manifest.seqs.len())
     }
 
     /// The number and content of a whole message, if that is in memory. It stays.

@@ -128,7 +128,7 @@ impl Sender {
                 && !(awaits_notes && queue.id.stream.is_of_parcels() && queue.id.stream != Stream::of_notes())
                 && !self.leaves_to_mailbox(cx, queue)
                 && !self.saves_disk_for_parcel(cx, queue)
-                && !self.awaits_late_receipt(cx, path, queue)
+                && !self.gathers(cx, path, queue)
                 && !self.outbox.earlier(*at).any(Queue::has_unsent)
                 && self.outbox.under_old_number(cx, queue).all(Queue::is_resolved)
                 && (is_known || is_all_new() && (!path.is_stranger || cx.room.may_speculate))
@@ -139,13 +139,14 @@ impl Sender {
         waiting.chain(after..queues.len()).chain(0..after).find(may_go)
     }
 
-    /// A recipient that answers late may be short of time for frames, and a short train costs as many as a full one.
+    /// A recipient that is crowded or answers late is short of time, and a short train costs as many frames as a full one.
     /// So new mail gathers until the mail before it, which it cannot be delivered ahead of anyway, has its receipt.
-    fn awaits_late_receipt(&self, cx: &Context, path: &Path, queue: &Queue) -> bool {
+    fn gathers(&self, cx: &Context, path: &Path, queue: &Queue) -> bool {
         let is_short = !queue.has_unloaded() && queue.ready_bytes() < cx.tuning.prompt_train;
         let overdue = |sent: LastSent| cx.now.saturating_sub(sent.ack_due(Time::ZERO));
         let is_late = |it: &Transfer| {
-            it.last_sent.map_or(path.lag, |sent| overdue(sent).max(path.lag)) > cx.tuning.queue_target * 4
+            path.links.crowded_window == Some(0)
+                || it.last_sent.map_or(path.lag, |sent| overdue(sent).max(path.lag)) > cx.tuning.crowded_delay()
         };
         let mut earlier = self.transfers.iter().filter(|it| it.queue == queue.id && it.permit().is_some());
         is_short && queue.id.stream.priority() != Priority::Urgent && queue.is_next_unkeyed() && earlier.any(is_late)

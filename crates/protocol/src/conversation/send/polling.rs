@@ -29,9 +29,8 @@ impl Polling {
         (self.polled_at, self.since_progress) = (now, self.since_progress + 1);
     }
 
-    /// `wanted_at` is when the sender has a reason of its own to ask.
-    pub fn ask_at(&self, wanted_at: Option<Time>, has_work: bool, tuning: &OfficeTuning) -> Time {
-        let longest = if has_work { tuning.stalled_after } else { tuning.longest_quiet };
+    /// `wanted_at` is when the sender has a reason of its own to ask. No pause is over `longest`.
+    pub fn ask_at(&self, wanted_at: Option<Time>, longest: Time, tuning: &OfficeTuning) -> Time {
         let poll_at = self.polled_at.max(self.progress_at) + backoff(tuning.heartbeat, self.since_progress, longest);
         let wanted = wanted_at.map_or(poll_at, |at| at.min(poll_at));
         let pause = self.since_progress.checked_sub(2).map(|polls| backoff(tuning.stall, polls, longest));

@@ -506,7 +506,17 @@ impl Sender {
             .filter(is_waiting)
             .filter_map(|transfer| Some(transfer.last_sent?.ack_due(lag)))
             .min();
-        self.polling.ask_at(if is_urgent { Some(Time::ZERO) } else { ack_due }, has_work, tuning)
+        // The longer a recipient's line, the more rarely each in it asks.
+        let is_in_line = !is_urgent
+            && ack_due.is_none()
+            && self.has_transfers()
+            && self.transfers.iter().all(|it| it.credit.awaits_first_grant());
+        let longest = match has_work {
+            true if is_in_line => tuning.longest_lag(),
+            true => tuning.stalled_after,
+            false => tuning.longest_quiet,
+        };
+        self.polling.ask_at(if is_urgent { Some(Time::ZERO) } else { ack_due }, longest, tuning)
     }
 
     pub fn note_poll(&mut self, now: Time) {

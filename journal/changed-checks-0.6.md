@@ -129,6 +129,6 @@ the mailbox's count can reach three with a parcel that is sent again, and the te
 
 ## `abandoned_file_stops_other_mail`
 
-It failed once in a whole run, and in none of 24 alone: its file read `recipient_full`. With the note sent first it failed 4 of 4, and 2 of 2 at commit 17cd9f26, and it passed 4 of 4 with 6 MiB more room.
+It failed once in a whole run, and in 1 of 24 alone: its file read `recipient_full`. With the note sent first it failed 4 of 4, and 2 of 2 at commit 17cd9f26, and it passed 4 of 4 with 6 MiB more room.
 So the cancelled file's room was free, and the refusal is right: the file, its spare 16 MiB, the note counted twice and the ballast come to 76.8 MiB of 76. The test counted on the file's first piece
 to beat the note. The first mend collected the note after 30 s, which an independent tester (a model) found looser. As that tester advised, the note now goes once the file has begun, within the same limits. The other order has no test.

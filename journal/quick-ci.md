@@ -59,3 +59,5 @@ With all ten steps side by side, a run took 11 minutes on a warm machine and 17 
 The other was the browser's 9 MB letter, whose error the log did not keep. The first guess was that the test missed a progress bar. It passed 16 runs of 16 alone, and 4 of 4 with four copies on two cores.
 With eight copies on one core, beside compilers, it failed 4 of 14, each time because the file had not arrived after 60 s. A cold run compiles five releases, the tests, clippy and a release build
 while about 70 networks start, which is much the same. Longer limits would have loosened the tests. So the compilers now run first, and the two largest suites one after the other.
+
+In rounds, a warm run took 28 minutes with other work beside it, against a target of 25. Eight of those are the packaging step, which mostly links on one core.

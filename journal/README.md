@@ -1,130 +1,36 @@
 # Journal
 
-One page for each design decision: the problem, every option that was tried with its numbers, and what failed. Pages are not rewritten when the
-design moves on, so the last column says which later page replaces one. [The docs](../README.md#documentation) describe today's product.
+One page for each design decision: the problem, every option that was tried with its numbers, what failed, and the wrong guesses.
+These twenty explain most of the system. [The index](INDEX.md) lists every page, [`bugs/`](bugs) has one for each bug, and
+[the docs](../README.md#documentation) describe today's product.
 
-[`bugs/`](bugs) has one page for each bug: who found it, how it showed, its cause, its fix and its test. A page is named for the part that its tester took, and `known` and
-`weak` pages are for faults that the documents admitted.
-
-## The redesigns of 0.6
-
-Each replaces what earlier pages say of its subject.
-
-| page | subject |
-| --- | --- |
-| [one-path](one-path.md) | The rules that let damage, files and claims be written once for plain offices and members |
-| [page-checksums](page-checksums.md), [failed-syncs](failed-syncs.md), [damage-at-members](damage-at-members.md) | Damage is detected, and is never an outcome |
-| [assumptions-of-the-log](assumptions-of-the-log.md), [start-fence](start-fence.md) | What the log assumed of Linux and openraft; what a restarted member must hear |
-| [files](files.md), [large-files-outside](large-files-outside.md) | A large file as one message: in the store, and in the API |
-| [claims-in-one-command](claims-in-one-command.md) | The log decides a claim |
-| [roster-statements](roster-statements.md) | The roster as a function of a set of statements |
-| [deadlines](deadlines.md), [unwitnessed](unwitnessed.md), [passwords](passwords.md) | Time, rollbacks and thieves |
-| [keys-locked-by-default](keys-locked-by-default.md), [the-port-and-the-socket](the-port-and-the-socket.md), [tokens-see-their-own-mail](tokens-see-their-own-mail.md) | Defaults that leak nothing |
-| [other-versions](other-versions.md), [upgrading-members](upgrading-members.md) | One protocol at a time; an earlier version's log |
-| [fault-model](fault-model.md) | Attempts to refute each case that is called beyond any design |
-| [audit-by-recipients](audit-by-recipients.md), [fixed-votes](fixed-votes.md) | Recipients as witnesses of a rollback; why the charter alone cannot prevent a second quorum |
-| [anchor](anchor.md), [roster-last-leaks](roster-last-leaks.md) | A quorum or the anchor; who may close a handover |
-| [first-voters](first-voters.md), [noted-anchors](noted-anchors.md), [closings-need-a-quorum](closings-need-a-quorum.md) | The last ways to a second quorum, or past a revocation |
-| [rescues](rescues.md), [outages](outages.md), [figures-outages](figures-outages.md), [outage-waits](outage-waits.md), [dials-and-paced-mail](dials-and-paced-mail.md) | Finishing mail whose lanes have gone; judging lanes through an outage |
-| [horizon](horizon.md) | Which mail a recipient may have forgotten |
-| [parity](parity.md), [log-parity](log-parity.md), [idle-files-give-way](idle-files-give-way.md) | Mending a lone office's pages; the room of files and keys |
-| [zones](zones.md), [slow-member](slow-member.md), [testament](testament.md), [history-later](history-later.md) | Members' failures that need no person |
-| [lockstep](lockstep.md) | Real members under seeded faults |
-| [mended-lab](mended-lab.md), [window-of-work](window-of-work.md), [overload-memory](overload-memory.md), [hub-wake-ups](hub-wake-ups.md), [readers-and-backups](readers-and-backups.md) | The hub: credit freed by finished work, its CPU, and what slowed it |
-| [members-add-up](members-add-up.md) | What members carry, and where a failover's time goes |
-| [masked-stock](masked-stock.md), [plans-with-stock](plans-with-stock.md) | Key ahead that is safe to resume, and what it gains |
-| [syncs](syncs.md), [median-wait](median-wait.md) | Each sync and each millisecond of a message |
-| [compression](compression.md), [rest](rest.md), [share-headers](share-headers.md) | A field office's bytes |
-| [push-and-drop-folder](push-and-drop-folder.md), [own-fields](own-fields.md), [groups-and-people](groups-and-people.md), [check-applications](check-applications.md) | Applications with no glue, and a check of each job |
-| [naming-jammers](naming-jammers.md), [alerts](alerts.md), [joining](joining.md) | Operators' tools |
-| [record-0.6](record-0.6.md), [figures-0.6](figures-0.6.md), [figures-hub](figures-hub.md), [changed-checks-0.6](changed-checks-0.6.md) | The check of the record; what the redesigns cost; each test that was replaced |
-| [quick-ci](quick-ci.md) | Where CI's time went, and the tests that failed at times |
-
-## Sharing and planning
-
-| page | subject | superseded |
+| | decision | the question that it settles |
 | --- | --- | --- |
-| [codec](codec.md), [sharing](sharing.md) | Which code computes the shares; the payload and tags | |
-| [planner](planner.md) | Counting for the width, and a linear program for the flow | |
-| [width](width.md) | Width against size | its prices, by [lean-bursts](lean-bursts.md) |
-| [bundling](bundling.md), [trains](trains.md) | Several messages in one set of frames | |
-| [key-ahead](key-ahead.md), [key-ahead-review](key-ahead-review.md) | Sending key before the message, and an attempt to break it | |
-| [lean-bursts](lean-bursts.md) | An ideal sender, and the last few percent of a burst | |
-| [bursts-and-bulletins](bursts-and-bulletins.md) | What is left of bursts, bulletins and outages | |
+| | **Secrecy** | |
+| 1 | [planner](planner.md) | Which relay gets which shares, so that no coalition sees enough? |
+| 2 | [width](width.md) | Over how many relays should a message of a given size go? |
+| 3 | [masked-stock](masked-stock.md) | Can key be sent ahead of its message, and be as safe as fresh key? |
+| | **Who belongs** | |
+| 4 | [roster-statements](roster-statements.md) | How does a voided key stay void, in whatever order the news comes? |
+| 5 | [anchor](anchor.md) | Which side of a split network may send? |
+| | **Delivery** | |
+| 6 | [epochs](epochs.md) | How is order kept when an office's disk goes back in time? |
+| 7 | [deadlines](deadlines.md) | Whose clock may fail a message? |
+| 8 | [rescues](rescues.md) | What finishes a message whose relays have gone? |
+| 9 | [mailboxes](mailboxes.md) | How do two offices write when they are never online together? |
+| 10 | [files](files.md) | How is a file of 2 GiB one message? |
+| | **Load** | |
+| 11 | [window-of-work](window-of-work.md) | What keeps 3,000 senders from collapsing a hub? |
+| 12 | [rate-controller](rate-controller.md) | How does an office find the rate of its link? |
+| 13 | [syncs](syncs.md) | Which syncs does a message need? |
+| | **Disks and members** | |
+| 14 | [page-checksums](page-checksums.md) | How is damage detected before it becomes an answer? |
+| 15 | [failed-syncs](failed-syncs.md) | What is true after a sync has failed? |
+| 16 | [one-path](one-path.md) | How do plain offices and members share one store? |
+| 17 | [copies](copies.md) | Where are the bodies, when members should add up? |
+| 18 | [zones](zones.md) | How does an office outlive a data centre? |
+| | **Checking** | |
+| 19 | [outside-check](outside-check.md) | How are the promises checked from a client's record alone? |
+| 20 | [fault-model](fault-model.md) | Which faults lie beyond any design? |
 
-## Flow control
-
-| page | subject | superseded |
-| --- | --- | --- |
-| [spill](spill.md), [grants-by-rate](grants-by-rate.md) | Spill against Reserve; grants that hold a rate | |
-| [roll-call](roll-call.md) | What late answers set off in a roll call, and the cures | |
-| [share-log](share-log.md) | Going on after the recipient restarts | |
-| [proof-of-a-flood](proof-of-a-flood.md) | When an office may be muted | the count of blind transfers, by [wide-failures](wide-failures.md) |
-| [credit](credit.md), [grants](grants.md), [first-windows](first-windows.md), [memory-ceiling](memory-ceiling.md) | Credit for each sender, eviction and crowding | **wholly**, by [spill](spill.md) and [grants-by-rate](grants-by-rate.md) |
-| [floods](floods.md), [isolation-seeds](isolation-seeds.md) | Muting a flood, and what the isolation seeds found | their rule for mutes, by [proof-of-a-flood](proof-of-a-flood.md) |
-| [busy-hub](busy-hub.md) | What a busy hub's state machine costs | |
-| [hub-machine](hub-machine.md), [hub-threads](hub-threads.md) | The same in 0.3, and threads for links | the times, by [busy-hub](busy-hub.md) |
-| [uplink](uplink.md), [one-pair](one-pair.md), [write-batching](write-batching.md), [spacing](spacing.md), [cpu](cpu.md) | The uplink's queue, one pair at full speed, and where CPU goes | |
-| [budget](budget.md) | A monthly budget of bytes | |
-
-## Order and mailboxes
-
-| page | subject | superseded |
-| --- | --- | --- |
-| [office-core](office-core.md), [runs](runs.md), [first-contact](first-contact.md) | Sessions, offers and the first exchange | |
-| [order](order.md), [epochs](epochs.md), [twins](twins.md) | Order after a wipe or a restore; two copies of one office | |
-| [watermarks](watermarks.md), [stream-numbers](stream-numbers.md) | Forgetting cursors safely; hiding channels' names | what they leave open, by [after-a-rollback](after-a-rollback.md) |
-| [after-a-rollback](after-a-rollback.md) | True reports after a rollback, and mail that stays held | |
-| [mailboxes](mailboxes.md) | Mailboxes | forgotten cursors by [watermarks](watermarks.md), and finding a recipient away by [absence](absence.md) |
-| [absence](absence.md) | Finding a recipient away | |
-
-## Links and the roster
-
-| page | subject | superseded |
-| --- | --- | --- |
-| [links](links.md), [link-choice](link-choice.md), [link-frames](link-frames.md), [first-links](first-links.md) | How links are driven, chosen and framed | |
-| [rate-controller](rate-controller.md) | One rate controller for both directions | where it stands, by [shared-links](shared-links.md) |
-| [shared-links](shared-links.md), [late-relays](late-relays.md) | A blackout, a BBR upload and a short queue; late is not dead | |
-| [fewer-values](fewer-values.md) | Merging and deriving tuning values | |
-| [link-rates](link-rates.md) | Finding a link's rates by pings | **wholly**, by [rate-controller](rate-controller.md) |
-| [outage-at-peak](outage-at-peak.md), [liveness-mechanisms](liveness-mechanisms.md) | An operator fails at peak; which ways of finding a dead link earn their place | blackouts, by [shared-links](shared-links.md) |
-| [outage](outage.md), [recovery](recovery.md) | The reserve, a silent operator, and getting links back | in part, by [outage-at-peak](outage-at-peak.md) and [liveness-mechanisms](liveness-mechanisms.md) |
-| [early-pongs](early-pongs.md), [bad-networks](bad-networks.md) | Jammers that answer early; translators, DNS and proxies | |
-| [roster](roster.md), [names](names.md) | A roster that converges; names that read alike | its gossip, by [roster-pages](roster-pages.md) |
-| [roster-pages](roster-pages.md), [witnesses](witnesses.md) | A roster of any size; who says that the rules are the newest | |
-
-## The store and members
-
-| page | subject | superseded |
-| --- | --- | --- |
-| [store](store.md), [store-format](store-format.md), [history](history.md), [disk-errors](disk-errors.md) | Where messages are kept, and what a disk error means | |
-| [inbox-room](inbox-room.md), [spares](spares.md) | Room in the inbox and the outbox | |
-| [copies](copies.md), [voters](voters.md), [matching](matching.md) | Two copies of each body; voters and failover; members that differ | overload by [members-overload](members-overload.md), and the round trip to match by [hops](hops.md) |
-| [members-scale](members-scale.md) | What members carry when each holds a part | three members by [members-overload](members-overload.md), and a death by [failover](failover.md) |
-| [members-overload](members-overload.md), [failover](failover.md), [hops](hops.md) | Members under overload; where a failover's time goes; fewer hops to `accepted` | |
-| [history-ahead](history-ahead.md), [scrubbing](scrubbing.md), [member-memory](member-memory.md) | Why history is not sealed files; finding damage early; why a member's memory grew | |
-| [group](group.md), [members](members.md) | The log, and how work is split over members | the spool and hollow entries by [copies](copies.md), speed by [voters](voters.md), and divergence by [matching](matching.md) |
-| [members-load](members-load.md) | What members carried with a copy on each | **wholly**, by [members-scale](members-scale.md) |
-
-## The API, the commands and the page
-
-| page | subject | superseded |
-| --- | --- | --- |
-| [api-fairness](api-fairness.md), [api-proof](api-proof.md), [commands](commands.md) | No client holds up another; proving the office; saving an inbox | |
-| [api-clients](api-clients.md) | Tokens, claims, large files and bulletins | in part, by the next row |
-| [claims](claims.md), [revoking](revoking.md), [bundles](bundles.md) | Claims at any member; one rule for a revoked token; ids that stand for many messages | their races, by [late-writes](late-writes.md) |
-| [late-writes](late-writes.md) | Writes that race with a revocation, or with each other | |
-| [page](page.md), [mail](mail.md), [search](search.md), [fleet](fleet.md) | The staff page, its letters and search; the fleet view | |
-| [pilot](pilot.md) | What a pilot tripped over | |
-
-## Checks and figures
-
-| page | subject | superseded |
-| --- | --- | --- |
-| [simulator](simulator.md), [simulating-protocol-2](simulating-protocol-2.md), [wide-explorer](wide-explorer.md), [ageing](ageing.md) | The simulator, its explorer, and long runs | |
-| [wide-failures](wide-failures.md), [real-stores](real-stores.md) | What the failing wide seeds were; the node's own store in the simulator | |
-| [outside-check](outside-check.md), [changed-checks](changed-checks.md), [fuzzing](fuzzing.md) | The check from outside; every check that was changed; fuzzing | |
-| [lab](lab.md), [shaper](shaper.md), [many-machines](many-machines.md), [beside-nats](beside-nats.md) | Measuring on one machine and on many, and beside a peer | |
-| [figures-0.5](figures-0.5.md) | What the fixes of 0.5 cost | |
-| [figures-0.4](figures-0.4.md) | Version 0.4 against 0.3 and `baseline` | the roll call, the hub and three members, by their own pages |
-| [baseline](baseline.md), [figures-0.2](figures-0.2.md), [figures-0.3](figures-0.3.md) | Earlier versions' figures | by [figures-0.4](figures-0.4.md) |
+[Results of 0.6](results-0.6.md) has each target, met or missed.

@@ -1,7 +1,7 @@
 # A quorum of settled voters, or the anchor
 
 **Decision.** A relay needs a quorum of every fleet between the last settled one and its roster's. With no quorum, the anchor's own answer confirms it.
-[The manual](../docs/relays.md#changing-the-voters) has the rules. This takes up where [fixed votes](fixed-votes.md) left off.
+[The manual](../docs/internals/relays.md#changing-the-voters) has the rules. This takes up where [fixed votes](fixed-votes.md) left off.
 
 ## The problem
 

@@ -33,4 +33,4 @@ A cursor is written with each delivery anyway, so this adds no write, and about 
 
 ## Test
 
-`tests/bugs/marks/recipient_shows_lost_ledgers.py`. It also requires that the sender's export passes alone, so the verdict is known to come from the comparison.
+`tests/bugs/audits/recipient_shows_lost_ledgers.py`. It also requires that the sender's export passes alone, so the verdict is known to come from the comparison.

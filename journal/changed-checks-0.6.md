@@ -132,3 +132,46 @@ the mailbox's count can reach three with a parcel that is sent again, and the te
 It failed once in a whole run, and in 1 of 24 alone: its file read `recipient_full`. With the note sent first it failed 4 of 4, and 2 of 2 at commit 17cd9f26, and it passed 4 of 4 with 6 MiB more room.
 So the cancelled file's room was free, and the refusal is right: the file, its spare 16 MiB, the note counted twice and the ballast come to 76.8 MiB of 76. The test counted on the file's first piece
 to beat the note. The first mend collected the note after 30 s, which an independent tester (a model) found looser. As that tester advised, the note now goes once the file has begun, within the same limits. The other order has no test.
+
+## Closings and first voters
+
+An independent tester (a model) read what commits 73ab657e and bf44c701 changed.
+
+| test | verdict |
+| --- | --- |
+| `new_relays_carry_early_closing`, `old_command_adds_relays` | Stricter: the same steps and limits, and they must now pass. |
+| `a_node_takes_no_closing_that_costs_it_a_revocation` | Stricter. The holder must keep the revocation, where it only had to stop covering other holders. |
+| `rig/added_side.py` | As strict. The operators read the same roster from a file, since 0.5 cannot read the upgraded delegate's folder. |
+| `rig/mixed.py`, `rig/network.py`, and so every script that upgrades a relay | Looser in one way, by design: the rig runs `first-voters`, so none shows that an upgrade needs no step. Limits are the same, and `first_voters_are_forgotten` covers the slip. |
+
+The rig gives that command folders. The control of `upgrade_with_lost_delegate_key` uses files, as the changelog does.
+
+## Dates, stops and outages' waits
+
+An independent tester (a model) read what commits 4b99c3e6, 1863a990, 19d6d5ea, 4fdb75fb and c9294bbe changed.
+
+| test | verdict |
+| --- | --- |
+| `paused_recipient_dates_mail_early`, `a_resting_office_dates_its_mail`, `page_waits_for_old_history` | Stricter: the same limits, and they must now pass. The last two check more. |
+| The hostile rig's drawn frames | As strict. It draws the new `Clock` too, so a seed gives other frames than before. |
+| `old_channel`, `rig/old_history.py` | As strict. A helper has a new parameter. |
+| The simulator's `dates`, `deadlines`, `outages`, `anchor`, `explored` and `files` | They only gained tests. |
+
+That tester rewrote `running_network` to follow all of the changelog's steps on a deployed network. It keeps the final checks and their limits, and also repeats each note under its key. Nobody else has read that change.
+
+## Satellite outages, first voters, receipts, the hub and stock
+
+An independent tester (a model) read these changes.
+
+| commit | test | verdict |
+| --- | --- | --- |
+| 5532768e | The simulator's `outages` | Stricter: 5 s for 10, and 40 s for 150. |
+| 2fc7c193, a30bfc87 | `old_rotation_repeats_first_voters`, `closing_shuts_out_published_revocation` | Stricter: the same steps, and they must now pass. |
+| 2fc7c193 | `upgrade_with_lost_delegate_key` | As strict about mail, with the same 90 s. `first-voters` must now succeed there, so it no longer checks that a refusal names `attest-stopped`. |
+| 2fc7c193 | The hostile rig, `rig/added_side.py` | As strict. The drawn pongs never carry the new `first_voters`. |
+| d6868bcc, a30bfc87 | `take_over_drops_published_revocation` | Stricter. It must pass, and the offices must come together with no second revocation. |
+| 59ecf300 | `a_thief_of_the_exporting_office_drops_no_revocation_by_closing_early` | Stricter. The holders may never become fewer, and all 75 nodes must learn the revocation. It no longer shows that an office which lacks one stays unconfirmed. |
+| ec3adfd1 | `rig/restored_relays.py` | As strict. Its earlier callers take the same steps. |
+| b2e89938 | `zone_outage` in `workloads/measure.py` | A measure, and slightly looser. The messages of a run's last millisecond count with its last minute, so they cannot make the worst minute alone. None is left out. |
+
+Commit 725a3340 and the crowded hub's commits change no test. Those on a field office's stock add one.

@@ -306,7 +306,7 @@ A second reader (a model) read these. It wrote none of them, but for the tighten
 | The group's simulator judges each incarnation alone where most disks were damaged | Sound. No majority then remembers the earlier one. | |
 | Long waits with members were put down to small machines | Not shown, since the binary changed too. No bound was raised. | |
 
-The other excuses of the outside check were read again, and are what [its page](../docs/outside-check.md) says. Each admits a bug that the README lists with a test of its own.
+The other excuses of the outside check were read again, and are what [its page](../docs/internals/outside-check.md) says. Each admits a bug that the README lists with a test of its own.
 
 ### Those that changed with the fixes
 

@@ -1,5 +1,7 @@
 # A closing drops nothing until a quorum shows it
 
+**Replaced** by [a rule that asks no quorum](closings-give-nothing-back.md).
+
 **Decision.** A node holds back an office's closing if that would drop a statement that it has. A relay takes it once a quorum shows the closed lists, and an office once seven confirmed relays do.
 
 ## The problem

@@ -1,7 +1,7 @@
 # Two copies of each body
 
 Version 0.3 stored every body at every member, twice: in a spool beside the log, and then in `bodies`. A send waited for four flushes in series, and six members carried less than three
-([members-load.md](members-load.md)). This page is about the design that replaced it at `43bf8c2`. [docs/copies.md](../docs/copies.md) says how that works.
+([members-load.md](members-load.md)). This page is about the design that replaced it at `43bf8c2`. [docs/internals/copies.md](../docs/internals/copies.md) says how that works.
 
 ## What it gained
 

@@ -298,3 +298,48 @@ A bad frame among commits that were copied and not yet counted mixes two states.
 
 **Refuted.** The doubt is real, but it is not marked. A long pause ends every link, so the office hears the step before that mail can arrive, and its offer can say so: about 30 lines and a field.
 A recipient that cuts a date back to its own time knows that it does, and can set `sent_at_is_estimate`.
+
+## What closings and first voters left
+
+The developers (models) offered four more rows. An independent tester (a model), who wrote none of the code, tried them on real processes. Its scripts show the leaks.
+
+| case | verdict |
+| --- | --- |
+| An office and its quorum lack a published revocation | Stands while no holder is in reach. The rest can be fixed |
+| `take-over` through them drops it everywhere | Can be fixed |
+| A cut-off side still runs 0.5 | Stands |
+| `first-voters` is false | Stands for an office that has had no voters. The rest is fixed |
+
+### [An office and its quorum lack a revocation](bugs/rotation-past-a-revocation.md): stands with no holder in reach
+
+**Argument.** With no holder, the news cannot have come. With one, the disks are those of an honest closing and a retired key's late revocation.
+
+**Refuted in part.** They look alike only because a publication leaves no proof. If each relay signed what it shows, the holder could bring a quorum's signatures from before the rotation, which a thief cannot.
+That fails for relays that have left. But restored relays keep their keys, as they do in `relays_lose_revocation_to_closing`, and for new ones the attestation already reopens the handover.
+
+### [`take-over` drops it everywhere](bugs/rotation-past-a-revocation.md): can be fixed
+
+**Argument.** The new key sees just what it sees when it must drop a retired key's late revocation.
+
+**Refuted.** The key cannot tell the two apart, but the office that published can: a late revocation is never published. That office could note what it saw published, and keep it against any seal that does not name it.
+It dropped it in silence, and wrote to the seized key. The note has since been built.
+
+### [A cut-off side still runs 0.5](bugs/old-command-adds-relays.md): stands
+
+**Argument.** No code of this version runs there.
+
+**Tried.** Withholding "Published" until every listed relay runs 0.6 lets one dead relay block all revocations, and misses relays that were added behind the cut. It would stop no share there. Nothing in a roster of 0.5 expires.
+
+### [`first-voters` is false](bugs/old-rotation-repeats-first-voters.md): stands for an office that has had no voters
+
+**Argument.** A restore, or a rotation by 0.5's command, leaves the disks of a network that has yet to take the step.
+
+**Tried.** For a restored delegate on a side that never heard the first statement, that is so. Asking every listed relay first fails if one is dead, and misses those that the roster has dropped.
+
+**Refuted for the rotation.** The office and the relays had the first statement, and erased it themselves when they took that charter. Nor need a node that holds one statement take a restored delegate's second. Both are now fixed.
+
+### [A rotation misses a revocation that has no proof](bugs/rotation-past-a-revocation.md): stands where no signature survives
+
+By reading alone. It is beyond any design only if no relay's signature survives, since a holder's bare word looks like a thief's. Every office now collects receipts, and renews them as relays change. The limit on a proof's size is only this design's.
+
+The reader found no way for a proof to give anything. Relays that are restored to before a rotation would sign for the retired key again, so with a quorum of them its thief could revoke past a closing, without their keys.

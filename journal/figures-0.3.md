@@ -73,7 +73,7 @@ were read, with no breach.
 
 ## Beside NATS JetStream, as the manual of 0.3 gave it
 
-`bench/beside-nats/beside_nats.py --splitmesh target/release/splitmesh --case CASE` runs [one job on both](../docs/measuring.md#against-nats-jetstream), here with NATS 2.15.1 syncing
+`bench/beside-nats/beside_nats.py --splitmesh target/release/splitmesh --case CASE` runs [one job on both](../docs/internals/measuring.md#against-nats-jetstream), here with NATS 2.15.1 syncing
 every write. Each case ran three times on a 32-core AMD EPYC virtual machine with AVX2 and one disk, at commits from `545ea74` to `d7eec99`. Only `pair` was built with
 link-time optimisation.
 

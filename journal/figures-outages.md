@@ -1,5 +1,63 @@
-# Outages of five minutes, on real processes
+# The outages' table
 
+## At 7777bc0c
+
+No message failed or went unread in any run, and no promise was breached. **The table does not hold in full.** Offices on satellite links miss it, and so does the return from too few relays.
+[The fixes](outage-waits.md) were made on other seeds than these.
+
+    workloads/outages.py --simulate --seed 64000 --seeds 30 --seconds 60
+
+Each run has 30 offices, 240 relays, six jammers and 12 steady conversations. Relays are killed, paused and cut by turns. The outage lasts only 20 s, to save processor time.
+A cell is the worst of 30 seeds. [The method](#method) defines the words.
+
+| out | seeds that hold | small stall, s (5) | other stall, s (10) | p99 over the survivors' (1.15) |
+| --- | --- | --- | --- | --- |
+| 2 operators | 30 | 4.2 | 4.3 | 1.10 |
+| 4 operators | **28** | 4.6 | 4.2 | **2.37** |
+| 6 operators | 30 | 3.6 | 6.8 | 1.08 |
+| a region | 30 | 4.5 | 4.5 | 1.05 |
+| half of all relays | **29** | **5.8** | 5.8 | 1.06 |
+| a country blocked | **25** | **6.0** | 8.6 | **1.28** |
+| too few, from their return (5) | **16** | **10.2** for any pair | | |
+
+| miss | seeds | what it was |
+| --- | --- | --- |
+| A small stall of 5.0 to 6.0 s | half: 64006; country: 64002, 64004, 64006, 64027 | Each has a satellite link. Two came just after the block was lifted, for no known cause. |
+| p99 of 1.21, 2.37 and 1.28 times | 4 operators: 64013, 64020; country: 64020 | Of 300 messages, p99 is about the third slowest. One or two were slower than in the control, by 0.1, 0.9 and 2.1 s. We did not trace why. |
+| Too few | 14 seeds | The slowest pair has a satellite link in each. Ten were cuts, and four were kills. No cut held, and every pause did. |
+
+Seed 64020 was then played with outages of five minutes. The first six rows held, with stalls of 3.7 s and 6.8 s and a p99 of 1.01 times at most.
+Too few **missed:** 5% of pairs took over 5 s, up to 10.2 s.
+
+### On real processes
+
+The same networks and outages of 20 s, in a release build with `opt-level` 2 and no link-time optimisation. Folders were in memory, and the 32 cores had a load of about 100 from other work.
+
+| out | seed | how | small stall, s | other stall, s | p99 over the survivors' |
+| --- | --- | --- | --- | --- | --- |
+| 2 operators | 63001 | paused | 1.5 | 1.5 | 1.03 |
+| 4 operators | 63001 | cut | 3.2 | 2.4 | 0.99 |
+| 6 operators | 63001 | killed | 1.6 | 1.8 | 1.04 |
+| a region | 63001 | paused | 1.2 | 0.9 | 1.00 |
+| half of all relays | 63001 | cut | 3.3 | 3.5 | 1.02 |
+| a country blocked | 63000; 63001 | | 3.2; 2.6 | 5.0; 3.4 | 1.00; 0.47 |
+| too few | 63001 | paused | 2.8 for any pair | | |
+| too few | 63000 | killed | **7.7** for any pair | | |
+
+In the last row 78% of pairs were late. Its 210 relays had to start on that busy machine, which may be the cause. The 0.47 shows how noisy the machine was.
+
+### What a link rules out
+
+Four operators of 20 relays give `z` = 20 + 26, and at most `k` = 80 − 6 − 46 = 28. So any safe plan is 80 / 28 = 2.86 times its message.
+Seed 52009 sends 1.34 MB from 2 Mbit/s. That takes 15.3 s against 5.4 s unshared, which uses up the 10 s before any header. Its notes need a fifth of the link or more,
+which makes it 13.5 s. No design meets the target there. The file now stalls for 34 s, as it does in the control, so that bound explains only part of its wait.
+
+The other misses are not forced. After too few relays, one office had 13.1 MB waiting on 10 Mbit/s, which is 14.5 s of shares. Its link was full, and it sent small mail
+ahead of another pair's large first message. A satellite office dials a scout and then the rest, at three round trips of 0.6 s each, and then needs a grant: 4.2 s before any share.
+
+## At 698576f0
+
+The rest of this page is of outages of five minutes on real processes, before those fixes.
 In 32 runs, controls included, no message failed or went unread, and no promise was breached. Two targets are missed.
 
 | case | target | result |

@@ -1,7 +1,7 @@
 # No relay founds a network
 
 **Decision.** The delegate's first enrolment of an office also attests the relays that it knows. A relay with no memory goes by the last attestation, as by an old memory.
-With neither, it waits for seven that have settled. A relay whose roster file is still in 0.5's format takes that roster's fleet as its memory. [The manual](../docs/relays.md#changing-the-voters) has the rules.
+With neither, it waits for seven that have settled. In a network from an earlier version, the delegate [attests once, at the upgrade](bugs/old-command-adds-relays.md). [The manual](../docs/internals/relays.md#changing-the-voters) has the rules.
 
 ## The problem
 
@@ -29,7 +29,7 @@ The three guards, the 4 s wait and the rule of unanimity are deleted.
 
 - Every network now has an attestation, and each sync names it. With its whole hash, a sync and its answer grew from 116 to 184 bytes at three operators, which a test caught. With four bytes of it they take 128.
 - If the delegate knew few of the relays at its first enrolment, nearly all the others must run before the network begins. If over a third were replaced since, or its key was rotated, it takes `attest-stopped`.
-- What 0.5 wrote is trusted as 0.5 trusted it. A side that 0.5's commands rebuilt during a split had its second quorum under 0.5, and keeps it until the split ends.
+- At first an upgraded relay took its roster's fleet as its memory, so that the upgrade needed no step. [That leaked](bugs/old-command-adds-relays.md), and is deleted.
 - A delegate whose roster has no office, because it was restored from before the first, attests again. That is false only if it was also given one side's new relays, in rosters that have no office either.
 
 ## Tests

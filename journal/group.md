@@ -1,6 +1,6 @@
 # The log under an office's members
 
-[members.md](members.md) has how an office uses it, and [docs/replication.md](../docs/replication.md) what it does today.
+[members.md](members.md) has how an office uses it, and [docs/internals/replication.md](../docs/internals/replication.md) what it does today.
 
 ## The problem
 

@@ -39,5 +39,5 @@ The service speaks the links' TLS, so there is no certificate to make, and an im
 
 ## Checks
 
-`tests/bugs/joining/cuts_evict_nobody.py` failed in its first half with the siblings' word taken out, and in its second with the need for a quorum taken out. On 120 local relays, four
+`tests/bugs/operators/cuts_evict_nobody.py` failed in its first half with the siblings' word taken out, and in its second with the need for a quorum taken out. On 120 local relays, four
 boots at once had their slots in 0.7 s. A paused relay was found gone after 10 s.

@@ -72,6 +72,6 @@ told, so it now leaves such a note when it asks. The page rejects what was remov
 
 | where | why |
 | --- | --- |
-| `api/src/old_files.rs` | The id that 0.4 or 0.5 printed must go on giving the state of its worst piece. By its own row alone, a file with a failed piece would read `delivered`. |
+| `api/src/outbox/old_files.rs` | The id that 0.4 or 0.5 printed must go on giving the state of its worst piece. By its own row alone, a file with a failed piece would read `delivered`. |
 | `send/old_pieces.rs` | A keyed `send` that is repeated across the upgrade must not send twice. At first it compared only the size, so other bytes under that key exited 0 unsent. It now repeats the old pieces, which the office compares and never stores. |
 | `mail/sending.rs`, `parts` and `adopt` | A letter's record lists one id for each old piece. Its keys keep the old numbers, or a later file of a half-sent letter would take the key of an earlier piece and count as sent. |

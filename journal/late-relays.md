@@ -1,7 +1,7 @@
 # Late is not dead
 
 **Decision.** A relay that was given up and then speaks late stays out of new plans, and one link of its operator is pinged ever more rarely. Lateness that many operators share makes the detector wait longer.
-Pings on account of late mail have a budget. [docs/links.md](../docs/links.md#liveness) has the rules.
+Pings on account of late mail have a budget. [docs/internals/links.md](../docs/internals/links.md#liveness) has the rules.
 
 ## The problem
 

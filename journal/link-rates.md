@@ -1,7 +1,7 @@
 # Finding a link's rates without settings
 
 **Decision.** Pings behind shares measure the access link, in rounds of 13 relays, and a start's handshakes give the
-first estimate. [docs/links.md](../docs/links.md#rates) has the design.
+first estimate. [docs/internals/links.md](../docs/internals/links.md#rates) has the design.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 One machine cannot lose power, drop packets or carry ten times the load. These runs used virtual machines (AMD EPYC,
 4 GiB a core, Linux 6.1), whose speeds vary by up to a factor of 2. Traffic went through user-space tunnels, one thread
 a machine, which took a large part of the CPU and topped out near 47,000 packets a second inward. The command is in
-[the manual](../docs/many-machines.md). Memory, disk and each thread's CPU were sampled from `/proc` and the nodes'
+[the manual](../docs/internals/many-machines.md). Memory, disk and each thread's CPU were sampled from `/proc` and the nodes'
 folders, every 10 s or every minute.
 
 No checked run broke a promise. They found four faults of speed or memory that smaller runs and the simulator had not.

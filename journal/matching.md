@@ -1,6 +1,6 @@
 # Members that differ stop
 
-[docs/replication.md](../docs/replication.md#replicas-that-differ) has what it does today.
+[docs/internals/replication.md](../docs/internals/replication.md#replicas-that-differ) has what it does today.
 
 ## The problem
 

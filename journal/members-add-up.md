@@ -90,6 +90,8 @@ outside the data folder, and was not built. A day at the target has about 34 mil
 
 ## Questions for more machines
 
+[Later runs](zone-outage-at-scale.md) answer these.
+
 - Do two of three carry 0.6 there, and do the further connections help or harm?
 - Does `measure.py zone-outage` hold? With 100 offices on 10 cores, its hub's part had no stall over 2.4 s, and a p99 of 3.4 times the floor.
 - What do six and twelve carry, each on processors of its own?

@@ -1,7 +1,7 @@
 # Judging lanes through an outage
 
 **Decision.** Pings that find an outage are followed by a search of every link. Relays that come back from one must prove steady. An office with too
-few links finds their return sooner. [docs/links.md](../docs/links.md#liveness) has the rules. [Rescues](rescues.md) and the anchor removed the stalls that lasted
+few links finds their return sooner. [docs/internals/links.md](../docs/internals/links.md#liveness) has the rules. [Rescues](rescues.md) and the anchor removed the stalls that lasted
 as long as the outage; this page is about the seconds that were left.
 
 ## The problem

@@ -8,7 +8,7 @@ to tell the two apart, and still had a fourth index (`history_uncollected`) in w
 
 ## What it is now
 
-A VFS lies under SQLite (`store/src/pages.rs`, with all `unsafe` in `pages/vfs.rs`). The last 12 bytes of a page hold a CRC-32 of the database's
+A VFS lies under SQLite (`store/src/database/pages.rs`, with all `unsafe` in `pages/vfs.rs`). The last 12 bytes of a page hold a CRC-32 of the database's
 random key, the page's number and its bytes. Errors have four kinds:
 
 | kind | means | a member |

@@ -97,3 +97,27 @@ The hub's gain is within the noise. No step is over an eighth of what is left.
   needed, and their owners take no part in the lot.
 - **That operators would be few.** 6,000 operators of one relay each took 3.2 to 4.1 s. Offering no more owners than a plan has
   shares (`719ed72`) made it 0.03 s.
+
+## The model's figures
+
+These come from a model that plays a workload through the real planner, with first-come, first-served access links and no
+disks, processors, control frames or first contacts. For real runs see [performance](../docs/performance.md).
+
+```sh
+workloads/mission.py w --seed 104
+cargo run --release -p splitmesh-flow --example model -- w
+```
+
+| message size | first wave | uplink bytes per byte | p50 ms | p99 ms |
+| --- | --- | --- | --- | --- |
+| 4 KB | 67 | 4.63 | 105 | 711 |
+| to 16 KB | 74 | 3.20 | 119 | 750 |
+| to 64 KB | 90 | 2.20 | 145 | 783 |
+| to 256 KB | 131 | 1.67 | 205 | 1,131 |
+| to 1 MB | 192 | 1.44 | 432 | 2,272 |
+| from 1 MB | 232 | 1.38 | 1,281 | 4,674 |
+| all | 103 | 1.66 | 147 | 1,533 |
+| the floor | | 1 | 82 | 1,081 |
+
+On a busy 32-core AMD EPYC, planning takes a median of 30 µs with a cached solution and 81 µs without, which is 41% of
+that workload's messages. `splitmesh plan` takes about 20 ms for 6,000 relays.

@@ -18,7 +18,7 @@ An extension never shortens a lease, so one that is repeated or late does no har
 ## Push
 
 `recv` reads under the office's one turn. A command can hang, and would then stop every other reader of every channel, the drop folder too. It would also need a table of pauses for each sender.
-Claims have both already, once a release has a delay. So `--exec` and the drop folder are workers (`src/worker.rs`). The price is that the message of a killed one waits out its lease of 10 s, and two commits for each message.
+Claims have both already, once a release has a delay. So `--exec` and the drop folder are workers (`src/mail/worker.rs`). The price is that the message of a killed one waits out its lease of 10 s, and two commits for each message.
 
 The body is a file with no name, and not a pipe. If `recv` is killed while it feeds a pipe, the command sees an ordinary end of input, and `curl` posts half a form.
 

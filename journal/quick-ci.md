@@ -61,3 +61,5 @@ With eight copies on one core, beside compilers, it failed 4 of 14, each time be
 while about 70 networks start, which is much the same. Longer limits would have loosened the tests. So the compilers now run first, and the two largest suites one after the other.
 
 In rounds, a warm run took 28 minutes with other work beside it, against a target of 25. Eight of those are the packaging step, which mostly links on one core.
+
+No round now waits for that step, and the scripts that take minutes start first. With both changes, a warm run took 1,392 s with other work beside it: 461 s for the scripts and 585 s for `cargo test`.

@@ -1,7 +1,7 @@
 # One rate controller for both directions
 
 **Decision.** Pings are judged in rounds by the order in which they were *sent*. A late round puts the rate under what the link
-has delivered, and delay that this does not cure is someone else's. [docs/links.md](../docs/links.md#rates) has the design. This
+has delivered, and delay that this does not cure is someone else's. [docs/internals/links.md](../docs/internals/links.md#rates) has the design. This
 replaces the controllers of [link-rates.md](link-rates.md), whose reasons for pings and for the handshakes' estimate still hold.
 
 ## The problem

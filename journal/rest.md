@@ -1,6 +1,6 @@
 # An idle office rests on beats
 
-**Decision.** An office with no mail stops pinging. 31 of its relays take turns to send it two bytes, by a timetable that it gave them. [The manual](../docs/links.md#at-rest) has the rules.
+**Decision.** An office with no mail stops pinging. 31 of its relays take turns to send it two bytes, by a timetable that it gave them. [The manual](../docs/internals/links.md#at-rest) has the rules.
 
 ## The problem
 

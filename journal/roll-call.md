@@ -11,7 +11,7 @@ unread after 45 s, where 0.3 read everything at 2.32. Headquarters' rate fell fr
 Two earlier tries had changed one thing and run the whole case again. Shedding first windows at the relays (`2a5a148`) left 2,765 to 5,968 unread. The new links with the old credit (`07f035b`) read all, at 4.10 and 5.67.
 What worked was counting: each kind of frame, drop, conviction and dial, every second, at the hub and at everybody else, with the hub's rates beside them. The counters were a throw-away patch.
 
-We first gave the simulator [processors that nodes share](../docs/simulator.md), dealt as the lab deals hosts. That puts each operator on one machine, so one slow machine is one late operator. These are the cases, with 600 offices and
+We first gave the simulator [processors that nodes share](../docs/internals/simulator.md), dealt as the lab deals hosts. That puts each operator on one machine, so one slow machine is one late operator. These are the cases, with 600 offices and
 a hub of 200 Mbit/s, or 300 and 100 with every time doubled:
 
 | case | µs a frame: hub; offices; relays | `6225dd5`, 600 offices: unread, p99 of the call over the floor |

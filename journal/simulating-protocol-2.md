@@ -40,7 +40,7 @@ search's one gap, at seed 19702: a share that begins in the last few columns of 
 
 ## The bound on a healthy pair's wait
 
-The [bound](../docs/simulator.md#isolation) was written before the new office first ran, and has not been changed.
+The [bound](../docs/internals/simulator.md#isolation) was written before the new office first ran, and has not been changed.
 
 The seeds first gave a quarter of the offices 1 MiB of memory, as the other seeds do. That was a mistake in the test. On a tight fleet
 the pair's own 50 KB message makes 563 KB of shares, so it needs nearly all of the recipient's memory and must wait for other

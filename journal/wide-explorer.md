@@ -47,7 +47,7 @@ With only a way to pass the tuning added to that code, 114 of seeds 0 to 479 fai
 These are matched by their symptoms, and were not traced one by one. It also found three that were not known, all at a full table of cursors: a `redelivered` on mail that
 was never shown, which was most of the 114; `superseded` with no cause; and mail that stops while a sender has more queues than the table holds.
 
-It does not draw a stale roster, which has [its own scenario](../docs/simulator.md), or a jammer that replays into a quiet link. The thief who ignores credit was added later. The office that stopped at its free
+It does not draw a stale roster, which has [its own scenario](../docs/internals/simulator.md), or a jammer that replays into a quiet link. The thief who ignores credit was added later. The office that stopped at its free
 disk lay in the node, outside the simulator of that time, and [ageing](ageing.md) found it.
 
 ## The excuse for mailbox marks

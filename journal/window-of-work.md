@@ -1,7 +1,7 @@
 # A window of work
 
 **Decision.** A recipient has one window for all unfinished work, freed when a delivery is durable, and as wide as what it took in during the last half second.
-[The protocol](../docs/protocol.md#the-window-of-work) has the rules, and why they cannot collapse. [Rates](grants-by-rate.md) still share out the link.
+[The protocol](../docs/internals/protocol.md#the-window-of-work) has the rules, and why they cannot collapse. [Rates](grants-by-rate.md) still share out the link.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Who says that the rules are the newest
 
 **Decision.** An office sends shares only while more relays than there are jammers have lately said that they hold no newer charter or
-revocation. The pongs that it gets anyway carry that word. [The manual](../docs/relays.md#confirming-the-rules) has the rule.
+revocation. The pongs that it gets anyway carry that word. [The manual](../docs/internals/relays.md#confirming-the-rules) has the rule.
 
 ## The problem
 

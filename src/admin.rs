@@ -6,6 +6,7 @@ mod delegate;
 mod differences;
 mod draft;
 mod files;
+mod first_voters;
 mod impact;
 mod import;
 mod init;
@@ -22,6 +23,7 @@ mod rotation;
 mod signatory;
 mod sites;
 
+pub use first_voters::state_local_voters;
 pub use key::{UNLOCKED_ADVICE, UNLOCKED_RISK, start_advice};
 pub use publishing::can_publish;
 pub use roster::{twin_warnings, unfinished};

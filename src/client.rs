@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitmesh_api::{
     BulletinReceipt, BulletinReport, Code, Collection, ErrorBody, InboxEntry, Message, Messages, Priority, Receipt,
+    Status,
 };
 use splitmesh_node::folder::Folder;
 use std::io::{BufRead, BufReader, Read};
@@ -381,4 +382,11 @@ fn given<'a>(query: impl IntoIterator<Item = (&'a str, Option<&'a str>)>) -> Vec
 fn path_of(collection: &str, id: &str) -> Result<String> {
     ensure!(id.parse::<splitmesh_protocol::MessageId>().is_ok(), "{id:?} is not a message's id");
     Ok(format!("{collection}/{id}"))
+}
+
+/// Whether an office that has just started knows by now which relays it can use.
+pub fn has_tried_its_links(status: &Status) -> bool {
+    let office = &status.office;
+    let all_down = office.operators.iter().all(|operator| operator.links_down >= operator.relays);
+    office.links_settled || office.revoked || all_down
 }

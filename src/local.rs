@@ -1,14 +1,17 @@
 //! A whole network on this machine, one process a node: what `up` and `demo` run.
+//!
+//! Its folder has a fixed `layout`, and its nodes keep their `ports`.
 
+pub mod demo;
 mod layout;
 mod ports;
+pub mod up;
 
 pub use layout::{Layout, Size};
 
-use crate::client::Client;
-use crate::member::{self, Newcomer};
+use crate::client::{Client, has_tried_its_links};
+use crate::manage::member::{self, Newcomer};
 use crate::output;
-use crate::status::has_tried_its_links;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -110,9 +113,7 @@ impl Network {
             )?;
             self.spawn("office", &member.name)?;
         }
-        // A new member waits until more relays than there are jammers have heard of it.
-        let can_serve = self.layout.relays.len() > folder.roster()?.rules().policy.jammers.into();
-        Ok(others.iter().filter(|_| can_serve).map(|member| member.name.clone()).collect())
+        Ok(others.iter().map(|member| member.name.clone()).collect())
     }
 
     pub fn pid(&self, name: &str) -> Option<u32> {

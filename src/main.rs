@@ -1,33 +1,34 @@
 //! The `splitmesh` command. Each subcommand is a module with its `Args` and a `run`.
+//!
+//! | part | its subcommands |
+//! | --- | --- |
+//! | `node`, `local` | Run an office or a relay, or a whole network on this machine |
+//! | `mail` | Send and receive |
+//! | `inspect` | Show how things stand |
+//! | `manage` | Look after one office |
+//! | `admin` | Change who belongs to the network |
+//!
+//! They share the `client` of an office's API, `output`, `describe` and `exit` for what they say, and a few helpers.
 
 mod admin;
-mod audit;
-mod backup;
 mod client;
 mod completions;
-mod demo;
 mod describe;
-mod doctor;
 mod exit;
-mod fleet;
-mod folder;
+mod inspect;
 mod local;
-mod member;
+mod mail;
+mod manage;
 mod node;
 mod output;
-mod page;
 mod parallel;
-mod plan;
-mod recv;
-mod repair;
-mod send;
 mod spreadsheet;
-mod status;
-mod token;
-mod up;
-mod worker;
 
 use clap::{Parser, Subcommand};
+use inspect::{audit, doctor, fleet, plan, status};
+use local::{demo, up};
+use mail::{folder, recv, send};
+use manage::{backup, member, page, repair, token};
 use std::process::ExitCode;
 
 #[derive(Parser)]

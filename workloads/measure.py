@@ -364,7 +364,8 @@ def zone_outage(bench: Bench) -> Figures:
     run = bench.play()
     faults = [float(fault["at_ms"]) for fault in run.faults if "@" in fault["target"]]
     calm = [row for row in run.rows if not any(0 <= run.due[row] - at < 10_000 for at in faults)]
-    minutes = [run.over_floor(rows) for _, rows in groupby(calm, key=lambda row: run.due[row] // 60_000)]
+    last_ms = run.due[-1] - 1  # The few that are rounded up to the very end make no minute of their own.
+    minutes = [run.over_floor(rows) for _, rows in groupby(calm, key=lambda row: min(run.due[row], last_ms) // 60_000)]
     times = [run.accepted[row] - run.due[row] for row in run.rows if run.traffic[row]["from"] == run.offices[0]]
     figures = {"accepted_p50_ms": floor.percentile(times, 0.5), "longest_to_accepted_ms": max(times)}
     worst = max(minute["p99_over_floor"] for minute in minutes)

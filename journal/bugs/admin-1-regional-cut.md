@@ -14,7 +14,7 @@ hold more than the operator has, and a jammer adds or takes at most one, whether
 
 **Test.** `no_split_has_a_quorum_on_both_sides_and_no_outage_that_leaves_a_plan_has_none`, which now cuts anywhere; the simulator's
 `the_smaller_side_of_a_cut_through_every_operator_keys_nothing_and_publishes_nothing` and `the_larger_side_of_a_cut_through_every_operator_goes_on`;
-`tests/bugs/admin/regional_cut_has_two_quorums.py`, which fails on 5cc2cd1b. The script now cuts off a third: with halves neither side publishes, so
+`tests/bugs/quorums/regional_cut_has_two_quorums.py`, which fails on 5cc2cd1b. The script now cuts off a third: with halves neither side publishes, so
 it could show nothing.
 
 **Cost.** An operator that has lost over half of its relays counts as out. If half of all relays are gone, all mail waits until they are back,

@@ -10,7 +10,7 @@ seized key.
 **Fix.** In part. A running office that has relays and no quorum refuses the removal of an operator. If it has a quorum, the far side has none, and
 never gets one from a charter that it has not seen. `--removed-are-stopped` is the way out when they are really gone.
 
-**Test.** `tests/bugs/admin/removal_makes_second_quorum.py`. What is left: `rebuilt_side_has_second_quorum.py`, expected to fail.
+**Test.** `tests/bugs/quorums/removal_makes_second_quorum.py`. What is left: `rebuilt_side_has_second_quorum.py`, expected to fail.
 
 **Cost.** One flag, in a disaster.
 
@@ -31,7 +31,7 @@ flag, or a fresh export. A network whose operators are really gone can still be 
 replacing of relays that are only cut off, remain.
 
 **Second fix.** As the reader said. The check moved from the command into the office's API, which had passed any removal, and a stopped node's
-`roster update` makes it too. The test is `tests/bugs/admin/removal_passes_unasked.py`, which failed on the code before. It costs a flag where a
+`roster update` makes it too. The test is `tests/bugs/roster/removal_passes_unasked.py`, which failed on the code before. It costs a flag where a
 stopped node is given a removal that is already published, and such a node fetches it by itself once it runs.
 
 We did not let a file say that its removal is published, since that changes the format that 0.4 reads. A node that was away for long is told apart
@@ -48,7 +48,7 @@ node with no quorum, ask for `--removed-are-stopped` also when a roster vacates 
 node answers it, before the new relay starts. Ordinary churn has a quorum and is not asked. The cost is one flag in an outage, where unattended
 replacement then waits, so P165 needs that exception. A false word from the operator remains.
 
-**Third fix.** A running office with no quorum now refuses a vacancy too, without the flag. The test is `tests/bugs/admin/vacancy_passes_unasked.py`,
+**Third fix.** A running office with no quorum now refuses a vacancy too, without the flag. The test is `tests/bugs/roster/vacancy_passes_unasked.py`,
 which failed on the code before. It costs that flag, when relays are vacated in an outage.
 
 We did not follow the reader for `operator replace`. The new relay publishes its own enrolment, so an office's refusal would stop nothing. And the

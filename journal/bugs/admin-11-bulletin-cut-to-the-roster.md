@@ -8,6 +8,6 @@
 
 **Fix.** Rows are read until a recipient comes twice.
 
-**Test.** `tests/bugs/admin/bulletin_cut_to_roster_size.py`.
+**Test.** `tests/bugs/roster/bulletin_cut_to_roster_size.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ was in time. It holds it also if the relay was late.
 
 **Fix.** On the word of a few relays a node takes only what voids a key. Anything else needs a quorum, which cannot have missed a published rotation.
 
-**Test.** `tests/bugs/admin/retired_key_signs_after_rotation.py`.
+**Test.** `tests/bugs/rotations/retired_key_signs_after_rotation.py`.
 
 **Cost.** A node that got the charter before an enrolment, and reaches no quorum, waits for the reissue.
 

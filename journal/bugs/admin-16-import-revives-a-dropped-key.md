@@ -8,6 +8,6 @@
 
 **Fix.** [That of admin 15](admin-15-dropped-office-enrolled-again.md).
 
-**Test.** `tests/bugs/admin/import_revives_dropped_key.py`.
+**Test.** `tests/bugs/roster/import_revives_dropped_key.py`.
 
 **Cost.** The same.

@@ -10,7 +10,7 @@ the flag of that office's start.
 
 **Fix.** A command with nothing to post hands over the charter, and that makes the office count afresh and ask a quorum.
 
-**Test.** `tests/bugs/admin/published_through_second_office.py`.
+**Test.** `tests/bugs/quorums/published_through_second_office.py`.
 
 **Cost.** Such a repeat can take 4 s longer.
 

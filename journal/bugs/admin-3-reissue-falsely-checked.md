@@ -8,6 +8,6 @@
 
 **Fix.** The same.
 
-**Test.** `tests/bugs/admin/reissue_falsely_checked.py`.
+**Test.** `tests/bugs/reissues/reissue_falsely_checked.py`.
 
 **Cost.** None.

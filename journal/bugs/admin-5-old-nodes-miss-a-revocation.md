@@ -9,7 +9,7 @@ Our fix for enrolment 12 caused it.
 
 **Fix.** A revocation no longer inherits that mark. Nodes of 0.4 read it, and so do nodes that have refused the reissue.
 
-**Test.** `tests/bugs/admin/old_nodes_miss_revocation.py`; `a_node_that_refuses_a_reissue_takes_a_revocation_that_follows_it`.
+**Test.** `tests/bugs/upgrades/old_nodes_miss_revocation.py`; `a_node_that_refuses_a_reissue_takes_a_revocation_that_follows_it`.
 
 **Cost.** None.
 

@@ -9,4 +9,4 @@
 **Fix.** None. It fails safely, and ends with those offices' upgrade. The upgrade steps put the signers last, which avoids it. The older fault gave
 mail to the wrong office, so that fix stays.
 
-**Test.** `tests/bugs/admin/new_id_stops_old_offices.py`, expected to fail.
+**Test.** `tests/bugs/upgrades/new_id_stops_old_offices.py`, expected to fail.

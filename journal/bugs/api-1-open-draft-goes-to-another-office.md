@@ -12,6 +12,6 @@ accepting it.
 **Fix.** `/v1/offices` and the page's items give each office's id. The page keeps the id that a name had when it was chosen, and sends it
 with each save. A letter is accepted for those ids.
 
-**Test.** `tests/browser/renames.test.js`; `tests/bugs/api/open_draft_goes_to_other_office.py`.
+**Test.** `tests/browser/renames.test.js`; `tests/bugs/page/open_draft_goes_to_other_office.py`.
 
 **Cost.** `/v1/offices` has one more field.

@@ -8,6 +8,6 @@
 
 **Fix.** The index is built anew when a name has changed.
 
-**Test.** `tests/browser/renames.test.js`; `tests/bugs/api/search_misses_renamed_office.py`.
+**Test.** `tests/browser/renames.test.js`; `tests/bugs/page/search_misses_renamed_office.py`.
 
 **Cost.** Each list compares the roster's names, and a rename costs a new index.

@@ -8,6 +8,6 @@
 
 **Fix.** It keeps one batch of rows, and eight bytes for each of the rest.
 
-**Test.** `tests/bugs/api/bodies_post_memory.py`.
+**Test.** `tests/bugs/memory/bodies_post_memory.py`.
 
 **Cost.** Rows after the first 256 are read twice. A request still holds up to 260 kB outside the budget.

@@ -8,6 +8,6 @@
 
 **Fix.** That record may use the reserve.
 
-**Test.** `tests/bugs/api/small_letter_not_all_sent.py`, which showed it only at times.
+**Test.** `tests/bugs/page/small_letter_not_all_sent.py`, which showed it only at times.
 
 **Cost.** One small write from the reserve.

@@ -9,6 +9,6 @@ again, exited 0.
 
 **Fix.** The same fix covers both. The script passed when it was first added here.
 
-**Test.** `tests/bugs/api/keyless_file_never_whole.py`.
+**Test.** `tests/bugs/files/keyless_file_never_whole.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ read it all.
 
 **Fix.** It gives the memory back, and the body is read from the store again whenever the client can take more.
 
-**Test.** `tests/bugs/api/slow_download_blocks_on_full_disk.py`, which also checks the slow client's bytes.
+**Test.** `tests/bugs/room/slow_download_blocks_on_full_disk.py`, which also checks the slow client's bytes.
 
 **Cost.** On a full disk, a slow client makes the office read a body many times. Its download breaks off if someone else collects that
 message meanwhile.

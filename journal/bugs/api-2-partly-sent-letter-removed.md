@@ -12,6 +12,6 @@ whatever it was asked to.
 that has a pending message or is being accepted. Sending the rest takes a letter out of Removed.
 
 **Test.** `tests/browser/choices.test.js`, "a letter that is not all sent..."; `crates/node/tests/api/page.rs`,
-`a_letter_that_is_under_way...`; `tests/bugs/api/partly_sent_letter_removed_yet_goes.py`.
+`a_letter_that_is_under_way...`; `tests/bugs/page/partly_sent_letter_removed_yet_goes.py`.
 
 **Cost.** Such a letter must be cancelled before it can be removed.

@@ -9,7 +9,7 @@
 
 **Fix.** A scoped token's answer also breaks off when its member no longer serves.
 
-**Test.** `tests/bugs/api/revoked_download_goes_on.py`.
+**Test.** `tests/bugs/access/revoked_download_goes_on.py`.
 
 **Cost.** Such a download breaks off whenever its member loses the others, and must be repeated. Until the member notices the cut it still
 sends what a majority had vouched for before.

@@ -10,7 +10,7 @@ worker got it.
 **Fix.** A scoped token ends only its own leases. Workers that share a token are told apart by `attempts`: a message whose lease has lapsed
 before is released only with the count that its claim gave.
 
-**Test.** `crates/node/tests/api/workers.rs`, `a_worker_whose_lease_has_lapsed...`; `tests/bugs/api/late_release_ends_anothers_lease.py`.
+**Test.** `crates/node/tests/api/workers.rs`, `a_worker_whose_lease_has_lapsed...`; `tests/bugs/claims/late_release_ends_anothers_lease.py`.
 
 **Cost.** A worker that gives no `attempts` cannot release a message whose lease has lapsed before. That message waits for the end of its
 lease.

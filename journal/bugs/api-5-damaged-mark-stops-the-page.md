@@ -10,6 +10,6 @@ same to Drafts.
 **Fix.** A damaged mark counts as absent, so its item is shown again and is not erased. A draft's damaged file reads as not fully attached.
 A letter whose own record is damaged is listed as damaged.
 
-**Test.** `tests/bugs/api/damaged_mark_stops_page.py`, also with `--draft`.
+**Test.** `tests/bugs/page/damaged_mark_stops_page.py`, also with `--draft`.
 
 **Cost.** The mark is lost: a removed item comes back, and a read one is unread.

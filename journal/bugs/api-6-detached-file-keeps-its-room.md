@@ -9,6 +9,6 @@ included.
 
 **Fix.** A save that drops a file deletes them too.
 
-**Test.** `crates/node/tests/api/page.rs`, `a_file_that_is_left_out...`; `tests/bugs/api/detached_file_keeps_disk_full.py`.
+**Test.** `crates/node/tests/api/page.rs`, `a_file_that_is_left_out...`; `tests/bugs/room/detached_file_keeps_disk_full.py`.
 
 **Cost.** Such a save reads every letter's record.

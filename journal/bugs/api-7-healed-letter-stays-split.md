@@ -9,6 +9,6 @@ its way, and its file could not be saved.
 
 **Fix.** The index remembers which messages were damaged when it filed them, and files each anew once it is sound.
 
-**Test.** `tests/bugs/api/healed_letter_stays_split.py`.
+**Test.** `tests/bugs/page/healed_letter_stays_split.py`.
 
 **Cost.** One look-up for each such message when the store has changed.

@@ -11,7 +11,7 @@ check, and waits ten seconds for a damaged one to heal. `GET /v1/files` also sen
 **Fix.** Those requests wait as long as the office may rightly work. `GET /v1/files` reads the first piece before it answers, so damage has
 its own status.
 
-**Test.** `tests/browser/choices.test.js`, "a file is saved though..."; `tests/bugs/api/page_never_saves_slow_file.py`, also with
+**Test.** `tests/browser/choices.test.js`, "a file is saved though..."; `tests/bugs/page/page_never_saves_slow_file.py`, also with
 `--damaged`.
 
 **Cost.** While it saves a file, the page notices a silent office later: 20 s, and for the check a second more for each megabyte.

@@ -9,6 +9,6 @@ waited behind them.
 
 **Fix.** The first error about each message is always passed over, since the office then lists it as damaged.
 
-**Test.** `tests/bugs/api/recv_exits_1_on_two_damaged.py`.
+**Test.** `tests/bugs/receiving/recv_exits_1_on_two_damaged.py`.
 
 **Cost.** Ten seconds for each message whose damage is newly found.

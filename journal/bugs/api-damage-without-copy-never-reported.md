@@ -9,7 +9,7 @@ recipient.
 
 **Fix.** An ack that names as damaged a delivered message that is no longer offered settles it as `lost_by_recipient`.
 
-**Test.** `tests/bugs/api/damage_without_copy_never_reported.py`, and the simulator's
+**Test.** `tests/bugs/damage/damage_without_copy_never_reported.py`, and the simulator's
 `held_mail::a_message_that_is_damaged_at_both_ends_is_reported_lost`.
 
 **Cost.** None. The message still gives 500 `corrupt` at the recipient until it is discarded, since nothing may be dropped unseen.

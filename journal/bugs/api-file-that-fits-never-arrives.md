@@ -6,7 +6,7 @@
 
 **Cause.** A sender may leave no more uncollected than is still free, and a file is collected only once it is whole.
 
-**Test.** `tests/bugs/api/file_that_fits_never_arrives.py` is expected to fail.
+**Test.** `tests/bugs/files/file_that_fits_never_arrives.py` is expected to fail.
 
 **Why it is open.** That rule keeps one sender from shutting out the others. Letting only pieces pass it fails, since the sender's next plain message
 then finds the inbox full, which stops the pieces too, and a stolen office can call all its mail pieces. A larger share for every sender moves the
@@ -27,7 +27,7 @@ makes such a check for its own limits. Nothing is set aside, and each piece stil
 cost is a wait by stream in the ack, which parcels already have. The file still needs twice its size, and room that shrinks midway can still stop it.
 
 **Fixed in part.** The file now waits by itself. Each piece's envelope gives its offset and the file's length. While earlier mail of its channel is uncollected, the recipient takes a piece
-only if all the rest would fit the sender's share, and otherwise names that stream in its ack. `tests/bugs/clients/waiting_file_stops_other_mail.py` failed before, and passes.
+only if all the rest would fit the sender's share, and otherwise names that stream in its ack. `tests/bugs/files/waiting_file_stops_other_mail.py` failed before, and passes.
 
 **Where the reader's fix was changed.** Taking no piece at all would have stopped programs that collect pieces as they come, which need no such room. So a channel with nothing uncollected always gets one.
 

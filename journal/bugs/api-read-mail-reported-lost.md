@@ -8,6 +8,6 @@
 
 **Fix.** A whole read of a marked message takes the mark away, durably, before it answers.
 
-**Test.** `tests/bugs/api/read_mail_reported_lost.py`.
+**Test.** `tests/bugs/damage/read_mail_reported_lost.py`.
 
 **Cost.** One write for such a read.

@@ -8,6 +8,6 @@
 
 **Fix.** Once a token names any channel, it reads only those named for reading. `token create` says so if that leaves none.
 
-**Test.** `tests/bugs/people/groups_and_one_way_tokens.py`.
+**Test.** `tests/bugs/applications/groups_and_one_way_tokens.py`.
 
 **Cost.** A program that reads all channels and sends on only some needs two tokens.

@@ -11,7 +11,7 @@ before any check.
 **Fix.** The note changes only once the updates are made. A key that has signed the list and has no note refuses `--as-in`. And whatever the note
 says, a key that the list shows as voided twice since the earlier roster stays void, once the key in force has written its entry.
 
-**Test.** `tests/bugs/charters/failed_reissue_forgets_basis.py`, which failed before;
+**Test.** `tests/bugs/reissues/failed_reissue_forgets_basis.py`, which failed before;
 `a_key_that_was_brought_back_and_then_seized_stays_void_whatever_is_named`.
 
 **Cost.** A key that reissued under 0.4 must run a plain `reissue` before its first `--as-in`. To bring one key back twice takes a roster from after

@@ -10,7 +10,7 @@ that key again, and it read mail.
 **Fix.** It keeps every key that the latest entry shows as void. A successor that was still in force is forgotten as before, so that `succeed` can
 name it again.
 
-**Test.** `tests/bugs/charters/as_in_forgets_seized_successor.py`, which failed before; `an_earlier_roster_forgets_no_successor_that_was_revoked`.
+**Test.** `tests/bugs/reissues/as_in_forgets_seized_successor.py`, which failed before; `an_earlier_roster_forgets_no_successor_that_was_revoked`.
 
 **Cost.** A real successor that the thief revoked needs a new key.
 

@@ -8,9 +8,9 @@
 
 **Fix.** A plain office stops on that word, and marks its `data`, unless its store is new or was restored. A store that a start finds to be a copy used to look restored, and now says that it is not. An office that is outdated claims no epoch, so the word stays.
 
-**Test.** `tests/bugs/charters/plain_founder_serves_alone.py` failed on the code before.
+**Test.** `tests/bugs/members/plain_founder_serves_alone.py` failed on the code before.
 
 **Cost.** To go back to such a folder on purpose, delete `data/outdated`.
 
 **What is left.** A plain office with no link must accept mail, so it serves until it has one. If it is a copy in new files, and restarts before then, it has stored that it is old, and is taken for restored.
-`tests/bugs/charters/plain_founder_serves_offline.py` shows the first, and is expected to fail.
+`tests/bugs/members/plain_founder_serves_offline.py` shows the first, and is expected to fail.

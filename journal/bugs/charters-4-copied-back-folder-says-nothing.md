@@ -8,6 +8,6 @@
 
 **Fix.** It comes when the relays first say that a start was missed, if the store began as [neither new nor restored](charters-3-plain-founder-serves-alone.md). A folder that was only moved has missed none.
 
-**Test.** `tests/bugs/charters/copied_back_folder_says_nothing.py` failed on the code before.
+**Test.** `tests/bugs/members/copied_back_folder_says_nothing.py` failed on the code before.
 
 **Cost.** None.

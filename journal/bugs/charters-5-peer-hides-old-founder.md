@@ -8,6 +8,6 @@
 
 **Fix.** The guard goes by how the store began, and no epoch is claimed before it has looked.
 
-**Test.** `tests/bugs/charters/peer_hides_old_founder.py` failed on the code before.
+**Test.** `tests/bugs/members/peer_hides_old_founder.py` failed on the code before.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ checked.
 **Fix.** All that rests on such a list says so, but for a revocation. Where both keys have enrolled one office, the next reissue keeps the old key's
 entry, disowns the other, and says so.
 
-**Test.** `tests/bugs/charters/import_on_refused_reissue.py`, which failed before;
+**Test.** `tests/bugs/reissues/import_on_refused_reissue.py`, which failed before;
 `of_an_office_that_both_keys_enrolled_only_the_old_keys_entry_stands`.
 
 **Cost.** Nodes that refuse a reissue also refuse a succession or a new relay on top of it, and nodes of 0.4 cannot read those, until `reissue

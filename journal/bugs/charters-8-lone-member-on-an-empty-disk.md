@@ -8,6 +8,6 @@
 
 **Fix.** `doctor` now says to restore a backup, or to delete `member.toml` and start empty. The member does not do that by itself: its `member.toml` may be old, and it would then be a second copy of an office that has members.
 
-**Test.** `tests/bugs/charters/lone_member_on_empty_disk_waits.py` follows the advice, and failed on the code before.
+**Test.** `tests/bugs/members/lone_member_on_empty_disk_waits.py` follows the advice, and failed on the code before.
 
 **Cost.** None.

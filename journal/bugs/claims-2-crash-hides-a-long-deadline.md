@@ -6,7 +6,7 @@
 
 **Cause.** Only a deadline under 7 days asks the relays for the time at once. The others wait for the usual pings.
 
-**Test.** `tests/bugs/known/crash_hides_a_long_deadline.py` is expected to fail. With a deadline of 6 days it passes.
+**Test.** `tests/bugs/clocks/crash_hides_a_long_deadline.py` is expected to fail. With a deadline of 6 days it passes.
 
 **Options.** Answer every send only once it is stamped, which costs each a round trip, and 8 pings that sends at one moment share. Or ask at once and do not wait, which leaves one round trip in place of 20 s.
 The mail is late, and never fails early.
@@ -17,3 +17,9 @@ No lease helps, since any send may follow a pause. The wait would hold a program
 
 **Built, and taken back.** Mail that had not arrived within 2 s asked for its stamp at once (the commit "Ask the time for mail that has not arrived within a heartbeat"). The 20 s became under 3, and mail that arrived paid nothing.
 But `held_mail_costs_little_more_than_an_idle_link` then took 1,797,528 bytes against an idle link's 1,457,418, and a roll call and two seeds on thin links passed their bounds on waits. It did not end the case either.
+
+**Tried, and not kept.** A resting office [asks along with its news](resting-office-dates-no-mail.md). Without the condition in `ask_the_time_with_news`, any office does. But first mail to an absent office is keyed at once, so it gained nothing.
+And one pair then missed the bound of `mail_that_had_too_few_relays_moves_within_five_seconds_of_their_return`, for a reason that was not found.
+
+**Not built.** The relays could keep the time of that news for the next start. But a kill at once can beat that news, and it leaves only every 30 s.
+And a running machine that is rolled back can accept other mail under the same count, which would then fail early.

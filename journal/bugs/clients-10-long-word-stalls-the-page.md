@@ -11,6 +11,6 @@ index's lock.
 **Fix.** The stemmer gets only the first 32 characters of a word. A batch of the index ends after 1 MiB of text, so a request's turn of 200
 ms holds, and requests wait for the index without taking a thread each.
 
-**Test.** `words.rs`, `only_the_start_of_a_long_word_is_stemmed`; `tests/bugs/memory/page_hang.py`.
+**Test.** `words.rs`, `only_the_start_of_a_long_word_is_stemmed`; `tests/bugs/page/page_hang.py`.
 
 **Cost.** None.

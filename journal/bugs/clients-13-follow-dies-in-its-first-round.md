@@ -8,6 +8,6 @@
 
 **Fix.** It counts from its first answer.
 
-**Test.** `tests/bugs/clients/recv_follow_dies_at_restart.py`.
+**Test.** `tests/bugs/receiving/recv_follow_dies_at_restart.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ its dispatch aborted the node](clients-2-showing-a-draft-aborts.md).
 
 **Fix.** Both of those fixes. A store that 0.4 left in this state now lists the letter as damaged, and it can be removed.
 
-**Test.** `tests/bugs/clients/stalled_member_rewrites_letter.py`, and `crates/node/tests/api/page.rs`,
+**Test.** `tests/bugs/page/stalled_member_rewrites_letter.py`, and `crates/node/tests/api/page.rs`,
 `a_letter_that_does_not_fit_its_dispatch...` for such a store.
 
 **Cost.** None.

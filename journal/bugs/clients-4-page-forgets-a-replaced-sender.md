@@ -8,6 +8,6 @@
 
 **Fix.** One function, `inbox::is_sender_revoked`, applied to every message of an item.
 
-**Test.** `tests/bugs/clients/page_forgets_revoked_sender.py`.
+**Test.** `tests/bugs/page/page_forgets_revoked_sender.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** A cancel first writes a record of its own, which lasts as long as the bulletin's. A repeat reads it before accepting, and again
 afterwards, to stop what it added beside a cancel.
 
-**Test.** `tests/bugs/clients/cancelled_bulletin_goes_on.py`.
+**Test.** `tests/bugs/sending/cancelled_bulletin_goes_on.py`.
 
 **Cost.** One more commit for a cancel.

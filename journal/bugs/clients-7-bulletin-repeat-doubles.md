@@ -9,6 +9,6 @@
 **Fix.** While any of the bulletin's keys is in force, all earlier recipients are passed over. One of them is repeated under its live key,
 which checks the bytes and ties the new messages to the bulletin.
 
-**Test.** `tests/bugs/clients/bulletin_repeat_doubles.py`.
+**Test.** `tests/bugs/sending/bulletin_repeat_doubles.py`.
 
 **Cost.** None.

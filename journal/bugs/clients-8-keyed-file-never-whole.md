@@ -10,7 +10,7 @@ mistake a file that was being collected for a discarded one.
 **Fix.** With or without a key, and again at the end of `--wait`, `send` looks whether some pieces are collected and others not. If that
 lasts 10 s it exits 1.
 
-**Test.** `tests/bugs/clients/keyed_file_never_whole.py`.
+**Test.** `tests/bugs/files/keyed_file_never_whole.py`.
 
 **Cost.** A request for each piece at the end of `--wait`, and 10 s before this error. It also
 [caught programs that collect pieces one by one](repeats-7-piece-reader-is-taken-for-a-discard.md), which narrowed it to repeats. If the recipient has discarded every piece, they all read `collected`, like any discarded message.

@@ -9,6 +9,6 @@ batch.
 
 **Fix.** They are printed first, and the collect is [repeated by itself](clients-3-pipe-gets-its-message-twice.md).
 
-**Test.** `tests/bugs/clients/recv_never_prints_paths.py`; `tests/once.rs`, `what_a_cut_off_recv_has_saved...`.
+**Test.** `tests/bugs/receiving/recv_never_prints_paths.py`; `tests/once.rs`, `what_a_cut_off_recv_has_saved...`.
 
 **Cost.** After a kill between the two, the next `recv` prints the same path again.

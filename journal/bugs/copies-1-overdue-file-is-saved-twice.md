@@ -10,6 +10,6 @@
 
 **Fix.** An overdue piece goes again only if it, or [a later one](repeats-3-send-after-cancel-sends-a-tail.md), certainly has not arrived. Otherwise `send` gives the file's id as before, and that reads `overdue`.
 
-**Test.** `tests/bugs/store/overdue_file_is_sent_twice.py`, seen to fail on the code before. The tester's script passes too.
+**Test.** `tests/bugs/files/overdue_file_is_sent_twice.py`, seen to fail on the code before. The tester's script passes too.
 
 **Cost.** A request for each piece.

@@ -9,6 +9,6 @@ We had assumed that both would see a tie.
 
 **Fix.** A member that has given up says that it lacks every entry from there on, and gives way without a check. What it had really applied it still testifies to.
 
-**Test.** `tests/bugs/copies/storage_returns_in_turn.py` failed 3 of 3 on the code before.
+**Test.** `tests/bugs/damage/storage_returns_in_turn.py` failed 3 of 3 on the code before.
 
 **Cost.** The later two each copy the database, though their own would have read again.

@@ -9,6 +9,6 @@ outbox's size from that private layout, and the size is in the digest that membe
 
 **Fix.** A member's upgrade charges every message for a body of its own, however it is stored.
 
-**Test.** `tests/bugs/core/upgrade_disputed.py`.
+**Test.** `tests/bugs/upgrades/upgrade_disputed.py`.
 
 **Cost.** At members, a bulletin from before the upgrade counts against the outbox once for each recipient until it settles.

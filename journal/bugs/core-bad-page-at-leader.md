@@ -9,7 +9,7 @@
 **Fix.** After a failed snapshot, every second try goes to another member. And a member's check of its history now begins with the tables `history_index`,
 `runs` and `expiries`, which nothing read, so it finds such a page and copies afresh.
 
-**Test.** `tests/bugs/members/bad_page_at_leader.py` and `bad_history_index_stays.py`.
+**Test.** `tests/bugs/damage/bad_page_at_leader.py` and `bad_history_index_stays.py`.
 
 **Cost.** If the other member is away, a snapshot that failed by chance is tried again about two seconds later.
 At a hub `history_index` has about a row a message, and its check is one step, during which the database's log cannot be emptied. That was not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** After 20 s the member [copies afresh from one that has gone on](lead-two-refuse-and-the-third-accepts.md). At first the error was the request's outcome, but [a replay could undo that](record3-2-replay-takes-a-refused-send.md), and waiting for a majority of the others instead [stopped small offices](disks-5-bad-page-stops-office.md).
 
-**Test.** `tests/bugs/members/bad_page_stalls_member.py`.
+**Test.** `tests/bugs/damage/bad_page_stalls_member.py`.
 
 **Cost.** Read errors that last over 20 s can cost a copy of the database.

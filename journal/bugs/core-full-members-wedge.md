@@ -14,7 +14,7 @@ commands, less the content of its keys, parcels and forwarded parcels. Every sto
 key. So a holder now leaves room for a parcel's key, and while the members are short of room one parcel waits for its key at a time. A holder
 that has no room at the end of its file gives the unused pieces back to the disk. The two went in together, so we do not know that each is needed.
 
-**Test.** `commands_that_find_no_room_give_their_turn_to_their_stand_in_and_hold_up_no_others`, and `tests/bugs/members/full_members_wedge.py`,
+**Test.** `commands_that_find_no_room_give_their_turn_to_their_stand_in_and_hold_up_no_others`, and `tests/bugs/room/full_members_wedge.py`,
 which showed the bug in one of two runs before the fix. With `--mailbox` the tester saw it in three of three.
 
 **Cost.** An entry with a key or a parcel is encoded twice. Each put looks at the free disk. Members that are short of room seal more slowly.

@@ -10,6 +10,6 @@ stock, so under a name that the recipient did not hold.
 **Fix.** A sender remembers the manifests of dropped transfers that spent stock, and goes on under the old one if the recipient lists it. The shares
 and the ledger are the same.
 
-**Test.** `tests/bugs/core/half_received_starts_over.py`.
+**Test.** `tests/bugs/outages/half_received_starts_over.py`.
 
 **Cost.** Up to 64 manifests for a recipient. A sender that restarts meanwhile still begins again.

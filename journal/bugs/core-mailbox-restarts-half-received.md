@@ -4,7 +4,7 @@
 
 **How it shows.** A recipient is off for 20 s with 80% of a large message in its share log. The sender leaves a sealed copy at the mailbox, and the recipient then fetches all of that.
 
-**Test.** `tests/bugs/core/mailbox_restarts_half_received.py` is expected to fail at times.
+**Test.** `tests/bugs/mailboxes/mailbox_restarts_half_received.py` is expected to fail at times.
 
 **Why it is open.** It costs only time and bytes. Three ways were weighed, and none was built.
 

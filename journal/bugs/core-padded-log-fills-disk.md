@@ -8,6 +8,6 @@
 
 **Fix.** Entries go to the packed archive once their blocks could take a sixteenth of the free disk.
 
-**Test.** `tests/bugs/members/padded_log_fills_disk.py`, also with `--large`.
+**Test.** `tests/bugs/room/padded_log_fills_disk.py`, also with `--large`.
 
 **Cost.** More files of archive on a disk with under 1 GiB free. The last two or three seconds of entries are still padded, and a member that does reach 0 bytes still needs some freed by hand.

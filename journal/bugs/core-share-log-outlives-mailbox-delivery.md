@@ -9,7 +9,7 @@ remembered.
 
 **Fix.** A sealed delivery drops every transfer whose messages have all come. Logs are kept by their names, so all of a transfer's are erased.
 
-**Test.** `tests/bugs/core/share_log_outlives_mailbox_delivery.py`, and the simulator's
+**Test.** `tests/bugs/mailboxes/share_log_outlives_mailbox_delivery.py`, and the simulator's
 `held_mail::shares_of_a_message_that_then_comes_by_mailbox_leave_the_share_log`.
 
 **Cost.** None.

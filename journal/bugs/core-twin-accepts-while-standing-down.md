@@ -8,7 +8,7 @@
 
 **Fix.** A send waits until the office serves or stands down, as it already waited for a new store's epoch. Members do not wait.
 
-**Test.** `tests/bugs/core/twin_accepts_while_standing_down.py`.
+**Test.** `tests/bugs/rollbacks/twin_accepts_while_standing_down.py`.
 
 **Cost.** A send in the first moments of a start waits for the links: usually under a second, at most 20 s, and 5 s if no relay answers.
 

@@ -11,6 +11,6 @@ returns.
 **Fix.** An overtaken queue goes on if its incarnation has since held a higher epoch than that of the delivery that overtook it. Only one that
 outlived a twin can. An office also heeds a greeting that names an unknown incarnation within a session, and so claims that epoch.
 
-**Test.** `tests/bugs/core/twin_ends_mailbox_mail.py`.
+**Test.** `tests/bugs/mailboxes/twin_ends_mailbox_mail.py`.
 
 **Cost.** None.

@@ -10,13 +10,13 @@ cursors, and a living incarnation is always taken to be the latest.
 
 **Fix.** A recipient keeps the cursors of the last incarnation that the sender's store has disowned.
 
-**Test.** `tests/bugs/core/twin_repeats_collected_mail.py`.
+**Test.** `tests/bugs/rollbacks/twin_repeats_collected_mail.py`.
 
 **Cost.** Up to two more incarnations' cursors are kept for each sender.
 
 **Tried on paper.** Ending the original's incarnation when it returns would fail, as `superseded`, all that it had accepted while it was cut off.
 
 **A wrong guess.** That the disowned incarnation is enough. A copy that was made of the running office knows that incarnation, and disowns nothing
-(`tests/bugs/core/twin_of_running_office_repeats_mail.py`). So the cursors of the last incarnation before the sender's present one are kept too.
+(`tests/bugs/rollbacks/twin_of_running_office_repeats_mail.py`). So the cursors of the last incarnation before the sender's present one are kept too.
 
 **What is left.** One was [too few](record3-6-twin-with-older-mail-repeats.md).

@@ -8,6 +8,6 @@
 
 **Fix.** That of [two files](record3-1-two-files-wedge-the-outbox.md): such a file is refused at its first piece.
 
-**Test.** `tests/bugs/store/file_wedges_senders_disk.py`.
+**Test.** `tests/bugs/files/file_wedges_senders_disk.py`.
 
 **Cost.** 0.4 sent that file, by dropping the copies that guard it. `spares_give_way` still does.

@@ -21,7 +21,7 @@
 **Fix.** When its number of links has changed, at most once a second, the office plans a large message toward an office with the same links. It sets aside that plan's key, if that is more than the
 roster's figure. This also covers an office that asks for few links, and a network of few operators.
 
-**Test.** `tests/bugs/store/keys_outgrow_their_room.py`, which was marked as failing on the code before.
+**Test.** `tests/bugs/room/keys_outgrow_their_room.py`, which was marked as failing on the code before.
 
 **Cost.** While barely enough relays are up for a plan, the whole queue needs up to 30 times its size free, or sends get 507.
 
@@ -54,4 +54,4 @@ The refuter's way, to set 30 times the mail aside, would have needed 60 GiB free
 
 **What is left.** One key must fit, and mail that is keyed for an office which then stays away keeps its key. A member's store never refuses a key, so members erase none.
 
-**Tests.** `store/keys_grow_after_acceptance.py`, `store/spare_without_key_comes_again.py` and `spares_give_the_room_of_their_keys_to_queued_mail_and_can_still_be_sent_again`.
+**Tests.** `room/keys_grow_after_acceptance.py`, `room/spare_without_key_comes_again.py` and `spares_give_the_room_of_their_keys_to_queued_mail_and_can_still_be_sent_again`.

@@ -8,6 +8,6 @@
 
 **Fix.** The report counts that room too.
 
-**Test.** `tests/bugs/members/spare_counts_member_without_room_for_keys.py`.
+**Test.** `tests/bugs/room/spare_counts_member_without_room_for_keys.py`.
 
 **Cost.** Such a member also gives up its conversations. Each member needs room for the keys of the whole queue, though it will hold only a part.

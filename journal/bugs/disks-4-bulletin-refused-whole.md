@@ -8,7 +8,7 @@
 
 **Fix.** A bulletin needs room for one key. Its keys take what is free, and wait for earlier ones to be collected.
 
-**Test.** `tests/bugs/store/bulletin_refused_whole.py`.
+**Test.** `tests/bugs/room/bulletin_refused_whole.py`.
 
 **Cost.** A bulletin that nobody collects can take the room of other mail's keys. That mail then waits as `disk_full`, and nothing is erased.
 

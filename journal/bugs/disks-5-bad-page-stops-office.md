@@ -11,7 +11,7 @@ Our wrong guess was that a member with company can always be left behind.
 **Fix.** That part is undone. At any member, a page that stays unreadable for 20 s is the outcome of the client's request that meets it. The digests then differ, and the member that
 fails its own check copies one that passes. The sync before such an outcome is matched stays. It is enough for the replay's script, with one member and with three.
 
-**Test.** `tests/bugs/disks/bad_page_stops_two_members.py` and `bad_page_and_dead_member.py`.
+**Test.** `tests/bugs/damage/bad_page_stops_two_members.py` and `bad_page_and_dead_member.py`.
 
 **Cost.** The undone rule guarded against this: two of three members cannot read a page for 20 s and agree on the refusal, one of them loses its disk, and the third replays the entry and accepts
 the send. This fix opened that again.

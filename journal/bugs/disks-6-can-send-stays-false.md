@@ -8,6 +8,6 @@
 
 **Fix.** The store tells it the true figure.
 
-**Test.** `tests/bugs/store/can_send_stays_false.py`.
+**Test.** `tests/bugs/room/can_send_stays_false.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ was empty. An hour later the piece was collected, and the file was lost.
 
 **Fix.** The sweep drops a mark whose message now belongs to another item.
 
-**Test.** `tests/bugs/edges/removed_stub_erases_letters_piece.py`.
+**Test.** `tests/bugs/page/removed_stub_erases_letters_piece.py`.
 
 **Cost.** The sweep reads the labels of each single message that it erases.

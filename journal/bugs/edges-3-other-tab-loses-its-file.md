@@ -8,7 +8,7 @@
 
 **Fix.** It goes at once only if it is not whole, or the disk is short. Otherwise it waits for the sweep, as in 0.4.
 
-**Test.** `tests/bugs/edges/other_tab_loses_attachment.py`;
+**Test.** `tests/bugs/page/other_tab_loses_attachment.py`;
 `a_file_that_is_left_out_of_its_draft_is_erased_at_once_unless_another_tab_could_still_send_it`.
 
 **Cost.** A whole file that was left out keeps its room for up to an hour.

@@ -8,7 +8,7 @@
 
 **Fix.** The first token of a name to be revoked leaves its record, as one of 0.3 already did. Keys are looked for under its id too.
 
-**Test.** `tests/bugs/edges/key_of_04_new_token.py`.
+**Test.** `tests/bugs/upgrades/key_of_04_new_token.py`.
 
 **Cost.** One small file or document for each name that has been revoked, and one more read for each key of a scoped token. A plain office's files of
 that kind do not pass to the group that it founds, so a repeat across the upgrade, a revocation and a founding, all within a day, is still a new message.

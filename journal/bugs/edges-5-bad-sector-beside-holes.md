@@ -9,7 +9,7 @@
 
 **Fix.** The file `commits` is tried too. It always has data on the same disk.
 
-**Test.** `tests/bugs/store/bad_sector_beside_holes.py`.
+**Test.** `tests/bugs/damage/bad_sector_beside_holes.py`.
 
 **Cost.** None.
 

@@ -14,4 +14,7 @@
 
 **What is left.** A copy that comes by mailbox is a parcel like any other, so it waits for the budget. Read the other mail by id meanwhile.
 
-**Test of what is left.** `a_damaged_message_comes_again_by_mailbox_whatever_budget_is_spent` is expected to fail. No fix was tried.
+**Test of what is left.** `a_damaged_message_comes_again_by_mailbox_whatever_budget_is_spent` is expected to fail. No fix was built.
+
+**Weighed on paper.** An urgent parcel would pass every budget. But a file's erased pieces also count as damaged, so up to 2 GiB would stand before urgent mail in the mailbox's line.
+And a recipient notes a parcel that waits for room under its message's priority, which would no longer be that of its line.

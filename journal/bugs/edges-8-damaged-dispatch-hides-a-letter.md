@@ -8,7 +8,7 @@
 
 **Fix.** Such a letter is listed as damaged, with its deliveries unknown, and is erased 30 days after the damage was first seen.
 
-**Test.** `tests/bugs/edges/damaged_dispatch_keeps_letter.py`.
+**Test.** `tests/bugs/page/damaged_dispatch_keeps_letter.py`.
 
 **Cost.** It cannot be erased sooner. The first fix allowed that, and caused [two](votes-2-cancel-with-unread-dispatch.md)
 [bugs](votes-7-unread-dispatch-erases-a-new-letter.md).

@@ -9,7 +9,7 @@
 **Fix.** While any letter cannot be read, only the files of letters that are being erased go. A letter that stays damaged for 30 days is erased, as a
 revoked token's is.
 
-**Test.** `tests/bugs/edges/passing_error_erases_drafts_file.py`.
+**Test.** `tests/bugs/page/passing_error_erases_drafts_file.py`.
 
 **Cost.** Files that nothing needs can keep their room for those 30 days.
 

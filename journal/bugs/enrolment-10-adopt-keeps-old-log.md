@@ -8,7 +8,7 @@
 
 **Fix.** Adoption erases the log, and the shares of half-received mail. A plain start erases a log too.
 
-**Test.** `tests/bugs/power/adopt_ignores_members_log.py` checks that it is gone; `tests/bugs/enrolment/adopt_keeps_old_log.py` now meets a
+**Test.** `tests/bugs/reissues/adopt_ignores_members_log.py` checks that it is gone; `tests/bugs/reissues/adopt_keeps_old_log.py` now meets a
 refusal.
 
 **Cost.** None.

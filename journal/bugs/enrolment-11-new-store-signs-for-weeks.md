@@ -11,7 +11,7 @@
 latest hour that is gone. `GET /v1/audit/coverage` gives the later of the two, the export's signed header holds it, and `check` fails a period that
 begins earlier. `check` also refuses any text after the last line: a blank line used to hide a second export.
 
-**Test.** `tests/bugs/enrolment/audit_passes_without_ledgers.py`, `tests/bugs/roster/audit_passes_after_restore.py`, the mark in
+**Test.** `tests/bugs/audits/audit_passes_without_ledgers.py`, `tests/bugs/audits/audit_passes_after_restore.py`, the mark in
 `store/tests/history.rs`, and `exports_of_a_period_are_checked_together_and_the_missing_offices_named`.
 
 **Cost.** One more roster update for each new key or epoch. An office fails the audit of the period in which it was restored or adopted, even if no

@@ -13,7 +13,7 @@ took a reissue whatever it left out.
 
 **Test.** `a_reissue_from_an_old_roster_undoes_no_revocation_and_the_next_one_keeps_it`,
 `a_later_change_to_an_entry_of_such_a_reissue_undoes_none_either`, `a_checked_reissue_ends_what_a_thief_signed_for_one_node_alone`, and
-`tests/bugs/enrolment/second_reissue_ignores_office.py`.
+`tests/bugs/reissues/second_reissue_ignores_office.py`.
 
 **Cost.** A new kind of update, which nodes of 0.4 do not take. An offline reissue can be refused, and must then be made again with `--office`.
 

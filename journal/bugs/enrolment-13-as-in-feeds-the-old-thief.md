@@ -9,6 +9,6 @@ its successor's mail.
 
 **Fix.** A key that was voided since stays void, and is listed. `--bring-back NAME` restores one that the thief voided.
 
-**Test.** `an_earlier_roster_brings_a_voided_key_back_only_by_name`, and `tests/bugs/enrolment/as_in_feeds_the_old_thief.py`.
+**Test.** `an_earlier_roster_brings_a_voided_key_back_only_by_name`, and `tests/bugs/reissues/as_in_feeds_the_old_thief.py`.
 
 **Cost.** After a theft, the administrator must name each office or relay that the thief revoked.

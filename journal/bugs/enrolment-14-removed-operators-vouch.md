@@ -11,6 +11,6 @@ without end.
 **Fix.** A removed relay is sent the charter before its link closes. A relay vouches only while a [quorum of
 operators](roster-4-cut-off-with-two-operators.md) confirms it, which two cannot make among more than three.
 
-**Test.** `tests/bugs/enrolment/removed_operators_vouch.py`.
+**Test.** `tests/bugs/quorums/removed_operators_vouch.py`.
 
 **Cost.** That of the quorum.

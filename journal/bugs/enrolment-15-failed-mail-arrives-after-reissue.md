@@ -10,7 +10,7 @@ delivered the mail.
 **Fix.** Mail that has a sealed copy stays `overdue` until a minute past its deadline. The copy carries that deadline, so no recipient delivers it
 later. If the office comes back sooner, its word decides as usual.
 
-**Test.** `tests/bugs/enrolment/failed_mail_arrives_after_reissue.py`, and the simulator's
+**Test.** `tests/bugs/reissues/failed_mail_arrives_after_reissue.py`, and the simulator's
 `held_mail::cancelled_mail_for_a_revoked_office_fails_only_once_its_held_copy_is_too_late`.
 
 **Cost.** Such mail reads `overdue` for up to its deadline, seven days by default.

@@ -9,6 +9,6 @@
 
 **Fix.** Such a sender counts as revoked, in the one function that the API and the page share.
 
-**Test.** `tests/bugs/enrolment/thiefs_office_unmarked.py`.
+**Test.** `tests/bugs/rotations/thiefs_office_unmarked.py`.
 
 **Cost.** After a restore with an old roster, mail from a newer office is marked until the roster has caught up.

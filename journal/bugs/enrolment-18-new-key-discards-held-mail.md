@@ -10,7 +10,7 @@
 which a successor that adopts its data sends again.
 
 **Test.** The simulator's `held_mail::a_recipient_warns_of_held_mail_from_a_key_that_has_ended`, and
-`tests/bugs/enrolment/new_key_discards_held_mail.py` for the sender's state.
+`tests/bugs/reissues/new_key_discards_held_mail.py` for the sender's state.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@
 **Fix.** If the name is unknown and the key is in force, the repeat goes to that message's recipient, and is checked as any repeat is.
 Batches do the same.
 
-**Test.** `tests/bugs/enrolment/repeat_after_rename.py`.
+**Test.** `tests/bugs/sending/repeat_after_rename.py`.
 
 **Cost.** At first a mistyped name got the first id too, which [was a bug of its own](tools-7-repeat-to-an-unknown-name.md).

@@ -10,7 +10,7 @@ a name to the office that had given it up.
 **Fix.** Members pull the charter and the delegate's updates from each other: each second, on `POST /v1/roster`, and before they judge by a copy that
 has gone unchecked for 3 s (`api/roster/fellows.rs`).
 
-**Test.** `tests/bugs/enrolment/member_keeps_old_roster.py`.
+**Test.** `tests/bugs/roster/member_keeps_old_roster.py`.
 
 **Cost.** One small request a second between each two members.
 

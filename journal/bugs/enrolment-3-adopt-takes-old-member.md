@@ -9,6 +9,6 @@
 **Fix.** Adoption, and a start without `member.toml`, refuse the store of a group of more than one, and point to a backup. An adopted store
 always claims a new epoch.
 
-**Test.** `tests/bugs/enrolment/adopt_takes_old_member.py`.
+**Test.** `tests/bugs/reissues/adopt_takes_old_member.py`.
 
 **Cost.** An office of members changes its key by a backup, which must be taken while they still run.

@@ -13,6 +13,6 @@ accepts nothing, and shows its mail.
 **Weighed.** Refusing to publish through that office. That could hold up a revocation, and the office can hear the news from relays anyway.
 The command still says "Not published yet" there, since the office has lost the links by which it would tell.
 
-**Test.** `tests/bugs/enrolment/succeeded_members_cannot_start.py`.
+**Test.** `tests/bugs/reissues/succeeded_members_cannot_start.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ which read as if it were done.
 **Fix.** The folder of `--out` is checked before anything is signed. A command with `--office` first publishes what the signer has and the office
 lacks. The advice after a failure is `roster update`.
 
-**Test.** `a_change_whose_file_has_no_folder_is_not_signed`, and `tests/bugs/enrolment/repeat_as_told_fails.py`.
+**Test.** `a_change_whose_file_has_no_folder_is_not_signed`, and `tests/bugs/reissues/repeat_as_told_fails.py`.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ the other's lease, and takes it back.
 
 **Fix.** None was tried.
 
-**Test.** `tests/bugs/members/keyed_claims_under_faults.py`, expected to fail at times.
+**Test.** `tests/bugs/claims/keyed_claims_under_faults.py`, expected to fail at times.
 
 **Tried, and wrong guesses.** We first took it for [the repeat that passes an open try](last3-6-claims-repeat-takes-other-mail.md), and advised closing
 the connection. These workers do. One closed try at a member that was already paused did no harm in 24 turns, so it takes a try that is under way, or

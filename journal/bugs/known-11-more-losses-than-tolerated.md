@@ -14,7 +14,7 @@ only move the limit, and the operator chooses it with `member tolerate`. The los
 now takes `--lose-mail`.
 
 **Test.** The placement simulator no longer avoids shrinking after an unnoticed loss, and 6,000 seeds passed.
-`tests/bugs/known/two_disks_of_three.py` is expected to fail, for the latest mail.
+`tests/bugs/members/two_disks_of_three.py` is expected to fail, for the latest mail.
 
 **Cost.** Going down to one member takes one more read of all its mail.
 
@@ -29,7 +29,7 @@ third in the background at every member that has room. Drop third copies first w
 the log and the bodies, and the guide already says how to go on from it. The cost is half as much disk again, and one more copy between members. No
 send waits or is refused, so no promise breaks. The page's only objection is that cost. Version 0.3 kept this mail.
 
-**The third copy is built.** With three or four members, a pass each minute gives a third copy to every blob that was there at the pass before. `tests/bugs/known/two_disks_after_third_copies.py` failed on the code before, and the placement
+**The third copy is built.** With three or four members, a pass each minute gives a third copy to every blob that was there at the pass before. `tests/bugs/members/two_disks_after_third_copies.py` failed on the code before, and the placement
 simulator now makes such copies too. Five members that were told to tolerate one loss make none: their operator chose speed.
 
 We differ from the reader in two points. Mail waits a minute or two first, since most leaves within a second, and copying that would take a busy hub's link for nothing. And no copy is dropped when room is short, since to drop one is to trust

@@ -4,7 +4,7 @@
 
 **How it showed.** An office of one machine accepts mail and loses its disk. Or a copy accepts mail while it serves, and then stands down.
 
-**Test.** `tests/bugs/known/lone_disk_loses_mail.py` is expected to fail.
+**Test.** `tests/bugs/rollbacks/lone_disk_loses_mail.py` is expected to fail.
 
 **Why it is open.** An office must accept mail while it has no link, and then no other place can hold it. Nothing that survives knows that it existed,
 so nothing can report it either. A twin's mail is not lost: it reads `waiting`, `standing_down`, and leaves when that copy serves again. It cannot

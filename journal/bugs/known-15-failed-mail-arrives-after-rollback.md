@@ -41,7 +41,7 @@ Three things had to follow:
 - `outbox_full` counted rows, and would have stayed true after the cancels.
 - The same `send` of a large file took an overdue piece for one under way, and exited 0 for a file that could never be whole. It now sends that piece again, [if it never left](copies-1-overdue-file-is-saved-twice.md). This too could already happen after a restart.
 
-**Test.** `tests/bugs/known/failed_mail_arrives_after_rollback.py`, seen to fail on the code before. Also `cancelled_mail_that_never_left_is_erased_at_once_and_fails_at_its_deadline` and
+**Test.** `tests/bugs/rollbacks/failed_mail_arrives_after_rollback.py`, seen to fail on the code before. Also `cancelled_mail_that_never_left_is_erased_at_once_and_fails_at_its_deadline` and
 `cancelled_mail_fills_no_limit_while_it_is_overdue_even_after_a_restart`, which were not run on the code before.
 
 **Cost.** A cancel for an absent office answers `overdue` and exits 5, until that office is back or the deadline passes. Behind a backlog it lasts until the backlog has moved. Meanwhile the

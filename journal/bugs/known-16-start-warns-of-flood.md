@@ -10,7 +10,7 @@ The warning invites revoking that office.
 **Fix.** In the first 40 s after a start, such lanes are muted as before, and nobody is named. An honest sender gets no ack and stops. A flood
 outlasts its mute, and is named then.
 
-**Test.** `tests/bugs/known/restart_warns_of_flood.py`.
+**Test.** `tests/bugs/outages/restart_warns_of_flood.py`.
 
 **Cost.** A real flood that begins with a start is named about a minute later, or ten if its frames are of an unknown kind.
 

@@ -14,7 +14,7 @@ and the worker then dies of that message. The other members have the same log in
 keep the lease and count the attempt, or a message that kills its workers would be handed out for ever as new. So they do in the first.
 A claim with no key that comes later may be another worker's, so it cannot be given the lease. The count is never too low.
 
-**Test.** `tests/bugs/members/repeated_claim_counts_once.py`. `tests/bugs/known/unanswered_claim_counts.py` has no key, and is expected to fail.
+**Test.** `tests/bugs/claims/repeated_claim_counts_once.py`. `tests/bugs/claims/unanswered_claim_counts.py` has no key, and is expected to fail.
 
 **Cost.** A claim with a key looks through the running leases.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** A recipient is killed, or loses its disk, with mail under way or in its inbox. That mail is marked, though no client had it.
 
-**Test.** `tests/bugs/known/unseen_mail_marked_redelivered.py` is expected to fail.
+**Test.** `tests/bugs/rollbacks/unseen_mail_marked_redelivered.py` is expected to fail.
 
 **Why it has no fix.** The mark says that a client may have had the message, which is true. The script's history is: deliver, kill, start. Compare: deliver, snapshot, list, roll back, start.
 The disk is bit for bit the same, whatever record a listing would write, since the snapshot lacks that record. The relays have heard the same too, unless a listing must first reach a quorum of them,

@@ -13,7 +13,7 @@ bound](members-2-scrub-never-reaches-new-mail.md), and is now one pass; a copy [
 error](members-4-read-error-erases-last-copy.md) stops counting; and the one loss that the product itself causes with no further copy made,
 going down to one member, [waits for a fresh read](known-11-more-losses-than-tolerated.md).
 
-**Test.** `tests/bugs/members/k2_unread_damage_is_counted.py` is expected to fail.
+**Test.** `tests/bugs/damage/k2_unread_damage_is_counted.py` is expected to fail.
 
 **Cost.** None.
 

@@ -14,7 +14,7 @@ whether the bytes were used or thrown away. That was first said to have no fix, 
 pipe, `recv` now leaves a note in the office's folder. A message with such a note, or whose listed file has gone, stops the next `recv`,
 which names it. The user then gives `--discard ID` or `--again`.
 
-**Test.** `tests/bugs/known/killed_recv_saves_twice.py` and `killed_recv_pipes_twice.py`; `tests/once.rs`, `what_a_cut_off_recv_has_saved...`.
+**Test.** `tests/bugs/receiving/killed_recv_saves_twice.py` and `killed_recv_pipes_twice.py`; `tests/once.rs`, `what_a_cut_off_recv_has_saved...`.
 
 **Cost.** Two more syncs for each batch, and one for each message to a pipe. An unattended reader stops after such a kill, unless it gives `--again`.
 The note is not seen at another member, nor a folder's list by a reader of another folder. A reader that cannot write there, as on a full disk, leaves none.

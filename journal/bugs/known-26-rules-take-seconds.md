@@ -12,7 +12,7 @@ simulator all online offices have it within 0.1 s of "Published", where 10 of 11
 the wire. The owner also had both operators before anyone signed for it, which no protocol can know.
 
 **Test.** The simulator's `online_offices_hear_of_a_merger_and_a_revocation_without_waiting_for_a_ping`. What is left:
-`tests/bugs/known/merger_takes_seconds.py` and `split_takes_seconds.py`, both expected to fail at times.
+`tests/bugs/quorums/merger_takes_seconds.py` and `split_takes_seconds.py`, both expected to fail at times.
 
 **Cost.** About 13 copies of each such update for each office: under 2 KB for a revocation.
 

@@ -3,7 +3,7 @@
 **Found by.** A review of the documents against the promises.
 
 **How it shows.** `restore` takes a forged one, once the operator has said that it was in their keeping.
-`tests/bugs/known/old_backup_unverified.py` shows it.
+`tests/bugs/upgrades/old_backup_unverified.py` shows it.
 
 **Why no fix is possible.** Nothing in those formats depends on a secret, so a forger can write, byte for byte, any file that the office
 could have written. No check can tell the two apart, and refusing all would lose the mail of honest ones.

@@ -10,7 +10,7 @@ went.
 **Fix.** Its record is kept under another name, where it opens nothing and only answers that challenge. That is `token-NAME.revoked` at a
 plain office, and a note at members.
 
-**Test.** `crates/node/tests/api/revoking.rs`, `a_token_of_the_last_release...`; `tests/bugs/known/old_token_revocation_shows.py`, also with
+**Test.** `crates/node/tests/api/revoking.rs`, `a_token_of_the_last_release...`; `tests/bugs/upgrades/old_token_revocation_shows.py`, also with
 `--members`.
 
 **Cost.** One small record for each such token. Its holder passes the proof and then gets 401. A restore, or growing the office, drops the

@@ -16,7 +16,7 @@ that back too. Only C, or the operator's word that C is gone, tells the runs apa
 B's last process, then nothing was confirmed without it. That would cover a planned restart of B. It needs a lease that bounds when B and C could
 have elected another leader, so it would rest mail on clocks where nothing else does. We have not tried it.
 
-**Test.** `tests/bugs/known/restart_waits_for_dead_member.py` passes since 0.6, by [a testament in memory](../testament.md). What follows is the argument as it stood before, and still holds for a reboot.
+**Test.** `tests/bugs/members/restart_waits_for_dead_member.py` passes since 0.6, by [a testament in memory](../testament.md). What follows is the argument as it stood before, and still holds for a reboot.
 
 **Cost.** None.
 

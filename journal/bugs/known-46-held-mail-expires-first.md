@@ -5,7 +5,7 @@
 **How it showed.** Mail with a deadline of 90 days is held, and neither office comes for 32. The recipient finds nothing. The sender still has the
 mail, and hands it over again.
 
-**Test.** `tests/bugs/known/held_mail_expires_first.py` is expected to fail.
+**Test.** `tests/bugs/mailboxes/held_mail_expires_first.py` is expected to fail.
 
 **Why it is open.** Two fixes were tried on paper. Keeping each parcel until its own deadline fails, since a parcel is refused once an earlier one of
 its channel, with a shorter deadline, has been erased. Keeping all parcels for the longest deadline fills an absent office's quota with expired mail,

@@ -5,7 +5,7 @@
 **How it showed.** A backup has queued mail that was later collected, and whose cursor the recipient has forgotten. It fails with `maybe_delivered`,
 or used to stay plain `delivered`.
 
-**Test.** `tests/bugs/known/restored_sender_fails_collected_mail.py`. It passes since the fix below.
+**Test.** `tests/bugs/rollbacks/restored_sender_fails_collected_mail.py`. It passes since the fix below.
 
 **Why it is open.** The second now reads `delivered`, `unconfirmed`, so both report their doubt. An exact answer needs the recipient to remember the
 fate of every message for as long as any backup may be restored, which is without bound. Keeping the fates of a bounded number of incarnations as

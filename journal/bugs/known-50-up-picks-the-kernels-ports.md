@@ -9,6 +9,6 @@ start again. One document said that this could not happen, and another that it c
 
 **Fix.** `up` reads the range, and takes its blocks from below and above it.
 
-**Test.** `tests/bugs/known/up_picks_ports_in_the_kernels_range.py`.
+**Test.** `tests/bugs/operators/up_picks_ports_in_the_kernels_range.py`.
 
 **Cost.** Where the range leaves no block from 10,240 up, `up` refuses to make a network, and names the setting to narrow.

@@ -28,6 +28,6 @@
 **Tried.** We meant to halve a member's budget, to leave room for the sealed copies. The first two rows show that this would change nothing, and a plain office passes the setting as far.
 The original figure could not be reached on one machine.
 
-**Test.** `tests/bugs/known/overloaded_member_passes_memory.py` is expected to fail at times.
+**Test.** `tests/bugs/memory/overloaded_member_passes_memory.py` is expected to fail at times.
 
 **Cost.** None.

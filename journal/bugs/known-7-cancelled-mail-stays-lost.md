@@ -11,6 +11,6 @@ know.
 **Fix.** The relays now [tell it](known-14-mailbox-replays-after-rollback.md). It opens none of the old parcels, and the sender sends both messages
 again, in order.
 
-**Test.** `tests/bugs/known/cancelled_mail_stays_lost.py`.
+**Test.** `tests/bugs/rollbacks/cancelled_mail_stays_lost.py`.
 
 **Cost.** None of its own. After a rollback that the relays miss, the message is still reported lost.

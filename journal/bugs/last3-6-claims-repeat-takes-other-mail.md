@@ -8,9 +8,9 @@
 
 **Fix.** A claim waits while its member is still granting or undoing another under the same key, or while a queue that its key holds is reserved.
 
-**Test.** `tests/bugs/last3/claim_repeat_takes_other_mail.py` and `tests/bugs/record5/repeated_claim_misses_its_lease.py` failed on the code before.
+**Test.** `tests/bugs/claims/claim_repeat_takes_other_mail.py` and `tests/bugs/claims/repeated_claim_misses_its_lease.py` failed on the code before.
 
 **Cost.** Such a repeat can take longer than its `wait_s`: as long as the other request's commit and its undoing.
 
 **Not covered.** A repeat at another member cannot see a first try that is not yet in the log. If that try's connection is still open, both are granted, and only a further repeat gets the first one's mail.
-`tests/bugs/members/claim_repeat_passes_its_first_try.py` is expected to fail at times.
+`tests/bugs/claims/claim_repeat_passes_its_first_try.py` is expected to fail at times.

@@ -9,7 +9,7 @@
 **Fix.** A member takes keyed bulletins one at a time, and catches up with the log first. That still let two members accept one each in the same moment. So a bulletin
 first claims its key for its site, in the log, and is accepted only while that claim stands. One that displaces a claim then looks in the store for the other's messages.
 
-**Test.** `of_bulletins_to_several_sites_at_once_under_one_key_only_one_goes`, and for members `tests/bugs/clients/one_key_at_two_members.py`.
+**Test.** `of_bulletins_to_several_sites_at_once_under_one_key_only_one_goes`, and for members `tests/bugs/sending/one_key_at_two_members.py`.
 
 **Cost.** Keyed bulletins wait for each other's commits, and a new one takes one commit more.
 

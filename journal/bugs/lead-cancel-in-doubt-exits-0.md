@@ -8,6 +8,6 @@
 
 **Fix.** It exits 1, as for mail that has been delivered.
 
-**Test.** `tests/bugs/clients/cancel_in_doubt_exits_0.py`.
+**Test.** `tests/bugs/sending/cancel_in_doubt_exits_0.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** `POST /v1/files` marks each earlier file that shares a piece with the new one, which then has `sent_again_as`. `cancel` changes nothing, exits 1 and names that id, unless that
 has failed too. Following the mark and cancelling would let a script that clears up failed ids stop files that are wanted.
 
-**Test.** `tests/bugs/repeats/old_id_cancel_exits_0.py`, which failed before.
+**Test.** `tests/bugs/files/old_id_cancel_exits_0.py`, which failed before.
 
 **Cost.** That request reads the rows between the first piece and the last. A repeat that shares no piece is another file, as a short message that is sent again is.

@@ -10,7 +10,7 @@
 **Fix.** A member whose `data` has only `bodies` starts with an empty database, and takes a snapshot. Its catalog lists the copies, which count once the member has read them. The three messages that told the operator to
 start without `data`, and the guide, now say to leave `bodies` there. A plain office still refuses such a folder.
 
-**Test.** `tests/bugs/members/damaged_database_costs_copies.py` follows whatever the member says. It lost 10 of 10 on the code before.
+**Test.** `tests/bugs/damage/damaged_database_costs_copies.py` follows whatever the member says. It lost 10 of 10 on the code before.
 
 **Cost.** None.
 

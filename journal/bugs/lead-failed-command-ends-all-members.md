@@ -15,4 +15,4 @@ A member that alone has the damage is outvoted, and no longer exits. If two diff
 **Cost.** While shared damage lasts, that conversation starts over again and again, with the others of its shard, and each time logs an error. That [starved the shard](lead-failing-conversation-starves-its-shard.md) until it got a pause.
 
 **What is left.** The expiry of mail belongs to no conversation, and damage that it meets still ends the member. It reads only live rows, which every start and snapshot checks, so members do not share that.
-`tests/bugs/members/expiry_meets_damage.py` plants it all the same, and is expected to fail.
+`tests/bugs/damage/expiry_meets_damage.py` plants it all the same, and is expected to fail.

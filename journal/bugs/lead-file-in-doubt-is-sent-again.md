@@ -8,6 +8,6 @@
 
 **Fix.** [One rule](repeats-3-send-after-cancel-sends-a-tail.md) now says which pieces go again. This repeat sends nothing, exits 4, and says to ask the recipient.
 
-**Test.** `tests/bugs/repeats/file_in_doubt_is_sent_twice.py`, which failed before.
+**Test.** `tests/bugs/files/file_in_doubt_is_sent_twice.py`, which failed before.
 
 **Cost.** For a day, until its keys expire, sending that file again takes a new `--key`.

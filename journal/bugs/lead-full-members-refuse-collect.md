@@ -8,6 +8,6 @@
 
 **Fix.** A member keeps 8 MiB, since its log needs a few seconds' worth before it is purged. It looks at the disk twice a second, because no work reaches the store while the log cannot be written.
 
-**Test.** `tests/bugs/members/full_members_refuse_collect.py`.
+**Test.** `tests/bugs/room/full_members_refuse_collect.py`.
 
 **Cost.** 8 MiB of disk for each member, or a 64th of a small one. A program that takes that room too, once it is given up, stops the office until some is freed by hand.

@@ -11,4 +11,4 @@
 **What no design mends.** A rename from before the upgrade. A roster drops an entry that is overtaken, so "called X, and renamed Z" leaves the same disks as "called Y, and renamed Z". The same key and bytes for X
 are a repeat in the first. In the second they are mail for another, misspelt office, and 202 would say that mail is accepted which never goes. So the office says what it knows: 409, with the first message and its recipient.
 
-**Tests.** `tests/bugs/clients/key_of_04_after_rename.py`. `clients/key_of_04_after_earlier_rename.py` is expected to fail.
+**Tests.** `tests/bugs/upgrades/key_of_04_after_rename.py`. `upgrades/key_of_04_after_earlier_rename.py` is expected to fail.

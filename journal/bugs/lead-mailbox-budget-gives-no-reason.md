@@ -8,6 +8,6 @@
 
 **Fix.** It reads `mailbox_full`, for which the guides now name the budget too. Among members, only if one holds both conversations.
 
-**Test.** `tests/bugs/clients/mailbox_budget_gives_no_reason.py`, which failed before the fix.
+**Test.** `tests/bugs/mailboxes/mailbox_budget_gives_no_reason.py`, which failed before the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A relay also keeps the start's incarnation, and names it to the next. If the store has another under that number, in the same epoch, that relay is a witness.
 
-**Test.** `tests/bugs/store/offline_start_hides_a_rollback.py`, which was marked as failing, and the simulator's `starts_with_no_link_hide_no_rollback_from_the_relays`.
+**Test.** `tests/bugs/rollbacks/offline_start_hides_a_rollback.py`, which was marked as failing, and the simulator's `starts_with_no_link_hide_no_rollback_from_the_relays`.
 
 **Cost.** About 40 bytes on each link at a start. It covers 256 starts in a row with no link.

@@ -8,6 +8,6 @@
 
 **Fix.** One waits for each mailbox. The last to be stored has always left room for its own key, so one can leave whenever its mailbox is on.
 
-**Test.** `tests/bugs/members/one_mailbox_stops_the_others.py`, seen to fail on the code before.
+**Test.** `tests/bugs/mailboxes/one_mailbox_stops_the_others.py`, seen to fail on the code before.
 
 **Cost.** With almost no room, a later parcel can take the room of an earlier one's key until it has left.

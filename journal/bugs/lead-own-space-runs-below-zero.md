@@ -1,6 +1,6 @@
 # A member's count of its own space could run below zero
 
-**Found by.** The developers (models), in the aftermath of `tests/bugs/members/three_damaged_and_an_old_disk.py`.
+**Found by.** The developers (models), in the aftermath of `tests/bugs/damage/three_damaged_and_an_old_disk.py`.
 
 **How it showed.** A debug build panicked in `settle_placements`. By reading, a release build would have counted nearly 2^64 bytes in use until its next start.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Earlier readers' lists stay until all that they name is collected, or nothing is left to take and nothing is damaged.
 
-**Test.** `tests/bugs/clients/recv_forgets_list_at_damage.py`.
+**Test.** `tests/bugs/receiving/recv_forgets_list_at_damage.py`.
 
 **Cost.** The hidden folder stays for as long as the damage does.

@@ -8,6 +8,6 @@
 
 **Fix.** A message that finds no room while later ones were being written is left to the next round. If it is the first, it is written alone.
 
-**Test.** `tests/bugs/clients/recv_saves_nothing_that_fits.py`, which failed before the fix.
+**Test.** `tests/bugs/receiving/recv_saves_nothing_that_fits.py`, which failed before the fix.
 
 **Cost.** On a nearly full disk, messages are read from the office more than once.

@@ -8,6 +8,6 @@
 
 **Fix.** They are counted as they are handed over. It now exits 5 after the usual 10 s for healing.
 
-**Test.** `tests/bugs/clients/recv_waits_on_after_saving.py`.
+**Test.** `tests/bugs/receiving/recv_waits_on_after_saving.py`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ for that office, and `send` exited 1 with "not the pieces of one file". After a 
 
 **Fix.** The first piece's id says which office it went to. The later ones name that office in the header `Recipient-Id`.
 
-**Test.** `tests/bugs/clients/rename_redirects_pieces.py`.
+**Test.** `tests/bugs/files/rename_redirects_pieces.py`.
 
 **Cost.** One more header in the API.
 

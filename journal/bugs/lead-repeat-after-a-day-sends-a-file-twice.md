@@ -8,6 +8,6 @@
 
 **Fix.** The tries of a piece are numbered, and the transfer's note has the highest number. `send` looks all of them up, and still follows the keys of 0.4.
 
-**Test.** `tests/bugs/repeats/repeat_after_a_day_sends_file_twice.py`, which failed before.
+**Test.** `tests/bugs/files/repeat_after_a_day_sends_file_twice.py`, which failed before.
 
 **Cost.** The note is written once more. Pieces that 0.4 sent again are found only while their first keys last.

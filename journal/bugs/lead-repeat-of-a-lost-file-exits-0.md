@@ -8,6 +8,6 @@
 
 **Fix.** With no `--key`, `send` gives that file up and exits 1, and then begins afresh. Under a key it still reports what that key has sent, as for a short message.
 
-**Test.** `tests/bugs/repeats/repeat_of_lost_file_exits_0.py`, which failed before.
+**Test.** `tests/bugs/files/repeat_of_lost_file_exits_0.py`, which failed before.
 
 **Cost.** None.

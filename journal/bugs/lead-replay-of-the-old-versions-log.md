@@ -9,7 +9,7 @@ By reading, a power cut at most members just before the upgrade would have made 
 
 **Fix.** Those places keep the rules of 0.4, as `WithdrawAtOnce`, `SettleAtOnce` and `CommandsAtOnce`. Today's commands have new ones.
 
-**Test.** `tests/bugs/members/replay_of_04_changes_a_failure.py` failed on the code before. It covers the verdict. The withdrawal and the parcel were found by comparing the two versions' code, and have no test.
+**Test.** `tests/bugs/upgrades/replay_of_04_changes_a_failure.py` failed on the code before. It covers the verdict. The withdrawal and the parcel were found by comparing the two versions' code, and have no test.
 
 **Cost.** Three variants that only an upgrade reads.
 

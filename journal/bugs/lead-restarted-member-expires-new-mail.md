@@ -11,7 +11,7 @@ one had set that clock back.
 **Fix.** A member asks for a step before each setting of the clock, and the store judges by its own. The store also moves the last minute's mail, since a new process
 cannot tell how old the mail before its start is.
 
-**Test.** `tests/bugs/store/resumed_members_expire_new_mail.py`, which failed before, and the simulator's `a_member_that_starts_as_network_time_steps_expires_old_mail_and_no_new`.
+**Test.** `tests/bugs/clocks/resumed_members_expire_new_mail.py`, which failed before, and the simulator's `a_member_that_starts_as_network_time_steps_expires_old_mail_and_no_new`.
 
 **Cost.** One more entry in the log for each setting.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The command takes the rest, and then fails, naming each office whose key the file voids and the folder does not.
 
-**Test.** `tests/bugs/signing/retired_revocation_passed_over.py`.
+**Test.** `tests/bugs/rotations/retired_revocation_passed_over.py`.
 
 **Cost.** A file from before a revival by 0.4 gives that error too.

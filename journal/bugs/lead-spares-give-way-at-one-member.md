@@ -8,7 +8,7 @@
 
 **Fix.** It travels with the limits, and holds only if every member has it.
 
-**Test.** `tests/bugs/members/spares_give_way_at_one_member.py` failed on the code before.
+**Test.** `tests/bugs/room/spares_give_way_at_one_member.py` failed on the code before.
 
 **Cost.** It must be set at every member.
 

@@ -10,7 +10,7 @@ new mail says "cancel some", and each cancel gave 409 and freed nothing. Only `s
 **Fix.** A cancel erases the spares for a revoked office, and the delivered pieces of a file that it stops. Their rows stay, so a later loss is still reported. The first version took too many:
 [those of a whole file](copies-2-late-cancel-erases-a-spare.md), which also says what is left, and [those of one that was sent again](copies-3-file-sent-again-has-no-spares.md).
 
-**Test.** `tests/bugs/store/stopped_file_keeps_the_outbox.py` and `spares_for_a_revoked_office_stay.py`, both seen to fail on the code before.
+**Test.** `tests/bugs/files/stopped_file_keeps_the_outbox.py` and `spares_for_a_revoked_office_stay.py`, both seen to fail on the code before.
 
 **Cost.** If a successor wants such mail after all, it reads `lost_by_recipient`.
 

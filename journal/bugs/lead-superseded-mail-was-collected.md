@@ -10,7 +10,7 @@ The restored sender reported it `failed`, `superseded`, as one that was never de
 **Fix.** A queue that is in doubt because both disks may have gone back is in doubt whole, and its skips have a verdict of their own, which asks nothing of the row.
 Marking every skip of an earlier start's mail would have been shorter, but would also mark mail that surely never left after two plain restarts.
 
-**Test.** `tests/bugs/known/superseded_mail_was_collected.py`, and the four seeds, in the simulator's `the_seeds_that_found_bugs_keep_every_promise`.
+**Test.** `tests/bugs/rollbacks/superseded_mail_was_collected.py`, and the four seeds, in the simulator's `the_seeds_that_found_bugs_keep_every_promise`.
 
 **Cost.** Such mail fails with `maybe_delivered` even if it never left.
 

@@ -9,7 +9,7 @@ refused send and outvoted the survivor, so the other send's id named the wrong m
 
 **Fix.** Such damage goes the way of a bad page, with no wait of 20 s. The member applies nothing of the batch. It copies a voter that has gone on, and refuses only once every voter has met damage.
 
-**Test.** `tests/bugs/members/two_damaged_rows_and_an_old_disk.py` failed on the code before. It used to need the 500 for its set-up, and now checks whatever the two answer.
+**Test.** `tests/bugs/damage/two_damaged_rows_and_an_old_disk.py` failed on the code before. It used to need the 500 for its set-up, and now checks whatever the two answer.
 
 **Cost.** Damage that all share, or a fault in our own code that looks like it, stops an office that has a voter down, until that one is back or replaced (`shared_damage_waits_for_dead_member.py`, expected to fail). With all running, the first such refusal waits a second or two.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The index tries such letters again every 5 s while the page is open.
 
-**Test.** `tests/bugs/clients/unread_dispatch_hides_failure.py`.
+**Test.** `tests/bugs/page/unread_dispatch_hides_failure.py`.
 
 **Cost.** A failing read, and its line in the log, for each damaged letter that often.

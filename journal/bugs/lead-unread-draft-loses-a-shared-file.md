@@ -8,7 +8,7 @@
 
 **Fix.** Each save also writes an empty document for each file, whose name ties it to the letter. Names lie in the database, apart from the records. A letter that 0.4 saved last has none.
 
-**Test.** `tests/bugs/clients/unread_draft_loses_shared_file.py`. It also checks that the file goes with the last letter.
+**Test.** `tests/bugs/page/unread_draft_loses_shared_file.py`. It also checks that the file goes with the last letter.
 
 **Cost.** A row for each attached file.
 

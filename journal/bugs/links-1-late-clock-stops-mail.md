@@ -11,7 +11,7 @@ again. Deadlines could then not be converted, and an office sends nothing until 
 store's offset for its own, and so sends the command again if it was dropped. Each miss doubles the time that the next is given, so that a
 disk which is always slow gets there too.
 
-**Test.** `tests/bugs/links/late_clock_three_members.py`. It shows the bug in most runs, not in all. The same script with one member is gone, since a lone member
+**Test.** `tests/bugs/clocks/late_clock_three_members.py`. It shows the bug in most runs, not in all. The same script with one member is gone, since a lone member
 [no longer accepts mail](known-3-old-founder-serves-alone.md) while its line is down.
 
 **Cost.** After misses, the offset can be off by the time that the command took.

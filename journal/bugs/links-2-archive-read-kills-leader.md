@@ -13,7 +13,7 @@ empty read as a heartbeat, and purges nothing that a stream is at, so such a hea
 Raft starts again within a process, since a start reads all over the log.
 
 **Test.** `a_leader_that_cannot_read_the_log_for_an_absent_member_goes_on_and_gives_it_a_snapshot` in `crates/group/src/sim/scenarios.rs`,
-and `tests/bugs/links/archive_read_kills_leader.py`.
+and `tests/bugs/members/archive_read_kills_leader.py`.
 
 **Cost.** A passing error costs that member a snapshot.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Signals are noted apart, and one that has come calls the restart off. From that check on, a signal ends the process at once.
 
-**Test.** `tests/bugs/links/restart_swallows_sigterm.py`.
+**Test.** `tests/bugs/operators/restart_swallows_sigterm.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It runs `/proc/self/exe`, and puts its name back for `ps`. So it also stays the version that it was.
 
-**Test.** `tests/bugs/links/restart_needs_old_program.py`.
+**Test.** `tests/bugs/operators/restart_needs_old_program.py`.
 
 **Cost.** None.

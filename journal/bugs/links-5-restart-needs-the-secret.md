@@ -8,6 +8,6 @@
 
 **Fix.** The key is handed to the new process through a pipe. It is never in a file or in the environment.
 
-**Test.** `tests/bugs/links/restart_needs_secret.py`.
+**Test.** `tests/bugs/access/restart_needs_secret.py`.
 
 **Cost.** None.

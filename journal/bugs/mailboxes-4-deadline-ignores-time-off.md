@@ -19,7 +19,7 @@ expires nothing.
 
 **What is left.** A deadline of 7 days or more still leaves out time switched off, if the office had no link at any time in the start that accepted it. It is late, and never early.
 Every message has a deadline, so refusing those too would keep an office with no link from accepting any mail, which is what its outbox is for.
-`tests/bugs/known/long_deadline_ignores_time_off.py` is expected to fail. Cancel such mail before the office has its link.
+`tests/bugs/clocks/long_deadline_ignores_time_off.py` is expected to fail. Cancel such mail before the office has its link.
 
 **A further reader (a model), on that argument.** Stands. Across a power-off, the office knows only the last time that it heard before the send, and
 the first after. The send may lie anywhere between. Failing it can expire fresh mail (P26), refusing it breaks R24, and holding it for a person breaks

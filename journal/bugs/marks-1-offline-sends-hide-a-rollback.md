@@ -10,7 +10,7 @@ ledgers.
 **Fix.** A relay already names the last start that served, with its count. The office compares that with what its store had accepted when that start ended.
 It reads this off its outbox: the lowest order among the mail of any later start.
 
-**Test.** `tests/bugs/marks/offline_sends_hide_rollback.py`, which was marked as failing, and the simulator's `mail_that_is_accepted_with_no_link_hides_no_rollback_from_the_relays`.
+**Test.** `tests/bugs/rollbacks/offline_sends_hide_rollback.py`, which was marked as failing, and the simulator's `mail_that_is_accepted_with_no_link_hides_no_rollback_from_the_relays`.
 
 **Cost.** None.
 

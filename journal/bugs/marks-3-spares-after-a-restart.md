@@ -8,7 +8,7 @@
 
 **Fix.** As the tester guessed: a member that has not been heard counts as refusing.
 
-**Test.** `tests/bugs/marks/spares_after_restart.py` failed on the code before.
+**Test.** `tests/bugs/room/spares_after_restart.py` failed on the code before.
 
 **Cost.** Where all have `spares_give_way`, a member that starts while another is off, or has never started, answers 507 for a full outbox until that one answers or is removed.
 

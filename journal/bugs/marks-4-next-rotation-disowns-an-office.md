@@ -10,7 +10,7 @@ one that was only disowned.
 
 **Fix.** That counts only against an entry that the signer had. If it knew of neither, the key that signed both has settled it.
 
-**Test.** `tests/bugs/marks/next_rotation_disowns_office.py`, which failed before.
+**Test.** `tests/bugs/rotations/next_rotation_disowns_office.py`, which failed before.
 
 **Cost.** None.
 

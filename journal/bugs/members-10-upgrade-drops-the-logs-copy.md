@@ -17,4 +17,4 @@ any. Nothing has then changed, so 0.3 can still apply them. If every disk is the
 **What we got wrong, and what is left.** Refusing only when a voter's disk proves empty would spare that step, but the members learn of it
 only after they have upgraded their stores, and the way back is then gone. Applying the old entries would need a frozen copy of all of 0.3's
 commands. After the operator's word, that mail still has one copy until the others have taken their snapshots.
-`tests/bugs/members/upgrade_by_hand_leaves_one_copy.py` is expected to fail at times.
+`tests/bugs/upgrades/upgrade_by_hand_leaves_one_copy.py` is expected to fail at times.

@@ -9,6 +9,6 @@
 **Fix.** It leaves them out.
 
 **Test.** `a_member_that_can_take_no_mail_is_no_spare` in `crates/group/src/sim/removals.rs`, and
-`tests/bugs/members/full_member_counts_as_spare.py`.
+`tests/bugs/room/full_member_counts_as_spare.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** A piece is read three times. What still fails goes as zeros, and reads as damaged at the taker. The source keeps its own bytes, and
 its log names the message.
 
-**Test.** `tests/bugs/members/bad_sector_stops_growing.py`.
+**Test.** `tests/bugs/damage/bad_sector_stops_growing.py`.
 
 **Cost.** None.

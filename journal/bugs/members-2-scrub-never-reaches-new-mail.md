@@ -14,7 +14,7 @@ so repeated ones kept it from ever going on; a suspect is now read on the side. 
 step that finds a flaw now simply does not move on, so nothing needs to start over.
 
 **Test.** `damage_to_mail_that_came_since_the_members_last_changed_is_found` and `false_suspicions_hold_up_no_pass` in
-`crates/placement/src/scrub/tests.rs`, and `tests/bugs/members/scrub_never_reaches_new_mail.py`. The simulator's processes now see `Members`
+`crates/placement/src/scrub/tests.rs`, and `tests/bugs/damage/scrub_never_reaches_new_mail.py`. The simulator's processes now see `Members`
 as late as the node's do.
 
 **Cost.** One more query for each pass.

@@ -14,7 +14,7 @@ catalog refuses to strike the last copy on such a report. If no sound copy can b
 
 **Test.** `an_unreadable_copy_stops_counting_and_is_given_up_only_for_a_sound_one` and
 `two_holders_that_cannot_read_a_blob_at_the_same_moment_keep_one_copy` in `crates/placement/src/scrub/tests.rs`, and
-`tests/bugs/members/passing_read_error_erases_last_copy.py`.
+`tests/bugs/damage/passing_read_error_erases_last_copy.py`.
 
 **Cost.** A message whose only copy lies under a lasting error waits until its deadline or a cancel, and reads as 503 meanwhile: no read can
 tell a lasting error from a passing one.

@@ -12,7 +12,7 @@ messages, the sweep) names that note as its precondition (`api/tenure.rs`). The 
 since, and the client hears `busy`. A write whose outcome is unknown ends its own tenure, so that it cannot land behind the next one. The
 search index belongs to a tenure too.
 
-**Test.** `tests/bugs/members/draft_lost_when_the_keeper_moves.py`: 4,284 saves through 15 moves, none lost. It cannot force the race, but
+**Test.** `tests/bugs/page/draft_lost_when_the_keeper_moves.py`: 4,284 saves through 15 moves, none lost. It cannot force the race, but
 showed it in 5 of 5 runs before.
 
 **Cost.** One more entry in the log when the page is first used after the keeper has moved. No change of format.

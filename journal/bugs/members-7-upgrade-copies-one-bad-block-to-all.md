@@ -10,7 +10,7 @@
 from it. See [the snapshot](backups-5-snapshot-shreds-good-copies.md).
 
 **Test.** `a_snapshots_taker_ends_with_whichever_copy_is_sound` and the two tests after it in `store/tests/replacing.rs`;
-`tests/bugs/members/upgrade_copies_one_bad_block_to_all.py`.
+`tests/bugs/upgrades/upgrade_copies_one_bad_block_to_all.py`.
 
 **Cost.** The taker reads and decrypts its unadopted content once.
 

@@ -10,7 +10,7 @@ s after SIGTERM.
 **Fix.** The stemmer gets only the first 32 characters of a word. A batch of the index ends after 1 MiB of text, so a request's turn of 200
 ms holds, and requests wait for the index without taking a thread each.
 
-**Test.** `tests/bugs/memory/page_hang.py`.
+**Test.** `tests/bugs/page/page_hang.py`.
 
 **Cost.** None.
 

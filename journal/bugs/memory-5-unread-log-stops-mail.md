@@ -9,6 +9,6 @@
 **Fix.** A thread of its own writes them, behind a queue of 4,096 lines. Lines past that are dropped, and counted in a warning once the
 reader is back. A stop waits up to a second for the queue.
 
-**Test.** `tests/bugs/memory/unread_log_stops_mail.py`.
+**Test.** `tests/bugs/operators/unread_log_stops_mail.py`.
 
 **Cost.** A process that is killed can lose its last lines.

@@ -9,6 +9,6 @@ message. A smaller bulletin was stored once for each 512 recipients.
 
 **Fix.** A page goes on to the last message that shares a body with it, and reads only the envelopes of those.
 
-**Test.** `tests/bugs/ops/adoption_multiplies_bulletin.py`.
+**Test.** `tests/bugs/members/adoption_multiplies_bulletin.py`.
 
 **Cost.** Those messages' keys wait for the next pass.

@@ -16,6 +16,6 @@ arithmetic 32 MiB of notes could have become 400 MB of files, each read whole at
 packed, beyond 16,384 entries.
 
 **Test.** The simulated disk now tears blocks, and `a_power_cut_leaves_the_log_as_it_was_at_some_time_since_its_last_sync` fails without the
-fix. `the_blocks_of_small_entries_do_not_pile_up_while_a_member_is_away`, and `tests/bugs/ops/torn_log_at_members.py` on real processes.
+fix. `the_blocks_of_small_entries_do_not_pile_up_while_a_member_is_away`, and `tests/bugs/power/torn_log_at_members.py` on real processes.
 
 **Cost.** Up to 4 KiB more to encrypt for each sync, and up to about 64 MiB more of log files. The disk wrote those blocks before too.

@@ -1,6 +1,6 @@
 # A paused sender dates its mail early
 
-Known by reading, and reproduced by an independent tester (a model). Fixed. `marks/paused_sender_dates_mail_early` and the simulator's `dates` test it.
+Known by reading, and reproduced by an independent tester (a model). Fixed. `clocks/paused_sender_dates_mail_early` and the simulator's `dates` test it.
 
 An office adds its running time to the network time that it last heard. A pause that stops all its clocks leaves no trace, so until its next pongs it dated mail early by the pause, with no `sent_at_is_estimate`.
 

@@ -10,6 +10,6 @@ start.
 **Fix.** Content is packed as it is unpacked, and the rows are rewritten to match. Shredding skips holes.
 
 **Test.** `a_restored_file_of_bodies_is_no_longer_than_its_content` in `store/tests/replacing.rs`;
-`tests/bugs/power/restore_fills_the_disk.py`.
+`tests/bugs/room/restore_fills_the_disk.py`.
 
 **Cost.** A restore rewrites the rows of queued and received mail once.

@@ -12,6 +12,6 @@ the member's address among the present members.
 its address, so a repeat of `replace` goes on to its `add`, and a repeat of `remove` succeeds.
 
 **Test.** `a_removal_waits_for_a_voter_that_is_only_restarting` in `crates/group/src/sim/removals.rs`, and
-`tests/bugs/power/replace_refused_yet_removes.py`.
+`tests/bugs/members/replace_refused_yet_removes.py`.
 
 **Cost.** A removal that does lack voters is refused after 15 s, and no longer at once.

@@ -8,6 +8,6 @@
 
 **Fix.** The restart needs no secret, and the command reads the key before it asks for anything.
 
-**Test.** `tests/bugs/power/self_restart_without_secret.py`.
+**Test.** `tests/bugs/access/self_restart_without_secret.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** The status has `no_room_for_inbox`. `doctor`, the metric and the fleet report count it as a full disk, and `doctor` asks a running
 office in place of guessing.
 
-**Test.** `tests/bugs/power/doctor_misses_closed_inbox.py`.
+**Test.** `tests/bugs/operators/doctor_misses_closed_inbox.py`.
 
 **Cost.** The alert on `disk_full` fires from 136 MiB down.

@@ -11,6 +11,6 @@ left the link's target as it was.
 followed.
 
 **Test.** `replacing_a_secret_erases_it_behind_a_link_and_in_abandoned_drafts_only` in `crates/durable`;
-`tests/bugs/power/killed_unlock_leaves_clear_key.py`.
+`tests/bugs/access/killed_unlock_leaves_clear_key.py`.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ cut-off restore on which the office started empty, and a failed one that left li
 force. A repeat clears the folder. A rename that a power cut left with both names no longer shreds the only copy.
 
 **Test.** `no_office_starts_on_a_restore_that_was_cut_off_and_it_can_be_repeated` and `a_rename_that_left_both_names_erases_nothing` in
-`store/tests/replacing.rs`; `tests/bugs/power/killed_restore_revives_token.py`.
+`store/tests/replacing.rs`; `tests/bugs/access/killed_restore_revives_token.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** As root, and with the node stopped, it judges each file for the folder's owner.
 
-**Test.** `tests/bugs/power/sudo_doctor_misses_wrong_owner.py`.
+**Test.** `tests/bugs/operators/sudo_doctor_misses_wrong_owner.py`.
 
 **Cost.** A stopped node that is meant to run as root in another user's folder is reported too.

@@ -9,6 +9,6 @@
 **Fix.** The settings are written first, a key with no request is reused, and the request is durable.
 
 **Test.** `a_replacement_that_keeps_the_key_says_so_and_one_that_was_cut_off_can_be_repeated`, and
-`tests/bugs/power/operator_replace_cannot_be_repeated.py`.
+`tests/bugs/roster/operator_replace_cannot_be_repeated.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** The file and the folders above it are synced before the key is replaced. The recipe stores the credential first. A secret that root
 makes is given to the folder's owner, and `--passphrase` no longer takes the old secret in `SPLITMESH_KEY_FILE` for the new one.
 
-**Test.** `tests/bugs/power/lock_under_unsynced_secret.py`; `a_passphrase_is_the_same_however_its_file_was_saved`.
+**Test.** `tests/bugs/access/lock_under_unsynced_secret.py`; `a_passphrase_is_the_same_however_its_file_was_saved`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** Adoption, and a start without `member.toml`, refuse a store whose log has proposals beyond its checkpoint. They say to start that
 member once.
 
-**Test.** `tests/bugs/power/adopt_ignores_members_log.py`, which follows that advice.
+**Test.** `tests/bugs/reissues/adopt_ignores_members_log.py`, which follows that advice.
 
 **Cost.** That start needs the former key. Without it, the operator moves `data/group` aside, and is told how many entries that gives up.

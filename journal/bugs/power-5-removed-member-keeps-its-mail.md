@@ -9,6 +9,6 @@
 **Fix.** That folder is passed over. The database, which has the key to the rest, goes first, and an error stops nothing else.
 
 **Test.** `destroying_a_store_leaves_only_the_file_systems_own_folder` in `store/tests/replacing.rs`;
-`tests/bugs/power/removed_member_keeps_its_mail.py`.
+`tests/bugs/members/removed_member_keeps_its_mail.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** A send that the disk fails is logged, and is `write_error` for a minute or until one is accepted. The metric `disk_failing` shows
 it.
 
-**Test.** `tests/bugs/power/failing_disk_looks_healthy.py`.
+**Test.** `tests/bugs/operators/failing_disk_looks_healthy.py`.
 
 **Cost.** After one passing error, `can_send` is false until the next send, for at most a minute.

@@ -12,7 +12,7 @@ page's](members-11-full-member-counts-as-spare.md).
 ask it last, so no put might ever show that the disk is well again. It therefore writes and syncs one free block each second until that
 works.
 
-**Test.** `tests/bugs/power/spare_counts_member_that_takes_no_mail.py`, with and without `--eio`.
+**Test.** `tests/bugs/members/spare_counts_member_that_takes_no_mail.py`, with and without `--eio`.
 
 **Cost.** `disk_full` now also means a disk that fails writes, and `doctor` says so.
 

@@ -11,7 +11,7 @@ only the voters held would have gone with their `data`.
 **Fix.** The message now says to leave the others alone, to keep this `data` elsewhere and start without it, and that applications must send
 again what the office no longer lists.
 
-**Test.** `tests/bugs/power/old_disks_advice_loses_mail.py` follows whatever is printed.
+**Test.** `tests/bugs/members/old_disks_advice_loses_mail.py` follows whatever is printed.
 
 **Cost.** None. The later mail is still lost to the office, as it must be when three of four disks go back: that is [more than it
 tolerates](known-11-more-losses-than-tolerated.md).

@@ -10,6 +10,6 @@ removed: "Erase the folder."
 **Fix.** A member's status has the lowest id that it has never given out. A folder at or above that gets the problem `member_forgotten` and
 "Erase nothing", whether or not its member runs.
 
-**Test.** `tests/bugs/power/doctor_says_erase_only_copy.py`.
+**Test.** `tests/bugs/operators/doctor_says_erase_only_copy.py`.
 
 **Cost.** None.

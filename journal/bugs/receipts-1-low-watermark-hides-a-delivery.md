@@ -8,6 +8,6 @@
 
 **Fix.** Once a floor has passed an incarnation, the ack doubts all its skips, as it did before. The number still decides what is delivered.
 
-**Test.** `tests/bugs/receipts/low_watermark_hides_delivery.py`, which was seen to fail before.
+**Test.** `tests/bugs/upgrades/low_watermark_hides_delivery.py`, which was seen to fail before.
 
 **Cost.** Until a twin that returns has a floor of its own, the mail that it withdraws may read `maybe_delivered`.

@@ -8,6 +8,6 @@
 
 **Fix.** Both.
 
-**Test.** `tests/bugs/receipts/roots_starts_file.py`, which was seen to fail before.
+**Test.** `tests/bugs/access/roots_starts_file.py`, which was seen to fail before.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ harmless since cursors drop repeats. Parcels are shown ahead of their answers, b
 take the same path.
 
 **Test.** The simulator's `held_mail::a_member_that_dies_or_stalls_while_its_office_fetches_loses_no_held_mail`, and
-`tests/bugs/record/member_drops_held_mail.py`.
+`tests/bugs/mailboxes/member_drops_held_mail.py`.
 
 **Cost.** Two more commands for each such parcel, and the mailbox hears of it two commits later. The message itself is delivered as soon as before.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The same.
 
-**Test.** `tests/bugs/record/lost_reads_collected.py`.
+**Test.** `tests/bugs/damage/lost_reads_collected.py`.
 
 **Cost.** None.

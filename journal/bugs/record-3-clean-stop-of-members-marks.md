@@ -9,7 +9,7 @@
 **Fix.** The planned stop after which those that have stopped leave no majority ends the incarnation in the log's own state: all leave the view, and whoever enters next begins another. Those who are stopping then log a second
 entry, and only that makes the store vouch. A leader that finds nobody to take over stays for up to a second, so that members who stop together can log this.
 
-**Test.** `tests/bugs/record/clean_stop_of_members_marks.py`, `a_planned_stop_of_all_is_on_their_disks_whether_they_stop_together_or_in_turn` and
+**Test.** `tests/bugs/rollbacks/clean_stop_of_members_marks.py`, `a_planned_stop_of_all_is_on_their_disks_whether_they_stop_together_or_in_turn` and
 `a_planned_stop_ends_no_incarnation_while_a_majority_runs_outside_the_view`. In every seed, the simulator checks that no store vouches for an incarnation that confirmed more.
 
 **Cost.** With two members, a planned restart of one also restarts the other in its own process, and ends all leases. A stop can take a second longer.

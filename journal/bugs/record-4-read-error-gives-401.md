@@ -8,6 +8,6 @@
 
 **Fix.** Each of those now answers 500. A record that can be read and is malformed still opens nothing.
 
-**Test.** `tests/bugs/record/read_error_gives_401.py`.
+**Test.** `tests/bugs/damage/read_error_gives_401.py`.
 
 **Cost.** While a plain office's disk fails, a stranger can tell which names have a token.

@@ -11,7 +11,7 @@ held mail is refused and its sender seals it again. A receipt keeps each stream'
 ones. Questions about queues that have yet to come no longer crowd out those with news.
 
 **Test.** The simulator's `forgetting::held_mail_of_more_queues_than_the_table_holds_is_all_reported_collected`, and
-`tests/bugs/record/collected_mail_reads_failed.py`.
+`tests/bugs/rollbacks/collected_mail_reads_failed.py`.
 
 **Cost.** Held mail beyond 4,096 queues comes a shift later. What has been told is not stored, so a recipient that restarts with a full table, and
 with more held mail to fetch, can still forget an unheard cursor. That mail fails with `maybe_delivered`.

@@ -8,6 +8,6 @@
 
 **Fix.** A refusal also ends once half of the messages that were in the outbox then have gone.
 
-**Test.** `tests/bugs/members/empty_outbox_reads_full.py`.
+**Test.** `tests/bugs/room/empty_outbox_reads_full.py`.
 
 **Cost.** None.

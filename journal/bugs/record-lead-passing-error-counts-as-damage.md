@@ -11,6 +11,6 @@ dropped writes, so the member rightly stopped, but nothing started it again.
 **Fix.** An unreadable database counts at the third look in a row. A member that has run starts again in its own process after a disk error, each
 second for as long as that lasts. An error at the first start still ends it, since somebody is there to read it.
 
-**Test.** `tests/bugs/members/passing_disk_errors_end_nothing.py`. Each half fails on 0.4.0.
+**Test.** `tests/bugs/damage/passing_disk_errors_end_nothing.py`. Each half fails on 0.4.0.
 
 **Cost.** A malformed file is replaced 20 s later.

@@ -9,6 +9,6 @@ allow for a sender that had just been resumed.
 
 **Fix.** The mailbox's date counts only if it lies past the deadline. A sender that knew the time would have withdrawn the message by then.
 
-**Test.** `tests/bugs/record2/late_parcel_outlives_deadline.py`.
+**Test.** `tests/bugs/mailboxes/late_parcel_outlives_deadline.py`.
 
 **Cost.** It shortened the deadline of mail that was sealed just after a suspend, [until sealing waited for the time](record3-3-resumed-sender-expires-early.md).

@@ -10,7 +10,7 @@ the tombstone and the message.
 **Fix.** Its positions are written into the cursor's skipped ranges, ahead of the cursor, before its parcel is taken. A sealed message at such a
 position is skipped. The stored row keeps its layout.
 
-**Test.** `tests/bugs/record2/restart_forgets_cancel_of_held_mail.py`, and the simulator's
+**Test.** `tests/bugs/mailboxes/restart_forgets_cancel_of_held_mail.py`, and the simulator's
 `held_mail::more_tombstones_than_wait_in_memory_all_stop_their_mail`.
 
 **Cost.** One write for such a tombstone. A queue stores 1,024 separate runs of them. Mail past that may arrive, and then reads `delivered`.

@@ -10,7 +10,7 @@ issued `Deliver` and `TakeParcel` together. If only the sender's conversation mo
 
 **Fix.** A member always shows a parcel and hears its answer through the log, also when it holds both conversations.
 
-**Test.** `tests/bugs/record2/shard_move_drops_held_mail.py`.
+**Test.** `tests/bugs/mailboxes/shard_move_drops_held_mail.py`.
 
 **Cost.** Every parcel at an office of members now takes two more commands, where most already did.
 

@@ -9,7 +9,7 @@ for a parcel with a key of its own.
 
 **Fix.** While the disk has no room for both routes, mail for an office with a mailbox is keyed only within two seconds of its answer.
 
-**Test.** `tests/bugs/record2/direct_key_blocks_parcel.py`.
+**Test.** `tests/bugs/room/direct_key_blocks_parcel.py`.
 
 **Cost.** On such a disk, mail can wait for one poll. A recipient that goes off just after it has answered can still leave a key in the way.
 

@@ -10,7 +10,7 @@
 finish, and frees room for the one before. A file that is larger than a limit is refused at its first piece. Keys do not count against a piece, or a file's
 own would stop it halfway. Members keep no content type in their log, so the command carries the size of the rest.
 
-**Test.** `tests/bugs/store/two_files_wedge_the_outbox.py`, and `a_piece_is_taken_only_while_the_rest_of_its_file_fits` in the node's API tests.
+**Test.** `tests/bugs/files/two_files_wedge_the_outbox.py`, and `a_piece_is_taken_only_while_the_rest_of_its_file_fits` in the node's API tests.
 
 **Cost.** One of two such `send`s exits 1, and must be repeated. Pieces can take a token's part past its limit by their keys.
 

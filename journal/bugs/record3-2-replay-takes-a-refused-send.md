@@ -9,7 +9,7 @@ every later id had shifted by one: a send read `collected` and never arrived, an
 
 **Fix.** A batch that met damage is synced before it is matched.
 
-**Test.** `tests/bugs/record3/replay_takes_a_refused_send.py`.
+**Test.** `tests/bugs/damage/replay_takes_a_refused_send.py`.
 
 **Cost.** One sync for each batch that meets damage.
 

@@ -6,4 +6,4 @@
 
 **Cause, fix and cost.** Those of [the same answer for superseded mail](lead-superseded-mail-was-collected.md): the restored row denied that it had left.
 
-**Test.** `tests/bugs/record3/both_back_fails_for_certain.py`.
+**Test.** `tests/bugs/rollbacks/both_back_fails_for_certain.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** Any other era counts, of key or of epoch.
 
-**Test.** `tests/bugs/record3/both_back_unmarked.py`.
+**Test.** `tests/bugs/rollbacks/both_back_unmarked.py`.
 
 **Cost.** Mail that a successor has adopted is marked if its recipient has had another store too, though the sender's disk may have lost nothing. The simulator's checker allows that mark.

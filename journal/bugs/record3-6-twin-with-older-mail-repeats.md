@@ -9,7 +9,7 @@ channels. When the office returned, its message was delivered again, unmarked.
 
 **Fix.** A recipient also keeps those of the incarnations before that, the latest first, as far as they fit into 64 cursors.
 
-**Test.** `tests/bugs/core/twin_with_older_mail_repeats.py`.
+**Test.** `tests/bugs/rollbacks/twin_with_older_mail_repeats.py`.
 
 **Cost.** Up to 64 more cursors for each sender.
 

@@ -9,7 +9,7 @@
 **Fix.** The flag has become four levels of room, of which the first two are stored as it was. One says that only the room for keys is short. Such a member counts as none to spare, and still takes repairs and keeps its conversations.
 A copy comes before the room for keys: mail that waits for disk is not lost.
 
-**Test.** `tests/bugs/record4/keys_room_stops_repair.py` failed on the code before.
+**Test.** `tests/bugs/room/keys_room_stops_repair.py` failed on the code before.
 
 **Cost.** None.
 

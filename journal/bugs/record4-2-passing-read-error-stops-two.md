@@ -8,6 +8,6 @@
 
 **Fix.** While a voter is silent and the others are no majority, the member [keeps trying](lead-two-refuse-and-the-third-accepts.md), and goes on when the page reads.
 
-**Test.** `tests/bugs/record4/passing_read_error_stops_two.py` failed on the code before.
+**Test.** `tests/bugs/damage/passing_read_error_stops_two.py` failed on the code before.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A read error is [no outcome](lead-two-refuse-and-the-third-accepts.md) while there is another voter. All keep trying until the storage is back.
 
-**Test.** `tests/bugs/record4/storage_outage.py`. It is a race, which the code before lost in some runs.
+**Test.** `tests/bugs/damage/storage_outage.py`. It is a race, which the code before lost in some runs.
 
 **Cost.** None.

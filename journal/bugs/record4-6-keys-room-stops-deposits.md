@@ -8,6 +8,6 @@
 
 **Fix.** That rule again asks whether the disks are [really full](record4-1-keys-room-stops-repair.md).
 
-**Test.** `tests/bugs/record4/keys_room_stops_deposits.py` failed on the code before.
+**Test.** `tests/bugs/room/keys_room_stops_deposits.py` failed on the code before.
 
 **Cost.** None.

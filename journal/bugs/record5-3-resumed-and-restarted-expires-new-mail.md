@@ -14,4 +14,4 @@ time at the next start. The first must go, and the second must expire.
 
 **Set aside.** Dating such mail in running time. That swaps an early failure, which is reported, for a late delivery, which is not.
 
-**Test.** `tests/bugs/store/resumed_then_restarted_expires_new_mail.py`.
+**Test.** `tests/bugs/clocks/resumed_then_restarted_expires_new_mail.py`.

@@ -10,7 +10,7 @@ key in force.
 
 **Fix.** The office keeps its first id, and takes the revocation or the successor. Duplicates are sought between the ids of any two keys.
 
-**Test.** `tests/bugs/reissue/duplicate_undoes_revocation.py`, which failed before;
+**Test.** `tests/bugs/reissues/duplicate_undoes_revocation.py`, which failed before;
 `what_the_new_key_voids_in_an_office_that_both_enrolled_stays_void`.
 
 **Cost.** None.

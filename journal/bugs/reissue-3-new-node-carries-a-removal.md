@@ -9,7 +9,7 @@ relay passed it on.
 
 **Fix.** A signer's folder refuses the removal of several operators at once, without the flag.
 
-**Test.** `tests/bugs/admin/removal_passes_unasked.py`. The tester's script showed the bug before.
+**Test.** `tests/bugs/roster/removal_passes_unasked.py`. The tester's script showed the bug before.
 
 **Cost.** One flag for each signer, after such a removal.
 

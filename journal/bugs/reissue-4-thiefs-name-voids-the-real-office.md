@@ -8,6 +8,6 @@
 
 **Fix.** They are settled last.
 
-**Test.** `tests/bugs/reissue/duplicate_of_thief_voids_real_office.py`, which failed before.
+**Test.** `tests/bugs/reissues/duplicate_of_thief_voids_real_office.py`, which failed before.
 
 **Cost.** None.

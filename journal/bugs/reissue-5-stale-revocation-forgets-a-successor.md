@@ -10,7 +10,7 @@ could be enrolled again. Two spellings of one name also passed as two offices.
 **Fix.** The reissue adds such a successor to the void keys, also if it was still in force, since the office was revoked. Names are compared by their
 spelling.
 
-**Test.** `tests/bugs/reissue/stale_revocation_forgets_successor.py`, which failed before.
+**Test.** `tests/bugs/reissues/stale_revocation_forgets_successor.py`, which failed before.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@ second.
 
 **Fix.** It does so only if some roster at hand still has entries of the old key.
 
-**Test.** `tests/bugs/reissue/plain_reissue_forgets_basis.py`, which failed before.
+**Test.** `tests/bugs/reissues/plain_reissue_forgets_basis.py`, which failed before.
 
 **Cost.** None.

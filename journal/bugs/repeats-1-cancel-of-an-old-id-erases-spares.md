@@ -10,10 +10,10 @@ pieces with them.
 
 **Fix.** A cancel frees no spare of a file that has later pieces in the outbox, or if it cannot tell.
 
-**Test.** `tests/bugs/repeats/old_id_cancel_erases_whole_file.py`, which failed before.
+**Test.** `tests/bugs/files/old_id_cancel_erases_whole_file.py`, which failed before.
 
 **Cost.** A cancel reads the rows of all later mail that is unsettled in that channel.
 
 **Tried, and wrong guesses.** The tester proposed marking the old bundle as replaced. But the new one is recorded only when the repeat ends, and its
 pieces need the spares from the start. Our first fix looked at 4,096 later messages at most, and kept the spares behind more for good. Another tester showed that
-with `tests/bugs/repeats/busy_channel_keeps_cancelled_spares.py`.
+with `tests/bugs/room/busy_channel_keeps_cancelled_spares.py`.

@@ -10,6 +10,6 @@ advice delivered a second file.
 **Fix.** `GET /v1/messages?key=` gives the message that has a key, with its own state. `send` asks for each piece that way. A piece that was given up is no sign of a
 discard, since it or another try of it may have arrived.
 
-**Test.** `tests/bugs/repeats/resent_file_is_called_removed.py`, which failed before.
+**Test.** `tests/bugs/files/resent_file_is_called_removed.py`, which failed before.
 
 **Cost.** A repeat with no `--key` needs an office of this version.

@@ -11,7 +11,7 @@ Another tester showed that it needs no mailbox.
 certainly has not. So the file is whole at most once, and no sooner than all its repeated pieces are there. With no `--key`, `send` then exits 4 or 5 and keeps its note if
 the whole is failed or overdue.
 
-**Test.** `tests/bugs/repeats/send_after_cancel_sends_a_tail.py`, which failed before. The second tester's script passes too.
+**Test.** `tests/bugs/files/send_after_cancel_sends_a_tail.py`, which failed before. The second tester's script passes too.
 
 **Cost.** A repeat makes a request or two for each piece. A piece in doubt can cross twice, and takes room twice until the file is collected.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The answer for a key has `copy_erased`, which comes from its row and not from its labels. `send` goes by that.
 
-**Test.** `tests/bugs/repeats/read_error_sends_file_twice.py` and `read_error_repeats_cancelled_file.py`, which both failed before.
+**Test.** `tests/bugs/damage/read_error_sends_file_twice.py` and `read_error_repeats_cancelled_file.py`, which both failed before.
 
 **Cost.** None.
 

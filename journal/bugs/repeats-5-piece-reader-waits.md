@@ -9,7 +9,7 @@ as a cost.
 
 **Fix.** A first piece that does not fit waits only while pieces of another file lie uncollected.
 
-**Test.** `tests/bugs/repeats/piece_reader_waits.py`, which was marked as failing before.
+**Test.** `tests/bugs/files/piece_reader_waits.py`, which was marked as failing before.
 
 **Cost.** The guard [no longer asks](files-12-files-stall-at-times.md) whether the file will ever fit, so a reader of pieces waits for another file to be collected or discarded even if its own is far too large.
 

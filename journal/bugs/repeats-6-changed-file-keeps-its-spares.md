@@ -9,7 +9,7 @@
 **Fix.** `send` looks up all pieces of the file. If one is certainly lacking, it cancels the others with `erase_spare=true`. If an earlier `send` has handed over the whole
 file, it leaves that alone and says so.
 
-**Test.** `tests/bugs/repeats/changed_file_keeps_spares.py`, which failed before.
+**Test.** `tests/bugs/room/changed_file_keeps_spares.py`, which failed before.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@
 **Fix.** Both go on if the client goes away. A repeat first notes the hashes of its messages' keys, by which the cancel and the report find them after a crash. It is accepted only
 while the bulletin has not been cancelled.
 
-**Test.** `tests/bugs/repeats/cut_off_repeat_escapes_cancel.py`, the tester's, and `crashed_repeat_escapes_cancel.py`, which failed before.
+**Test.** `tests/bugs/sending/cut_off_repeat_escapes_cancel.py`, the tester's, and `crashed_repeat_escapes_cancel.py`, which failed before.
 
 **Cost.** One commit more for a repeat that reaches new offices. After a crash and no further repeat, the report has those offices only as long as their keys last.

@@ -8,4 +8,4 @@
 
 **Fix.** The list that has every piece, which only the audit reads, shows each as it is.
 
-**Test.** `tests/bugs/rescues/audit_during_a_file.py`.
+**Test.** `tests/bugs/outages/audit_during_a_file.py`.

@@ -13,4 +13,4 @@
 
 **What is left.** The first large message of an outage still waits 30 s if its shares would pass `memory_mb`, also for a rescue.
 
-**Test.** `tests/bugs/rescues/large_mail_and_notes_share_an_outage.py`.
+**Test.** `tests/bugs/outages/large_mail_and_notes_share_an_outage.py`.

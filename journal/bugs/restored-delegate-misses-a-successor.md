@@ -9,4 +9,4 @@
 
 **Fix.** A revocation has [a random stamp](../roster-last-leaks.md), and holds for every successor that does not repeat it.
 
-**Tests.** `tests/bugs/roster/restored_delegate_misses_successor.py` and `a_revocation_holds_for_every_successor_whose_signer_did_not_know_it`.
+**Tests.** `tests/bugs/reissues/restored_delegate_misses_successor.py` and `a_revocation_holds_for_every_successor_whose_signer_did_not_know_it`.

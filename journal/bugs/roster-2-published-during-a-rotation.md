@@ -10,6 +10,6 @@ and the seized office went on reading.
 **Fix.** The list stays in the old key's epoch until the new key's first update, so digests and editions show the difference. After its wait, the
 command fails if the charter has retired its key, or the office does not hold the entry.
 
-**Test.** `copies_that_differ_in_what_the_old_key_signed_tell_so_and_can_come_together`, and `tests/bugs/roster/published_during_rotation.py`.
+**Test.** `copies_that_differ_in_what_the_old_key_signed_tell_so_and_can_come_together`, and `tests/bugs/quorums/published_during_rotation.py`.
 
 **Cost.** An edition has one more field.

@@ -10,7 +10,7 @@ and the reissue through it brought the seized key back.
 **Fix.** Until the reissue, a node takes a retired key's update once more relays than there are jammers offer it: an honest one then held it before
 the rotation (`links/late_updates.rs`). An office that lacks it is unconfirmed. A signer's folder takes such updates from a file that its user names.
 
-**Test.** `tests/bugs/roster/rotation_hides_revocation.py`, `copies_that_differ_in_what_the_old_key_signed_tell_so_and_can_come_together`, and
+**Test.** `tests/bugs/rotations/rotation_hides_revocation.py`, `copies_that_differ_in_what_the_old_key_signed_tell_so_and_can_come_together`, and
 `a_new_operator_key_takes_in_what_the_old_one_signed_after_the_draft`.
 
 **Cost.** None in plain use.

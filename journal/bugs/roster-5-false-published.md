@@ -9,6 +9,6 @@ read on.
 
 **Fix.** The signer takes in the office's list before it signs, which finds a fork. "Published" needs the office to hold the changed entry itself.
 
-**Test.** `tests/bugs/roster/false_published.py`.
+**Test.** `tests/bugs/quorums/false_published.py`.
 
 **Cost.** One more request for each command.

@@ -9,7 +9,7 @@
 **Fix.** Each ledger comes with the latest time at which it can have been keyed: when it settled, or now. An export takes all that was accepted by its
 last day and may have been keyed since its first.
 
-**Test.** `tests/bugs/roster/audit_misses_late_keying.py`.
+**Test.** `tests/bugs/audits/audit_misses_late_keying.py`.
 
 **Cost.** A message can be in two exports. Running time leaves out the time that an office was off, so one that is often off exports more old ledgers
 again.

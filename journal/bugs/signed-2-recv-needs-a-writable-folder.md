@@ -8,6 +8,6 @@
 
 **Fix.** It also goes on where it may not write.
 
-**Test.** `tests/bugs/signed/recv_needs_writable_folder.py`.
+**Test.** `tests/bugs/receiving/recv_needs_writable_folder.py`.
 
 **Cost.** Such a reader leaves no note, so after a kill its pipe can get a message again.

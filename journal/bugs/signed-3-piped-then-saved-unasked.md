@@ -8,6 +8,6 @@
 
 **Fix.** Both kinds do, and remove the note once they have collected its message.
 
-**Test.** `tests/bugs/signed/piped_then_saved_unasked.py`.
+**Test.** `tests/bugs/receiving/piped_then_saved_unasked.py`.
 
 **Cost.** None.

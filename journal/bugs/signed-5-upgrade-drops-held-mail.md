@@ -9,6 +9,6 @@ was a small cost. It takes two more shifts at best, and relies on receipts.
 
 **Fix.** Signed parcels have a kind of their own. One of the old kind is taken if it comes from the mailbox that the roster gives the recipient.
 
-**Test.** `tests/bugs/signed/upgrade_drops_held_mail.py`, and the hostile `an_unsigned_parcel_is_not_taken_from_just_any_office`.
+**Test.** `tests/bugs/upgrades/upgrade_drops_held_mail.py`, and the hostile `an_unsigned_parcel_is_not_taken_from_just_any_office`.
 
 **Cost.** A thief of an office's key who also controls its mailbox could [still forge mail to it](weak-27-thief-and-mailbox-forge-mail.md).

@@ -8,7 +8,7 @@
 
 **Fix.** With its first mail for an office, a sender notes the store that the roster names. The mail can reach no earlier one.
 
-**Test.** `tests/bugs/known/crash_marks_first_mail.py`.
+**Test.** `tests/bugs/rollbacks/crash_marks_first_mail.py`.
 
 **Cost.** One write for each such pair.
 

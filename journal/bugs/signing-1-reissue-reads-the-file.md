@@ -9,7 +9,7 @@ seized key read mail.
 
 **Fix.** Every signer's command now asks the running office for its roster.
 
-**Test.** `tests/bugs/signing/reissue_reads_unsaved_roster.py`.
+**Test.** `tests/bugs/reissues/reissue_reads_unsaved_roster.py`.
 
 **Cost.** The roster crosses the API a few times for each command.
 

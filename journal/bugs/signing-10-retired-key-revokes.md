@@ -9,7 +9,7 @@ healed.
 
 **Fix.** None. The guide no longer says that the old key can sign nothing.
 
-**Test.** `tests/bugs/signing/retired_key_revokes.py`, expected to fail.
+**Test.** `tests/bugs/rotations/retired_key_revokes.py`, expected to fail.
 
 **Tried, and wrong guesses.** Argued, and not built. The relays that missed the charter see the same bytes in the same order whether the agency signed
 just before the rotation or a thief just after. Asking for a quorum would drop both. The first then leaves a seized key reading mail, while the second
@@ -24,7 +24,7 @@ new key must be at hand when the rotation is published, and that takes some seco
 on.
 
 **Tried since.** The one command existed already: `reissue --office` hands in the charter, waits for a quorum, and signs. The guide now gives it as
-the way to rotate, and `tests/bugs/signing/rotation_and_reissue_as_one.py` shows that nothing the old key signs after its "Published" lasts. A
+the way to rotate, and `tests/bugs/rotations/rotation_and_reissue_as_one.py` shows that nothing the old key signs after its "Published" lasts. A
 charter that is handed in alone now says that the old key can still revoke, and that part of the test failed before.
 
 That is no fix for the charter alone, so the bug stays open. We did not refuse such a charter: the new key may be a day's travel away, and a thief

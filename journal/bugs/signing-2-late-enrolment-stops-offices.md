@@ -11,7 +11,7 @@ vouched for nobody who lacked it. With neither side a quorum, nothing moved. The
 **Fix.** A relay's edition counts a retired key's update only if it tells of a voided key. An office sets aside what over six relays offer, and an
 unchecked reissue reads that through `GET /v1/roster/late`.
 
-**Test.** `tests/bugs/signing/late_grant_wedges.py`.
+**Test.** `tests/bugs/rotations/late_grant_wedges.py`.
 
 **Cost.** One more call in the API. A late succession in such a tie still holds mail up until the reissue.
 

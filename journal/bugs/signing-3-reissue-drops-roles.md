@@ -8,7 +8,7 @@
 
 **Fix.** It looks at every entry that is not blank.
 
-**Test.** `tests/bugs/signing/reissue_drops_roles.py`; `an_observer_that_a_thief_named_ends_with_a_checked_reissue_that_never_knew_of_it`.
+**Test.** `tests/bugs/reissues/reissue_drops_roles.py`; `an_observer_that_a_thief_named_ends_with_a_checked_reissue_that_never_knew_of_it`.
 
 **Cost.** A role that a thief gave ends only with a checked reissue or `--as-in`, as an office does.
 

@@ -10,7 +10,7 @@ disowned the first and revoked the second.
 **Fix.** The signer's folder notes which roster its last reissue was as in. A repeat with the same one keeps all that the new key wrote, and changes
 only what is named. Any other reissue clears the note first.
 
-**Test.** `tests/bugs/signing/bring_back_disowns_new_offices.py`.
+**Test.** `tests/bugs/rotations/bring_back_disowns_new_offices.py`.
 
 **Cost.** One small file, `reissued-as-in`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** From the next day on, an export of the last day fails too.
 
-**Test.** `tests/bugs/signing/audit_last_day.py`.
+**Test.** `tests/bugs/audits/audit_last_day.py`.
 
 **Cost.** A monthly timer must run after the month has ended.

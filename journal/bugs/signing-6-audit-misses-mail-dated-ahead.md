@@ -8,6 +8,6 @@
 
 **Fix.** Mail that is dated after the latest day on which it can have been keyed has no known date, so every earlier period takes it.
 
-**Test.** `tests/bugs/signing/audit_misses_mail_dated_ahead.py`.
+**Test.** `tests/bugs/audits/audit_misses_mail_dated_ahead.py`.
 
 **Cost.** Such mail is in more exports than one.

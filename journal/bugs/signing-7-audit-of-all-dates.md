@@ -9,7 +9,7 @@
 **Fix.** Such an export fails if the office's store or key was replaced since the oldest ledger that it would keep. If it has only forgotten ledgers
 by age, the export passes, and the report gives the day from which it is whole.
 
-**Test.** `tests/bugs/signing/audit_of_all_dates_passes.py`, which failed before the second part.
+**Test.** `tests/bugs/audits/audit_of_all_dates_passes.py`, which failed before the second part.
 
 **Cost.** After a restore, an audit needs `--from` until the ledgers of that time would have been forgotten.
 

@@ -11,7 +11,7 @@ key, except through `--office`.
 **Fix.** A reissue through an office that relays turn away signs nothing, and names the way through a stopped relay. `--catch-up` gives a reissue the
 old key's last changes from any folder or file.
 
-**Test.** `tests/bugs/signing/thief_revokes_every_office.py`, which now follows the guide's new steps.
+**Test.** `tests/bugs/rotations/thief_revokes_every_office.py`, which now follows the guide's new steps.
 
 **Cost.** One flag.
 

@@ -9,7 +9,7 @@
 **Fix.** With no such note, coverage looks for a gap among the first 1,000 orders. If there is one, the office vouches only from an hour after the
 earliest of those that it still has.
 
-**Test.** `tests/bugs/signing/audit_passes_after_old_version_forgot.py`.
+**Test.** `tests/bugs/audits/audit_passes_after_old_version_forgot.py`.
 
 **Cost.** Each export reads those rows once more.
 

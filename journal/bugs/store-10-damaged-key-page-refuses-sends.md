@@ -11,7 +11,7 @@ keys, so they go in as damaged, and a repeat is refused and not sent twice. A pl
 small tables, and replaces a bad database by such a copy. Until then the failure is `write_error`. A snapshot never leaves anything out.
 
 **Test.** `a_bad_page_of_keys_costs_only_the_repeats_of_its_own_keys` and the test after it in `store/tests/damage.rs`;
-`tests/bugs/store/damaged_key_page_refuses_sends.py`.
+`tests/bugs/damage/damaged_key_page_refuses_sends.py`.
 
 **Cost.** Each start reads the table of keys. Mending needs as much free disk as `store.db` takes.
 

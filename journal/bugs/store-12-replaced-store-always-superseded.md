@@ -10,7 +10,7 @@ the recipient stored the highest possible, and no later store could prove itself
 
 **Fix.** No mail leaves before the office knows its epoch, as was already so on the route through a mailbox.
 
-**Test.** `tests/bugs/store/replaced_store_always_superseded.py`, and the simulator's
+**Test.** `tests/bugs/rollbacks/replaced_store_always_superseded.py`, and the simulator's
 `epochs::a_new_store_can_follow_mail_that_the_last_sent_while_its_roster_was_behind`.
 
 **Cost.** After a start, the first mail waits for the office to catch up on the whole roster. A cursor that 0.4 stored in this way stays so until the

@@ -11,7 +11,7 @@ file, and had no room of its own.
 fill them with zeros. A plain office also holds 2 MiB in `data/ballast`. It gives that up then, and at once copies its log into the
 database, so that later commits overwrite the log and need no new disk.
 
-**Test.** `tests/bugs/store/collecting_frees_no_room.py` and `full_disk_refuses_collect.py`.
+**Test.** `tests/bugs/room/collecting_frees_no_room.py` and `full_disk_refuses_collect.py`.
 
 **Cost.** 2 MiB of disk for each plain office, and one more look at the disk for each commit. A file with holes is read before it is zeroed.
 

@@ -12,7 +12,7 @@ that each offer needs, and the receipts that would have freed room.
 before it can get a permit, and tries the queue again each second. It keys nothing later in that queue first, since such keys could use up the room
 for good. The mail reads `disk_full`, and the status keeps its `write_error`.
 
-**Test.** The simulator's `room::a_sender_with_room_for_one_key_drains_and_says_why_the_rest_waits`, and `tests/bugs/store/full_sender_wedges.py` on a
+**Test.** The simulator's `room::a_sender_with_room_for_one_key_drains_and_says_why_the_rest_waits`, and `tests/bugs/room/full_sender_wedges.py` on a
 real small disk.
 
 **Cost.** One look at the free disk for each train that is keyed. A queue without room loads and splits one train a second in vain. Members are not

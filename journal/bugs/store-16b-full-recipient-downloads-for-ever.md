@@ -8,6 +8,6 @@
 
 **Fix.** A failed spill with no room for the inbox makes the recipient say `recipient_full`, until there is room.
 
-**Test.** `tests/bugs/store/full_recipient_downloads_for_ever.py`.
+**Test.** `tests/bugs/room/full_recipient_downloads_for_ever.py`.
 
 **Cost.** None.

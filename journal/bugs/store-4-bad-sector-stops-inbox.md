@@ -8,6 +8,6 @@
 
 **Fix.** As [in the outbox](store-3-bad-sector-stops-outbox.md). It is then marked, listed as damaged, and fetched again.
 
-**Test.** `tests/bugs/store/bad_sector_stops_inbox.py`.
+**Test.** `tests/bugs/damage/bad_sector_stops_inbox.py`.
 
 **Cost.** Requests that touch it get 500 for the first 10 s.

@@ -9,7 +9,7 @@ that existed for this left out parcels.
 
 **Fix.** The same refusal of keys.
 
-**Test.** The simulator's `room::a_mailbox_with_room_for_one_key_passes_all_on`, and `tests/bugs/store/full_mailbox_wedges.py`.
+**Test.** The simulator's `room::a_mailbox_with_room_for_one_key_passes_all_on`, and `tests/bugs/mailboxes/full_mailbox_wedges.py`.
 
 **Cost.** None beyond that fix.
 

@@ -10,7 +10,7 @@
 complete.
 
 **Test.** `a_damaged_block_of_history_is_left_out_of_lists_but_fails_an_audit` in `store/tests/damage.rs`;
-`tests/bugs/store/damaged_history_hides_mail.py`.
+`tests/bugs/damage/damaged_history_hides_mail.py`.
 
 **Cost.** None.
 

@@ -12,7 +12,7 @@ one index only, whose root shares a block with theirs. Lost history left no trac
 block of history becomes one that reads as damaged, also through a backup or `key adopt`. The tables that only find blocks are made again
 from them. A mended store is no longer taken for a copy that was put back.
 
-**Test.** `tests/bugs/tools/mend_forgets_keys.py`; `keys_that_no_index_knows_any_more_are_not_forgotten_by_a_start` and the two tests after
+**Test.** `tests/bugs/damage/mend_forgets_keys.py`; `keys_that_no_index_knows_any_more_are_not_forgotten_by_a_start` and the two tests after
 it in `store/tests/damage.rs`.
 
 **Cost.** A sector of `store.db` that stays unreadable is no longer mended by a start: it takes a backup and a restore.

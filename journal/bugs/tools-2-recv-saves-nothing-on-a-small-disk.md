@@ -9,6 +9,6 @@ room, and the whole batch was dropped.
 
 **Fix.** While the list does not fit, the later half of the drafts is deleted and left for the next round.
 
-**Test.** `tests/bugs/tools/recv_saves_nothing_on_small_disk.py`.
+**Test.** `tests/bugs/receiving/recv_saves_nothing_on_small_disk.py`.
 
 **Cost.** On a disk that is nearly full, some messages are read more than once.

@@ -9,6 +9,6 @@
 **Fix.** It goes on trying for those 10 s, and then counts that content as damaged, provided that the rest of the file can be read. It also
 mends a bad page of the history first.
 
-**Test.** `tests/bugs/tools/adopt_stops_at_bad_sector.py`.
+**Test.** `tests/bugs/damage/adopt_stops_at_bad_sector.py`.
 
 **Cost.** 10 s for each message that lies on a bad sector.

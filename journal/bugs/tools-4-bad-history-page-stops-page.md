@@ -10,7 +10,7 @@ tables, which can take tens of gigabytes.
 **Fix.** A read that meets such a page leaves the file `data/suspect`. `doctor` then reports `disk_error`, and the next start checks the
 history and [mends](tools-1-mend-forgets-keys.md) it.
 
-**Test.** `tests/bugs/tools/bad_history_page_stops_page.py`.
+**Test.** `tests/bugs/page/bad_history_page_stops_page.py`.
 
 **Cost.** That restart reads the whole database and copies it.
 
@@ -18,7 +18,7 @@ history and [mends](tools-1-mend-forgets-keys.md) it.
 would then leave sound mail out for an error that passes.
 
 **Damage while the office is off.** That needed two starts, with a failed list between them. Each start now checks the history of a database of up to 64 MiB, or about 380,000 messages, and mends it at once.
-That costs a start one read of the file. The test is `tests/bugs/tools/bad_history_page_fails_lists.py`, which was marked as failing before.
+That costs a start one read of the file. The test is `tests/bugs/damage/bad_history_page_fails_lists.py`, which was marked as failing before.
 
 **Damage while it runs.** The lists failed until a restart. SQLite does keep each file's last `errno`, so a bad page can be told from a read error: it is one if no call on this connection has failed.
 A list then goes around it, in ranges that halve as they near it. A block that no index leads to is read directly, so only what the mend would lose too is left out, with a warning. Such a message reads as `corrupt`, so the page shows it as damaged or leaves it out. `doctor` still says `disk_error`.

@@ -8,6 +8,6 @@
 
 **Fix.** Only the rows are copied, and the office starts even if that fails.
 
-**Test.** `tests/bugs/tools/mend_needs_twice_the_disk.py`.
+**Test.** `tests/bugs/damage/mend_needs_twice_the_disk.py`.
 
 **Cost.** Mending needs as much free disk as `store.db` takes.

@@ -9,6 +9,6 @@ even when it had no room either, since an overwrite needs none. On a copy-on-wri
 
 **Fix.** If the empty commit fails, the log is cut after its last good commit. If that fails too, the client hears `outcome_unknown`.
 
-**Test.** `tests/bugs/tools/refused_send_stays.py`.
+**Test.** `tests/bugs/room/refused_send_stays.py`.
 
 **Cost.** None.

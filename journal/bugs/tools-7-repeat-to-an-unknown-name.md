@@ -10,7 +10,7 @@ first recipient's former one. The roster keeps no former names.
 **Fix.** The last 4 of a key's 16 bytes of fingerprint now hash the name that the first try gave. An unknown name is a repeat only if it is
 that name. Any other gets 409, which says where the key's message went.
 
-**Test.** `tests/bugs/tools/repeat_to_unknown_name.py`; `tests/bugs/enrolment/repeat_after_rename.py` covers the true repeat.
+**Test.** `tests/bugs/sending/repeat_to_unknown_name.py`; `tests/bugs/sending/repeat_after_rename.py` covers the true repeat.
 
 **Cost.** Content is compared by 96 bits, not 128. No format changes. A key from before the upgrade has no name, so its repeat after a
 rename gets that 409.

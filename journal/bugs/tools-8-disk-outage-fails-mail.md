@@ -10,6 +10,6 @@ first, but it keeps larger units whole, so the read never reached the disk.
 **Fix.** That block is read directly, past the kernel's copy, and is never a hole. The copy of the whole file is dropped too, for file
 systems that have no direct reads.
 
-**Test.** `tests/bugs/tools/disk_outage_fails_mail.py`, which imitates the kernel's copy. The tester's script on a real device passes too.
+**Test.** `tests/bugs/damage/disk_outage_fails_mail.py`, which imitates the kernel's copy. The tester's script on a real device passes too.
 
 **Cost.** While a read fails, the rest of `bodies` is read from the disk again.

@@ -8,6 +8,6 @@
 
 **Fix.** `POST /v1/files` also takes the earlier tries that may arrive. A piece that is given up counts as the one of them that has come furthest.
 
-**Test.** `tests/bugs/repeats/whole_file_reads_failed.py`, which failed before. It uses a mailbox where the tester's script stalled a disk for a set time.
+**Test.** `tests/bugs/files/whole_file_reads_failed.py`, which failed before. It uses a mailbox where the tester's script stalled a disk for a set time.
 
 **Cost.** One more record for such a file.

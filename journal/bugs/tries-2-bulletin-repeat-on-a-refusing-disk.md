@@ -8,6 +8,6 @@
 
 **Fix.** A refused note counts like refused messages: the repeat gets its id, and the others are `left_out`.
 
-**Test.** `tests/bugs/repeats/bulletin_repeat_on_refusing_disk.py`, the tester's.
+**Test.** `tests/bugs/sending/bulletin_repeat_on_refusing_disk.py`, the tester's.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It says that it sent nothing this time, and to repeat the command.
 
-**Test.** `tests/bugs/repeats/touched_repeat_disowns_file.py`, the tester's.
+**Test.** `tests/bugs/files/touched_repeat_disowns_file.py`, the tester's.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ again, so it catches up. Publication is decided once.
 **Fix.** A pong also gives the votes of those of its operator's relays that have shown the same lists, and only those publish. A relay that takes a
 change pings its own operator's until enough do. No timing is left in it.
 
-**Test.** `tests/bugs/votes/published_in_fresh_cut.py`; the simulator's `the_smaller_side_of_a_cut_that_nobody_has_noticed_yet_publishes_nothing`.
+**Test.** `tests/bugs/quorums/published_in_fresh_cut.py`; the simulator's `the_smaller_side_of_a_cut_that_nobody_has_noticed_yet_publishes_nothing`.
 
 **Cost.** Each change of a list costs each relay a ping of all its operator's, and "Published" comes about half a second later.
 

@@ -8,6 +8,6 @@
 
 **Fix.** That bug's.
 
-**Test.** `tests/bugs/votes/checked_reissue_in_fresh_cut.py`.
+**Test.** `tests/bugs/reissues/checked_reissue_in_fresh_cut.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** None. The office's `doctor` now names the cause and the cure. Operators of 50 relays lose a vote only with half of them.
 
-**Test.** `tests/bugs/votes/minority_outage_stops_all.py`, expected to fail.
+**Test.** `tests/bugs/outages/minority_outage_stops_all.py`, expected to fail.
 
 **Tried, and wrong guesses.** Both votes for three of five would let one jammer that answers both sides double two votes. Giving odd operators three
 votes mends that on paper, but churn changes an operator's parity every few minutes, and with it the quorum. We keep the fix, since the older bug

@@ -8,6 +8,6 @@
 
 **Fix.** One that overlooks a voiding in the other copy loses.
 
-**Test.** `tests/bugs/votes/rotation_after_restore_undoes_revocation.py`, which now sends to the name that the office is left with.
+**Test.** `tests/bugs/rotations/rotation_after_restore_undoes_revocation.py`, which now sends to the name that the office is left with.
 
 **Cost.** None.

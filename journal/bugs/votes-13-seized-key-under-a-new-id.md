@@ -8,6 +8,6 @@
 
 **Fix.** A node also refuses a key that the same delegate key has revoked in another place.
 
-**Test.** `tests/bugs/votes/restored_delegate_enrols_seized_key.py`.
+**Test.** `tests/bugs/roster/restored_delegate_enrols_seized_key.py`.
 
 **Cost.** A lookup by key for each entry that is taken.

@@ -8,6 +8,6 @@
 
 **Fix.** The stand-in is only for showing. Cancelling and erasing give `corrupt`.
 
-**Test.** `tests/bugs/votes/unread_dispatch_cannot_cancel.py`.
+**Test.** `tests/bugs/page/unread_dispatch_cannot_cancel.py`.
 
 **Cost.** Such a letter cannot be erased before its 30 days.

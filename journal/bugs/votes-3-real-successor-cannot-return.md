@@ -9,6 +9,6 @@ the thief's or a real one.
 
 **Fix.** The entry keeps the earlier roster's former keys, and lists only its own key again.
 
-**Test.** `tests/bugs/votes/real_successor_cannot_return.py`.
+**Test.** `tests/bugs/reissues/real_successor_cannot_return.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** The signer's note keeps the names that were honoured, and a repeat passes over those.
 
-**Test.** `tests/bugs/votes/repeat_revives_seized_key.py`.
+**Test.** `tests/bugs/reissues/repeat_revives_seized_key.py`.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@ last update, so it did not cover itself.
 
 **Fix.** A list that is not whole names its last update, as before.
 
-**Test.** `tests/bugs/votes/rotation_after_fork_stops_mail.py`.
+**Test.** `tests/bugs/rotations/rotation_after_fork_stops_mail.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** None yet. `reissue --office` ends it.
 
-**Test.** `tests/bugs/votes/late_successor_wedges.py`, expected to fail.
+**Test.** `tests/bugs/reissues/late_successor_wedges.py`, expected to fail.
 
 **Tried, and wrong guesses.** Not built: a node could void the old key and leave the new one aside. An entry is one signed update, so that needs a
 second kind of state beside the list.

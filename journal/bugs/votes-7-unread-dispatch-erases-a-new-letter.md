@@ -8,7 +8,7 @@
 
 **Fix.** The 30 days count from when the damage is first seen, and end if it passes.
 
-**Test.** `tests/bugs/votes/unread_dispatch_erases_new_letter.py`.
+**Test.** `tests/bugs/page/unread_dispatch_erases_new_letter.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It takes only its own letter's. The sweep takes the rest.
 
-**Test.** `tests/bugs/votes/other_tab_loses_file_to_any_erasure.py`.
+**Test.** `tests/bugs/page/other_tab_loses_file_to_any_erasure.py`.
 
 **Cost.** None.
 

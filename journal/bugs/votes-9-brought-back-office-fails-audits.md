@@ -8,6 +8,6 @@
 
 **Fix.** [That of the real successor](votes-3-real-successor-cannot-return.md).
 
-**Test.** `tests/bugs/votes/brought_back_office_fails_audit.py`.
+**Test.** `tests/bugs/audits/brought_back_office_fails_audit.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ recipient a second message.
 **Fix.** Keys are filed under the name. Drafts, files and leases stay with the id, since they hold content and a key holds none. A key that
 0.4 filed under the id is still used while it is in force.
 
-**Test.** `crates/node/tests/api/revoking.rs`, `a_new_token_of_an_old_name...`; `tests/bugs/known/new_token_forgets_keys.py`, and
+**Test.** `crates/node/tests/api/revoking.rs`, `a_new_token_of_an_old_name...`; `tests/bugs/sending/new_token_forgets_keys.py`, and
 `keys_outlast_upgrade.py`.
 
 **Cost.** One more look-up for each keyed message of a scoped token. A thief who guessed a program's next keys can have used them, and the

@@ -9,7 +9,7 @@
 **Fix.** Only the upgrade leaves a record that allows it. The office dates that record when it first hears network time, and takes unsigned mail and receipts for 30 days, which is a parcel's life. It is a record and not a field of the
 header, so no stored row changes, and members that upgrade at different entries still agree.
 
-**Test.** The hostile `an_offices_own_key_and_its_mailbox_forge_no_mail_to_it`, which was marked as failing. `tests/bugs/signed/upgrade_drops_held_mail.py` shows that held mail still arrives.
+**Test.** The hostile `an_offices_own_key_and_its_mailbox_forge_no_mail_to_it`, which was marked as failing. `tests/bugs/upgrades/upgrade_drops_held_mail.py` shows that held mail still arrives.
 
 **Cost.** One record. An unsigned parcel that comes later, as from a mailbox that was upgraded a month after its recipient, is dropped with a warning, and its sender seals it again.
 

@@ -9,7 +9,7 @@
 **Fix.** Triggers keep a second copy of each, and a miss is believed only of both. A block that an index names and that cannot have expired
 reads as damaged. A restore makes the indexes again from the blocks, since a backup carries only one copy.
 
-**Test.** `tests/bugs/known/flipped_history_index.py`, and in `store/tests/damage.rs`
+**Test.** `tests/bugs/damage/flipped_history_index.py`, and in `store/tests/damage.rs`
 `no_flipped_bit_in_an_index_of_the_history_hides_a_message_or_gets_into_a_restore` and `a_block_of_history_under_the_wrong_number_reads_as_damaged`.
 
 **Cost.** A hub's history takes 173 bytes a message, where it took 157. The upgrade copies the index, and a restore decodes every block.

@@ -10,7 +10,7 @@
 office then refuses to start, as it does for any damage to its lists. Deleting the file to go on used to leave no trace; now the store takes itself for an
 old copy, so that its peers send again what it lost and repeats are marked.
 
-**Test.** `tests/bugs/known/power_cut_damages_synced_log.py`, and in `store/tests/damage.rs` `a_cut_log_is_refused_whichever_block_of_the_count_is_torn_too`
+**Test.** `tests/bugs/power/power_cut_damages_synced_log.py`, and in `store/tests/damage.rs` `a_cut_log_is_refused_whichever_block_of_the_count_is_torn_too`
 and `a_store_that_goes_on_without_its_count_knows_itself_for_old`.
 
 **Cost.** One more sync in each commit of a plain office: three where there were two for a send.

@@ -27,7 +27,7 @@ already does so when scratch space is short, and its sender still has the messag
 **Fix.** While the inbox has no room for the largest message, a transfer that has spilled or is logged goes after 8 s of idleness, as it does when scratch space is short. The scratch file has
 holes punched for freed blocks.
 
-**Test.** `tests/bugs/store/idle_transfer_holds_the_disk.py`, seen to fail on the code before, and `a_block_at_the_end_of_the_file_keeps_none_of_the_disk_before_it`.
+**Test.** `tests/bugs/room/idle_transfer_holds_the_disk.py`, seen to fail on the code before, and `a_block_at_the_end_of_the_file_keeps_none_of_the_disk_before_it`.
 
 **Cost.** On a disk that `doctor` calls full, a half-received message starts again. It could hardly have been stored there. Each freed run of the scratch file takes one system call.
 

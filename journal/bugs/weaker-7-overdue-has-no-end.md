@@ -10,7 +10,7 @@ also kept its room in the outbox for good.
 **Fix.** A message whose recipient is silent 90 days after its deadline fails, with its reason and `maybe_delivered`, as mail for a revoked office does. By then no mailbox has a copy, and no offer
 has listed it for three months, so it cannot arrive later. The sender looks when it finds the recipient unreachable, and about daily after that, but not while it fetches from its own mailbox.
 
-**Test.** `tests/bugs/known/overdue_has_no_end.py`, and `overdue_mail_gives_up_on_a_silent_recipient_only_90_days_after_its_deadline`.
+**Test.** `tests/bugs/clocks/overdue_has_no_end.py`, and `overdue_mail_gives_up_on_a_silent_recipient_only_90_days_after_its_deadline`.
 
 **Cost.** If the recipient returns later still, the sender no longer learns the true answer. That includes a sender that was itself off for so long, and finds the recipient off for a night.
 

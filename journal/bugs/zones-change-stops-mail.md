@@ -8,4 +8,4 @@
 
 **Fix.** The leader refuses a change that leaves those that run in too few zones.
 
-**Test.** `zones/change_stops_mail_while_a_zone_is_away.py`.
+**Test.** `members/change_stops_mail_while_a_zone_is_away.py`.

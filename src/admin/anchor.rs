@@ -5,7 +5,7 @@ use super::signatory::Signatory;
 use crate::output::{count, some_of};
 use anyhow::{Result, ensure};
 use serde_json::json;
-use splitmesh_roster::{OfficeId, Roster};
+use splitmesh_roster::{OfficeId, Roster, Signer};
 use std::time::{Duration, Instant};
 
 /// The longest that a former anchor is given to lay its duty down.
@@ -13,6 +13,9 @@ const HANDING_OVER: Duration = Duration::from_secs(20);
 
 pub const VOIDED: &str = "That key was the anchor's. If it still runs, relays that are cut off with it confirm the old rules until \
     they hear of this. Start its successor, or name another with `splitmesh delegate anchor`.";
+
+const REOPENED: &str = "The delegate's last handover is now open, so its old key can revoke. Run `splitmesh delegate \
+    take-over` through an office that has every published revocation.";
 
 fn name_of(roster: &Roster, id: OfficeId) -> String {
     roster.office(id).map(|office| office.name.clone()).unwrap_or_default()
@@ -68,5 +71,7 @@ pub fn attest_stopped(mut signatory: Signatory) -> Result<Report> {
     signatory.record(signatory.roster.sign_attestation(&signatory.identity).map(|update| vec![update]))?;
     let relays = signatory.roster.relays().count();
     let line = format!("Quorums are counted among the roster's {} alone.", count(relays, "relay"));
-    signatory.hand_out(Report::new(line, json!({ "relays": relays })))
+    let mut report = Report::new(line, json!({ "relays": relays }));
+    report.lines.extend(signatory.roster.awaits_take_over(Signer::Delegate).then(|| REOPENED.into()));
+    signatory.hand_out(report)
 }

@@ -86,8 +86,17 @@ pub enum Command {
         signatory: SignatoryArgs,
         name: String,
         /// Do not wait for the anchor before it to lay the duty down. Give it only once that office is known to be stopped
+        // It is off, since an anchor that is only cut off goes on confirming its side: journal/noted-anchors.md.
         #[arg(long)]
         former_is_stopped: bool,
+    },
+    /// State which relays vote, once, in a network that comes from 0.5 or earlier. Those that its roster has dropped must be stopped
+    FirstVoters {
+        #[command(flatten)]
+        signatory: SignatoryArgs,
+        /// A fresh export of a running node's roster, for when no office runs this version yet
+        #[arg(long, value_name = "FILE", required_unless_present = "office")]
+        from: Option<PathBuf>,
     },
     /// Attest that all relays out of the office's reach are stopped for good, so that quorums are counted among the roster's present ones
     AttestStopped {
@@ -154,6 +163,7 @@ pub fn run(command: Command) -> Result<Report> {
             let (id, _) = find(&signatory.roster, &name)?;
             super::anchor::name(signatory, id, former_is_stopped)
         }
+        Command::FirstVoters { signatory, from } => super::first_voters::state(open(signatory)?, from.as_slice()),
         Command::AttestStopped { signatory } => super::anchor::attest_stopped(open(signatory)?),
         Command::Ban { signatory, relay, remove } => super::ban::run(open(signatory)?, &relay, !remove),
         Command::Mailbox { signatory, name, offices, remove, .. } => {

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use splitmesh_node::folder::Folder;
-use splitmesh_roster::{Applied, Roster, Signer, Update, file};
+use splitmesh_roster::{Applied, PublicKey, Roster, Signer, Update, file};
 use std::path::Path;
 
 /// The roster in a folder, or in a file from elsewhere, which has all its signatures checked.
@@ -21,31 +21,70 @@ pub fn merge(roster: &mut Roster, other: &Roster) -> Result<usize> {
     Ok(roster.apply_all(&offer(roster, other)?)?)
 }
 
-/// The same for a node's roster, less any closing that would drop a statement. The node takes that once its relays show it.
+/// The same for a node's roster, less what would undo a statement that it has.
 pub fn merge_for_node(roster: &mut Roster, other: &Roster) -> Result<usize> {
-    let (mut updates, mut new) = (&offer(roster, other)?[..], 0);
-    while let Some(at) = updates.iter().position(Update::is_closing) {
-        new += roster.apply_all(&updates[..at])?;
-        if !roster.would_lose_by(&updates[at]) {
-            new += roster.apply_all(&updates[at..=at])?;
-        }
-        updates = &updates[at + 1..];
-    }
-    Ok(new + roster.apply_all(updates)?)
+    Ok(roster.apply_all_but(&offer(roster, other)?, Roster::would_lose_by)?)
+}
+
+/// The same for the folder of a signing key.
+pub fn merge_for_signer(roster: &mut Roster, other: &Roster, key: PublicKey) -> Result<usize> {
+    reopen_own_handover(roster, key);
+    Ok(roster.apply_all_but(&offer(roster, other)?, |roster, update| closes_for(roster, update, key))?)
+}
+
+/// A new key decides for itself on what the old one has signed, so its folder holds no office's closing of its handover.
+fn closes_for(roster: &Roster, update: &Update, key: PublicKey) -> bool {
+    update
+        .closing_for()
+        .is_some_and(|signer| roster.signer_with(key) == Some(signer) && roster.awaits_take_over(signer))
+}
+
+fn reopen_own_handover(roster: &mut Roster, key: PublicKey) {
+    roster.signer_with(key).into_iter().for_each(|signer| roster.reopen(signer));
 }
 
 fn offer(roster: &Roster, other: &Roster) -> Result<Vec<Update>> {
     let (ours, theirs) = (roster.network(), other.network());
     ensure!(ours == theirs, "these are rosters of two different networks, {ours} and {theirs}");
-    // Everything, not only what the versions call for, which may take two rounds.
-    Ok(other.updates_since(&Default::default()))
+    Ok(everything(other))
+}
+
+/// Not only what the versions call for, which may take two rounds. The delegate's come again at the end, since its
+/// attestation reopens a handover to those that were refused.
+fn everything(roster: &Roster) -> Vec<Update> {
+    let all = roster.updates_since(&Default::default());
+    all.iter().chain(all.iter().filter(|update| update.signer() == Signer::Delegate)).cloned().collect()
 }
 
 /// Adds what `other` has to `roster`, and returns it. Only a refused update of these `signers` is an error, so that
 /// trouble in another's list holds nobody up.
 pub fn take_in(roster: &mut Roster, other: &Roster, signers: &[Signer]) -> Result<Vec<Update>> {
+    take_in_all_but(roster, other, signers, |_, _| false)
+}
+
+/// The same for the folder of a signing key.
+pub fn take_in_for_signer(roster: &mut Roster, other: &Roster, signers: &[Signer], key: PublicKey) -> Result<()> {
+    // A retired key's word that `other` refuses would hide from a take-over what that has taken away.
+    let mut held = roster.updates_since(&Default::default());
+    let is_refused = |it: &mut Update| it.closing_for().is_none() && other.would_lose_by(it);
+    if held.extract_if(.., is_refused).count() > 0 {
+        *roster = Roster::verified(&held)?;
+    }
+    reopen_own_handover(roster, key);
+    take_in_all_but(roster, other, signers, |roster, update| closes_for(roster, update, key)).map(drop)
+}
+
+fn take_in_all_but(
+    roster: &mut Roster,
+    other: &Roster,
+    signers: &[Signer],
+    is_left_out: impl Fn(&Roster, &Update) -> bool,
+) -> Result<Vec<Update>> {
     let mut taken = Vec::new();
-    for update in other.updates_since(&Default::default()) {
+    for update in everything(other) {
+        if is_left_out(roster, &update) {
+            continue;
+        }
         match roster.apply(&update) {
             Ok(Applied::New) => taken.push(update),
             Err(error) if signers.contains(&update.signer()) && !error.is_outdated() => return Err(error.into()),

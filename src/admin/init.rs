@@ -35,6 +35,8 @@ pub enum Command {
         #[command(flatten)]
         lock: key::LockArgs,
         /// Keep the key in the clear, where whoever takes this disk can read the mail [env: SPLITMESH_UNLOCKED=1]
+        // The office then starts with no secret. It is off, so that nobody gets that by accident. Give it where the
+        // machine cannot be seized: journal/keys-locked-by-default.md.
         #[arg(long, conflicts_with = "LockArgs")]
         unlocked: bool,
     },

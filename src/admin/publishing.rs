@@ -1,9 +1,8 @@
 //! Hands changes of the roster to a running office, and waits for its relays to show them.
 
 use super::files;
-use crate::client::Client;
+use crate::client::{Client, has_tried_its_links};
 use crate::output::spinner;
-use crate::status::has_tried_its_links;
 use anyhow::Result;
 use splitmesh_api::Status;
 use splitmesh_protocol::OfficeStatus;

@@ -22,6 +22,8 @@ pub struct Args {
     #[arg(long)]
     yes: bool,
     /// Sign although this root signed another draft of this version, which never left for the network
+    // It frees the version of a draft that was destroyed. It is off, since nodes that take different charters of one
+    // version never merge: journal/bugs/roster-7-root-signs-twice.md.
     #[arg(long)]
     supersede: bool,
 }

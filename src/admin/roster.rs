@@ -40,6 +40,8 @@ pub enum Command {
         #[arg(long, value_name = "ID")]
         network: Option<String>,
         /// Remove operators through a node that is stopped, or operators or relays through one that has no quorum. Give it only once their relays are known to be stopped, or the removal to be published
+        // It is off, since relays that are only cut off may have a quorum of their own:
+        // journal/bugs/admin-10-removal-makes-a-second-quorum.md.
         #[arg(long)]
         removed_are_stopped: bool,
     },
@@ -82,8 +84,10 @@ fn take(folder: &Folder, offered: &Roster, enclosed: &[Update], removed_are_stop
     let is_first = !folder.roster_path().exists();
     let before = if is_first { offered.clone() } else { folder.roster()? };
     let mut roster = before.clone();
-    let merge = if folder.settings_path().exists() { files::merge_for_node } else { files::merge };
-    let new = merge(&mut roster, offered)?;
+    let new = match folder.settings_path().exists() {
+        true => files::merge_for_node(&mut roster, offered)?,
+        false => files::merge_for_signer(&mut roster, offered, key)?,
+    };
     files::refuse_new_disputes(&before, &roster)?;
     refuse_revoked_closer(&before, offered, &roster, folder)?;
     let is_old = new == 0 && roster.digest() != offered.digest();
@@ -95,6 +99,13 @@ fn take(folder: &Folder, offered: &Roster, enclosed: &[Update], removed_are_stop
             "nothing was taken. That rotation was drafted on a roster that lacks this office, which could then not publish \
              it. Use another office, or have the new key hand it in with `take-over --office`"
         );
+        if new > 0
+            && offered.charter().delegate != roster.charter().delegate
+            && before.awaits_take_over(Signer::Delegate)
+        {
+            // The closing may be on its way, and the office would keep a retired key's revocation that came just before.
+            office.publish(&before, &[])?;
+        }
         published = office.publish(&roster, &[Signer::Root, Signer::Delegate])?;
         roster = office.roster()?;
         if published && roster.apply_all(&roster.closings_due(enclosed, &identity))? > 0 {
@@ -106,9 +117,6 @@ fn take(folder: &Folder, offered: &Roster, enclosed: &[Update], removed_are_stop
         // Vacancies pass, since a stopped node cannot tell them from those that were published while it was off.
         let is_risky = removed_voters(&before, &roster) > usize::from(!folder.settings_path().exists());
         ensure!(removed_are_stopped || !is_risky || !may_make_second_quorum(&before, &roster), SECOND_QUORUM);
-        if !is_first && matches!(before.member(&key), Some(Member::Relay(_))) {
-            splitmesh_node::relay::keep_inherited_voters(folder)?;
-        }
         folder.roster_file()?.save(&roster)?;
     }
     refuse_retired_keys_voidings(&before, offered, &roster)?;

@@ -24,6 +24,8 @@ pub struct TheftArgs {
     #[arg(long, value_name = "NAME", requires = "key")]
     bring_back: Vec<String>,
     /// Have the list exactly as in that roster, and drop all that the old key has signed since, revocations too
+    // It is off, since it undoes honest revocations too. Give it if a thief has revoked too many to name, or flooded
+    // the roster: journal/bugs/signing-10-retired-key-revokes.md.
     #[arg(long, requires = "stolen_since", conflicts_with = "bring_back")]
     bring_back_all: bool,
     /// One that stays void all the same. Give it once for each
@@ -73,9 +75,13 @@ pub struct TakeOver {
     #[arg(long, value_name = "NAME")]
     adopt: Vec<String>,
     /// Adopt all that it has granted. Read the list first: it may have signed any of that after its retirement
+    // It saves naming each. It is off, since a thief's grant would be adopted too:
+    // journal/bugs/open-handover-trusts-too-much.md.
     #[arg(long, conflicts_with_all = ["adopt", "drop_rest"])]
     adopt_all: bool,
     /// Close the handover without its other grants, which are then gone for good
+    // It is off, since an honest grant would be lost. Give it once those are adopted:
+    // journal/bugs/open-handover-trusts-too-much.md.
     #[arg(long, requires = "office")]
     drop_rest: bool,
     /// An office or relay that a thief of the old key has voided since the root's draft. Give it once for each

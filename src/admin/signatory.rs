@@ -51,7 +51,7 @@ impl Signatory {
         if let Some(office) = &args.office {
             let office = Publisher::open(office)?.roster()?;
             ensure!(roster.network() == office.network(), "that office belongs to another network");
-            files::take_in(&mut roster, &office, &[Signer::Root])?;
+            files::take_in_for_signer(&mut roster, &office, &[Signer::Root], identity.public())?;
             files::refuse_new_disputes(&office, &roster)?;
         }
         if let Some(out) = &args.out {
@@ -108,7 +108,8 @@ impl Signatory {
     pub fn level_with_a_quorum(&mut self) -> Result<bool> {
         let Some(office) = self.args.office.as_deref().map(Publisher::open).transpose()? else { return Ok(false) };
         let is_published = office.publish(&self.roster, &[self.signer])?;
-        files::take_in(&mut self.roster, &office.roster()?, &[Signer::Root, self.signer])?;
+        let (signers, key) = ([Signer::Root, self.signer], self.identity.public());
+        files::take_in_for_signer(&mut self.roster, &office.roster()?, &signers, key)?;
         Ok(is_published)
     }
 
@@ -121,10 +122,25 @@ impl Signatory {
     /// The first offices begin the network, so its first voters are signed with them.
     pub fn record_offices(&mut self, entries: BTreeMap<OfficeId, OfficeEntry>) -> Result<()> {
         let mut updates = self.roster.sign_offices(&self.identity, entries)?;
-        if !updates.is_empty() {
+        if !updates.is_empty() && !self.roster.has_had_office() {
             updates.extend(self.roster.sign_first_voters(&self.identity)?);
         }
         self.record(Ok(updates))
+    }
+
+    /// An office refuses a take-over that drops a revocation which it saw published.
+    fn report_kept_revocations(&self, held: &Roster) -> Result<()> {
+        let is_refused = held.awaits_take_over(Signer::Delegate) && !self.roster.awaits_take_over(Signer::Delegate);
+        let kept =
+            self.roster.offices().filter(|(id, it)| !it.revoked && held.office(*id).is_some_and(|it| it.revoked));
+        let names = Vec::from_iter(kept.map(|(_, office)| office.name.clone()));
+        ensure!(
+            self.signer != Signer::Delegate || !is_refused || names.is_empty(),
+            "that office saw the revocation of {} published, but this key's take-over missed it, so other offices may \
+             write to that key. Revoke it again with this key. The rest is signed and handed in",
+            crate::output::some_of(&names)
+        );
+        Ok(())
     }
 
     /// Sends the roster wherever the arguments ask, and says so.
@@ -146,6 +162,7 @@ impl Signatory {
         };
         let is_shown = Publisher::open(office)?.publish(&self.roster, &[self.signer]).with_context(kept)?;
         let mut held = Publisher::open(office)?.roster()?;
+        self.report_kept_revocations(&held)?;
         let lacking = files::take_in(&mut held, &self.roster, &[])?;
         let is_published = is_shown && lacking.iter().all(|update| update.signer() != self.signer);
         // The handover may have been closed before the relays heard of this change.

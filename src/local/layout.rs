@@ -138,6 +138,12 @@ fn create(dir: &Path, size: Size) -> Result<(Manifest, Claim)> {
     };
     let members = for_members.chunks(2).enumerate().map(member).collect();
     let mut network = Founded::new(&blueprint(size, listeners), Keys::Fresh)?;
+    // A new member waits until more relays than there are jammers have heard of it.
+    let least = usize::from(network.roster.rules().policy.jammers) + 1;
+    ensure!(
+        size.members == 1 || listeners.len() >= least,
+        "members need at least {least} relays to join their office: raise --relays, or leave out --members"
+    );
     network.allow_all_mailboxes()?;
     network.name_anchor(splitmesh_roster::OfficeId(0))?;
 

@@ -29,6 +29,22 @@ fn a_folder_runs_only_once_at_a_time() {
 }
 
 #[test]
+fn up_refuses_members_that_too_few_relays_could_not_admit() {
+    let dir = tempfile::tempdir().unwrap();
+    for relays in ["0", "6"] {
+        run(splitmesh().args(["up", "--relays", relays, "--members", "3", "--dir"]).arg(dir.path()), b"")
+            .fails_with("at least 7 relays");
+        assert_eq!(std::fs::read_dir(&dir).unwrap().count(), 0);
+    }
+    let network = Network::with(&["--offices", "1", "--relays", "7", "--members", "3"]);
+    let voters = || {
+        let listing = network.offices[0].run(&["member", "list", "--json"]).ok().json();
+        listing["members"].as_array().unwrap().iter().filter(|member| member["role"] != "learner").count()
+    };
+    crate::common::eventually("all three vote", || (voters() == 3).then_some(()));
+}
+
+#[test]
 fn networks_that_start_together_share_no_port() {
     let networks = std::thread::scope(|scope| [(); 6].map(|()| scope.spawn(|| Network::up(2, 3))).map(|up| up.join()));
     let networks = networks.map(Result::unwrap);

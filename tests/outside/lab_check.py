@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Stock, an overloaded hub and members in zones, in the lab, while nodes fail. Exits 1 on a breach.
+"""Stock, files, an overloaded hub and members in zones, in the lab, while nodes fail. Exits 1 on a breach.
 
 Beyond the lab's own check, all mail must be read, and the run must show that it reached what it is for.
 """
@@ -15,10 +15,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
+from clients import MAX_BODY
+
 ROOT = Path(__file__).resolve().parents[2]
 OFFICES = "name,region,up_mbit_s,down_mbit_s,delay_ms,blocked_operators,members,zones,zone_delay_ms"
 UNDO = {"kill": "start", "pause": "resume", "cut": "heal"}
 STREAMS = [("", "")] * 6 + [("payroll", "bulk"), ("payroll", ""), ("", "urgent")]
+LATE_MS = 2000  # How late a fault may come.
 Table = list[dict[str, str]]
 
 
@@ -112,6 +115,37 @@ def zones(case: Case) -> None:
     case.least = {"spent stock": 1}
 
 
+def together(case: Case) -> None:
+    """Files, stock and a crowd meet at a hub in zones, while operators and zones fail."""
+    case.office("hq", 1000, 1000, 1, "6,3,10")
+    case.crowd(30, 4000, 30, 36)
+    thin = [case.office(f"thin-{number}", 15, 40, 20) for number in range(8)]
+    for number, name in enumerate(thin):
+        case.regular_mail(name, thin[number - 1] if number % 2 else "hq", 70)
+        case.strike(case.random.uniform(35, 60), case.random.choice(list(UNDO)), name, 2)
+    depots = [case.office(f"depot-{number}", 100, 100, 5) for number in range(2)]
+    for at_s in range(2, 66, 4):
+        sender, to = case.random.sample([*depots, "hq"], 2)
+        case.send(at_s, sender, to, case.random.randint(MAX_BODY + 1, 3 * MAX_BODY))
+    for name in depots:
+        case.strike(case.random.uniform(35, 60), "kill", name, 1)
+    case.outage(15, "pause", 4, 10)
+    case.strike(18.5, "cut", "hq@1", 8)
+    case.strike(35, "kill", "hq@2", 8)
+    case.outage(38.5, "kill", 6, 15)
+    case.strike(67, "wipe", "hq#5")
+    case.strike(67, "wipe", "hq#6")
+    case.options = ["--one-core", "hq"]
+    case.least = {
+        "spent stock": 20,
+        "rescues": 5,
+        "files read": 16,
+        "files under way at a fault": 3,
+        "read with a zone out": 100,
+        "most unread at a fault": 3000,
+    }
+
+
 def table(path: Path) -> Table:
     return list(csv.DictReader(path.read_text().splitlines())) if path.exists() else []
 
@@ -131,21 +165,32 @@ def write_workload(case: Case, folder: Path, seed: int) -> None:
 def shortfalls(case: Case, workload: Path, record: Path) -> Iterator[str]:
     traffic, sent = table(workload / "traffic.csv"), table(record / "sent.csv")
     faults = [it for it in table(workload / "faults.csv") if float(it["at_ms"]) > 0]
-    read_at = {it["id"]: float(it["at_ms"]) for it in reversed(table(record / "received.csv"))}
+    received = table(record / "received.csv")
+    read_at = {it["id"]: float(it["at_ms"]) for it in reversed(received)}
     accepted_at = {it["id"]: float(it["accepted_ms"]) for it in sent if it["accepted_ms"]}
     spenders = {it["id"] for it in table(record / "spent.csv")}
     first_fault, half = float(faults[0]["at_ms"]), float(traffic[-1]["at_ms"]) / 2
+    files = {it["id"] for it in sent if int(traffic[int(it["row"])]["bytes"]) > MAX_BODY}
+    struck = {float(it["at_ms"]) for it in faults if it["action"] not in UNDO.values()}
+    unread = {at: {id for id, since in accepted_at.items() if since < at < read_at.get(id, 0)} for at in struck}
+    at_hub = [float(it["at_ms"]) for it in received if it["office"] == "hq"]
+    of_zones = [float(it["at_ms"]) for it in faults if "@" in it["target"]]
+    zones_out = list(zip(of_zones[::2], of_zones[1::2], strict=True))
     reached = {
         "spent stock": len(spenders),
         "spent stock in the second half": sum(accepted_at.get(id, 0) > half for id in spenders),
         "rescues": len(table(record / "rescues.csv")),
-        "unread before the first fault": sum(at < first_fault < read_at.get(id, 0) for id, at in accepted_at.items()),
+        "unread before the first fault": len(unread[first_fault]),
+        "most unread at a fault": max(map(len, unread.values())),
+        "files read": len(files & read_at.keys()),
+        "files under way at a fault": len(files & set().union(*unread.values())),
+        "read with a zone out": sum(since + LATE_MS < at < until for at in at_hub for since, until in zones_out),
     }
     print(f"reached: {reached}; ends: {dict(Counter(it['state'] for it in sent))}")
     yield from (f"too little was tried: {it} is {reached[it]}" for it in case.least if reached[it] < case.least[it])
     yield from (f"died by itself: {it}" for it in json.loads((record / "run.json").read_text())["crashes"])
-    # The lab judges what a lost disk excuses. A fault may come 2 s late.
-    lost_at = {it["target"]: float(it["at_ms"]) + 2000 for it in faults if it["action"] in ("wipe", "restore")}
+    # The lab judges what a lost disk excuses.
+    lost_at = {it["target"]: float(it["at_ms"]) + LATE_MS for it in faults if it["action"] in ("wipe", "restore")}
     for send in (it for it in sent if it["id"] not in read_at):
         due = traffic[int(send["row"])]
         is_before_loss = any(float(due["at_ms"]) < lost_at.get(due[end], 0) for end in ("from", "to"))
@@ -154,7 +199,7 @@ def shortfalls(case: Case, workload: Path, record: Path) -> Iterator[str]:
 
 
 def main() -> int:
-    cases = {it.__name__: it for it in (stock, restart, overload, zones)}
+    cases = {it.__name__: it for it in (stock, restart, overload, zones, together)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case", choices=cases)
     parser.add_argument("out", type=Path, help="the folder for the workload and the record")

@@ -80,6 +80,14 @@ def leftovers(office: Office) -> list[str]:
     return counted + [f"{node.folder.name} has {it}" for node in office.members for it in residue(node.folder / "data")]
 
 
+def audit(clients: Clients) -> None:
+    start, node = monotonic(), clients.office.any_member
+    try:
+        clients.note("audit", start, **node.check_ledgers(node.home / f"{node.name}.ledgers", was_rolled_back=False))
+    except RuntimeError as error:
+        clients.note("odd", start, what=str(error))
+
+
 def play(network: Network, rows: list[Row], seed: int, seconds: float, outages: bool, extras: bool) -> None:
     calm, done, names = Event(), Event(), [office.name for office in network.offices]
     everyone = [Clients(office, names + names[:1], rows, calm, done) for office in network.offices]
@@ -113,6 +121,7 @@ def play(network: Network, rows: list[Row], seed: int, seconds: float, outages: 
                 holds_within(ERASURE_S, partial(lambda office: not leftovers(office), clients.office))
                 for what in leftovers(clients.office):
                     clients.note("odd", start, what=what)
+                audit(clients)
             for node in (node for node in network.nodes if node.has_exited()):
                 everyone[0].note("odd", start, what=f"{node.folder.name} has died by itself")
         finally:
@@ -134,6 +143,7 @@ def verdict(rows: list[Row]) -> bool:
     )
     print("seen held:", len({row["id"] for row in record.all["report"] if row["state"] == "held"}))
     print("faults:", dict(Counter(row["how"] for row in record.all["fault"] + record.all["restart"])))
+    print("audited:", {it: sum(row[it] for row in record.all["audit"]) for it in ("ledgers", "rescues")})
     for (sender, recipient), (seconds, end) in sorted(stalls(record).items()):
         print(f"the longest stall from {sender} to {recipient}: {seconds:.1f} s, until {end:.1f}")
     passed = True

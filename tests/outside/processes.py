@@ -95,7 +95,7 @@ class Node:
     def command(self, verb: str, *arguments: str | Path) -> None:
         self.run(verb, "--dir", self.folder, *arguments)
 
-    def check_ledgers(self, export: Path, was_rolled_back: bool) -> None:
+    def check_ledgers(self, export: Path, was_rolled_back: bool) -> dict[str, int]:
         self.run("audit", "export", "--dir", self.folder, "--out", export)
         # The run knows which disks it has put back.
         waiver = [] if was_rolled_back else ["--allow-unwitnessed"]
@@ -106,6 +106,7 @@ class Node:
         has_lost_ledgers = any(it in error for it in ("every ledger only from", "ledgers it lacks", "a rollback that"))
         if report["breaches"] or (result.returncode and not (has_lost_ledgers and was_rolled_back)):
             raise RuntimeError(f"{result.args} gave {result.returncode}: {result.stdout}{result.stderr}")
+        return {it: report["exports"][0].get(it, 0) for it in ("ledgers", "rescues")}
 
 
 @dataclass

@@ -1,4 +1,4 @@
-"""The promises, each as a function that yields its breaches. docs/outside-check.md gives their sources."""
+"""The promises, each as a function that yields its breaches. docs/internals/outside-check.md gives their sources."""
 
 from bisect import bisect_right
 from collections import defaultdict

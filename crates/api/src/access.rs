@@ -1,7 +1,12 @@
 //! Whose request this is, and what it may do.
+//!
+//! The `guard` holds each request against the `tokens`. A `proof` goes the other way: it shows a client the office.
+
+pub mod guard;
+pub mod proof;
+pub mod tokens;
 
 use crate::error::{Error, Result};
-use crate::tokens::{Permit, Scope, Token, Tokens, Way, name_of};
 use crate::types::{Code, DEFAULT_CHANNEL, Right};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -9,6 +14,7 @@ use splitmesh_protocol::store::{Account, Author, Payer};
 use splitmesh_store::SentRow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use tokens::{Permit, Scope, Token, Tokens, Way, name_of};
 
 #[derive(Clone)]
 pub struct Access {

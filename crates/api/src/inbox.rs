@@ -1,21 +1,32 @@
 //! Listing, reading and collecting what has been delivered here.
+//!
+//! `bodies` reads many messages at once. Several readers share the inbox by `claim`, by `turn` (both rest on `leases`) or
+//! in `parts`. `old_pieces` joins the files of earlier versions.
+
+pub mod bodies;
+pub mod claim;
+pub mod leases;
+pub mod old_pieces;
+pub mod parts;
+pub mod turn;
 
 use crate::access::Access;
-use crate::download::{self, CHUNK, Loaded};
+use crate::access::tokens::Way;
 use crate::error::{Error, Result};
-use crate::listing::{self, Order, Page, Source};
-use crate::long_poll::LongPoll;
-use crate::params::{self, Channel, Id, Query, Seconds};
-use crate::parts::Part;
-use crate::staging::PIECE;
-use crate::tokens::Way;
+use crate::http::download::{self, CHUNK, Loaded};
+use crate::http::listing::{self, Order, Page, Source};
+use crate::http::long_poll::LongPoll;
+use crate::http::params::{self, Channel, Id, Query, Seconds};
+use crate::members::peers;
+use crate::outbox::staging::PIECE;
 use crate::types::{Code, Collection, InboxChannel, InboxChannels, InboxEntry};
-use crate::{Api, App, peers};
+use crate::{Api, App};
 use axum::Json;
 use axum::body::Body;
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use http_range::{HttpRange, HttpRangeParseError};
+use parts::Part;
 use serde::Deserialize;
 use splitmesh_node::runtime::Handle;
 use splitmesh_protocol::store::{Command, Content, Era, MAX_REJECTION};

@@ -1,58 +1,38 @@
 //! An office's HTTP API. `openapi.json` describes it, and `docs/api.md` shows it in use.
+//!
+//! | part | job |
+//! | --- | --- |
+//! | `server`, `routes` | Connections, and the handler of each path. Start here |
+//! | `access` | Tokens, and what each may do |
+//! | `outbox`, `inbox` | Sending mail, and reading it |
+//! | `monitoring`, `admin` | How the office and the fleet are doing; the roster, backups and audits |
+//! | `page`, `mail` | The staff page's files, and the office's side of it |
+//! | `members` | Several processes that answer as one office |
+//! | `state`, `office`, `http` | What handlers share: their state, the way to the store, and bodies and parameters |
+//! | `types`, `error` | The JSON |
 
 mod access;
-mod audit;
-mod backup;
-mod bodies;
-mod budget;
-mod bulletins;
-mod bundles;
-mod claim;
-mod download;
-mod encoding;
+mod admin;
 mod error;
-mod fleet;
-mod founding;
-mod group;
-mod guard;
-mod health;
-mod healthz;
+mod http;
 mod inbox;
-mod leases;
-mod listing;
-mod long_poll;
 mod mail;
-mod messages;
-mod multipart;
+mod members;
+mod monitoring;
 mod office;
-mod old_files;
-mod old_pieces;
-mod outbox_room;
+mod outbox;
 mod page;
-mod params;
-mod parts;
-mod peers;
-pub mod proof;
-mod roster;
 mod routes;
-mod send;
 mod server;
-mod staging;
 mod state;
-mod status;
-mod tenure;
-mod tls;
-mod tokens;
-mod turn;
-mod tus;
 mod types;
-mod upload;
 
-pub use group::{GroupStatus, MemberStatus, Phase, Role};
+pub use access::proof;
+pub use access::tokens::{Scope, TokenFiles, Way, check_name as check_token_name};
+pub use members::group::{GroupStatus, MemberStatus, Phase, Role};
+pub use outbox::tus::subject_in_metadata;
 pub use server::Server;
+pub use server::tls::{Certificate, Expiry};
 pub use splitmesh_store::{Replay, Spool};
 use state::{Api, App};
-pub use tls::{Certificate, Expiry};
-pub use tokens::{Scope, TokenFiles, Way, check_name as check_token_name};
-pub use tus::subject_in_metadata;
 pub use types::*;

@@ -1,10 +1,10 @@
 //! The office as a request reaches it. Every write passes here, so none is made for a token that has been revoked.
 
+use crate::access::guard::{caller, permit};
 use crate::error::{Error, Result};
-use crate::guard::{caller, permit};
-use crate::outbox_room::{self, OutboxRoom};
-use crate::send::DEFAULT_DEADLINE;
-use crate::tenure::Tenure;
+use crate::members::tenure::Tenure;
+use crate::outbox::room::{self, OutboxRoom};
+use crate::outbox::send::DEFAULT_DEADLINE;
 use crate::types::Code;
 use splitmesh_node::runtime::{Failure, Handle, Operation, Precondition};
 use splitmesh_protocol::store::{Admission, Amount, Command, Content, Deadline, Draft, Payer, UploadId};
@@ -74,7 +74,7 @@ impl Office {
             Some(Staged { upload, len }) => Command::accept_upload(upload, len, drafts.clone()),
             None => self.outbox_room.accept(drafts.clone()),
         };
-        let outcome = self.take_room(command, outbox_room::amount_of(&drafts), provided, memory).await?;
+        let outcome = self.take_room(command, room::amount_of(&drafts), provided, memory).await?;
         self.wait_for_stamp(&drafts, outcome.as_deref().unwrap_or_default()).await;
         Ok(outcome)
     }

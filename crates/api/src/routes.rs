@@ -1,14 +1,16 @@
 //! Every path, and the right that it needs.
 
-use crate::access::Access;
+use crate::access::tokens::manage;
+use crate::access::{Access, guard};
+use crate::admin::{audit, backup, roster};
 use crate::error::{Error, Result};
-use crate::params::{NoQuery, Query};
-use crate::tokens::manage;
+use crate::http::params::{NoQuery, Query};
+use crate::inbox::{self, bodies, claim, parts, turn};
+use crate::members::{founding, peers};
+use crate::monitoring::{fleet, healthz, status};
+use crate::outbox::{bulletins, messages, send, tus};
 use crate::types::{Code, Right};
-use crate::{
-    Api, audit, backup, bodies, bulletins, claim, fleet, founding, guard, healthz, inbox, mail, messages, parts, peers,
-    roster, send, status, turn, tus,
-};
+use crate::{Api, mail};
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::header;

@@ -1,14 +1,18 @@
 //! The API's thread and its connections.
+//!
+//! With a certificate, they are under `tls`.
 
-use crate::budget::Budget;
-use crate::claim::Index;
+pub mod tls;
+
+use crate::access::tokens::Tokens;
+use crate::http::budget::Budget;
+use crate::inbox::claim::Index;
+use crate::inbox::parts::Listener;
+use crate::monitoring::health;
 use crate::office::Office;
-use crate::parts::Listener;
+use crate::outbox::{bundles, room};
 use crate::routes::router;
 use crate::state::Api;
-use crate::tls::Certificate;
-use crate::tokens::Tokens;
-use crate::{bundles, health, outbox_room};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::OptionFuture;
 use splitmesh_node::folder::Folder;
@@ -23,6 +27,7 @@ use splitmesh_store::Clock;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use tls::Certificate;
 use tokio::net::{TcpListener, UnixListener};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -76,13 +81,13 @@ impl Server {
         runtime.spawn(OptionFuture::from(certificate.map(Certificate::warn_before_expiry)));
         runtime.spawn(health::keep(api.clone()));
         runtime.spawn(health::report(api.clone()));
-        runtime.spawn(outbox_room::watch(api.clone()));
-        runtime.spawn(super::old_pieces::join(api.clone()));
-        runtime.spawn(super::staging::sweep(api.clone()));
+        runtime.spawn(room::watch(api.clone()));
+        runtime.spawn(crate::inbox::old_pieces::join(api.clone()));
+        runtime.spawn(crate::outbox::staging::sweep(api.clone()));
         runtime.spawn(bundles::sweep(api.clone()));
-        runtime.spawn(super::roster::fellows::keep_level(api.clone()));
+        runtime.spawn(crate::admin::roster::fellows::keep_level(api.clone()));
         let router = router(api.clone());
-        runtime.spawn(super::peers::answer_questions(api, router.clone()));
+        runtime.spawn(crate::members::peers::answer_questions(api, router.clone()));
         // The links and the store need files too.
         let (most_files, _) = rlimit::Resource::NOFILE.get()?;
         let connections = Connections::new(MAX_CONNECTIONS.min(most_files / 2) as usize);

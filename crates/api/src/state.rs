@@ -1,9 +1,9 @@
 //! What all requests share.
 
-use crate::budget::Budget;
-use crate::group::GroupStatus;
+use crate::access::tokens::Tokens;
+use crate::http::budget::Budget;
+use crate::members::group::GroupStatus;
 use crate::office::Office;
-use crate::tokens::Tokens;
 use splitmesh_node::traffic::Traffic;
 use splitmesh_protocol::wire::Health;
 use splitmesh_roster::OfficeId;
@@ -25,9 +25,9 @@ pub struct Api {
     pub downloads: Budget,
     /// Tells the uploads that requests to this process have begun from those that it has found.
     pub run: u32,
-    pub claims: parking_lot::Mutex<super::claim::Index>,
-    pub listener: super::parts::Listener,
-    pub turns: super::turn::Turns,
+    pub claims: parking_lot::Mutex<crate::inbox::claim::Index>,
+    pub listener: crate::inbox::parts::Listener,
+    pub turns: crate::inbox::turn::Turns,
     /// A plain office's running time.
     pub clock: splitmesh_store::Clock,
     /// The fleet's reports as the store has them, once they have been read.

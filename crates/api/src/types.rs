@@ -1,6 +1,6 @@
 //! The JSON that the API reads and writes. The node, the command and the lab all use these types.
 
-use crate::group::{GroupStatus, Phase, Role};
+use crate::members::group::{GroupStatus, Phase, Role};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::OfficeStatus;

@@ -69,7 +69,7 @@ impl Ledger {
 
     fn check_shape(&self) -> Result<(), Breach> {
         if self.k == 0 {
-            Err(Breach::Malformed("it carries no piece of the message"))
+            Err(Breach::Malformed("it carries no fragment of the message"))
         } else if self.lanes.len() > MAX_SHARES {
             Err(Breach::Malformed("it has too many shares"))
         } else if usize::from(self.first_wave) > self.lanes.len() {

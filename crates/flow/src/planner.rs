@@ -46,6 +46,8 @@ impl Planner {
         // Stock that runs out ties the rest of its shares to far lanes, which a plan without it may beat.
         let is_ample = stocked.as_ref().is_some_and(|(width, _)| width.unstocked_len == 0 && width.cost.0 == 0);
         let fresh = if is_ample { None } else { priced(&[]) };
+        // Once links are lost, no plan may have a key share for every row.
+        let stocked = stocked.or_else(|| priced(ahead.lanes.get(..fresh.as_ref()?.0.cap + policy.coalition_relays())?));
         let stocked = stocked.filter(|(width, _)| fresh.as_ref().is_none_or(|(fresh, _)| width.cost < fresh.cost));
         stocked
             .and_then(|it| self.fill(request, it, ahead))
@@ -63,7 +65,7 @@ impl Planner {
         let flow = self.solve(&classes.program)?;
 
         let z = flow.cap + policy.coalition_relays();
-        let k = width::pieces(policy, width.first_wave, flow.cap, width.margin.slack)?;
+        let k = width::fragments(policy, width.first_wave, flow.cap, width.margin.slack)?;
         let mut fresh = classes.draw(flow, request.seed);
         let mut lanes: Vec<Lane> = fresh.extract_if(.., |route| route.is_stocked).map(|route| route.lane).collect();
         lanes.sort_by_cached_key(|lane| ahead.lanes.iter().position(|it| it == lane));

@@ -4,7 +4,7 @@
 //! sums over the largest flows are constants. With `x` the shares on a class and `cap` those on the largest owner:
 //!
 //! ```text
-//! minimise   cap + Σ cost · x                each share less on the largest owner is one more piece of message
+//! minimise   cap + Σ cost · x                each share less on the largest owner is one more fragment of message
 //! secrecy    Σ x touching o ≤ cap            for every owner o; z = cap + spies + jammers
 //! decoding   Σ x ≥ first wave                k = first wave − jammers − slack − z
 //! reserve    Σ x − cap ≥ first wave − short  still a first wave without the largest owner
@@ -15,7 +15,7 @@
 
 use microlp::{ComparisonOp, OptimizationDirection, Problem, Solution, SolveOptions, Variable};
 
-/// Costs of a share, as parts of one piece of message. They are small, so they choose among plans with the same `k`.
+/// Costs of a share, as parts of one fragment of message. They are small, so they choose among plans with the same `k`.
 const SHARE_COST: f64 = 0.000_4;
 const SECOND_RELAY_COST: f64 = 0.000_15;
 const LATE_COST: f64 = 0.000_2;

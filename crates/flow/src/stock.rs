@@ -12,7 +12,7 @@ pub struct Ahead {
 }
 
 impl Ledger {
-    /// A ledger for stock and its seed, with this plan's `z` and margin and one piece of message. It goes through the
+    /// A ledger for stock and its seed, with this plan's `z` and margin and one fragment of message. It goes through the
     /// owners that carry this plan's slowest shares, on their far lanes. `None` if too few lanes lie within one owner.
     pub fn for_stock(&self, request: &Request) -> Option<Ledger> {
         let owner_of = |lane: &Lane| {

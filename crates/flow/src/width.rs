@@ -41,7 +41,10 @@ const MOST_ADDED: f64 = 0.15;
 /// or this many bytes if that is more.
 const BYTES_ALWAYS_AFFORDED: f64 = 131_072.0;
 
-/// Slack for lost packets may take this part of the pieces of message.
+/// A reserve that takes over `MOST_ADDED` of the fragments may add this much time on a path whose rate is known.
+const RESERVE_MS_ALWAYS_AFFORDED: f64 = 10.0;
+
+/// Slack for lost packets may take this part of the fragments of message.
 const MOST_FOR_LOSS: f64 = 0.15;
 
 /// Header, tag, TLS record and the first TCP/IP segment.
@@ -142,11 +145,13 @@ pub fn choose(
         ms_per_frame: prices.frame * (1.0 + 0.5 * two_relay as f64 / routes.all.len() as f64),
         slow_code_ms: prices.frame * payload_len as f64 / SLOW_CODE_BYTES_PER_FRAME,
     };
-    Margin::all(policy).into_iter().enumerate().find_map(|(rank, margin)| search.cheapest(rank, margin))
+    let mut widths =
+        Margin::all(policy).into_iter().enumerate().filter_map(|(rank, margin)| search.cheapest(rank, margin));
+    widths.find(|width| request.kbit_s.is_none() || search.affords_reserve(width))
 }
 
-/// The pieces of message that a first wave carries with `cap` shares on its largest owner, if any.
-pub fn pieces(policy: Policy, first_wave: usize, cap: usize, slack: usize) -> Option<usize> {
+/// The fragments of message that a first wave carries with `cap` shares on its largest owner, if any.
+pub fn fragments(policy: Policy, first_wave: usize, cap: usize, slack: usize) -> Option<usize> {
     first_wave.checked_sub(cap + slack + policy.lanes_needed()).map(|spare| spare + 1)
 }
 
@@ -154,7 +159,7 @@ pub fn pieces(policy: Policy, first_wave: usize, cap: usize, slack: usize) -> Op
 fn least_copies(policy: Policy, routes: &Routes) -> Option<f64> {
     let copies = routes.up_to_each_level().into_iter().zip(1..).filter_map(|(lanes, cap)| {
         let shares = lanes.min(MAX_SHARES);
-        Some(shares as f64 / pieces(policy, shares, cap, 0)? as f64)
+        Some(shares as f64 / fragments(policy, shares, cap, 0)? as f64)
     });
     copies.min_by(f64::total_cmp)
 }
@@ -234,7 +239,7 @@ impl Search {
             let band_ends = lanes.iter().map(|timely| stocked + timely + late).take_while(|&width| width < widest);
             let steps = std::iter::successors(Some(widest), |width| Some(width * 7 / 8).filter(|&w| w > widest_below));
             for first_wave in band_ends.chain(steps) {
-                let Some(k) = pieces(self.policy, first_wave, cap, margin.slack) else { continue };
+                let Some(k) = fragments(self.policy, first_wave, cap, margin.slack) else { continue };
                 let timely = first_wave - late - stocked;
                 let code_ms = if first_wave + margin.reserve(cap) > FAST_CODE_SHARES { self.slow_code_ms } else { 0.0 };
                 if let Some((price, horizon_ms)) = self.price(lanes, first_wave, timely, k, best_price - code_ms) {
@@ -249,6 +254,16 @@ impl Search {
             widest_below = widest;
         }
         best
+    }
+
+    /// Without its reserve, the same first wave would put fewer shares on each owner, and carry that many more fragments.
+    /// With twelve operators that is next to nothing. With four it can halve a note's bytes.
+    fn affords_reserve(&self, width: &Width) -> bool {
+        let Width { first_wave, cap, margin, .. } = *width;
+        let k = fragments(self.policy, first_wave, cap, margin.slack).unwrap_or(1) as f64;
+        let forgone = (cap * margin.reserve(cap)) as f64 / (first_wave + margin.reserve(cap)) as f64;
+        let added_bytes = self.payload_len as f64 * first_wave as f64 * (1.0 / k - 1.0 / (k + forgone));
+        forgone <= k * MOST_ADDED || added_bytes * self.ms_per_byte_sent <= RESERVE_MS_ALWAYS_AFFORDED
     }
 
     /// Enough to cover the shares that lose a packet, five times in six. None if that would cost too much, as on a long

@@ -1,6 +1,7 @@
 //! Lists and changes the members of a running group. These calls block, and must not be made on an async runtime.
 
-use crate::config::{Connector, MemberId, Seat};
+use crate::agreed::entry::MemberId;
+use crate::config::{Connector, Seat};
 use crate::error::Result;
 use crate::net::link::Dialler;
 use crate::net::operator::Operator;

@@ -1,5 +1,6 @@
 //! What a member is started with.
 
+use crate::agreed::entry::MemberId;
 use crate::status::{Phase, Status};
 use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -9,9 +10,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-
-/// Never reused within a group.
-pub type MemberId = u16;
 
 /// A member's place in its group: the content of `member.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-use crate::config::MemberId;
+use crate::agreed::entry::MemberId;
 use std::io;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -1,21 +1,19 @@
 //! The handle on a running member.
 
-use crate::config::{Config, MemberId};
+use crate::agreed::entry::MemberId;
+use crate::config::Config;
 use crate::error::{Error, NotServing, ProposeError, Result};
 use crate::host::Disk;
-use crate::member::{self, Parts, Process};
+use crate::member::{self, Parts, Process, Upgrade};
 use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
 use crate::replica::{Boxing, Replica, Transfer};
 use crate::status::Status;
-use crate::storage::{
-    LOG,
-    segment::Segments,
-    unapplied::{self, Standing},
-};
+use crate::storage::LOG;
+use crate::storage::segment::Segments;
+use crate::storage::unapplied::{self, Standing};
 use crate::system::{Folder, Server, Sockets, ThisMachine};
 use crate::tuning::Tuning;
-use crate::upgrade::Upgrade;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::io;

@@ -80,8 +80,8 @@ impl Memory for () {
     fn keep(&mut self, _: &[u8]) {}
 }
 
-/// The pieces of a stream. An empty piece is its end; without one, it was cut short.
-pub type Pieces = mpsc::Receiver<Bytes>;
+/// The chunks of a stream. An empty chunk is its end; without one, it was cut short.
+pub type Chunks = mpsc::Receiver<Bytes>;
 pub type Producer = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
 pub type Consumer = Box<dyn FnOnce(&mut dyn Read) -> io::Result<()> + Send>;
 
@@ -91,10 +91,10 @@ pub trait Machine: Send + Sync {
     fn unix_seconds(&self) -> u64;
 
     /// Runs a writer that blocks.
-    fn produce(&self, producer: Producer) -> Pieces;
+    fn produce(&self, producer: Producer) -> Chunks;
 
     /// Runs a reader that blocks.
-    fn consume(&self, pieces: Pieces, consumer: Consumer) -> BoxFuture<'static, io::Result<()>>;
+    fn consume(&self, chunks: Chunks, consumer: Consumer) -> BoxFuture<'static, io::Result<()>>;
 
     fn random_u64(&self) -> u64 {
         let mut bytes = [0; 8];

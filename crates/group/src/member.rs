@@ -1,43 +1,42 @@
 //! One member's process: its tasks, which share a [`Process`].
+//!
+//! Each part imports only those below it.
+//!
+//! | part | job |
+//! | --- | --- |
+//! | `server` | Answers the other members, and operators |
+//! | `presence` | Enters the view, and leaves it |
+//! | `ticker` | Watches the others, campaigns and leads |
+//! | `start` | Decides when this disk may be trusted |
+//! | `reconfigure` | Changes the members |
+//! | `applier` | Feeds the replica, and compares it with the others |
+//! | `retention`, `report` | Trims the log, and says how the member is doing |
+//! | `committing` | Gets proposals into the log, and reads behind it |
+//! | `process` | Their shared state |
 
-mod announcements;
 mod applier;
-mod barrier;
-mod damage;
-mod digests;
-mod early_commit;
-mod election;
-mod failover;
-mod following;
-mod health;
-mod leading;
-mod margin;
-mod matching;
-mod outbox;
+mod committing;
 mod presence;
 mod process;
-mod proposer;
 mod reconfigure;
-mod replay;
 mod report;
-mod requests;
 mod retention;
-mod sequencer;
 mod server;
-mod slowness;
-mod snapshot;
 mod start;
-mod start_rule;
 mod ticker;
 
 pub use presence::leave;
+pub use process::upgrade_plan::{Plan, Upgrade};
 pub use process::{Parts, Process, found};
 pub use server::run as serve;
 
 use crate::host::Connection;
 use crate::task::spawn;
+use applier::{announcements, damage, matching};
+use committing::{barrier, early_commit, proposer, sequencer};
 use std::io;
 use std::sync::Arc;
+use ticker::failover;
 use tokio::sync::mpsc;
 
 /// Reads the disk and starts the tasks, which end with the runtime.

@@ -1,4 +1,4 @@
-//! Runs whole groups in simulated time, under faults drawn from a seed: docs/replication.md.
+//! Runs whole groups in simulated time, under faults drawn from a seed: docs/internals/replication.md.
 
 mod damage;
 mod disk;

@@ -1,7 +1,7 @@
 //! What a member knows of its group.
 
-use crate::config::MemberId;
-use crate::replica::View;
+use crate::agreed::entry::MemberId;
+use crate::agreed::view::View;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 

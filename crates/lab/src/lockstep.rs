@@ -1,4 +1,5 @@
-//! The `lockstep` command: the real office, on machines whose every step a seed decides. See docs/lockstep.md.
+//! The `lockstep` command: the real office, on machines whose every step a seed decides.
+//! See docs/internals/lockstep.md.
 
 mod checker;
 mod clients;

@@ -1,4 +1,4 @@
-//! Runs unchanged programs so that a seed decides all that happens to them: docs/lockstep.md.
+//! Runs unchanged programs so that a seed decides all that happens to them: docs/internals/lockstep.md.
 //!
 //! Each is a traced child. Only one thread of them all runs at a time, up to its next system call. Calls that wait, tell
 //! the time, draw random bytes or use the network are answered here. Files are real, and stand for the kernel's cache:

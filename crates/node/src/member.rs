@@ -2,19 +2,19 @@
 //!
 //! ```text
 //! driver, handle ──requests──▶ proposer ──sealed──▶ writing ──entries──▶ the log ──▶  store  ──▶ gate ──▶ driver
-//!                                          mending ──▶ │ puts                                     │ placements
+//!                                        custodian ──▶ │ puts                                     │ placements
 //!                                                      └──▶ holding, here and at other members ◀──┘
 //! ```
 
 mod backpressure;
 mod checking;
+mod custodian;
 mod damaged_start;
 mod earlier_log;
 mod entries;
 mod gate;
 mod holding;
 mod limits;
-mod mending;
 mod old_history;
 mod outdated;
 mod parcels;
@@ -28,6 +28,7 @@ mod shared;
 mod store_thread;
 mod syncing;
 mod transfers;
+mod waiters;
 mod without_room;
 mod writing;
 

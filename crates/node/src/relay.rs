@@ -8,7 +8,6 @@ mod starts;
 mod voters;
 
 pub use standing::read_standing;
-pub use voters::keep_inherited_voters;
 
 use crate::folder::Folder;
 use crate::net::{Carrier, Clock, Links, Notices, Tcp, Transport};

@@ -60,12 +60,15 @@ pub struct OfficeSettings {
     pub tls_certificate: Option<PathBuf>,
     pub tls_key: Option<PathBuf>,
     /// How many relays to stay linked to. `None`, written `"all"`, is for hubs.
+    /// In simulation, 600 links cut another office's p99 by 3%, for 2.4 times the connections: journal/link-choice.md.
     #[serde(with = "count_or_all")]
     pub links: Option<u16>,
     /// The most to use. Rates are measured, with these or without.
     pub uplink_kbit_s: Option<u32>,
     pub downlink_kbit_s: Option<u32>,
     /// The bytes that the links may carry in a calendar month, both ways together.
+    /// There is none by default, since one that is spent holds back all but urgent mail. Set it for a link that is
+    /// billed by volume: journal/budget.md.
     pub monthly_budget_mb: Option<u64>,
     /// The last part of that, which only urgent mail and the links' upkeep may spend.
     pub monthly_reserve_mb: Option<u64>,
@@ -78,6 +81,8 @@ pub struct OfficeSettings {
     /// The budget for messages in flight.
     pub memory_mb: u32,
     /// Extra threads that split and join messages. From 2 up, as many again carry the links.
+    /// At 2,100 messages a second, four cut p99 from seconds to about 0.4 s. At a quarter of that load they only cost
+    /// CPU and memory, so there are none by default. Give a hub 4: journal/hub-threads.md.
     pub threads: u16,
     /// Whether key goes ahead of regular mail, both ways, which shortens its wait. A monthly budget turns it off.
     pub key_ahead: bool,
@@ -87,6 +92,8 @@ pub struct OfficeSettings {
     pub outbox_mb_per_recipient: Option<u64>,
     pub outbox_messages_per_recipient: Option<u64>,
     /// Whether a full outbox erases its copies of delivered mail, and does not refuse new mail.
+    /// It is off, since that mail is gone if its recipient then loses its disk. Turn it on for a recipient that never
+    /// collects: journal/bugs/known-4-spares-give-way.md.
     pub spares_give_way: bool,
     /// How long a ledger outlives its message.
     pub ledger_retention_days: u32,

@@ -1,4 +1,4 @@
-//! Where the members of an office keep its bodies and keys: docs/copies.md.
+//! Where the members of an office keep its bodies and keys: docs/internals/copies.md.
 //!
 //! ```text
 //! Writer ──puts──▶ Holder ──offsets──▶ Writer ──manifest──▶ the log ──▶ Catalog ──events──▶ Holder, Census

@@ -1,4 +1,4 @@
-//! Runs writers, holders, repair and scrubbing on simulated disks, over an ideal log: docs/copies.md.
+//! Runs writers, holders, repair and scrubbing on simulated disks, over an ideal log: docs/internals/copies.md.
 //!
 //! Consensus has a simulator of its own, in `splitmesh-group`.
 

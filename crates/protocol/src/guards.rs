@@ -8,6 +8,7 @@ mod tests;
 mod twins;
 
 pub(crate) use floods::{Excess, Junk, Kind};
+pub(crate) use network_time::NetworkTime;
 pub(crate) use twins::relays_told;
 
 use crate::links::Links;
@@ -16,7 +17,6 @@ use crate::wire::{Assignment, Frame, StartRank, cost_on_link};
 use crate::{Incarnation, LinkId, OfficeTuning, Time};
 use blame::Blame;
 use floods::Floods;
-use network_time::NetworkTime;
 use splitmesh_flow::{Lane, OperatorId, Slot};
 use splitmesh_roster::{Identity, OfficeId};
 use std::time::Duration;
@@ -95,6 +95,14 @@ impl Guards {
         self.twins.news.hurry();
     }
 
+    pub fn ask_the_time_with_news(&mut self, jammers: usize) {
+        self.twins.news.pings_wanted = self.clock.answers_lacking(jammers);
+    }
+
+    pub fn take_links_to_ping(&mut self) -> Vec<LinkId> {
+        std::mem::take(&mut self.twins.news.to_ping)
+    }
+
     pub fn take_frames_of_news(&mut self) -> usize {
         std::mem::take(&mut self.twins.news.told)
     }
@@ -156,12 +164,18 @@ impl Guards {
 
     pub fn on_frame(&mut self, now: Time, links: &mut Links, origin: Origin, frame: &Frame) {
         let (Self { clock, twins, floods, .. }, Origin { link, slot, pinged_at }) = (self, origin);
+        if let Frame::Clock { clock_ms } | Frame::Pong { clock_ms: Some(clock_ms), .. } = frame {
+            clock.note_if_ahead(now, slot, *clock_ms, links.tuning().clock_life, links.jammers());
+        }
         match frame {
             Frame::Pong { clock_ms, .. } => {
                 twins.hearing.iter_mut().for_each(|hearing| hearing.on_pong(slot, pinged_at));
                 let (fresh_for, jammers) = (links.tuning().clock_life, links.jammers());
                 let is_prompt = pinged_at.is_some_and(|at| now < at + OfficeTuning::LONGEST_ROUND_TRIP);
                 clock_ms.iter().filter(|_| is_prompt).for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));
+                if let Some((ms, pinged_at)) = clock_ms.zip(pinged_at) {
+                    clock.on_recheck_answer(now, slot, pinged_at, ms, jammers);
+                }
                 // A ping that a cut has held up would make deadlines late by as much.
                 if let Some((ms, pinged_at)) = clock_ms.zip(pinged_at)
                     && now < pinged_at + links.link_tuning().timeout

@@ -203,7 +203,7 @@ fn split(
 fn decode(train: &Train, threads: Threads, at: usize, stripe: Stripe) -> io::Result<Result<Vec<u8>, Error>> {
     match stripe {
         Stripe::Gathered(gathered) => gathered.with_shares(|shares| train.decode(threads, at, shares)),
-        Stripe::Decoded(pieces) => Ok(pieces.load()?.pop().ok_or(Error::BadTrain)),
+        Stripe::Decoded(fragments) => Ok(fragments.load()?.pop().ok_or(Error::BadTrain)),
     }
 }
 

@@ -28,6 +28,7 @@ pub(crate) use facade::Delivery;
 pub use fleet::quota as links_per_operator;
 pub(crate) use fleet::{Fleet, find_end, site_number};
 pub use margin::Margin;
+pub(crate) use reporter::Audience;
 
 use crate::guards::{Guards, Origin};
 use crate::links::Links;
@@ -69,8 +70,8 @@ pub(crate) struct Changes {
     pub links: bool,
     /// Enough were lost that shares under way may need their reserve.
     pub lanes_closed: bool,
-    /// So many were lost, or are back, that peers should be told.
-    pub lost_links: bool,
+    /// So many were lost, or are back, that these peers should be told.
+    pub lost_links: Option<Audience>,
     /// After a start, or after being cut off.
     pub back_online: bool,
 }
@@ -131,7 +132,7 @@ impl LinkManager {
             guards: Guards::new(identity, seed),
             refusals: BTreeMap::new(),
             changes: Changes::default(),
-            links: Links::new(identity.public(), roster, tuning.clone()),
+            links: Links::new(identity, roster, tuning.clone()),
             tuning,
             rng,
         };
@@ -169,6 +170,9 @@ impl LinkManager {
     fn advance_guards(&mut self, now: Time) -> Time {
         let served = self.serves();
         let due = self.guards.advance(now, &mut self.links, &mut self.rng, self.readiness.is_usable());
+        for link in self.guards.take_links_to_ping() {
+            self.table.slot_on(link).into_iter().for_each(|slot| self.ping(now, slot));
+        }
         if !served && self.is_usable() {
             (self.changes.links, self.changes.back_online) = (true, true);
         }
@@ -176,7 +180,7 @@ impl LinkManager {
     }
 
     fn suspect(&mut self, now: Time, suspicion: Suspicion) {
-        if matches!(suspicion, Suspicion::LostShares(_) | Suspicion::MissingShares) {
+        if matches!(suspicion, Suspicion::LostShares(_) | Suspicion::MissingShares | Suspicion::Outage) {
             self.reporter.on_mail_stalled(now);
         }
         self.detector.suspect(now, suspicion, &self.table, &mut self.links);
@@ -364,7 +368,10 @@ impl LinkManager {
             let had = self.table.ends().len();
             self.table.refresh(now, &self.fleet, self.jammers());
             self.changes.links |= self.reporter.set_links(&self.table);
-            self.reporter.count_lanes(&self.table, &self.rules);
+            if self.reporter.count_lanes(&self.table, &self.rules) {
+                self.readiness.on_plan_regained(now);
+                self.dialler.dial_by(now);
+            }
             self.readiness.on_refresh(now, !self.table.ends().is_empty());
             self.dialler.on_refresh(now, had, &self.table);
         }
@@ -411,10 +418,10 @@ impl LinkManager {
         if !self.readiness.has_settled() {
             return Time::MAX;
         }
-        let due = self.reporter.announce_at(now, &self.table, &self.rules, &self.tuning.links);
+        let (due, audience) = self.reporter.announce_at(now, &self.table, &self.rules, &self.tuning.links);
         if now >= due {
-            self.reporter.on_announced(now, &self.rules, &self.tuning.links);
-            self.changes.lost_links = true;
+            self.reporter.on_announced(now, audience, &self.rules, &self.tuning.links);
+            self.changes.lost_links = self.changes.lost_links.max(Some(audience));
         }
         due
     }

@@ -2,11 +2,12 @@
 
 mod anchors;
 mod beats;
-mod closings;
+mod clock;
 mod noted;
 mod other_versions;
 mod rate_limit;
 mod ration;
+mod receipts;
 mod roll;
 mod seat;
 mod spacing;
@@ -14,6 +15,7 @@ mod sync;
 mod updates;
 mod witnesses;
 
+pub(crate) use clock::CLOCK_SLACK;
 pub(crate) use other_versions::OtherVersions;
 pub(crate) use rate_limit::RateLimit;
 pub(crate) use witnesses::witnesses_asked;
@@ -24,14 +26,14 @@ use crate::wire::{Caveats, Frame, FrameError, OutgoingFrame, Refusal, UnlistedAn
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, UnsealedAction, Warning};
 use anchors::Anchors;
 use beats::Beats;
-use closings::HeldClosings;
 use ration::Ration;
+use receipts::Receipts;
 use rustc_hash::FxHashMap;
 use spacing::{Meter, Spacer};
 use splitmesh_flow::Slot;
 use splitmesh_roster::electorate::Voters;
 use splitmesh_roster::quorum::UNOPPOSED;
-use splitmesh_roster::{Edition, Member, OfficeId, PublicKey, Roster, Update};
+use splitmesh_roster::{Edition, Identity, Member, OfficeId, PublicKey, Roster, Update};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,6 +61,8 @@ struct Link {
     has_had_roll: bool,
     /// When the oldest ping that is unanswered left.
     pinged_at: Option<Time>,
+    /// By a pong or a [`Frame::Clock`].
+    told_clock_ms: u64,
     fetch: Option<Fetch>,
 }
 
@@ -81,8 +85,8 @@ pub(crate) struct OwnWord {
 }
 
 pub(crate) struct Links {
-    own_key: PublicKey,
-    /// What the roster says of that key. The driver asks in every turn.
+    identity: Identity,
+    /// What the roster says of its key. The driver asks in every turn.
     own: Option<Member>,
     roster: Roster,
     tuning: Arc<Tuning>,
@@ -105,7 +109,7 @@ pub(crate) struct Links {
     witnesses: Witnesses,
     anchors: Anchors,
     beats: Beats,
-    closings: Option<HeldClosings>,
+    receipts: Receipts,
     pub own_word: OwnWord,
     /// The answers to syncs that have more pages.
     answers: BTreeMap<LinkId, Answer>,
@@ -123,17 +127,17 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub fn new(own_key: PublicKey, roster: Roster, tuning: Arc<Tuning>) -> Self {
-        let mut anchors = Anchors::default();
+    pub fn new(identity: &Identity, roster: Roster, tuning: Arc<Tuning>) -> Self {
+        let (own_key, mut anchors) = (identity.public(), Anchors::default());
         anchors.follow(&roster);
         Self {
             anchors,
             beats: Beats::default(),
-            closings: None,
             own_word: OwnWord::default(),
             witnesses: Witnesses::new(roster.member(&own_key), &roster, &tuning.relay),
             own: roster.member(&own_key),
-            own_key,
+            identity: identity.clone(),
+            receipts: Receipts::default(),
             roster,
             most_links: usize::MAX,
             wall_clock: None,
@@ -467,11 +471,14 @@ impl Links {
     fn send_pong(&mut self, now: Time, link: LinkId) {
         let pong = self.pong(now);
         self.beats.note_pong(now, link, &pong);
+        if let Some((clock_ms, state)) = self.clock_ms(now).zip(self.table.get_mut(&link)) {
+            state.told_clock_ms = clock_ms;
+        }
         self.send_upkeep(link, &pong);
     }
 
     fn pong(&self, now: Time) -> Frame<'static> {
-        let clock_ms = self.wall_clock.map(|(then, clock)| (clock + now.saturating_sub(then)).as_millis() as u64);
+        let clock_ms = self.clock_ms(now);
         let (roster_digest, edition) = (self.roster.digest(), self.roster.edition());
         let (is_confirmed, leads, caveats) = match self.witnesses.seat() {
             Some(seat) => {
@@ -502,9 +509,16 @@ impl Links {
         let pinged_at = self.table.get_mut(&link).and_then(|state| state.pinged_at.take());
         let claims_newer_rules = !self.roster.covers(testimony.edition);
         match member {
+            Member::Relay(slot) if self.roster.is_rivalled_by(testimony.edition) => {
+                // What it calls settled or shown was so among other voters.
+                self.witnesses.note(now, &self.roster, slot, Shown::default(), pinged_at.map(|at| (testimony, at)));
+                let cause = format!("the relay in slot {slot} goes by other first voters, so its word does not count");
+                self.warn_sparingly(now, Warning::RosterRefused(cause));
+            }
             Member::Relay(slot) => {
                 self.witnesses.note(now, &self.roster, slot, shown, pinged_at.map(|at| (testimony, at)));
-                self.take_closings_if_shown(now, link);
+                self.note_if_published();
+                self.ask_for_receipt(link, slot, shown);
             }
             Member::Office(office) => {
                 let vouched_at = pinged_at.filter(|_| testimony.is_confirmed && !claims_newer_rules);
@@ -559,6 +573,8 @@ impl Links {
             (Some(member), Frame::Sync { versions, mutual, to_stranger }) => {
                 self.answer_sync(now, link, member, sync::Ask { versions, mutual, to_stranger });
             }
+            (Some(Member::Office(_)), Frame::AskReceipt) => self.give_receipt(link),
+            (Some(Member::Relay(slot)), Frame::Receipt(receipt)) => self.on_receipt(slot, *receipt),
             (Some(member), Frame::NextPage) => self.send_next_page(now, link, member),
             (Some(member), frame) => {
                 if let (Member::Relay(slot), Frame::Pong { unlisted_anchors, .. }) = (member, &frame) {
@@ -605,6 +621,7 @@ impl Links {
         let writable: Vec<LinkId> = self.queues.keys().copied().filter(|link| self.is_writable(*link)).collect();
         let mut more_queued = false;
         for link in writable {
+            self.tell_time_if_stale(now, link);
             more_queued |= self.feed(link);
         }
         self.spacer.release_due(now, &mut self.actions);

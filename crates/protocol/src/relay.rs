@@ -111,7 +111,7 @@ impl Relay {
         Ok(Self {
             slot,
             digest: roster.digest(),
-            links: Links::new(identity.public(), roster, tuning),
+            links: Links::new(identity, roster, tuning),
             offices: Offices::default(),
             neighbours: BTreeMap::new(),
             neighbour_on: FxHashMap::default(),
@@ -206,18 +206,24 @@ impl Relay {
         match (member, frame) {
             (Member::Office(from), Frame::Forward { to, via: None, body: Body::SEEK }) => {
                 if let Err(NoRoute::NotLinked) = self.offices.route(now, from, None, to, Body::SEEK) {
-                    self.forward(link, from, Ok(link), &Frame::Deliver { from: to, via: None, body: Body::ABSENT });
+                    self.forward(
+                        now,
+                        link,
+                        from,
+                        Ok(link),
+                        &Frame::Deliver { from: to, via: None, body: Body::ABSENT },
+                    );
                 }
             }
             // It goes back to the very member that sent it.
             (Member::Office(from), Frame::Forward { to, via: None, body: body @ [Echo::KIND, ..] }) if to == from => {
-                self.forward(link, from, Ok(link), &Frame::Deliver { from, via: None, body });
+                self.forward(now, link, from, Ok(link), &Frame::Deliver { from, via: None, body });
             }
             (Member::Office(from), Frame::Forward { to, via, body }) => match via.or_else(|| self.planted_detour()) {
                 None => self.deliver(now, link, from, None, to, body),
                 Some(via) => {
                     let next = self.link_to(now, via, self.links.tuning().upkeep_pause);
-                    self.forward(link, from, next.ok_or(NoRoute::NotLinked), &Frame::Pass { from, to, body });
+                    self.forward(now, link, from, next.ok_or(NoRoute::NotLinked), &Frame::Pass { from, to, body });
                 }
             },
             (Member::Relay(first), Frame::Pass { from, to, body }) if self.roster().office(from).is_some() => {
@@ -250,9 +256,9 @@ impl Relay {
     fn deliver(&mut self, now: Time, link: LinkId, from: OfficeId, via: Option<Slot>, to: OfficeId, body: &[u8]) {
         match self.offices.route(now, from, via, to, body) {
             Err(NoRoute::NotLinked) if via.is_none() && self.asks_other_version(to, body) => {
-                self.forward(link, from, Ok(link), &Frame::Deliver { from: to, via, body: Body::OTHER_VERSION });
+                self.forward(now, link, from, Ok(link), &Frame::Deliver { from: to, via, body: Body::OTHER_VERSION });
             }
-            next => self.forward(link, from, next, &Frame::Deliver { from, via, body }),
+            next => self.forward(now, link, from, next, &Frame::Deliver { from, via, body }),
         }
     }
 
@@ -260,11 +266,12 @@ impl Relay {
         self.links.other_versions.has_met(to, self.roster()) && matches!(Body::parse(body), Ok(Body::Control(_)))
     }
 
-    fn forward(&mut self, link: LinkId, from: OfficeId, next: Result<LinkId, NoRoute>, frame: &Frame) {
+    fn forward(&mut self, now: Time, link: LinkId, from: OfficeId, next: Result<LinkId, NoRoute>, frame: &Frame) {
         match next {
             Err(NoRoute::NotLinked) => self.stats.dropped_no_route += 1,
             Err(NoRoute::Muted) => self.stats.dropped_muted += 1,
             Ok(next) => {
+                self.links.tell_time_if_stale(now, next);
                 let frame = frame.encode();
                 self.stats.forwarded_frames += 1;
                 self.stats.forwarded_bytes += frame.len() as u64;

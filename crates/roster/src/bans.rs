@@ -1,9 +1,9 @@
 //! The relays that the delegate tells offices not to use. They stay members and voters, so no quorum changes.
 
-use crate::identity::{Statement, encode, short_hash};
-use crate::quorum::{Quorum, UNOPPOSED};
-use crate::signed::Signed;
+use crate::keys::identity::{Statement, encode, short_hash};
+use crate::keys::signed::Signed;
 use crate::update::Kind;
+use crate::voting::quorum::{Quorum, UNOPPOSED};
 use crate::{Applied, Error, Identity, Member, PublicKey, Roster, Update};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{OperatorId, Slot};
@@ -102,8 +102,8 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::electorate::Voters;
     use crate::founding::{Blueprint, Founded, Keys};
+    use crate::voting::electorate::Voters;
 
     fn keys_of(roster: &Roster) -> Vec<PublicKey> {
         roster.relays().map(|(_, relay)| relay.key).collect()

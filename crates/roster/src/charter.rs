@@ -1,9 +1,9 @@
 //! What the root keys sign. Charters form a chain, each signed by the roots that the one before it names.
 
-use crate::delta::ListId;
 use crate::error::require;
-use crate::identity::{Signature, Statement, encode};
-use crate::pin::Pin;
+use crate::keys::identity::{Signature, Statement, encode};
+use crate::list::delta::ListId;
+use crate::rotation::pin::Pin;
 use crate::{Error, Identity, MAX_OPERATORS, NetworkId, PublicKey, Signer, check_address, check_name};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Operator, OperatorId, Policy, Rules};

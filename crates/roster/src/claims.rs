@@ -1,8 +1,13 @@
 //! What offices sign for themselves: of each kind of claim, the roster keeps an office's highest.
+//!
+//! Its `profile` speaks of its store, and `mailboxes` says which office holds its mail.
 
-use crate::identity::{Statement, short_hash};
-use crate::signed::Signed;
-use crate::view::View;
+pub mod mailboxes;
+pub mod profile;
+
+use crate::keys::identity::{Statement, short_hash};
+use crate::keys::signed::Signed;
+use crate::list::view::View;
 use crate::{Applied, Card, Error, NetworkId, OfficeEntry, OfficeId, PublicKey, Signer};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -134,7 +134,7 @@ impl Founded {
         updates.extend(network.first_relays(blueprint)?);
         updates.extend(network.first_offices(blueprint)?);
         network.roster = Roster::trusted(&updates)?;
-        network.applied(network.roster.sign_attestation(&network.delegate)?)?;
+        network.roster.apply_all(network.roster.sign_first_voters(&network.delegate)?.as_slice())?;
         Ok(network)
     }
 

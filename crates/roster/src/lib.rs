@@ -5,66 +5,58 @@
 //! an [`Update`], and a [`Roster`] is a function of the set of updates that it was offered, whatever their order.
 //!
 //! Nothing here reads a clock, and only [`file`] and [`OwnFile`] touch a disk.
+//!
+//! | part | job |
+//! | --- | --- |
+//! | `roster` | The questions that it answers. Start here |
+//! | `charter`, `list`, `claims` | What the roots, the signers and the offices sign |
+//! | `word`, `bans` | What the delegate says outside its lists |
+//! | `update` | Making changes, checking them and passing them on |
+//! | `rotation` | Handing a list to a new key |
+//! | `voting` | Which relays must hold a change before it counts as published |
+//! | `disk`, `founding` | Roster files, and a whole network made at once |
+//! | `keys`, `names`, `presence` | Signatures, names that look alike, and an office's proof that it is alive |
 
-mod anchor;
-mod applied;
-mod apply;
-mod attestation;
 mod bans;
 mod charter;
 mod claims;
-mod delta;
-mod edition;
-pub mod electorate;
-mod entry;
+mod disk;
 mod error;
-pub mod file;
 pub mod founding;
-mod grant;
-mod granting;
-mod identity;
-mod ids;
-mod item;
-mod layer;
+mod keys;
 mod list;
-mod mailboxes;
 pub mod names;
-mod own_file;
-mod pin;
 mod presence;
-mod profile;
-pub mod quorum;
-mod roles;
 mod roster;
 mod rotation;
-mod sign;
-mod signed;
-mod stamp;
-mod sync;
 #[cfg(test)]
 mod tests;
 mod update;
-mod view;
+mod voting;
 mod word;
 
-pub use anchor::{AnchorTerm, TermTag};
-pub use applied::Applied;
 pub use charter::{Charter, MAX_SLOTS, OperatorEntry, Proposal, Roots, SigningKey};
-pub use edition::Edition;
-pub use entry::{
+pub use claims::profile::{Epoch, LoneSpell, NamedMailbox};
+pub use disk::file;
+pub use disk::own_file::{OwnFile, Recorder};
+pub use error::{Error, Signer};
+pub use keys::identity::{Identity, NetworkId};
+pub use keys::ids::{OfficeId, PublicKey};
+pub use list::entry::{
     Card, Enrolment, MAX_OFFICES, MAX_OPERATORS, Member, OfficeEntry, RelayEntry, check_address, check_name,
 };
-pub use error::{Error, Signer};
-pub use grant::{Choice, Grant};
-pub use granting::MAX_OBSERVERS;
-pub use identity::{Identity, NetworkId};
-pub use ids::{OfficeId, PublicKey};
+pub use list::stamp::Stamp;
 pub use names::NameError;
-pub use own_file::{OwnFile, Recorder};
 pub use presence::{Presence, SignedPresence};
-pub use profile::{Epoch, LoneSpell, NamedMailbox};
 pub use roster::Roster;
+pub use rotation::grant::{Choice, Grant};
+pub use rotation::receipt::{Receipt, Revocations};
 pub use rotation::{Closer, Undoing};
-pub use stamp::Stamp;
-pub use sync::Versions;
+pub use update::applied::Applied;
+pub use update::granting::MAX_OBSERVERS;
+pub use update::sync::Versions;
 pub use update::{MAX_UPDATE, Update};
+pub use voting::anchor::{AnchorTerm, TermTag};
+pub use voting::edition::Edition;
+pub use voting::electorate;
+pub use voting::quorum;

@@ -2,17 +2,28 @@
 //!
 //! It holds what the root has pinned, and a [`Layer`] of statements for each key whose handover is not closed. What stands
 //! at a place is worked out from those alone.
+//!
+//! Each key's `layer` has its statements, each a `delta`. The `view` gives the `item` that they leave at each place: an
+//! `entry`, or an office's `roles`. A `stamp` revokes an office under any key.
 
-use crate::delta::{Delta, Ending, Mark, SignedDelta};
+pub mod delta;
+pub mod entry;
+pub mod item;
+pub mod layer;
+pub mod roles;
+pub mod stamp;
+pub mod view;
+
 use crate::error::require;
-use crate::item::{Item, Standing, Trust, Voice};
-use crate::layer::{Layer, Novelty, Summary};
-use crate::pin::{Basis, Pinned, Pins};
-use crate::signed::Signed;
-use crate::view::{Shown, View};
+use crate::keys::signed::Signed;
+use crate::rotation::pin::{Basis, Pinned, Pins};
 use crate::{Applied, Error, Identity, NetworkId, PublicKey, Signer};
+use delta::{Delta, Ending, Mark, SignedDelta};
+use item::{Item, Standing, Trust, Voice};
+use layer::{Layer, Novelty, Summary};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use view::{Shown, View};
 
 /// What to make of the statements of earlier keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,7 +44,12 @@ pub(crate) struct List<T> {
     /// The keys that the root has brought back, each with its [`Pinned::overrules`].
     returned: BTreeMap<PublicKey, u32>,
     layers: BTreeMap<u32, Layer<T>>,
+    /// Retired keys' statements that no closing drops, by place and hash.
+    proven: BTreeMap<(u32, u64), SignedDelta<T>>,
+    proven_digest: u64,
     closed_before: u32,
+    /// As far as that rests on a later key's seal.
+    sealed_before: u32,
     retired_before: u32,
     /// The latest key that reissued without an office, as versions up to 0.5 could.
     copied_by: u32,
@@ -48,7 +64,10 @@ impl<T: Item> List<T> {
             pinned: Arc::default(),
             returned: BTreeMap::new(),
             layers: BTreeMap::new(),
+            proven: BTreeMap::new(),
+            proven_digest: 0,
             closed_before: epoch,
+            sealed_before: epoch,
             retired_before: 0,
             copied_by: 0,
         }
@@ -58,6 +77,11 @@ impl<T: Item> List<T> {
         self.epoch = epoch;
     }
 
+    /// How far the key in force has come.
+    pub fn head(&self) -> Mark {
+        Mark { epoch: self.epoch, version: self.layers.get(&self.epoch).map_or(0, Layer::head) }
+    }
+
     pub fn basis(&self) -> Basis {
         self.basis
     }
@@ -65,6 +89,23 @@ impl<T: Item> List<T> {
     /// Whether what an earlier key signs still counts.
     pub fn is_open(&self) -> bool {
         self.closed_before < self.epoch
+    }
+
+    pub fn sealed_before(&self) -> u32 {
+        self.sealed_before.max(self.basis.sealed_before)
+    }
+
+    /// Without the keys that the pin calls sealed. This copy may have missed that seal, and a closing has dropped it since.
+    pub fn less_sealed(&self) -> Self {
+        let mut list = Self { sealed_before: self.sealed_before(), ..self.clone() };
+        if list.review_earlier_keys() {
+            list.refresh_all();
+        }
+        list
+    }
+
+    pub fn has_statements_before(&self, epoch: u32) -> bool {
+        self.layers.range(..epoch).next().is_some()
     }
 
     /// Whether an earlier version rotated its key, and this copy holds no reissue.
@@ -82,14 +123,51 @@ impl<T: Item> List<T> {
 
     /// All of which anything is said.
     pub fn places(&self) -> BTreeSet<u32> {
-        self.pinned.keys().copied().chain(self.layers.values().flat_map(Layer::places)).collect()
+        let proven = self.proven.keys().map(|(place, _)| *place);
+        self.pinned.keys().copied().chain(self.layers.values().flat_map(Layer::places)).chain(proven).collect()
+    }
+
+    /// Those of the key in force.
+    pub fn revocations(&self) -> Vec<SignedDelta<T>> {
+        self.layers.get(&self.epoch).map(Layer::revocations).unwrap_or_default()
+    }
+
+    /// The epoch of the signer, not yet retired, whose take-over has brought this key back. Otherwise 0.
+    pub fn brought_back_in(&self, key: PublicKey) -> u32 {
+        self.layers.range(self.basis.pinned..).rfind(|(_, layer)| layer.brings_back(key)).map_or(0, |(epoch, _)| *epoch)
+    }
+
+    pub fn proven_at(&self, place: u32) -> impl Iterator<Item = Voice<'_, T>> {
+        self.proven.range((place, 0)..=(place, u64::MAX)).filter_map(move |(_, signed)| {
+            let (delta, key) = (&signed.body, self.pinned(place).and_then(|it| it.item.as_ref()?.key()));
+            let item = delta.item(place).filter(|_| key.is_none_or(|key| self.brought_back_in(key) <= delta.epoch))?;
+            Some(Voice { item, decided: delta.decided(), signed: delta.mark(), trust: Trust::Stolen })
+        })
+    }
+
+    /// Returns the places that may have changed.
+    pub fn insert_proven(&mut self, hash: u64, signed: &SignedDelta<T>, places: Vec<u32>) -> Vec<u32> {
+        self.proven.extend(places.iter().map(|place| ((*place, hash), signed.clone())));
+        self.proven_digest ^= hash;
+        self.refresh(places.into_iter())
+    }
+
+    /// Returns the places that may have changed.
+    pub fn drop_proven(&mut self) -> Vec<u32> {
+        self.proven_digest = 0;
+        let dropped = std::mem::take(&mut self.proven);
+        self.refresh(dropped.into_keys().map(|(place, _)| place))
+    }
+
+    pub fn proven_digest(&self) -> u64 {
+        self.proven_digest
     }
 
     /// The latest first.
     pub fn voices(&self, place: u32, reading: Reading) -> Vec<Voice<'_, T>> {
         let pinned = self.pinned(place);
         let first = if reading == Reading::Closed { self.epoch } else { pinned.map_or(0, |pinned| pinned.overrules) };
-        let mut voices = Vec::new();
+        let mut voices = Vec::from_iter(self.proven_at(place).filter(|_| reading != Reading::Closed));
         for (&epoch, layer) in self.layers.range(first..) {
             let trust = match reading {
                 // Such a reissue does not tell whether it followed a theft.
@@ -114,8 +192,9 @@ impl<T: Item> List<T> {
         let voices = self.voices(place, reading);
         let mut void_keys = BTreeSet::from_iter(self.pinned(place).into_iter().flat_map(|it| it.void_keys.clone()));
         for voice in &voices {
-            let is_overruled =
-                |key: &PublicKey| self.returned.get(key).is_some_and(|epoch| voice.signed.epoch < *epoch);
+            let is_overruled = |key: &PublicKey| {
+                voice.signed.epoch < self.brought_back_in(*key).max(self.returned.get(key).copied().unwrap_or(0))
+            };
             void_keys.extend(voice.item.void_keys(place).into_iter().filter(|key| !is_overruled(key)));
         }
         Standing::of(place, &voices, void_keys)
@@ -183,7 +262,8 @@ impl<T: Item> List<T> {
             let mut layers = self.layers.range(..self.basis.awaited.unwrap_or(u32::MAX));
             layers.rfind(|(_, layer)| layer.seals_in_effect()[kind]).map_or(0, |(epoch, _)| *epoch)
         };
-        let closed_before = self.closed_before.max(self.basis.closed_before).max(sealed(0));
+        self.sealed_before = self.sealed_before.max(sealed(0));
+        let closed_before = self.sealed_before.max(self.basis.closed_before);
         self.copied_by = self.copied_by.max(sealed(1));
         self.retired_before = self.retired_before.max(self.basis.pinned).max(self.copied_by);
         self.closed_before = closed_before;
@@ -224,12 +304,13 @@ impl<T: Item> List<T> {
 
     /// Equal for copies that hold the same statements.
     pub fn digest(&self) -> u64 {
-        self.layers.values().fold(0, |digest, layer| digest ^ layer.digest())
+        self.layers.values().fold(self.proven_digest, |digest, layer| digest ^ layer.digest())
     }
 
     /// Equal for copies that hold the same pin, and the same statements that void a key. Zero if there is neither.
     pub fn void_digest(&self) -> u64 {
-        self.layers.values().fold(self.basis.pinned.into(), |digest, layer| digest ^ layer.void_digest())
+        let lasting = u64::from(self.basis.pinned) ^ self.proven_digest;
+        self.layers.values().fold(lasting, |digest, layer| digest ^ layer.void_digest())
     }
 
     pub fn summaries(&self) -> BTreeMap<u32, Summary> {

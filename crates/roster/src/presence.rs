@@ -1,6 +1,6 @@
 //! How a running office proves to another copy of itself that it is alive.
 
-use crate::identity::{Signature, Statement};
+use crate::keys::identity::{Signature, Statement};
 use crate::{Identity, NetworkId, PublicKey};
 use serde::{Deserialize, Serialize};
 

@@ -1,18 +1,23 @@
 //! The roster, and the questions that it answers.
 
-use crate::attestation::SignedAttestation;
 use crate::bans::SignedBans;
 use crate::claims::Claims;
-use crate::delta::ListId;
-use crate::item::Trust;
+use crate::claims::profile::EncodedProfile;
+use crate::list::delta::ListId;
+use crate::list::item::Trust;
+use crate::list::roles::Roles;
+use crate::list::view::Tie;
 use crate::list::{List, Reading};
 use crate::names::{self, NameError, Twins};
-use crate::pin::Pins;
-use crate::profile::EncodedProfile;
-use crate::roles::Roles;
-use crate::view::Tie;
-use crate::{Card, Epoch, MAX_OFFICES};
-use crate::{Charter, Enrolment, Member, NetworkId, OfficeEntry, OfficeId, Proposal, PublicKey, RelayEntry, Signer};
+use crate::rotation::pin::Pins;
+use crate::rotation::proof::Proof;
+use crate::rotation::published::SeenPublished;
+use crate::rotation::receipt::Receipted;
+use crate::voting::attestation::SignedAttestation;
+use crate::{
+    Card, Charter, Enrolment, Epoch, MAX_OFFICES, Member, NetworkId, OfficeEntry, OfficeId, Proposal, PublicKey,
+    RelayEntry, Signer,
+};
 use splitmesh_flow::{OperatorId, Rules, Slot};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -40,6 +45,10 @@ pub struct Roster {
     pub(crate) pins: Arc<BTreeMap<ListId, Pins>>,
     /// The last few values of [`crate::Edition::voids`] that this copy has had, the latest first.
     pub(crate) voids_held: Arc<VecDeque<u64>>,
+    pub(crate) seen_published: SeenPublished,
+    pub(crate) receipted: Arc<Receipted>,
+    /// By their statements' hashes.
+    pub(crate) proofs: Arc<BTreeMap<[u8; 32], Arc<Proof>>>,
     pub(crate) cards: Claims<Card>,
     pub(crate) profiles: Claims<EncodedProfile>,
     /// The offices that have either of an anchor's roles. It follows from `roles`.

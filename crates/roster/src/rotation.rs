@@ -1,18 +1,30 @@
-//! Drafting the pins of a rotation, and the new key's part in closing it. See [`crate::pin`].
+//! Drafting the pins of a rotation, and the new key's part in closing it. See [`pin`].
+//!
+//! A `pin` says what stands of the old key's list, and a person decides on each `grant` outside it. A revocation that the
+//! pin has missed comes back by a `proof`, made of a `receipt` from each relay of a quorum.
 
-use crate::delta::{Ending, ListId, Mark, SignedDelta};
-use crate::entry::FORMER_KEYS_KEPT;
+pub mod grant;
+pub mod pin;
+pub mod proof;
+pub mod published;
+pub mod receipt;
+mod tree;
+
 use crate::error::require;
-use crate::grant::{Choice, adopted, granted};
-use crate::identity::encode;
-use crate::item::{Item, Standing, Trust};
+use crate::keys::identity::encode;
+use crate::keys::signed::Signed;
+use crate::list::delta::{Ending, ListId, Mark, SignedDelta};
+use crate::list::entry::FORMER_KEYS_KEPT;
+use crate::list::item::{Item, Standing, Trust};
 use crate::list::{List, Reading};
-use crate::pin::{ClosedBy, Closing, Page, Pin, Pinned};
-use crate::signed::Signed;
 use crate::update::Kind;
-use crate::{Applied, Member, OfficeId};
-use crate::{Charter, Error, Identity, MAX_UPDATE, OfficeEntry, Proposal, PublicKey, Roster, Signer, Update};
-use splitmesh_flow::Slot;
+use crate::{
+    Applied, Charter, Error, Identity, MAX_UPDATE, Member, OfficeEntry, OfficeId, Proposal, PublicKey, Roster, Signer,
+    Update,
+};
+use grant::{Choice, adopted, granted};
+use pin::{ClosedBy, Closing, Page, Pin, Pinned};
+use splitmesh_flow::{OperatorId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -113,6 +125,7 @@ struct Pinner<'a> {
     is_theft: bool,
     closes_at_once: bool,
     closer: Option<Closer>,
+    relays: Vec<(PublicKey, OperatorId)>,
 }
 
 impl Pinner<'_> {
@@ -132,7 +145,7 @@ impl Pinner<'_> {
             pinned.overrules = pinned.overrules.max(earlier.map_or(0, |earlier| earlier.overrules));
         }
         let epoch = self.charter.version;
-        let pages = Page::all_of(id, epoch, &entries);
+        let pages = Page::all_of(id, epoch, &entries, if id == ListId::Offices { &self.relays } else { &[] });
         let closing = self.closer.filter(|_| !self.closes_at_once).map(|Closer { secret, .. }| Closing {
             list: id,
             epoch,
@@ -144,6 +157,7 @@ impl Pinner<'_> {
             list: id,
             pages: hashes,
             is_theft,
+            sealed_before: list.sealed_before(),
             closed_by: match self.closer.zip(closing.as_ref()) {
                 Some((Closer { office, .. }, closing)) => ClosedBy::Office { key: office, closing: closing.hash() },
                 None if self.closes_at_once => ClosedBy::Charter,
@@ -228,6 +242,21 @@ impl Adopter<'_> {
         Ok(deltas.into_iter().map(kind).map(Update::new).collect())
     }
 
+    /// It first repeats the pinned entries that it brings back, so that whoever saw them revoked knows that it is meant.
+    fn seal_offices(&self) -> Result<Vec<Update>, Error> {
+        let (mut list, mut updates) = ((*self.roster.offices).clone(), Vec::new());
+        for id in self.left_out.iter().filter(|_| self.roster.offices.is_open()) {
+            let Some(Pinned { item: Some(office), decided, .. }) = list.pinned(*id) else { continue };
+            let mut pen = list.pen(self.identity, self.signer, self.roster.network);
+            for signed in pen.sign([(*id, office.clone())].into(), Ending::BringsBack { seen: *decided })? {
+                list.insert(&signed);
+                updates.push(Update::new(Kind::Offices(signed)));
+            }
+        }
+        updates.extend(self.seal(&list, Kind::Offices)?);
+        Ok(updates)
+    }
+
     fn seal<T: Item>(&self, list: &List<T>, kind: fn(SignedDelta<T>) -> Kind) -> Result<Option<Update>, Error> {
         require!(self.drops_rest || self.refused.is_empty(), "closing would drop what the old key has granted");
         require!(
@@ -264,7 +293,8 @@ impl Roster {
         require!(is_theft || !needs_roster, "that takes a roster from before the theft");
         self.charter().signing_key(signer).ok_or(Error::Gap(signer))?;
         charter.set_signing_key(signer, key);
-        let mut pinner = Pinner { charter, is_theft, closes_at_once: is_all_but_named, closer };
+        let relays = Vec::from_iter(self.fleet().relays);
+        let mut pinner = Pinner { charter, is_theft, closes_at_once: is_all_but_named, closer, relays };
         if let Signer::Operator(id) = signer {
             let (at, none) = (usize::from(id.0), Arc::new(List::new(0)));
             let now = &*self.relays[at];
@@ -274,7 +304,12 @@ impl Roster {
         }
         let offices = Compared { now: &*self.offices, trusted: &*trusted.offices, named, is_all_but_named, epoch };
         let roles = Compared { now: &*self.roles, trusted: &*trusted.roles, named, is_all_but_named, epoch };
-        let offices = offices.of_offices(is_theft);
+        let mut offices = offices.of_offices(is_theft);
+        // Or a proof would revoke them again, once the key that brought them back is retired.
+        for pinned in offices.values_mut() {
+            let back = pinned.item.as_ref().map_or(0, |office| trusted.offices.brought_back_in(office.key));
+            pinned.overrules = pinned.overrules.max(back);
+        }
         let roles = pinner.pin(ListId::Roles, &self.roles, roles.of_latest_writers())?;
         Ok([pinner.pin(ListId::Offices, &self.offices, offices)?, roles].concat())
     }
@@ -355,24 +390,60 @@ impl Roster {
         held.filter(is_due).map(sign).map(Update::new).collect()
     }
 
-    /// Whether this is an office's closing that may drop what earlier keys have signed. Its closer should have seen that
-    /// no quorum holds any such statement, but only the relays can bear that out.
+    /// Whether this would give back what an earlier key has taken away, on the word of an office or of a retired key. Either
+    /// may be a thief's, so a node leaves it out. Syncs offer it again, and it is harmless once the new key has decided.
+    /// So it is with a seal that passes over a [`published`] revocation.
     pub fn would_lose_by(&self, update: &Update) -> bool {
-        fn loses<T: Item>(open: &List<T>, closed: &List<T>) -> bool {
-            let unadopted = |list| adoptions(list, &BTreeSet::new(), &BTreeSet::new());
-            open.basis().awaited.is_some() || unadopted(open) != unadopted(closed)
+        fn differ<T: Item>(open: &List<T>, closed: &List<T>) -> bool {
+            open.less_sealed().view.iter().ne(closed.view.iter())
         }
-        let Kind::Closing(closing) = &update.kind else { return false };
-        if !matches!(self.judge(update), Ok(Applied::New)) {
-            return false;
+        fn gives<T: Item>(before: &List<T>, after: &List<T>) -> bool {
+            let had = |place| before.view.get(place).cloned().unwrap_or_else(|| T::blank(place));
+            after.view.iter().any(|(place, item)| item.shared_with(&had(place), place) != *item)
         }
-        let mut closed = self.clone();
-        closed.admit(update);
-        match closing.body.list {
-            ListId::Offices => loses(&self.offices, &closed.offices),
-            ListId::Roles => loses(&self.roles, &closed.roles),
-            ListId::Relays(id) => loses(&self.relays[usize::from(id.0)], &closed.relays[usize::from(id.0)]),
+        let after = || {
+            let mut after = matches!(self.judge(update), Ok(Applied::New)).then(|| self.clone())?;
+            after.admit(update);
+            Some(after)
+        };
+        match &update.kind {
+            Kind::Closing(closing) => after().is_some_and(|closed| match closing.body.list {
+                // It would take effect with the pages.
+                list if self.pins[&list].basis().awaited.is_some() => true,
+                ListId::Offices => closed.frees_a_key_of(&self.offices.less_sealed()),
+                ListId::Roles => differ(&self.roles, &closed.roles),
+                ListId::Relays(id) => differ(&self.relays[usize::from(id.0)], &closed.relays[usize::from(id.0)]),
+            }),
+            Kind::Offices(signed) if signed.body.epoch < self.offices.basis().pinned => {
+                // It can answer a stamp, or seal the handover from the key before it.
+                let may_undo = signed.body.items.iter().any(|(_, office)| office.is_stamped())
+                    || self.offices.has_statements_before(signed.body.epoch);
+                may_undo && after().is_some_and(|after| after.frees_a_key_of(&self.offices))
+            }
+            Kind::Offices(signed)
+                if matches!(signed.body.ending, Ending::Sealed(_)) && signed.body.items.is_empty() =>
+            {
+                signed.body.epoch == self.offices.head().epoch && self.seal_drops_published()
+            }
+            // Its later statement overtakes the one that took away.
+            Kind::Roles(signed) if signed.body.epoch < self.roles.basis().pinned => {
+                after().is_some_and(|after| gives(&self.roles, &after.roles))
+            }
+            Kind::Relays(signed) => {
+                let at = usize::from(signed.body.list);
+                let list = self.relays.get(at).filter(|list| signed.body.epoch < list.basis().pinned);
+                list.is_some_and(|list| after().is_some_and(|after| gives(list, &after.relays[at])))
+            }
+            _ => false,
         }
+    }
+
+    fn frees_a_key_of(&self, before: &List<OfficeEntry>) -> bool {
+        let was_out = |id| before.view.get(id).is_some_and(|was| was.revoked);
+        // Unlike one whose key a retired key has only enrolled twice.
+        let was_revoked = |id| before.standing(id, Reading::AsItIs).item.is_some_and(|was| was.revoked);
+        before.view.void_keys().any(|key| !self.is_void(key))
+            || self.offices.view.iter().any(|(id, office)| !office.revoked && was_out(id) && was_revoked(id))
     }
 
     /// The offices that a version up to 0.5 has brought back. A node that missed that would revoke them again, since only the
@@ -412,11 +483,7 @@ impl Roster {
         let adopter = self.adopter(identity, choice)?;
         Ok(match adopter.signer {
             Signer::Operator(id) => Vec::from_iter(adopter.seal(&self.relays[usize::from(id.0)], Kind::Relays)?),
-            _ => adopter
-                .seal(&self.offices, Kind::Offices)?
-                .into_iter()
-                .chain(adopter.seal(&self.roles, Kind::Roles)?)
-                .collect(),
+            _ => adopter.seal_offices()?.into_iter().chain(adopter.seal(&self.roles, Kind::Roles)?).collect(),
         })
     }
 }

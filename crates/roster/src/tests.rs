@@ -5,13 +5,17 @@ mod convergence;
 mod electorate;
 mod epochs;
 mod files;
+mod first_voters;
 mod keys;
 mod names;
+mod proofs;
 mod quorum;
 mod refusals;
 mod rotation;
 
 use crate::founding::{Blueprint, Founded, Keys, RelaySpec};
+use crate::keys::identity;
+use crate::list::delta;
 use crate::*;
 use splitmesh_flow::{OperatorId, Slot};
 

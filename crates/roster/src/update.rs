@@ -1,14 +1,25 @@
 //! The signed changes that travel between nodes.
+//!
+//! `sign` and `granting` make them, `apply` checks them and says what it has `applied`, and `sync` finds who lacks which.
 
-use crate::attestation::SignedAttestation;
+pub mod applied;
+mod apply;
+pub mod granting;
+mod sign;
+pub mod sync;
+
 use crate::bans::SignedBans;
 use crate::claims::SignedClaim;
-use crate::delta::{Ending, SignedDelta};
-use crate::identity::encode;
-use crate::item::Item;
-use crate::pin::{Closing, Page, SignedClosing};
-use crate::profile::EncodedProfile;
-use crate::roles::Roles;
+use crate::claims::profile::EncodedProfile;
+use crate::keys::identity::encode;
+use crate::list::delta::{Ending, SignedDelta};
+use crate::list::item::Item;
+use crate::list::roles::Roles;
+use crate::rotation::pin::{Closing, Page, SignedClosing};
+use crate::rotation::proof::Proof;
+use crate::rotation::published::SeenPublished;
+use crate::rotation::receipt::{Receipt, Revocations};
+use crate::voting::attestation::SignedAttestation;
 use crate::{Card, Enrolment, Member, OfficeEntry, OfficeId, Proposal, PublicKey, Signer};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -42,6 +53,11 @@ pub(crate) enum Kind {
     Origin(PublicKey),
     Attestation(SignedAttestation),
     Bans(SignedBans),
+    /// A roster takes this and the next two only from its node's own file.
+    SeenPublished(SeenPublished),
+    Receipted(SignedDelta<OfficeEntry>),
+    Receipts(Revocations, Vec<Receipt>),
+    Proof(Arc<Proof>),
 }
 
 impl Kind {
@@ -95,8 +111,9 @@ impl Update {
         }
     }
 
-    pub fn is_closing(&self) -> bool {
-        matches!(self.kind, Kind::Closing(_))
+    /// Whose handover it closes, if it is an office's closing.
+    pub fn closing_for(&self) -> Option<Signer> {
+        if let Kind::Closing(closing) = &self.kind { Some(closing.body.list.signer()) } else { None }
     }
 
     pub fn is_vacancy(&self) -> bool {
@@ -137,6 +154,10 @@ impl Update {
             | Kind::Page(_)
             | Kind::Closing(_)
             | Kind::HeldBack(_)
+            | Kind::SeenPublished(_)
+            | Kind::Receipted(_)
+            | Kind::Receipts(..)
+            | Kind::Proof(_)
             | Kind::Origin(_) => Signer::Root,
             Kind::Relays(delta) => Signer::Operator(splitmesh_flow::OperatorId(delta.body.list)),
             Kind::Offices(_) | Kind::Roles(_) | Kind::Attestation(_) | Kind::Bans(_) => Signer::Delegate,

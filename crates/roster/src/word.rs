@@ -1,8 +1,8 @@
 //! A statement of the delegate that takes the place of its last one of that kind, and ends with its key.
 
 use crate::error::require;
-use crate::identity::Statement;
-use crate::signed::Signed;
+use crate::keys::identity::Statement;
+use crate::keys::signed::Signed;
 use crate::{Applied, Error, Identity, Roster, Signer};
 use std::cmp::Ordering;
 

@@ -7,7 +7,7 @@ pub enum Error {
     BadCounts { n: u16, z: u16, k: u16, max: u16 },
     #[error("codec {0} is unknown: the message comes from a newer splitmesh, so upgrade this office")]
     UnknownCodec(u8),
-    #[error("no payload of a permitted size has {k} pieces of {share_len} bytes")]
+    #[error("no payload of a permitted size has {k} fragments of {share_len} bytes")]
     BadShareLen { k: u16, share_len: u32 },
     #[error("the message has {0} bytes and the limit is {MAX_BODY}: send it in parts")]
     BodyTooLarge(usize),

@@ -1,4 +1,4 @@
-//! The random key pieces, on which all secrecy rests.
+//! The random key fragments, on which all secrecy rests.
 
 use crate::{Envelope, Error, SIGNATURE_LEN, Shape, Threads, payload};
 use splitmesh_planted::{Bug, is_planted};
@@ -39,7 +39,7 @@ pub struct Signed {
     pub signer: u64,
 }
 
-/// The `z` key pieces of one sharing, end to end. A key must never serve two payloads, so once it is
+/// The `z` key fragments of one sharing, end to end. A key must never serve two payloads, so once it is
 /// [bound](crate::Shares::bind) its bytes end with a fingerprint of its payload, which every later split checks.
 /// Between the two lies the payload's signature, if it has one.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -73,8 +73,8 @@ impl Key {
         Some(Signed { signature: *signature, signer: u64::from_le_bytes(*rest.first_chunk()?) })
     }
 
-    /// The pieces, if the key may serve the payload with this digest. One that an older version stored is not bound.
-    pub(crate) fn pieces_for(&self, shape: &Shape, digest: &blake3::Hash) -> Result<&[u8], Error> {
+    /// The fragments, if the key may serve the payload with this digest. One that an older version stored is not bound.
+    pub(crate) fn fragments_for(&self, shape: &Shape, digest: &blake3::Hash) -> Result<&[u8], Error> {
         match self.0.split_at_checked(shape.key_len() + self.signed(shape).map_or(0, |_| SIGNED_LEN)) {
             Some((key, bound)) if bound.is_empty() || bound == fingerprint(key, digest) => Ok(&key[..shape.key_len()]),
             Some((_, bound)) if bound.len() == FINGERPRINT_LEN => Err(Error::KeyOfAnotherPayload),
@@ -82,7 +82,7 @@ impl Key {
         }
     }
 
-    /// Version 0.3 stored only the pieces.
+    /// Version 0.3 stored only the fragments.
     pub fn is_unbound(&self, shape: &Shape) -> bool {
         self.0.len() == shape.key_len()
     }
@@ -114,8 +114,8 @@ impl Key {
 }
 
 /// It is keyed by the key's own first bytes, so that it confirms no guess to whoever lacks them.
-fn fingerprint(pieces: &[u8], digest: &blake3::Hash) -> [u8; FINGERPRINT_LEN] {
-    let key = blake3::derive_key("splitmesh 4 key fingerprint", &pieces[..pieces.len().min(blake3::KEY_LEN)]);
+fn fingerprint(fragments: &[u8], digest: &blake3::Hash) -> [u8; FINGERPRINT_LEN] {
+    let key = blake3::derive_key("splitmesh 4 key fingerprint", &fragments[..fragments.len().min(blake3::KEY_LEN)]);
     let hash = blake3::keyed_hash(&key, digest.as_bytes());
     std::array::from_fn(|at| hash.as_bytes()[at])
 }

@@ -1,6 +1,6 @@
 //! Ramp sharing of a message, and the tags on its shares.
 //!
-//! `z` pieces of fresh random key and `k` pieces of payload become `n` shares. Any `z` shares are
+//! `z` fragments of fresh random key and `k` fragments of payload become `n` shares. Any `z` shares are
 //! independent of the payload, and any `z + k` rebuild it.
 //!
 //! ```

@@ -47,15 +47,15 @@ fn check_len(envelope: &Envelope, body_len: usize) -> Result<(), Error> {
 
 /// A payload, in which most of the body is not copied.
 pub(crate) struct Packed<'a> {
-    /// Whole pieces, unless the body ends in them.
+    /// Whole fragments, unless the body ends in them.
     head: Vec<u8>,
     rest: &'a [u8],
     pub digest: blake3::Hash,
 }
 
 impl Packed<'_> {
-    /// Endless. The padding is left out, so the last pieces are short or empty.
-    pub fn pieces(&self, len: usize) -> impl Iterator<Item = &[u8]> {
+    /// Endless. The padding is left out, so the last fragments are short or empty.
+    pub fn fragments(&self, len: usize) -> impl Iterator<Item = &[u8]> {
         self.head.chunks(len).chain(self.rest.chunks(len)).chain(std::iter::repeat(&[][..]))
     }
 }
@@ -75,7 +75,7 @@ pub(crate) fn pack<'a>(
     }
     let described = [&(body.len() as u32).to_le_bytes()[..], &(fields.len() as u16).to_le_bytes(), &fields].concat();
     let body_start = DIGEST_LEN + described.len();
-    let (first, rest) = body.split_at(body.len().min(body_start.next_multiple_of(shape.piece_len()) - body_start));
+    let (first, rest) = body.split_at(body.len().min(body_start.next_multiple_of(shape.fragment_len()) - body_start));
     let digest = threads.hash(&described, body);
     Ok(Packed { head: [digest.as_bytes(), &described[..], first].concat(), rest, digest })
 }

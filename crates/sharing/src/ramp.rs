@@ -49,10 +49,11 @@ impl Threads<'_> {
     /// [`split`], on these threads.
     pub fn split(self, shape: &Shape, key: &Key, envelope: &Envelope, body: &[u8]) -> Result<Shares, Error> {
         let codec = shape.checked_codec()?;
-        let (payload, share_len) = (payload::pack(self, (shape, key), envelope, body)?, shape.piece_len());
-        let key = key.pieces_for(shape, &payload.digest)?;
-        let pieces: Vec<_> = key.chunks(share_len).chain(payload.pieces(share_len)).take(shape.needed()).collect();
-        Ok(Shares { bytes: codec.encode(self, shape, &pieces), share_len, digests: vec![payload.digest] })
+        let (payload, share_len) = (payload::pack(self, (shape, key), envelope, body)?, shape.fragment_len());
+        let key = key.fragments_for(shape, &payload.digest)?;
+        let fragments: Vec<_> =
+            key.chunks(share_len).chain(payload.fragments(share_len)).take(shape.needed()).collect();
+        Ok(Shares { bytes: codec.encode(self, shape, &fragments), share_len, digests: vec![payload.digest] })
     }
 
     /// [`join`], on these threads.
@@ -67,8 +68,8 @@ pub(crate) fn choose<'a>(shape: &Shape, shares: &[Share<'a>]) -> Result<Vec<Shar
     let mut by_index = vec![None; shape.n.into()];
     for &(index, bytes) in shares {
         let place = by_index.get_mut(usize::from(index)).ok_or(Error::IndexOutOfRange { index, n: shape.n })?;
-        if bytes.len() != shape.piece_len() {
-            return Err(Error::WrongShareLen { index, len: bytes.len(), expected: shape.piece_len() });
+        if bytes.len() != shape.fragment_len() {
+            return Err(Error::WrongShareLen { index, len: bytes.len(), expected: shape.fragment_len() });
         }
         if place.replace((index, bytes)).is_some() {
             return Err(Error::DuplicateIndex(index));

@@ -14,9 +14,9 @@ pub struct Shape {
     pub codec: u8,
     /// All the shares that will ever exist.
     pub n: u16,
-    /// Key pieces: this many shares reveal nothing.
+    /// Key fragments: this many shares reveal nothing.
     pub z: u16,
-    /// Payload pieces.
+    /// Payload fragments.
     pub k: u16,
     pub share_len: u32,
 }
@@ -29,7 +29,7 @@ impl Shape {
         if payload_len > MAX_PAYLOAD {
             return Err(Error::BodyTooLarge(payload_len));
         }
-        let share_len = piece_len(codec, k, payload_len.max(MIN_PAYLOAD)) as u32;
+        let share_len = fragment_len(codec, k, payload_len.max(MIN_PAYLOAD)) as u32;
         Ok(Shape { codec: codec as u8, n, z, k, share_len })
     }
 
@@ -48,23 +48,23 @@ impl Shape {
         let Shape { codec, n, z, k, share_len } = *self;
         let codec = Codec::from_id(codec)?;
         check_counts(codec, n, z, k)?;
-        let permitted = piece_len(codec, k, MIN_PAYLOAD)..=piece_len(codec, k, MAX_PAYLOAD);
-        if !permitted.contains(&self.piece_len()) || !self.piece_len().is_multiple_of(codec.symbol_len()) {
+        let permitted = fragment_len(codec, k, MIN_PAYLOAD)..=fragment_len(codec, k, MAX_PAYLOAD);
+        if !permitted.contains(&self.fragment_len()) || !self.fragment_len().is_multiple_of(codec.symbol_len()) {
             return Err(Error::BadShareLen { k, share_len });
         }
         Ok(codec)
     }
 
-    pub(crate) fn piece_len(&self) -> usize {
+    pub(crate) fn fragment_len(&self) -> usize {
         self.share_len as usize
     }
 
     pub fn key_len(&self) -> usize {
-        usize::from(self.z) * self.piece_len()
+        usize::from(self.z) * self.fragment_len()
     }
 
     pub(crate) fn capacity(&self) -> usize {
-        usize::from(self.k) * self.piece_len()
+        usize::from(self.k) * self.fragment_len()
     }
 }
 
@@ -74,6 +74,6 @@ fn check_counts(codec: Codec, n: u16, z: u16, k: u16) -> Result<(), Error> {
     if z >= 1 && k >= 1 && (needed..=max).contains(&n) { Ok(()) } else { Err(Error::BadCounts { n, z, k, max }) }
 }
 
-fn piece_len(codec: Codec, k: u16, payload_len: usize) -> usize {
+fn fragment_len(codec: Codec, k: u16, payload_len: usize) -> usize {
     payload_len.div_ceil(k.into()).next_multiple_of(codec.symbol_len())
 }

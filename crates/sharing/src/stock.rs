@@ -73,13 +73,13 @@ impl Batch {
         let z = z - usize::from(is_planted(Bug::SeedWithinReach));
         let (shape, width) = (Seed::shape(z)?, (columns.end - columns.start) as usize);
         // The key of the seed's sharing, and then the seed.
-        let (mut pieces, mut bytes) = (vec![[0; SEED_LEN]; z + 1], vec![0; rows * width]);
-        entropy.fill(pieces.as_flattened_mut())?;
+        let (mut fragments, mut bytes) = (vec![[0; SEED_LEN]; z + 1], vec![0; rows * width]);
+        entropy.fill(fragments.as_flattened_mut())?;
         entropy.fill(&mut bytes)?;
         let shares =
-            Codec::Narrow.encode(Threads::Current, &shape, &pieces.iter().map(|it| &it[..]).collect::<Vec<_>>());
+            Codec::Narrow.encode(Threads::Current, &shape, &fragments.iter().map(|it| &it[..]).collect::<Vec<_>>());
         let shares = shares.as_chunks().0.get(..n).ok_or(Error::BadTrain)?.to_vec();
-        Ok((Self { start: columns.start, width, bytes, seed: Seed(pieces[z]) }, shares))
+        Ok((Self { start: columns.start, width, bytes, seed: Seed(fragments[z]) }, shares))
     }
 
     pub fn end(&self) -> u64 {

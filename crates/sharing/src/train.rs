@@ -31,7 +31,7 @@ impl Train {
             }
             shape.validate()?;
         }
-        let width = shapes.iter().map(Shape::piece_len).sum();
+        let width = shapes.iter().map(Shape::fragment_len).sum();
         if shapes.len() > 1 && width > Self::widest(&first) {
             return Err(Error::BadTrain);
         }
@@ -78,16 +78,16 @@ impl Train {
         let mut digests = Vec::with_capacity(messages.len());
         for (shape, (key, envelope, body)) in self.shapes.iter().zip(messages) {
             let key = if is_planted(Bug::TrainHasOneKey) { messages[0].0 } else { key };
-            let (payload, len) = (payload::pack(Threads::Current, (shape, key), envelope, body)?, shape.piece_len());
-            let key = key.pieces_for(shape, &payload.digest)?;
+            let (payload, len) = (payload::pack(Threads::Current, (shape, key), envelope, body)?, shape.fragment_len());
+            let key = key.fragments_for(shape, &payload.digest)?;
             digests.push(payload.digest);
-            for (row, piece) in matrix.chunks_mut(self.width).zip(key.chunks(len).chain(payload.pieces(len))) {
-                row[column..][..piece.len()].copy_from_slice(piece);
+            for (row, fragment) in matrix.chunks_mut(self.width).zip(key.chunks(len).chain(payload.fragments(len))) {
+                row[column..][..fragment.len()].copy_from_slice(fragment);
             }
             column += len;
         }
-        let pieces: Vec<&[u8]> = matrix.chunks(self.width).collect();
-        let bytes = self.codec.encode(threads, &self.with_len(self.width), &pieces);
+        let fragments: Vec<&[u8]> = matrix.chunks(self.width).collect();
+        let bytes = self.codec.encode(threads, &self.with_len(self.width), &fragments);
         Ok(Shares { bytes, share_len: self.width, digests })
     }
 
@@ -124,20 +124,20 @@ impl Train {
         // The key that gives those differences with no payload. The code is linear, so it can be added on.
         let known: Vec<(u16, &[u8])> = (0..).zip(differences.chunks(columns)).collect();
         let key = self.codec.decode(threads, &Shape { z: 0, k: z, ..self.with_len(columns) }, &known);
-        let pieces: Vec<&[u8]> = key.chunks(columns).collect();
-        let added = self.codec.encode(threads, &self.with_len(columns), &pieces);
+        let fragments: Vec<&[u8]> = key.chunks(columns).collect();
+        let added = self.codec.encode(threads, &self.with_len(columns), &fragments);
         shares.bytes.chunks_mut(self.width).zip(added.chunks(columns)).for_each(|(share, added)| add(share, added));
         let mut column = 0;
         for (key, shape) in keys.iter_mut().zip(&self.shapes) {
-            for (own, piece) in key.bytes_mut().chunks_mut(shape.piece_len()).zip(&pieces) {
-                add(own, piece.get(column..).unwrap_or_default());
+            for (own, fragment) in key.bytes_mut().chunks_mut(shape.fragment_len()).zip(&fragments) {
+                add(own, fragment.get(column..).unwrap_or_default());
             }
-            column += shape.piece_len();
+            column += shape.fragment_len();
         }
         Ok(())
     }
 
-    /// Turns at least `z + k` shares' parts of one stripe into that stripe of the `k` payload pieces.
+    /// Turns at least `z + k` shares' parts of one stripe into that stripe of the `k` payload fragments.
     pub fn decode(&self, threads: Threads, stripe: usize, shares: &[(u16, &[u8])]) -> Result<Vec<u8>, Error> {
         if stripe >= self.stripes() {
             return Err(Error::BadTrain);
@@ -148,7 +148,7 @@ impl Train {
 
     /// Rebuilds each message from all that [`Self::decode`] gave, in order, and checks its digest.
     pub fn unpack(&self, threads: Threads, mut stripes: Vec<Vec<u8>>) -> Vec<Result<payload::Unpacked, Error>> {
-        let pieces = usize::from(self.shape().k);
+        let fragments = usize::from(self.shape().k);
         let mut column = 0;
         let payload_of = |shape: &Shape| {
             let mut payload = Vec::new();
@@ -156,13 +156,13 @@ impl Train {
                 return std::mem::take(whole);
             }
             payload.reserve_exact(shape.capacity());
-            for piece in 0..pieces {
+            for fragment in 0..fragments {
                 for stripe in &stripes {
-                    let row = &stripe[piece * (stripe.len() / pieces)..][column..stripe.len() / pieces];
-                    payload.extend_from_slice(&row[..row.len().min(shape.piece_len())]);
+                    let row = &stripe[fragment * (stripe.len() / fragments)..][column..stripe.len() / fragments];
+                    payload.extend_from_slice(&row[..row.len().min(shape.fragment_len())]);
                 }
             }
-            column += shape.piece_len();
+            column += shape.fragment_len();
             payload
         };
         self.shapes.iter().map(payload_of).map(|payload| payload::unpack(threads, payload)).collect()

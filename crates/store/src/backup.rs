@@ -1,9 +1,13 @@
 //! A backup is one stream: the history, the other rows of a single snapshot, the content that they name, and a digest.
 //! Rows and content stay encrypted as they are. Taking one needs no free disk and holds up no commit.
+//!
+//! `stream` is the format. `history` and `outlet` help to write it, and `unpacking` and `restore` read it. `probing`,
+//! `salvage` and `tombstones` get past damage.
 
 mod history;
 mod outlet;
 mod probing;
+pub mod restore;
 mod salvage;
 mod stream;
 mod tombstones;
@@ -14,12 +18,13 @@ pub use stream::Lacks;
 pub use unpacking::unpack;
 
 use crate::cipher::{Cipher, DiskKey};
+use crate::content::bodies;
 use crate::database::{self, Database};
 use crate::error::unless_damaged;
 use crate::history::{Table, Watchers};
 use crate::placed::{Copies, Gathering, Peers, Sealer};
 use crate::recover::read_live_rows;
-use crate::{Pins, Result, bodies, upgrade};
+use crate::{Pins, Result, upgrade};
 use history::HistoryCopy;
 use outlet::Outlet;
 use salvage::Salvage;
@@ -115,9 +120,10 @@ impl Backups {
         let file = fs::File::open(self.dir.join(bodies::FILE))?;
         stream.out.run_ahead(&self.dir, &file);
         read_live_rows(&db, &db.totals()?, drop)?;
-        let (mut pieces, mut lacks) = (Vec::new(), Lacks::default());
-        db.visit_pieces(|_, piece| pieces.push(piece))?;
-        let mut gathering = Gathering::after(pieces.iter().map(|piece| piece.bytes().end).max().unwrap_or(0), &db)?;
+        let (mut ciphertexts, mut lacks) = (Vec::new(), Lacks::default());
+        db.visit_ciphertexts(|_, ciphertext| ciphertexts.push(ciphertext))?;
+        let mut gathering =
+            Gathering::after(ciphertexts.iter().map(|ciphertext| ciphertext.bytes().end).max().unwrap_or(0), &db)?;
         for (table, name) in database::SCHEMA.tables.iter().enumerate().filter(|(_, name)| Table::named(name).is_none())
         {
             match gather_from.filter(|_| *name == "copies") {
@@ -138,8 +144,8 @@ impl Backups {
 
         // What is damaged goes as it is, and fails its checksum after a restore as it does now.
         let mut damaged = BTreeSet::new();
-        for piece in pieces {
-            let (start, (sealed, opened)) = (piece.bytes().start, piece.read(&file, &self.cipher));
+        for ciphertext in ciphertexts {
+            let (start, (sealed, opened)) = (ciphertext.bytes().start, ciphertext.read(&file, &self.cipher));
             damaged.extend(opened.is_none().then_some(start));
             stream.send_content(start, &sealed)?;
         }
@@ -156,8 +162,8 @@ impl Backups {
 
     /// The stream must not name them, since that part of it is not encrypted.
     fn name_in_log(&self, offsets: &BTreeSet<u64>) -> Result<()> {
-        Database::open(&self.dir, self.cipher.clone())?.visit_pieces(|subject, piece| {
-            if offsets.contains(&piece.bytes().start) {
+        Database::open(&self.dir, self.cipher.clone())?.visit_ciphertexts(|subject, ciphertext| {
+            if offsets.contains(&ciphertext.bytes().start) {
                 tracing::warn!("{subject} is damaged or cannot be read, so the copy that is being made lacks it");
             }
         })

@@ -1,7 +1,7 @@
 //! Encryption at rest.
 //!
 //! A store has a random key of its own, which it keeps under the office's [`DiskKey`]. Rows are sealed with AES-256-GCM-SIV,
-//! which needs no nonce. Content is sealed with the much faster AES-256-GCM, each piece under a key of its own.
+//! which needs no nonce. Content is sealed with the much faster AES-256-GCM, each ciphertext under a key of its own.
 
 use crate::{Error, Result};
 use aws_lc_rs::aead::{AES_256_GCM, AES_256_GCM_SIV, Aad, Algorithm, LessSafeKey, Nonce, UnboundKey};

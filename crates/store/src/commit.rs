@@ -1,10 +1,10 @@
 //! Any number of commands that become durable together, or not at all.
 
-use crate::bodies::{blocks, space};
+use crate::content::bodies::{blocks, space};
+use crate::content::repeated_bodies::RepeatedBodies;
 use crate::history::RowKey;
 use crate::placed::Staged;
-use crate::repeated_bodies::RepeatedBodies;
-use crate::rows::{Record, RecordKey, Totals};
+use crate::tables::rows::{Record, RecordKey, Totals};
 use crate::{Error, Progressed, Result, Role, Store};
 use rusqlite::Params;
 use splitmesh_placement::{Event, Members};

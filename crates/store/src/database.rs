@@ -1,9 +1,16 @@
 //! Creating and opening the SQLite file.
+//!
+//! `pages` finds a bad page, `parity` gives it back, and `commit_count` finds a log that has lost its end.
+
+pub mod commit_count;
+pub mod pages;
+pub mod parity;
 
 use crate::cipher::{Cipher, DiskKey, random};
+use crate::content::bad_sectors;
 use crate::error::is_lack_of_room;
-use crate::pages::{self, FRAME_BYTES, Failure, LOG_HEADER_BYTES, PAGE_BYTES};
-use crate::{Error, Result, bad_sectors};
+use crate::{Error, Result};
+use pages::{FRAME_BYTES, Failure, LOG_HEADER_BYTES, PAGE_BYTES};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig;
 use rusqlite::types::FromSql;

@@ -1,4 +1,4 @@
-use crate::pages::{BAD_HERE_ALONE, Failure};
+use crate::database::pages::{BAD_HERE_ALONE, Failure};
 use rusqlite::ErrorCode;
 use splitmesh_protocol::store::Inconsistent;
 use std::io;

@@ -2,6 +2,9 @@
 //!
 //! To find an id, `runs` gives the orders that its incarnation used, and `history_index` has each recipient's first message
 //! in each block and incarnation. Within one, a recipient's numbers rise with the order, so the two allow a binary search.
+//!
+//! `pack` fills a `block`. Backups follow its `changes`, a member gets what it is `lacking` by another's `offer`, and
+//! `bad_pages` and `reindex` deal with damage.
 
 mod bad_pages;
 mod block;
@@ -18,8 +21,8 @@ pub use pack::index_rows;
 pub use reindex::reindex;
 
 use crate::database::{Database, misfiled};
-use crate::prune::forgotten_until;
-use crate::rows::{SentRow, Stage};
+use crate::tables::rows::{SentRow, Stage};
+use crate::upkeep::prune::forgotten_until;
 use crate::{Error, Filter, Result};
 use rusqlite::{OptionalExtension, params};
 use splitmesh_protocol::MessageId;

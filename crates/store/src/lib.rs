@@ -9,98 +9,76 @@
 //! | `ballast` | Nothing. A plain office gives its room up when the disk is full |
 //!
 //! One thread owns the [`Store`] and changes it a [`Commit`] at a time. Others look through a [`Reader`].
+//!
+//! | part | job |
+//! | --- | --- |
+//! | `recover`, `commit`, `reader` | Opening a store, changing it and reading it |
+//! | `tables`, `history` | The rows, and the blocks into which settled messages are packed |
+//! | `database` | The SQLite file, and what finds and undoes damage to it |
+//! | `content` | The file of bodies |
+//! | `cipher`, `clock`, `disk` | Encryption, running time, and who may take the last of the disk |
+//! | `upkeep` | The work between commits |
+//! | `replica`, `placed` | What only a member has: a store that follows the log, and content that lies with other members |
+//! | `backup`, `repair`, `rebuild`, `upgrade` | Copying a whole store: to keep it, to salvage it, to change its key or its format |
 
 mod backup;
-mod bad_sectors;
-mod ballast;
-mod bodies;
-mod body_disk;
 mod cipher;
 mod clock;
 mod commit;
-mod commit_count;
+mod content;
 mod database;
 mod disk;
-mod documents;
-mod effects;
 mod error;
-mod files;
-mod filter;
-mod gained;
-pub mod group_log;
 mod history;
-mod integrity;
-mod keys;
-mod leases;
-mod old_pieces;
-mod outbox_reading;
-mod pages;
-mod parity;
-mod pieces;
-mod pins;
 mod placed;
-mod prune;
 mod reader;
 mod rebuild;
 mod recover;
-mod rekey;
 mod repair;
-mod repeated_bodies;
 mod replica;
-mod restore;
-mod rows;
-mod scrub;
-mod shared_bodies;
-mod snapshot;
-mod spares;
-mod spool;
-mod syncer;
 mod tables;
-mod times;
 mod upgrade;
 mod upkeep;
-mod write_behind;
 
 #[cfg(test)]
 mod tests;
 
+pub use backup::restore::Restored;
 pub use backup::{Backups, Lacks, verify_backup};
-pub use body_disk::BodyDisk;
-pub use cipher::DiskKey;
-pub use cipher::{ValueKey, random};
+pub use cipher::{DiskKey, ValueKey, random};
 pub use clock::Clock;
 pub use commit::Commit;
+pub use content::body_disk::BodyDisk;
+pub use content::pins::Pins;
+pub use content::spool::{Replay, Spool};
+pub use database::pages::SUSPECT_MARK;
 pub use disk::{Disk, Gauge};
-pub use documents::DocumentEdit;
 pub use error::{Error, Result};
-pub use files::staged_name;
-pub use filter::Filter;
 pub use history::Offer;
-pub use keys::{ResumableHasher, RetryKeyHasher, among, retry_key, with_name};
-pub use old_pieces::{OLD_PIECE_TYPE, OldFile, OldPiece};
-pub use pages::SUSPECT_MARK;
-pub use pins::Pins;
 pub use placed::{
     Adoption, Copies, Item, Locator, Opened, Page, Part, Peers, Placements, Sealer, Slot, Staged, Staging, Survey,
     wait_for,
 };
+pub use reader::filter::Filter;
 pub use reader::{HistoryUse, InboxFilter, Reader};
+pub use rebuild::rekey::rekey;
 pub use recover::FIRST_STORE_MARK;
-pub use rekey::rekey;
 pub use repair::{Repaired, WrittenOff, for_each_leaf_row, repair};
-pub use restore::Restored;
-pub use rows::Owner;
-pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};
-pub use scrub::Scrub;
-pub use snapshot::Snapshot;
-pub use spool::{Replay, Spool};
-pub use syncer::Syncer;
-pub use times::{Fate, Progressed, Times};
+pub use replica::group_log;
+pub use replica::scrub::Scrub;
+pub use replica::snapshot::Snapshot;
+pub use replica::syncer::Syncer;
+pub use tables::documents::DocumentEdit;
+pub use tables::files::staged_name;
+pub use tables::keys::{ResumableHasher, RetryKeyHasher, among, retry_key, with_name};
+pub use tables::old_pieces::{OLD_PIECE_TYPE, OldFile, OldPiece};
+pub use tables::rows::{InboxRow, LedgerRow, Owner, Replication, SentRow, Stage, Totals};
+pub use tables::times::{Fate, Progressed, Times};
 pub use upkeep::Upkeep;
 
-use bodies::{Bodies, BodyFile};
-use commit_count::CommitCount;
-use database::Database;
+use content::bodies::{Bodies, BodyFile};
+use database::commit_count::CommitCount;
+use database::{Database, parity};
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{self, Backlog, KeySize, Load, Loaded, OutboxUsage};
@@ -108,6 +86,7 @@ use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
+use upkeep::prune;
 
 /// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
 const COMMITS_TO_CHECKPOINT: u64 = 9;
@@ -236,7 +215,7 @@ impl Store {
     }
 
     pub fn load(&self, request: &Load) -> Result<Loaded> {
-        outbox_reading::load(&self.db, &self.file, request)
+        reader::outbox::load(&self.db, &self.file, request)
     }
 
     /// A member leaves this to its syncer and lets the log grow long, unless its disk is short.

@@ -1,13 +1,19 @@
 //! A second connection, which sees each commit once it is durable and never waits for one.
+//!
+//! `filter` selects sent messages, `outbox` loads queued ones, and `spares` finds those that may give way.
 
-use crate::bodies::{BodyFile, StoredContent};
+pub mod filter;
+pub mod outbox;
+mod spares;
+
 use crate::cipher::Cipher;
+use crate::content::bodies::{BodyFile, StoredContent};
 use crate::database::{Database, blob, for_each};
 use crate::disk::Disk;
-use crate::documents::Document;
 use crate::history::{self, SPAN, Settled};
-use crate::rows::{Filed, InboxRow, LastLedger, LedgerRow, OutboxRow, Record, SentRow, Totals, as_column};
-use crate::{Copies, Error, Filter, Locator, Peers, Result, outbox_reading};
+use crate::tables::documents::Document;
+use crate::tables::rows::{Filed, InboxRow, LastLedger, LedgerRow, OutboxRow, Record, SentRow, Totals, as_column};
+use crate::{Copies, Error, Filter, Locator, Peers, Result};
 use rusqlite::{OptionalExtension, params};
 use splitmesh_placement::MemberId;
 use splitmesh_protocol::store::{Content, Cursor, Load, Loaded};
@@ -106,7 +112,7 @@ impl Reader {
     }
 
     pub fn load(&self, request: &Load) -> Result<Loaded> {
-        outbox_reading::load(&self.db, &self.bodies, request)
+        outbox::load(&self.db, &self.bodies, request)
     }
 
     pub fn totals(&self) -> Result<Totals> {
@@ -125,7 +131,7 @@ impl Reader {
 
     /// Every message that settled after this running time is still known. `None` if all are.
     pub fn forgotten_until(&self) -> Result<Option<Time>> {
-        super::prune::forgotten_until(&self.db)
+        crate::upkeep::prune::forgotten_until(&self.db)
     }
 
     /// The highest-numbered message that has come in shares from each incarnation of each sender, and when it came.
@@ -343,7 +349,7 @@ impl Reader {
 
     /// `None` unless the members hold it.
     pub fn locate_document(&self, name: &str) -> Option<Locator> {
-        let bytes = self.db.document(name).ok()??.stored_bytes().filter(super::bodies::is_placed)?;
+        let bytes = self.db.document(name).ok()??.stored_bytes().filter(crate::content::bodies::is_placed)?;
         self.db.locate(bytes.start).ok()
     }
 

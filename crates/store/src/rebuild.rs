@@ -3,15 +3,19 @@
 //! The copy is built in a folder beside the old files. Once its database has its name the change has happened, and the
 //! old files are overwritten with zeros and replaced. A crash before that leaves the old store as it was. The old database
 //! gives up its name just before, so that no earlier version goes on with a store that is about to be replaced.
+//!
+//! The upgrade of an unencrypted store does so, and `rekey` for an office's successor.
 
-use crate::bodies::{self, Bodies, Extent, StoredContent, space};
+pub mod rekey;
+
 use crate::cipher::DiskKey;
-use crate::database::{self, Database, NewDatabase, Schema, for_each, sync_folder};
+use crate::content::bodies::{self, Bodies, Extent, StoredContent, space};
+use crate::database::pages::SUSPECT_MARK;
+use crate::database::{self, Database, NewDatabase, Schema, commit_count, for_each, parity, sync_folder};
 use crate::error::unless_damaged;
-use crate::pages::SUSPECT_MARK;
 use crate::repair::BROKEN_LOG_FILE;
 use crate::upgrade::FIRST_ENCRYPTED;
-use crate::{Error, Result, commit_count, parity};
+use crate::{Error, Result};
 use rangemap::RangeSet;
 use rusqlite::types::Value;
 use rusqlite::{Connection, params_from_iter};

@@ -1,16 +1,17 @@
 //! Starting from what is on disk. Nothing is changed until all of it has been checked.
 
-use crate::Clock;
-use crate::Owner;
-use crate::bodies::{self, Bodies, BodyFile, Extent};
+use crate::backup::restore;
 use crate::cipher::DiskKey;
-use crate::commit_count::{self, CommitCount};
+use crate::content::bodies::{self, Bodies, BodyFile, Extent};
+use crate::database::commit_count::{self, CommitCount};
+use crate::database::parity::Parity;
 use crate::database::{self, Database, NewDatabase, blob, misfiled};
-use crate::documents::Document;
-use crate::parity::Parity;
-use crate::repair::Opener;
-use crate::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
-use crate::{Error, Limits, Result, Role, Store, Survey, group_log, rebuild, rekey, repair, restore, upgrade};
+use crate::rebuild::{self, rekey::rekey};
+use crate::repair::{self, Opener};
+use crate::replica::group_log;
+use crate::tables::documents::Document;
+use crate::tables::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
+use crate::{Clock, Error, Limits, Owner, Result, Role, Store, Survey, upgrade};
 use rangemap::RangeSet;
 use rusqlite::Row;
 use rusqlite::types::ValueRef;

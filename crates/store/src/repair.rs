@@ -2,6 +2,8 @@
 //!
 //! The copy is made as a backup is, but past the checksums of pages, so that a flipped bit costs one row at most. It
 //! trusts only the rows, which are sealed. All that finds them is made afresh, and what is gone leaves a tombstone.
+//!
+//! `log`, `first_pages` and `leaves` reach the rows that are left. `burial` and `write_off` account for the rest.
 
 mod burial;
 mod first_pages;
@@ -15,12 +17,13 @@ pub(crate) use log::BROKEN_LOG_FILE;
 pub use write_off::WrittenOff;
 
 use crate::backup::{Loss, unpack, write_rows};
-use crate::commit_count::CommitCount;
-use crate::database::{self, Database, NewDatabase};
+use crate::content::bodies;
+use crate::database::commit_count::CommitCount;
+use crate::database::pages::SUSPECT_MARK;
+use crate::database::{self, Database, NewDatabase, parity};
 use crate::error::is_bad_sector;
-use crate::pages::SUSPECT_MARK;
 use crate::recover::read_live_rows;
-use crate::{DiskKey, Error, Owner, Result, Survey, Totals, bodies, history, parity, rebuild, upgrade};
+use crate::{DiskKey, Error, Owner, Result, Survey, Totals, history, rebuild, upgrade};
 use rangemap::RangeSet;
 use std::fs;
 use std::io::{self, BufWriter};

@@ -1,9 +1,20 @@
 //! The store as one member's copy of its office's. Only the log changes it, and all that a command's effect depends on
 //! comes from the log too.
+//!
+//! `syncer` syncs it, and `group_log` holds it against the log. `effects`, `scrub` and `integrity` find out that it is
+//! wrong, and `snapshot` replaces it. `gained` loads the conversations that the member takes over.
 
-use crate::database::Database;
-use crate::rows::{Record, Replication};
-use crate::{Commit, DiskKey, Error, Pins, Placements, Reader, Result, Role, Store, Survey, database, rebuild};
+mod effects;
+mod gained;
+pub mod group_log;
+mod integrity;
+pub mod scrub;
+pub mod snapshot;
+pub mod syncer;
+
+use crate::database::{self, Database};
+use crate::tables::rows::{Record, Replication};
+use crate::{Commit, DiskKey, Error, Pins, Placements, Reader, Result, Role, Store, Survey, rebuild};
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{self, Change, Command, Context, Tables};
 use splitmesh_protocol::{Incarnation, Time};

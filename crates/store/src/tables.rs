@@ -1,10 +1,20 @@
 //! The protocol's [`Tables`], over the database and the file of bodies.
+//!
+//! `rows` has what they hold. Each other module reads and writes one kind of row.
 
-use crate::bodies::{Extent, StoredContent, space};
+pub mod documents;
+pub mod files;
+pub mod keys;
+mod leases;
+pub mod old_pieces;
+pub mod rows;
+pub mod times;
+
+use crate::content::bodies::{Extent, StoredContent, space};
 use crate::history::{SPAN, Table};
-use crate::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, StoredSharing, deadline_column};
-use crate::{Commit, Error, Result, keys, staged_name};
+use crate::{Commit, Error, Result, staged_name};
 use bytes::Bytes;
+use rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, StoredSharing, deadline_column};
 use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{

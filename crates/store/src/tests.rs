@@ -13,6 +13,9 @@ mod replacing;
 mod salvage;
 mod upgrade;
 
+use crate::content::bodies;
+use crate::database::commit_count;
+use crate::tables::{documents, keys};
 use crate::*;
 use splitmesh_flow::{End, Planner, Request};
 use splitmesh_protocol::store::{

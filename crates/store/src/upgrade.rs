@@ -1,4 +1,7 @@
 //! From the released formats. Each is brought to format 5, whose types are frozen, and one step leads on from there.
+//!
+//! `unencrypted` (with `released` and `range_coded`) and `format_3` lead to `format_5`, and `format_6` leads on. The other
+//! modules each convert or supply one kind of record.
 
 mod conversations;
 pub mod forgotten;

@@ -1,5 +1,10 @@
 //! What the store's thread does between commits: erasing, pruning, checkpoints, and watching the disk's free space.
 //! It goes by the store's clock alone, so the simulator runs it too.
+//!
+//! `prune` keeps the history within its limits, and `ballast` keeps room for the database.
+
+mod ballast;
+pub mod prune;
 
 use crate::{Disk, Result, Store};
 use splitmesh_protocol::{RoomReporter, Time};

@@ -1,3 +1,4 @@
+# Takes minutes.
 """Two of four members are away for a while, and come back with sound disks. The snapshots that they take overwrite
 their files of bodies, because one body from before the office grew has not been adopted. Mail that only they held
 is lost.

@@ -1,3 +1,4 @@
+# Takes minutes.
 """Two offices each send a file of 44 MiB to one that has 64 MiB of room. It is away for over half of each, which
 comes by way of its mailbox. --control: it has no mailbox.
 """

@@ -1,3 +1,4 @@
+# Takes minutes.
 """A member that cannot read its unadopted content makes the others erase their good copies, after an outage of a
 minute.
 

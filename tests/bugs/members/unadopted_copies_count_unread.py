@@ -1,3 +1,4 @@
+# Takes minutes.
 """`failures_to_spare` counts copies of unadopted content that nobody has read, and a snapshot passes the bad ones on
 (P107).
 

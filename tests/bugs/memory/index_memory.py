@@ -1,4 +1,4 @@
-"""The staff page's search index must stay near its limit of 96 MiB (docs/limits.md, P189).
+"""The staff page's search index must stay near its limit of 96 MiB (docs/internals/limits.md, P189).
 
 An office's inbox holds 256 CSV reports of 500 KB, full of distinct ids, and someone opens the page. With --control
 the reports are sent as application/octet-stream files, whose words are not indexed.

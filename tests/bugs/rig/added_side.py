@@ -10,7 +10,7 @@ from rig.island import island, sh
 from rig.verdict import CONTROL, need, within
 
 
-def leaks(net, before_cut=lambda: None):
+def leaks(net, before_cut=lambda: None, before_start=lambda: None, once_added=lambda: None):
     there = island()
     net.found(each=3, host=lambda _: "10.9.0.2")
     operators, old = list(net.relays), net.all_relays()
@@ -23,19 +23,22 @@ def leaks(net, before_cut=lambda: None):
     for folder in ("HQ", "Goma", "Bunia"):
         net.enrol(folder)
     net.run("HQ", "Goma", "Bunia")
+    net.cli("roster", "export", "--dir", "delegate", "whole.roster")
     before_cut()
     sh("ip", "link", "set", "v0", "down")
     if not CONTROL:
-        for name, earlier in zip(operators, ("delegate", *operators), strict=False):
+        for name, earlier in zip(operators, ("whole.roster", *operators), strict=False):
             net.cli("roster", "update", "--dir", name, earlier)
             net.relays[name] = [f"{name}-new{number}" for number in range(6)]
             for folder in net.relays[name]:
                 net.cli("operator", "add", "--dir", name, "--relay-dir", folder, "--address", net.address())
+        before_start()
         for folder in (*net.all_relays(), "Goma", "Bunia"):
             if folder in net.processes:
                 net.stop(folder)
             net.cli("roster", "update", "--dir", folder, operators[-1])
             net.start(folder)
+    once_added()
     revoke = net.cli("delegate", "revoke", "--dir", "delegate", "#2", "--office", "HQ", show=True)
     need("Published through" in revoke.out, "the true quorum did not publish")
     time.sleep(70)

@@ -54,3 +54,20 @@ def leaks(carry):
     net.send("HQ", "Bunia", b"secret")
     is_read = within(lambda: net.recv("Bunia"), 60, 0.5)
     return "a published revocation is undone" + (", and the seized office read new mail" if is_read else "")
+
+
+def replace_relays_and_attest(net, through="HQ"):
+    """The operators catch up from the thief's roster, and replace their relays. The delegate attests the new ones."""
+    net.stop("HQ")
+    for operator, earlier in zip(net.relays, ("closed.roster", *net.relays), strict=False):
+        net.cli("roster", "update", "--dir", operator, earlier)
+        for slot, old in enumerate(net.relays[operator]):
+            new = net.relays[operator][slot] = f"{operator}-new{slot}"
+            net.cli("operator", "replace", "--dir", operator, slot, "--relay-dir", new, "--address", net.address())
+            net.stop(old)
+    offices = sorted({"HQ", through})
+    for folder in (*net.all_relays(), *offices):
+        net.cli("roster", "update", "--dir", folder, "east")
+        net.start(folder)
+    until(lambda: all(net.status(it).get("links_up") == 9 for it in offices), 120, "a new relay is not reached", 0.2)
+    net.cli("delegate", "attest-stopped", "--dir", "new-delegate", "--office", through, must=False, show=True)

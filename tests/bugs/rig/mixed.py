@@ -1,18 +1,22 @@
 """A network in the middle of its upgrade."""
 
 import time
+from pathlib import Path
 
 from rig.deployment import Deployment
+from rig.first_voters import state_first_voters
 from rig.program import PROGRAM, spawn
 from rig.verdict import say, within
 
 
 class Mixed(Deployment):
-    """An earlier release makes the network and runs every folder, until that folder is upgraded."""
+    """An earlier release makes the network and runs every folder, until that folder is upgraded. The first relay to be
+    upgraded brings the first voters, unless the script sees to those.
+    """
 
-    def __init__(self, earlier):
+    def __init__(self, earlier, states_voters=True):
         super().__init__()
-        self.earlier, self.upgraded = earlier, set()
+        self.earlier, self.upgraded, self.states_voters = earlier, set(), states_voters
 
     def program(self, folder):
         return PROGRAM if folder in self.upgraded else self.earlier
@@ -32,6 +36,11 @@ class Mixed(Deployment):
             self.upgraded.add(folder)
             if folder in self.processes:
                 self.stop(folder)
+                if self.states_voters and folder in self.all_relays():
+                    delegate = "new-delegate" if Path("new-delegate").exists() else "delegate"
+                    state_first_voters(delegate, folder)
+                    self.upgraded.add(delegate)
+                    self.states_voters = False
                 self.start(folder)
                 time.sleep(0.3)
 

@@ -5,10 +5,25 @@ import signal
 import tempfile
 from pathlib import Path
 
+from .first_voters import state_first_voters
 from .node import Node
 from .office import Office
 from .program import PROGRAM, spawn
 from .verdict import need, until
+
+
+class Relay(Node):
+    """The first of a network to be upgraded brings the first voters."""
+
+    def __init__(self, net, *args):
+        super().__init__(*args)
+        self.net = net
+
+    def launch(self, program=None, **env):
+        if not self.net.has_voters and (program or self.program) == PROGRAM:
+            state_first_voters(self.net.keys / "delegate", self.dir)
+            self.net.has_voters = True
+        return super().launch(program, **env)
 
 
 class Network:
@@ -29,7 +44,8 @@ class Network:
         until(lambda: listing.exists() or self.process.poll() is not None, 120, "`up` wrote no nodes.json")
         need(listing.exists(), "`up` has exited")
         nodes = json.loads(listing.read_text())
-        self.relays = [Node(relay["dir"], logs, relay["pid"]) for relay in nodes["relays"]]
+        self.has_voters = program == PROGRAM
+        self.relays = [Relay(self, relay["dir"], logs, relay["pid"]) for relay in nodes["relays"]]
         self.offices = []
         for office in nodes["offices"]:
             entries = office.get("members") or [office]

@@ -10,7 +10,7 @@ from .group import Group
 from .verdict import CONTROL, need, say, until, within
 
 
-def two_lack_history():
+def two_lack_history(send_oldest=lambda *_: None):
     """Three members, and the ids of mail from two days ago. The first is dead, with its disk sound. The others serve,
     and unless this is a control they had fresh databases just before, so that only the first has that mail's history.
     """
@@ -21,6 +21,7 @@ def two_lack_history():
     first.stop()
     first.start(LD_PRELOAD=library("slept.c"), SLEPT=str(slept))
     net.ready()
+    send_oldest(first, field)
     old = first.batch(field, [({"Idempotency-Key": f"old{n}"}, b"x") for n in range(300)])
     need(len(field.take(300, 120)) == 300, "not delivered")
     first.await_state(old[-1], "collected")

@@ -1,4 +1,4 @@
-"""As marks/next_rotation_disowns_office, but the root drafts the next rotation on the file that the import wrote with
+"""As next_rotation_disowns_office, but the root drafts the next rotation on the file that the import wrote with
 --out. Control: the root drafts on a fresh export.
 """
 

@@ -1,100 +1,170 @@
-"""A running network of 0.5 is upgraded by the changelog's steps: the relays, then each office, and the members
-together. It has uncollected, queued and held mail, a lease, and a half-sent file each way between the members and a
-plain office. Mail is sent at every step. All must arrive once, whole and in order, and read `collected`.
+# Takes minutes.
+"""A deployed network of 0.5 is upgraded while it runs, by the changelog's seven steps. It has members, uncollected,
+queued and held mail, a lease, and a half-sent file each way between the members and a plain office. Mail is sent at
+every step. All must arrive once, whole and in order, and read `collected`.
 
 --control: this version runs from the start.
 """
 
 import os
 import time
+import tomllib
+from pathlib import Path
 
-from rig.group import Group, upgrade
-from rig.office import MIB, digest
+from rig.mixed import Mixed
+from rig.node import configure
+from rig.office import MIB, Office
 from rig.program import PROGRAM, release
 from rig.verdict import CONTROL, need, run, say, until, within
 
-OLD = PROGRAM if CONTROL else release("0.5")
+OFFICES = "HQ", "Field", "Away", "Mailbox"
+OPERATORS = [f"host-{letter}" for letter in "abcdefghjkmn"]
+SCAN = os.urandom(24 * MIB)
 
 
-def test():
-    net = Group(offices=4, program=OLD)
-    hub, field, away, mailbox = net.offices
-    for node in net.relays + net.machines():
-        node.program = OLD
-    away.use_mailbox(mailbox, hub)
-    sent = {}
+def client(name):
+    address = tomllib.loads(Path(name, "settings.toml").read_text())["api"]
+    return Office(name, name, address, Path(name, "token").read_text().strip(), Path())
 
-    def send(sender, to, text):
-        sent.setdefault((sender, to), []).append((sender.insist(to, text.encode()), text.encode()))
-        return sent[sender, to][-1][0]
 
-    def send_around(step):
+class Agency(Mixed):
+    def __init__(self):
+        super().__init__(PROGRAM if CONTROL else release("0.5"), states_voters=False)
+        self.found(OPERATORS, each=4, policy=None)
+        for name in OFFICES:
+            self.enrol(name)
+        self.cli("delegate", "mailbox", "--dir", "delegate", "Mailbox", "--for", "Away")
+        configure("Away", 'mailbox = "Mailbox"')
+        self.run(*OFFICES)
+        self.members = self.grow("HQ")
+        self.hub, self.field, self.away = map(client, OFFICES[:3])
+        self.notes, self.files = {}, {}
+
+    def send_around(self, step):
+        say(step)
+        hub, field, away = self.hub, self.field, self.away
         for sender, to in (hub, field), (field, hub), (hub, away), (field, away):
-            send(sender, to, f"{step}, from {sender} to {to}")
+            body = f"{step}, from {sender} to {to}".encode()
+            self.notes.setdefault((sender, to), []).append((sender.insist(to, body), body))
 
-    send_around("before")
-    hub.await_state(sent[hub, away][0][0], "held")
-    field.await_state(sent[field, hub][0][0], "delivered")
+    def set_fields_line(self, kbit_s):
+        self.stop("Field")
+        configure("Field", f"uplink_kbit_s = {kbit_s}", f"downlink_kbit_s = {kbit_s}")
+        self.start("Field")
+        until(self.field.serves, 60, "Field did not start")
+
+
+def fill_with_mail(net):
+    hub, field, away = net.hub, net.field, net.away
+    away.greet(hub)
+    net.stop("Away")
+    net.send_around("before")
+    hub.await_state(net.notes[hub, away][0][0], "held")
+    field.await_state(net.notes[field, hub][0][0], "delivered")
     need(hub.json("POST", "/v1/inbox/claim?lease_s=3600")["messages"], "nothing was claimed")
 
-    files, content = {}, os.urandom(24 * MIB)
-    (net.home / "scan").write_bytes(content)
-    field.restart("uplink_kbit_s = 20000", "downlink_kbit_s = 20000")
+    Path("scan").write_bytes(SCAN)
+    net.set_fields_line(20_000)
     for sender, to in (hub, field), (field, hub):
-        done = sender.cli("send", "--to", to.name, "--channel", "scans", net.home / "scan", program=OLD)
-        need(done.returncode == 0, done.err)
-        files[sender, to] = done.out.split()[0]
+        done = net.cli("send", "--dir", sender.name, "--to", to.name, "--channel", "scans", "scan")
+        net.files[sender, to] = done.out.split()[0]
     if not CONTROL:
         until(lambda: hub.inbox("?channel=scans") and field.inbox("?channel=scans"), 120, "no piece has arrived")
+    # On this line, the files stay half sent however long the first steps take.
+    net.set_fields_line(256)
 
-    # 1. Backups. 2. The relays.
-    for relay in net.relays:
-        relay.stop()
-    need(all(sender.state(id) != "delivered" for (sender, _), id in files.items()), "a file is not half sent")
-    for office in hub, field, mailbox:
-        need(office.cli("backup", "--out", net.home / f"{office}.backup", program=OLD).returncode == 0, "no backup")
-    for node in net.relays + net.machines():
-        node.program = PROGRAM
-    for relay in net.relays:
-        relay.launch()
-    send_around("after the relays")
-    # 3. The offices, in any order.
-    field.restart("uplink_kbit_s = 1000000", "downlink_kbit_s = 1000000")
-    field.ready()
-    send_around("after one office")
+
+def follow_the_changelog(net):
+    for name in "HQ", "Field", "Mailbox":
+        net.cli("backup", "--dir", name, "--out", f"{name}.backup")
+    net.send_around("after step 1")
+
+    net.cli("roster", "export", "--dir", "HQ", "export.roster")
+    net.upgrade("delegate")
+    net.cli("delegate", "first-voters", "--dir", "delegate", "--from", "export.roster", "--out", "voters.roster")
+    net.send_around("after step 2")
+
+    first, *others = net.all_relays()
+    net.stop(first)
+    net.upgrade(first)
+    net.cli("roster", "update", "--dir", first, "voters.roster")
+    net.start(first)
+    net.upgrade(*others[:24])
+    net.send_around("halfway through step 3")
+    net.upgrade(*others[24:])
+    net.send_around("after step 3")
+    need(all(sender.state(id) != "delivered" for (sender, _), id in net.files.items()), "a file is not half sent")
+
+    net.upgrade("Field")
+    net.set_fields_line(1_000_000)
+    net.field.ready()
+    net.send_around("after one office")
     for member in net.members:
-        member.stop()
-    need(upgrade(net.members, OLD), "the members do not serve")
-    mailbox.restart()
-    send_around("after all but one")
-    away.start()
+        net.stop(member)
+    net.upgrade(*net.members)
+    for member in net.members:
+        net.start(member)
+    until(lambda: all(client(member).serves() for member in net.members), 90, "the members do not serve")
+    net.upgrade("Mailbox", "Away")
+    net.send_around("after step 4")
 
-    for to in hub, field, away:
-        wanted = {id: body for (_, recipient), mail in sent.items() if recipient is to for id, body in mail}
-        got, end = [], time.monotonic() + 120
-        while len(got) < len(wanted) and time.monotonic() < end:
+    net.upgrade("root", *OPERATORS)
+    net.name_anchor("HQ", "--office", "HQ")
+    net.on_duty("HQ")
+    net.send_around("after step 6")
+
+    for folder in *net.members, *OFFICES[1:]:
+        settings = Path(folder, "settings.toml")
+        need(CONTROL or "key_ahead = false\n" in settings.read_text(), f"{folder} has no line for step 7")
+        settings.write_text(settings.read_text().replace("key_ahead = false\n", ""))
+        if folder in net.processes:
+            net.stop(folder)
+        net.start(folder)
+        until(client(folder).serves, 90, f"{folder} does not serve")
+    net.send_around("after step 7")
+
+
+def check_notes(net):
+    for to in net.hub, net.field, net.away:
+        wanted = {sender: mail for (sender, recipient), mail in net.notes.items() if recipient is to}
+        got, count, end = [], sum(map(len, wanted.values())), time.monotonic() + 120
+        while len(got) < count and time.monotonic() < end:
             for entry in to.inbox("?channel=default&wait_s=1"):
                 got.append((entry["id"], to.call("GET", f"/v1/inbox/{entry['id']}")[1]))
                 to.collect(entry["id"])
-        for (sender, recipient), mail in sent.items():
-            if recipient is to and [it for it in got if it in mail] != mail:
+        for sender, mail in wanted.items():
+            if len(got) > count or [it for it in got if it in mail] != mail:
                 return f"{to} got {got} and not {mail}: {sender.fates([id for id, _ in mail])}"
-    for (sender, to), id in files.items():
-        out = net.home / f"at-{to}"
+            if any(sender.insist(to, body) != id for id, body in mail):
+                return f"a repeat from {sender} to {to} got a new id"
+
+
+def check_files(net):
+    for (sender, to), id in net.files.items():
+        out = Path(f"at-{to}")
         out.mkdir()
 
         def is_saved(to=to, out=out):
             return to.cli("recv", "--out", out, "--channel", "scans") and (out / "scan").exists()
 
-        if not within(is_saved, 180, 1) or digest((out / "scan").read_bytes()) != digest(content):
+        if not within(is_saved, 180, 1) or (out / "scan").read_bytes() != SCAN:
             return f"the half-sent file did not reach {to} whole: {sender.fate(id)}"
-    for (sender, to), mail in sent.items():
-        ids = [id for id, _ in mail] + [id for pair, id in files.items() if pair == (sender, to)]
+
+
+def check_all_is_settled(net):
+    for (sender, to), mail in net.notes.items():
+        ids = [id for id, _ in mail] + [id for pair, id in net.files.items() if pair == (sender, to)]
         if not within(lambda sender=sender, ids=ids: all(sender.state(id) == "collected" for id in ids), 90):
             return f"mail from {sender} to {to} reads {sender.fates(ids)}"
-    if left := [entry for office in (hub, field, away) for entry in office.inbox()]:
+    if left := [entry for office in (net.hub, net.field, net.away) for entry in office.inbox()]:
         return f"mail came twice: {left}"
-    say("members that took a snapshot:", sum(member.said("taking a snapshot") > 1 for member in net.members))
+
+
+def test():
+    net = Agency()
+    fill_with_mail(net)
+    follow_the_changelog(net)
+    return check_notes(net) or check_files(net) or check_all_is_settled(net)
 
 
 run(test)

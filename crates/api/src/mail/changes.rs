@@ -9,8 +9,8 @@ use super::view::{Kind, Marked};
 use super::{sending, sent, sweep};
 use crate::access::Access;
 use crate::error::{Error, Result};
-use crate::outbox_room;
-use crate::params::Named;
+use crate::http::params::Named;
+use crate::outbox::room;
 use crate::types::Code;
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -184,7 +184,7 @@ async fn stop(mail: Arc<Mail>, access: Access, id: String) -> Result<StatusCode>
     for answer in try_join_all(messages.iter().map(|id| office.cancel(*id))).await? {
         answer.map_err(|refusal| Error::refused(refusal, office))?;
     }
-    outbox_room::release_if_revoked(&mail.api.office, &messages).await?;
+    room::release_if_revoked(&mail.api.office, &messages).await?;
     for id in messages {
         if office.reader().sent(id)?.is_some_and(|row| {
             matches!(row.progress, Progress::Overdue(_) | Progress::Withheld(_) | Progress::Failed { .. })

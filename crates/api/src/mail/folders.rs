@@ -9,7 +9,7 @@ use super::view::{Item, Kind, Listing};
 use super::{received, words};
 use crate::access::Access;
 use crate::error::{Error, Result};
-use crate::params::{Named, Query};
+use crate::http::params::{Named, Query};
 use crate::types::Code;
 use axum::Json;
 use axum::extract::State;
@@ -57,6 +57,9 @@ pub async fn list(State(mail): MailApp, access: Access, Query(query): Query<List
     let (search, token) = (Search { folder: query.folder, only: query.only, terms, senders, before }, access.clone());
     let (found, older, counts, is_complete) = mail
         .consult(move |catalog, _, is_complete| {
+            if matches!(search.folder, Folder::Sent | Folder::Removed) {
+                catalog.require_sent_mail()?;
+            }
             let mut entries = catalog.index.search(&token, &search, PAGE + 1)?;
             let older = entries.get(PAGE).map(|_| format!("{}.{}", entries[PAGE - 1].place, entries[PAGE - 1].id));
             entries.truncate(PAGE);
@@ -113,6 +116,10 @@ pub async fn find(mail: &Arc<Mail>, access: &Access, ids: &[String], must_be_who
                 let Some(entry) = catalog.index.find(&access, id)? else { continue };
                 let messages = catalog.index.messages(&entry)?;
                 found.push((entry, messages));
+            }
+            let has_sent = found.iter().any(|(entry, _)| matches!(entry.kind, Kind::Sent | Kind::SentByProgram));
+            if has_sent || is_complete && found.len() < ids.len() {
+                catalog.require_sent_mail()?;
             }
             Ok((is_complete || found.len() == ids.len() && !must_be_whole).then_some(found))
         });

@@ -3,7 +3,7 @@
 use super::view::{Counts, Kind};
 use super::words::Term;
 use crate::access::Access;
-use crate::tokens::Way;
+use crate::access::tokens::Way;
 use crate::types::{DEFAULT_CHANNEL, Right};
 use rusqlite::{Connection, OptionalExtension, Result, Row, named_params, params};
 use serde::Deserialize;

@@ -7,7 +7,7 @@ use super::state::Mail;
 use super::view::{Attachment, Delivery, Item, Kind};
 use crate::access::Access;
 use crate::error::Result;
-use crate::messages::views;
+use crate::outbox::messages::views;
 use crate::types::{Code, Message, State};
 use splitmesh_node::runtime::Handle;
 use splitmesh_protocol::MessageId;

@@ -5,7 +5,7 @@ use super::sync::Catalog;
 use crate::Api;
 use crate::access::Access;
 use crate::error::{Error, Result};
-use crate::tenure::Tenures;
+use crate::members::tenure::Tenures;
 use crate::types::{Code, Right};
 use axum::body::Body;
 use parking_lot::Mutex;
@@ -65,7 +65,9 @@ impl Mail {
         let mut slot = self.catalog.clone().lock_owned().await;
         let tenure = self.tenures.hold(&self.api).await?.map(|tenure| tenure.number);
         let consult = move |mail: &Self, office: &Handle| {
-            slot.take_if(|catalog| catalog.tenure != tenure || !catalog.has_present_names(office));
+            slot.take_if(|catalog| {
+                catalog.tenure != tenure || !catalog.has_present_names(office) || !catalog.has_present_history(office)
+            });
             let catalog = match &mut *slot {
                 Some(catalog) => catalog,
                 None => slot.insert(Catalog::new(office, tenure)?),
@@ -124,7 +126,7 @@ pub async fn to_the_end<T: Send + 'static>(
     mail: Arc<Mail>,
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Result<T> {
-    tokio::spawn(crate::guard::for_same_caller(async move { mail.tenures.run(&mail.api, work).await })).await?
+    tokio::spawn(crate::access::guard::for_same_caller(async move { mail.tenures.run(&mail.api, work).await })).await?
 }
 
 pub fn unknown() -> Error {

@@ -70,6 +70,8 @@ pub struct Catalog {
     inbox: Walk,
     has_read_inbox: bool,
     sent: Walk,
+    /// It leaves out the sent mail that this member has yet to fetch, and is built anew once that has come.
+    lacks_history: bool,
     unread_letters: Vec<String>,
     /// Those whose record or dispatch could not be read when they were filed, each with the time of the last try.
     damaged_letters: BTreeMap<String, Instant>,
@@ -90,7 +92,13 @@ impl Catalog {
     pub fn new(office: &Handle, tenure: Option<u64>) -> Result<Self> {
         let reader = office.reader();
         let inbox = reader.list_inbox(InboxFilter { newest_first: true, ..Default::default() }, 1)?;
-        let sent = reader.list_sent(Filter { newest_first: true, ..Default::default() }, 1)?;
+        let lacking = reader.lacks_history_up_to()?;
+        let sent = if let Some(lacking) = lacking {
+            Walk { newest: lacking.max(reader.totals()?.header.accepted.saturating_sub(MOST_SENT)), below: None }
+        } else {
+            let newest = reader.list_sent(Filter { newest_first: true, ..Default::default() }, 1)?;
+            Walk::down_from(newest.first().map(|row| row.order))
+        };
         let names = reader.document_names("")?;
         let letters: BTreeSet<_> = Stored::ids(&names).chain(Dispatch::ids(&names)).map(str::to_owned).collect();
         let names = office.roster().offices().map(|(id, entry)| (id, entry.name.clone())).collect();
@@ -98,7 +106,8 @@ impl Catalog {
             index: Index::new()?,
             has_read_inbox: inbox.is_empty(),
             inbox: Walk::down_from(inbox.first().map(|row| row.message.order)),
-            sent: Walk::down_from(sent.first().map(|row| row.order)),
+            sent,
+            lacks_history: lacking.is_some(),
             unread_letters: letters.into_iter().collect(),
             damaged_letters: BTreeMap::new(),
             damaged: BTreeMap::new(),
@@ -116,6 +125,27 @@ impl Catalog {
             .roster()
             .offices()
             .all(|(id, entry)| *self.names.entry(id).or_insert_with(|| entry.name.clone()) == entry.name)
+    }
+
+    pub fn has_present_history(&self, office: &Handle) -> bool {
+        !office.reader().lacks_history().is_ok_and(|lacks| lacks != self.lacks_history)
+    }
+
+    /// For an answer that would be wrong if sent mail were left out.
+    pub fn require_sent_mail(&self) -> Result<()> {
+        match self.lacks_history {
+            true => {
+                Err(Error::new(Code::Busy, "sent mail needs the older history, which this member is still copying"))
+            }
+            false => Ok(()),
+        }
+    }
+
+    fn sent_row(&self, office: &Handle, id: MessageId) -> Result<Option<SentRow>> {
+        match office.reader().sent(id) {
+            Err(splitmesh_store::Error::Unavailable(_)) if self.lacks_history => Ok(None),
+            row => Ok(row?),
+        }
     }
 
     /// Returns whether all mail is now in the index.
@@ -302,7 +332,7 @@ impl Catalog {
         let (kind, place) = match dispatch.map(|dispatch| dispatch.messages.iter().flatten().next()) {
             None => (Kind::Draft, *saved_at_ms as i64),
             Some(None) => (Kind::Sent, i64::MAX - 1),
-            Some(Some(first)) => (Kind::Sent, office.reader().sent(*first)?.map_or(0, |row| row.order as i64)),
+            Some(Some(first)) => (Kind::Sent, self.sent_row(office, *first)?.map_or(0, |row| row.order as i64)),
         };
         let (owner, channel, files) = (owner.as_deref(), letter.channel.as_deref(), !letter.files.is_empty());
         let author = owner.map(|owner| account_of(owner).author()).unwrap_or_default();
@@ -369,7 +399,7 @@ impl Catalog {
     fn check_unsettled(&mut self, office: &Handle) -> Result<bool> {
         let (transaction, due) = (self.index.transaction()?, self.index.unchecked(self.round, BATCH)?);
         for &(id, item) in &due {
-            let Some(row) = office.reader().sent(id)? else {
+            let Some(row) = self.sent_row(office, id)? else {
                 self.index.set_settled(id, false)?;
                 continue;
             };

@@ -1,14 +1,21 @@
 //! Feeds the replica: committed entries, views, and snapshots.
+//!
+//! `announcements` and `matching` compare its outcomes with the voters'. After `damage` or a lost vote it takes a `snapshot`.
 
-use super::health::DAMAGED;
-use super::matching::{self, Dispute};
+pub mod announcements;
+pub mod damage;
+pub mod matching;
+pub mod snapshot;
+
+use super::process::health::DAMAGED;
+use super::process::matches::Dispute;
 use super::process::{Process, stored_checkpoint};
-use super::{report, snapshot};
-use crate::checkpoint::{Checkpoint, Effect};
-use crate::config::MemberId;
-use crate::entry::{LogId, ProposalId, Session, next_index};
+use super::report;
+use crate::agreed::checkpoint::{Checkpoint, Effect};
+use crate::agreed::entry::{LogId, MemberId, ProposalId, Session, next_index};
+use crate::agreed::view::View;
 use crate::error::ProposeError;
-use crate::replica::{Delivery, Progress, View};
+use crate::replica::{Delivery, Progress};
 use crate::status::Phase;
 use bytes::Bytes;
 use std::sync::Arc;

@@ -1,14 +1,13 @@
 //! Entering the view, and leaving it for a planned stop.
 
-use super::barrier::read_index;
+use super::committing::barrier::read_index;
+use super::committing::sequencer::submit;
 use super::process::Process;
 use super::reconfigure::hand_over;
-use super::sequencer::submit;
 use super::start::leave_testament;
-use super::ticker::take_pulse;
-use crate::checkpoint::End;
-use crate::config::MemberId;
-use crate::entry::Command;
+use super::ticker::pulses::take_pulse;
+use crate::agreed::checkpoint::End;
+use crate::agreed::entry::{Command, MemberId};
 use futures_util::future::join_all;
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,13 +1,20 @@
 //! What the tasks of a member share.
+//!
+//! That is its `outbox` of proposals, the members' `health` and its disk's `slowness`, the `matches` between its own
+//! `digests` and those `announced`, and an `upgrade_plan`. None of those knows of a task.
 
-use super::damage::Damage;
-use super::health::Health;
-use super::matching::Matching;
-use super::outbox::Outbox;
-use crate::checkpoint::Checkpoint;
+mod announced;
+mod digests;
+pub mod health;
+pub mod matches;
+mod outbox;
+mod slowness;
+pub mod upgrade_plan;
+
+use crate::agreed::checkpoint::Checkpoint;
+use crate::agreed::entry::{Ballot, Command, Era, LogId, MemberId, Membership, Vote};
 use crate::codec::decode;
-use crate::config::{MemberId, Seat};
-use crate::entry::{Ballot, Command, Era, LogId, Membership, Vote};
+use crate::config::Seat;
 use crate::error::NotServing;
 use crate::host::{Disk, Machine, Network};
 use crate::net::link::{Break, Dialler};
@@ -22,7 +29,10 @@ use crate::storage::segment::Segments;
 use crate::storage::testament::Testament;
 use crate::storage::wal::{Base, Change, Wal};
 use crate::tuning::Tuning;
-use crate::upgrade::Upgrade;
+use health::Health;
+use matches::Matching;
+use outbox::Outbox;
+use upgrade_plan::Upgrade;
 
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -112,6 +122,12 @@ pub struct StartState {
     pub vouched: Option<Vote>,
     /// How far each other voter has synced, with the process that said so.
     pub synced: BTreeMap<MemberId, (LogId, u64)>,
+}
+
+#[derive(Default)]
+pub struct Damage {
+    pub is_being_replaced: bool,
+    pub times_replaced: u32,
 }
 
 pub struct Submission {
@@ -247,6 +263,10 @@ impl Process {
     /// Whether it has founded the group, and has yet to apply its first entry.
     pub fn is_founding(&self) -> bool {
         self.log.founding().is_some_and(|founding| founding.applied == self.applied().applied)
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.replica.is_damaged() || self.damage.lock().is_being_replaced
     }
 
     pub fn is_stopping(&self) -> bool {

@@ -1,14 +1,15 @@
 //! The leader's steps towards the membership that the log asks for: the right voters, and nobody who has left.
+//!
+//! An operator's `requests` put that into the log.
 
+pub mod requests;
+
+use super::committing::sequencer::submit;
 use super::process::Process;
 use super::report::own_pulse;
-use super::requests;
-use super::sequencer::submit;
-use crate::config::MemberId;
-use crate::entry::{Command, Membership, is_majority, next_index};
-use crate::net::wire::Pulse;
+use crate::agreed::entry::{Command, Condition, MemberId, Membership, is_majority, next_index};
+use crate::net::wire::{Pulse, Reply};
 use crate::raft::Raft;
-use crate::roll::Condition;
 use crate::task::spawn;
 use openraft::{BasicNode, ChangeMembers, Precondition};
 use std::cmp::Reverse;
@@ -53,7 +54,7 @@ fn next_step(process: &Process, membership: &Membership, absent: &BTreeSet<Membe
         membership.addresses.contains_key(&member) && roll.condition(member) < Some(Condition::Dead)
     };
     let mut dead = declared.into_iter().filter(is_new).filter(|&member| process.is_silent(member));
-    if let Some(member) = dead.find(|&member| requests::object_to_removal(process, member).is_none()) {
+    if let Some(member) = dead.find(|&member| object_to_removal(process, member).is_none()) {
         return Some(Step::Log(Command::retire(member, Condition::Dead)));
     }
 
@@ -172,4 +173,22 @@ fn successor(process: &Process, is_eligible: impl Fn(MemberId) -> bool) -> Optio
     let rank =
         |(pulse, voter): (Pulse, _)| (!roll.is_leaving(voter), !roll.slow.contains(&voter), pulse.committed, voter);
     ready.map(rank).max().map(|(.., voter)| voter)
+}
+
+pub fn object_to_removal(process: &Process, member: MemberId) -> Option<Reply> {
+    let (membership, applied) = (process.membership(), process.applied());
+    let rest = &membership.all_voters() - &BTreeSet::from([member]);
+    match () {
+        () if !membership.addresses.contains_key(&member) => {
+            Some(Reply::Refused(format!("there is no member {member}")))
+        }
+        () if applied.roll.is_last(member) => {
+            Some(Reply::Refused(format!("member {member} is the only one that would be left")))
+        }
+        () if !rest.is_empty() && !is_majority(&rest, |voter| !process.is_silent(voter)) => {
+            // One may only be restarting, as the removal itself can make it do.
+            Some(Reply::NotYet(format!("without member {member}, too few of the voters are running")))
+        }
+        () => None,
+    }
 }

@@ -1,11 +1,15 @@
 //! What a member says of itself: its pulse for the other members, and its status for people.
+//!
+//! The status includes the group's `margin`.
 
-use super::margin::Margin;
-use super::matching::Dispute;
+mod margin;
+
 use super::process::Process;
-use crate::entry::next_index;
+use super::process::matches::Dispute;
+use crate::agreed::entry::next_index;
 use crate::net::wire::Pulse;
 use crate::status::{Member, Phase, Role, Status};
+use margin::Margin;
 use std::time::Duration;
 
 pub fn own_pulse(process: &Process) -> Pulse {

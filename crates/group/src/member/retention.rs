@@ -1,7 +1,7 @@
 //! How much of the log a member keeps, and where.
 
 use super::process::{Process, stored_checkpoint};
-use crate::entry::{Membership, next_index};
+use crate::agreed::entry::{Membership, next_index};
 use crate::host::BLOCK;
 use crate::raft::Raft;
 use splitmesh_planted::{Bug, is_planted};

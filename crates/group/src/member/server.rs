@@ -1,8 +1,15 @@
 //! The answering end of every connection.
+//!
+//! Raft's requests go to `following`.
 
+mod following;
+
+use super::applier::snapshot::{self, Outflow};
+use super::applier::{announcements, matching};
+use super::committing::{barrier, early_commit, sequencer};
 use super::process::Process;
-use super::snapshot::{self, Outflow};
-use super::{announcements, barrier, early_commit, following, matching, report, requests, sequencer, start};
+use super::reconfigure::requests;
+use super::{report, start};
 use crate::codec::decode;
 use crate::host::Connection;
 use crate::net::wire::{Hello, Reply, Request, Speaker, frame};
@@ -34,7 +41,7 @@ async fn serve(process: Arc<Process>, mut connection: Connection) -> Option<()> 
     let mut answering = FuturesUnordered::new();
     loop {
         // A replica that is writing a snapshot cannot free what it deletes.
-        let is_holding_up = answering.is_empty() && outflow.try_lock().is_ok_and(|pieces| pieces.is_some());
+        let is_holding_up = answering.is_empty() && outflow.try_lock().is_ok_and(|chunks| chunks.is_some());
         tokio::select! {
             biased;
             Some((call, (reply, blob))) = answering.next() => connection.outgoing.send(frame(call, &reply, blob)).ok()?,
@@ -110,8 +117,8 @@ fn answer_member<'a>(
             answer.map(|answer| (Reply::Transfer(answer.head), answer.content)).boxed()
         }
         Request::OpenSnapshot(last) => later(snapshot::open(process, outflow, last)),
-        Request::NextPiece => snapshot::next_piece(process, outflow)
-            .map(|piece| piece.map_or((Reply::Unable, Bytes::new()), |piece| (Reply::Done, piece)))
+        Request::NextChunk => snapshot::next_chunk(process, outflow)
+            .map(|chunk| chunk.map_or((Reply::Unable, Bytes::new()), |chunk| (Reply::Done, chunk)))
             .boxed(),
         _ => at_once(Reply::Unable),
     }

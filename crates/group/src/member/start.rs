@@ -1,10 +1,14 @@
 //! Keeps Raft stopped until enough other voters have been polled, since this disk may be old or empty.
+//!
+//! The `rule` judges their answers. After an upgrade, a `replay` comes first.
+
+pub mod replay;
+mod rule;
 
 use super::process::Process;
 
-use super::start_rule::{Proof, Verdict, has_running_majority, judge, memberships, unheard_voters};
-use crate::config::MemberId;
-use crate::entry::{Ballot, Command, Era, Membership, Term, Vote, next_index};
+use super::process::upgrade_plan;
+use crate::agreed::entry::{Ballot, Command, Era, MemberId, Membership, Term, Vote, next_index};
 use crate::host::Traffic;
 use crate::net::link::Link;
 use crate::net::peers::Lane;
@@ -14,12 +18,12 @@ use crate::raft::storage::{CommitPoint, RaftLog};
 use crate::raft::{self, Raft};
 use crate::status::Phase;
 use crate::storage::testament::Testament;
-use crate::upgrade;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
+use rule::{Proof, Verdict, has_running_majority, judge, memberships, unheard_voters};
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,7 +35,7 @@ const MOST_COPIES_TRIED: u32 = 9;
 
 pub async fn run(process: &Arc<Process>) {
     look_for_twin(process).await;
-    super::replay::run(process).await;
+    replay::run(process).await;
     // A lone member's whole folder may date from before the others joined. If so they will call, at the latest once a
     // dial that they began while this machine was down has timed out.
     let wait = process.tuning.control_patience + process.tuning.tick * 3;
@@ -58,7 +62,7 @@ pub async fn run(process: &Arc<Process>) {
         }
         let floor = verdict.floor;
         if let Some(upgrade) = &process.upgrade {
-            upgrade.plan.get_or_init(|| upgrade::plan(process.me, &answers, floor));
+            upgrade.plan.get_or_init(|| upgrade_plan::plan(process.me, &answers, floor));
             return;
         }
         // Voters that have a log of their own go on with that in the end.

@@ -1,18 +1,24 @@
 //! The one timer of an idle member: pulses, its own health, elections or the leader's duties, and purges.
+//!
+//! Those are in `pulses`, `election` and `leading`. `failover` notices a death between two ticks.
 
-use super::election::Election;
-use super::health::Heard;
-use super::leading::Leader;
+mod election;
+pub mod failover;
+mod leading;
+pub mod pulses;
+
+use super::committing::sequencer::submit;
 use super::process::Process;
-use super::{failover, report, retention, slowness, start};
-use crate::config::MemberId;
-use crate::entry::{Membership, next_index};
-use crate::net::peers::Lane;
-use crate::net::wire::{Reply, Request};
-use crate::status::Phase;
+use super::{report, retention, start};
+use crate::agreed::entry::{Command, Membership, next_index};
+use crate::storage::sync_times::median;
 use crate::task::spawn;
-use crate::tuning::Tuning;
+use election::Election;
+use futures_util::FutureExt;
+use leading::Leader;
+use pulses::send_pulses;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 pub async fn run(process: &Arc<Process>) {
@@ -23,7 +29,7 @@ pub async fn run(process: &Arc<Process>) {
             failover::note_death(process, member, "a member has gone silent").await;
         }
         check_health(process, &membership);
-        slowness::tick(process);
+        judge_disk(process);
         if !process.is_stopping() {
             start::leave_testament(process, |voter| !process.is_silent(voter));
         }
@@ -67,64 +73,6 @@ async fn react(process: &Arc<Process>, election: &mut Election, leader: &mut Lea
     }
 }
 
-/// Two followers that have a leader, no call open and no doubt of their disks, pulse each other only once in `silence` ticks.
-///
-/// Returns the punctual members that have just stopped answering. One that has lately stalled is waited for longer.
-fn send_pulses(process: &Arc<Process>, membership: &Membership) -> Vec<MemberId> {
-    let Tuning { silence, sudden_silence, punctuality, .. } = *process.tuning;
-    let (mut health, mut gone) = (process.health.lock(), Vec::new());
-    health.ticks += 1;
-    health.contacts.retain(|member, _| membership.addresses.contains_key(member));
-    let (tick, leader) = (health.ticks, process.log.leader().filter(|_| health.hears_leader()));
-    for (&member, address) in membership.addresses.iter().filter(|&(&member, _)| member != process.me) {
-        process.peers.set_address(member, address);
-        let is_comparing = health.slowness.is_suspect();
-        let contact = health.contacts.entry(member).or_default();
-        contact.unanswered = contact.unanswered.map(|ticks| ticks.saturating_add(1));
-        contact.punctual_for = contact.punctual_for.saturating_add(1);
-        if contact.unanswered == Some(sudden_silence) && contact.punctual_for > punctuality {
-            gone.push(member);
-        } else if contact.unanswered == Some(silence) {
-            tracing::warn!(member, "a member has gone silent");
-            process.peers.hang_up(member);
-        }
-        let is_watched = leader.is_none_or(|leader| [process.me, member].contains(&leader.member))
-            || process.peers.is_awaiting(member)
-            || is_comparing;
-        if !contact.is_calling && (is_watched || contact.unanswered.is_some() || tick % u64::from(silence) == 0) {
-            contact.is_calling = true;
-            contact.unanswered.get_or_insert(0);
-            spawn(take_pulse(process.clone(), member, tick));
-        }
-    }
-    gone
-}
-
-pub async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: u64) {
-    let asked_at = Instant::now();
-    let reply = process.peers.tell(member, Lane::Control, &Request::Pulse).await;
-    process.health.lock().contacts.entry(member).and_modify(|contact| {
-        contact.is_calling = false;
-        if let Some(Reply::Pulse(pulse)) = reply {
-            if contact.unanswered > Some(0) {
-                contact.punctual_for = 0;
-            }
-            (contact.heard, contact.unanswered) = (Some(Heard { pulse, asked_at_tick, at: Instant::now() }), None);
-        }
-    });
-    match reply {
-        Some(Reply::Pulse(pulse)) => {
-            process.peers.note_round_trip(member, asked_at.elapsed());
-            process.advance_clock(pulse.now);
-            process.standing.lock().declared_dead.remove(&member);
-        }
-        Some(Reply::Removed) => process.end_as(Phase::Removed),
-        Some(Reply::Superseded) => process.end_as_superseded(),
-        _ if process.is_silent(member) => process.peers.hang_up(member),
-        _ => {}
-    }
-}
-
 fn check_health(process: &Process, membership: &Membership) {
     let (applied, is_whole) = (process.applied().applied, process.replica.is_whole());
     let (is_running, leader) = (process.raft().is_some(), process.log.leader().map(|leader| leader.member));
@@ -150,5 +98,20 @@ fn check_health(process: &Process, membership: &Membership) {
     health.is_disputed = process.matching.dispute().is_some();
     if let Some(why) = health.ailment() {
         process.outbox.give_up(why);
+    }
+}
+
+fn judge_disk(process: &Arc<Process>) {
+    let (times, tuning) = (process.log.sync_times(), &process.tuning);
+    let mut health = process.health.lock();
+    let others = median(health.contacts.keys().filter_map(|&member| health.pulse(member)?.longest_sync));
+    let bar = others.map_or(Duration::MAX, |others| health.slowness.bar(others, tuning));
+    health.slowness.note(times.typical() > Some(bar), tuning);
+    let rest = tuning.tick * if health.slowness.is_slow { tuning.silence } else { 1 };
+    drop(health);
+    // An idle group syncs nothing, and would judge by the last few syncs for ever.
+    if times.typical().max(times.latest()) > Some(bar) && times.idle_for() >= rest && process.outbox.session().is_some()
+    {
+        spawn(submit(process, Command::Fence).map(drop));
     }
 }

@@ -2,10 +2,10 @@
 
 use super::link::Dialler;
 use super::wire::{Reply, Request};
-use crate::config::{MemberId, Seat};
+use crate::agreed::entry::{Condition, MemberId};
+use crate::config::Seat;
 use crate::error::{Error, Result};
 use crate::host::Traffic;
-use crate::roll::Condition;
 use crate::status::{Phase, Status};
 use bytes::Bytes;
 use futures_util::future::join_all;

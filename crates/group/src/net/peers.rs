@@ -4,7 +4,7 @@
 
 use super::link::{Break, Dialler, FOR_EVER, Link};
 use super::wire::{Reply, Request, Speaker};
-use crate::config::MemberId;
+use crate::agreed::entry::MemberId;
 use crate::host::Traffic;
 use crate::task::spawn;
 use bytes::Bytes;

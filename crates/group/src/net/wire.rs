@@ -1,11 +1,9 @@
 //! What members say to each other. Content travels beside these, in the frame's blob.
 
+use crate::agreed::checkpoint::Digest;
+use crate::agreed::entry::{Ballot, Command, Condition, Entry, Era, LogId, MemberId, Membership, Vote};
 use crate::codec::encode;
-use crate::config::MemberId;
-use crate::entry::{Ballot, Command, Entry, Era, LogId, Membership, Vote};
 use crate::host::Frame;
-use crate::replica::Digest;
-use crate::roll::Condition;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
@@ -54,7 +52,7 @@ pub enum Request {
     #[n(8)]
     OpenSnapshot(#[n(0)] LogId),
     #[n(9)]
-    NextPiece,
+    NextChunk,
     #[n(10)]
     Status,
     #[n(11)]

@@ -1,9 +1,8 @@
 //! Raft's requests, as they go out.
 
 use super::types::{Types, own_membership};
-use crate::checkpoint::Checkpoint;
-use crate::config::MemberId;
-use crate::entry::Vote;
+use crate::agreed::checkpoint::Checkpoint;
+use crate::agreed::entry::{MemberId, Vote};
 use crate::net::peers::{Lane, Peers};
 use crate::net::wire::{RaftRequest, Reply, Request};
 use crate::storage::log::Log;

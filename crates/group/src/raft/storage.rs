@@ -4,8 +4,8 @@
 //! slow one never holds up Raft, and a snapshot is to Raft no more than a position.
 
 use super::types::{Types, snapshot_meta};
-use crate::checkpoint::Checkpoint;
-use crate::entry::{Ballot, LogId, next_index};
+use crate::agreed::checkpoint::Checkpoint;
+use crate::agreed::entry::{Ballot, LogId, next_index};
 use crate::storage::log::Log;
 use futures_util::{Stream, TryStreamExt};
 use openraft::alias::{EntryOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf, VoteOf};

@@ -1,7 +1,6 @@
 //! Conversions between our types and openraft's.
 
-use crate::config::MemberId;
-use crate::entry::{Ballot, Entry, LogId, Membership, Payload, Stamped, Term, Vote};
+use crate::agreed::entry::{Ballot, Entry, LogId, MemberId, Membership, Payload, Stamped, Term, Vote};
 use openraft::alias::{EntryOf, LeaderIdOf, LogIdOf, SnapshotMetaOf, StoredMembershipOf, VoteOf};
 use openraft::{BasicNode, EntryPayload};
 use std::collections::BTreeMap;

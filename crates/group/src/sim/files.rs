@@ -3,7 +3,7 @@
 use super::disk::{Image, SimDisk};
 use super::machine::SimMachine;
 use super::{chance, pause};
-use crate::entry::{Ballot, Entry, LogId, Payload, Term, next_index};
+use crate::agreed::entry::{Ballot, Entry, LogId, Payload, Term, next_index};
 use crate::storage::log::Log;
 use crate::storage::segment::Segments;
 use crate::task::simulated::{self, kill, spawn_as};

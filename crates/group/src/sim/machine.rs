@@ -1,4 +1,4 @@
-use crate::host::{Consumer, Machine, Pieces, Producer};
+use crate::host::{Chunks, Consumer, Machine, Producer};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
@@ -30,28 +30,28 @@ impl Machine for SimMachine {
         (self.epoch.elapsed() - *self.clock_set_back.lock()).as_millis() as u64
     }
 
-    fn produce(&self, producer: Producer) -> Pieces {
-        let ((sender, pieces), mut bytes) = (mpsc::channel(4), Vec::new());
+    fn produce(&self, producer: Producer) -> Chunks {
+        let ((sender, chunks), mut bytes) = (mpsc::channel(4), Vec::new());
         if producer(&mut bytes).is_ok() {
-            for piece in bytes.chunks(bytes.len().div_ceil(3)).chain([&[][..]]) {
-                sender.try_send(Bytes::copy_from_slice(piece)).unwrap();
+            for chunk in bytes.chunks(bytes.len().div_ceil(3)).chain([&[][..]]) {
+                sender.try_send(Bytes::copy_from_slice(chunk)).unwrap();
             }
         }
-        pieces
+        chunks
     }
 
-    fn consume(&self, mut pieces: Pieces, consumer: Consumer) -> BoxFuture<'static, io::Result<()>> {
+    fn consume(&self, mut chunks: Chunks, consumer: Consumer) -> BoxFuture<'static, io::Result<()>> {
         let extra = *self.snapshot_time.lock();
         Box::pin(async move {
             let mut bytes = Vec::new();
             loop {
-                let piece = pieces.recv().await.ok_or(io::ErrorKind::ConnectionAborted)?;
+                let chunk = chunks.recv().await.ok_or(io::ErrorKind::ConnectionAborted)?;
                 super::pause(0..=*fastrand::choice(&[5, 50, 700]).unwrap()).await;
-                if piece.is_empty() {
+                if chunk.is_empty() {
                     tokio::time::sleep(extra).await;
                     return consumer(&mut &bytes[..]);
                 }
-                bytes.extend(piece);
+                bytes.extend(chunk);
             }
         })
     }

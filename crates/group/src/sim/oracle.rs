@@ -1,7 +1,7 @@
 //! Knows all that was proposed, confirmed and delivered anywhere, and panics at the first broken promise.
 
 use super::store::{Event, Store, Tag};
-use crate::config::MemberId;
+use crate::agreed::entry::MemberId;
 use crate::error::ProposeError;
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,6 +1,6 @@
 //! What the simulated replica keeps on its disk.
 
-use crate::config::MemberId;
+use crate::agreed::entry::MemberId;
 use minicbor::{Decode, Encode};
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -2,8 +2,8 @@
 //! costs that member another snapshot at worst.
 
 use super::segment::{Segment, Segments};
+use crate::agreed::entry::{Entry, LogId, next_index};
 use crate::codec::{decode, encode};
-use crate::entry::{Entry, LogId, next_index};
 use crate::task::spawn;
 use std::collections::VecDeque;
 use std::io;

@@ -2,8 +2,8 @@
 
 use super::segment::Segments;
 use super::wal::{self, Base, Wal};
+use crate::agreed::entry::{Command, Entry, LogId, Payload, Stamped, next_index};
 use crate::codec::decode;
-use crate::entry::{Command, Entry, LogId, Payload, Stamped, next_index};
 use bytes::Bytes;
 use minicbor::Decode;
 use std::collections::BTreeMap;

@@ -3,9 +3,8 @@
 //! No old disk brings an old one back. So a start that finds one, and a log that reaches it, has forgotten no more than a
 //! process that was only paused. It is kept only while a voter is absent, since otherwise the others can all be asked.
 
+use crate::agreed::entry::{Ballot, LogId, MemberId};
 use crate::codec::{decode, encode};
-use crate::config::MemberId;
-use crate::entry::{Ballot, LogId};
 use crate::host::Memory;
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;

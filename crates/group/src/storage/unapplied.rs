@@ -1,9 +1,9 @@
 //! What a stopped member's log has that its replica lacks. It reads the log of any version.
 
 use super::segment::Segments;
-use crate::checkpoint::Checkpoint;
+use crate::agreed::checkpoint::Checkpoint;
+use crate::agreed::entry::{LogId, ProposalId, Session, next_index};
 use crate::codec::decode;
-use crate::entry::{LogId, ProposalId, Session, next_index};
 use minicbor::Decode;
 use std::collections::BTreeMap;
 use std::io;

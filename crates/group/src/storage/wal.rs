@@ -2,9 +2,9 @@
 
 use super::segment::{Segments, Tail};
 use super::sync_times::SyncTimes;
-use crate::checkpoint::Checkpoint;
+use crate::agreed::checkpoint::Checkpoint;
+use crate::agreed::entry::{Ballot, Entry, LogId, next_index};
 use crate::codec::{decode, encode};
-use crate::entry::{Ballot, Entry, LogId, next_index};
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use std::collections::VecDeque;

@@ -1,4 +1,4 @@
-use crate::host::{Consumer, Machine, Pieces, Producer};
+use crate::host::{Chunks, Consumer, Machine, Producer};
 use bytes::{Buf, Bytes};
 use futures_util::future::BoxFuture;
 use std::io::{self, BufWriter, Read, Write};
@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-const PIECE: usize = 4 << 20;
+const CHUNK: usize = 4 << 20;
 
 pub struct ThisMachine;
 
@@ -19,33 +19,33 @@ impl Machine for ThisMachine {
         SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())
     }
 
-    fn produce(&self, producer: Producer) -> Pieces {
-        let (sender, pieces) = mpsc::channel(2);
+    fn produce(&self, producer: Producer) -> Chunks {
+        let (sender, chunks) = mpsc::channel(2);
         spawn_blocking(move || {
-            let mut writer = BufWriter::with_capacity(PIECE, PieceWriter(&sender));
+            let mut writer = BufWriter::with_capacity(CHUNK, ChunkWriter(&sender));
             match producer(&mut writer).and_then(|()| writer.flush()) {
                 Ok(()) => drop(sender.blocking_send(Bytes::new())),
                 Err(error) => tracing::warn!(%error, "a snapshot was not sent"),
             }
         });
-        pieces
+        chunks
     }
 
-    fn consume(&self, pieces: Pieces, consumer: Consumer) -> BoxFuture<'static, io::Result<()>> {
-        let mut reader = PieceReader { pieces, piece: Bytes::new(), has_ended: false };
+    fn consume(&self, chunks: Chunks, consumer: Consumer) -> BoxFuture<'static, io::Result<()>> {
+        let mut reader = ChunkReader { chunks, chunk: Bytes::new(), has_ended: false };
         Box::pin(async move { spawn_blocking(move || consumer(&mut reader)).await? })
     }
 }
 
-struct PieceWriter<'a>(&'a mpsc::Sender<Bytes>);
+struct ChunkWriter<'a>(&'a mpsc::Sender<Bytes>);
 
-impl Write for PieceWriter<'_> {
+impl Write for ChunkWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let piece = &bytes[..bytes.len().min(PIECE)];
-        if !piece.is_empty() {
-            self.0.blocking_send(Bytes::copy_from_slice(piece)).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        let chunk = &bytes[..bytes.len().min(CHUNK)];
+        if !chunk.is_empty() {
+            self.0.blocking_send(Bytes::copy_from_slice(chunk)).map_err(|_| io::ErrorKind::BrokenPipe)?;
         }
-        Ok(piece.len())
+        Ok(chunk.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -53,18 +53,18 @@ impl Write for PieceWriter<'_> {
     }
 }
 
-struct PieceReader {
-    pieces: Pieces,
-    piece: Bytes,
+struct ChunkReader {
+    chunks: Chunks,
+    chunk: Bytes,
     has_ended: bool,
 }
 
-impl Read for PieceReader {
+impl Read for ChunkReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.piece.is_empty() && !self.has_ended {
-            self.piece = self.pieces.blocking_recv().ok_or(io::ErrorKind::ConnectionAborted)?;
-            self.has_ended = self.piece.is_empty();
+        if self.chunk.is_empty() && !self.has_ended {
+            self.chunk = self.chunks.blocking_recv().ok_or(io::ErrorKind::ConnectionAborted)?;
+            self.has_ended = self.chunk.is_empty();
         }
-        (&mut self.piece).reader().read(buffer)
+        (&mut self.chunk).reader().read(buffer)
     }
 }

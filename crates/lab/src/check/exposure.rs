@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The promises' own numbers, stated apart from the policy that the nodes use so that a weaker one is caught.
 const JAMMERS: usize = 6;
 const COALITION_RELAYS: usize = 20 + JAMMERS;
-/// The least that a safe plan needs outside its largest owner: the coalition's, the jammers' and one piece of message.
+/// The least that a safe plan needs outside its largest owner: the coalition's, the jammers' and one fragment of message.
 const FEWEST_RELAYS: usize = COALITION_RELAYS + JAMMERS + 1;
 /// Each rescue waits twice as long as the last, so this many take a month.
 const MOST_RESCUES: usize = 24;

@@ -194,6 +194,13 @@ impl Sim {
         Some(received.content.as_ref()?.envelope.undated_at_ms.is_some())
     }
 
+    /// `None` unless it is in its recipient's inbox.
+    pub fn received_at(&self, row: usize) -> Option<Duration> {
+        let id = self.id(row)?;
+        let received = self.office_node(id.to.0 as usize).disk.tables.inbox.values().find(|it| it.message.id == id)?;
+        received.message.received_at_ms.map(Duration::from_millis)
+    }
+
     /// What an office's disk says of itself.
     pub fn header(&self, office: usize) -> Header {
         self.office_node(office).disk.tables.header

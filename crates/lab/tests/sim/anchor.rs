@@ -211,6 +211,29 @@ fn relays_that_replace_a_lost_quorum_publish_nothing_until_the_delegate_attests(
     assert_confirmed_throughout(&mut sim, &[RECIPIENT, FIELD], 130);
 }
 
+/// An open bug. The seven that stay are a quorum of the old fleet, and a larger one bears the loss of a third.
+#[test]
+#[should_panic(expected = "they never settle")]
+fn two_of_nine_relays_are_replaced_at_once_while_the_anchor_is_away() {
+    let settles = |gap| {
+        let mut options = Options::new(1);
+        options.deployment.policy = Policy { spies: 1, jammers: 2 };
+        let mut sim = Sim::new(&uniform_workload(3, 9, 2), options).unwrap();
+        sim.bring_up();
+        sim.run_for(seconds(20));
+        act(&mut sim, [Action::Kill(office(ANCHOR))]);
+        for relay in [8, 0] {
+            act(&mut sim, [Action::Leave { relay }]);
+            sim.replace(relay).unwrap();
+            sim.run_for(gap);
+        }
+        sim.run_for(minutes(3));
+        is_confirmed(&sim, RECIPIENT)
+    };
+    assert!(settles(seconds(5)));
+    assert!(settles(ms(1)), "they never settle");
+}
+
 #[test]
 fn every_relay_is_replaced_in_turn_while_the_anchor_is_away() {
     let mut sim = network(4);

@@ -29,6 +29,23 @@ fn time_switched_off_counts() {
 }
 
 #[test]
+fn so_it_does_after_a_crash_for_mail_that_a_resting_office_could_not_send() {
+    let mut sim = network(2);
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    // First mail leaves unasked, which ends the rest.
+    sim.send(SENDER, RECIPIENT, 1_000);
+    sim.run_for(minutes(10));
+    let row = sim.send_within(SENDER, RECIPIENT, 1_000, minutes(30 * 24 * 60));
+    sim.run_for(seconds(2));
+    act(&mut sim, [Action::Kill(office(SENDER))]);
+    (0..72).for_each(|relay| sim.skew_clock(Node::Relay(relay), YEAR_MS));
+    act(&mut sim, [RECIPIENT, SENDER].map(|which| Action::Start(office(which))));
+    assert!(sim.settle(minutes(1)));
+    assert!(matches!(sim.progress(row), Some(Progress::Failed { reason: Reason::Deadline, .. })));
+    assert!(!rows_read(&sim).contains(&row));
+}
+
+#[test]
 fn a_wrong_clock_at_the_office_and_at_six_relays_expires_nothing() {
     for ms in [YEAR_MS, -YEAR_MS] {
         let mut sim = network(2);

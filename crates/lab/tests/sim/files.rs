@@ -298,6 +298,58 @@ fn a_silent_senders_file_gives_way_to_one_that_then_fits_and_still_arrives() {
     }
 }
 
+/// A file counts as idle after three minutes. The sender's is half received, and that one is off.
+fn stalled_file(members: Option<u16>) -> Sim {
+    let mut sim = network(3);
+    sim.configure(RECIPIENT, |config| {
+        std::sync::Arc::make_mut(&mut config.tuning).office.idle_file_patience = minutes(3)
+    });
+    restart(&mut sim, RECIPIENT);
+    members.into_iter().for_each(|count| sim.found_members(RECIPIENT, count, Duration::ZERO));
+    sim.run_for(minutes(1));
+    leave_room(&mut sim, 50);
+    sim.send(SENDER, RECIPIENT, 32 * MIB);
+    await_pieces(&mut sim, 2);
+    act(&mut sim, [Action::Kill(office(SENDER))]);
+    sim
+}
+
+/// An open bug. Each piece begins the file's patience anew.
+#[test]
+#[should_panic(expected = "the trickling file keeps its room")]
+fn a_file_that_only_trickles_gives_way_too() {
+    let gives_way = |trickles| {
+        let mut sim = stalled_file(None);
+        let second = sim.send(2, RECIPIENT, 32 * MIB);
+        for _ in 0..5 {
+            sim.run_for(minutes(2));
+            if trickles {
+                let pieces = sim.header(RECIPIENT).inbox_pieces;
+                act(&mut sim, [Action::Start(office(SENDER))]);
+                await_pieces(&mut sim, pieces + 1);
+                act(&mut sim, [Action::Kill(office(SENDER))]);
+            }
+        }
+        rows_read(&sim).contains(&second)
+    };
+    assert!(gives_way(false));
+    assert!(gives_way(true), "the trickling file keeps its room");
+}
+
+/// An open bug. A member knows only its own conversations' idle files.
+#[test]
+#[should_panic(expected = "the other member's file keeps its room")]
+fn a_silent_senders_file_gives_way_to_one_at_another_member() {
+    let gives_way = |members| {
+        let mut sim = stalled_file(Some(members));
+        let second = sim.send(2, RECIPIENT, 32 * MIB);
+        sim.run_for(minutes(10));
+        rows_read(&sim) == [second]
+    };
+    assert!(gives_way(1));
+    assert!(gives_way(3), "the other member's file keeps its room");
+}
+
 #[test]
 fn a_file_that_gave_way_comes_again_by_mailbox_or_can_be_cancelled() {
     for cancels in [false, true] {

@@ -403,7 +403,7 @@ fn mail_is_marked_though_both_go_back_and_the_news_ahead_of_it_was_lost() {
     assert_eq!(marks(&after_rollback_to_a_quiet_spell(true, true)), [false, false, true], "it came again unmarked");
 }
 
-/// `audit check` goes by this date, as `tests/bugs/marks/recipient_shows_lost_ledgers.py` shows.
+/// `audit check` goes by this date, as `tests/bugs/audits/recipient_shows_lost_ledgers.py` shows.
 #[test]
 fn a_rollback_that_no_relay_remembers_fails_its_audit() {
     let mut sim = network(2);

@@ -342,10 +342,11 @@ fn a_thief_of_the_exporting_office_drops_no_revocation_by_closing_early() {
             assert!(sim.hand_over(node, &update));
         }
     }
-    sim.run_for(minutes(3));
     let holders = |sim: &Sim| nodes().filter(|it| sim.roster_of(*it).unwrap().office(seized).unwrap().revoked).count();
     assert_eq!(holders(&sim), 60 + 2, "the seized key is in force again");
-    assert!(sim.status(RECIPIENT).unwrap().rules_confirmed && !sim.status(exporter).unwrap().rules_confirmed);
+    assert!(!sim.run_until(minutes(3), |sim| holders(sim) < 60 + 2), "a holder has dropped it");
+    assert_eq!(holders(&sim), 72 + 3, "the publisher's proof has not passed the closing");
+    assert!(sim.status(RECIPIENT).unwrap().rules_confirmed && sim.status(exporter).unwrap().rules_confirmed);
 
     root.roster.apply_all(&revocation).unwrap();
     publish(&mut sim, RECIPIENT, &root.roster.sign_adoptions(&root.delegate, Choice::default()).unwrap());

@@ -44,8 +44,8 @@ pub async fn run(shared: Arc<Shared>) {
     let mut mean = Duration::ZERO;
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        let delay = shared.writing.command_delay().max(shared.incoming_puts.delay());
+        let delay = shared.writing.command_delay().max(shared.copies.incoming_puts.delay());
         mean = (mean * (LOOKS_AVERAGED - 1) + delay) / LOOKS_AVERAGED;
-        shared.has_long_queues.store(mean > STRAINED_PAST, Relaxed);
+        shared.copies.has_long_queues.store(mean > STRAINED_PAST, Relaxed);
     }
 }

@@ -22,7 +22,7 @@ type SharedReader = Arc<Mutex<Reader>>;
 /// Any read can meet a bad page: a client's, a load's or a snapshot's.
 pub async fn watch_reads(transfers: Transfers) {
     let check = || {
-        let has_met_damage = transfers.shared.backups.lock().has_met_damage();
+        let has_met_damage = transfers.shared.files.backups.lock().has_met_damage();
         ready(if has_met_damage { Err(Error::Damaged("a read has met a bad page".into())) } else { Ok(()) })
     };
     watch(&transfers, Duration::ZERO, check).await;
@@ -52,7 +52,7 @@ async fn watch<F: Future<Output = store::Result<()>>>(transfers: &Transfers, res
             Some(error) => {
                 tracing::error!(%error, "this member's database is damaged, so it copies it afresh");
                 transfers.group.copy_afresh().await;
-                let has_failed = transfers.shared.backups.lock().has_met_damage();
+                let has_failed = transfers.shared.files.backups.lock().has_met_damage();
                 sleep(if has_failed { REST_BETWEEN_PASSES } else { rest }).await;
             }
         }

@@ -201,7 +201,7 @@ impl Effects {
             ((proposal.wall_clock, proposal.limits), manifest.writer.member, ticket.is_some());
         let mut apply = |commit: &mut Commit, command: &Command, shard_map: &ShardMap| {
             let mut changes = commit.apply_logged(context, command)?;
-            replica.shared.fill_in_content(ticket, &mut changes, |order| commit.slot_of_outgoing(order));
+            replica.shared.waiters.fill_in_content(ticket, &mut changes, |order| commit.slot_of_outgoing(order));
             let is_for_here = |it: &PassedParcel| shard_map.owner_of(it.from) == Some(replica.shared.member);
             self.parcels.extend(PassedParcel::take_from(&mut changes, commit)?.filter(is_for_here));
             Result::Ok(changes)

@@ -27,10 +27,11 @@ pub async fn run(transfers: Transfers) {
         let answers = join_all(view.members.iter().map(|&member| transfers.settings_of(member))).await;
         heard.retain(|member, _| view.members.contains(member));
         heard.extend(view.members.iter().zip(answers).filter_map(|(&member, settings)| Some((member, settings?))));
-        *shared.limits.lock() = heard.values().map(|it| &it.limits).fold(shared.own_settings.limits, smaller);
+        *shared.outbox.limits.lock() =
+            heard.values().map(|it| &it.limits).fold(shared.outbox.own_settings.limits, smaller);
         // One that has been silent since this process started may forbid it.
         let do_all_agree = view.members.iter().all(|member| heard.get(member).is_some_and(|it| it.spares_give_way));
-        shared.spares_give_way.store(do_all_agree && shared.own_settings.spares_give_way, Relaxed);
+        shared.outbox.spares_give_way.store(do_all_agree && shared.outbox.own_settings.spares_give_way, Relaxed);
         let has_changed = async { statuses.wait_for(|status| status.view != view).await.is_ok() };
         if timeout(ASK_EVERY, has_changed).await == Ok(false) {
             return;

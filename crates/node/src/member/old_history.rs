@@ -41,7 +41,7 @@ pub async fn fetch(transfers: Transfers, reader: SharedReader, to_store: mpsc::S
 
 /// A span is given up only if a member says that it is lost, or all say that they lack it.
 async fn gather(transfers: &Transfers, spans: Range<u64>) -> Option<Offer> {
-    let mut members = Vec::from_iter(transfers.shared.placement.lock().members.ids());
+    let mut members = Vec::from_iter(transfers.shared.copies.placement.lock().members.ids());
     // Its own former database comes last, since that may have been outvoted.
     members.sort_by_key(|&member| (member == transfers.shared.member, !transfers.group.hears(member)));
     let (mut best, mut have_all_answered) = (Offer::default(), !members.is_empty());
@@ -61,14 +61,14 @@ async fn gather(transfers: &Transfers, spans: Range<u64>) -> Option<Offer> {
 /// A member that has all keeps it to the end of its session, since only a snapshot takes any away.
 pub async fn count_holders(transfers: Transfers, reader: SharedReader) {
     let (shared, mut holders) = (&transfers.shared, Vec::<Session>::new());
-    let mut views = shared.view_state.subscribe();
+    let mut views = shared.to_office.view_state.subscribe();
     loop {
         if let Some(has_old) = read(&transfers, &reader, |reader| reader.has_old_history()).await {
-            let mut others = Vec::from_iter(shared.placement.lock().members.sessions().filter(|_| has_old));
+            let mut others = Vec::from_iter(shared.copies.placement.lock().members.sessions().filter(|_| has_old));
             holders = others.extract_if(.., |session| holders.contains(session)).collect();
             let answers = join_all(others.iter().map(|session| transfers.has_all_history(session.member))).await;
             holders.extend(others.into_iter().zip(answers).filter_map(|(session, has)| has.then_some(session)));
-            *shared.history_holders.lock() = has_old.then(|| holders.clone());
+            *shared.hearsay.history_holders.lock() = has_old.then(|| holders.clone());
         }
         let _ = timeout(LOOK_EVERY, views.changed()).await;
     }

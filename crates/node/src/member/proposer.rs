@@ -1,7 +1,8 @@
 //! Seals the content of the office's commands and its clients' requests, and hands them to the writer.
 
 use super::proposal::{Action, Proposal};
-use super::shared::{Proposed, Shared};
+use super::shared::Shared;
+use super::waiters::Proposed;
 use super::without_room::WithoutRoom;
 use crate::runtime::{Client, Failure, Loader, Operation, Request, Signals};
 use splitmesh_placement::{Job, Kind};
@@ -73,7 +74,7 @@ impl Proposer {
     }
 
     fn limits(&self) -> Limits {
-        *self.shared.limits.lock()
+        *self.shared.outbox.limits.lock()
     }
 
     /// A body is best held by the member that holds the conversation in which it goes on. Gives only bodies that go on:
@@ -88,7 +89,7 @@ impl Proposer {
             Command::PassParcel { from, .. } => vec![*from],
             _ => Vec::new(),
         };
-        let view_state = self.shared.view_state.borrow();
+        let view_state = self.shared.to_office.view_state.borrow();
         let readers: Vec<_> = peers.into_iter().map(|peer| view_state.shard_map.owner_of(peer)).collect();
         drop(view_state);
         let contents = staging.add_command(command, readers.iter().copied())?;
@@ -114,13 +115,13 @@ impl Proposer {
         let frees_disk = |command: &&Command| command.frees_spares().is_some();
         let settlements: Vec<_> = commands.iter().filter(frees_disk).cloned().collect();
         let entry = Proposal::new(self.limits(), Action::Commands { map_version, commands }, staging.slots).encode();
-        let ticket = self.shared.ticket(Some(Proposed::Office { commands: chain.count, contents }));
+        let ticket = self.shared.waiters.ticket(Some(Proposed::Office { commands: chain.count, contents }));
         self.shared.writing.submit(Job { ticket, kind: Kind::Commands, entry, writes: staging.writes, without_room });
         if !settlements.is_empty() {
             let proposer = self.clone();
             self.runtime.spawn(async move {
                 tokio::time::sleep(STUCK_AFTER).await;
-                if proposer.shared.proposed.lock().contains_key(&ticket) {
+                if proposer.shared.waiters.proposed.lock().contains_key(&ticket) {
                     proposer.shared.propose_aside(Action::Commands { map_version, commands: settlements });
                 }
             });
@@ -148,7 +149,7 @@ impl Proposer {
         let proposal =
             Proposal::new(self.limits(), Action::Client { operation, provided, has_room: true }, staging.slots);
         let (entry, without_room) = (proposal.encode(), (!staging.writes.is_empty()).then(|| proposal.into()));
-        let ticket = self.shared.ticket(Some(Proposed::Client { reply, memory, contents, without_room }));
+        let ticket = self.shared.waiters.ticket(Some(Proposed::Client { reply, memory, contents, without_room }));
         self.shared.writing.submit(Job::new(ticket, Kind::Request, entry, staging.writes));
     }
 }

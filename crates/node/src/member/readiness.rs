@@ -21,15 +21,15 @@ pub async fn run(proposer: Proposer, driver: Mailbox) {
         if let Some((spell, is_over)) = proposer.shared.writing.lone_spell() {
             driver.ask(move |office, _, now| office.on_lone_spell(now, spell, is_over)).await;
             if is_over
-                && *proposer.shared.known_outgrown.lock() != Some(spell)
+                && *proposer.shared.hearsay.known_outgrown.lock() != Some(spell)
                 && driver.ask(move |office, _, now| office.confirm_outgrown(now, spell)).await == Some(true)
             {
-                *proposer.shared.known_outgrown.lock() = Some(spell);
+                *proposer.shared.hearsay.known_outgrown.lock() = Some(spell);
             }
         }
         let Some(is_ready) = driver.ask(|office, _, _| office.is_ready()).await else { return };
-        let is_ready = is_ready && proposer.shared.placement.lock().can_own_conversations(member);
-        let view_state = proposer.shared.view_state.borrow().clone();
+        let is_ready = is_ready && proposer.shared.copies.placement.lock().can_own_conversations(member);
+        let view_state = proposer.shared.to_office.view_state.borrow().clone();
         let owners = view_state.shard_map.owners();
         let taker = strain.look(member, &proposer.shared.writing.strain(), &view_state.shard_map);
         // The last owner keeps all, so there is nothing to say.

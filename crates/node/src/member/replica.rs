@@ -25,8 +25,8 @@ pub struct StoreReplica {
 impl StoreReplica {
     /// Until the relays know, a folder from when this member was alone would serve again. So no other may count yet.
     fn is_growth_unpublished(&self) -> bool {
-        let Shared { writing, known_outgrown, .. } = &*self.shared;
-        let known = *known_outgrown.lock();
+        let Shared { writing, hearsay, .. } = &*self.shared;
+        let known = *hearsay.known_outgrown.lock();
         writing.is_only_voter() && writing.lone_spell().is_none_or(|(spell, _)| Some(spell) != known)
     }
 
@@ -54,7 +54,7 @@ pub fn take_snapshot(dir: &Path, key: &DiskKey, stream: &mut dyn Read, old: Opti
 
 impl Replica for StoreReplica {
     fn checkpoint(&self) -> Option<Vec<u8>> {
-        self.shared.checkpoints.lock().durable.clone()
+        self.shared.store.checkpoints.lock().durable.clone()
     }
 
     async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Option<Vec<Digest>> {
@@ -68,18 +68,22 @@ impl Replica for StoreReplica {
     }
 
     fn confirm(&self, batch: u64) {
-        _ = self.shared.unmatched_refusal_in.fetch_update(Relaxed, Relaxed, |refused| (refused <= batch).then_some(0));
-        self.shared.placement_gate.open_up_to(batch);
-        self.shared.gate.open_up_to(batch);
+        _ = self
+            .shared
+            .store
+            .unmatched_refusal_in
+            .fetch_update(Relaxed, Relaxed, |refused| (refused <= batch).then_some(0));
+        self.shared.copies.placement_gate.open_up_to(batch);
+        self.shared.to_office.gate.open_up_to(batch);
     }
 
     fn holdings(&self) -> Holdings {
         let is_overloaded =
-            self.shared.writing.is_overloaded.load(Relaxed) || self.shared.has_long_queues.load(Relaxed);
-        let Placement { members, census, .. } = &*self.shared.placement.lock();
+            self.shared.writing.is_overloaded.load(Relaxed) || self.shared.copies.has_long_queues.load(Relaxed);
+        let Placement { members, census, .. } = &*self.shared.copies.placement.lock();
         let mut held = census.holdings(members);
         // Nobody has read every member's own copy of that, so any one may be the only good one.
-        if self.shared.has_unadopted.load(Relaxed) {
+        if self.shared.store.has_unadopted.load(Relaxed) {
             held.needed = members.ids().filter(|id| members.is_leaving(*id)).collect();
             (held.fewest_copies, held.last_holders) = (held.fewest_copies.min(1), held.needed.clone());
             held.fewest_zones = held.fewest_zones.min(1);
@@ -94,12 +98,13 @@ impl Replica for StoreReplica {
             is_overloaded,
             full: members.ids().filter(|id| !members.takes_new_mail(*id)).collect(),
         };
-        let holders = self.shared.history_holders.lock();
+        let holders = self.shared.hearsay.history_holders.lock();
         if let Some(holders) = &*holders {
             super::old_history::count_in(&mut holdings, members, holders);
         }
         // One that does not answer may then have the only copy of the old history.
-        if self.shared.lacks_history.load(Relaxed) && !holders.iter().flatten().any(|it| members.is_current(*it)) {
+        if self.shared.store.lacks_history.load(Relaxed) && !holders.iter().flatten().any(|it| members.is_current(*it))
+        {
             holdings.last_holders = members.ids().filter(|id| members.is_leaving(*id)).collect();
             holdings.needed.clone_from(&holdings.last_holders);
         }
@@ -111,18 +116,18 @@ impl Replica for StoreReplica {
     }
 
     async fn is_intact(&self) -> bool {
-        let backups = self.shared.backups.lock().clone();
+        let backups = self.shared.files.backups.lock().clone();
         let check = move || backups.reader(0).is_ok_and(|it| it.is_intact() && it.check_live_rows().is_ok());
-        let is_suspect = self.shared.unmatched_refusal_in.load(Relaxed) > 0 || self.is_damaged();
+        let is_suspect = self.shared.store.unmatched_refusal_in.load(Relaxed) > 0 || self.is_damaged();
         !is_suspect && tokio::task::spawn_blocking(check).await.unwrap_or(false)
     }
 
     fn is_whole(&self) -> bool {
-        !self.shared.is_disk_failing.load(Relaxed) && !self.is_damaged()
+        !self.shared.store.is_disk_failing.load(Relaxed) && !self.is_damaged()
     }
 
     fn is_damaged(&self) -> bool {
-        self.shared.is_damaged.load(Relaxed)
+        self.shared.store.is_damaged.load(Relaxed)
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {
@@ -130,15 +135,15 @@ impl Replica for StoreReplica {
         if !self.is_damaged() {
             self.await_word_of_growth()?;
         }
-        let backups = self.shared.backups.lock().clone();
+        let backups = self.shared.files.backups.lock().clone();
         backups.write_snapshot(out).map_err(io::Error::other)
     }
 
     fn install(&self, snapshot: &mut dyn Read) -> io::Result<()> {
-        let backups = self.shared.backups.lock().clone();
+        let backups = self.shared.files.backups.lock().clone();
         let old = backups.reader(0).ok();
         let snapshot = take_snapshot(&self.dir, backups.key(), snapshot, old.as_ref())?;
-        self.shared.holding.while_paused(move || snapshot.accept(old.as_ref())).map_err(io::Error::other)?;
+        self.shared.copies.holding.while_paused(move || snapshot.accept(old.as_ref())).map_err(io::Error::other)?;
         let (done, reopened) = oneshot::channel();
         let _ = self.store_thread.send(Work::Reopen(done));
         reopened.blocking_recv().map_err(io::Error::other)
@@ -147,7 +152,7 @@ impl Replica for StoreReplica {
     /// An empty answer means that there is none.
     async fn answer(&self, _from: MemberId, question: Bytes) -> Bytes {
         let (reply, answer) = oneshot::channel();
-        let _ = self.shared.questions.send((question, reply));
+        let _ = self.shared.to_office.questions.send((question, reply));
         answer.await.unwrap_or_default()
     }
 }

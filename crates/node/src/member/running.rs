@@ -1,17 +1,14 @@
 //! Starts and stops a member's threads.
 
-use super::backpressure;
-use super::checking;
+use super::custodian::{Custodian, Nudge};
 use super::limits::{self, OutboxSettings};
-use super::mending::{Mender, Nudge};
 use super::outdated::mark_outdated;
-use super::parcels;
 use super::proposer::Proposer;
-use super::readiness;
 use super::replica::StoreReplica;
 use super::shared::Shared;
 use super::store_thread::{Audience, StoreThread, Work};
 use super::transfers::Transfers;
+use super::{backpressure, checking, parcels, readiness};
 use crate::folder::Folder;
 use crate::net::{Transport, member_connector};
 use crate::runtime::{Loader, Mailbox, Peers, Request, Signals, StoreAccess};
@@ -90,8 +87,8 @@ async fn keep_seat(folder: Folder, mut seat: Seat, mut status: watch::Receiver<S
 
 /// One that a snapshot replaces.
 fn new_reader(shared: &Shared) -> store::Result<Arc<Mutex<Reader>>> {
-    let mut readers = shared.readers.lock();
-    let reader = Arc::new(Mutex::new(shared.backups.lock().reader(0)?));
+    let mut readers = shared.files.readers.lock();
+    let reader = Arc::new(Mutex::new(shared.files.backups.lock().reader(0)?));
     readers.push(reader.clone());
     Ok(reader)
 }
@@ -104,7 +101,7 @@ pub struct Member {
     data: PathBuf,
     history_bytes: u64,
     store_thread: JoinHandle<store::Result<()>>,
-    mender: JoinHandle<()>,
+    custodian: JoinHandle<()>,
     /// Its tasks end when it is dropped.
     runtime: tokio::runtime::Runtime,
 }
@@ -136,10 +133,10 @@ impl Member {
 
         let transfers = Transfers { group: group.clone(), shared: shared.clone(), runtime: runtime.handle().clone() };
         shared.writing.connect(Some(transfers.clone()));
-        let backups = shared.backups.lock().clone().for_member(member, Arc::new(transfers.clone()));
-        *shared.backups.lock() = backups;
-        let mender = Mender::new(transfers.clone(), new_reader(&shared)?, limits.outbox);
-        let mender = thread::Builder::new().name("mending".into()).spawn(move || mender.run(&nudged))?;
+        let backups = shared.files.backups.lock().clone().for_member(member, Arc::new(transfers.clone()));
+        *shared.files.backups.lock() = backups;
+        let custodian = Custodian::new(transfers.clone(), new_reader(&shared)?, limits.outbox);
+        let custodian = thread::Builder::new().name("custodian".into()).spawn(move || custodian.run(&nudged))?;
         let (disk_key, stopper, work) = (DiskKey::of(identity), process.clone(), (to_store.clone(), work));
         let store_thread = thread::Builder::new().name("store".into()).spawn(move || {
             let outcome = store_thread.run(work, &disk_key);
@@ -160,14 +157,15 @@ impl Member {
             let _ = status.wait_for(|status| matches!(status.phase, Phase::Removed | Phase::Refused(_))).await;
             process.stop();
         });
-        let (view_state, is_overloaded) = (shared.view_state.subscribe(), shared.writing.is_overloaded.clone());
+        let (view_state, is_overloaded) =
+            (shared.to_office.view_state.subscribe(), shared.writing.is_overloaded.clone());
         Ok(Self {
             peers: Some(Peers::new(
                 member,
                 group.clone(),
                 view_state,
                 is_overloaded,
-                (shared.limits.clone(), shared.spares_give_way.clone()),
+                (shared.outbox.limits.clone(), shared.outbox.spares_give_way.clone()),
                 questions,
             )),
             group,
@@ -176,7 +174,7 @@ impl Member {
             data: folder.data_path(),
             history_bytes: limits.history_bytes,
             store_thread,
-            mender,
+            custodian,
             runtime,
         })
     }
@@ -184,7 +182,7 @@ impl Member {
     /// Waits until the member has caught up, and gives what its store then holds. `None` if it is stopped first.
     pub fn wait_to_serve(&self, transport: &mut impl Transport) -> Result<Option<Stored>> {
         while !transport.waker().is_stopped() {
-            if self.proposer.shared.view_state.borrow().is_in_view {
+            if self.proposer.shared.to_office.view_state.borrow().is_in_view {
                 let (reply, stored) = oneshot::channel();
                 let _ = self.to_store.send(Work::Describe(reply));
                 // It gets no answer if that meets damage.
@@ -203,8 +201,8 @@ impl Member {
 
     /// What the office's handle needs.
     pub fn access(&mut self) -> store::Result<StoreAccess> {
-        let _no_snapshot = self.proposer.shared.readers.lock();
-        let backups = self.proposer.shared.backups.lock().clone();
+        let _no_snapshot = self.proposer.shared.files.readers.lock();
+        let backups = self.proposer.shared.files.backups.lock().clone();
         Ok(StoreAccess { reader: backups.reader(self.history_bytes)?, backups, peers: self.peers.take() })
     }
 
@@ -218,12 +216,12 @@ impl Member {
         requests: mpsc::Receiver<Vec<Request>>,
     ) -> Result<JoinHandle<()>> {
         let (proposer, shared) = (self.proposer.clone(), &self.proposer.shared);
-        let mut readers = shared.readers.lock();
+        let mut readers = shared.files.readers.lock();
         // A snapshot may have come since it was opened.
-        reader.lock().replace_with(shared.backups.lock().reader(0)?);
+        reader.lock().replace_with(shared.files.backups.lock().reader(0)?);
         readers.push(reader);
         drop(readers);
-        let sealer = shared.backups.lock().sealer();
+        let sealer = shared.files.backups.lock().sealer();
         let loader =
             Loader::sharing((0..LOADERS).map(|_| new_reader(shared)).collect::<Result<_, _>>()?, driver.clone())?;
         let (parcels, passed) = tokio::sync::mpsc::unbounded_channel();
@@ -247,10 +245,11 @@ impl Member {
 
     /// Fails with the reason, if the member could not go on.
     pub fn stop(self, is_restarting: bool) -> Result<store::Result<()>> {
-        let Self { group, proposer: Proposer { shared, .. }, to_store, data, store_thread, mender, runtime, .. } = self;
+        let Self { group, proposer: Proposer { shared, .. }, to_store, data, store_thread, custodian, runtime, .. } =
+            self;
         let phase = group.status().borrow().phase.clone();
         shared.is_stopping.store(true, Relaxed);
-        let _ = shared.nudges.try_send(Nudge::Look);
+        let _ = shared.copies.nudges.try_send(Nudge::Look);
         shared.writing.finish();
         if is_restarting {
             group.stop_to_restart()
@@ -260,9 +259,9 @@ impl Member {
         shared.writing.connect(None);
         let _ = to_store.send(Work::Stop);
         let applied = store_thread.join().map_err(|_| anyhow!("the store's thread panicked"))?;
-        mender.join().map_err(|_| anyhow!("the thread that mends copies panicked"))?;
-        shared.holding.stop();
-        shared.readers.lock().clear();
+        custodian.join().map_err(|_| anyhow!("the thread that looks after copies panicked"))?;
+        shared.copies.holding.stop();
+        shared.files.readers.lock().clear();
         drop(runtime);
         conclude(phase, &data).map(|()| applied)
     }

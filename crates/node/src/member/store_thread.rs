@@ -1,8 +1,8 @@
 //! A member's store thread. It applies the log, and tells the office and its clients what came of it.
 
+use super::custodian::Nudge;
 use super::entries::{self, Effects, Replica};
 use super::gate::Gate;
-use super::mending::Nudge;
 use super::parcels::Passed;
 use super::proposal::Action;
 use super::resting::Resting;
@@ -114,7 +114,7 @@ impl StoreThread {
                 Ok(Work::Reopen(done)) => {
                     drop(syncing);
                     let shared = self.shared.clone();
-                    let readers = shared.readers.lock();
+                    let readers = shared.files.readers.lock();
                     let survey;
                     (self.store, survey) = self.store.reopen(self.shared.member, disk_key)?;
                     self.adopt_snapshot(survey, &readers)?;
@@ -124,7 +124,7 @@ impl StoreThread {
                 Ok(Work::TakeHistory { spans, offer, done }) => {
                     match self.unless_damaged(|it| it.store.take_history(spans, offer)) {
                         Ok(Some(lacks_more)) => {
-                            self.shared.lacks_history.store(lacks_more, Relaxed);
+                            self.shared.store.lacks_history.store(lacks_more, Relaxed);
                             let _ = done.send(());
                         }
                         Ok(None) => {}
@@ -138,7 +138,7 @@ impl StoreThread {
                 }
                 Ok(Work::Attach(audience)) => {
                     // Its API may have read the store, and has heard of no batch since.
-                    self.shared.view_state.send_modify(|_| {});
+                    self.shared.to_office.view_state.send_modify(|_| {});
                     (self.audience, self.upkeep) = (Some(audience), Upkeep::new(&self.store));
                     self.unless_damaged(|it| it.announce(Effects::default()))?;
                 }
@@ -147,7 +147,7 @@ impl StoreThread {
                 Err(RecvTimeoutError::Timeout) => {}
             }
         }
-        if !self.shared.is_damaged.load(Relaxed) {
+        if !self.shared.store.is_damaged.load(Relaxed) {
             self.upkeep.finish(&mut self.store);
         }
         Ok(())
@@ -172,7 +172,7 @@ impl StoreThread {
 
     /// `None` if the database is damaged, or `step` finds it so.
     fn unless_damaged<T>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<Option<T>> {
-        if self.shared.is_damaged.load(Relaxed) {
+        if self.shared.store.is_damaged.load(Relaxed) {
             return Ok(None);
         }
         step(self).map(Some).or_else(|error| self.stop_applying(error).map(|()| None))
@@ -184,7 +184,7 @@ impl StoreThread {
             return Err(error);
         }
         tracing::error!(%error, "this member's database is damaged, so it stops applying and copies it afresh");
-        self.shared.is_damaged.store(true, Relaxed);
+        self.shared.store.is_damaged.store(true, Relaxed);
         Ok(())
     }
 
@@ -212,7 +212,7 @@ impl StoreThread {
     }
 
     fn set_stall(&mut self, stall: Option<Stall>) {
-        if self.shared.is_disk_failing.swap(stall.is_some(), Relaxed) != stall.is_some() {
+        if self.shared.store.is_disk_failing.swap(stall.is_some(), Relaxed) != stall.is_some() {
             match &stall {
                 Some(stall) => {
                     tracing::error!(error = stall.cause, "cannot use the disk; this member waits until it can")
@@ -233,7 +233,7 @@ impl StoreThread {
         let members_before = self.store.members().clone();
         let Some(mut effects) = self.unless_damaged(|it| it.store_batch(batch, progress))? else {
             if batch.iter().any(|delivery| matches!(delivery, Delivery::View { view, .. } if !view.is_own)) {
-                (self.is_in_view, self.shared.placement.lock().is_in_view) = (false, false);
+                (self.is_in_view, self.shared.copies.placement.lock().is_in_view) = (false, false);
                 self.announce(Effects::default())?;
             }
             return Ok(None);
@@ -244,11 +244,11 @@ impl StoreThread {
         if has_refused {
             effects.failed.iter().for_each(|peer| self.resting.on_failure(*peer));
             self.applier.rest(self.resting.peers());
-            self.shared.unmatched_refusal_in.store(self.batch, Relaxed);
+            self.shared.store.unmatched_refusal_in.store(self.batch, Relaxed);
             // If our bug is one that a replay does not meet, no replica would be left that has refused.
             self.store.syncer()?.sync()?;
         }
-        self.shared.checkpoints.lock().applied = Some(self.replication.checkpoint.clone());
+        self.shared.store.checkpoints.lock().applied = Some(self.replication.checkpoint.clone());
         self.is_in_view = effects.is_in_view.unwrap_or(self.is_in_view);
         let have_members_changed = effects.is_in_view.is_some() || !self.store.members().stand_as(&members_before);
         self.pass_on_placements(&mut effects, have_members_changed);
@@ -276,7 +276,7 @@ impl StoreThread {
         self.refusal_gate.open_up_to(self.logged_refusals);
         let (shared, refusals) = (self.shared.clone(), self.replication.refusals);
         if self.is_in_view && refusals > self.logged_refusals {
-            self.shared.placement_gate.hold(self.batch, move |is_matched| {
+            self.shared.copies.placement_gate.hold(self.batch, move |is_matched| {
                 if is_matched {
                     shared.propose_aside(Action::Refusals(refusals));
                 }
@@ -288,19 +288,19 @@ impl StoreThread {
         let (placements, outcomes, shared) =
             (take(&mut effects.placements), take(&mut effects.outcomes), self.shared.clone());
         let members = have_members_changed.then(|| (self.store.members().clone(), self.is_in_view));
-        shared.mail_entries.fetch_add(effects.mail_entries, Relaxed);
-        self.shared.placement_gate.hold(self.batch, move |is_matched| {
+        shared.store.mail_entries.fetch_add(effects.mail_entries, Relaxed);
+        self.shared.copies.placement_gate.hold(self.batch, move |is_matched| {
             if !is_matched {
                 return;
             }
-            let mut placement = shared.placement.lock();
+            let mut placement = shared.copies.placement.lock();
             placements.events.iter().for_each(|event| placement.census.on_event(event));
             if let Some(members) = members.clone() {
                 (placement.members, placement.is_in_view) = members;
-                let _ = shared.nudges.try_send(Nudge::Look);
+                let _ = shared.copies.nudges.try_send(Nudge::Look);
             }
             drop(placement);
-            shared.holding.on_logged(placements, members.clone());
+            shared.copies.holding.on_logged(placements, members.clone());
             shared.writing.drive(|writer, now| {
                 members.into_iter().for_each(|(members, is_in_view)| writer.on_members(now, &members, is_in_view));
                 outcomes.into_iter().for_each(|(job, outcome)| writer.on_outcome(now, job, outcome));
@@ -313,11 +313,11 @@ impl StoreThread {
         self.dismiss_outdated_office();
         if let Some(Audience { signals, .. }) = &self.audience {
             signals.note_usage(&self.store);
-            self.shared.holding.room_for_keys().store(signals.room_for_keys(0), Relaxed);
+            self.shared.copies.holding.room_for_keys().store(signals.room_for_keys(0), Relaxed);
         }
         if !self.is_in_view {
             self.refusal_gate.turn_back();
-            self.shared.gate.turn_back();
+            self.shared.to_office.gate.turn_back();
             effects = Effects::default();
         }
         let (shard_map, member) = (self.applier.shard_map().clone(), self.is_in_view.then_some(self.shared.member));
@@ -349,8 +349,11 @@ impl StoreThread {
             if !is_matched {
                 return;
             }
-            let replies = shared.end_waits(answers, &mut announcement);
-            shared.view_state.send_if_modified(|old| std::mem::replace(old, view_state.clone()) != view_state);
+            let replies = shared.waiters.end_waits(answers, &mut announcement);
+            shared
+                .to_office
+                .view_state
+                .send_if_modified(|old| std::mem::replace(old, view_state.clone()) != view_state);
             if let Some((driver, signals)) = office {
                 announcement.make(&driver, &signals);
                 let _ = heard_of.map(|heard_of| heard_of.send(()));
@@ -360,7 +363,8 @@ impl StoreThread {
         };
         if self.is_in_view {
             let (shared, batch) = (self.shared.clone(), self.batch);
-            let pass_on = move |is_logged| if is_logged { shared.gate.hold(batch, tell) } else { tell(false) };
+            let pass_on =
+                move |is_logged| if is_logged { shared.to_office.gate.hold(batch, tell) } else { tell(false) };
             self.refusal_gate.hold(self.replication.refusals, pass_on)
         } else {
             tell(true)
@@ -396,24 +400,24 @@ impl StoreThread {
         readers: &[Arc<Mutex<Reader>>],
     ) -> Result<()> {
         let (shared, members) = (&self.shared, self.store.members());
-        shared.placement_gate.turn_back();
-        *shared.checkpoints.lock() = Checkpoints::of(&self.store)?;
-        *shared.placement.lock() = Placement { members: members.clone(), census, is_in_view: false };
-        *shared.bodies.lock() = self.store.file_of_bodies();
-        shared.has_unadopted.store(has_unadopted, Relaxed);
-        shared.lacks_history.store(lacks_history, Relaxed);
-        shared.holding.reopen(self.store.dir(), named)?;
+        shared.copies.placement_gate.turn_back();
+        *shared.store.checkpoints.lock() = Checkpoints::of(&self.store)?;
+        *shared.copies.placement.lock() = Placement { members: members.clone(), census, is_in_view: false };
+        *shared.files.bodies.lock() = self.store.file_of_bodies();
+        shared.store.has_unadopted.store(has_unadopted, Relaxed);
+        shared.store.lacks_history.store(lacks_history, Relaxed);
+        shared.copies.holding.reopen(self.store.dir(), named)?;
         shared.writing.drive(|writer, now| writer.on_members(now, members, false));
-        shared.backups.lock().replace_with(self.store.backups());
+        shared.files.backups.lock().replace_with(self.store.backups());
         for reader in readers {
-            reader.lock().replace_with(shared.backups.lock().reader(0)?);
+            reader.lock().replace_with(shared.files.backups.lock().reader(0)?);
         }
         (self.replication, self.upkeep, self.is_in_view) =
             (self.store.replication()?.unwrap_or_default(), Upkeep::new(&self.store), false);
         (self.applier, self.resting) = (Applier::new(self.replication.shard_map.clone()), Resting::default());
         (self.logged_refusals, self.refusal_gate) = Default::default();
-        self.shared.is_damaged.store(false, Relaxed);
-        self.shared.unmatched_refusal_in.store(0, Relaxed);
+        self.shared.store.is_damaged.store(false, Relaxed);
+        self.shared.store.unmatched_refusal_in.store(0, Relaxed);
         self.set_stall(None);
         self.announce(Effects::default())
     }

@@ -24,7 +24,7 @@ impl Syncing {
                 let is_last = stopped.recv_timeout(SYNC_EVERY) != Err(RecvTimeoutError::Timeout);
                 match sync(&mut syncer, &shared) {
                     Err(_) if is_planted(Bug::FailedSyncIgnored) && !is_last => {
-                        let checkpoints = &mut *shared.checkpoints.lock();
+                        let checkpoints = &mut *shared.store.checkpoints.lock();
                         checkpoints.durable.clone_from(&checkpoints.applied);
                     }
                     Err(error) => return drop(store_thread.send(Work::Fail(error))),
@@ -38,10 +38,10 @@ impl Syncing {
 }
 
 fn sync(syncer: &mut Syncer, shared: &Shared) -> Result<()> {
-    let applied = shared.checkpoints.lock().applied.clone();
-    if applied != shared.checkpoints.lock().durable || shared.holding.awaits_sync() {
-        shared.holding.around_sync(|| syncer.sync())?;
-        shared.checkpoints.lock().durable = applied;
+    let applied = shared.store.checkpoints.lock().applied.clone();
+    if applied != shared.store.checkpoints.lock().durable || shared.copies.holding.awaits_sync() {
+        shared.copies.holding.around_sync(|| syncer.sync())?;
+        shared.store.checkpoints.lock().durable = applied;
         syncer.checkpoint()?;
     }
     Ok(())

@@ -1,8 +1,8 @@
 //! What members ask each other about copies, at both ends.
 
+use super::custodian::Nudge;
 use super::holding::{PIN_LIFE, Stored};
 use super::limits::OutboxSettings;
-use super::mending::Nudge;
 use super::shared::Shared;
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -61,7 +61,7 @@ impl Transfers {
     pub fn put(&self, put: Put, mut blobs: Vec<Bytes>) -> BoxFuture<'static, Stored> {
         let holder = put.holder.member;
         if holder == self.shared.member {
-            return self.shared.holding.put(put, blobs).boxed();
+            return self.shared.copies.holding.put(put, blobs).boxed();
         }
         let content = if blobs.len() == 1 { blobs.remove(0) } else { blobs.concat().into() };
         let answer = self.group.transfer(holder, PUTS, Transfer { head: head(&Request::Put(put)), content });
@@ -88,7 +88,7 @@ impl Transfers {
 
     pub async fn is_history_sound_elsewhere(&self, span: u64) -> bool {
         let others: Vec<_> =
-            self.shared.placement.lock().members.ids().filter(|id| *id != self.shared.member).collect();
+            self.shared.copies.placement.lock().members.ids().filter(|id| *id != self.shared.member).collect();
         let answers =
             join_all(others.into_iter().map(|member| self.ask(member, &Request::HasSoundHistory(span)))).await;
         answers.into_iter().flatten().any(|answer| !answer.is_empty())
@@ -107,16 +107,16 @@ impl Transfers {
     }
 
     async fn pin_all(&self, life: Duration, has_snapshot: bool) {
-        let members: Vec<_> = self.shared.placement.lock().members.ids().collect();
+        let members: Vec<_> = self.shared.copies.placement.lock().members.ids().collect();
         join_all(members.into_iter().map(|member| self.ask(member, &Request::Pin { life, has_snapshot }))).await;
     }
 }
 
 impl Peers for Transfers {
     fn sort_sources(&self, copies: &mut Vec<Location>) {
-        self.shared.placement.lock().members.sort_sources(copies, self.shared.member);
+        self.shared.copies.placement.lock().members.sort_sources(copies, self.shared.member);
         // A holder may serve and yet be cut off from this member, and each read would then wait for it in vain.
-        let failed = self.shared.failed_reads.lock();
+        let failed = self.shared.copies.failed_reads.lock();
         let has_failed = |member| failed.get(&member).is_some_and(|at| at.elapsed() < ASKED_LAST_FOR);
         let is_doubtful = |member| has_failed(member) || !self.group.hears(member);
         copies.sort_by_key(|copy| copy.member != self.shared.member && is_doubtful(copy.member));
@@ -125,7 +125,7 @@ impl Peers for Transfers {
     fn read(&self, member: MemberId, ranges: Vec<Range<u64>>) -> BoxFuture<'static, Option<Bytes>> {
         let shared = self.shared.clone();
         let note_failure = move |bytes: &Option<Bytes>| {
-            shared.failed_reads.lock().extend(bytes.is_none().then(|| (member, Instant::now())));
+            shared.copies.failed_reads.lock().extend(bytes.is_none().then(|| (member, Instant::now())));
         };
         self.ask(member, &Request::Read(ranges)).inspect(note_failure).boxed()
     }
@@ -154,13 +154,13 @@ impl Peers for Transfers {
 pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> BoxFuture<'static, Transfer> {
     match postcard::from_bytes(&request.head) {
         Ok(Request::Put(put)) if put.blobs.iter().map(|(_, len)| len).sum::<u64>() == request.content.len() as u64 => {
-            shared.incoming_puts.note(&put);
+            shared.copies.incoming_puts.note(&put);
             let blobs = put.blobs.iter().map(|(_, len)| request.content.split_to(*len as usize)).collect();
-            let stored = shared.holding.put(put, blobs);
+            let stored = shared.copies.holding.put(put, blobs);
             return stored.map(|stored| Transfer { head: head(&stored), content: Bytes::new() }).boxed();
         }
         Ok(Request::Read(ranges)) => {
-            let file = shared.bodies.lock().clone();
+            let file = shared.files.bodies.lock().clone();
             let reading = tokio::task::spawn_blocking(move || read(&file, &ranges));
             return reading.map(|read| Transfer { head: Bytes::new(), content: read.unwrap_or_default() }).boxed();
         }
@@ -171,10 +171,10 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
         }
         Ok(Request::HasAllHistory) => return yes_if(shared, |reader| Ok(!reader.lacks_history()?)),
         Ok(Request::OutboxSettings) => {
-            return ready(Transfer { head: Bytes::new(), content: head(&shared.own_settings) }).boxed();
+            return ready(Transfer { head: Bytes::new(), content: head(&shared.outbox.own_settings) }).boxed();
         }
-        Ok(Request::Suspect(address)) => drop(shared.nudges.try_send(Nudge::Suspect(address))),
-        Ok(Request::Pin { life, has_snapshot }) => shared.holding.pin_for(from, life, has_snapshot),
+        Ok(Request::Suspect(address)) => drop(shared.copies.nudges.try_send(Nudge::Suspect(address))),
+        Ok(Request::Pin { life, has_snapshot }) => shared.copies.holding.pin_for(from, life, has_snapshot),
         Ok(Request::Put(_)) | Err(_) => {}
     }
     ready(Transfer::default()).boxed()
@@ -194,7 +194,7 @@ fn from_store(
 ) -> BoxFuture<'static, Transfer> {
     let shared = shared.clone();
     let content = tokio::task::spawn_blocking(move || {
-        let (session, backups) = (shared.own_session(), shared.backups.lock().clone());
+        let (session, backups) = (shared.own_session(), shared.files.backups.lock().clone());
         let content = backups.reader(0).and_then(|reader| question(&reader)).ok();
         content.filter(|_| session.is_some() && shared.own_session() == session).unwrap_or_default()
     });

@@ -1,7 +1,8 @@
 //! Drives this member's [`Writer`]: carries its puts to the holders and its entries to the log.
 
-use super::shared::{Proposed, Shared};
+use super::shared::Shared;
 use super::transfers::Transfers;
+use super::waiters::Proposed;
 use crate::runtime::Failure;
 use parking_lot::Mutex;
 use splitmesh_group::{Group, MemberId, ProposeError, Role};
@@ -141,18 +142,18 @@ fn propose(Transfers { group, shared, runtime }: &Transfers, ticket: Option<u64>
     runtime.spawn(async move {
         let Err(error) = outcome.await else { return };
         shared.writing.drive(|writer, now| writer.on_outcome(now, job, Outcome::Done));
-        shared.fail(ticket, Failure::NotServing { may_have_effect: error == ProposeError::Unknown });
+        shared.waiters.fail(ticket, Failure::NotServing { may_have_effect: error == ProposeError::Unknown });
     });
 }
 
 /// A request that finds no room may repeat one that was accepted, so it goes into the log again without its content.
 fn fail(shared: &Shared, ticket: u64, why: placement::Failure) -> Option<Job> {
     if why == placement::Failure::NoRoom
-        && let Some(Proposed::Client { without_room, .. }) = shared.proposed.lock().get_mut(&ticket)
+        && let Some(Proposed::Client { without_room, .. }) = shared.waiters.proposed.lock().get_mut(&ticket)
         && let Some(proposal) = without_room.take()
     {
         return Some(Job::new(ticket, Kind::Request, proposal.without_room().encode(), Vec::new()));
     }
-    shared.fail(ticket, Failure::NotServing { may_have_effect: false });
+    shared.waiters.fail(ticket, Failure::NotServing { may_have_effect: false });
     None
 }

@@ -62,7 +62,7 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
     postcard::from_bytes(whole.ok_or(io::ErrorKind::InvalidData)?.0).map_err(io::Error::other)
 }
 
-pub fn write(folder: &Folder, path: &Path, value: &impl Serialize) -> io::Result<()> {
+fn write(folder: &Folder, path: &Path, value: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(value).map_err(io::Error::other)?;
     splitmesh_durable::replace(path, Access::Public, &[&body[..], blake3::hash(&body).as_bytes()].concat())?;
     folder.give_to_owner(path)

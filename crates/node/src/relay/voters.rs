@@ -2,7 +2,7 @@
 
 use super::kept::{self, Kept};
 use crate::folder::Folder;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use splitmesh_protocol::Relay;
 use splitmesh_roster::AnchorTerm;
 use splitmesh_roster::electorate::Voters;
@@ -14,17 +14,9 @@ pub struct VotersFiles {
 }
 
 impl VotersFiles {
-    /// Gives the relay what the files have. Call before the roster's is written.
+    /// Gives the relay what the files have.
     pub fn open(folder: &Folder, relay: &mut Relay) -> Result<Self> {
-        let voters = Kept::start(folder, folder.voters_path())?;
-        let settled = match inherited(folder)? {
-            Some(settled) => {
-                voters.save(kept::write(folder, &folder.voters_path(), &settled).is_err().then(|| settled.clone()));
-                Ok(settled)
-            }
-            None => kept::read(&folder.voters_path()),
-        };
-        match settled {
+        match kept::read(&folder.voters_path()) {
             Ok(settled) => relay.restore_voters(settled),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => tracing::warn!(%error, "cannot read the settled voters, so other relays must tell of them"),
@@ -34,24 +26,14 @@ impl VotersFiles {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => tracing::warn!(%error, "cannot read the noted anchors, so other relays must tell of them"),
         }
-        Ok(Self { voters, anchors: Kept::start(folder, folder.anchors_path())? })
+        Ok(Self {
+            voters: Kept::start(folder, folder.voters_path())?,
+            anchors: Kept::start(folder, folder.anchors_path())?,
+        })
     }
 
     pub fn save(&self, relay: &mut Relay) {
         self.voters.save(relay.poll_voters());
         self.anchors.save(relay.poll_anchors());
     }
-}
-
-/// Up to 0.5 a relay's voters were its roster's.
-fn inherited(folder: &Folder) -> Result<Option<Voters>> {
-    let file = folder.roster_file()?;
-    Ok(if file.is_of_earlier_format()? { Some(Voters::of(&file.load()?)) } else { None })
-}
-
-/// Call before changing the roster of a stopped relay, which may not have run since its upgrade.
-pub fn keep_inherited_voters(folder: &Folder) -> Result<()> {
-    let Some(voters) = inherited(folder)? else { return Ok(()) };
-    kept::write(folder, &folder.voters_path(), &voters)
-        .with_context(|| format!("cannot write {}", folder.voters_path().display()))
 }

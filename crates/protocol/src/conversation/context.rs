@@ -6,7 +6,7 @@ use crate::job::{Job, LogEdit, Work};
 use crate::link_manager::LinkManager;
 use crate::order::Lineage;
 use crate::store::Command;
-use crate::wire::{Latest, LinkReport};
+use crate::wire::{Latest, LinkReport, PendingBody};
 use crate::{Incarnation, OfficeName, OfficeTuning, Task, Time, Warning};
 use splitmesh_flow::{Lane, Planner, Slot};
 use splitmesh_roster::OfficeId;
@@ -125,7 +125,7 @@ pub(crate) struct Claim {
 pub(crate) enum Event {
     Task(Task),
     /// A sealed control frame, for each of the lanes.
-    Control(Vec<Lane>, Vec<u8>),
+    Control(Vec<Lane>, PendingBody),
     Warn(Warning),
     /// For a warning that the peer can provoke at will.
     WarnSparingly(Warning),
@@ -158,12 +158,16 @@ pub(crate) enum LinkHint {
     Suspect(Vec<Slot>),
     /// Shares from the peer have stopped arriving.
     Sweep,
+    /// More are missing than one operator and the jammers carry.
+    Search,
     Compare(LinkReport),
     /// Slots that hold missing shares, as this office needs them and as the peer does.
     Need(Vec<Slot>),
     PeerNeeds(Vec<Slot>),
     /// Messages wait for more relays.
     NeedMore,
+    /// Mail waits until the relays have borne out network time.
+    RecheckTime,
 }
 
 /// Events in order, and the counters that number them.

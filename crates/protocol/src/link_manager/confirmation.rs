@@ -50,7 +50,7 @@ impl LinkManager {
     /// Whether a quorum of relays has shown all that this office was handed or started with.
     /// Relays of another version hear of nothing, and those before 0.5 go on without a quorum.
     pub fn roster_is_published(&self) -> bool {
-        self.links.witnesses().is_published() && self.relays_of_other_versions().is_none()
+        self.links.is_published() && self.relays_of_other_versions().is_none()
     }
 
     /// Whether more live relays than there are jammers last showed this office's own roster, with every claim.
@@ -92,6 +92,7 @@ impl LinkManager {
     /// Returns when to be called again.
     pub(super) fn seek_confirmation(&mut self, now: Time) -> Time {
         self.review_duty();
+        self.links.review_receipts(now);
         let is_confirmed = self.rules_are_confirmed(now);
         if std::mem::replace(&mut self.confirmation.rules_were_confirmed, is_confirmed) != is_confirmed {
             self.changes.rules_confirmed |= is_confirmed;
@@ -130,7 +131,7 @@ impl LinkManager {
 
     fn seek_for_publication(&mut self, now: Time) -> Time {
         let of_publication = self.confirmation.of_publication.take();
-        if self.links.witnesses().is_published() {
+        if self.links.is_published() {
             return Time::MAX;
         }
         // At a start, the first ping on each link does the asking, but a relay that had just started too lacked votes.
@@ -138,7 +139,8 @@ impl LinkManager {
         let mut rounds = of_publication.unwrap_or(Rounds { since: now, next: now + pause });
         if rounds.take_if_due(now, self.tuning.links.retry.doubling()) {
             let witnesses = self.links.witnesses();
-            let showing: BTreeSet<Slot> = witnesses.showing_with_all_votes(self.roster()).collect();
+            let showing = witnesses.showing_with_all_votes(self.roster());
+            let showing: BTreeSet<Slot> = showing.filter(|slot| !self.links.awaits_receipt_of(*slot)).collect();
             for (operator, votes) in witnesses.quorum().uncast(showing.iter().copied()) {
                 let slots = self.pick_live(votes, |_, slot| slot.operator == operator && !showing.contains(&slot));
                 slots.into_iter().for_each(|slot| self.ping(now, slot));

@@ -3,7 +3,7 @@
 
 use super::LinkManager;
 use super::rates::Direction;
-use crate::guards::{Excess, Junk, relays_told};
+use crate::guards::{Excess, Junk, NetworkTime, relays_told};
 use crate::links::OtherVersions;
 use crate::links::{LinkCounters, LinkEvent};
 use crate::order::Past;
@@ -66,6 +66,10 @@ impl LinkManager {
 
     /// Call before stepping conversations, and again after they have sent. Returns when to be called next.
     pub fn advance(&mut self, now: Time) -> Time {
+        // At once, so that a false alarm is over before mail comes.
+        if self.time_may_be_behind() {
+            self.pursue_recheck(now);
+        }
         let links_due = self.review_rest(now).min(self.maintain(now));
         let guards_due = self.advance_guards(now);
         let confirmation_due = self.seek_confirmation(now);
@@ -254,10 +258,35 @@ impl LinkManager {
 
     /// Asks enough relays to end the inquiry, and one to spare.
     pub fn ask_the_time(&mut self, now: Time) {
+        self.ping_for_the_time(now, self.jammers() + 2, NetworkTime::has_answered);
+    }
+
+    pub fn time_may_be_behind(&self) -> bool {
+        self.guards.clock.may_be_behind()
+    }
+
+    /// Network time has caught up with any pause before this moment, as far as the relays in reach can make it.
+    pub fn time_rechecked_at(&self) -> Time {
+        self.guards.clock.rechecked_at
+    }
+
+    /// Call for as long as mail waits for either of those.
+    pub fn recheck_time(&mut self, now: Time) {
+        self.pursue_recheck(now);
+        self.guards.clock.end_overdue_recheck(now, self.tuning.relay.clock_life, self.jammers());
+    }
+
+    fn pursue_recheck(&mut self, now: Time) {
+        if self.guards.clock.recheck(now, self.tuning.office.heartbeat) {
+            self.ping_for_the_time(now, self.jammers() + 2, NetworkTime::is_rechecked);
+        }
+    }
+
+    pub(super) fn ping_for_the_time(&mut self, now: Time, count: usize, has_answered: fn(&NetworkTime, Slot) -> bool) {
         let is_unasked =
-            |slot: &Slot| !self.guards.clock.has_answered(*slot) && self.detector.pinged_at(*slot).is_none();
+            |slot: &Slot| !has_answered(&self.guards.clock, *slot) && self.detector.pinged_at(*slot).is_none();
         let unasked: Vec<Slot> = self.table.ends().iter().map(|end| end.slot).filter(is_unasked).collect();
-        self.rng.choose_multiple(unasked, self.jammers() + 2).into_iter().for_each(|slot| self.ping(now, slot));
+        self.rng.choose_multiple(unasked, count).into_iter().for_each(|slot| self.ping(now, slot));
     }
 
     pub fn set_assignment(&mut self, now: Time, incarnation: Incarnation, assignment: Assignment) {

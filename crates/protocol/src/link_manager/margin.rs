@@ -5,6 +5,7 @@ use super::LinkManager;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{End, OperatorId};
 use splitmesh_roster::OfficeId;
+use splitmesh_roster::electorate::STATE_FIRST_VOTERS;
 use splitmesh_roster::quorum::Lead;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -126,7 +127,17 @@ impl LinkManager {
         }
     }
 
+    fn why_no_voters(&self) -> Option<String> {
+        let why = || {
+            format!("the network comes from an earlier version, and its relays know no voters. {STATE_FIRST_VOTERS}")
+        };
+        self.links.witnesses().await_first_voters(self.roster()).then(why)
+    }
+
     pub fn why_unconfirmed(&self) -> String {
+        if let Some(why) = self.why_no_voters() {
+            return why;
+        }
         let anchor = match self.anchor_name() {
             Some(name) => format!("the anchor {name} is out of their reach or has seen no quorum since it started"),
             None => "the network has no anchor".to_owned(),
@@ -144,7 +155,8 @@ impl LinkManager {
         let unlisted = Vec::from_iter(witnesses.anchors.unlisted().iter().map(|term| name(term.office)));
         Some(match self.relays_of_other_versions() {
             Some(relays) => format!("{relays} relays run another version"),
-            None if witnesses.is_published() => return None,
+            None if self.links.is_published() => return None,
+            None if witnesses.is_published() => "too few relays have signed for its revocations".into(),
             None if witnesses.has_quorum_shown_lists() && !unlisted.is_empty() => format!(
                 "a quorum of relays shows it, but not yet the anchor ({}), whose role or key is no longer in force. If that \
                  office is stopped, say so with `delegate anchor NAME --office DIR --former-is-stopped`",
@@ -153,7 +165,7 @@ impl LinkManager {
             None if witnesses.has_quorum_shown_lists() => {
                 format!("a quorum of relays shows it, but not yet the anchor ({})", acting.join(" and "))
             }
-            None => format!("too few relays show it: {}", self.why_no_quorum()),
+            None => self.why_no_voters().unwrap_or_else(|| format!("too few relays show it: {}", self.why_no_quorum())),
         })
     }
 }

@@ -91,7 +91,7 @@ impl Links {
     /// For an office: the relay's last pong was still true at `true_at`, but for a new digest.
     pub fn on_beat(&mut self, now: Time, (link, slot): (LinkId, Slot), new_digest: Option<u64>, true_at: Time) {
         self.witnesses.renew(now, &self.roster, slot, new_digest, true_at);
-        self.take_closings_if_shown(now, link);
+        self.note_if_published();
         if let Some(digest) = self.witnesses.digest_of(slot).filter(|digest| *digest != self.roster.digest()) {
             self.sync(now, link, Member::Relay(slot), Some(digest), false);
         }

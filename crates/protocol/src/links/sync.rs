@@ -133,13 +133,13 @@ impl Links {
     fn updates_for(&self, answer: &Answer) -> Vec<Update> {
         let mut updates = self.roster.updates_since(&answer.versions);
         // An asker that is ahead may lack it too. That shows only once both are level, and a stranger cannot catch up.
-        if answer.is_as_stranger && !updates.iter().any(|update| update.enrols(self.own_key)) {
+        if answer.is_as_stranger && !updates.iter().any(|update| update.enrols(self.identity.public())) {
             let all = self.roster.updates_since(&Versions::default());
-            updates.extend(all.into_iter().rfind(|update| update.enrols(self.own_key)));
+            updates.extend(all.into_iter().rfind(|update| update.enrols(self.identity.public())));
         }
         let after_charters = updates.iter().rposition(|update| update.as_proposal().is_some()).map_or(0, |at| at + 1);
         let rest = &mut updates[after_charters..];
-        if let Some(at) = rest.iter().position(|update| update.enrols(self.own_key)) {
+        if let Some(at) = rest.iter().position(|update| update.enrols(self.identity.public())) {
             rest[..=at].rotate_right(1);
         }
         updates

@@ -110,19 +110,25 @@ impl Links {
         error.to_string().replace(&signer.to_string(), &OfficeName::of(&self.roster, office).to_string())
     }
 
-    pub fn apply(&mut self, now: Time, update: &Update, from: Option<LinkId>) -> Result<Applied, Error> {
-        if self.holds_back(update) { Ok(Applied::Known) } else { self.take(now, update, from) }
+    pub(super) fn note_if_published(&mut self) {
+        if self.witnesses.is_published() {
+            self.notices.extend(self.roster.note_published().map(Notice::RosterUpdated));
+        }
     }
 
-    pub(super) fn take(&mut self, now: Time, update: &Update, from: Option<LinkId>) -> Result<Applied, Error> {
+    pub fn apply(&mut self, now: Time, update: &Update, from: Option<LinkId>) -> Result<Applied, Error> {
+        if self.roster.would_lose_by(update) {
+            return Ok(Applied::Known);
+        }
         let contested: BTreeSet<PublicKey> = self.roster.contested_keys().collect();
         let disputed: BTreeSet<Member> = self.roster.disputes().collect();
         let applied = self.roster.apply(update)?;
         if matches!(applied, Applied::New) {
             self.notices.push_back(Notice::RosterUpdated(update.clone()));
-            self.own = self.roster.member(&self.own_key);
+            self.own = self.roster.member(&self.identity.public());
             self.anchors.follow(&self.roster);
             self.witnesses.on_roster_changed(&self.roster, update.signer(), from.is_none());
+            self.note_if_published();
             for key in self.roster.contested_keys().filter(|key| !contested.contains(key)) {
                 let slots: Vec<String> = self.roster.slots_of(key).map(|slot| slot.to_string()).collect();
                 let cause = format!("one key is listed in slots {}, so it holds none", slots.join(" and "));
@@ -142,8 +148,15 @@ impl Links {
                 self.judge(now, link);
             }
             self.events.push_back(LinkEvent::RosterChanged(Box::new(update.clone()), from));
+            if !matches!(update.signer(), Signer::Office(_)) {
+                self.receipts.on_lists_changed();
+            }
+            if update.enclosed_for() == Some(Signer::Delegate) {
+                self.give_proofs(now);
+            }
         } else if from.is_none() && update.signer() == Signer::Root {
             self.witnesses.recount_publication(&self.roster);
+            self.receipts.on_lists_changed();
         }
         Ok(applied)
     }

@@ -183,10 +183,9 @@ impl Witnesses {
         self.quorum.relays_outside_largest() < roster.rules().policy.lanes_needed()
     }
 
-    /// Those that show this node's lists, and have settled their voters if they can have.
+    /// Those that show this node's lists, and have settled their voters.
     fn showing_voters(&self, roster: &Roster) -> impl Iterator<Item = (Slot, Shown)> {
-        let is_young = self.is_young(roster);
-        self.showing_lists(roster).filter(move |(_, it)| !it.caveats.is_unsettled || it.caveats.is_new && is_young)
+        self.showing_lists(roster).filter(|(_, it)| !it.caveats.is_unsettled)
     }
 
     /// Those that need not be asked again whether this node's lists are published.
@@ -259,6 +258,10 @@ impl Witnesses {
 
     pub fn say_voters_are_unsettled(&self, roster: &Roster) -> bool {
         !self.is_young(roster) && self.say_lately(roster, |caveats| caveats.is_unsettled)
+    }
+
+    pub fn await_first_voters(&self, roster: &Roster) -> bool {
+        roster.awaits_first_voters() && self.say_lately(roster, |caveats| caveats.is_new)
     }
 
     /// Whether more than the jammers do, among the last few to be asked. It serves only to tell people.
@@ -359,18 +362,6 @@ impl Witnesses {
         let voters = || self.showing_voters(roster).filter(|(_, shown)| counts(shown.caveats));
         voters().count() > roster.rules().policy.jammers.into()
             && quorum.is_met_by(voters().map(|(slot, it)| (slot.operator, it.lead_showing)))
-    }
-
-    /// Whether a quorum shows these lists, which are not this node's. An office may reach none, and goes by confirmed relays.
-    pub(super) fn bear_out(&self, other: &Roster) -> bool {
-        match self.seat {
-            Some(_) => self.is_shown_by(&Quorum::of(other), other, |_| true),
-            None => {
-                let is_confirmed = |slot| self.by_slot[&slot].testimony.is_some_and(|(said, _)| said.is_confirmed);
-                self.showing_lists(other).filter(|(slot, _)| is_confirmed(*slot)).count()
-                    > other.rules().policy.jammers.into()
-            }
-        }
     }
 
     fn count_publication(&mut self, roster: &Roster) {

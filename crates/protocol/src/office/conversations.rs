@@ -55,9 +55,9 @@ impl Conversations {
 
     pub fn teach_tag_checker(&self, peer: OfficeId) {
         if let Some(checker) = &self.tag_checker
-            && let Some(key) = self.get(peer).and_then(Conversation::receiving_key)
+            && let Some(conversation) = self.get(peer)
         {
-            checker.learn(peer, key);
+            conversation.teach(checker);
         }
     }
 

@@ -14,6 +14,8 @@ impl Office {
         let now = self.now;
         if now >= self.untold_due() {
             self.tell_of_accepted();
+            // The mail has not left, and until it is stamped a crash would leave the time off out of its deadline.
+            self.links.ask_the_time_with_news();
         }
         self.links.advance(now);
         self.charge_for_news();
@@ -50,6 +52,7 @@ impl Office {
         // It needs no timer of its own, since pings wake the office every few seconds.
         if self.conversations.trim_if_due(now, &self.tuning.office) {
             self.inbound.trim();
+            self.outbound.trim();
         }
         self.agenda.wake_due(now);
         self.inbound.review(now, &self.links, &self.tuning.office);
@@ -97,8 +100,11 @@ impl Office {
         if changes.back_online {
             self.conversations.peers().into_iter().for_each(|peer| self.wake(peer, |it, _| it.on_back_online()));
             self.greet_mailbox();
-        } else if changes.lost_links {
-            self.conversations.peers().into_iter().for_each(|peer| self.wake(peer, |it, cx| it.on_links_lost(cx)));
+        } else if let Some(audience) = changes.lost_links {
+            self.conversations
+                .peers()
+                .into_iter()
+                .for_each(|peer| self.wake(peer, |it, cx| it.on_links_lost(cx, audience)));
         }
     }
 

@@ -12,6 +12,7 @@ use std::num::NonZeroU32;
 
 /// A date that may be further out than this is an estimate.
 const AGREEMENT_MS: u64 = 60_000;
+pub(crate) const DATE_AGREEMENT: Time = Time::from_millis(AGREEMENT_MS);
 
 /// Network time less running time, to the nearest second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -38,8 +38,8 @@ pub use command::{
     Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, ParcelWord, Refusal, RetryKey, Secret,
     Stamp, Verdict,
 };
-pub(crate) use dates::doubt_date_if_late;
 pub use dates::{CheckedDates, ClockOffset, Dating};
+pub(crate) use dates::{DATE_AGREEMENT, doubt_date_if_late};
 pub use leases::{InboxQueue, Lease, LeaseKey, TurnStep};
 pub use load::{Load, Loaded, Message, Outbox, load};
 pub use memory::{MemoryTables, Received, Sent};

@@ -7,7 +7,7 @@ use super::cbor::{number, optional_number, postcard_bytes};
 use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;
-use splitmesh_roster::{AnchorTerm, Edition, OfficeId, SignedPresence, Update, Versions};
+use splitmesh_roster::{AnchorTerm, Edition, OfficeId, Receipt, SignedPresence, Update, Versions};
 
 /// The longest header of a forwarding frame, and the length prefix that the link puts before it.
 const HEADER_ROOM: usize = 16;
@@ -165,6 +165,17 @@ pub enum Frame<'a> {
         #[n(0)]
         roster_digest: Option<u64>,
     },
+    /// Relay to office, ahead of a delivery on a link that has not been told the time lately.
+    #[n(19)]
+    Clock {
+        #[n(0)]
+        clock_ms: u64,
+    },
+    /// Office to relay: sign for the revocations that you hold.
+    #[n(20)]
+    AskReceipt,
+    #[n(21)]
+    Receipt(#[cbor(n(0), with = "postcard_bytes")] Box<Receipt>),
 }
 
 /// Counted from the arrival of its order.
@@ -339,7 +350,7 @@ mod tests {
     const OFFICE: OfficeId = OfficeId(2999);
     const SLOT: Slot = Slot { operator: OperatorId(11), index: 49 };
 
-    /// The examples in docs/relays.md.
+    /// The examples in docs/internals/relays.md.
     #[test]
     fn frames_have_their_documented_bytes() {
         let layouts: [(Frame, &[u8]); 7] = [

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::Choice;
-use crate::delta::Ending;
+use crate::list::delta::Ending;
 use crate::update::Kind;
 use std::collections::{BTreeMap, BTreeSet};
 

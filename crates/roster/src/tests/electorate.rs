@@ -1,9 +1,9 @@
 //! A model of relays that settle their voters, while the network splits and each side changes the fleet as it likes.
 
 use super::*;
-use crate::electorate::{Electorate, Voters};
 use crate::founding::RelaySpec;
-use crate::quorum::UNOPPOSED;
+use crate::voting::electorate::{Electorate, Voters};
+use crate::voting::quorum::UNOPPOSED;
 use splitmesh_planted::{Bug, plant};
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,7 @@
 use super::*;
 use crate::claims::Claim;
-use crate::profile::{EncodedProfile, MAX_PROFILE};
-use crate::signed::Signed;
+use crate::claims::profile::{EncodedProfile, MAX_PROFILE};
+use crate::keys::signed::Signed;
 use crate::update::Kind;
 
 const FIRST: OfficeId = OfficeId(0);

@@ -1,6 +1,6 @@
 use super::*;
-use crate::electorate::{Electorate, Voters};
-use crate::quorum::{Quorum, UNOPPOSED};
+use crate::voting::electorate::{Electorate, Voters};
+use crate::voting::quorum::{Quorum, UNOPPOSED};
 use std::iter::repeat_n;
 
 /// Up to seven operators, some of them tiny, under the default policy.

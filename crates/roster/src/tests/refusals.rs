@@ -1,7 +1,7 @@
 use super::*;
 use crate::claims::Claim;
-use crate::delta::Ending;
-use crate::signed::Signed;
+use crate::keys::signed::Signed;
+use crate::list::delta::Ending;
 use crate::update::Kind;
 
 #[test]

@@ -1,7 +1,7 @@
 use super::*;
 use crate::Choice;
-use crate::delta::Ending;
 use crate::founding::OfficeSpec;
+use crate::list::delta::Ending;
 use crate::update::Kind;
 
 const GOMA: OfficeId = OfficeId(1);
@@ -26,6 +26,10 @@ fn rotate(net: &mut Founded, mut file: Roster, new: (Signer, &Identity), undoing
     net.roster.apply_all(&updates).unwrap();
     net.roster.apply_all(&net.roster.closings_due(&updates, &net.offices[0])).unwrap();
     file
+}
+
+fn sync_node(node: &mut Roster, peer: &Roster) {
+    node.apply_all_but(&everything(peer), Roster::would_lose_by).unwrap();
 }
 
 fn take_over(roster: &mut Roster, key: &Identity, bring_back: &[String]) {
@@ -282,7 +286,7 @@ fn whoever_holds_the_roots_file_drops_no_revocation_by_closing_early() {
     for key in net.offices[1..].iter().chain([&net.delegate, &net.operators[0], &net.relays[0]]) {
         for closing in &closings {
             let Kind::Closing(closing) = &closing.kind else { unreachable!() };
-            let forged = crate::signed::Signed::new(key, holder.network(), closing.body.clone());
+            let forged = crate::keys::signed::Signed::new(key, holder.network(), closing.body.clone());
             assert!(matches!(net.roster.apply(&Update::new(Kind::Closing(forged))), Err(Error::BadSignature(_))));
         }
     }
@@ -290,7 +294,7 @@ fn whoever_holds_the_roots_file_drops_no_revocation_by_closing_early() {
 }
 
 #[test]
-fn a_roster_that_a_closing_costs_a_revocation_no_longer_covers_its_holders() {
+fn a_node_takes_no_closing_that_costs_it_a_revocation() {
     let mut net = network();
     assert_eq!(net.roster.named_anchors().count(), 0);
     let mut thief = net.roster.clone();
@@ -300,11 +304,83 @@ fn a_roster_that_a_closing_costs_a_revocation_no_longer_covers_its_holders() {
         roster.apply_all(&updates).unwrap();
     }
     assert!(net.roster.office(GOMA).unwrap().revoked, "the rotation alone undid the revocation");
-    let (closings, before) = (thief.closings_due(&updates, &net.offices[0]), net.roster.edition());
+    let closings = thief.closings_due(&updates, &net.offices[0]);
     assert!(closings.iter().map(|it| net.roster.would_lose_by(it)).eq([true, false]));
     assert!(!closings.iter().any(|it| thief.would_lose_by(it)));
-    net.roster.apply_all(&closings).unwrap();
-    assert!(!net.roster.covers(before));
+    thief.apply_all(&closings).unwrap();
+    sync_node(&mut net.roster, &thief);
+    assert!(net.roster.office(GOMA).unwrap().revoked && !thief.covers(net.roster.edition()));
+}
+
+#[test]
+fn an_attestation_reopens_what_an_office_has_closed_and_nothing_that_a_key_has_sealed() {
+    let mut net = network();
+    let (file, by_first_key) = (net.roster.clone(), net.clone().revoke(OfficeId(2)).unwrap());
+    net.roster = rotate(&mut net, file, (Signer::Delegate, &identity(1)), ROUTINE);
+    take_over(&mut net.roster, &identity(1), &[]);
+    net.delegate = identity(1);
+    let (file, by_second_key) = (net.roster.clone(), net.clone().revoke(GOMA).unwrap());
+    rotate(&mut net, file, (Signer::Delegate, &identity(2)), ROUTINE);
+    let closed = net.roster.clone();
+    assert!(refusal(&closed, &by_second_key).is_outdated());
+
+    net.roster.apply(&closed.sign_attestation(&identity(2)).unwrap()).unwrap();
+    for mut node in [file::decode_own(&file::export(&net.roster)).unwrap(), net.roster] {
+        sync_node(&mut node, &closed);
+        assert_eq!(node.apply(&by_second_key).unwrap(), Applied::New);
+        assert!(refusal(&node, &by_first_key).is_outdated());
+    }
+}
+
+#[test]
+fn a_seal_drops_a_revocation_that_an_office_saw_published_only_by_name() {
+    for (is_published, is_named) in [(true, false), (true, true), (false, false)] {
+        let mut net = network();
+        let file = net.roster.clone();
+        let named = Vec::from_iter(is_named.then(|| file.office(GOMA).unwrap().name.clone()));
+        net.revoke(GOMA).unwrap();
+        let anothers_note = net.roster.clone().note_published().unwrap();
+        assert_eq!(net.roster.apply(&anothers_note).unwrap(), Applied::Known);
+        if is_published {
+            net.roster.note_published();
+        }
+        let mut signer = rotate(&mut net, file, (Signer::Delegate, &identity(1)), ROUTINE);
+        take_over(&mut signer, &identity(1), &named);
+        sync_node(&mut net.roster, &signer);
+        assert_eq!(net.roster.office(GOMA).unwrap().revoked, is_published && !is_named);
+    }
+}
+
+#[test]
+fn a_retired_key_drops_no_revocation_of_the_key_before_it_by_sealing() {
+    let mut net = network();
+    let file = net.roster.clone();
+    net.revoke(GOMA).unwrap();
+    let mut thief = rotate(&mut net, file, (Signer::Delegate, &identity(1)), ROUTINE);
+    rotate(&mut net, thief.clone(), (Signer::Delegate, &identity(2)), ROUTINE);
+    take_over(&mut thief, &identity(1), &[]);
+    sync_node(&mut net.roster, &thief);
+    assert!(net.roster.office(GOMA).unwrap().revoked);
+}
+
+#[test]
+fn a_retired_key_brings_no_successor_back_by_answering_its_stamp() {
+    let mut net = network();
+    let sign = |roster: &Roster, entry| roster.sign_offices(&network().delegate, [(GOMA, entry)].into()).unwrap();
+    let restored = net.roster.clone();
+    let seized = net.succeed(GOMA).unwrap().0.public();
+    let file = net.roster.clone();
+    net.roster.apply_all(&sign(&restored, restored.revocation_of(GOMA, Stamp([1; 8])).unwrap())).unwrap();
+    let answer = OfficeEntry { former_keys: Vec::new(), ..net.roster.entry_for(GOMA, Some(seized)).unwrap() };
+    let answer = sign(&net.roster, answer);
+    rotate(&mut net, file, (Signer::Delegate, &identity(1)), ROUTINE);
+    let mut misled = net.roster.clone();
+    misled.apply_all(&answer).unwrap();
+    assert!(misled.member(&seized).is_some());
+
+    sync_node(&mut net.roster, &misled);
+    assert!(net.roster.member(&seized).is_none());
+    assert_ne!(misled.edition(), net.roster.edition());
 }
 
 #[test]
@@ -338,7 +414,7 @@ fn a_revocation_holds_for_every_successor_whose_signer_did_not_know_it() {
 #[test]
 fn a_restored_signer_undoes_no_revocation_of_an_office_with_many_former_keys() {
     let mut net = network();
-    (0..crate::entry::FORMER_KEYS_KEPT).for_each(|_| _ = net.succeed(GOMA).unwrap());
+    (0..crate::list::entry::FORMER_KEYS_KEPT).for_each(|_| _ = net.succeed(GOMA).unwrap());
     let mut restored = net.roster.clone();
     net.revoke(GOMA).unwrap();
     for name in ["Goma East", "Goma West"] {

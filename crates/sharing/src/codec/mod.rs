@@ -18,11 +18,11 @@ use fearless_simd::Level;
 pub(crate) type Share<'a> = (u16, &'a [u8]);
 
 impl Codec {
-    /// Turns `z` pieces of key and then `k` of payload into `n` shares. A piece that is short ends in zeros.
-    pub fn encode(self, threads: Threads, shape: &Shape, pieces: &[&[u8]]) -> Vec<u8> {
+    /// Turns `z` fragments of key and then `k` of payload into `n` shares. A fragment that is short ends in zeros.
+    pub fn encode(self, threads: Threads, shape: &Shape, fragments: &[&[u8]]) -> Vec<u8> {
         band::fill(threads, shape, shape.n, |shares| match self {
-            Codec::Wide => wide::encode(shape, pieces, shares),
-            Codec::Narrow => narrow::encode(Level::new(), pieces, shares),
+            Codec::Wide => wide::encode(shape, fragments, shares),
+            Codec::Narrow => narrow::encode(Level::new(), fragments, shares),
         })
     }
 

@@ -1,7 +1,7 @@
 //! Ramp sharing over GF(2^8).
 //!
-//! Each column of bytes is a polynomial: the key pieces are its `z` lowest coefficients, in the basis of
-//! [`fft`], and the payload pieces its next `k`. Share `i` is its value at `POINT[i]`. The key's part is a
+//! Each column of bytes is a polynomial: the key fragments are its `z` lowest coefficients, in the basis of
+//! [`fft`], and the payload fragments its next `k`. Share `i` is its value at `POINT[i]`. The key's part is a
 //! uniform polynomial of degree below `z`, so its values at any `z` points are uniform, and mask the payload's.
 
 use super::band::Band;
@@ -11,8 +11,8 @@ use super::{Share, fft};
 use crate::Shape;
 use fearless_simd::{Level, dispatch, prelude::*};
 
-pub fn encode(level: Level, pieces: &[&[u8]], shares: Band) {
-    dispatch!(level, simd => encode_strips(simd, pieces, shares));
+pub fn encode(level: Level, fragments: &[&[u8]], shares: Band) {
+    dispatch!(level, simd => encode_strips(simd, fragments, shares));
 }
 
 pub fn decode(level: Level, shape: &Shape, shares: &[Share], payload: Band) {
@@ -21,14 +21,14 @@ pub fn decode(level: Level, shape: &Shape, shares: &[Share], payload: Band) {
 }
 
 #[inline(always)]
-fn encode_strips<S: Simd>(simd: S, pieces: &[&[u8]], mut shares: Band) {
-    let n = shares.pieces.len();
+fn encode_strips<S: Simd>(simd: S, fragments: &[&[u8]], mut shares: Band) {
+    let n = shares.fragments.len();
     let mut rows = vec![strip::zero(simd); n.next_power_of_two()];
     for column in shares.columns.clone().step_by(strip::row_len::<S>()) {
-        for (row, piece) in rows.iter_mut().zip(pieces) {
-            strip::load(simd, piece.get(column..).unwrap_or_default(), row);
+        for (row, fragment) in rows.iter_mut().zip(fragments) {
+            strip::load(simd, fragment.get(column..).unwrap_or_default(), row);
         }
-        rows[pieces.len()..].fill(strip::zero(simd));
+        rows[fragments.len()..].fill(strip::zero(simd));
         fft::evaluate(simd, &mut rows, n);
         store_strip::<S>(&rows, column, &mut shares);
     }
@@ -50,8 +50,8 @@ fn decode_strips<S: Simd>(simd: S, shape: &Shape, shares: &[Share], gaps: &Gaps,
 
 #[inline(always)]
 fn store_strip<S: Simd>(rows: &[Row<S>], column: usize, band: &mut Band) {
-    for (row, piece) in rows.iter().zip(&mut band.pieces) {
-        strip::store::<S>(row, &mut piece[column - band.columns.start..]);
+    for (row, fragment) in rows.iter().zip(&mut band.fragments) {
+        strip::store::<S>(row, &mut fragment[column - band.columns.start..]);
     }
 }
 
@@ -142,12 +142,12 @@ mod tests {
         let best = Level::new();
         let lesser = [best.as_avx2().map(Level::Avx2), best.as_sse4_2().map(Level::Sse4_2), Some(Level::baseline())];
         let shape = Shape::new(240, 46, 168, 100_000).unwrap();
-        let mut bytes = vec![0; shape.needed() * shape.piece_len()];
+        let mut bytes = vec![0; shape.needed() * shape.fragment_len()];
         blake3::Hasher::new().finalize_xof().fill(&mut bytes);
-        let (pieces, payload) = (Vec::from_iter(bytes.chunks(shape.piece_len())), &bytes[shape.key_len()..]);
-        let encoded = |level| band::fill(Threads::Current, &shape, shape.n, |shares| encode(level, &pieces, shares));
+        let (fragments, payload) = (Vec::from_iter(bytes.chunks(shape.fragment_len())), &bytes[shape.key_len()..]);
+        let encoded = |level| band::fill(Threads::Current, &shape, shape.n, |shares| encode(level, &fragments, shares));
         let shares = encoded(best);
-        let arrived: Vec<_> = (0..).zip(shares.chunks(shape.piece_len())).skip(26).collect();
+        let arrived: Vec<_> = (0..).zip(shares.chunks(shape.fragment_len())).skip(26).collect();
         for level in lesser.into_iter().flatten() {
             assert!(encoded(level) == shares, "{level:?}");
             let decoded =

@@ -1,4 +1,4 @@
-//! Vector arithmetic on a strip: the same few columns of every piece, small enough to stay in cache.
+//! Vector arithmetic on a strip: the same few columns of every fragment, small enough to stay in cache.
 //!
 //! Everything here is inlined so that it is compiled with the instruction set that the caller chose. Products come
 //! from byte shuffles of two 16-byte tables, so no secret byte picks a branch or a cache line.
@@ -8,7 +8,7 @@ use fearless_simd::{prelude::*, u8x16};
 
 const VECTORS_PER_ROW: usize = 4;
 
-/// One piece's part of a strip.
+/// One fragment's part of a strip.
 pub type Row<S> = [<S as Simd>::u8s; VECTORS_PER_ROW];
 
 pub const fn row_len<S: Simd>() -> usize {

@@ -1,7 +1,7 @@
 //! Ramp sharing over GF(2^16), on `reed-solomon-simd`.
 //!
-//! Key and payload pieces are the originals of a Reed-Solomon code. The shares are the `z` key pieces, then
-//! `n - z` recovery pieces: the payload pieces are never sent. Any `z` shares and the `k` payload pieces
+//! Key and payload fragments are the originals of a Reed-Solomon code. The shares are the `z` key fragments, then
+//! `n - z` recovery fragments: the payload fragments are never sent. Any `z` shares and the `k` payload fragments
 //! determine the key, so for each payload every value of those shares comes from exactly one key.
 
 use super::Share;
@@ -17,28 +17,28 @@ const CHECKED: &str = "the shape and the shares were checked";
 /// The library's working memory for one strip of columns, whatever shape a peer claims.
 const WORK_BYTES: usize = 4 << 20;
 
-pub fn encode(shape: &Shape, pieces: &[&[u8]], mut shares: Band) {
+pub fn encode(shape: &Shape, fragments: &[&[u8]], mut shares: Band) {
     let mut encoder = ReedSolomonEncoder::new(shape.needed(), recovery_count(shape), 2).expect(CHECKED);
     for (columns, in_band) in strips(shape, shares.columns) {
         encoder.reset(shape.needed(), recovery_count(shape), columns.len()).expect(CHECKED);
-        for piece in pieces {
-            encoder.add_original_shard(padded(piece, columns.clone())).expect(CHECKED);
+        for fragment in fragments {
+            encoder.add_original_shard(padded(fragment, columns.clone())).expect(CHECKED);
         }
         let encoded = encoder.encode().expect(CHECKED);
-        let key = pieces[..shape.z.into()].iter().map(|piece| &piece[columns.clone()]);
-        for (share, bytes) in shares.pieces.iter_mut().zip(key.chain(encoded.recovery_iter())) {
+        let key = fragments[..shape.z.into()].iter().map(|fragment| &fragment[columns.clone()]);
+        for (share, bytes) in shares.fragments.iter_mut().zip(key.chain(encoded.recovery_iter())) {
             share[in_band.clone()].copy_from_slice(bytes);
         }
     }
 }
 
-fn padded(piece: &[u8], columns: Range<usize>) -> Cow<'_, [u8]> {
+fn padded(fragment: &[u8], columns: Range<usize>) -> Cow<'_, [u8]> {
     let with_zeros = || {
-        let mut bytes = piece.get(columns.start..).unwrap_or_default().to_vec();
+        let mut bytes = fragment.get(columns.start..).unwrap_or_default().to_vec();
         bytes.resize(columns.len(), 0);
         Cow::Owned(bytes)
     };
-    piece.get(columns.clone()).map_or_else(with_zeros, Cow::Borrowed)
+    fragment.get(columns.clone()).map_or_else(with_zeros, Cow::Borrowed)
 }
 
 pub fn decode(shape: &Shape, shares: &[Share], mut payload: Band) {
@@ -53,13 +53,13 @@ pub fn decode(shape: &Shape, shares: &[Share], mut payload: Band) {
             .expect(CHECKED);
         }
         let decoded = decoder.decode().expect(CHECKED);
-        for (original, piece) in (shape.z.into()..).zip(&mut payload.pieces) {
-            piece[in_band.clone()].copy_from_slice(decoded.restored_original(original).expect(CHECKED));
+        for (original, fragment) in (shape.z.into()..).zip(&mut payload.fragments) {
+            fragment[in_band.clone()].copy_from_slice(decoded.restored_original(original).expect(CHECKED));
         }
     }
 }
 
-/// Each strip's columns, counted from the start of a piece and from the start of the band. The library codes each
+/// Each strip's columns, counted from the start of a fragment and from the start of the band. The library codes each
 /// 64-byte block apart from the others, so strips of whole blocks change no share.
 fn strips(shape: &Shape, band: Range<usize>) -> impl Iterator<Item = (Range<usize>, Range<usize>)> {
     let width = WORK_BYTES / (2 * usize::from(shape.n).next_power_of_two());

@@ -12,7 +12,7 @@ const GOLDEN: [(u8, Counts, usize, &str); 11] = [
     (NARROW, (240, 46, 168), 256 << 10, "f8c0e48d0ff41d9a0b5ff58e32dade5b"),
     (NARROW, (256, 200, 56), 9999, "8e02bd9575fae028688cebb9d063362e"),
     (WIDE, (76, 33, 31), 4096, "5f676333f565df3cb283fe849b1dd526"),
-    // The library has one code for few recovery pieces and another for many.
+    // The library has one code for few recovery fragments and another for many.
     (WIDE, (600, 76, 468), 256 << 10, "8182a62dcad425558ac69c881823ec15"),
     (WIDE, (600, 76, 100), 32 << 10, "2ba2253a651fa9d59f2d484b68c8c087"),
     (WIDE, (600, 400, 100), 32 << 10, "891a4cd05dd9f955bcf0323e4da7596b"),
@@ -57,15 +57,15 @@ fn times(a: u8, b: u8) -> u8 {
 }
 
 /// One share of the narrow codec, straight from its definition, with no transform.
-fn share_by_definition(pieces: &[&[u8]], index: u16) -> Vec<u8> {
+fn share_by_definition(fragments: &[&[u8]], index: u16) -> Vec<u8> {
     let fold = |x: u8| times(x, x) ^ x;
     let cantor_basis = std::iter::successors(Some(1), |&last| (0..=255).find(|&x| fold(x) == last));
     let point = (0..8).zip(cantor_basis).fold(0, |sum, (bit, element)| sum ^ (element * (index >> bit & 1) as u8));
-    let mut share = vec![0; pieces[0].len()];
-    for (degree, piece) in pieces.iter().enumerate() {
+    let mut share = vec![0; fragments[0].len()];
+    for (degree, fragment) in fragments.iter().enumerate() {
         let folds = (0..8).zip(std::iter::successors(Some(point), |&x| Some(fold(x))));
         let weight = folds.filter(|(bit, _)| degree >> bit & 1 == 1).fold(1, |product, (_, s)| times(product, s));
-        share.iter_mut().zip(*piece).for_each(|(sum, &byte)| *sum ^= times(weight, byte));
+        share.iter_mut().zip(*fragment).for_each(|(sum, &byte)| *sum ^= times(weight, byte));
     }
     share
 }
@@ -73,10 +73,10 @@ fn share_by_definition(pieces: &[&[u8]], index: u16) -> Vec<u8> {
 /// All shares of a payload that is laid out here, around any envelope bytes.
 fn shares_by_definition(shape: &Shape, key: &[u8], fields: &[u8], body: &[u8]) -> Vec<Vec<u8>> {
     let signed = [&(body.len() as u32).to_le_bytes()[..], &(fields.len() as u16).to_le_bytes(), fields, body].concat();
-    let mut pieces = [key, blake3::hash(&signed).as_bytes(), &signed].concat();
-    pieces.resize(shape.needed() * shape.share_len as usize, 0);
-    let pieces: Vec<_> = pieces.chunks(shape.share_len as usize).collect();
-    (0..shape.n).map(|index| share_by_definition(&pieces, index)).collect()
+    let mut fragments = [key, blake3::hash(&signed).as_bytes(), &signed].concat();
+    fragments.resize(shape.needed() * shape.share_len as usize, 0);
+    let fragments: Vec<_> = fragments.chunks(shape.share_len as usize).collect();
+    (0..shape.n).map(|index| share_by_definition(&fragments, index)).collect()
 }
 
 #[test]

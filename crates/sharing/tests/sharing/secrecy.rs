@@ -86,11 +86,11 @@ impl Column {
     }
 }
 
-/// Where a randomly chosen field element lies in a piece. The wide codec stores the low bytes of each 64-byte
+/// Where a randomly chosen field element lies in a fragment. The wide codec stores the low bytes of each 64-byte
 /// block's elements first, then the high bytes.
 fn element_offsets(shape: &Shape, random: &mut Seeded) -> Vec<usize> {
     let len = shape.share_len as usize;
-    // With one payload piece, some early columns hold only lengths, which all the probing messages share.
+    // With one payload fragment, some early columns hold only lengths, which all the probing messages share.
     let first = if shape.k == 1 { 64 } else { 0 };
     let at = first + random.below(len - first);
     if shape.codec == NARROW {

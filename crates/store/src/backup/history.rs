@@ -9,7 +9,7 @@ use super::stream::{Column, Entry, EntryWriter};
 use super::tombstones::Tombstones;
 use crate::database::{self, Database, blob, misfiled};
 use crate::history::{RowKey, SPAN, Table, Watcher};
-use crate::prune::Expiring;
+use crate::upkeep::prune::Expiring;
 use crate::{Result, upgrade};
 use rusqlite::{Row, params_from_iter};
 use splitmesh_protocol::Ranges;
@@ -128,7 +128,9 @@ impl<W: Write> HistoryCopy<'_, W> {
         let mut select = db.prepare_cached(&format!("SELECT * {} ORDER BY {order}", table.where_key(operator)))?;
         let mut rows = select.query(params_from_iter(from.columns()))?;
         while let Some(row) = rows.next()? {
-            let key = RowKey::new(table, &[0, 1, 2].map(|at| row.get(at).unwrap_or(0))[..table.primary_key().len()]);
+            // `get` would name the column in its error, and panics if damage has left that name no text.
+            let number = |at| row.get_ref(at).map_or(0, |value| value.as_i64().unwrap_or(0));
+            let key = RowKey::new(table, &[0, 1, 2].map(number)[..table.primary_key().len()]);
             if let Some(last) = self.last_left_out(key) {
                 self.close_gap(progress, key.columns()[0])?;
                 progress.reached = progress.reached.max(last);

@@ -6,7 +6,7 @@ use super::stream::{Column, Entry, EntryWriter};
 use crate::Result;
 use crate::database::{Database, for_each};
 use crate::history::{Table, orders};
-use crate::prune::Expiring;
+use crate::upkeep::prune::Expiring;
 use std::io::Write;
 use std::ops::Range;
 

@@ -1,7 +1,7 @@
 //! Turns a backup or a snapshot into a database and a file of bodies.
 
 use super::stream::{Column, Entry, damaged_backup, read_entries, read_format};
-use crate::bodies;
+use crate::content::bodies;
 use crate::database::{self, Database, NewDatabase, Schema};
 use crate::history::Table;
 use crate::{Error, Result, upgrade};
@@ -53,7 +53,7 @@ impl Packing {
 
     /// Has the rows name their content where it now lies.
     pub fn correct_rows(&mut self, db: &Database) -> Result<()> {
-        db.move_pieces(|_, piece| Ok(piece.body.moved_to(self.place(piece.bytes()))))
+        db.move_ciphertexts(|_, ciphertext| Ok(ciphertext.body.moved_to(self.place(ciphertext.bytes()))))
     }
 
     /// The same for a member's backup, whose catalog lists one copy of each blob.

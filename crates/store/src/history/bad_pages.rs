@@ -2,7 +2,7 @@
 
 use super::{SPAN, rows, search};
 use crate::database::Database;
-use crate::rows::SentRow;
+use crate::tables::rows::SentRow;
 use crate::{Error, Filter, Result};
 use std::ops::RangeInclusive;
 

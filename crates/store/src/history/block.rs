@@ -2,7 +2,7 @@
 
 use crate::Times;
 use crate::cipher::encode;
-use crate::rows::{LedgerRow, SentRow};
+use crate::tables::rows::{LedgerRow, SentRow};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Lane, Ledger, OperatorId, Slot};

@@ -5,8 +5,8 @@
 
 use super::{SPAN, orders};
 use crate::database::Database;
-use crate::prune::Expiring;
-use crate::rows::{Record, RecordKey};
+use crate::tables::rows::{Record, RecordKey};
+use crate::upkeep::prune::Expiring;
 use crate::{Error, Reader, Result};
 use splitmesh_protocol::Ranges;
 use std::ops::RangeInclusive;
@@ -61,6 +61,11 @@ impl Database {
 impl Reader {
     pub fn lacks_history(&self) -> Result<bool> {
         Ok(!self.db.lacking()?.is_empty())
+    }
+
+    /// The highest order that it has yet to fetch.
+    pub fn lacks_history_up_to(&self) -> Result<Option<u64>> {
+        Ok(self.db.lacking()?.last().map(|spans| *orders(spans.end - 1).end()))
     }
 
     /// Whether any member may lack some.

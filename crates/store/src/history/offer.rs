@@ -3,9 +3,9 @@
 use super::pack::has_uncollected;
 use super::{SPAN, index_rows, orders, rows};
 use crate::database::{self, Database};
-use crate::keys::hour_of;
-use crate::prune::{Expiring, forgotten_until};
-use crate::rows::{Record, RecordKey};
+use crate::tables::keys::hour_of;
+use crate::tables::rows::{Record, RecordKey};
+use crate::upkeep::prune::{Expiring, forgotten_until};
 use crate::{Error, Reader, Result, Store, rebuild};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

@@ -3,7 +3,7 @@
 use super::{Block, SPAN, Settled, Table, orders};
 use crate::database::{Database, blob, for_each};
 use crate::error::unless_damaged;
-use crate::rows::{Filed, LastLedger, OutboxRow, SentRow, Stage, StoredKeying};
+use crate::tables::rows::{Filed, LastLedger, OutboxRow, SentRow, Stage, StoredKeying};
 use crate::{Commit, Result};
 use rusqlite::params;
 use splitmesh_protocol::Time;

@@ -6,9 +6,9 @@ use super::{SPAN, WHAT, index_rows, rows};
 use crate::Result;
 use crate::database::{Database, blob, for_each};
 use crate::error::unless_damaged;
-use crate::keys::{self, hour_of};
-use crate::prune::{Expiring, forgotten_until};
-use crate::rows::as_column;
+use crate::tables::keys::{self, hour_of};
+use crate::tables::rows::as_column;
+use crate::upkeep::prune::{Expiring, forgotten_until};
 use std::collections::BTreeSet;
 
 pub fn reindex(db: &Database) -> Result<()> {

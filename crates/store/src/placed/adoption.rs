@@ -4,9 +4,9 @@
 //! its own copy, at its own offset, until one has written the content afresh and the log has given that to all.
 
 use super::staging::{Slot, Staging};
-use crate::bodies::Extent;
-use crate::documents::{Document, Place};
-use crate::rows::{Filed, InboxRow, OutboxRow};
+use crate::content::bodies::Extent;
+use crate::tables::documents::{Document, Place};
+use crate::tables::rows::{Filed, InboxRow, OutboxRow};
 use crate::{Commit, Error, Reader, Result};
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;

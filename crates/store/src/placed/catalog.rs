@@ -3,7 +3,7 @@
 use super::label::Label;
 use super::reading::Locator;
 use super::staging::Staged;
-use crate::bodies::{Extent, StoredContent, is_placed};
+use crate::content::bodies::{Extent, StoredContent, is_placed};
 use crate::database::{self, Database, blob};
 use crate::{Commit, Error, Result};
 use rangemap::RangeSet;

@@ -1,7 +1,7 @@
 //! What the catalog keeps beside a blob, so that any member can check and open it.
 
-use crate::bodies::{Extent, StoredContent};
 use crate::cipher::encode;
+use crate::content::bodies::{Extent, StoredContent};
 use crate::{Error, Result};
 use serde::{Deserialize, Serialize};
 

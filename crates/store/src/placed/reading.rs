@@ -1,8 +1,8 @@
 //! Reads blobs from whichever of their holders answers with sound bytes.
 
 use super::label::Label;
-use crate::bodies::{BodyFile, Source, read_at};
 use crate::cipher::Cipher;
+use crate::content::bodies::{BodyFile, Source, read_at};
 use crate::database::Database;
 use crate::error::unless_damaged;
 use crate::{Error, Reader, Result};

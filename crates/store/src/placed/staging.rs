@@ -3,10 +3,10 @@
 //! Each body, key and document has one slot, in the order of the entry's commands.
 
 use super::label::Label;
-use crate::bodies::{Extent, seal};
 use crate::cipher::{Cipher, random};
-use crate::documents::LONGEST_IN_ROW;
-use crate::repeated_bodies::{RepeatedBodies, address};
+use crate::content::bodies::{Extent, seal};
+use crate::content::repeated_bodies::{RepeatedBodies, address};
+use crate::tables::documents::LONGEST_IN_ROW;
 use crate::{DocumentEdit, Error, Result};
 use serde::{Deserialize, Serialize};
 use splitmesh_placement::{MemberId, Write, Written};

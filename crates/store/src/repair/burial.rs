@@ -5,9 +5,9 @@ use crate::Result;
 use crate::database::{Database, for_each};
 use crate::error::unless_damaged;
 use crate::history::{self, SPAN};
-use crate::keys::hour_of;
-use crate::prune::Expiring;
-use crate::rows::Totals;
+use crate::tables::keys::hour_of;
+use crate::tables::rows::Totals;
+use crate::upkeep::prune::Expiring;
 use std::collections::BTreeSet;
 
 /// Says how many it has left.

@@ -1,10 +1,10 @@
 //! No row can be read without the first three pages: the schema, the keyring and the totals. Where the parity cannot
 //! mend one, the file `commits` has enough of it for a repair to begin.
 
-use crate::commit_count;
+use crate::database::commit_count;
+use crate::database::pages::{PAGE_BYTES, Page, TRAILER_BYTES, is_sound};
+use crate::database::parity::Image;
 use crate::error::is_bad_sector;
-use crate::pages::{PAGE_BYTES, Page, TRAILER_BYTES, is_sound};
-use crate::parity::Image;
 use std::io;
 use std::ops::Range;
 use std::path::Path;

@@ -2,13 +2,13 @@
 //! and each row's seal and columns say which table it is of, so no tree need be followed.
 
 use crate::Result;
+use crate::database::pages::{PAGE_BYTES, Page, TRAILER_BYTES, is_sound};
+use crate::database::parity::Image;
 use crate::database::{self, Database};
-use crate::documents::Document;
 use crate::error::is_bad_sector;
 use crate::history::Block;
-use crate::pages::{PAGE_BYTES, Page, TRAILER_BYTES, is_sound};
-use crate::parity::Image;
-use crate::rows::{Filed, InboxRow, OutboxRow, Record};
+use crate::tables::documents::Document;
+use crate::tables::rows::{Filed, InboxRow, OutboxRow, Record};
 use rusqlite::params_from_iter;
 use rusqlite::types::Value;
 use splitmesh_flow::Ledger;
@@ -27,7 +27,9 @@ type Fits = fn(&Database, &[Value], &[u8]) -> bool;
 
 /// A ledger comes last, as its form says least.
 const TABLES: [(&str, Fits); 7] = [
-    ("keys", |db, columns, row| crate::keys::columns_of(db, row).is_some_and(|own| own.map(Value::from) == columns)),
+    ("keys", |db, columns, row| {
+        crate::tables::keys::columns_of(db, row).is_some_and(|own| own.map(Value::from) == columns)
+    }),
     ("history", |db, columns, row| {
         let is_its = |block: Block| is_numbered(columns, block.span) && block.rows().is_some();
         db.cipher.unseal(row, "").is_ok_and(is_its)

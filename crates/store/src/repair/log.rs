@@ -2,10 +2,10 @@
 //! commit, so that a bad block costs only the pages of which it held the last copy. Those then read as bad.
 
 use super::first_pages::StandIns;
-use crate::database::{self, LOG_COPY_FILE, LOG_FILE, sync_folder};
-use crate::pages::{Page, is_sound, stored_checksum};
-use crate::parity::{Frames, Image, Version};
-use crate::{Error, Result, commit_count, rebuild};
+use crate::database::pages::{Page, is_sound, stored_checksum};
+use crate::database::parity::{Frames, Image, Version};
+use crate::database::{self, LOG_COPY_FILE, LOG_FILE, commit_count, sync_folder};
+use crate::{Error, Result, rebuild};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;

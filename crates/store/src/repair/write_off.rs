@@ -3,8 +3,8 @@
 //! The index by id says which received messages are gone. Without that too, nobody could be told, and the store is refused.
 
 use crate::database::{Database, blob, for_each};
-use crate::documents::Document;
-use crate::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
+use crate::tables::documents::Document;
+use crate::tables::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
 use crate::{Error, Result};
 use splitmesh_protocol::store::{Cursor, Incoming};
 use splitmesh_protocol::{QueueId, Ranges};

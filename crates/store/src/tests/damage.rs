@@ -77,12 +77,20 @@ fn no_flipped_bit_in_the_database_or_its_log_loses_or_changes_anything_silently(
 }
 
 #[test]
+fn a_column_whose_name_is_no_longer_text_is_repaired() {
+    let (files, sent) = stopped(10, true);
+    let before = b"prefix INTEGER, row";
+    let space = position(&files[database::FILE], before).unwrap() + before.len();
+    assert!(reopen(&files, &sent, database::FILE, |bytes| bytes[space] ^= 0x80).unwrap().is_empty());
+}
+
+#[test]
 fn a_cut_database_or_log_is_refused() {
     for (file, checkpointed) in [(database::FILE, true), (database::LOG_FILE, false)] {
         let (files, sent) = stopped(20, checkpointed);
         let len = files[file].len();
         // The log ends with up to a block and a page of padding.
-        let padding = if file == database::LOG_FILE { 4096 + crate::pages::FRAME_BYTES } else { 0 };
+        let padding = if file == database::LOG_FILE { 4096 + crate::database::pages::FRAME_BYTES } else { 0 };
         for keep in [0, 1, 100, 4096, len / 2, len - 4096.max(padding + 1)] {
             let error = reopen(&files, &sent, file, |bytes| bytes.truncate(keep)).unwrap_err();
             assert!(matches!(error, Error::Damaged(_)), "{file} cut to {keep}: {error}");
@@ -301,7 +309,8 @@ fn no_flipped_bit_in_an_index_of_the_history_hides_a_message_or_gets_into_a_rest
         assert!(sent.iter().step_by(57).all(|&id| !matches!(reader.sent(id), Ok(None))));
     };
     let cells = |start: usize| {
-        start + usize::from(u16::from_be_bytes([sound[start + 5], sound[start + 6]]))..start + crate::pages::PAGE_BYTES
+        start + usize::from(u16::from_be_bytes([sound[start + 5], sound[start + 6]]))
+            ..start + crate::database::pages::PAGE_BYTES
     };
     for (at, bit) in roots.into_iter().flat_map(cells).flat_map(|at| [0, 6].map(|bit| (at, bit))) {
         change_database(&dir, |bytes| {
@@ -356,7 +365,7 @@ fn a_bad_frame_in_a_members_log_is_damage_if_it_was_synced_and_else_a_power_cut(
     let unsynced = commit(&mut store, "third");
     syncer.checkpoint().unwrap();
     let copied: u64 = store.db.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(2)).unwrap();
-    assert!(copied * (crate::pages::FRAME_BYTES as u64) < unsynced as u64, "an uncounted commit was copied");
+    assert!(copied * (crate::database::pages::FRAME_BYTES as u64) < unsynced as u64, "an uncounted commit was copied");
     let with_bad_frame = |start: usize| {
         let copy = tempfile::tempdir().unwrap();
         for file in [database::FILE, database::LOG_FILE, commit_count::FILE] {

@@ -49,7 +49,7 @@ fn carry(store: &mut Store, count: u64) -> Vec<MessageId> {
 fn an_upgrade_marks_what_was_forgotten_without_a_mark_and_nothing_else() {
     let (_dir, mut store) = fresh();
     let mark = |store: &Store| {
-        store.db.change("DELETE FROM expiries WHERE what = ?", [crate::prune::Expiring::Gone as u8]).unwrap();
+        store.db.change("DELETE FROM expiries WHERE what = ?", [crate::upkeep::prune::Expiring::Gone as u8]).unwrap();
         crate::upgrade::forgotten::mark(&store.db, &mut store.totals()).unwrap();
         store.reader().unwrap().forgotten_until().unwrap()
     };

@@ -1,7 +1,7 @@
 //! The checksums of pages, and what lies under SQLite.
 
 use super::*;
-use crate::pages::{FRAME_BYTES, LOG_HEADER_BYTES, PAGE_BYTES};
+use crate::database::pages::{FRAME_BYTES, LOG_HEADER_BYTES, PAGE_BYTES};
 use std::os::unix::fs::FileExt;
 
 fn scrub(reader: &Reader) -> Result<()> {

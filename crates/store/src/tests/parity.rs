@@ -1,7 +1,7 @@
 //! Bad pages that the parity gives back.
 
 use super::*;
-use crate::pages::{FRAME_BYTES, LOG_HEADER_BYTES, PAGE_BYTES};
+use crate::database::pages::{FRAME_BYTES, LOG_HEADER_BYTES, PAGE_BYTES};
 use std::collections::BTreeMap;
 
 /// A store that was killed, with every kind of page in use.
@@ -271,10 +271,11 @@ fn a_power_cut_that_tears_the_parity_leaves_the_one_before() {
         let killed = Killed::now(&dir, &store);
         store.cover_with_parity();
         let cut = killed.damaged(zero([1]));
-        let [mut torn, written] = [&cut, &dir].map(|dir| fs::read(dir.path().join(crate::parity::FILE)).unwrap());
+        let [mut torn, written] =
+            [&cut, &dir].map(|dir| fs::read(dir.path().join(crate::database::parity::FILE)).unwrap());
         let first = torn.iter().zip(&written).position(|(was, is)| was != is && *is != 0).unwrap();
         torn[first..first + 512].fill(0);
-        fs::write(cut.path().join(crate::parity::FILE), torn).unwrap();
+        fs::write(cut.path().join(crate::database::parity::FILE), torn).unwrap();
         killed.assert_whole(&cut, seq);
     }
 }
@@ -285,7 +286,7 @@ fn it_keeps_no_sums_of_pages_as_they_were() {
     for seq in 0..3 {
         collect(&mut store, &[incoming(seq)]);
         store.checkpoint().unwrap();
-        let file = fs::read(dir.path().join(crate::parity::FILE)).unwrap();
+        let file = fs::read(dir.path().join(crate::database::parity::FILE)).unwrap();
         assert_eq!(file.chunks(file.len() / 2).filter(|slot| slot.iter().any(|&byte| byte != 0)).count(), 1);
         // The one that is left has exactly the pages as they are, or it would mend none.
         let killed = Killed::now(&dir, &store);
@@ -312,7 +313,7 @@ fn a_parity_that_is_behind_puts_back_no_old_page_and_a_start_brings_it_up_to_dat
     // This copies the log, as another program would.
     let inbox = pages_of(&store, "inbox")[0] / PAGE_BYTES;
     let behind = Killed::now(&dir, &store).damaged(zero([inbox]));
-    assert_eq!(crate::parity::mend(behind.path()).unwrap(), 0);
+    assert_eq!(crate::database::parity::mend(behind.path()).unwrap(), 0);
     drop(store);
     let killed = Killed::now(&dir, &open(dir.path(), 2).unwrap().0);
     killed.assert_whole(&killed.damaged(zero([inbox])), ());

@@ -3,9 +3,9 @@
 use crate::Result;
 use crate::database::Database;
 use crate::history::{self, SPAN};
-use crate::keys::hour_of;
-use crate::prune::{Expiring, forgotten_until};
-use crate::rows::Totals;
+use crate::tables::keys::hour_of;
+use crate::tables::rows::Totals;
+use crate::upkeep::prune::{Expiring, forgotten_until};
 
 /// Messages are forgotten by the hour in which they settled, so none is gone from after the earliest that has yet to go.
 /// The mark is each member's own, as its pruning is.

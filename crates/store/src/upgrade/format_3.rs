@@ -7,7 +7,7 @@ use super::format_5::{
     StoredKeying, Watermark,
 };
 use super::released::Counts;
-use crate::bodies::{Extent, StoredContent};
+use crate::content::bodies::{Extent, StoredContent};
 use crate::database::{self, Database, FileId, blob, for_each};
 use crate::{Owner, Result};
 use serde::de::DeserializeOwned;

@@ -2,8 +2,8 @@
 //!
 //! The types that it borrows may only gain variants at their ends. To change one otherwise, copy it here first.
 
-use crate::bodies::{Extent, StoredContent};
 use crate::cipher::Cipher;
+use crate::content::bodies::{Extent, StoredContent};
 use crate::database::{self, Database, FileId, Schema};
 use crate::{Owner, Result};
 use rusqlite::types::Value;

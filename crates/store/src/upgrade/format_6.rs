@@ -6,7 +6,7 @@
 use super::format_5 as old;
 use crate::Result;
 use crate::database::{self, Database, blob, for_each};
-use crate::rows::{Filed, InboxRow, OutboxRow, Record, Replication, StoredKeying, Totals};
+use crate::tables::rows::{Filed, InboxRow, OutboxRow, Record, Replication, StoredKeying, Totals};
 use rusqlite::Connection;
 use serde::de::DeserializeOwned;
 use splitmesh_protocol::store::{Charge, Cursor, Header, Incoming, Outgoing, Start};

@@ -3,7 +3,7 @@
 use crate::database::{self, blob, for_each};
 use crate::error::unless_damaged;
 use crate::history::{self, SPAN};
-use crate::keys::with_name;
+use crate::tables::keys::with_name;
 use crate::{Result, SentRow, Store, recover};
 use splitmesh_protocol::store::RetryKey;
 use splitmesh_roster::Roster;

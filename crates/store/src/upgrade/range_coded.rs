@@ -2,7 +2,7 @@
 
 use super::released;
 use crate::history::{self, Settled};
-use crate::rows::{LedgerRow, SentRow};
+use crate::tables::rows::{LedgerRow, SentRow};
 use constriction::stream::Decode;
 use constriction::stream::model::{DecoderModel, EntropyModel};
 use constriction::stream::queue::DefaultRangeDecoder;

@@ -1,12 +1,10 @@
 //! The tables and rows of formats 1 and 2. Each row is under a plain checksum.
 
 use super::format_5::{EpochState, HISTORY_TABLES, Header, Progress, SCHEMA};
-use crate::Owner;
-use crate::bodies::read_at;
-use crate::cipher::Cipher;
-use crate::cipher::{TAG_LEN, encode};
+use crate::cipher::{Cipher, TAG_LEN, encode};
+use crate::content::bodies::read_at;
 use crate::database::Schema;
-use crate::{Error, Result};
+use crate::{Error, Owner, Result};
 use serde::Deserialize;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{Content, RetryKey};

@@ -37,7 +37,7 @@ impl Fleet {
     }
 }
 
-/// Outside the largest owner: the coalition's, the jammers' and one piece of message.
+/// Outside the largest owner: the coalition's, the jammers' and one fragment of message.
 fn fewest_relays(policy: Policy) -> usize {
     policy.coalition_relays() + usize::from(policy.jammers) + 1
 }

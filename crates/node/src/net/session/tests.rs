@@ -23,21 +23,21 @@ fn with_client(client: ClientConfig) -> Tls {
     Tls { client: Arc::new(client), ..tls(1) }
 }
 
-/// Hands `wire` over `piece` bytes at a time. Returns the plaintext, and leaves the answer in `wire`.
-fn deliver(to: &mut Session, wire: &mut Vec<u8>, piece: usize) -> Result<Vec<u8>, Error> {
+/// Hands `wire` over `chunk` bytes at a time. Returns the plaintext, and leaves the answer in `wire`.
+fn deliver(to: &mut Session, wire: &mut Vec<u8>, chunk: usize) -> Result<Vec<u8>, Error> {
     let mut plaintext = Vec::new();
-    for bytes in mem::take(wire).chunks_mut(piece) {
+    for bytes in mem::take(wire).chunks_mut(chunk) {
         to.decrypt(bytes, &mut plaintext, wire)?;
     }
     Ok(plaintext)
 }
 
-fn shake_hands(client: &Tls, piece: usize) -> Result<[Box<Session>; 2], Error> {
+fn shake_hands(client: &Tls, chunk: usize) -> Result<[Box<Session>; 2], Error> {
     let mut wire = Vec::new();
     let (mut client, mut server) = (Session::client(client, &mut wire)?, Session::server(&tls(2))?);
-    deliver(&mut server, &mut wire, piece)?;
-    deliver(&mut client, &mut wire, piece)?;
-    deliver(&mut server, &mut wire, piece)?;
+    deliver(&mut server, &mut wire, chunk)?;
+    deliver(&mut client, &mut wire, chunk)?;
+    deliver(&mut server, &mut wire, chunk)?;
     assert_eq!((client.peer()?, server.peer()?), (Some(identity(2).public()), Some(identity(1).public())));
     assert!(wire.is_empty(), "the server sent a ticket");
     Ok([client, server])

@@ -1,6 +1,7 @@
 //! The recipient's side of a conversation: gathers shares, grants credit, and delivers each stream in order.
 
 mod allowance;
+mod dates;
 mod files;
 mod grants;
 mod intake;
@@ -27,6 +28,7 @@ use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark};
 use crate::wire::{Ack, Demand, Latest, Offer, Serial, Token, TransferId, Want};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time, Warning};
 use allowance::Allowance;
+use dates::DateCheck;
 pub(crate) use files::FileRoom;
 use files::NextPiece;
 use grants::Grants;
@@ -74,6 +76,7 @@ pub(super) struct Receiver {
     /// The bytes of shares that have come since the last ack.
     unacked: u32,
     stock: HeldStock,
+    dates: DateCheck,
     offer: Option<Box<StandingOffer>>,
     /// The highest priority that has no disk, and the body that did not fit.
     full: Option<(Priority, u64)>,
@@ -269,12 +272,15 @@ impl Receiver {
         let (mut unscheduled, mut work) = (0, usage.work);
         for (id, partial) in self.transfers.iter() {
             work += partial.work_to_decode(cx.tuning);
-            if is_active && self.grants.as_ref().is_none_or(|it| it.last_moved(id).is_none()) {
+            let seen = self.grants.as_ref().and_then(|grants| grants.seen(id));
+            if is_active && seen.is_none() {
                 unscheduled += partial.to_come();
-                // Old shares from jammers begin transfers whose rest never comes.
-                if partial.shares() > cx.jammers() && partial.progress_at > self.pace.expected_since(cx) {
-                    work += cx.tuning.work_to_come(partial.work_to_come(cx.tuning), self.round_trip);
-                }
+            }
+            // Old shares from jammers begin transfers whose rest never comes.
+            if is_active && partial.shares() > cx.jammers() && partial.progress_at > self.pace.expected_since(cx) {
+                // A grant counts only what follows its newest share, and that may have overtaken most of the others.
+                let to_come = seen.map_or_else(|| partial.to_come(), |seen| partial.overtaken(seen));
+                work += cx.tuning.work_to_come(partial.work_of(to_come, cx.tuning), self.round_trip);
             }
         }
         DownlinkUse { is_active, unscheduled: unscheduled.min(most), work, ..usage }
@@ -329,6 +335,7 @@ impl Receiver {
             self.fetch_damaged(cx);
         }
         self.transfers.start_jobs(cx);
+        self.watch_for_outage(cx);
         if self.cursors.has_news() && self.offer.is_some() {
             // A sender holds memory and its first window until its receipt, so a stream is not kept waiting.
             let is_streaming = !self.transfers.is_empty() && self.unacked as usize * 3 >= self.first_window(cx);
@@ -336,7 +343,8 @@ impl Receiver {
         }
         let mut wake_at = self.expire(cx).min(self.unblock(cx)).min(self.stock.expire(now, tuning));
         self.erase_logs(cx);
-        wake_at = wake_at.min(self.ask_after_logged(cx)).min(pass_again_at).min(files_expire_at);
+        wake_at =
+            wake_at.min(self.ask_after_logged(cx)).min(pass_again_at).min(files_expire_at).min(self.dates.ask(cx));
         self.grants.take_if(|grants| grants.is_empty());
         if let Some(grants) = &mut self.grants {
             if grants.needs_repeating(cx) {
@@ -345,6 +353,16 @@ impl Receiver {
             wake_at = wake_at.min(grants.lapses_at(cx));
         }
         wake_at
+    }
+
+    /// Its sender's ask may be lost to the same outage, and each round of pings costs a satellite link 1.5 s.
+    fn watch_for_outage(&self, cx: &mut Context) {
+        let since = self.pace.expected_since(cx).saturating_sub(cx.tuning.spread_of_lanes());
+        let shows_one =
+            |it: &partial::Partial| it.progress_at <= since && it.has_gaps_of_outage(cx.links.roster().rules().policy);
+        if self.transfers.iter().any(|(_, partial)| shows_one(partial)) {
+            cx.emit(Event::Links(LinkHint::Search));
+        }
     }
 
     fn deliver(
@@ -367,6 +385,9 @@ impl Receiver {
                     .first()
                     .copied()
                     .unwrap_or(due.place);
+            }
+            if self.transfers.peek(due.place).is_some_and(|(_, envelope)| self.dates.holds(cx, envelope)) {
+                break;
             }
             let Some(len) = self.transfers.fetch(due.place).filter(|_| !cx.room.disk_is_behind) else { break };
             self.has_parcel |= name.is_of_parcels();

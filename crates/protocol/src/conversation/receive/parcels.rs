@@ -72,7 +72,7 @@ impl Receiver {
             let head = self.cursors.seek(cx, stream, living, |_| None)?.place;
             let passed = standing.parcels.passed.get(&head.0).filter(|it| it.next.1 == head.1 && it.next.2 > head.2);
             let place = passed.map_or(head, |passed| passed.next);
-            let (seq, content) = self.transfers.read(place)?;
+            let (seq, content) = self.transfers.read(place).filter(|(_, it)| !self.dates.holds(cx, &it.envelope))?;
             // One member's words keep their order, and two members' do not.
             let address = |passed: &Passed| Address { from: passed.from, to: cx.lineage.office };
             if passed.is_some_and(|passed| Address::of(&content.body) != Some(address(passed))) {

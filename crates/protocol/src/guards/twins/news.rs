@@ -14,6 +14,9 @@ pub(in crate::guards) struct News {
     gap: Time,
     /// Frames since the office last asked.
     pub told: usize,
+    /// So many of the next frames are to take a ping along.
+    pub pings_wanted: usize,
+    pub to_ping: Vec<LinkId>,
 }
 
 impl News {
@@ -46,6 +49,10 @@ impl News {
         let link = self.untold.pop_front_if(|_| now >= self.next_at).ok_or(self.next_at)?;
         (self.next_at, self.told) = (self.next_at + self.gap, self.told + 1);
         self.untold.shrink_to_fit();
+        if self.pings_wanted > 0 {
+            self.pings_wanted -= 1;
+            self.to_ping.push(link);
+        }
         Ok(link)
     }
 }

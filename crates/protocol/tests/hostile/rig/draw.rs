@@ -281,12 +281,13 @@ impl<'a> Draw<'a> {
 
     /// Any kind of frame, whoever it is meant for, or plain bytes.
     pub fn frame(&mut self, body: &[u8], updates: &[Update]) -> Vec<u8> {
-        let frame = match self.below(21) {
+        let frame = match self.below(22) {
             19 => Frame::OrderBeats(self.maybe(|draw| splitmesh_protocol::wire::Timetable {
                 first_ms: draw.number() as u32,
                 period_ms: draw.number() as u32,
             })),
             20 => Frame::Beat { roster_digest: self.maybe(Self::number) },
+            21 => Frame::Clock { clock_ms: self.number() },
             0..3 => Frame::Forward { to: self.office(), via: self.maybe(Self::slot), body },
             3 | 4 => Frame::Pass { from: self.office(), to: self.office(), body },
             5 => Frame::Deliver { from: self.office(), via: self.maybe(Self::slot), body },
@@ -294,7 +295,7 @@ impl<'a> Draw<'a> {
             7 => Frame::Pong {
                 roster_digest: self.number(),
                 clock_ms: self.maybe(Self::number),
-                edition: Edition { charter: self.number() as u32, voids: self.number() },
+                edition: Edition { charter: self.number() as u32, voids: self.number(), first_voters: None },
                 is_unconfirmed: self.maybe(Self::any),
                 lead_showing: self.maybe(|draw| draw.number() as i16),
                 lead: self.maybe(|draw| draw.number() as i16),

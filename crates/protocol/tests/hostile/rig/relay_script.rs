@@ -12,7 +12,7 @@ use splitmesh_roster::{Member, PublicKey};
 use std::collections::BTreeMap;
 
 const MOVES: usize = 200;
-/// See "Limits" in docs/protocol.md.
+/// See "Limits" in docs/internals/protocol.md.
 const ALL_QUEUES: usize = 24 << 20;
 const UNBUDGETED: usize = 1 << 20;
 

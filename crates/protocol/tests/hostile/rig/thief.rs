@@ -24,6 +24,7 @@ pub struct Thief {
     pub was_greeted: bool,
     pub offer_heard: Option<u64>,
     pub transfers_heard: Vec<TransferId>,
+    pub streams_heard: std::collections::BTreeSet<Stream>,
 }
 
 /// Of one message.
@@ -111,6 +112,7 @@ impl Thief {
             was_greeted: false,
             offer_heard: None,
             transfers_heard: Vec::new(),
+            streams_heard: Default::default(),
         }
     }
 
@@ -119,6 +121,7 @@ impl Thief {
             Body::Control(sealed) => {
                 let control = sealed.open(&self.hearing).expect("it is well tagged").expect("it is within the limits");
                 (self.heard, self.was_greeted) = (Some(control.serial), control.greeting.is_some());
+                self.streams_heard.extend(control.offer.iter().flat_map(|offer| &offer.queues).map(|it| it.stream));
                 self.offer_heard = control.offer.map(|_| control.serial.count).or(self.offer_heard);
             }
             Body::Shares(shares) if !self.transfers_heard.contains(&shares.transfer()) => {

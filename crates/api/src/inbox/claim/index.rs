@@ -1,0 +1,158 @@
+//! Keeps the table of queues in step with the store, at a cost that depends only on what has changed.
+//!
+//! It is only a guide: the log grants no queue that is held, whatever a stale table says.
+
+use super::queues::Queues;
+use crate::Api;
+use crate::error::Result;
+use crate::inbox::parts::{SHARDS, shard_of};
+use crate::inbox::{Selection, leases};
+use crate::members::peers;
+use parking_lot::MutexGuard;
+use splitmesh_node::runtime::{Handle, ViewState};
+use splitmesh_protocol::store::{Change, InboxQueue, LeaseKey};
+use splitmesh_roster::OfficeId;
+use splitmesh_store::{InboxFilter, InboxRow};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+use tokio::sync::broadcast::{Receiver, error::TryRecvError};
+use tokio::sync::watch;
+
+/// Past so many arrivals, it is quicker to look up the head of each queue afresh.
+const MOST_ARRIVALS: usize = 16_384;
+/// A member counts as having workers for so long after it has granted a lease.
+const CLAIMING_FOR: Duration = Duration::from_secs(1);
+
+pub struct Index {
+    pub(super) queues: Queues,
+    /// `None` until the first claim, and when the table must be read afresh.
+    events: Option<Receiver<Vec<Change>>>,
+    /// A member's store changes with no events before its office starts, and while it is outside the view.
+    view: Option<watch::Receiver<ViewState>>,
+    /// The order of the last arrival that the table has.
+    arrived: u64,
+    /// When each other member last granted a lease.
+    grants: BTreeMap<u16, Instant>,
+    /// The head of the oldest queue that a claim has left to another member, and when one first did.
+    left: Option<(u64, Instant)>,
+}
+
+impl Index {
+    pub fn new(office: &Handle) -> Self {
+        let (queues, view) = (Queues::new(office.incarnation), office.peers.as_ref().map(|it| it.view_state.clone()));
+        Self { queues, events: None, view, arrived: 0, grants: BTreeMap::new(), left: None }
+    }
+
+    pub(super) fn current(api: &Api) -> Result<MutexGuard<'_, Self>> {
+        let mut index = api.claims.lock();
+        index.refresh(api).map(|()| index)
+    }
+
+    /// Says which senders a claim should leave to the workers at the members that store their mail, so that members
+    /// seldom race for a queue. Those workers may want other channels, so none is left while the oldest does not move.
+    pub(super) fn left_to_others(&mut self, api: &Api, selection: &Selection) -> impl Fn(OfficeId) -> bool + use<> {
+        let mut is_left = [false; SHARDS as usize];
+        if selection.is_of_all_senders() && !self.grants.is_empty() {
+            let has_workers =
+                |shard| peers::owner_of(api, OfficeId(shard)).is_some_and(|it| self.grants.contains_key(&it));
+            is_left = std::array::from_fn(|shard| has_workers(shard as u32));
+            let oldest = self.queues.ready(selection, |_| true).next().filter(|it| is_left[shard_of(it.queue.from)]);
+            if let Some(head) = oldest.map(|oldest| oldest.head) {
+                let (_, since) =
+                    *self.left.insert(self.left.filter(|left| left.0 == head).unwrap_or((head, Instant::now())));
+                is_left = is_left.map(|is_left| is_left && since.elapsed() < CLAIMING_FOR);
+            }
+        }
+        move |sender| is_left[shard_of(sender)]
+    }
+
+    fn refresh(&mut self, api: &Api) -> Result<()> {
+        self.queues.advance(leases::now(api));
+        if self.view.as_mut().is_some_and(|view| view.borrow_and_update().has_changed()) {
+            self.events = None;
+        }
+        // After an error, the next claim reads the table afresh.
+        let events = match self.events.take().map(|events| self.follow(api, events)).transpose()?.flatten() {
+            Some(events) => events,
+            None => self.read_afresh(api)?,
+        };
+        self.events = Some(events);
+        self.grants.retain(|_, at| at.elapsed() < CLAIMING_FOR);
+        Ok(())
+    }
+
+    /// `None` if it has fallen too far behind.
+    fn follow(&mut self, api: &Api, mut events: Receiver<Vec<Change>>) -> Result<Option<Receiver<Vec<Change>>>> {
+        let mut lost_their_heads = BTreeSet::new();
+        loop {
+            let commit = match events.try_recv() {
+                Err(TryRecvError::Empty) => break,
+                Err(_) => return Ok(None),
+                Ok(commit) => commit,
+            };
+            for event in commit {
+                match event {
+                    Change::Collected(row) => lost_their_heads.extend(self.queues.headed_by(row.order).cloned()),
+                    Change::Leased(queue, lease) => {
+                        if let Some(member) = lease.as_ref().map(|it| it.member).filter(|it| *it != peers::own_id(api))
+                        {
+                            self.grants.insert(member, Instant::now());
+                        }
+                        self.queues.set_lease(&queue, lease);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        for queue in lost_their_heads {
+            self.queues.set_head(&queue, first_of(api, &queue, 1)?.first().map(|row| row.message.order));
+        }
+        let filter = InboxFilter { after: Some(self.arrived), ..InboxFilter::default() };
+        let arrivals = api.office.reader().list_inbox(filter, MOST_ARRIVALS)?;
+        let is_all = arrivals.len() < MOST_ARRIVALS;
+        for row in arrivals {
+            self.arrived = row.message.order;
+            self.queues.add_message(&queue_of(row), self.arrived);
+        }
+        Ok(is_all.then_some(events))
+    }
+
+    fn read_afresh(&mut self, api: &Api) -> Result<Receiver<Vec<Change>>> {
+        let (events, reader) = (api.office.signals.inbox_events.subscribe(), api.office.reader());
+        self.arrived = reader.totals()?.header.received;
+        let heads = reader.inbox_heads(None)?.into_iter().map(|row| (row.message.order, queue_of(row)));
+        let of_queue = |(key, lease)| if let LeaseKey::Queue(queue) = key { Some((queue, lease)) } else { None };
+        let leases = reader.leases()?.into_iter().filter_map(of_queue).collect();
+        self.queues.replace(heads.map(|(order, queue)| (queue, order)).collect(), leases);
+        Ok(events)
+    }
+}
+
+/// While it lives, no other claim at this member names its queues, which would only waste a commit.
+pub struct Reservation<'a>(&'a Api, Vec<InboxQueue>);
+
+impl<'a> Reservation<'a> {
+    pub fn of(api: &'a Api, queues: Vec<InboxQueue>) -> Self {
+        let mut index = api.claims.lock();
+        queues.iter().for_each(|queue| index.queues.reserve(queue));
+        Self(api, queues)
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        let (Self(api, queues), mut is_any_ready) = (self, false);
+        let mut index = api.claims.lock();
+        queues.iter().for_each(|queue| is_any_ready |= index.queues.unreserve(queue));
+        api.office.signals.queue_freed.send_if_modified(|()| is_any_ready);
+    }
+}
+
+fn queue_of(row: InboxRow) -> InboxQueue {
+    InboxQueue { from: row.message.id.from, channel: row.channel }
+}
+
+pub fn first_of(api: &Api, queue: &InboxQueue, limit: usize) -> Result<Vec<InboxRow>> {
+    let channels = Some(std::slice::from_ref(&queue.channel));
+    Ok(api.office.reader().list_inbox(InboxFilter { channels, from: Some(queue.from), ..Default::default() }, limit)?)
+}

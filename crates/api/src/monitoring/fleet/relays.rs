@@ -1,0 +1,33 @@
+//! What the offices hold against each relay, at an observer.
+
+use crate::Api;
+use crate::error::Result;
+use crate::members::peers;
+use crate::types::FleetRelay;
+use splitmesh_protocol::{RelayVerdict, verdicts};
+
+/// A relay tells no more of its version than that it links to this one.
+const SERIES: &str = concat!(env!("CARGO_PKG_VERSION_MAJOR"), ".", env!("CARGO_PKG_VERSION_MINOR"));
+
+pub async fn list(api: &Api) -> Result<Vec<FleetRelay>> {
+    let (own, linked) = api.office.ask(|office, _, now| (office.relay_findings(now), office.linked_slots())).await?;
+    let (of_members, roster) = (peers::relay_findings(api).await, api.office.roster());
+    let mut verdicts = verdicts(&roster, api.office.id, own.into_iter().chain(of_members.into_iter().flatten()));
+    let banned = roster.banned();
+    let relays = roster.relays().map(|(slot, relay)| {
+        let RelayVerdict { faults, witnesses, is_suspect } = verdicts.remove(&slot).unwrap_or_default();
+        FleetRelay {
+            name: relay.name.clone(),
+            key: relay.key.to_string(),
+            operator: roster.operator_name(slot.operator).unwrap_or_default().to_owned(),
+            version: linked.contains(&slot).then(|| SERIES.to_owned()),
+            missing: faults.missing,
+            late: faults.late,
+            bad: faults.bad,
+            witnesses: witnesses.len(),
+            suspect: is_suspect,
+            banned: banned.contains(&slot),
+        }
+    });
+    Ok(relays.collect())
+}

@@ -1,0 +1,13 @@
+//! Sending mail.
+//!
+//! `send`, `bulletins` and `tus` accept it, a large body by way of `staging`, and `room` knows why they are refused.
+//! `messages` says what has become of it. `bundles` and `old_files` let one id stand for many messages.
+
+pub mod bulletins;
+pub mod bundles;
+pub mod messages;
+mod old_files;
+pub mod room;
+pub mod send;
+pub mod staging;
+pub mod tus;

@@ -1,0 +1,49 @@
+use super::*;
+use crate::voting::electorate::Electorate;
+
+/// With no pin, as 0.5 signs it.
+fn rotate(net: &mut Founded) {
+    net.amend(|charter| charter.set_signing_key(Signer::Delegate, identity(1).public())).unwrap();
+    net.delegate = identity(1);
+}
+
+#[test]
+fn a_retired_keys_statement_settles_nothing_but_every_copy_shows_that_there_were_voters() {
+    let mut net = network();
+    let mut synced = Roster::verified(&everything(&net.roster)[..1]).unwrap();
+    rotate(&mut net);
+    catch_up(&mut synced, &net.roster);
+    let stored = file::decode_own(&file::export(&net.roster)).unwrap();
+    for copy in [synced, stored, Roster::verified(&everything(&net.roster)).unwrap()] {
+        assert_same(&copy, &net.roster);
+        assert!(!copy.awaits_first_voters() && copy.sign_first_voters(&net.delegate).unwrap().is_none());
+        assert!(Electorate::new(&copy, None).is_new());
+    }
+}
+
+#[test]
+fn a_node_takes_no_second_first_statement_and_believes_its_holders_only_after_an_attestation() {
+    for rotates in ["never", "between", "afterwards"] {
+        let mut net = network();
+        if rotates == "between" {
+            rotate(&mut net);
+        }
+        net.enrol_relay(&relay_at(slot(0, 1))).unwrap();
+        let mut rival = Roster { attestation: None, ..net.roster.clone() };
+        let second = rival.sign_first_voters(&net.delegate).unwrap().unwrap();
+        rival.apply(&second).unwrap();
+        if rotates == "afterwards" {
+            rotate(&mut net);
+        }
+        assert!(refusal(&net.roster, &second).is_outdated(), "{rotates}");
+        rival.apply_all(&everything(&net.roster)).unwrap();
+        assert!(!net.roster.covers(rival.edition()), "{rotates}");
+
+        let lagging = net.roster.edition();
+        net.roster.apply(&net.roster.sign_attestation(&net.delegate).unwrap()).unwrap();
+        assert!(net.roster.covers(lagging) && !net.roster.covers(rival.edition()), "{rotates}");
+        catch_up(&mut rival, &net.roster);
+        assert_same(&rival, &net.roster);
+        assert!(net.roster.covers(rival.edition()), "{rotates}");
+    }
+}

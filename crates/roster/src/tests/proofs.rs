@@ -1,0 +1,110 @@
+use super::*;
+use crate::quorum::{Lead, UNOPPOSED};
+use crate::rotation::proof::Proof;
+use crate::update::Kind;
+
+const GOMA: OfficeId = OfficeId(1);
+
+fn receipts(net: &Founded, relays: &[Identity], lead: Lead) -> Vec<Receipt> {
+    let held = net.roster.revocations().unwrap();
+    relays.iter().map(|relay| Receipt::new(relay, net.roster.network(), held, lead)).collect()
+}
+
+fn publish(net: &mut Founded) -> Update {
+    let receipts = receipts(net, &net.relays, UNOPPOSED);
+    net.roster.keep_receipts(net.roster.revocations().unwrap(), receipts).unwrap()
+}
+
+fn rotate(net: &Founded, file: &mut Roster, key: u8, undoing: Undoing) {
+    file.apply_all(&rotation(net, file, (Signer::Delegate, &identity(key)), undoing).unwrap()).unwrap();
+}
+
+fn rotate_and_seal(net: &Founded, file: &mut Roster, key: u8, bring_back: &[String]) {
+    rotate(net, file, key, ROUTINE);
+    file.apply_all(&file.sign_closing(&identity(key), Choice { bring_back, ..Choice::default() }).unwrap()).unwrap();
+}
+
+#[test]
+fn one_small_proof_passes_a_seal_and_ends_with_the_next_pin() {
+    let mut net = Founded::new(&Blueprint::uniform(12, 600, 3_000), Keys::Seeded(1)).unwrap();
+    (2..2_002).for_each(|id| _ = net.revoke(OfficeId(id)).unwrap());
+    let mut other = net.roster.clone();
+    net.revoke(GOMA).unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let file = || OwnFile::new(dir.path().join("roster"), None);
+    Recorder::new(file(), net.roster.clone()).record(&[publish(&mut net)]).unwrap();
+    let mut holder = file().load().unwrap();
+
+    rotate_and_seal(&net, &mut other, 1, &[]);
+    catch_up(&mut holder, &other);
+    let [proof] = &holder.proofs_due()[..] else { panic!("one revocation was missed") };
+    let bytes = identity::encode(proof).len();
+    println!("a proof takes {bytes} bytes");
+    assert!(bytes < 8_000);
+    holder.apply(proof).unwrap();
+    catch_up(&mut other, &holder);
+    assert!(other.is_void(net.offices[1].public()));
+    assert_same(&Roster::verified(&everything(&other)).unwrap(), &holder);
+
+    rotate_and_seal(&net, &mut other, 2, &[]);
+    assert!(other.is_void(net.offices[1].public()) && other.proofs.is_empty());
+    assert!(refusal(&other, proof).is_outdated());
+}
+
+#[test]
+fn a_retired_key_proves_nothing_without_a_quorums_receipts_for_that_statement() {
+    let mut net = network();
+    net.revoke(OfficeId(2)).unwrap();
+    let (mut other, earlier) = (net.roster.clone(), receipts(&net, &net.relays, UNOPPOSED));
+    rotate_and_seal(&net, &mut other, 1, &[]);
+    net.revoke(GOMA).unwrap();
+    let too_few = [
+        earlier,
+        receipts(&net, &net.relays[..6], UNOPPOSED),
+        receipts(&net, &[&net.relays[..6], &net.relays[..6]].concat(), UNOPPOSED),
+        receipts(&net, &net.relays, -2),
+        receipts(&net, &Vec::from_iter((10..30).map(identity)), UNOPPOSED),
+    ];
+    assert_eq!(other.apply(&publish(&mut net)).unwrap(), Applied::Known);
+    catch_up(&mut net.roster, &other);
+    let whole = net.roster.proofs_due().remove(0);
+    let Kind::Proof(real) = &whole.kind else { unreachable!() };
+    for receipts in too_few {
+        let forged = Proof { statement: real.statement.clone(), path: real.path.clone(), receipts };
+        refusal(&other, &Update::new(Kind::Proof(forged.into())));
+    }
+    assert_eq!(other.apply(&whole).unwrap(), Applied::New);
+}
+
+#[test]
+fn a_relay_signs_nothing_for_a_retired_key() {
+    let mut net = network();
+    let mut file = net.roster.clone();
+    rotate(&net, &mut file, 1, ROUTINE);
+    net.revoke(GOMA).unwrap();
+    catch_up(&mut net.roster, &file);
+    assert!(net.roster.office(GOMA).unwrap().revoked && net.roster.revocations().is_none());
+}
+
+#[test]
+fn no_proof_revokes_an_office_that_was_brought_back() {
+    for is_by_root in [false, true] {
+        let mut net = network();
+        let (before, mut other) = (net.roster.clone(), net.roster.clone());
+        net.revoke(GOMA).unwrap();
+        publish(&mut net);
+        let goma = before.office(GOMA).unwrap();
+        match is_by_root {
+            true => rotate(&net, &mut other, 1, Undoing { is_all_but_named: true, ..theft(&before, &[]) }),
+            false => rotate_and_seal(&net, &mut other, 1, std::slice::from_ref(&goma.name)),
+        }
+        let renamed = OfficeEntry { name: "Renamed".into(), ..goma.clone() };
+        other.apply_all(&other.sign_offices(&identity(1), [(GOMA, renamed)].into()).unwrap()).unwrap();
+        for key in 2..5 {
+            catch_up(&mut net.roster, &other);
+            net.roster.apply_all(&net.roster.proofs_due()).unwrap();
+            assert!(!net.roster.office(GOMA).unwrap().revoked);
+            rotate_and_seal(&net, &mut other, key, &[]);
+        }
+    }
+}

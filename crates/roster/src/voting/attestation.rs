@@ -1,0 +1,128 @@
+//! The delegate's word on who votes: at a network's beginning, at its upgrade from 0.5, or once the relays which are out
+//! of reach are stopped for good. No node can tell any of these from a split.
+//!
+//! Only the last is a person's word on what runs. The first two rest on what the delegate's folder shows, which may be
+//! stale. So a node takes a first statement only if it has had no other, and believes no node that took another.
+
+use super::electorate::{Outline, Voters};
+use crate::keys::identity::Statement;
+use crate::keys::signed::Signed;
+use crate::rotation::pin::Closing;
+use crate::update::Kind;
+use crate::{Applied, Edition, Error, Identity, Roster, Signer, Update};
+use serde::{Deserialize, Serialize};
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+/// The version of a first statement.
+const FIRST: u32 = 0;
+
+/// A short hash of a network's first voters.
+pub(crate) type Founding = NonZeroU32;
+
+/// The roster keeps the highest in this type's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Attestation {
+    /// Of the delegate's key.
+    epoch: u32,
+    version: u32,
+    /// A restored delegate may sign a version twice. It is short, since every sync carries it.
+    tie_break: [u8; 4],
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Attested {
+    pub rank: Attestation,
+    /// Each attestation repeats that of the one before.
+    founding: Founding,
+    /// The hash of the voters that it settles.
+    pub voters: [u8; 32],
+    /// For a relay that first sees a later fleet.
+    pub outline: Outline,
+}
+
+pub(crate) type SignedAttestation = Arc<Signed<Attested>>;
+
+impl Statement for Attested {
+    const PURPOSE: &'static str = "splitmesh roster 1 attestation";
+}
+
+impl Attested {
+    fn is_first(&self) -> bool {
+        self.rank.version == FIRST
+    }
+}
+
+impl Roster {
+    /// Settles this roster's relays as the voters, without a quorum of the earlier ones.
+    pub fn sign_attestation(&self, delegate: &Identity) -> Result<Update, Error> {
+        let (epoch, version) = self.next_word(delegate, self.attested().map(|held| held.rank.version))?;
+        Ok(self.attest(delegate, epoch, version))
+    }
+
+    /// The same, but only for nodes that have had no voters. `None` if this roster has.
+    pub fn sign_first_voters(&self, delegate: &Identity) -> Result<Option<Update>, Error> {
+        let (epoch, _) = self.next_word(delegate, None)?;
+        Ok(self.attestation.is_none().then(|| self.attest(delegate, epoch, FIRST)))
+    }
+
+    fn attest(&self, delegate: &Identity, epoch: u32, version: u32) -> Update {
+        let voters = Voters::of(self);
+        let hash @ [a, b, c, d, ..] = voters.hash();
+        let rank = Attestation { epoch, version, tie_break: [a, b, c, d] };
+        let founding =
+            self.last_attested().map_or(Founding::MIN | u32::from_le_bytes(rank.tie_break), |it| it.founding);
+        let body = Attested { rank, founding, voters: hash, outline: voters.outline() };
+        Update::new(Kind::Attestation(Signed::new(delegate, self.network, body)))
+    }
+
+    /// Whether an earlier version began the network, and nothing shows that it has had voters since.
+    pub fn awaits_first_voters(&self) -> bool {
+        self.attestation.is_none() && self.has_had_office() && self.acting_terms().next().is_none()
+    }
+
+    pub fn has_had_office(&self) -> bool {
+        self.offices.view.places().next().is_some()
+    }
+
+    pub fn has_attestation(&self) -> bool {
+        self.attested().is_some()
+    }
+
+    /// By the key in force.
+    pub(crate) fn attested(&self) -> Option<&Attested> {
+        self.last_attested().filter(|it| it.rank.epoch == self.charter().delegate.epoch)
+    }
+
+    /// By any key. A retired one's settles nothing, but still shows that the network has had voters.
+    pub(crate) fn last_attested(&self) -> Option<&Attested> {
+        self.attestation.as_ref().map(|signed| &signed.body)
+    }
+
+    /// `None` once the delegate has attested others, since that word binds every node.
+    pub(crate) fn first_voters(&self) -> Option<Founding> {
+        self.last_attested().filter(|it| it.is_first()).map(|it| it.founding)
+    }
+
+    /// Whether a roster of that edition goes by first voters other than this one's, and so by another quorum.
+    pub fn is_rivalled_by(&self, theirs: Edition) -> bool {
+        self.last_attested().zip(theirs.first_voters).is_some_and(|(ours, theirs)| ours.founding != theirs)
+    }
+
+    /// Whether it is of the delegate's handover, and the new key has attested.
+    pub(crate) fn is_attested_since(&self, closing: &Closing) -> bool {
+        closing.list.signer() == Signer::Delegate && self.attested().is_some_and(|it| it.rank.epoch >= closing.epoch)
+    }
+
+    pub(crate) fn judge_attestation(&self, signed: &SignedAttestation) -> Result<Applied, Error> {
+        let (rank, signer) = (signed.body.rank, Signer::Delegate);
+        match self.last_attested() {
+            None if rank.epoch > self.charter().delegate.epoch => Err(Error::Gap(signer)),
+            None => signed.verify(self.network, self.key_of(signer, rank.epoch)?, signer).map(|()| Applied::New),
+            Some(held) if signed.body.is_first() && rank != held.rank => {
+                Err(Error::Outdated { signer, version: FIRST })
+            }
+            Some(held) => self.judge_word(signed, (rank.epoch, rank.version), rank.cmp(&held.rank)),
+        }
+    }
+}

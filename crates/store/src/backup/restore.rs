@@ -1,0 +1,95 @@
+//! Makes a store from a backup. It is built in a folder of its own, and no office starts while that is there.
+
+use super::unpack;
+use crate::cipher::DiskKey;
+use crate::database::{self, Database, sync_folder};
+use crate::rebuild::{self, destroy, entries, rekey::rekey};
+use crate::recover::FIRST_STORE_MARK;
+use crate::repair::{self, Opener};
+use crate::tables::documents::Document;
+use crate::{Error, Owner, Result, history, upgrade};
+use splitmesh_protocol::store::EpochState;
+use std::fs;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+const FOLDER: &str = "restoring";
+
+/// A whole store that is not yet in use.
+#[must_use]
+pub struct Restored {
+    dir: PathBuf,
+    key: DiskKey,
+}
+
+impl Restored {
+    /// For `owner` and its `key`, in `dir`, which must have no store. A backup that was made under another key needs that
+    /// one as `recovery_key`. After a failure, nothing of it is left.
+    pub fn from(
+        backup: impl Read,
+        dir: &Path,
+        owner: Owner,
+        key: &DiskKey,
+        recovery_key: Option<&DiskKey>,
+    ) -> Result<Self> {
+        if entries(dir)?.iter().any(|file| file.file_name() != FIRST_STORE_MARK && file.file_name() != FOLDER) {
+            return Err(Error::Backup(format!("{} is not empty: move it aside first", dir.display())));
+        }
+        let folder = dir.join(FOLDER);
+        splitmesh_durable::create_folder(&folder)?;
+        destroy(&folder)?;
+        // A released backup is not encrypted.
+        build(backup, &folder, owner, key, recovery_key)
+            .inspect_err(|_| drop(destroy(&folder).and_then(|()| fs::remove_dir(&folder))))?;
+        Ok(Self { dir: dir.to_owned(), key: key.clone() })
+    }
+
+    /// If the backup is of an office of members: the notes whose names begin so, by the rest of their names.
+    pub fn members_notes(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>> {
+        let folder = self.dir.join(FOLDER);
+        let db = Database::unlock(database::connect(&folder)?, &self.key)?;
+        let (bodies, mut found) = (crate::BodyFile::open(&folder, db.cipher.clone())?, Vec::new());
+        if db.replication()?.is_some() {
+            db.visit(|document: Document| {
+                let name = document.name.strip_prefix(prefix).map(str::to_owned);
+                found.extend(name.and_then(|name| Some((name, document.read(&bodies).ok()?))));
+            })?;
+        }
+        Ok(found)
+    }
+
+    pub fn put_in_place(self) -> Result<()> {
+        fs::rename(self.dir.join(FOLDER), self.dir.join(rebuild::FOLDER))?;
+        sync_folder(&self.dir)?;
+        rebuild::resume(&self.dir)
+    }
+}
+
+fn build(backup: impl Read, dir: &Path, owner: Owner, key: &DiskKey, recovery_key: Option<&DiskKey>) -> Result<()> {
+    let (new, db, mut packing) = unpack(backup, dir)?;
+    if database::format(&db)? < upgrade::FIRST_ENCRYPTED {
+        new.finish(db)?;
+        let unchecked = || Database::unlock(upgrade::connect(dir, owner, key, EpochState::Old)?, key);
+        return repair::open(unchecked, dir, owner, Opener::Office).map(drop);
+    }
+    let db = Database::unlock(db, recovery_key.unwrap_or(key))?;
+    if upgrade::owner_and_commits(&db)?.0 != owner {
+        return Err(Error::Foreign);
+    }
+    upgrade::to_latest(&db, || packing.correct_rows(&db).and_then(|()| packing.correct_catalog(&db)))?;
+    let mut totals = db.totals()?;
+    totals.header.epoch_state = EpochState::Old;
+    db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
+    history::reindex(&db)?;
+    let needs_rebuilding = recovery_key.is_some() || db.has_blobs()?;
+    new.finish(db.into_connection())?;
+    if needs_rebuilding { rekey(dir, owner, key, recovery_key.unwrap_or(key)) } else { Ok(()) }
+}
+
+/// The office would otherwise start empty, as if its disk had been lost.
+pub(crate) fn refuse_if_unfinished(dir: &Path) -> Result<()> {
+    match dir.join(FOLDER).try_exists()? {
+        true => Err(Error::Backup("a restore was cut off: run `splitmesh restore` again".into())),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,189 @@
+//! SQLite takes a cut or damaged log for a crash, and silently drops the commits from there on. The file `commits` is
+//! synced after each commit and before anyone hears of it, so a database that is behind it has lost something confirmed.
+//! A member's counts only the commits that have been synced.
+//!
+//! A plain office's also has what the parity cannot give back: sums over the log, a list of what each of its frames
+//! holds, the totals, and the first two pages.
+
+use super::Database;
+use super::pages::{PAGE_BYTES, Page};
+use super::parity::{LogSums, NewVersions, Version};
+use crate::cipher::{TAG_LEN, checksummed, unchecksummed};
+use crate::{Error, Result, database};
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+pub const FILE: &str = "commits";
+/// Each has a count, and then a plain office's [`Spare`] after its length.
+const SLOT_BYTES: u64 = 3 * PAGE_BYTES as u64;
+/// They take turns, so that a cut which tears one leaves the count of the last confirmed commit.
+const SLOTS: [u64; 2] = [0, SLOT_BYTES];
+const SECOND_SLOT_UNTIL_FORMAT_5: u64 = 4096;
+const FIRST_PAGES_AT: u64 = 2 * SLOT_BYTES;
+const VERSIONS_AT: u64 = FIRST_PAGES_AT + 2 * PAGE_BYTES as u64;
+/// The end of that list waits in the slot, so that most commits write in one place.
+const VERSION_BYTES_IN_SLOT: usize = 2048;
+const COUNT_LEN: usize = 8 + TAG_LEN;
+
+/// As of one commit.
+#[derive(Default, Serialize, Deserialize)]
+struct Spare {
+    commits: u64,
+    /// The sealed row.
+    #[serde(with = "serde_bytes")]
+    totals: Vec<u8>,
+    log: LogSums,
+    versions: NewVersions,
+}
+
+pub struct CommitCount {
+    dir: PathBuf,
+    file: Option<File>,
+    pub is_missing: bool,
+    plain: Option<Box<Plain>>,
+}
+
+struct Plain {
+    log: File,
+    spare: Spare,
+    /// Until they are written.
+    first_pages: Option<[Page; 2]>,
+}
+
+impl CommitCount {
+    pub fn open(dir: &Path, commits: u64) -> Result<Self> {
+        let found = match File::open(dir.join(FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            found => Some(found?),
+        };
+        let mut counted = 0;
+        if let Some(file) = &found {
+            for slot in SLOTS.into_iter().chain([SECOND_SLOT_UNTIL_FORMAT_5]) {
+                counted = counted.max(count_in(file, slot)?.unwrap_or(0));
+            }
+        }
+        if counted > commits {
+            return Err(Error::damaged(format!(
+                "it ends at commit {commits} of {counted}, so {0} or {0}-wal was cut short or altered \
+                 (try `splitmesh repair`; to go on without the lost commits, delete the file `{FILE}`)",
+                database::FILE
+            )));
+        }
+        Ok(Self { dir: dir.to_owned(), file: None, is_missing: found.is_none(), plain: None })
+    }
+
+    /// For a plain office, once its log is the file that it will stay.
+    pub fn keep_spares(&mut self, first_pages: Option<[Page; 2]>) -> io::Result<()> {
+        let log = File::open(self.dir.join(database::LOG_FILE))?;
+        self.plain = Some(Box::new(Plain { log, spare: Spare::default(), first_pages }));
+        Ok(())
+    }
+
+    /// Creates it if need be.
+    pub fn file(&mut self) -> io::Result<&File> {
+        let file = self.file.take().map_or_else(|| database::open_private(&self.dir.join(FILE)), Ok)?;
+        Ok(self.file.insert(file))
+    }
+
+    /// For a plain office, whose last commit wrote this row of totals.
+    pub fn note_with_spare(&mut self, commits: u64, totals: Vec<u8>, db: &Database) {
+        if let Some(Plain { log, spare, .. }) = self.plain.as_deref_mut() {
+            (spare.commits, spare.totals) = (commits, totals);
+            if let Err(error) =
+                db.log_frames().and_then(|frames| Ok(spare.log.cover(log, frames, &mut spare.versions)?))
+            {
+                tracing::warn!(%error, "cannot sum the end of the database's log");
+            }
+        }
+        self.note(commits);
+    }
+
+    pub fn note(&mut self, commits: u64) {
+        // The commit stands without it, and the next one makes up for it.
+        if let Err(error) = self.write(commits) {
+            tracing::warn!(%error, "cannot write or sync the count of commits");
+        }
+    }
+
+    fn write(&mut self, commits: u64) -> io::Result<()> {
+        let (count, slot) = (checksummed(&commits.to_le_bytes()), SLOTS[(commits % 2) as usize]);
+        self.file()?;
+        let file = self.file.as_ref().expect("it has just been opened");
+        let written = match &mut self.plain {
+            Some(plain) => plain.write(file, &count, slot),
+            None => file.write_all_at(&count, slot),
+        };
+        // A full disk may have had room for the count alone.
+        file.sync_data()?;
+        if self.is_missing {
+            database::sync_folder(&self.dir)?;
+            self.is_missing = false;
+        }
+        written
+    }
+}
+
+impl Plain {
+    fn write(&mut self, file: &File, count: &[u8], slot: u64) -> io::Result<()> {
+        let (NewVersions { offset, bytes }, mut listed) = (&mut self.spare.versions, Ok(()));
+        if bytes.len() > VERSION_BYTES_IN_SLOT {
+            listed = file.write_all_at(bytes, VERSIONS_AT + *offset);
+            *offset += std::mem::take(bytes).len() as u64;
+        }
+        let spare = checksummed(&self.spare);
+        file.write_all_at(&[count, &(spare.len() as u16).to_le_bytes(), &spare].concat(), slot).and(listed)?;
+        if let Some(pages) = &self.first_pages {
+            file.write_all_at(pages.as_flattened(), FIRST_PAGES_AT)?;
+            self.first_pages = None;
+        }
+        Ok(())
+    }
+}
+
+fn count_in(file: &File, slot: u64) -> io::Result<Option<u64>> {
+    let mut count = [0; COUNT_LEN];
+    match file.read_exact_at(&mut count, slot) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        read => read.map(|()| unchecksummed(&count, FILE).ok().map(u64::from_le_bytes)),
+    }
+}
+
+/// Those that are sound, the latest last. A member writes only counts, and so outdates them all.
+fn spares(dir: &Path) -> Vec<Spare> {
+    let spare_in = |slot| {
+        let (file, mut len, at) = (File::open(dir.join(FILE)).ok()?, [0; 2], slot + COUNT_LEN as u64);
+        file.read_exact_at(&mut len, at).ok()?;
+        let mut bytes = vec![0; u16::from_le_bytes(len).into()];
+        file.read_exact_at(&mut bytes, at + len.len() as u64).ok()?;
+        let count = count_in(&file, slot).ok()??;
+        unchecksummed(&bytes, FILE).ok().map(|spare: Spare| (spare.commits == count).then_some(spare))
+    };
+    let mut spares = SLOTS.into_iter().filter_map(spare_in).collect::<Option<Vec<_>>>().unwrap_or_default();
+    spares.sort_by_key(|spare| spare.commits);
+    spares
+}
+
+pub fn log_sums(dir: &Path) -> Option<LogSums> {
+    spares(dir).pop().map(|spare| spare.log)
+}
+
+pub fn logged_versions(dir: &Path) -> Option<Vec<Version>> {
+    let (file, Spare { log, versions, .. }) = (File::open(dir.join(FILE)).ok()?, spares(dir).pop()?);
+    let mut list = vec![0; versions.offset.min(file.metadata().ok()?.len()) as usize];
+    file.read_exact_at(&mut list, VERSIONS_AT).ok()?;
+    log.versions(&[list, versions.bytes].concat())
+}
+
+/// `None` if either slot is bad, since that may have been the later one.
+pub fn last_totals(dir: &Path) -> Option<Vec<u8>> {
+    spares(dir).into_iter().nth(SLOTS.len() - 1).map(|spare| spare.totals)
+}
+
+/// As they were at the last start, and unchecked.
+pub fn first_pages(dir: &Path) -> Option<[Page; 2]> {
+    let mut pages = [[0; _]; _];
+    File::open(dir.join(FILE)).ok()?.read_exact_at(pages.as_flattened_mut(), FIRST_PAGES_AT).ok().map(|()| pages)
+}

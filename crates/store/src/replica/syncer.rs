@@ -1,0 +1,52 @@
+//! Syncs a member's database beside its commits, which do not wait for the disk.
+
+use crate::database::commit_count::CommitCount;
+use crate::database::{self, Database};
+use crate::{Result, Store};
+use std::fs::File;
+use std::io;
+
+pub struct Syncer {
+    db: Database,
+    log: File,
+    count: CommitCount,
+    /// From a sync to its checkpoint it reads the last commit that was counted, so that no later one is copied.
+    counted: Database,
+}
+
+impl Store {
+    pub fn syncer(&self) -> Result<Syncer> {
+        let open = || Database::open(&self.dir, self.db.cipher.clone());
+        let log = database::open_private(&self.dir.join(database::LOG_FILE))?;
+        Ok(Syncer { db: open()?, counted: open()?, log, count: CommitCount::open(&self.dir, self.totals.commits)? })
+    }
+
+    /// As [`Syncer::sync`], before a checkpoint that the store makes itself.
+    pub(crate) fn sync_and_count(&mut self) -> io::Result<()> {
+        database::open_private(&self.dir.join(database::LOG_FILE))?.sync_data()?;
+        self.commit_count.note(self.totals.commits);
+        Ok(())
+    }
+}
+
+impl Syncer {
+    /// If it succeeds, every commit from before the call is durable.
+    ///
+    /// It counts those. A start would otherwise take a bad frame among them for a power cut, and lay the frames before it over
+    /// the newer pages that a checkpoint has copied.
+    pub fn sync(&mut self) -> io::Result<()> {
+        let totals = self.counted.change("BEGIN", []).and_then(|_| self.counted.totals());
+        self.log.sync_data()?;
+        totals.into_iter().for_each(|totals| self.count.note(totals.commits));
+        Ok(())
+    }
+
+    /// Copies the database's log into it, so that the commit which has to empty that log finds little left to copy.
+    /// After an error the member must start again, as after a failed sync.
+    pub fn checkpoint(&self) -> Result<()> {
+        let copied = self.db.checkpoint();
+        // After a failed read SQLite may have ended it already.
+        let _ = self.counted.change("ROLLBACK", []);
+        copied
+    }
+}

@@ -1,0 +1,197 @@
+//! Tries the way from this machine to the relays.
+
+use super::Finding;
+use crate::inspect::plan::small_message_cost;
+use crate::output::{count, some_of};
+use crate::parallel;
+use anyhow::Result;
+use splitmesh_flow::End;
+use splitmesh_flow::Slot;
+use splitmesh_node::net::{ProbeError, Proxy, TunnelError, probe};
+use splitmesh_roster::{Identity, PublicKey, RelayEntry, Roster};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// Few enough for their handshakes to cross a satellite link within the timeout.
+const PROBES_AT_ONCE: usize = 24;
+/// Several times what a safe plan needs, even with only two operators.
+const PROBES: usize = 144;
+
+/// In the order of how far an attempt got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    NoProxy,
+    ProxyGarbled,
+    ProxyLogin,
+    ProxyRefusal,
+    NoName,
+    NoConnection,
+    NoTls,
+    OtherVersion,
+    WrongKey,
+}
+
+impl Fault {
+    /// The problem's name, what was seen, and what to do.
+    fn describe(self) -> (&'static str, &'static str, &'static str) {
+        let check_proxy = "Check the proxy's address and kind (http or socks5), in `proxy` in settings.toml.";
+        match self {
+            Self::NoProxy => {
+                ("proxy_unreachable", "could not be tried, since the proxy takes no connection", check_proxy)
+            }
+            Self::ProxyGarbled => {
+                ("proxy_unreachable", "could not be tried, since the proxy speaks another protocol", check_proxy)
+            }
+            Self::ProxyLogin => (
+                "proxy_login",
+                "could not be tried, since the proxy wants another user and password",
+                "Write them into `proxy` in settings.toml, after its http:// or socks5://, as USER:PASSWORD@HOST:PORT.",
+            ),
+            Self::ProxyRefusal => (
+                "proxy_refused",
+                "are out of the proxy's reach, or forbidden by it",
+                "Ask whoever runs the proxy what its log says of this machine: it may want a login, or forbid these \
+                 hosts or ports. If it allows only port 443, ask the operators for second addresses there.",
+            ),
+            Self::NoName => ("no_dns", "have names that do not resolve", "Check this machine's connection and DNS."),
+            Self::NoConnection => (
+                "blocked_port",
+                "take no TCP connection",
+                "Open the firewall for outgoing TCP to the relays' ports, or set `proxy` if this site has one. If \
+                 neither is in the way, those relays are down.",
+            ),
+            Self::NoTls => (
+                "intercepted",
+                "connect, but do not complete TLS in time",
+                "Look for a proxy, a login page or a firewall that inspects TLS, and exempt the relays from it. A \
+                 link that is full looks the same.",
+            ),
+            Self::OtherVersion => (
+                "other_version",
+                "run another version of splitmesh, which cannot link to this one",
+                "Upgrade this node, or have those relays upgraded. Mail waits meanwhile.",
+            ),
+            Self::WrongKey => (
+                "old_roster",
+                "prove another key than the roster's",
+                "Let the node run, so that it fetches the newest roster, or give it a fresh copy.",
+            ),
+        }
+    }
+}
+
+/// Shakes hands under a throwaway key, since the node's own would displace its real links.
+pub struct Prober {
+    stranger: Identity,
+    proxy: Proxy,
+}
+
+struct Probed<'a> {
+    slot: Slot,
+    relay: &'a RelayEntry,
+    /// The address that answered, or else how far the best attempt got.
+    outcome: Result<&'a str, Fault>,
+}
+
+impl Prober {
+    pub fn new(proxy: Proxy) -> Result<Self> {
+        Ok(Self { stranger: Identity::generate()?, proxy })
+    }
+
+    pub fn fault_at(&self, address: &str, expected: PublicKey) -> Option<Fault> {
+        Some(match probe(&self.stranger, address, &self.proxy, TIMEOUT) {
+            Ok(key) if key == expected => return None,
+            Ok(_) => Fault::WrongKey,
+            Err(error) if error.is_other_version() => Fault::OtherVersion,
+            Err(ProbeError::ProxyUnreachable(_)) => Fault::NoProxy,
+            Err(ProbeError::Proxy(TunnelError::Garbled)) => Fault::ProxyGarbled,
+            Err(ProbeError::Proxy(TunnelError::Credentials)) => Fault::ProxyLogin,
+            Err(ProbeError::Proxy(TunnelError::Refused(_))) => Fault::ProxyRefusal,
+            Err(ProbeError::Resolve(_)) => Fault::NoName,
+            Err(ProbeError::Connect(_)) => Fault::NoConnection,
+            Err(ProbeError::Silent(_) | ProbeError::Tls(_)) => Fault::NoTls,
+        })
+    }
+
+    fn try_relay<'a>(&self, relay: &'a RelayEntry) -> Result<&'a str, Fault> {
+        let mut farthest = Fault::NoProxy;
+        for address in relay.addresses() {
+            let Some(fault) = self.fault_at(address, relay.key) else { return Ok(address) };
+            farthest = farthest.max(fault);
+        }
+        Err(farthest)
+    }
+
+    /// Takes each operator's relays in turn.
+    fn try_sample<'a>(&self, roster: &'a Roster) -> Vec<Probed<'a>> {
+        let banned = roster.banned();
+        let relays: Vec<_> = roster.relays().filter(|(slot, _)| !banned.contains(slot)).collect();
+        let operators: Vec<_> = relays.chunk_by(|a, b| a.0.operator == b.0.operator).collect();
+        let in_turn = (0..PROBES).flat_map(|turn| operators.iter().filter_map(move |own| own.get(turn)));
+        let sample: Vec<_> = in_turn.take(PROBES).collect();
+        parallel::map(&sample, PROBES_AT_ONCE, |&&(slot, relay)| Probed { slot, relay, outcome: self.try_relay(relay) })
+    }
+
+    /// Some relays are always down. That is a problem only if none answers or, for a node that `needs_a_plan`, if
+    /// those that answer give no safe plan where all that were tried would.
+    pub fn examine(&self, roster: &Roster, needs_a_plan: bool) -> Finding {
+        let probed = self.try_sample(roster);
+        let answering: Vec<_> = probed.iter().filter(|tried| tried.outcome.is_ok()).collect();
+        let has_plan = |relays: &[&Probed]| {
+            small_message_cost(roster.rules(), &ends(relays.iter().map(|tried| (tried.slot, tried.relay)))).is_ok()
+        };
+        let is_cut_off =
+            answering.is_empty() || needs_a_plan && !has_plan(&answering) && has_plan(&Vec::from_iter(&probed));
+        let detail = self.summary(roster, &probed, &answering);
+        let mut faults = BTreeMap::<Fault, usize>::new();
+        probed.iter().filter_map(|tried| tried.outcome.err()).for_each(|fault| *faults.entry(fault).or_default() += 1);
+        match faults.into_iter().max_by_key(|(_, relays)| *relays).filter(|_| is_cut_off) {
+            None => Finding::good("relays", detail),
+            Some((fault, relays)) => {
+                let (problem, seen, advice) = fault.describe();
+                Finding::bad("relays", problem, format!("{detail}. Of the rest, {relays} {seen}"), advice)
+            }
+        }
+    }
+
+    fn summary(&self, roster: &Roster, probed: &[Probed], answering: &[&Probed]) -> String {
+        let mut detail = format!("{} of the {} tried answer", answering.len(), count(probed.len(), "relay"));
+        if let Some(proxy) = self.proxy.describe() {
+            detail += &format!(", with the proxy {proxy}");
+        }
+        let by_second = answering.iter().filter(|tried| tried.outcome != Ok(&tried.relay.address)).count();
+        if by_second > 0 {
+            detail += &format!("; {by_second} only at a second address");
+        }
+        let operators = probed.iter().map(|tried| (roster.operator_name(tried.slot.operator), tried.outcome.is_ok()));
+        let ports = probed.iter().flat_map(|tried| {
+            let failed = tried.relay.addresses().take_while(|address| tried.outcome != Ok(address));
+            let attempts = failed.map(|address| (address, false)).chain(tried.outcome.map(|address| (address, true)));
+            attempts.map(|(address, was_answered)| (address.rsplit(':').next(), was_answered))
+        });
+        for (label, groups) in [("of", wholly_silent(operators)), ("on port", wholly_silent(ports))] {
+            if !groups.is_empty() {
+                detail += &format!("; none {label} {}", some_of(&groups));
+            }
+        }
+        detail
+    }
+}
+
+/// The groups of two or more attempts of which none was answered.
+fn wholly_silent<'a>(attempts: impl Iterator<Item = (Option<&'a str>, bool)>) -> Vec<String> {
+    let mut groups = BTreeMap::<&str, Vec<bool>>::new();
+    for (group, was_answered) in attempts {
+        groups.entry(group.unwrap_or_default()).or_default().push(was_answered);
+    }
+    groups.retain(|_, answers| answers.len() > 1 && !answers.contains(&true));
+    groups.into_keys().map(str::to_owned).collect()
+}
+
+pub fn ends<'a>(relays: impl Iterator<Item = (Slot, &'a RelayEntry)>) -> Vec<End> {
+    let mut ends: Vec<_> =
+        relays.map(|(slot, relay)| End { slot, mbit_s: relay.mbit_s, site: 0, delay_ms: 0 }).collect();
+    ends.sort_by_key(|end| end.slot);
+    ends
+}

@@ -1,0 +1,142 @@
+//! `splitmesh status`.
+
+use crate::client::{self, Client, OfficeDir};
+use crate::describe;
+use crate::manage::member::{Credentials, Survey};
+use crate::output::{self, count, plain, say};
+use anyhow::Result;
+use indicatif::{HumanBytes, HumanDuration};
+use splitmesh_api::{Message, State, Status};
+use splitmesh_node::folder::Folder;
+use std::process::ExitCode;
+use std::time::Duration;
+
+const STATES: [&str; 8] = ["waiting", "sending", "held", "overdue", "delivered", "collected", "rejected", "failed"];
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    office: OfficeDir,
+    /// A sent message's id, to show its state and exposure instead; or a bulletin's, to show who lacks it
+    id: Option<String>,
+    /// List the sent messages in this state instead
+    #[arg(long, conflicts_with = "id", value_parser = STATES)]
+    state: Option<String>,
+    /// With --state, only those on this channel
+    #[arg(long, value_name = "NAME", requires = "state")]
+    channel: Option<String>,
+    /// Print JSON: one object, or with --state one a line
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn verdict(status: &Status) -> String {
+    match &status.office.why_not {
+        None => "There is a safe plan.".into(),
+        Some(why) => format!("It cannot send now: {}.", plain(why)),
+    }
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let client = Client::open(&args.office.dir)?;
+    match (&args.id, &args.state) {
+        (Some(id), _) if client::is_bulletin(id) && args.json => output::json(&client.bulletin(id)?)?,
+        (Some(id), _) if client::is_bulletin(id) => say!("{}", describe::bulletin(&client.bulletin(id)?)),
+        (Some(id), _) if args.json => output::json(&client.message(id, Duration::ZERO)?)?,
+        (Some(id), _) => show_message(&client.message(id, Duration::ZERO)?)?,
+        (None, Some(state)) => list(&client, state, &args)?,
+        (None, None) => show_office_and_members(&client, &args)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The members are asked directly, since one that has yet to serve has no API.
+fn show_office_and_members(client: &Client, args: &Args) -> Result<()> {
+    let (status, dir) = (client.get::<Status>("status", &[]), &args.office.dir);
+    let survey = || Survey::take(&Credentials::of(&Folder::at(dir)).ok()??).ok();
+    match &status {
+        Ok(status) if args.json => output::json(status)?,
+        Ok(status) => show_office(status)?,
+        Err(_) if args.json => {
+            if let Some(group) = survey().as_ref().and_then(Survey::own) {
+                output::json(&serde_json::json!({ "can_send": false, "why_not": group.why_not(), "group": group }))?;
+            }
+        }
+        Err(_) => {}
+    }
+    if !args.json
+        && let Some(survey) = survey()
+    {
+        say!("");
+        survey.show(dir)?;
+    }
+    status.map(drop)
+}
+
+fn show_message(message: &Message) -> Result<()> {
+    say!("{}", describe::message(message));
+    if let Some(arrived) = message.bytes_arrived {
+        say!("{} of its {} have arrived.", HumanBytes(arrived.into()), HumanBytes(message.bytes.into()));
+    }
+    match &message.exposure {
+        Some(exposure) => say!("{}", describe::picture(exposure)),
+        None if message.state == State::Held => say!("It went sealed, in a parcel whose ledger is in the audit."),
+        None => say!("This office has no record of any share of it leaving."),
+    }
+    Ok(())
+}
+
+fn list(client: &Client, state: &str, args: &Args) -> Result<()> {
+    let mut filter = vec![("state", state)];
+    filter.extend(args.channel.as_deref().map(|channel| ("channel", channel)));
+    client.for_each_sent(&filter, |message| {
+        say!("{}", if args.json { serde_json::to_string(&message)? } else { describe::message(&message) });
+        Ok(())
+    })
+}
+
+fn show_office(status: &Status) -> Result<()> {
+    let Status { name, office, store, warnings, .. } = status;
+    say!("{}: {}", plain(name), verdict(status));
+    let waiting = match office.undelivered {
+        0 => "none waits to be delivered".to_owned(),
+        n => format!(
+            "{n} undelivered, the longest stall being {}",
+            HumanDuration(Duration::from_secs(office.oldest_waiting_s as u64))
+        ),
+    };
+    say!("outbox  {}, {}; {waiting}", count(store.outbox_messages, "message"), HumanBytes(store.outbox_bytes));
+    say!("inbox   {}, {}", count(store.inbox_messages, "message"), HumanBytes(store.inbox_bytes));
+    say!("memory  {} of {}", HumanBytes(office.memory_bytes as u64), HumanBytes(office.memory_budget_bytes as u64));
+    let (month, bytes) = (plain(&status.traffic.month), status.traffic.this_month);
+    say!("links   {} sent and {} received in {month}", HumanBytes(bytes.sent_bytes), HumanBytes(bytes.received_bytes));
+    if let Some(budget) = describe::budget(&status.traffic) {
+        say!("budget  {budget}");
+    }
+    if let Some(mailbox) = &office.mailbox {
+        let problem = mailbox.problem.as_ref().map(|problem| format!(", not in use: {}", plain(problem)));
+        say!("mailbox {}{}", plain(&mailbox.name), problem.unwrap_or_default());
+    }
+    let width = office.operators.iter().map(|operator| operator.name.chars().count()).fold(8, usize::max);
+    say!("\n{:width$}  relays  linked  down  bad shares", "operator");
+    for operator in &office.operators {
+        let (name, relays, up, down) = (plain(&operator.name), operator.relays, operator.links_up, operator.links_down);
+        say!("{name:width$}  {relays:>6}  {up:>6}  {down:>4}  {:>10}", operator.bad_shares);
+    }
+    if let Some(cause) = &status.roster_error {
+        say!("warning: changes to the roster are in force, but not saved: {}", plain(cause));
+    }
+    if store.no_room_for_inbox {
+        say!("warning: the disk has no room for incoming mail, which waits at its senders");
+    }
+    if let Some(cause) = &store.disk_refusal {
+        say!("warning: a message has just been refused for lack of disk: {}", plain(cause));
+    }
+    if let Some(cause) = &store.outbox_refusal {
+        say!("warning: a message has just been refused: {}", plain(cause));
+    }
+    for warning in warnings {
+        say!("warning: {} ({})", plain(&warning.message), count(warning.count, "time"));
+    }
+    Ok(())
+}

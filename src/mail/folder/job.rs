@@ -1,0 +1,191 @@
+//! A file on its way from `out` to `sent` or `failed`. Meanwhile it lies at `sending/KEY/OFFICE/NAME`.
+//!
+//! So one rename takes it and gives it an idempotency key, and another ends its job.
+
+use super::{OWN, make_folder, move_unless_taken, office_of, writers};
+use crate::client::{self, Client, Draft};
+use crate::describe;
+use crate::mail::recv::file_name;
+use crate::mail::send::{Unchanged, Version};
+use crate::output::plain;
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{CWD, Mode, OFlags};
+use splitmesh_api::Code;
+use splitmesh_durable::{Access, sync_name};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+pub const SENDING: &str = "sending";
+/// In a job's folder, once the office has accepted the file.
+const ID: &str = ".id";
+/// The office knows a key for a day at least.
+const KEY_LIFE: Duration = Duration::from_hours(23);
+const ASK: &str = "Ask its recipient before you send it again";
+
+pub struct Job {
+    /// Its time is the last at which the file had certainly not been accepted.
+    dir: PathBuf,
+    pub file: PathBuf,
+    id: Option<String>,
+}
+
+enum Fate {
+    Open,
+    Sent(String),
+    Failed(String),
+}
+
+impl Job {
+    /// Moves the file at `path` out of its `folder`.
+    pub fn take(root: &Path, folder: &File, path: &Path) -> Result<Self> {
+        let dir = root.join(SENDING).join(format!("{:016x}", getrandom::u64()?));
+        let (office, name) = (dir.join(super::folder_of(&recipient_of(path))), path.file_name().unwrap_or_default());
+        let job = Self { file: office.join(name), dir, id: None };
+        let made = make_folder(&job.dir, OWN).and_then(|()| make_folder(&office, OWN));
+        made.and_then(|()| Ok(rustix::fs::renameat(folder, name, CWD, &job.file)?)).inspect_err(|_| job.remove())?;
+        Ok(job)
+    }
+
+    pub fn all_in(root: &Path) -> Result<Vec<Self>> {
+        let visible = |dir: &Path| -> Result<Vec<PathBuf>> {
+            let all = fs::read_dir(dir).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+            let all = all.with_context(|| format!("cannot list {}", dir.display()))?.into_iter();
+            Ok(all.filter(|it| !it.file_name().as_encoded_bytes().starts_with(b".")).map(|it| it.path()).collect())
+        };
+        let mut jobs = Vec::new();
+        for dir in visible(&root.join(SENDING))? {
+            let id = dir.join(ID).try_exists()?.then(|| fs::read_to_string(dir.join(ID))).transpose()?;
+            match visible(&dir)?.pop().map(|office| visible(&office)).transpose()?.and_then(|mut it| it.pop()) {
+                Some(file) => jobs.push(Self { dir, file, id }),
+                None => fs::remove_dir_all(dir)?,
+            }
+        }
+        Ok(jobs)
+    }
+
+    pub fn is_accepted(&self) -> bool {
+        self.id.is_some()
+    }
+
+    pub fn recipient(&self) -> String {
+        recipient_of(&self.file)
+    }
+
+    /// Says whether the job has ended.
+    pub fn advance(&mut self, client: &Client, channel: &str, root: &Path) -> Result<bool> {
+        let fate = match &self.id {
+            Some(id) => fate_of(client, id)?,
+            None => self.send(client, channel)?,
+        };
+        let (path, words) = match &fate {
+            Fate::Open => return Ok(false),
+            Fate::Sent(how) => (self.move_to(&root.join("sent"), None)?, how),
+            Fate::Failed(why) => (self.move_to(&root.join("failed"), Some(why))?, why),
+        };
+        eprintln!("{}", plain(&format!("{}: {words}", path.display())));
+        self.remove();
+        Ok(true)
+    }
+
+    fn send(&mut self, client: &Client, channel: &str) -> Result<Fate> {
+        let key = format!("folder:{}", name_of(&self.dir));
+        if let Some(message) = client.sent_under(&key)? {
+            return self.note_acceptance(message.id);
+        }
+        if self.dir.metadata()?.modified()?.elapsed().is_ok_and(|age| age > KEY_LIFE) {
+            return Ok(Fate::Failed(format!("it was cut off too long ago to tell whether it was sent. {ASK}")));
+        }
+        File::open(&self.dir)?.set_modified(SystemTime::now())?;
+        let file = match open_regular(&self.file) {
+            Ok(file) => file,
+            Err(error) => return Ok(Fate::Failed(format!("it cannot be read: {error:#}"))),
+        };
+        ensure!(!writers::has_any(&file).unwrap_or(false), "it has been opened for writing again");
+        // A power cut must not put a file that has been sent back in `out`.
+        sync_name(&self.file)?;
+        let (metadata, to, name) = (file.metadata()?, self.recipient(), name_of(&self.file));
+        let draft = Draft {
+            to: &to,
+            filename: Some(&name),
+            content_type: mime_guess::from_path(&name).first_raw(),
+            channel: Some(channel),
+            key: Some(&key),
+            ..Draft::default()
+        };
+        match client.send_stream(&draft, metadata.len(), Unchanged::new(&file, &Version::of(&metadata))) {
+            Err(error) if is_refused_for_good(&error) => Ok(Fate::Failed(error.to_string())),
+            receipt => self.note_acceptance(receipt?.id),
+        }
+    }
+
+    fn note_acceptance(&mut self, id: String) -> Result<Fate> {
+        splitmesh_durable::replace(&self.dir.join(ID), Access::Public, self.id.insert(id).as_bytes())?;
+        Ok(Fate::Open)
+    }
+
+    /// Under its own name if that is free. The reason is written first, so that no failed file lacks one.
+    fn move_to(&self, tray: &Path, why: Option<&str>) -> Result<PathBuf> {
+        make_folder(tray, super::SHARED)?;
+        let (name, mut attempt) = (name_of(&self.file), 0);
+        let note = why.map(|why| plain(&format!("{name} for {}: {why}", self.recipient())) + "\n");
+        loop {
+            let path = tray.join(file_name(Some(&name), &name_of(&self.dir), attempt));
+            if path.symlink_metadata().is_err()
+                && note.as_ref().map_or(Ok(true), |note| write_note(&path.with_added_extension("why.txt"), note))?
+                && move_unless_taken(&self.file, &path)?
+            {
+                return Ok(path);
+            }
+            attempt += 1;
+        }
+    }
+
+    /// Once its file has left. What stays is removed at the next start.
+    fn remove(&self) {
+        let _ = fs::remove_dir_all(&self.dir);
+    }
+}
+
+fn is_refused_for_good(error: &anyhow::Error) -> bool {
+    use Code::{AmbiguousRecipient, BadRequest, TooLarge, UnknownRecipient};
+    matches!(client::code_of(error), Some(BadRequest | UnknownRecipient | AmbiguousRecipient | TooLarge))
+}
+
+fn fate_of(client: &Client, id: &str) -> Result<Fate> {
+    Ok(match client.message(id, Duration::ZERO) {
+        Ok(message) if message.has_failed() || message.is_lost() => Fate::Failed(describe::message(&message)),
+        Ok(message) if message.has_arrived() => Fate::Sent(describe::message(&message)),
+        Ok(_) => Fate::Open,
+        Err(error) if client::code_of(&error) == Some(Code::UnknownMessage) => {
+            Fate::Failed(format!("the office accepted it as {id}, and no longer knows of that. {ASK}"))
+        }
+        Err(error) => return Err(error),
+    })
+}
+
+/// Says whether the file now holds these words. It may from an earlier try.
+fn write_note(path: &Path, words: &str) -> Result<bool> {
+    match splitmesh_durable::create(path, Access::Public, |file| io::Write::write_all(file, words.as_bytes())) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            let read = |file: File| io::read_to_string(file.take(words.len() as u64 + 1)).ok();
+            Ok(open_regular(path).ok().and_then(read).is_some_and(|text| text == words))
+        }
+        written => Ok(written.map(|()| true)?),
+    }
+}
+
+/// It follows no link, which might lead to the office's keys, and waits for no pipe.
+pub fn open_regular(path: &Path) -> Result<File> {
+    ensure!(path.symlink_metadata()?.is_file(), "it is not a regular file");
+    Ok(rustix::fs::open(path, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
+pub fn recipient_of(file: &Path) -> String {
+    office_of(file.parent().and_then(Path::file_name).unwrap_or_default())
+}
+
+fn name_of(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+}

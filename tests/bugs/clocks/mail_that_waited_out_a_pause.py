@@ -1,0 +1,34 @@
+# Expected to fail at times: `received_at` is early
+"""Mail leaves its relays just as its recipient is paused for three days with all its clocks, and waits in the sockets.
+
+--control: no day passes.
+"""
+
+import time
+from datetime import datetime
+from signal import SIGCONT, SIGSTOP
+
+from rig.clocks import Calendar
+from rig.verdict import CONTROL, run, until
+
+
+def test():
+    net = Calendar(offices=2, relays=48)
+    a, b = net.offices
+    b.restart()  # It now has the machine's clock, for which no day passes.
+    b.greet(a)
+    b.signal(SIGSTOP)
+    a.send(b, b"as the pause began")
+    time.sleep(1)
+    a.signal(SIGSTOP)  # Any later frame would bring the time with it.
+    days = 0 if CONTROL else 3
+    net.set_day(days)
+    time.sleep(3)
+    resumed = time.time() + days * 86400
+    b.signal(SIGCONT)
+    (entry,) = until(b.inbox, 120, "not delivered")
+    if (early := resumed - datetime.fromisoformat(entry["received_at"]).timestamp()) > 600:
+        return f"`received_at` is early by {early:.0f} s"
+
+
+run(test)

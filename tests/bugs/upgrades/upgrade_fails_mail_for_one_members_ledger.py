@@ -1,0 +1,55 @@
+"""docs/store.md: "A member copies another's database rather than lose a row", and "Three members go on without losing
+anything". docs/members.md: any one member "can be lost with its disk, and nothing that was accepted ... is lost".
+
+Three members of 0.5 have five notes that have been split into shares, for an office that has just gone off. They are
+stopped with SIGTERM. At one member, one bit of a ledger's row has flipped. They are upgraded. All notes must arrive.
+It is tried from the same folders with the bit at each member in turn.
+
+--control: no bit flips.
+"""
+
+import shutil
+import time
+from signal import SIGSTOP
+
+from rig.replicas import flip_row
+from rig.disks import copy_folder
+from rig.group import Group
+from rig.office import digest
+from rig.program import PROGRAM, release
+from rig.verdict import CONTROL, run, say, until
+
+
+def test():
+    net = Group(program=release("0.5"))
+    hub, field = net.offices
+    until(lambda: all(it.get("/v1/status")["group"]["failures_to_spare"] for it in net.members), 90, "none can fail")
+    field.greet(hub)
+    field.signal(SIGSTOP)
+    sent = {hub.insist(field, body): digest(body) for body in (b"note %d" % number for number in range(5))}
+    until(lambda: all(hub.message(id).get("exposure") for id in sent), 30, "the notes are not split")
+    field.kill()
+    for member in net.members:
+        time.sleep(0.7)
+        member.stop()
+    net.down()
+    nodes = net.relays + net.machines()
+    for node in nodes:
+        copy_folder(node.dir, f"{node.dir}.saved")
+    for damaged in reversed(net.members):
+        if not CONTROL:
+            flip_row(damaged, "SELECT row FROM ledgers ORDER BY number DESC LIMIT 1")
+        for node in net.relays + net.members:
+            node.launch(PROGRAM)
+        until(lambda: all(member.serves() for member in net.members), 90, "the members do not serve")
+        missing = net.deliver(field, sent, 30)
+        say(f"with the bit at {damaged.dir.name}, these never arrive:", missing, hub.fates(sent))
+        if missing:
+            return f"with one flipped bit at {damaged.dir.name}, accepted notes never arrive: {missing}"
+        for node in nodes:
+            node.kill()
+            shutil.rmtree(node.dir)
+            copy_folder(f"{node.dir}.saved", node.dir)
+
+
+run(test)

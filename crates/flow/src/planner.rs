@@ -46,8 +46,6 @@ impl Planner {
         // Stock that runs out ties the rest of its shares to far lanes, which a plan without it may beat.
         let is_ample = stocked.as_ref().is_some_and(|(width, _)| width.unstocked_len == 0 && width.cost.0 == 0);
         let fresh = if is_ample { None } else { priced(&[]) };
-        // Once links are lost, no plan may have a key share for every row.
-        let stocked = stocked.or_else(|| priced(ahead.lanes.get(..fresh.as_ref()?.0.cap + policy.coalition_relays())?));
         let stocked = stocked.filter(|(width, _)| fresh.as_ref().is_none_or(|(fresh, _)| width.cost < fresh.cost));
         stocked
             .and_then(|it| self.fill(request, it, ahead))

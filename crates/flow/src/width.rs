@@ -41,9 +41,6 @@ const MOST_ADDED: f64 = 0.15;
 /// or this many bytes if that is more.
 const BYTES_ALWAYS_AFFORDED: f64 = 131_072.0;
 
-/// A reserve that takes over `MOST_ADDED` of the fragments may add this much time on a path whose rate is known.
-const RESERVE_MS_ALWAYS_AFFORDED: f64 = 10.0;
-
 /// Slack for lost packets may take this part of the fragments of message.
 const MOST_FOR_LOSS: f64 = 0.15;
 
@@ -145,9 +142,7 @@ pub fn choose(
         ms_per_frame: prices.frame * (1.0 + 0.5 * two_relay as f64 / routes.all.len() as f64),
         slow_code_ms: prices.frame * payload_len as f64 / SLOW_CODE_BYTES_PER_FRAME,
     };
-    let mut widths =
-        Margin::all(policy).into_iter().enumerate().filter_map(|(rank, margin)| search.cheapest(rank, margin));
-    widths.find(|width| request.kbit_s.is_none() || search.affords_reserve(width))
+    Margin::all(policy).into_iter().enumerate().find_map(|(rank, margin)| search.cheapest(rank, margin))
 }
 
 /// The fragments of message that a first wave carries with `cap` shares on its largest owner, if any.
@@ -254,16 +249,6 @@ impl Search {
             widest_below = widest;
         }
         best
-    }
-
-    /// Without its reserve, the same first wave would put fewer shares on each owner, and carry that many more fragments.
-    /// With twelve operators that is next to nothing. With four it can halve a note's bytes.
-    fn affords_reserve(&self, width: &Width) -> bool {
-        let Width { first_wave, cap, margin, .. } = *width;
-        let k = fragments(self.policy, first_wave, cap, margin.slack).unwrap_or(1) as f64;
-        let forgone = (cap * margin.reserve(cap)) as f64 / (first_wave + margin.reserve(cap)) as f64;
-        let added_bytes = self.payload_len as f64 * first_wave as f64 * (1.0 / k - 1.0 / (k + forgone));
-        forgone <= k * MOST_ADDED || added_bytes * self.ms_per_byte_sent <= RESERVE_MS_ALWAYS_AFFORDED
     }
 
     /// Enough to cover the shares that lose a packet, five times in six. None if that would cost too much, as on a long

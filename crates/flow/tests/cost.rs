@@ -180,15 +180,3 @@ fn the_reserve_is_trimmed_before_the_slack_and_only_for_large_messages() {
     );
     assert_eq!([6, 5, 4].map(|relays_each| margins(relays_each, 4096)), [(2, 6), (2, 5), (2, 4)]);
 }
-
-#[test]
-fn a_thin_path_does_without_a_reserve_that_would_double_a_note() {
-    let plan = |operators, kbit_s| {
-        let (rules, ends) = (rules(&vec![20; operators]), ends(&vec![20; operators]));
-        let ledger = checked_plan(&splitmesh_flow::Request { kbit_s, ..request(&rules, &ends, &ends, 4096) }).unwrap();
-        (ledger.survives_any_operator(&rules), cost(&ledger))
-    };
-    let [unknown, fast, thin] = [None, Some(100_000), Some(2_000)].map(|kbit_s| plan(4, kbit_s));
-    assert!(unknown.0 && fast.0 && thin.1 * 2.0 < fast.1, "{unknown:?} {fast:?} {thin:?}");
-    assert!((6..=12).all(|operators| plan(operators, Some(64)).0));
-}

@@ -28,7 +28,6 @@ pub(crate) use facade::Delivery;
 pub use fleet::quota as links_per_operator;
 pub(crate) use fleet::{Fleet, find_end, site_number};
 pub use margin::Margin;
-pub(crate) use reporter::Audience;
 
 use crate::guards::{Guards, Origin};
 use crate::links::Links;
@@ -70,8 +69,8 @@ pub(crate) struct Changes {
     pub links: bool,
     /// Enough were lost that shares under way may need their reserve.
     pub lanes_closed: bool,
-    /// So many were lost, or are back, that these peers should be told.
-    pub lost_links: Option<Audience>,
+    /// So many were lost, or are back, that peers should be told.
+    pub lost_links: bool,
     /// After a start, or after being cut off.
     pub back_online: bool,
 }
@@ -180,7 +179,7 @@ impl LinkManager {
     }
 
     fn suspect(&mut self, now: Time, suspicion: Suspicion) {
-        if matches!(suspicion, Suspicion::LostShares(_) | Suspicion::MissingShares | Suspicion::Outage) {
+        if matches!(suspicion, Suspicion::LostShares(_) | Suspicion::MissingShares) {
             self.reporter.on_mail_stalled(now);
         }
         self.detector.suspect(now, suspicion, &self.table, &mut self.links);
@@ -368,10 +367,7 @@ impl LinkManager {
             let had = self.table.ends().len();
             self.table.refresh(now, &self.fleet, self.jammers());
             self.changes.links |= self.reporter.set_links(&self.table);
-            if self.reporter.count_lanes(&self.table, &self.rules) {
-                self.readiness.on_plan_regained(now);
-                self.dialler.dial_by(now);
-            }
+            self.reporter.count_lanes(&self.table, &self.rules);
             self.readiness.on_refresh(now, !self.table.ends().is_empty());
             self.dialler.on_refresh(now, had, &self.table);
         }
@@ -418,10 +414,10 @@ impl LinkManager {
         if !self.readiness.has_settled() {
             return Time::MAX;
         }
-        let (due, audience) = self.reporter.announce_at(now, &self.table, &self.rules, &self.tuning.links);
+        let due = self.reporter.announce_at(now, &self.table, &self.rules, &self.tuning.links);
         if now >= due {
-            self.reporter.on_announced(now, audience, &self.rules, &self.tuning.links);
-            self.changes.lost_links = self.changes.lost_links.max(Some(audience));
+            self.reporter.on_announced(now, &self.rules, &self.tuning.links);
+            self.changes.lost_links = true;
         }
         due
     }

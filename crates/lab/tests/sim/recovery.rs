@@ -4,8 +4,6 @@ use crate::support::*;
 use splitmesh_lab::sim::{Impairment, Options, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Jam, Node, Target};
 use splitmesh_protocol::wire::Frame;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 const RELAYS: usize = 600;
@@ -199,27 +197,4 @@ fn an_operator_that_crashes_costs_no_burst_of_reports_or_handshakes() {
     assert!(links_up(&sim, RECIPIENT) <= 227, "{}", links_up(&sim, RECIPIENT));
     assert!(is_read_within(&mut sim, SENDER, RECIPIENT, seconds(1)));
     assert!(sim.run_until(minutes(1), |sim| links_up(sim, RECIPIENT) == 240));
-}
-
-#[test]
-fn an_operator_that_falls_silent_is_reported_at_once_only_to_peers_that_have_just_spoken() {
-    for (quiet_for, is_told_at_once) in [(ms(500), true), (seconds(20), false)] {
-        let (mut sim, peer, is_told) = (fleet(3), 2, Arc::new(AtomicBool::new(false)));
-        sim.run_for(minutes(2));
-        assert!(is_read_within(&mut sim, peer, SENDER, seconds(1)));
-        sim.run_for(quiet_for);
-        let has_report = is_told.clone();
-        filter_control(&mut sim, SENDER, peer, move |frame| {
-            has_report.fetch_or(frame.report.is_some(), Relaxed);
-            true
-        });
-
-        act(&mut sim, [Action::Cut(Target::Operator(5))]);
-        sim.send(SENDER, RECIPIENT, 200_000);
-        sim.run_for(seconds(5));
-        assert_eq!((links_up(&sim, SENDER), is_told.load(Relaxed)), (220, is_told_at_once));
-        sim.run_for(seconds(40));
-        assert!(is_told.load(Relaxed));
-        assert_all_delivered(&mut sim, seconds(1));
-    }
 }

@@ -54,19 +54,6 @@ fn no_message_waits_behind_stock_on_a_thin_downlink() {
 }
 
 #[test]
-fn an_office_that_sends_files_has_all_their_key_shares_in_stock() {
-    let mut sim = thin_network(240);
-    stock_up(&mut sim);
-    let sent = |sim: &mut Sim| sim.status(SENDER).unwrap().counters.sent_bytes.first_wave;
-    let before = sent(&mut sim);
-    sim.send(SENDER, RECIPIENT, 1_000_000);
-    assert_all_delivered(&mut sim, minutes(1));
-    // Only headers and the spares for jammers are added. Each key share would add 0.6%.
-    let bytes = sent(&mut sim) - before;
-    assert!(bytes < 1_100_000, "{bytes} bytes");
-}
-
-#[test]
 fn stock_dies_with_either_offices_incarnation_and_no_restore_brings_it_back() {
     let endings = [SENDER, RECIPIENT].map(|which| {
         [vec![Action::Stop(office(which)), Action::Start(office(which))], vec![Action::Restore { office: which }]]

@@ -2,14 +2,11 @@
 
 use splitmesh_protocol::Time;
 use std::sync::OnceLock;
-use std::time::Instant;
 
 /// Rare enough that taking the pages again costs nothing that shows.
 const TRIM_INTERVAL: Time = Time::from_secs(60);
 const BUDGET_AN_ARENA: usize = 16 << 20;
 const LOOK_INTERVAL: Time = Time::from_millis(100);
-/// A trim stops the state machine for up to 40 ms, so trims get one part in so many of its time: journal/crowded-hub.md.
-const TIME_PARTS_FOR_TRIMS: u32 = 40;
 
 /// The budget, if there are several arenas. What one has freed is of no use to the others, so their peaks add up.
 static SHARED_BUDGET: OnceLock<usize> = OnceLock::new();
@@ -39,34 +36,32 @@ pub fn fit_heap_to(memory_bytes: usize) {
 /// Trims each minute, and a hub also whenever it grows while it is near its budget.
 pub struct Trimmer {
     trimmed_at: Time,
-    look_at: Time,
+    looked_at: Time,
     /// The least resident size since the last trim.
     least_resident: usize,
 }
 
 impl Trimmer {
     pub fn new(now: Time) -> Self {
-        Self { trimmed_at: now, look_at: now + LOOK_INTERVAL, least_resident: 0 }
+        Self { trimmed_at: now, looked_at: now, least_resident: 0 }
     }
 
     #[allow(unsafe_code)]
     pub fn trim_if_due(&mut self, now: Time) {
         if now >= self.trimmed_at + TRIM_INTERVAL || self.is_pressed(now) {
-            let began = Instant::now();
             // SAFETY: it takes no pointer, and locks each arena that it looks at.
             #[cfg(target_env = "gnu")]
             unsafe {
                 libc::malloc_trim(0);
             }
             self.trimmed_at = now;
-            self.look_at = self.look_at.max(now + began.elapsed() * TIME_PARTS_FOR_TRIMS);
             self.least_resident = SHARED_BUDGET.get().and_then(|_| resident_bytes()).unwrap_or(0);
         }
     }
 
     fn is_pressed(&mut self, now: Time) -> bool {
-        let Some(budget) = SHARED_BUDGET.get().filter(|_| now >= self.look_at) else { return false };
-        self.look_at = now + LOOK_INTERVAL;
+        let Some(budget) = SHARED_BUDGET.get().filter(|_| now >= self.looked_at + LOOK_INTERVAL) else { return false };
+        self.looked_at = now;
         let Some(resident) = resident_bytes() else { return false };
         self.least_resident = self.least_resident.min(resident);
         // Without growth, what is resident is in use, and another trim would free nothing.

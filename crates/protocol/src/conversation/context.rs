@@ -6,7 +6,7 @@ use crate::job::{Job, LogEdit, Work};
 use crate::link_manager::LinkManager;
 use crate::order::Lineage;
 use crate::store::Command;
-use crate::wire::{Latest, LinkReport, PendingBody};
+use crate::wire::{Latest, LinkReport};
 use crate::{Incarnation, OfficeName, OfficeTuning, Task, Time, Warning};
 use splitmesh_flow::{Lane, Planner, Slot};
 use splitmesh_roster::OfficeId;
@@ -125,7 +125,7 @@ pub(crate) struct Claim {
 pub(crate) enum Event {
     Task(Task),
     /// A sealed control frame, for each of the lanes.
-    Control(Vec<Lane>, PendingBody),
+    Control(Vec<Lane>, Vec<u8>),
     Warn(Warning),
     /// For a warning that the peer can provoke at will.
     WarnSparingly(Warning),
@@ -158,8 +158,6 @@ pub(crate) enum LinkHint {
     Suspect(Vec<Slot>),
     /// Shares from the peer have stopped arriving.
     Sweep,
-    /// More are missing than one operator and the jammers carry.
-    Search,
     Compare(LinkReport),
     /// Slots that hold missing shares, as this office needs them and as the peer does.
     Need(Vec<Slot>),

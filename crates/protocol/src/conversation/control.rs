@@ -10,7 +10,7 @@ use super::state::{Announcement, Conversation, Needs, Owed, Unproven, Withheld};
 use crate::Time;
 use crate::ids::short_hash;
 use crate::store::Losses;
-use crate::wire::{Control, Greeting, Known, PendingBody, SealedControl, Serial, cost_on_link};
+use crate::wire::{Control, Greeting, Known, SealedControl, Serial, cost_on_link};
 use splitmesh_flow::Lane;
 
 /// Frames that wait for their challenge. A jammer can replay any number.
@@ -249,10 +249,6 @@ impl Conversation {
         }
     }
 
-    fn body_of(&self, cx: &Context, frame: &Control) -> Option<PendingBody> {
-        self.keys.as_ref().map(|keys| frame.seal_later(keys.sending().clone(), cx.author()))
-    }
-
     /// Answers a frame that may be a replay. The answer is fresh to its sender, and calls for one that is fresh here.
     fn challenge(&mut self, cx: &mut Context, Unproven { serial, owed, knew }: Unproven) {
         let frame = Control {
@@ -263,9 +259,9 @@ impl Conversation {
             ..self.next_frame(cx, Some(serial))
         };
         let lanes = self.pick_lanes(cx, Some(owed), owed.lanes, false);
-        let Some(body) = self.body_of(cx, &frame) else { return };
+        let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending(), &cx.author())) else { return };
         cx.emit(Event::Challenged);
-        self.challenge_pacer.charge(cx.now, cost_on_link(body.byte_len()) * lanes.len());
+        self.challenge_pacer.charge(cx.now, cost_on_link(body.len()) * lanes.len());
         cx.emit(Event::Control(lanes, body));
     }
 
@@ -307,8 +303,8 @@ impl Conversation {
             frame.greeting =
                 Some(if is_whole { greeting } else { Greeting { knew: greeting.knew, ..Greeting::default() } });
         }
-        let Some(body) = self.body_of(cx, &frame) else { return };
-        let cost = cost_on_link(body.byte_len()) * lanes.len();
+        let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending(), &cx.author())) else { return };
+        let cost = cost_on_link(body.len()) * lanes.len();
         self.control_pacer.charge(now, cost);
         if asks || self.announcement == Announcement::Report {
             self.announcement = Announcement::None;

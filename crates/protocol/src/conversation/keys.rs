@@ -38,10 +38,6 @@ impl Keys {
         self.receiving.get_or_init(|| tag_key(&self.secret, self.network, self.peer, self.own_id).into())
     }
 
-    pub fn of_author(&self) -> AuthorsKey {
-        AuthorsKey { key: self.theirs, network: self.network, address: Address { from: self.peer, to: self.own_id } }
-    }
-
     pub fn for_parcels(&self) -> PairSecret {
         PairSecret { secret: self.secret, network: self.network, theirs: self.theirs }
     }

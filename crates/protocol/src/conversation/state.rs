@@ -8,17 +8,17 @@ use super::receive::{ArrivingUse, DownlinkUse, Intake, Receiver};
 use super::send::{MemoryUse, Path, Sender, ShareOut};
 use super::session::Session;
 use crate::job::{Extent, Output};
-use crate::link_manager::{Audience, LinkManager};
+use crate::link_manager::LinkManager;
 use crate::mailbox::{Absence, SealingTurn};
 use crate::pacer::Pacer;
 use crate::store::{
     Change, Contact, Content, Cursor, Era, Load, Loaded, Losses, Outgoing, Reason, StoredInbox, StoredQueue, Watermark,
 };
-use crate::wire::{Known, PendingBody, Serial, ShareFrame, StockFrame, TagChecker, TransferId};
+use crate::wire::{Known, Serial, ShareFrame, StockFrame, TransferId};
 use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Time, Tuning, Warning};
 use splitmesh_flow::{Lane, OperatorId, Slot};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::Priority;
+use splitmesh_sharing::{Priority, TagKey};
 
 /// What a conversation waits for, after a step.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,8 +26,6 @@ pub(crate) struct Needs {
     pub wake_at: Option<Time>,
     /// For each priority with a share that may go, its place in the uplink's queue.
     pub turns: [Option<Time>; 3],
-    /// For each priority, whether its next transfer is a small one.
-    pub notes: [bool; 3],
     /// It would call a peer that may be absent: how often it has, and its place among those that have as often.
     pub probe: Option<(u32, Time)>,
     /// It has stock to send, if the uplink is idle.
@@ -61,7 +59,7 @@ pub(super) struct Unproven {
 pub(super) struct Withheld {
     pub command: u64,
     pub lanes: Vec<Lane>,
-    pub body: PendingBody,
+    pub body: Vec<u8>,
 }
 
 /// Why a control frame is wanted, besides the two sides' own business.
@@ -230,12 +228,8 @@ impl Conversation {
         self.asking.reset();
     }
 
-    pub fn on_links_lost(&mut self, cx: &Context, audience: Audience) {
-        let longest_quiet = match audience {
-            Audience::JustHeard => cx.tuning.just_heard(),
-            Audience::All => cx.tuning.longest_quiet,
-        };
-        if self.heard_at.is_some_and(|at| cx.now < at + longest_quiet) {
+    pub fn on_links_lost(&mut self, cx: &Context) {
+        if !self.is_stranger(cx.now, cx.tuning) {
             self.announcement = self.announcement.max(Announcement::Report);
         }
         self.asking.on_other_lanes(cx.now);
@@ -295,10 +289,8 @@ impl Conversation {
         }
     }
 
-    pub fn teach(&self, checker: &TagChecker) {
-        if let Some(keys) = &self.keys {
-            checker.learn(keys.receiving(), keys.of_author(), self.session.adopted());
-        }
+    pub fn receiving_key(&self) -> Option<&TagKey> {
+        self.keys.as_ref().map(Keys::receiving)
     }
 
     pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, back: Lane) -> Intake {
@@ -431,7 +423,6 @@ impl Conversation {
             if self.their_links.basis != Basis::Guess {
                 let (turns, paced_until) = self.sender.turns(cx);
                 (needs.turns, wake_at) = (turns, wake_at.min(paced_until));
-                needs.notes = self.sender.notes_in_front(cx.tuning);
                 let stock_at = self.sender.stock_at(cx);
                 needs.idle_uplink = stock_at <= cx.now;
                 wake_at = if needs.idle_uplink { wake_at } else { wake_at.min(stock_at) };

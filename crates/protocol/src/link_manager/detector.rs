@@ -26,8 +26,6 @@ pub(super) enum Suspicion {
     LostShares(Vec<Slot>),
     /// Shares are missing, and it is not known whose.
     MissingShares,
-    /// The same, and they are as many as an outage would take.
-    Outage,
     /// A peer should have links to these, and has not. Its word alone counts for nothing.
     Hearsay(Vec<Slot>),
 }
@@ -189,11 +187,7 @@ impl FailureDetector {
                 }
                 slots
             }
-            Suspicion::MissingShares | Suspicion::Outage if now < self.next_sweep => return,
-            Suspicion::Outage => {
-                self.next_sweep = now + self.tuning.stuck_pause;
-                self.afford(now, table.ends().iter().map(|end| end.slot).collect(), table)
-            }
+            Suspicion::MissingShares if now < self.next_sweep => return,
             Suspicion::MissingShares => {
                 self.next_sweep = now + self.tuning.stuck_pause;
                 let latest = |ends: &[End]| ends.iter().map(|end| end.slot).max_by_key(heard_at);
@@ -540,7 +534,7 @@ impl FailureDetector {
 }
 
 /// The losses that one operator does not account for. Twice the jammers is more than they and a few lost packets do.
-pub(super) fn outside_largest_operator(lost: impl Iterator<Item = Slot>) -> usize {
+fn outside_largest_operator(lost: impl Iterator<Item = Slot>) -> usize {
     let mut by_operator = BTreeMap::new();
     lost.for_each(|slot| *by_operator.entry(slot.operator).or_default() += 1);
     by_operator.values().sum::<usize>() - by_operator.values().max().unwrap_or(&0)

@@ -155,11 +155,6 @@ impl LinkManager {
         self.suspect(now, Suspicion::MissingShares);
     }
 
-    /// So many have not that it may be an outage.
-    pub fn search(&mut self, now: Time) {
-        self.suspect(now, Suspicion::Outage);
-    }
-
     /// Doubts the links that `peer` should have too, and has not.
     pub fn compare(&mut self, now: Time, peer: OfficeId, theirs: &LinkReport) {
         let Some(office) = self.links.roster().office(peer) else { return };

@@ -148,7 +148,7 @@ impl RateEstimator {
         let slowest_kbit_s = controller.kbit_s().unwrap_or(0) / self.tuning.steepest_fall.pow(2);
         let is_rare = self.silence_ended_at.replace(now).is_none_or(|last| now >= last + self.memory);
         if is_rare && overdue > time_to_send(between, slowest_kbit_s.max(1)) {
-            self.uplink.on_cut_ended();
+            self.uplink.forget_probes();
         }
     }
 

@@ -62,14 +62,6 @@ impl Readiness {
         self.link_gained_at = now;
     }
 
-    /// The first plan that returning links allow is the worst of all, and the other links are close behind. A ledger is
-    /// final, so neither this office nor its peers should key their backlogs yet.
-    pub fn on_plan_regained(&mut self, now: Time) {
-        if self.stage == Stage::Starved {
-            (self.stage, self.since) = (Stage::Recovering, now);
-        }
-    }
-
     pub fn on_refresh(&mut self, now: Time, has_links: bool) {
         if !has_links {
             self.stage = Stage::Offline;

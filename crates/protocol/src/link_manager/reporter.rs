@@ -2,12 +2,10 @@
 //!
 //! A plan's reserve covers the loss of one operator, and peers find that loss as this office did. If every office told
 //! every peer at once, the telling would cost more than the loss. So the report goes round at once only when more is
-//! lost than that, and otherwise at leisure. Silent relays are slow to find by idle pings, so an office whose own mail
-//! has run into them warns others. For one operator, those that it has just heard are enough: the busiest offices
-//! run into it first, and hear most.
+//! lost than that, or when the office's own mail has run into relays that fell silent, which is slow to find by idle
+//! pings. The busiest offices run into them first, and know most others. Any other loss is told at leisure.
 //! Links that return are told only after too few were left for any plan, since peers then wait for the news.
 
-use super::detector::outside_largest_operator;
 use super::readiness::lanes_outside_largest_owner;
 use super::table::LinkTable;
 use crate::Time;
@@ -16,20 +14,10 @@ use crate::wire::LinkReport;
 use splitmesh_flow::{OperatorId, Rules, Slot};
 use std::collections::BTreeSet;
 
-/// The peers that a report goes to unasked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Audience {
-    JustHeard,
-    /// All that may still rely on an earlier one.
-    All,
-}
-
 pub(super) struct Reporter {
     report: LinkReport,
     /// Slots that peers may still take for linked.
     unannounced: BTreeSet<Slot>,
-    /// The peers that had just been heard were told of those.
-    has_warned: bool,
     /// The live links outside the largest owner.
     lanes: usize,
     /// The lanes that peers know of, from when there were too few for a plan until there are plenty.
@@ -48,7 +36,6 @@ impl Reporter {
         Self {
             report: LinkReport { downlink_kbit_s, ..LinkReport::default() },
             unannounced: BTreeSet::new(),
-            has_warned: false,
             lanes: 0,
             scant_lanes: None,
             silence_at: None,
@@ -99,17 +86,14 @@ impl Reporter {
         has_changed
     }
 
-    /// Returns whether they have just become enough for a plan again.
-    pub fn count_lanes(&mut self, table: &LinkTable, rules: &Rules) -> bool {
+    pub fn count_lanes(&mut self, table: &LinkTable, rules: &Rules) {
         let before = std::mem::replace(&mut self.lanes, lanes_outside_largest_owner(table, rules));
         let needed = rules.policy.lanes_needed();
-        let has_plan_again = self.scant_lanes.is_some() && before < needed && self.lanes >= needed;
         if self.lanes < needed.min(before) {
             self.scant_lanes = Some(self.lanes);
-        } else if has_plan_again {
+        } else if self.scant_lanes.is_some() && before < needed && self.lanes >= needed {
             self.announced = None;
         }
-        has_plan_again
     }
 
     pub fn on_silence(&mut self, now: Time) {
@@ -121,21 +105,15 @@ impl Reporter {
     }
 
     /// When the report should go round. Until more links have left it than a first wave can spare, never.
-    pub fn announce_at(
-        &mut self,
-        now: Time,
-        table: &LinkTable,
-        rules: &Rules,
-        tuning: &LinkTuning,
-    ) -> (Time, Audience) {
+    pub fn announce_at(&mut self, now: Time, table: &LinkTable, rules: &Rules, tuning: &LinkTuning) -> Time {
         let jammers = usize::from(rules.policy.jammers);
         if self.scant_lanes.is_some_and(|told| self.lanes > told) && self.lanes >= rules.policy.lanes_needed() {
-            return (self.next_announcement(tuning), Audience::All);
+            return self.next_announcement(tuning);
         }
         let is_whole = |operator: OperatorId| table.operator(operator).live == 0;
         if self.unannounced.len() <= jammers && !self.unannounced.iter().any(|slot| is_whole(slot.operator)) {
-            (self.leisurely_at, self.has_warned) = (None, false);
-            return (Time::MAX, Audience::All);
+            self.leisurely_at = None;
+            return Time::MAX;
         }
         let operator = |slot: Option<&Slot>| slot.map(|slot| slot.operator);
         let is_one_operator = operator(self.unannounced.first()) == operator(self.unannounced.last());
@@ -143,16 +121,13 @@ impl Reporter {
         let has_met_it = is_recent(self.silence_at) && is_recent(self.mail_stalled_at);
         // Relays that close their links are found at once by all who use them.
         let is_beyond_reserve = !is_one_operator && self.unannounced.len() * 8 > table.ends().len();
-        let is_scattered = || outside_largest_operator(self.unannounced.iter().copied()) > jammers * 2;
         let longest = tuning.announcing.longest;
         let leisurely_at = *self.leisurely_at.get_or_insert_with(|| now + longest.mul_f32(0.25 + self.rng.f32()));
         match self.announced {
             // It takes more real losses each time, so it need not grow rarer.
-            Some((_, last)) if is_beyond_reserve => (last + tuning.announcing.shortest, Audience::All),
-            None if is_beyond_reserve => (now, Audience::All),
-            _ if has_met_it && is_scattered() => (self.next_announcement(tuning), Audience::All),
-            _ if has_met_it && !self.has_warned => (self.next_announcement(tuning), Audience::JustHeard),
-            _ => (self.next_announcement(tuning).max(leisurely_at), Audience::All),
+            Some((_, last)) if is_beyond_reserve => last + tuning.announcing.shortest,
+            _ if has_met_it || is_beyond_reserve => self.next_announcement(tuning),
+            _ => self.next_announcement(tuning).max(leisurely_at),
         }
     }
 
@@ -160,11 +135,7 @@ impl Reporter {
         self.announced.map_or(Time::ZERO, |(first, last)| last + tuning.announcing.pause_after(last - first))
     }
 
-    pub fn on_announced(&mut self, now: Time, audience: Audience, rules: &Rules, tuning: &LinkTuning) {
-        self.has_warned = audience == Audience::JustHeard;
-        if self.has_warned {
-            return;
-        }
+    pub fn on_announced(&mut self, now: Time, rules: &Rules, tuning: &LinkTuning) {
         let is_scant = self.report.is_short && self.lanes < tuning.few_links(rules.policy);
         self.scant_lanes =
             self.scant_lanes.map(|_| self.lanes).filter(|_| is_scant || self.lanes < rules.policy.lanes_needed());

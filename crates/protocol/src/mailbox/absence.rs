@@ -5,7 +5,7 @@
 use crate::Time;
 use crate::conversation::{Context, Event};
 use crate::links::witnesses_asked;
-use crate::wire::{Body, LinkReport, PendingBody};
+use crate::wire::{Body, LinkReport};
 use splitmesh_flow::{Lane, Slot};
 
 /// Lasts while an ask is unanswered, or while mail waits for the recipient's budget.
@@ -48,6 +48,6 @@ impl Absence {
             rng.choose_multiple(cx.links.ends().iter().map(|end| end.slot).filter(is_new), wanted - self.asked.len());
         self.asked.extend(relays.iter().map(|slot| (*slot, false)));
         let lanes = relays.into_iter().map(|first| Lane { first, second: None });
-        cx.emit(Event::Control(lanes.collect(), PendingBody::new(Body::SEEK.len(), || Body::SEEK.to_vec())));
+        cx.emit(Event::Control(lanes.collect(), Body::SEEK.to_vec()));
     }
 }

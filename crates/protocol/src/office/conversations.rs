@@ -55,9 +55,9 @@ impl Conversations {
 
     pub fn teach_tag_checker(&self, peer: OfficeId) {
         if let Some(checker) = &self.tag_checker
-            && let Some(conversation) = self.get(peer)
+            && let Some(key) = self.get(peer).and_then(Conversation::receiving_key)
         {
-            conversation.teach(checker);
+            checker.learn(peer, key);
         }
     }
 

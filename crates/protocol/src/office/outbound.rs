@@ -40,7 +40,7 @@ impl Outbound {
 
     /// Puts a conversation in the lines that its step left it waiting in.
     pub fn file(&mut self, peer: OfficeId, needs: &Needs) {
-        self.turns.set(peer, needs.turns, needs.notes);
+        self.turns.set(peer, needs.turns);
         self.probes.set(peer, needs.probe);
     }
 
@@ -50,7 +50,7 @@ impl Outbound {
     }
 
     pub fn on_sent(&mut self, priority: Priority, bytes: usize, tuning: &OfficeTuning) {
-        self.turns.charge(priority, bytes, tuning);
+        self.turns.charge(priority, bytes as u64 * tuning.turn_costs[priority as usize]);
     }
 
     pub fn on_probed(&mut self, now: Time, peer: OfficeId, debt: Debt, allowance: Allowance) {
@@ -70,11 +70,6 @@ impl Outbound {
     pub fn begin_reclaim(&mut self, now: Time, tuning: &OfficeTuning) -> Vec<OfficeId> {
         self.next_reclaim = now + tuning.reclaim_pause;
         self.memory.holders_to_ask().unwrap_or_default()
-    }
-
-    pub fn trim(&mut self) {
-        self.turns.trim();
-        self.memory.trim();
     }
 
     pub fn remove(&mut self, peer: OfficeId) {

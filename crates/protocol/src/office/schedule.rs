@@ -52,7 +52,6 @@ impl Office {
         // It needs no timer of its own, since pings wake the office every few seconds.
         if self.conversations.trim_if_due(now, &self.tuning.office) {
             self.inbound.trim();
-            self.outbound.trim();
         }
         self.agenda.wake_due(now);
         self.inbound.review(now, &self.links, &self.tuning.office);
@@ -100,11 +99,8 @@ impl Office {
         if changes.back_online {
             self.conversations.peers().into_iter().for_each(|peer| self.wake(peer, |it, _| it.on_back_online()));
             self.greet_mailbox();
-        } else if let Some(audience) = changes.lost_links {
-            self.conversations
-                .peers()
-                .into_iter()
-                .for_each(|peer| self.wake(peer, |it, cx| it.on_links_lost(cx, audience)));
+        } else if changes.lost_links {
+            self.conversations.peers().into_iter().for_each(|peer| self.wake(peer, |it, cx| it.on_links_lost(cx)));
         }
     }
 

@@ -65,11 +65,6 @@ impl SendMemory {
         (self.accounts[&peer].wanted?.1 <= self.room_for(peer).0).then_some(peer)
     }
 
-    pub fn trim(&mut self) {
-        self.accounts.shrink_to_fit();
-        self.line.trim();
-    }
-
     pub fn is_short(&self) -> bool {
         !self.line.is_empty()
     }

@@ -21,7 +21,7 @@ use crate::link_manager::{LinkConfig, LinkManager};
 use crate::mailbox::Mailroom;
 use crate::order::{Lineage, Past};
 use crate::store::{Command, EpochState, Era, Start, Stored, inbox_disk_for};
-use crate::wire::{OutgoingFrame, StartRank, forward_header};
+use crate::wire::{StartRank, forward_header};
 use crate::{Incarnation, MessageId, OfficeConfig, OfficeName, OwnedShards, StartError, Task, Time, Warning};
 use splitmesh_flow::Planner;
 use splitmesh_planted::{Bug, is_planted};
@@ -82,7 +82,7 @@ impl Office {
         let OfficeConfig { links, uplink_kbit_s, downlink_kbit_s, memory_bytes, .. } = config;
         let link_config = LinkConfig { links, uplink_kbit_s, downlink_kbit_s };
         let sending = memory_bytes / 100 * tuning.office.sending_percent;
-        let stock = memory_bytes / 100 * tuning.office.stock_percent;
+        let stock = tuning.office.stock_percent.map(|percent| memory_bytes / 100 * percent);
         let has_predecessor = stored.header.start.is_some() || stored.header.epoch_state == EpochState::New;
         let mut office = Self {
             member: None,
@@ -101,10 +101,14 @@ impl Office {
             deadlines: Deadlines::new(&stored.header),
             conversations: Conversations::new(now, rng),
             agenda: Agenda::default(),
-            inbound: Inbound::new(memory_bytes - sending - stock, has_predecessor, &tuning.office),
+            inbound: Inbound::new(
+                memory_bytes - sending - stock.iter().sum::<usize>(),
+                has_predecessor,
+                &tuning.office,
+            ),
             outbound: Outbound::new(now, sending),
             resuming: Resuming::default(),
-            stock_memory: StockMemory::new(if config.key_ahead { stock } else { 0 }),
+            stock_memory: StockMemory::new(if config.key_ahead { stock } else { [0; 2] }),
             is_budget_spent: false,
             witnesses: Witnesses::new(&stored.header),
             is_stopping: false,
@@ -248,9 +252,9 @@ impl Office {
             Event::Task(task) => self.hand_out(task),
             Event::Control(lanes, body) => {
                 for lane in lanes {
-                    let header = forward_header(peer, lane.second, body.byte_len());
-                    let frame = OutgoingFrame::Control { header, body: body.clone() };
-                    let len = frame.byte_len() as u64;
+                    let mut frame = forward_header(peer, lane.second, body.len());
+                    frame.extend_from_slice(&body);
+                    let len = frame.len() as u64;
                     if self.links.send(now, lane.first, peer, frame) > 0 {
                         self.counters.sent_bytes.control += len;
                     }
@@ -281,7 +285,6 @@ impl Office {
                 self.links.probe(now, slots);
             }
             Event::Links(LinkHint::Sweep) => self.links.sweep(now),
-            Event::Links(LinkHint::Search) => self.links.search(now),
             Event::Links(LinkHint::Compare(report)) => self.links.compare(now, peer, &report),
             Event::Links(LinkHint::Need(slots)) => self.links.demand(now, peer, slots),
             Event::Links(LinkHint::PeerNeeds(slots)) => self.links.request(now, peer, slots),

@@ -66,7 +66,7 @@ pub struct OfficeTuning {
     pub stall: Time,
     /// Of an office's memory, the parts for sending and for stock, its own and its peers'. The rest is for receiving.
     pub sending_percent: usize,
-    pub stock_percent: usize,
+    pub stock_percent: [usize; 2],
 
     // Key ahead.
     /// A recipient gets stock once it has had this many bursts of mail lately, and up to one part in so many of their bytes.
@@ -189,11 +189,6 @@ impl OfficeTuning {
         self.stall + self.queue_target
     }
 
-    /// How far apart shares that left together may arrive: the slowest lane is far from both offices.
-    pub(crate) fn spread_of_lanes(&self) -> Time {
-        Time::from_millis(2 * u64::from(self.far_ms))
-    }
-
     pub(crate) fn work_of(&self, frames: usize, bytes: usize) -> usize {
         frames.saturating_mul(self.frame_work).saturating_add(bytes)
     }
@@ -242,11 +237,6 @@ impl OfficeTuning {
     /// What urgent mail may have on its way, whatever the recipient says.
     pub(crate) fn urgent_window(&self) -> usize {
         self.small_message
-    }
-
-    /// A peer with mail under way speaks at each heartbeat, and may miss one.
-    pub(crate) fn just_heard(&self) -> Time {
-        self.heartbeat * 5 / 2
     }
 
     /// A sender keeps to the first window that an ack named until it has missed two heartbeats.
@@ -335,7 +325,7 @@ impl Default for OfficeTuning {
             abandoned_after: [seconds(180), seconds(24 * 3600)],
             stall: ms(50),
             sending_percent: 25,
-            stock_percent: 20,
+            stock_percent: [5, 15],
 
             bursts_for_stock: 6,
             sent_parts_for_stock: 4,

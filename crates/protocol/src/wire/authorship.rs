@@ -33,7 +33,7 @@ pub struct Author {
 }
 
 /// The same as its recipient knows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub struct AuthorsKey {
     pub key: PublicKey,
     pub network: NetworkId,
@@ -45,26 +45,12 @@ pub struct AuthorsKey {
 pub struct ControlSignature {
     hash: [u8; 32],
     signature: Signature,
-    /// A thread of links has found it good under this key.
-    made_by: Option<AuthorsKey>,
 }
 
 impl ControlSignature {
     pub(super) fn of(plain: &[u8]) -> Option<Self> {
         let (signed, signature) = plain.split_last_chunk()?;
-        Some(Self { hash: blake3::hash(signed).into(), signature: *signature, made_by: None })
-    }
-
-    pub(super) fn checked_under(self, key: &AuthorsKey) -> Self {
-        Self { made_by: key.signed_control(&self).then_some(*key), ..self }
-    }
-
-    pub(super) fn is_copy_of(&self, other: &Self) -> bool {
-        (self.hash, self.signature) == (other.hash, other.signature)
-    }
-
-    pub(super) fn is_known_from(&self, key: &AuthorsKey) -> bool {
-        self.made_by.as_ref() == Some(key)
+        Some(Self { hash: blake3::hash(signed).into(), signature: *signature })
     }
 }
 
@@ -129,7 +115,7 @@ impl AuthorsKey {
     }
 
     pub fn signed_control(&self, claim: &ControlSignature) -> bool {
-        claim.is_known_from(self) || self.signed(&self.address.control(claim.hash), &claim.signature)
+        self.signed(&self.address.control(claim.hash), &claim.signature)
     }
 
     fn signed(&self, words: &Words, signature: &Signature) -> bool {

@@ -10,13 +10,13 @@
 use super::Spend;
 use super::cbor::append;
 use super::{Author, CheckedFrame, Control, ControlSignature, Health, Malformed, Manifest, TransferId, forward_header};
-use super::{Echo, Findings, PendingBody, Waybill};
+use super::{Echo, Findings, Waybill};
 use crate::Incarnation;
 use crate::job::Block;
 use minicbor::{Decode, Decoder, Encode};
 use splitmesh_flow::Clearance;
 use splitmesh_roster::{NetworkId, OfficeId};
-use splitmesh_sharing::{SIGNATURE_LEN, Seed, SeedShare, TAG_LEN, TagKey};
+use splitmesh_sharing::{Seed, SeedShare, TAG_LEN, TagKey};
 use std::marker::PhantomData;
 use std::ops::Range;
 
@@ -351,20 +351,11 @@ impl<'a> SealedControl<'a> {
 impl Control {
     /// The body that carries it.
     pub fn seal(&self, key: &TagKey, author: &Author) -> Vec<u8> {
-        sign_and_seal(padded(CONTROL, self), key, author)
+        let mut bytes = padded(CONTROL, self);
+        bytes.extend(author.sign_control(&bytes[1..]));
+        key.seal(&[CONTROL], &mut bytes, 1);
+        bytes
     }
-
-    /// The same, with the dear part left to whoever writes it to a link.
-    pub(crate) fn seal_later(&self, key: TagKey, author: Author) -> PendingBody {
-        let plain = padded(CONTROL, self);
-        PendingBody::new(plain.len() + SIGNATURE_LEN + TAG_LEN, move || sign_and_seal(plain, &key, &author))
-    }
-}
-
-fn sign_and_seal(mut bytes: Vec<u8>, key: &TagKey, author: &Author) -> Vec<u8> {
-    bytes.extend(author.sign_control(&bytes[1..]));
-    key.seal(&[CONTROL], &mut bytes, 1);
-    bytes
 }
 
 /// A body that needs no session, and gets no answer.

@@ -1,7 +1,7 @@
 //! Frames on their way to a link. A share is copied and tagged last of all, so that a hub's link threads can do it.
 
 use super::body::{Place, Progress};
-use super::{Frame, PendingBody, Spend};
+use super::{Frame, Spend};
 use minicbor::encode::write::Cursor;
 use splitmesh_flow::Clearance;
 use splitmesh_roster::OfficeId;
@@ -73,7 +73,6 @@ pub struct UnsealedShare {
 pub enum OutgoingFrame {
     Whole(Vec<u8>),
     Share(UnsealedShare),
-    Control { header: Vec<u8>, body: PendingBody },
 }
 
 impl OutgoingFrame {
@@ -82,7 +81,6 @@ impl OutgoingFrame {
         match self {
             Self::Whole(frame) => frame.len(),
             Self::Share(share) => share.head.bytes().len() + share.manifest.len() + share.columns.len() + TAG_LEN,
-            Self::Control { header, body } => header.len() + body.byte_len(),
         }
     }
 
@@ -91,7 +89,6 @@ impl OutgoingFrame {
         match self {
             Self::Whole(frame) => frame,
             Self::Share(share) => share.head.bytes(),
-            Self::Control { header, .. } => header,
         }
     }
 
@@ -100,10 +97,6 @@ impl OutgoingFrame {
             Self::Whole(frame) => frame,
             Self::Share(UnsealedShare { head, manifest, shares, index, columns, key }) => {
                 head.seal(&manifest, &shares.get(index)[columns], &key)
-            }
-            Self::Control { mut header, body } => {
-                header.extend_from_slice(body.sealed());
-                header
             }
         }
     }

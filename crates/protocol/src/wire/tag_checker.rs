@@ -1,9 +1,8 @@
 //! Checks, parses and copies other offices' frames on the threads that read them. The state machine then never
-//! touches a share's bytes, decrypts and decodes no control frame, and checks few signatures.
+//! touches a share's bytes, and decrypts and decodes no control frame.
 
 use super::body::{Layout, SignedControl};
-use super::{AuthorsKey, Body, ControlSignature, Frame, SealedControl, Serial, ShareFrame, TransferId};
-use crate::Incarnation;
+use super::{Body, Frame, SealedControl, ShareFrame, TransferId};
 use crate::job::Block;
 use rustc_hash::FxHashMap;
 use splitmesh_flow::Slot;
@@ -11,7 +10,7 @@ use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{KeyId, TagKey};
 use std::cell::Cell;
 use std::fmt;
-use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::sync::{Arc, PoisonError, RwLock};
 
 /// A shorter share costs less to copy than its own allocation takes.
 const SHORTEST_KEPT: usize = 256;
@@ -89,62 +88,36 @@ impl fmt::Debug for CheckedFrame {
     }
 }
 
-struct Peer {
-    key: TagKey,
-    author: AuthorsKey,
-    /// The one that the office has adopted, if any.
-    incarnation: Option<Incarnation>,
-    /// The highest count among its control frames, and that frame's signature if it was checked here.
-    newest: Mutex<(u64, Option<ControlSignature>)>,
-}
-
-impl Peer {
-    /// Only a frame that is newer than all before it is checked, since a jammer can replay any number.
-    fn check_if_newest(&self, serial: Serial, signature: ControlSignature) -> ControlSignature {
-        let (count, checked) = &mut *self.newest.lock().unwrap_or_else(PoisonError::into_inner);
-        if serial.count > *count && self.incarnation.is_none_or(|adopted| adopted == serial.incarnation) {
-            (*count, *checked) = (serial.count, Some(signature.checked_under(&self.author)));
-        }
-        checked.filter(|checked| checked.is_copy_of(&signature)).unwrap_or(signature)
-    }
-}
-
 /// The keys of the offices that have lately been heard. Clones share them. It is only a cache: the office checks
 /// whatever comes as no [`CheckedFrame`].
 #[derive(Clone, Default)]
 pub struct TagChecker {
-    keys: Arc<RwLock<FxHashMap<OfficeId, Arc<Peer>>>>,
+    keys: Arc<RwLock<FxHashMap<OfficeId, TagKey>>>,
 }
 
 impl TagChecker {
     /// The answer goes to [`Machine::on_checked_frame`](crate::Machine::on_checked_frame), in place of the frame.
     pub fn check(&self, frame: &[u8]) -> Option<CheckedFrame> {
         let Ok(Frame::Deliver { from, via, body }) = Frame::parse(frame) else { return None };
-        let peer = self.keys.read().unwrap_or_else(PoisonError::into_inner).get(&from)?.clone();
-        let (key, parsed, body) = (&peer.key, Body::parse(body).ok()?, Arc::<[u8]>::from(body));
+        let key = self.keys.read().unwrap_or_else(PoisonError::into_inner).get(&from)?.clone();
+        let (parsed, body) = (Body::parse(body).ok()?, Arc::<[u8]>::from(body));
         let content = match parsed {
-            Body::Shares(share) if share.is_tagged_by(key) => {
+            Body::Shares(share) if share.is_tagged_by(&key) => {
                 let layout = share.layout();
                 let is_worth_keeping = share.data.len() >= SHORTEST_KEPT.max(body.len() / 4 * 3);
                 let block = is_worth_keeping.then(|| Block::Within(body.clone(), layout.data(body.len())));
                 Content::Share { layout, transfer: share.transfer(), block: block.into() }
             }
-            Body::Control(sealed) => {
-                let (control, signature) = sealed.open_signed(key)?.ok()?;
-                let signature = signature.map(|signature| peer.check_if_newest(control.serial, signature));
-                Content::Control(Cell::new(Some((control, signature).into())))
-            }
+            Body::Control(sealed) => Content::Control(Cell::new(Some(sealed.open_signed(&key)?.ok()?.into()))),
             _ => return None,
         };
         Some(CheckedFrame { from, via, frame_len: frame.len(), body, key: key.id(), content })
     }
 
-    pub(crate) fn learn(&self, key: &TagKey, author: AuthorsKey, adopted: Option<Serial>) {
-        let newest = Mutex::new((adopted.map_or(0, |serial| serial.count), None));
-        let peer = Peer { key: key.clone(), author, incarnation: adopted.map(|serial| serial.incarnation), newest };
+    pub(crate) fn learn(&self, from: OfficeId, key: &TagKey) {
         // A reader may be waiting for a processor, and the sender's next frame brings another try.
         if let Ok(mut keys) = self.keys.try_write() {
-            keys.insert(author.address.from, peer.into());
+            keys.insert(from, key.clone());
         }
     }
 
@@ -162,12 +135,6 @@ mod tests {
 
     const SENDER: OfficeId = OfficeId(7);
 
-    fn author(from: OfficeId, secret: u8) -> (Author, AuthorsKey) {
-        let (identity, network) = (Identity::from_seed([secret; 32]), NetworkId(Default::default()));
-        let (key, address) = (identity.public(), Address { from, to: OfficeId(9) });
-        (Author { identity, network, address }, AuthorsKey { key, network, address })
-    }
-
     #[test]
     fn only_an_unaltered_frame_passes_and_only_for_the_key_that_it_was_checked_under() {
         let [old, new] = [1, 2].map(|secret| TagKey::derive(&[secret; 32], b""));
@@ -175,8 +142,8 @@ mod tests {
         let frame = |from| Frame::Deliver { from, via: None, body: &body }.encode();
         let checker = TagChecker::default();
         assert!(checker.check(&frame(SENDER)).is_none());
-        checker.learn(&old, author(SENDER, 3).1, None);
-        checker.learn(&new, author(OfficeId(8), 4).1, None);
+        checker.learn(SENDER, &old);
+        checker.learn(OfficeId(8), &new);
         assert!(checker.check(&frame(OfficeId(8))).is_none());
         let header_len = frame(SENDER).len() - body.len();
         for at in header_len..frame(SENDER).len() {
@@ -197,39 +164,17 @@ mod tests {
     #[test]
     fn a_control_frame_that_was_opened_under_an_old_key_has_a_bad_tag_under_the_new() {
         let [old, new] = [1, 2].map(|secret| TagKey::derive(&[secret; 32], b""));
-        let serial = Serial { incarnation: Incarnation(1), count: 5 };
-        let (author, authors_key) = author(SENDER, 3);
+        let serial = crate::wire::Serial { incarnation: crate::Incarnation(1), count: 5 };
+        let (identity, address) = (Identity::from_seed([3; 32]), Address { from: SENDER, to: OfficeId(8) });
+        let author = Author { identity, network: NetworkId(Default::default()), address };
         let body = Control::bare(serial, None).seal(&old, &author);
         let checker = TagChecker::default();
-        checker.learn(&old, authors_key, None);
+        checker.learn(SENDER, &old);
         let checked = checker.check(&Frame::Deliver { from: SENDER, via: None, body: &body }.encode()).unwrap();
         let Body::Control(sealed) = checked.body() else { panic!("it is a control frame") };
         assert!(sealed.open(&new).is_none());
         for _ in 0..2 {
             assert_eq!(sealed.open(&old).unwrap().unwrap().serial, serial);
-        }
-    }
-
-    #[test]
-    fn a_signature_is_vouched_for_only_if_it_is_new_and_good_and_only_under_its_own_key() {
-        let (key, checker) = (TagKey::derive(&[1; 32], b""), TagChecker::default());
-        let [(sender, senders_key), (forger, forgers_key)] = [3, 4].map(|secret| author(SENDER, secret));
-        let serial = |incarnation, count| Serial { incarnation: Incarnation(incarnation), count };
-        checker.learn(&key, senders_key, Some(serial(1, 5)));
-        let signature = |serial, by| {
-            let body = Control::bare(serial, None).seal(&key, by);
-            let checked = checker.check(&Frame::Deliver { from: SENDER, via: None, body: &body }.encode());
-            checked.unwrap().take_control().unwrap().1.unwrap()
-        };
-        for _copy in 0..2 {
-            let genuine = signature(serial(1, 6), &sender);
-            assert!(genuine.is_known_from(&senders_key) && !forgers_key.signed_control(&genuine));
-        }
-        for replayed in [serial(1, 4), serial(0, 100)].map(|serial| signature(serial, &sender)) {
-            assert!(!replayed.is_known_from(&senders_key) && senders_key.signed_control(&replayed));
-        }
-        for count in [6, 7, 7] {
-            assert!(!senders_key.signed_control(&signature(serial(1, count), &forger)));
         }
     }
 }

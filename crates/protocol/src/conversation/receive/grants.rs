@@ -161,11 +161,6 @@ impl Grants {
         self.get(id).is_some_and(|wanted| self.is_waiting(wanted.priority))
     }
 
-    /// For a transfer that is wanted, how far its sender is known to have got.
-    pub fn seen(&self, id: TransferId) -> Option<u64> {
-        self.get(id).map(|wanted| wanted.seen)
-    }
-
     /// Whether a frame at this offset would tell of progress.
     pub fn is_advanced_by(&self, id: TransferId, offset: u64) -> bool {
         self.get(id).is_some_and(|wanted| offset > wanted.seen)

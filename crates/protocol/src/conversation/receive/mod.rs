@@ -272,15 +272,12 @@ impl Receiver {
         let (mut unscheduled, mut work) = (0, usage.work);
         for (id, partial) in self.transfers.iter() {
             work += partial.work_to_decode(cx.tuning);
-            let seen = self.grants.as_ref().and_then(|grants| grants.seen(id));
-            if is_active && seen.is_none() {
+            if is_active && self.grants.as_ref().is_none_or(|it| it.last_moved(id).is_none()) {
                 unscheduled += partial.to_come();
-            }
-            // Old shares from jammers begin transfers whose rest never comes.
-            if is_active && partial.shares() > cx.jammers() && partial.progress_at > self.pace.expected_since(cx) {
-                // A grant counts only what follows its newest share, and that may have overtaken most of the others.
-                let to_come = seen.map_or_else(|| partial.to_come(), |seen| partial.overtaken(seen));
-                work += cx.tuning.work_to_come(partial.work_of(to_come, cx.tuning), self.round_trip);
+                // Old shares from jammers begin transfers whose rest never comes.
+                if partial.shares() > cx.jammers() && partial.progress_at > self.pace.expected_since(cx) {
+                    work += cx.tuning.work_to_come(partial.work_to_come(cx.tuning), self.round_trip);
+                }
             }
         }
         DownlinkUse { is_active, unscheduled: unscheduled.min(most), work, ..usage }
@@ -335,7 +332,6 @@ impl Receiver {
             self.fetch_damaged(cx);
         }
         self.transfers.start_jobs(cx);
-        self.watch_for_outage(cx);
         if self.cursors.has_news() && self.offer.is_some() {
             // A sender holds memory and its first window until its receipt, so a stream is not kept waiting.
             let is_streaming = !self.transfers.is_empty() && self.unacked as usize * 3 >= self.first_window(cx);
@@ -353,16 +349,6 @@ impl Receiver {
             wake_at = wake_at.min(grants.lapses_at(cx));
         }
         wake_at
-    }
-
-    /// Its sender's ask may be lost to the same outage, and each round of pings costs a satellite link 1.5 s.
-    fn watch_for_outage(&self, cx: &mut Context) {
-        let since = self.pace.expected_since(cx).saturating_sub(cx.tuning.spread_of_lanes());
-        let shows_one =
-            |it: &partial::Partial| it.progress_at <= since && it.has_gaps_of_outage(cx.links.roster().rules().policy);
-        if self.transfers.iter().any(|(_, partial)| shows_one(partial)) {
-            cx.emit(Event::Links(LinkHint::Search));
-        }
     }
 
     fn deliver(

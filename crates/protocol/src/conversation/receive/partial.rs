@@ -4,7 +4,6 @@ use crate::job::{Buffer, Extent, Gathered, Patch, Stripe, Work};
 use crate::wire::{AuthorsKey, Manifest, ShareFrame, TransferAck, TransferId};
 use crate::{OfficeTuning, Time};
 use bytes::Bytes;
-use splitmesh_flow::Policy;
 use splitmesh_sharing::{STRIPE_LEN, Shape};
 
 enum StripeState {
@@ -108,21 +107,8 @@ impl Partial {
         if self.is_arriving() { needed.saturating_sub(self.received as usize) } else { 0 }
     }
 
-    /// The part of those that surely left before the share that ends at `offset`.
-    pub fn overtaken(&self, offset: u64) -> usize {
-        let train = &self.manifest.train;
-        let accounted_for = self.stripes().iter().enumerate().map(|(at, stripe)| match stripe {
-            StripeState::Empty => 0,
-            StripeState::Gathering(gathered) if !gathered.is_enough() => gathered.bytes(),
-            // Its spares have offsets too.
-            _ => usize::from(train.shape().n) * train.columns(at).len(),
-        });
-        offset.saturating_sub(accounted_for.sum::<usize>() as u64).min(self.to_come() as u64) as usize
-    }
-
-    /// For so many bytes of its shares.
-    pub fn work_of(&self, bytes: usize, tuning: &OfficeTuning) -> usize {
-        tuning.work_of(bytes / self.manifest.train.columns(0).len().max(1), bytes)
+    pub fn work_to_come(&self, tuning: &OfficeTuning) -> usize {
+        tuning.work_of(self.to_come() / self.manifest.train.columns(0).len().max(1), self.to_come())
     }
 
     pub fn work_taken(&self, tuning: &OfficeTuning) -> usize {
@@ -189,16 +175,6 @@ impl Partial {
     /// Some stripe lacks shares.
     pub fn is_arriving(&self) -> bool {
         self.stripes().iter().any(StripeState::lacks_shares)
-    }
-
-    /// Shares leave in order. More have been overtaken than one operator, the jammers and a few lost packets explain.
-    pub fn has_gaps_of_outage(&self, policy: Policy) -> bool {
-        let Some(StripeState::Gathering(gathered)) = self.stripes().iter().find(|it| it.lacks_shares()) else {
-            return false;
-        };
-        let sent = gathered.have().iter().last().map_or(0, |last| usize::from(last) + 1);
-        let of_one_operator = usize::from(self.manifest.train.shape().z).saturating_sub(policy.coalition_relays());
-        sent - gathered.have().count() > of_one_operator + 2 * usize::from(policy.jammers)
     }
 
     pub fn wants(&self, frame: &ShareFrame) -> bool {

@@ -8,7 +8,7 @@ use crate::conversation::routes::Routes;
 use crate::job::Patch;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Message, Reason};
-use crate::wire::{Manifest, Spend};
+use crate::wire::Manifest;
 use splitmesh_flow::{Ahead, Checked, End, Ledger, Planner, Request, Slot, wire_bytes};
 use splitmesh_sharing::{Envelope, Shape, Train, payload_len, signed_payload_len};
 use std::borrow::Cow;
@@ -103,19 +103,17 @@ pub(super) fn has_safe_plan(cx: &mut Context, theirs: &PeerLinks, kbit_s: Option
     find_ledger(cx, theirs, load, (&[], 0), plan).or_else(|| ask_for_links(cx, theirs)).is_some()
 }
 
-/// Stock has a row for each key share of a plan for so much payload. If no stock has so many rows, it has the narrowest plan's.
+/// The narrowest plan has the fewest key shares, so every message can spend all the rows of a stock that is cut to it.
 pub(super) fn ledger_for_stock(
     cx: &mut Context,
     theirs: &PeerLinks,
-    (len, kbit_s): (usize, Option<u32>),
+    kbit_s: Option<u32>,
     seed: u64,
 ) -> Option<Checked> {
+    let load = (payload_len(&Envelope::default(), 0), kbit_s);
     let plan =
         |planner: &mut Planner, request: &Request, _| Some((planner.plan(request).ok()?.for_stock(request)?, ()));
-    let mut cut_for = |len| find_ledger(cx, theirs, (len, kbit_s), (&[], seed), plan).map(|(checked, ())| checked);
-    cut_for(len)
-        .filter(|checked| checked.ledger().z() <= Spend::MAX_ROWS)
-        .or_else(|| cut_for(payload_len(&Envelope::default(), 0)))
+    find_ledger(cx, theirs, load, (&[], seed), plan).map(|(checked, ())| checked)
 }
 
 /// A checked ledger for so much payload, on the links that both offices are known to have. `propose` is also given the
@@ -147,16 +145,14 @@ fn find_ledger<T>(
     };
     let (rules, sender) = (links.roster().rules(), &*without(links.ends(), shunned));
     let loss = [links.report(), &theirs.report].map(|it| f64::from(it.loss_per_mille.unwrap_or(0)) / 1e3).iter().sum();
-    // A card is not reissued for the loss of one operator, so a plan on a card must survive that, however thin its path.
     let plan = |recipient: &Vec<End>| {
         let recipient = &*without(recipient, shunned);
-        [kbit_s].into_iter().chain(on_card.then_some(None)).find_map(|kbit_s| {
-            propose(cx.planner, &Request { rules, sender, recipient, payload_len, kbit_s, seed }, loss)
-                .filter(|(ledger, _)| !on_card || ledger.survives_any_operator(rules))
-        })
+        propose(cx.planner, &Request { rules, sender, recipient, payload_len, kbit_s, seed }, loss)
     };
     let (ledger, more) = choices.into_iter().find_map(plan)?;
-    Some((ledger.check(rules).ok()?, more))
+    // A card is not reissued for the loss of one operator, so a plan on a card must survive that.
+    let checked = ledger.check(rules).ok().filter(|it| !on_card || it.ledger().survives_any_operator(rules))?;
+    Some((checked, more))
 }
 
 /// Mail has no plan, which more links may mend.
@@ -274,11 +270,10 @@ impl Planning {
         let shape = plan.train.shape();
         let (copies, reports) = (usize::from(shape.n / shape.k), [cx.links.report(), &theirs.report]);
         let is_short = reports.iter().any(|report| report.is_short);
-        // Shares are made whole, so they can take most of the office's memory however fast the link is.
+        // Shares are made whole, so one that would take most of the office's memory waits for as long as any may.
         let is_too_large = copies > 2 && plan.share_bytes() > cx.room.most_for_shares;
         // Lost links are not made again in the time that a short message takes.
-        let sending = time_to_send(plan.share_bytes(), rate);
-        let is_slow = sending > cx.tuning.heartbeat;
+        let is_slow = time_to_send(plan.share_bytes(), rate) > cx.tuning.heartbeat;
         let lacks_links = is_short || reports.iter().any(|report| report.is_partial);
         let is_wasteful = copies >= cx.tuning.wasteful_copies && is_slow && is_short && cx.links.is_settled()
             || is_too_large && lacks_links;
@@ -287,7 +282,7 @@ impl Planning {
             if is_wasteful { Some(since.into()) } else { self.waits_since.take().filter(|_| lacks_links) };
         // A rescue has waited for them already.
         let longest = if keying > Some(0) { cx.tuning.rescue_pauses[1] } else { Time::MAX };
-        let worth = sending.min(longest).max(if is_too_large { cx.tuning.stalled_after } else { Time::ZERO });
+        let worth = if is_too_large { Time::MAX } else { time_to_send(plan.share_bytes(), rate).min(longest) };
         let until = since + worth.min(cx.tuning.longest_wait_for_links());
         self.state = if is_wasteful { State::AwaitingLinks { until } } else { State::Ready };
         (!is_wasteful || cx.now >= until).then_some(plan)

@@ -352,11 +352,6 @@ impl Sender {
         self.transfers.iter().position(|transfer| transfer.priority() == priority && transfer.has_unsent())
     }
 
-    pub fn notes_in_front(&self, tuning: &OfficeTuning) -> [bool; 3] {
-        let is_note = |at: usize| self.transfers[at].payload_bytes() <= tuning.small_message;
-        Priority::ALL.map(|priority| self.front(priority).is_some_and(is_note))
-    }
-
     fn next_to_send(&self, priority: Priority, tuning: &OfficeTuning) -> Option<usize> {
         self.front(priority)
             .filter(|at| self.transfers[*at].can_send() && self.has_credit_for(&self.transfers[*at], tuning))

@@ -44,8 +44,6 @@ struct Sent {
     bytes: f32,
     /// One backlog, however many trains it takes, is no sign that more will follow.
     bursts: f32,
-    /// Stock is cut for the longest train, which waits longest and has the most key shares.
-    longest: f32,
     /// Stock that was never spent. It counts against the allowance, so that no recipient can have it sent without end.
     wasted: f32,
     at: Time,
@@ -129,7 +127,7 @@ impl OwnStock {
             return expires_at;
         }
         if self.held.is_empty() {
-            let checked = ledger_for_stock(cx, links, (self.sent.longest as usize, kbit_s), rng.u64(..));
+            let checked = ledger_for_stock(cx, links, kbit_s, rng.u64(..));
             self.permit = checked
                 .map(|checked| Box::new(StockPermit::new(checked)))
                 .filter(|permit| permit.lanes().len() <= Seed::SHARES.into());
@@ -260,11 +258,10 @@ impl OwnStock {
 
     fn note_sent(&mut self, cx: &Context, payload: usize, begins_burst: bool) {
         let fade = 0.5f32.powf((cx.now - self.sent.at).div_duration_f32(cx.tuning.sent_half_life));
-        let Sent { bytes, bursts, longest, wasted, .. } = self.sent;
+        let Sent { bytes, bursts, wasted, .. } = self.sent;
         self.sent = Sent {
             bytes: bytes * fade + payload as f32,
             bursts: bursts * fade + f32::from(begins_burst),
-            longest: (longest * fade).max(payload as f32),
             wasted: wasted * fade,
             at: cx.now,
         };

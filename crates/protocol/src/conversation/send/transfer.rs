@@ -454,8 +454,7 @@ impl Transfer {
         self.judged_on = None;
         let complete = |waves: &[Wave]| waves.iter().filter(|wave| wave.is_complete()).count();
         let (nothing, before) = (Bits::default(), complete(&self.waves));
-        let is_stalled = ack.is_some_and(|ack| ack.is_stalled);
-        (0..).zip(&mut self.waves).for_each(|(stripe, wave)| wave.on_ack(have(ack, stripe, &nothing), is_stalled));
+        (0..).zip(&mut self.waves).for_each(|(stripe, wave)| wave.on_ack(have(ack, stripe, &nothing)));
         if complete(&self.waves) < before && self.setbacks < FORGIVEN_SETBACKS {
             (self.most_arrived, self.setbacks) = (self.arrived(), self.setbacks + 1);
         }

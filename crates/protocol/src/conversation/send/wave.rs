@@ -21,8 +21,6 @@ pub(super) struct Wave {
     /// Candidates that had no lane.
     unroutable: Vec<u16>,
     has_lacked_a_lane: bool,
-    /// By the last ack, no more shares were arriving.
-    has_dried_up: bool,
     repairs: u32,
     resends: u8,
     is_complete: bool,
@@ -42,7 +40,6 @@ impl Wave {
             repair_lanes: Vec::new(),
             unroutable: Vec::new(),
             has_lacked_a_lane: false,
-            has_dried_up: false,
             repairs: 0,
             resends: 0,
             is_complete: false,
@@ -76,8 +73,7 @@ impl Wave {
     }
 
     /// The recipient has `have`, or with `None` enough.
-    pub fn on_ack(&mut self, have: Option<&Bits>, is_stalled: bool) {
-        self.has_dried_up = is_stalled;
+    pub fn on_ack(&mut self, have: Option<&Bits>) {
         let arrived = have.map_or(self.tries.len(), Bits::count);
         (self.is_complete, self.arrived) = (have.is_none(), arrived);
         self.have = have.cloned().unwrap_or_default();
@@ -96,11 +92,10 @@ impl Wave {
     }
 
     /// How many shares have arrived or still can. Those of a first wave may be on their way, whatever has become of
-    /// their lanes, until the recipient says that none are coming.
+    /// their lanes.
     pub fn prospects(&self, has_lane: &[bool]) -> usize {
-        let is_on_its_way = |index: u16| {
-            self.is_first() && !self.has_dried_up && (index < self.in_stock || self.tries[usize::from(index)] > 0)
-        };
+        let is_on_its_way =
+            |index: u16| self.is_first() && (index < self.in_stock || self.tries[usize::from(index)] > 0);
         let can_arrive =
             |(index, has_lane): &(u16, &bool)| **has_lane || self.have.contains(*index) || is_on_its_way(*index);
         if self.is_complete { usize::MAX } else { (0..).zip(has_lane).filter(can_arrive).count() }
@@ -148,7 +143,6 @@ impl Wave {
         if self.is_repair() || self.is_complete || lost <= tolerated {
             return;
         }
-        self.has_lacked_a_lane = true;
         let usable = self.candidates.iter().filter(|index| routes.is_open(permit.ledger().lane(**index))).count();
         let reserve = usable.saturating_sub(self.quota);
         if reserve + tolerated >= lost {
@@ -178,21 +172,5 @@ impl Wave {
     pub fn take_shortfall(&mut self) -> Vec<u16> {
         let unroutable = if self.upcoming().len() == 0 { std::mem::take(&mut self.unroutable) } else { Vec::new() };
         if self.quota > 0 { unroutable } else { Vec::new() }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn shares_on_lost_lanes_count_only_until_the_recipient_says_that_none_are_coming() {
-        let (mut wave, has_lane) = (Wave::new(4, 3, 0), [false, false, true, true]);
-        wave.tries = vec![1, 1, 1, 0];
-        let prospects = [false, true].map(|is_stalled| {
-            wave.on_ack(Some(&Bits::from_iter([0])), is_stalled);
-            wave.prospects(&has_lane)
-        });
-        assert_eq!(prospects, [4, 3]);
     }
 }

@@ -32,8 +32,6 @@ pub(super) struct Uplink {
     starts_empty: bool,
     /// Since the last round. A pause keeps the queue from growing, however far the rate is above the link's.
     was_paused: bool,
-    /// The queue that a cut left has yet to drain. It scatters pongs as lost packets would.
-    follows_cut: bool,
     handshake_at: Time,
     /// How far apart pongs have come since they were last prompt. Delay that grows by less may be chance.
     scatter: Time,
@@ -52,7 +50,6 @@ impl Uplink {
             anchor: None,
             starts_empty: true,
             was_paused: false,
-            follows_cut: false,
             handshake_at: Time::ZERO,
             scatter: Time::ZERO,
             unanswered: VecDeque::new(),
@@ -100,9 +97,9 @@ impl Uplink {
         self.pause_if_overdue(now, jammers, tuning);
     }
 
-    pub fn on_cut_ended(&mut self) {
+    pub fn forget_probes(&mut self) {
         self.probes.forget();
-        (self.anchor, self.follows_cut) = (None, true);
+        self.anchor = None;
     }
 
     pub fn wants_probe(&self, slot: Slot, jammers: usize) -> bool {
@@ -139,8 +136,7 @@ impl Uplink {
 
     /// Judges the rounds that have ended.
     pub fn review(&mut self, now: Time, is_to_blame: bool, jammers: usize, tuning: &RateTuning) {
-        while let Some(mut round) = self.probes.take_round(now, jammers, self.controller.most_delay(tuning)) {
-            round.is_lossy &= !self.follows_cut;
+        while let Some(round) = self.probes.take_round(now, jammers, self.controller.most_delay(tuning)) {
             if std::mem::take(&mut self.starts_empty) {
                 self.anchor = Some(round.start);
                 // Delay that grows from the start may all be this office's own, but for what an idle ping met too.
@@ -162,7 +158,6 @@ impl Uplink {
             }
             let seen = self.observe(&round, is_to_blame, tuning);
             self.controller.on_round(now, seen, tuning);
-            self.follows_cut &= self.controller.is_draining();
             (self.anchor, self.was_paused) = (Some((round.mark, round.delay)), false);
             if self.controller.kbit_s() != before {
                 self.pacer.set_rate(self.controller.kbit_s());

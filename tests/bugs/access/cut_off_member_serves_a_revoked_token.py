@@ -9,8 +9,8 @@ or 503, on every path.
 import subprocess
 import time
 
-from rig.replicas import seat
 from rig.group import Group
+from rig.replicas import seat
 from rig.verdict import CONTROL, run, until
 
 

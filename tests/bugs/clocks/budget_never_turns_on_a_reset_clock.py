@@ -9,8 +9,8 @@ import os
 import time
 
 from rig.office import MIB
-from rig.verdict import CONTROL, run, say, until, within
 from rig.times import DAY, World
+from rig.verdict import CONTROL, run, say, until, within
 
 
 def test():

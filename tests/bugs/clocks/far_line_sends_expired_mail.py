@@ -13,8 +13,8 @@ import time
 
 from rig.program import must
 from rig.proxy import far_proxy
-from rig.verdict import CONTROL, need, run, say, until, within
 from rig.times import DAY, World
+from rig.verdict import CONTROL, need, run, say, until, within
 
 RESTORE = "--restore" in sys.argv
 

@@ -10,8 +10,8 @@ import signal
 import sys
 import time
 
-from rig.verdict import CONTROL, need, run, say, until, within
 from rig.times import HOUR, World, seconds_of
+from rig.verdict import CONTROL, need, run, say, until, within
 
 REAL = "--real" in sys.argv
 SLEEP_S, SKIPPED_S, DEADLINE_S = (100, 0, 90) if REAL else (15, 62 * HOUR, 48 * HOUR)

@@ -8,8 +8,8 @@ local time to it. Mail with a deadline of two hours waits for an office that is 
 import signal
 import time
 
-from rig.verdict import CONTROL, run, say, within
 from rig.times import HOUR, World
+from rig.verdict import CONTROL, run, within
 
 
 def test():

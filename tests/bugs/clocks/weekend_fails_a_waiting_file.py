@@ -9,8 +9,8 @@ import time
 
 from rig.office import MIB
 from rig.program import spawn
-from rig.verdict import CONTROL, need, run, say, until, within
 from rig.times import HOUR, World
+from rig.verdict import CONTROL, need, run, say, until, within
 
 
 def test():

@@ -6,8 +6,8 @@ and all accepted mail must arrive. --control: it is stopped first, and the same 
 
 import time
 
-from rig.keeping import starts
 from rig.disks import flip
+from rig.keeping import starts
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, say, within
 

@@ -9,8 +9,8 @@ import os
 import signal
 import time
 
-from rig.keeping import leaves, starts
 from rig.disks import PAGE, zero_database
+from rig.keeping import leaves, starts
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, until, within
 

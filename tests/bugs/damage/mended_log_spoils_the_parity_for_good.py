@@ -9,8 +9,8 @@ one page of its `store.db` goes bad while it is stopped. It must start, and all 
 import os
 import time
 
-from rig.keeping import leaves, query, starts
 from rig.disks import PAGE, logged_pages, zero_database
+from rig.keeping import leaves, query, starts
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, say, within
 

@@ -7,8 +7,8 @@ on, and is restarted twice. Later one page goes bad while it is stopped. It must
 
 import time
 
-from rig.keeping import describe_parity, leaves, starts
 from rig.disks import PAGE, compiled, zero_database
+from rig.keeping import describe_parity, leaves, starts
 from rig.network import Network
 from rig.verdict import CONTROL, run, say, within
 

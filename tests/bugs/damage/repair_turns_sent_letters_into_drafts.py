@@ -5,9 +5,9 @@ parity, and `repair --lose-mail` is run. No letter that has been delivered may t
 --control: no page is lost.
 """
 
-from rig.keeping import leaves
 from rig import mail
 from rig.disks import PAGE, lose_parity, root_page, zero_database
+from rig.keeping import leaves
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, until
 

@@ -6,8 +6,8 @@ is restarted. It must start, and all mail must arrive. --control: it is stopped 
 
 import time
 
-from rig.keeping import describe_parity, leaves, starts
 from rig.disks import PAGE, zero_database
+from rig.keeping import describe_parity, leaves, starts
 from rig.network import Network
 from rig.verdict import CONTROL, run, say, within
 

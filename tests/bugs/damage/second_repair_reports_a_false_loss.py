@@ -5,8 +5,8 @@ with no new damage, as for getting space back. The office has no packed history,
 --control: no row is lost.
 """
 
-from rig.keeping import query
 from rig.disks import flip, lose_parity, root_page
+from rig.keeping import query
 from rig.network import Network
 from rig.verdict import CONTROL, need, run
 

@@ -5,10 +5,9 @@ is off. The receipts lead to that page, and the office stops. The next start mus
 --control: the office is stopped first, and the page goes bad then.
 """
 
-import time
 
-from rig.keeping import describe_parity, leaves, starts
 from rig.disks import PAGE, zero_database
+from rig.keeping import describe_parity, leaves, starts
 from rig.network import Network
 from rig.verdict import CONTROL, run, say, within
 

@@ -4,8 +4,8 @@ Trigger: the sector of `store.db-wal` after its last commit cannot be read. It h
 must start, and its queued mail must arrive. --control: every sector can be read.
 """
 
-from rig.keeping import outlasts_sector
 from rig.disks import PAGE, logged_pages
+from rig.keeping import outlasts_sector
 from rig.verdict import run
 
 

@@ -11,9 +11,9 @@ import os
 import time
 from pathlib import Path
 
-from rig.replicas import fail_sync, fit_power
 from rig.group import Group
 from rig.office import MIB
+from rig.replicas import fail_sync, fit_power
 from rig.verdict import CONTROL, need, run, say, until, within
 
 

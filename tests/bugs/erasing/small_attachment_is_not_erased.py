@@ -8,8 +8,8 @@ may then have the sealed bytes that held them. --control: the files have 200 byt
 import os
 import time
 
-from rig.keeping import query, still_on_disk
 from rig import mail
+from rig.keeping import query, still_on_disk
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, say
 

@@ -8,8 +8,8 @@ all that. The clinic is on once a week, and never together with the laptop. Ther
 import sys
 import time
 
-from rig.verdict import CONTROL, run, say, until, within
 from rig.times import DAY, World
+from rig.verdict import CONTROL, run, say, until, within
 
 WEEKS = int(sys.argv[sys.argv.index("--weeks") + 1]) if "--weeks" in sys.argv else 2
 

@@ -12,9 +12,9 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from rig.replicas import flip_page, number
 from rig.disks import library
 from rig.group import Group
+from rig.replicas import flip_page, number
 from rig.verdict import CONTROL, need, run, say, until, within
 
 

@@ -8,9 +8,9 @@ does. That member carries the conversation with office-2, and does not lead. The
 
 import time
 
-from rig.zones import await_spread, by_role, firewall, marked_group, number, one_line, owner_of_second_office, port
 from rig.load import Load
 from rig.verdict import CONTROL, need, run, say
+from rig.zones import await_spread, by_role, firewall, marked_group, number, one_line, owner_of_second_office, port
 
 
 def test():

@@ -9,9 +9,9 @@ office with 1 Mbit/s sends 1 MB, which takes it about 32 s. That must arrive.
 import os
 import time
 
-from rig.zones import await_spread, number, owner_of
 from rig.group import Group
 from rig.verdict import CONTROL, run, say, within
+from rig.zones import await_spread, number, owner_of
 
 
 def test():

@@ -12,8 +12,8 @@ import json
 import time
 from pathlib import Path
 
-from rig.replicas import fail_sync, fit_power
 from rig.group import Group
+from rig.replicas import fail_sync, fit_power
 from rig.verdict import CONTROL, run, say, until, within
 
 # After so long the database's log is used from its start again. It then has older pages where the next ones go.

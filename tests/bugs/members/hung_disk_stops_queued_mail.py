@@ -8,8 +8,8 @@ runs, but no read, write or sync returns. Every message has two other copies, so
 
 import os
 
-from rig.zones import await_spread, fit_hanging_disks, hang, marked_group, number, owner_of_second_office
 from rig.verdict import CONTROL, run, say, until, within
+from rig.zones import await_spread, fit_hanging_disks, hang, marked_group, number, owner_of_second_office
 
 COUNT = 600
 

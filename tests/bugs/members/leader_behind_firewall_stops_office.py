@@ -9,10 +9,10 @@ The other two reach each other and the relays, so mail must go on.
 import sys
 import time
 
-from rig.zones import by_role, firewall, mend, one_line, port
 from rig.group import Group
 from rig.load import Load
 from rig.verdict import CONTROL, need, run, say
+from rig.zones import by_role, firewall, mend, one_line, port
 
 
 def test():

@@ -9,8 +9,8 @@ import time
 
 from rig.group import Group
 from rig.office import MIB
-from rig.verdict import CONTROL, run, say, until, within
 from rig.strain import carried_mb, thin_lines
+from rig.verdict import CONTROL, run, say, until, within
 
 PATIENCE_S = 120
 

@@ -7,8 +7,8 @@ Control: they have 4 Mbit/s.
 import time
 
 from rig.group import Group
-from rig.verdict import CONTROL, need, run, say, until, within
 from rig.strain import carried_mb, thin_lines
+from rig.verdict import CONTROL, need, run, say, until, within
 
 NOTES, PATIENCE_S = 20_000, 100
 

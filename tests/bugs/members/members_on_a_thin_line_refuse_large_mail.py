@@ -9,8 +9,8 @@ import time
 
 from rig.group import Group
 from rig.office import MIB
-from rig.verdict import CONTROL, need, run, say
 from rig.strain import thin_lines
+from rig.verdict import CONTROL, need, run, say
 
 TRIES = 6
 

@@ -10,9 +10,9 @@ the members' port. If `member list` then says that one can be lost, mail must go
 import re
 import time
 
-from rig.zones import firewall, marked_group
 from rig.load import Load
 from rig.verdict import CONTROL, need, run, say, until
+from rig.zones import firewall, marked_group
 
 
 def test():

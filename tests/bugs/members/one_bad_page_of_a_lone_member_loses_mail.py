@@ -11,11 +11,11 @@ An office of three shrinks to one, and accepts ten notes for an office that is o
 import os
 import sys
 
-from rig.replicas import flip_row, one_line
 from rig.disks import root_page, zero_database
 from rig.group import Group
 from rig.office import digest
 from rig.program import must
+from rig.replicas import flip_row, one_line
 from rig.verdict import CONTROL, run, say, within
 
 

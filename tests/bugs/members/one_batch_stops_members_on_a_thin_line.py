@@ -7,8 +7,8 @@ Control: they have 4 Mbit/s.
 import contextlib
 
 from rig.group import Group
-from rig.verdict import CONTROL, SetUpFailed, run, say, within
 from rig.strain import thin_lines
+from rig.verdict import CONTROL, SetUpFailed, run, say, within
 
 
 def test():

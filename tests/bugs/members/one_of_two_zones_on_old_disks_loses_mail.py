@@ -12,9 +12,9 @@ import os
 import time
 from signal import SIGCONT, SIGSTOP
 
-from rig.zones import cut_between, marked_group, mend, one_line
 from rig.disks import roll_back, snapshot
 from rig.verdict import CONTROL, run, say, until, within
+from rig.zones import cut_between, marked_group, mend, one_line
 
 
 def test():

@@ -9,9 +9,9 @@ two are removed, and erase their stores. If both commands succeed, all notes mus
 
 import time
 
-from rig.replicas import flip_page, one_line
 from rig.group import Group
 from rig.office import digest
+from rig.replicas import flip_page, one_line
 from rig.verdict import CONTROL, run, say, until, within
 
 

@@ -9,10 +9,10 @@ restarted with SIGTERM. No machine reboots, and no disk changes. The office must
 import sys
 from signal import SIGKILL, SIGTERM
 
-from rig.zones import one_line
 from rig.group import Group
 from rig.load import Load
 from rig.verdict import CONTROL, need, run, say, until, within
+from rig.zones import one_line
 
 
 def test():

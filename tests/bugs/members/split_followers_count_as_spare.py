@@ -9,9 +9,9 @@ The two members of three that do not lead cannot reach each other. Both still re
 import sys
 import time
 
-from rig.zones import by_role, cut_between, marked_group, number, one_line
 from rig.load import Load
 from rig.verdict import CONTROL, need, run, say, until
+from rig.zones import by_role, cut_between, marked_group, number
 
 
 def test():

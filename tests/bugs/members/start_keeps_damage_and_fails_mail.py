@@ -14,10 +14,10 @@ import sys
 import time
 from signal import SIGSTOP
 
-from rig.replicas import flip_row, owner_of
 from rig.disks import flip, root_page, zero_database
 from rig.group import Group
 from rig.office import digest
+from rig.replicas import flip_row, owner_of
 from rig.verdict import CONTROL, need, run, say, until, within
 
 

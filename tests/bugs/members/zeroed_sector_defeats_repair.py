@@ -11,10 +11,10 @@ import contextlib
 import sqlite3
 import struct
 
-from rig.replicas import one_line
 from rig.disks import PAGE, flip, root_page, zero_database
 from rig.group import Group
 from rig.office import digest
+from rig.replicas import one_line
 from rig.verdict import CONTROL, need, run, say, within
 
 

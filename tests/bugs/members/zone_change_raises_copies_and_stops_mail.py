@@ -6,10 +6,10 @@ to b, and is given that zone before it starts there. The change must be refused,
 --control: no change.
 """
 
-from rig.zones import one_line
 from rig.group import Group
 from rig.load import Load
 from rig.verdict import CONTROL, need, run, say, until
+from rig.zones import one_line
 
 
 def test():

@@ -14,9 +14,9 @@ import sys
 import time
 from signal import SIGCONT, SIGSTOP
 
-from rig.zones import firewall, marked_group, mend, no_dialling, one_line
 from rig.disks import roll_back, snapshot
 from rig.verdict import CONTROL, run, say, until, within
+from rig.zones import firewall, marked_group, mend, no_dialling, one_line
 
 
 def cut_uplink(net, zone, rest):

@@ -10,9 +10,9 @@ import os
 import time
 from signal import SIGCONT, SIGSTOP
 
-from rig.zones import firewall, marked_group, mend, no_dialling
 from rig.disks import roll_back, snapshot
 from rig.verdict import CONTROL, run, until, within
+from rig.zones import firewall, marked_group, mend, no_dialling
 
 
 def test():

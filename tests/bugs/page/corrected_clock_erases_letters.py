@@ -10,8 +10,8 @@ import time
 
 from rig.mail import deliver, draft, items, send_draft
 from rig.office import MIB
-from rig.verdict import CONTROL, need, run, say, until, within
 from rig.times import World
+from rig.verdict import CONTROL, need, run, say, until, within
 
 
 def test():

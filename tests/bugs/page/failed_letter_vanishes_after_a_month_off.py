@@ -7,8 +7,8 @@ letter waits for an office that is off. Its writer shuts the laptop down and goe
 import time
 
 from rig.mail import draft, items, send_draft
-from rig.verdict import CONTROL, need, run, say, until
 from rig.times import DAY, World
+from rig.verdict import CONTROL, need, run, say, until
 
 
 def test():

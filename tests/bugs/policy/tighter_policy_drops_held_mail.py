@@ -11,8 +11,8 @@ import os
 import time
 
 from rig.network import Network
-from rig.verdict import CONTROL, need, run, until, within
 from rig.secrecy import MORE_SLOTS, ONE_MORE_SPY, change_charter
+from rig.verdict import CONTROL, need, run, until, within
 
 
 def test():

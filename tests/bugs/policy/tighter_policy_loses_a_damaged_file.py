@@ -10,8 +10,8 @@ flips on the recipient's disk. The file must be healed.
 from rig.disks import flip
 from rig.files import File, has_whole, outbox_mib
 from rig.network import Network
-from rig.verdict import CONTROL, need, run, within
 from rig.secrecy import MORE_SLOTS, ONE_MORE_SPY, change_charter
+from rig.verdict import CONTROL, need, run, within
 
 
 def test():

@@ -11,8 +11,8 @@ import os
 import sys
 
 from rig.network import Network
-from rig.verdict import CONTROL, need, run, say, within
 from rig.secrecy import MERGER, MORE_SLOTS, ONE_MORE_SPY, change_charter
+from rig.verdict import CONTROL, need, run, say, within
 
 
 def test():

@@ -10,8 +10,8 @@ cap.
 import os
 
 from rig.network import Network
-from rig.verdict import CONTROL, need, run
 from rig.secrecy import MERGER, MORE_SLOTS, change_charter, check_audit
+from rig.verdict import CONTROL, need, run
 
 
 def test():

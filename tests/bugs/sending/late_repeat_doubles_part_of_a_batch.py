@@ -7,8 +7,8 @@ hours, and its program then repeats the request. `clients/bulletin_repeat_double
 
 import json
 
-from rig.verdict import CONTROL, need, run, until
 from rig.times import HOUR, World
+from rig.verdict import CONTROL, need, run, until
 
 
 def test():

@@ -8,8 +8,8 @@ import time
 from collections import Counter
 
 from rig.network import Network
-from rig.verdict import CONTROL, run, say
 from rig.strain import MOST_QUEUES, leave_uncollected, notes_on_all_channels
+from rig.verdict import CONTROL, run, say
 
 
 def test():

@@ -5,8 +5,8 @@ Control: it collects the backlog.
 """
 
 from rig.network import Network
-from rig.verdict import CONTROL, need, run, say, until, within
 from rig.strain import MOST_QUEUES, leave_uncollected
+from rig.verdict import CONTROL, need, run, say, until, within
 
 
 def test():

@@ -12,11 +12,11 @@ import shutil
 import time
 from signal import SIGSTOP
 
-from rig.replicas import flip_row
 from rig.disks import copy_folder
 from rig.group import Group
 from rig.office import digest
 from rig.program import PROGRAM, release
+from rig.replicas import flip_row
 from rig.verdict import CONTROL, run, say, until
 
 

@@ -12,10 +12,10 @@ import json
 import sys
 import time
 
-from rig.replicas import flip_row
 from rig.group import Group
 from rig.office import digest
 from rig.program import PROGRAM, release
+from rig.replicas import flip_row
 from rig.verdict import CONTROL, need, run, say, until, within
 
 ROW = "SELECT row FROM sent WHERE ord = 10"

@@ -6,10 +6,10 @@ its queued message must arrive.
 --control: three members, which all vote.
 """
 
-from rig.zones import one_line
 from rig.group import Group
 from rig.program import PROGRAM, release
 from rig.verdict import CONTROL, run, say, until, within
+from rig.zones import one_line
 
 
 def test():

@@ -21,9 +21,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// It changes with the protocol, so nodes that would misread each other get no link.
-const ALPN: &[u8] = b"splitmesh/5";
+const ALPN: &[u8] = b"splitmesh/6";
 /// Offered only so that the handshake gets far enough to show who runs another version. No frame passes under these.
-/// Later versions offer the first too. Versions 0.3 to 0.5 know only the second, and those before only the third.
+/// Versions from 0.6 on offer the first. Versions 0.3 to 0.5 know only the second, and those before only the third.
 const OTHER_ALPNS: [&[u8]; 3] = [b"splitmesh/other", b"splitmesh/2", b"splitmesh/1"];
 /// The DER that comes before the 32 bytes of an Ed25519 public key (RFC 8410).
 const ED25519_SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];

@@ -383,7 +383,7 @@ impl Offer {
 
 /// These limits keep a frame within a link's largest.
 impl Control {
-    pub const PROTOCOL: u8 = 5;
+    pub const PROTOCOL: u8 = 6;
     /// No transfer's offset comes near it, and no sum of offsets overflows.
     pub const MAX_OFFSET: u64 = 1 << 42;
     pub const MAX_LANES: u8 = 8;

@@ -116,7 +116,7 @@ fn a_client_that_does_not_name_the_protocol_is_refused() {
 
 #[test]
 fn an_older_or_a_newer_node_gets_no_link_and_is_known_by_its_key() {
-    for offered in [&["1"][..], &["2", "1"], &["6", "other", "2", "1"]] {
+    for offered in [&["1"][..], &["2", "1"], &["5", "other", "2", "1"], &["7", "other", "2", "1"]] {
         gets_no_link_and_is_known(offered.iter().map(|name| format!("splitmesh/{name}").into()).collect());
     }
 }

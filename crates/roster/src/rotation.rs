@@ -3,6 +3,7 @@
 //! A `pin` says what stands of the old key's list, and a person decides on each `grant` outside it. A revocation that the
 //! pin has missed comes back by a `proof`, made of a `receipt` from each relay of a quorum.
 
+mod encoding;
 pub mod grant;
 pub mod pin;
 pub mod proof;

@@ -4,6 +4,7 @@
 //! earlier keys have signed may be from after their retirement, or may be a revocation that was published while the draft
 //! was with the root. So it can take away and cannot give, until the handover is **closed**.
 
+use super::encoding::{EncodedPage, EncodedPin};
 use crate::error::require;
 use crate::keys::identity::{Statement, encode, short_hash};
 use crate::keys::signed::Signed;
@@ -21,6 +22,7 @@ const PAGE_BYTES: usize = 24_000;
 const RELAYS_A_PAGE: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedPin", into = "EncodedPin")]
 pub(crate) struct Pin {
     pub list: ListId,
     pub pages: Vec<[u8; 32]>,
@@ -61,13 +63,14 @@ pub(crate) struct Pinned<T> {
     pub overrules: u32,
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "EncodedPage", into = "EncodedPage")]
 pub(crate) struct Page {
     pub list: ListId,
     pub epoch: u32,
-    entries: Vec<u8>,
+    pub(super) entries: Vec<u8>,
     /// Those whose receipts count in a [`proof`](super::proof).
-    relays: Vec<(PublicKey, OperatorId)>,
+    pub(super) relays: Vec<(PublicKey, OperatorId)>,
 }
 
 impl Page {

@@ -10,7 +10,8 @@ use crate::keys::signed::Signed;
 use crate::rotation::pin::Closing;
 use crate::update::Kind;
 use crate::{Applied, Edition, Error, Identity, Roster, Signer, Update};
-use serde::{Deserialize, Serialize};
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
@@ -30,11 +31,11 @@ pub(crate) struct Attestation {
     tie_break: [u8; 4],
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Attested {
     pub rank: Attestation,
-    /// Each attestation repeats that of the one before.
-    founding: Founding,
+    /// Each attestation repeats that of the one before. Those of 0.6 have none.
+    founding: Option<Founding>,
     /// The hash of the voters that it settles.
     pub voters: [u8; 32],
     /// For a relay that first sees a later fleet.
@@ -45,6 +46,45 @@ pub(crate) type SignedAttestation = Arc<Signed<Attested>>;
 
 impl Statement for Attested {
     const PURPOSE: &'static str = "splitmesh roster 1 attestation";
+}
+
+/// It goes before a founding, in the place of an epoch. So what 0.6 has signed keeps its bytes.
+const NO_EPOCH: u32 = 0;
+
+impl Serialize for Attested {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let rest = (self.rank, self.voters, &self.outline);
+        match self.founding {
+            Some(founding) => (NO_EPOCH, founding, rest).serialize(serializer),
+            None => rest.serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Attested {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(3, AttestedVisitor)
+    }
+}
+
+struct AttestedVisitor;
+
+impl<'de> Visitor<'de> for AttestedVisitor {
+    type Value = Attested;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("an attestation")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Attested, A::Error> {
+        let cut_short = || de::Error::custom("it is cut short");
+        let (founding, epoch) = match parts.next_element()?.ok_or_else(cut_short)? {
+            NO_EPOCH => parts.next_element()?.map(|(founding, epoch)| (Some(founding), epoch)).ok_or_else(cut_short)?,
+            epoch => (None, epoch),
+        };
+        let (version, tie_break, voters, outline) = parts.next_element()?.ok_or_else(cut_short)?;
+        Ok(Attested { rank: Attestation { epoch, version, tie_break }, founding, voters, outline })
+    }
 }
 
 impl Attested {
@@ -71,7 +111,7 @@ impl Roster {
         let hash @ [a, b, c, d, ..] = voters.hash();
         let rank = Attestation { epoch, version, tie_break: [a, b, c, d] };
         let founding =
-            self.last_attested().map_or(Founding::MIN | u32::from_le_bytes(rank.tie_break), |it| it.founding);
+            self.last_attested().map_or(Some(Founding::MIN | u32::from_le_bytes(rank.tie_break)), |it| it.founding);
         let body = Attested { rank, founding, voters: hash, outline: voters.outline() };
         Update::new(Kind::Attestation(Signed::new(delegate, self.network, body)))
     }
@@ -101,12 +141,12 @@ impl Roster {
 
     /// `None` once the delegate has attested others, since that word binds every node.
     pub(crate) fn first_voters(&self) -> Option<Founding> {
-        self.last_attested().filter(|it| it.is_first()).map(|it| it.founding)
+        self.last_attested().filter(|it| it.is_first())?.founding
     }
 
     /// Whether a roster of that edition goes by first voters other than this one's, and so by another quorum.
     pub fn is_rivalled_by(&self, theirs: Edition) -> bool {
-        self.last_attested().zip(theirs.first_voters).is_some_and(|(ours, theirs)| ours.founding != theirs)
+        self.last_attested().zip(theirs.first_voters).is_some_and(|(ours, theirs)| ours.founding != Some(theirs))
     }
 
     /// Whether it is of the delegate's handover, and the new key has attested.

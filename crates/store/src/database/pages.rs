@@ -5,6 +5,7 @@
 //! See journal/page-checksums.md.
 
 mod vfs;
+mod written;
 
 pub use vfs::{reserve_room_for_checksums, vfs_name};
 
@@ -16,7 +17,9 @@ use std::ffi::c_int;
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use vfs::Plain;
+use written::Written;
 
 /// One block of the disk. A smaller page would be written with its neighbours, and fail with their damage.
 pub const PAGE_BYTES: usize = 4096;
@@ -110,6 +113,7 @@ struct PageFile {
     key: Option<u32>,
     is_log: bool,
     has_peers: bool,
+    written: Arc<Written>,
     /// A page, with its header if it is the log's.
     frame: [u8; FRAME_BYTES],
     /// SQLite writes a frame in parts. These are its offset, and how many of its bytes have come.
@@ -135,6 +139,7 @@ impl PageFile {
     fn new(plain: Plain, dir: PathBuf, key: Option<u32>, is_log: bool, has_peers: bool) -> Self {
         let (frame, checkpoint) = ([0; _], Checkpoint::None);
         Self {
+            written: Written::of(&dir, key),
             plain,
             dir,
             key,
@@ -178,8 +183,9 @@ impl PageFile {
         } else {
             (self.plain.read(page, offset), number_at(offset))
         };
+        let is_stale = self.is_log && self.written.is_stale(offset - FRAME_HEADER_BYTES as u64, page);
         match read {
-            Ok(()) if is_sound(key, number, page) => Ok(()),
+            Ok(()) if is_sound(key, number, page) && !is_stale => Ok(()),
             Ok(()) | Err(ffi::SQLITE_IOERR_SHORT_READ) => Err(ffi::SQLITE_CORRUPT),
             failed => failed,
         }
@@ -231,6 +237,7 @@ impl PageFile {
         }
         let (number, sync) = (number_in(&self.frame), self.deferred_sync.take());
         seal(key, number, &mut self.frame[FRAME_HEADER_BYTES..]);
+        self.written.note(start, &self.frame[FRAME_HEADER_BYTES..]);
         self.append_frame(start)?;
         sync.map_or(Ok(()), |flags| self.sync(flags))
     }

@@ -145,7 +145,9 @@ impl Store {
                     (number, has_uncollected || block.is_empty(), block),
                 )?;
             }
-            if state == State::Lost {
+            if state == State::Sound {
+                db.note_runs(rows(db, number)?.iter())?;
+            } else if state == State::Lost {
                 tracing::warn!(span = number, "no member that answers has this block of settled messages");
                 hours.insert(this_hour);
                 index.is_empty().then(|| db.index_without_ids(number)).transpose()?;

@@ -29,7 +29,7 @@ pub const FILE: &str = "store.db";
 pub const LOG_INDEX_FILE: &str = "store.db-shm";
 pub const LOG_FILE: &str = "store.db-wal";
 pub const LOG_COPY_FILE: &str = "store.db-wal.new";
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
 
 pub struct Schema {
     pub format: u32,
@@ -420,14 +420,17 @@ pub fn format(db: &Connection) -> Result<u32> {
     Ok(db.pragma_query_value(None, "user_version", |row| row.get(0))?)
 }
 
-/// A later format may have other checksums, so only a first page that is sound with this one's number shows damage.
+/// A later format may have other checksums, so only a first page that is sound with a known number shows damage.
 fn is_sound_but_for_its_format(dir: &Path, key: u32) -> bool {
     const NUMBER_AT: usize = 60;
     let mut page = [0; PAGE_BYTES];
     let read = File::open(dir.join(FILE)).and_then(|file| file.read_exact_at(&mut page, 0));
     let is_damaged = read.is_ok() && !pages::is_sound(key, 1, &page);
-    page[NUMBER_AT..][..4].copy_from_slice(&FORMAT.to_be_bytes());
-    is_damaged && pages::is_sound(key, 1, &page)
+    is_damaged
+        && (crate::upgrade::FIRST_WITH_THESE_ROWS..=FORMAT).any(|format| {
+            page[NUMBER_AT..][..4].copy_from_slice(&format.to_be_bytes());
+            pages::is_sound(key, 1, &page)
+        })
 }
 
 pub fn check_format(found: u32) -> Result<()> {

@@ -166,7 +166,7 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<Repaired> {
         let (new, copy) = copy_rows(&unchecked, folder, loss)?;
         upgrade::to_latest(&copy, || Ok(()))?;
         copy.refile_live_rows()?;
-        if database::format(&unchecked)? == database::FORMAT {
+        if database::format(&unchecked)? >= upgrade::FIRST_WITH_THESE_ROWS {
             leaves::add_unreached_rows(&unchecked, parity::Image::open(dir)?, &copy)?;
         }
         let (mut totals, mut used, mut placed) = (copy.totals()?, RangeSet::new(), Vec::new());

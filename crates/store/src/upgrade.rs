@@ -1,4 +1,4 @@
-//! From the released formats. Each is brought to format 5, whose types are frozen, and one step leads on from there.
+//! From the released formats. The first five are brought to format 5, whose types are frozen, and one step leads on from there.
 //!
 //! `unencrypted` (with `released` and `range_coded`) and `format_3` lead to `format_5`, and `format_6` leads on. The other
 //! modules each convert or supply one kind of record.
@@ -21,6 +21,8 @@ use crate::{Error, Owner, Result};
 use serde::de::DeserializeOwned;
 
 pub const FIRST_ENCRYPTED: u32 = 3;
+/// Later formats have only added kinds of rows and of values.
+pub const FIRST_WITH_THESE_ROWS: u32 = 6;
 
 /// `once_readable` runs as soon as the rows are in this version's form, also if they were already.
 pub fn to_latest(db: &Database, once_readable: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -28,6 +30,10 @@ pub fn to_latest(db: &Database, once_readable: impl FnOnce() -> Result<()>) -> R
         return once_readable();
     }
     tracing::info!(format = database::FORMAT, "upgrading the store");
+    if database::format(db)? >= FIRST_WITH_THESE_ROWS {
+        db.pragma_update(None, "user_version", database::FORMAT)?;
+        return once_readable();
+    }
     format_3::upgrade(db)?;
     format_6::upgrade(db, once_readable)
 }
@@ -44,7 +50,7 @@ pub fn owner_and_commits(db: &Database) -> Result<(Owner, u64)> {
 /// The order of the last message.
 pub fn accepted(db: &Database) -> Result<u64> {
     match database::format(db)? {
-        database::FORMAT => Ok(db.totals()?.header.accepted),
+        FIRST_WITH_THESE_ROWS.. => Ok(db.totals()?.header.accepted),
         // The totals of each begin with it.
         _ => totals(db),
     }
@@ -58,7 +64,7 @@ pub fn outbox(db: &Database) -> Result<(u64, u64)> {
 /// Where a member's store stands in its log.
 pub fn checkpoint(db: &Database) -> Result<Option<Vec<u8>>> {
     match database::format(db)? {
-        database::FORMAT => Ok(db.replication()?.map(|replication| replication.checkpoint)),
+        FIRST_WITH_THESE_ROWS.. => Ok(db.replication()?.map(|replication| replication.checkpoint)),
         _ => format_5::checkpoint(db),
     }
 }

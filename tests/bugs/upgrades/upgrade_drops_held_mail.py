@@ -1,6 +1,6 @@
 """Mail is `held` at a mailbox under an earlier release, and its sender is switched off, as that state allows. All are
-upgraded. The recipient's next shift must bring what 0.5 sealed. What 0.4 sealed has no signature, so it must come
-within three shifts of each office, which are never on together.
+upgraded. The recipient's next shift must bring what 0.5 or 0.6 sealed. What 0.4 sealed has no signature, so it must
+come within three shifts of each office, which are never on together.
 
 --control: the mail is sent after the upgrade.
 """
@@ -51,7 +51,7 @@ def is_lost(old, senders_shifts):
 
 
 def test():
-    for old, senders_shifts in (release("0.5"), 0), (release("0.4"), 3):
+    for old, senders_shifts in (release("0.6"), 0), (release("0.5"), 0), (release("0.4"), 3):
         if is_lost(old, senders_shifts):
             return f"held mail was dropped in the upgrade from {old}"
 

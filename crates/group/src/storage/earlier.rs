@@ -1,4 +1,4 @@
-//! The end of a log that 0.4 or 0.5 wrote, and its place in this version's.
+//! The end of a log that 0.4, 0.5 or 0.6 wrote, and its place in this version's.
 
 use super::segment::Segments;
 use super::wal::{self, Base, Wal};
@@ -16,7 +16,10 @@ enum Change {
     #[n(2)]
     Truncate(#[n(0)] u64),
     #[n(3)]
-    Append(#[n(0)] Entry, #[n(1)] Option<LogId>),
+    SecondAppend(#[n(0)] Entry, #[n(1)] Option<LogId>),
+    /// Its proposals have this version's form.
+    #[n(4)]
+    ThirdAppend(#[n(0)] Entry, #[n(1)] Option<LogId>),
 }
 
 /// The entries that lead on from `applied`, as far as `translate` can put their proposals into this version's form.
@@ -28,11 +31,12 @@ pub async fn tail(
     let mut entries = BTreeMap::new();
     let loading = segments.load(|_, records| {
         for change in records.iter().filter_map(|record| decode(&record.bytes)) {
+            let needs_translating = matches!(change, Change::SecondAppend(..));
             match change {
                 Change::Truncate(index) => drop(entries.split_off(&index)),
-                Change::Append(entry, previous) => {
+                Change::SecondAppend(entry, previous) | Change::ThirdAppend(entry, previous) => {
                     entries.split_off(&entry.id.index);
-                    entries.insert(entry.id.index, (entry, previous));
+                    entries.insert(entry.id.index, (entry, previous, needs_translating));
                 }
             }
         }
@@ -40,9 +44,11 @@ pub async fn tail(
     });
     loading.await?;
     let mut last = applied;
-    let next = |(mut entry, previous): (Entry, _)| {
+    let next = |(mut entry, previous, needs_translating): (Entry, _, bool)| {
         (last.replace(entry.id) == previous).then_some(())?;
-        if let Payload::Command(Stamped { command: Command::Propose { items, .. }, .. }) = &mut entry.payload {
+        if let Payload::Command(Stamped { command: Command::Propose { items, .. }, .. }) = &mut entry.payload
+            && needs_translating
+        {
             items.iter_mut().try_for_each(|item| translate(&item.body).map(|body| item.body = body))?;
         }
         Some(entry)

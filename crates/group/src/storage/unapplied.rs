@@ -20,6 +20,8 @@ enum Change {
     #[n(3)]
     SecondAppend(#[n(0)] Entry),
     #[n(4)]
+    ThirdAppend(#[n(0)] Entry),
+    #[n(5)]
     Append(#[n(0)] Entry),
 }
 
@@ -83,6 +85,7 @@ async fn beyond(segments: &Segments, checkpoint: &Checkpoint) -> io::Result<Vec<
                 Change::Truncate(index) => drop(entries.split_off(&index)),
                 Change::FirstAppend(Entry(id, payload))
                 | Change::SecondAppend(Entry(id, payload))
+                | Change::ThirdAppend(Entry(id, payload))
                 | Change::Append(Entry(id, payload)) => {
                     entries.split_off(&id.index);
                     let session = match payload {

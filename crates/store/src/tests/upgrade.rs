@@ -42,13 +42,15 @@ const SENDER: Fixture = Fixture {
 };
 const RECIPIENT: Fixture =
     Fixture { folder: "format-2/recipient", sent: 0, unsettled: &[], uncollected: &[135, 140], starts: 0, ..SENDER };
-const ENCRYPTED: [Fixture; 6] = [
+const ENCRYPTED: [Fixture; 8] = [
     Fixture { folder: "format-3/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
     Fixture { folder: "format-3/recipient", ..RECIPIENT },
     Fixture { folder: "format-4/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
     Fixture { folder: "format-4/recipient", ..RECIPIENT },
     Fixture { folder: "format-5/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
     Fixture { folder: "format-5/recipient", ..RECIPIENT },
+    Fixture { folder: "format-6/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
+    Fixture { folder: "format-6/recipient", ..RECIPIENT },
 ];
 
 /// Those that were not encrypted.
@@ -129,6 +131,10 @@ impl Fixture {
             }
             if self.folder >= "format-4" {
                 assert_eq!(added.stream.take().is_some(), self.on_channel.contains(&n));
+            }
+            if self.folder >= "format-6" {
+                assert!(added.password.take().is_some() && added.origin.take().is_some());
+                added.undated_at_ms = None;
             }
             assert!(content.body == self.body(n) && added == Envelope::default(), "its shares would change");
             assert_eq!(

@@ -120,7 +120,7 @@ try:
         send(recipient, n)
     time.sleep(2)
     keep_office("sender", sender, ["messages", "audit"])
-    if store_format >= 5:
+    if store_format == 5:
         keep_worker()
 finally:
     for process in [network, *restarted]:

@@ -5,4 +5,5 @@
 pub mod folder;
 pub mod recv;
 pub mod send;
+mod steady;
 mod worker;

@@ -5,8 +5,6 @@ mod input;
 mod large;
 mod old_pieces;
 
-pub use input::{Unchanged, Version};
-
 use crate::client::{self, Client, Draft, OfficeDir};
 use crate::output::{self, say};
 use crate::{describe, exit};

@@ -2,15 +2,16 @@
 //!
 //! So one rename takes it and gives it an idempotency key, and another ends its job.
 
-use super::{OWN, make_folder, move_unless_taken, office_of, writers};
+use super::writers::Lease;
+use super::{OWN, make_folder, move_unless_taken, office_of};
 use crate::client::{self, Client, Draft};
 use crate::describe;
 use crate::mail::recv::file_name;
-use crate::mail::send::{Unchanged, Version};
+use crate::mail::steady::{SteadyFile, Version};
 use crate::output::plain;
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{CWD, Mode, OFlags};
-use splitmesh_api::Code;
+use rustix::fs::{Mode, OFlags};
+use splitmesh_api::{Code, LARGEST_MESSAGE};
 use splitmesh_durable::{Access, sync_name};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
@@ -29,6 +30,8 @@ pub struct Job {
     dir: PathBuf,
     pub file: PathBuf,
     id: Option<String>,
+    /// As it was while it lay quiet, if this process took it.
+    version: Option<Version>,
 }
 
 enum Fate {
@@ -38,14 +41,22 @@ enum Fate {
 }
 
 impl Job {
-    /// Moves the file at `path` out of its `folder`.
-    pub fn take(root: &Path, folder: &File, path: &Path) -> Result<Self> {
+    /// `move_to` is given the place for the file at `path`, and says whether it has put it there.
+    pub fn take(
+        root: &Path,
+        path: &Path,
+        version: &Version,
+        move_to: impl FnOnce(&Path) -> Result<bool>,
+    ) -> Result<Option<Self>> {
         let dir = root.join(SENDING).join(format!("{:016x}", getrandom::u64()?));
         let (office, name) = (dir.join(super::folder_of(&recipient_of(path))), path.file_name().unwrap_or_default());
-        let job = Self { file: office.join(name), dir, id: None };
+        let job = Self { file: office.join(name), dir, id: None, version: Some(version.clone()) };
         let made = make_folder(&job.dir, OWN).and_then(|()| make_folder(&office, OWN));
-        made.and_then(|()| Ok(rustix::fs::renameat(folder, name, CWD, &job.file)?)).inspect_err(|_| job.remove())?;
-        Ok(job)
+        let is_taken = made.map_err(Into::into).and_then(|()| move_to(&job.file));
+        if !matches!(is_taken, Ok(true)) {
+            job.remove();
+        }
+        Ok(is_taken?.then_some(job))
     }
 
     pub fn all_in(root: &Path) -> Result<Vec<Self>> {
@@ -58,7 +69,7 @@ impl Job {
         for dir in visible(&root.join(SENDING))? {
             let id = dir.join(ID).try_exists()?.then(|| fs::read_to_string(dir.join(ID))).transpose()?;
             match visible(&dir)?.pop().map(|office| visible(&office)).transpose()?.and_then(|mut it| it.pop()) {
-                Some(file) => jobs.push(Self { dir, file, id }),
+                Some(file) => jobs.push(Self { dir, file, id, version: None }),
                 None => fs::remove_dir_all(dir)?,
             }
         }
@@ -102,10 +113,17 @@ impl Job {
             Ok(file) => file,
             Err(error) => return Ok(Fate::Failed(format!("it cannot be read: {error:#}"))),
         };
-        ensure!(!writers::has_any(&file).unwrap_or(false), "it has been opened for writing again");
+        ensure!(Lease::on(&file)?.is_some(), "it has been opened for writing again");
+        if file.metadata()?.len() > LARGEST_MESSAGE {
+            return Ok(Fate::Failed(format!("it is over the limit of {} GiB", LARGEST_MESSAGE >> 30)));
+        }
+        let file = SteadyFile::new(file)?;
+        if self.version.as_ref().is_some_and(|quiet| *quiet != file.version) {
+            return Ok(Fate::Failed("it was written to after it had been taken, so it may not be whole".into()));
+        }
         // A power cut must not put a file that has been sent back in `out`.
         sync_name(&self.file)?;
-        let (metadata, to, name) = (file.metadata()?, self.recipient(), name_of(&self.file));
+        let (to, name) = (self.recipient(), name_of(&self.file));
         let draft = Draft {
             to: &to,
             filename: Some(&name),
@@ -114,7 +132,7 @@ impl Job {
             key: Some(&key),
             ..Draft::default()
         };
-        match client.send_stream(&draft, metadata.len(), Unchanged::new(&file, &Version::of(&metadata))) {
+        match client.send_stream(&draft, file.size, file.bytes()?) {
             Err(error) if is_refused_for_good(&error) => Ok(Fate::Failed(error.to_string())),
             receipt => self.note_acceptance(receipt?.id),
         }

@@ -1,11 +1,11 @@
 //! Watches `out`, and makes a job of each file once its writer has finished.
 
 use super::job::{self, Job};
-use super::writers;
+use super::writers::{self, Lease};
 use crate::client::Client;
-use crate::mail::send::Version;
-use anyhow::{Context, Error, Result, anyhow, bail};
-use rustix::fs::{Mode, OFlags};
+use crate::mail::steady::Version;
+use anyhow::{Context, Error, Result, anyhow};
+use rustix::fs::{CWD, Mode, OFlags, RenameFlags, renameat, renameat_with};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsStr;
 use std::fs::{self, DirEntry, File};
@@ -16,8 +16,6 @@ use std::time::{Duration, Instant};
 
 /// A file must stay as it is for so long, since some writers close it between their writes.
 const QUIET: Duration = Duration::from_secs(5);
-/// And for so long on a file system that cannot say whether it is open.
-const QUIET_IF_UNSURE: Duration = Duration::from_secs(60);
 /// How programs end the name of a file that they will rename.
 const UNFINISHED: [&str; 5] = [".tmp", ".part", ".partial", ".filepart", ".crdownload"];
 /// Of messages that are still on their way, so that a backlog for an office that is away costs little.
@@ -104,25 +102,45 @@ impl<'a> Outgoing<'a> {
 
     /// `None` while it is being written. One that cannot be opened is taken, and its job then says why it has failed.
     fn take(&self, path: &Path) -> Result<Option<Job>> {
-        let (version, since) = &self.seen[path];
-        if let Ok(file) = job::open_regular(path) {
-            let is_open = match writers::has_any(&file) {
-                Err(error) if error.kind() == ErrorKind::PermissionDenied => bail!(
-                    "it is another user's, and only CAP_LEASE tells whether it is still being written. \
-                     Use the unit splitmesh-folder@, which has that, or give the file to this user"
-                ),
-                Err(_) if since.elapsed() >= QUIET_IF_UNSURE => false,
-                answer => answer.context("it must stay unchanged for a minute, as nothing says whether it is open")?,
-            };
-            if is_open || Version::of(&file.metadata()?) != *version {
-                return Ok(None);
-            }
+        let (version, _) = &self.seen[path];
+        let file = job::open_regular(path).ok();
+        // First, so that a file which stays open costs no folders.
+        if matches!(file.as_ref().map(lease).transpose()?, Some(None)) {
+            return Ok(None);
         }
-        // Another user may have put a link in the folder's place since it was listed.
-        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let folder = File::from(rustix::fs::open(path.parent().unwrap_or(path), flags, Mode::empty())?);
-        Job::take(self.root, &folder, path).map(Some).context("cannot move it out of its folder")
+        let move_to = |to: &Path| move_if_unchanged(path, file.as_ref(), version, to);
+        Job::take(self.root, path, version, move_to).context("cannot move it out of its folder")
     }
+}
+
+fn lease(file: &File) -> Result<Option<Lease<'_>>> {
+    Lease::on(file).map_err(|error| match error.kind() {
+        ErrorKind::PermissionDenied => anyhow!(
+            "it is another user's, and only CAP_LEASE tells whether it is still being written. \
+             Use the unit splitmesh-folder@, which has that, or give the file to this user"
+        ),
+        _ => anyhow!(
+            "its file system cannot tell whether it is still being written ({error}). \
+             Move the whole drop folder to a local one, such as ext4"
+        ),
+    })
+}
+
+/// Says whether the file is now at `to`. A writer that comes meanwhile waits, and finds it back in its place.
+fn move_if_unchanged(path: &Path, file: Option<&File>, version: &Version, to: &Path) -> Result<bool> {
+    // Another user may have put a link in the folder's place since it was listed.
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let folder = rustix::fs::open(path.parent().unwrap_or(path), flags, Mode::empty())?;
+    let (name, lease) = (path.file_name().unwrap_or_default(), file.map(lease).transpose()?);
+    let is_unchanged_at = |path: &Path| {
+        let has_writer = lease.as_ref().is_some_and(|it| it.as_ref().is_none_or(Lease::keeps_a_writer_waiting));
+        !has_writer && path.symlink_metadata().is_ok_and(|it| Version::of(&it) == *version)
+    };
+    if !is_unchanged_at(path) {
+        return Ok(false);
+    }
+    renameat(&folder, name, CWD, to)?;
+    Ok(is_unchanged_at(to) || renameat_with(CWD, to, &folder, name, RenameFlags::NOREPLACE).is_err())
 }
 
 fn finished_names(folder: &Path) -> Result<Vec<DirEntry>> {

@@ -1,4 +1,4 @@
-//! Asks the kernel whether any process has a file open for writing.
+//! Keeps writers out of a file for a moment, and tells whether there are any.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -6,21 +6,40 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-/// A writer that opens the file during a look raises SIGIO, which would end this process.
+/// A writer that opens the file during a lease raises SIGIO, which would end this process.
 pub fn prepare() -> io::Result<()> {
     signal_hook::flag::register(signal_hook::consts::SIGIO, Arc::new(AtomicBool::new(false))).map(drop)
 }
 
-/// The kernel grants a read lease only on a file with no writer. It fails for another user's without `CAP_LEASE`.
+/// While it lasts, whoever opens the file for writing waits.
+pub struct Lease<'a>(&'a File);
+
+impl<'a> Lease<'a> {
+    /// `None` if the file has a writer. It fails for another user's without `CAP_LEASE`.
+    pub fn on(file: &'a File) -> io::Result<Option<Self>> {
+        match control(file, libc::F_SETLEASE, libc::F_RDLCK) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+            granted => granted.map(|_| Some(Self(file))),
+        }
+    }
+
+    pub fn keeps_a_writer_waiting(&self) -> bool {
+        !matches!(control(self.0, libc::F_GETLEASE, 0), Ok(libc::F_RDLCK))
+    }
+}
+
+impl Drop for Lease<'_> {
+    fn drop(&mut self) {
+        // Closing the file ends it too.
+        let _ = control(self.0, libc::F_SETLEASE, libc::F_UNLCK);
+    }
+}
+
 #[allow(unsafe_code)]
-pub fn has_any(file: &File) -> io::Result<bool> {
-    // SAFETY: the descriptor is open, and the call takes no pointer.
-    let set_lease = |kind: libc::c_int| match unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, kind) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    };
-    match set_lease(libc::F_RDLCK) {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(true),
-        granted => granted.and_then(|()| set_lease(libc::F_UNLCK)).map(|()| false),
+fn control(file: &File, command: libc::c_int, kind: libc::c_int) -> io::Result<libc::c_int> {
+    // SAFETY: the descriptor is open, and neither command takes a pointer.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, kind) } {
+        -1 => Err(io::Error::last_os_error()),
+        answer => Ok(answer),
     }
 }

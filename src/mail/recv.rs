@@ -4,6 +4,7 @@ mod doubt;
 mod drafts;
 mod exec;
 mod files;
+mod guard;
 mod scan;
 
 pub use files::file_name;
@@ -51,6 +52,11 @@ pub struct Args {
     /// is tried again later, before the next of its sender and channel.
     #[arg(long, value_name = "CMD", value_parser = not_blank, conflicts_with_all = ["out", "peek", "json", "discard"])]
     exec: Option<String>,
+    /// Give the command mail from a key that has been revoked too, with SPLITMESH_SENDER_REVOKED set
+    // It is off, since a command that ignores the variable would take a thief's mail as sound. With it, no channel waits
+    // for a person: journal/bugs/recipes-pass-on-a-thiefs-mail.md.
+    #[arg(long, requires = "exec")]
+    revoked_too: bool,
     /// Only messages on this channel [default: all]
     #[arg(long, value_name = "NAME")]
     channel: Option<String>,
@@ -94,6 +100,7 @@ struct Reader {
     mode: Mode,
     json: bool,
     again: bool,
+    revoked_too: bool,
     is_quiet: bool,
     /// Whether it outlasts any outage of the office.
     is_patient: bool,
@@ -184,6 +191,7 @@ impl Reader {
             mode,
             json: args.json,
             again: args.again,
+            revoked_too: args.revoked_too,
             is_quiet: false,
             is_patient: args.follow || args.wait,
             channel,
@@ -275,7 +283,15 @@ impl Reader {
     fn push(&mut self, command: &str) -> Result<Vec<Item>> {
         let mut wait = Duration::ZERO;
         loop {
-            let run = |item: &Item| exec::run(command, item, &self.client);
+            let run = |item: &Item| {
+                ensure!(
+                    self.revoked_too || !item.entry.sender_revoked,
+                    "its sender's key has been revoked, so it may be a thief's. Have a person read it with \
+                     `recv --out FOLDER`, or give it up with `recv --discard {}`",
+                    item.entry.id
+                );
+                exec::run(command, item, &self.client)
+            };
             if let Some((item, rejected)) = worker::handle_next(&self.client, self.channel.as_deref(), wait, run)? {
                 self.warn_if_revoked(&item);
                 let items = vec![item];

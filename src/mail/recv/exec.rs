@@ -1,11 +1,12 @@
 //! Runs the command of `recv --exec` on one message. Nothing that a sender wrote becomes part of the command.
 
 use super::files::harmless;
+use super::guard::{Guard, Input};
 use super::scan::Item;
 use crate::client::Client;
 use anyhow::{Context, Result, bail};
 use rustix::fs::{MemfdFlags, memfd_create};
-use splitmesh_api::InboxEntry;
+use splitmesh_api::{InboxEntry, Spool};
 use splitmesh_protocol::store::MAX_REJECTION;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
@@ -26,7 +27,9 @@ pub fn run(command: &str, item: &Item, client: &Client) -> Result<Option<String>
     for (inherited, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with(META)) {
         shell.env_remove(inherited);
     }
-    shell.args(["-c", command]).envs(environment(&item.entry)).stdin(whole_body(item, client)?).stderr(Stdio::piped());
+    let (guard, input) = Guard::of(&mut shell).context("cannot run sh")?;
+    let body = whole_body(item, client, &guard, input)?;
+    shell.args(["-c", command]).envs(environment(&item.entry)).stdin(body).stderr(Stdio::piped());
     let mut child = shell.spawn().context("cannot run sh")?;
     let (stderr, last_line) = (child.stderr.take().expect("it is piped"), Arc::new(Mutex::default()));
     let (line, (copying, copied)) = (last_line.clone(), mpsc::channel());
@@ -40,23 +43,25 @@ pub fn run(command: &str, item: &Item, client: &Client) -> Result<Option<String>
     }
 }
 
-/// A file with no name. A pipe would end early if this process were killed, and the command would take half for all.
-fn whole_body(item: &Item, client: &Client) -> Result<File> {
-    let cannot_copy = || format!("cannot copy it into {}", std::env::temp_dir().display());
-    let mut file = match item.is_large() {
-        true => tempfile::tempfile().with_context(cannot_copy)?,
-        false => File::from(memfd_create("message", MemfdFlags::CLOEXEC)?),
-    };
-    item.read(client, |bytes| file.write_all(bytes).with_context(cannot_copy))?;
+/// All of it is fetched before the command starts, and none of it lies on a disk in the clear.
+fn whole_body(item: &Item, client: &Client, guard: &Guard, input: Input) -> Result<Stdio> {
+    if item.is_large() {
+        let cannot_copy = || format!("cannot copy it into {}", std::env::temp_dir().display());
+        let mut spool = Spool::create(&std::env::temp_dir()).with_context(cannot_copy)?;
+        item.read(client, |bytes| spool.write_all(bytes).with_context(cannot_copy))?;
+        return Ok(guard.feed(input, spool.replay().with_context(cannot_copy)?)?);
+    }
+    let mut file = File::from(memfd_create("message", MemfdFlags::CLOEXEC)?);
+    item.read(client, |bytes| Ok(file.write_all(bytes)?))?;
     file.rewind()?;
-    Ok(file)
+    Ok(file.into())
 }
 
 /// With no control characters, so that a value is one line in a header or a log.
 fn environment(entry: &InboxEntry) -> Vec<(String, String)> {
     let flag = |is_set| if is_set { "1" } else { "" };
     let filename = harmless(entry.filename.as_deref().unwrap_or_default());
-    let attempts = entry.attempts.unwrap_or(1).to_string();
+    let (attempts, bytes) = (entry.attempts.unwrap_or(1).to_string(), entry.bytes.to_string());
     let variables = [
         ("ID", &*entry.id),
         ("FROM", &entry.from),
@@ -65,6 +70,7 @@ fn environment(entry: &InboxEntry) -> Vec<(String, String)> {
         ("SUBJECT", entry.subject.as_deref().unwrap_or_default()),
         ("FILENAME", &filename),
         ("CONTENT_TYPE", entry.content_type.as_deref().unwrap_or_default()),
+        ("BYTES", &bytes),
         ("ATTEMPTS", &attempts),
         ("REDELIVERED", flag(entry.redelivered)),
         ("SENDER_REVOKED", flag(entry.sender_revoked)),

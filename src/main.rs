@@ -119,5 +119,10 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    Cli::parse().command.run().unwrap_or_else(|error| exit::report(&error))
+    forbid_core_dumps().and_then(|()| Cli::parse().command.run()).unwrap_or_else(|error| exit::report(&error))
+}
+
+/// One would hold keys and mail. A limit on their size does not bind a helper such as systemd-coredump.
+fn forbid_core_dumps() -> anyhow::Result<()> {
+    Ok(rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?)
 }

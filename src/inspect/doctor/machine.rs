@@ -14,6 +14,7 @@ use splitmesh_store::SUSPECT_MARK;
 use std::io::{self, ErrorKind, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::process::Command;
 
 /// For a node that cannot be asked. An office keeps up to 64 MiB in reserve, and a message can be 8 MiB.
 const LEAST_FREE: u64 = 72 << 20;
@@ -37,7 +38,11 @@ pub fn encryption(folder: &Folder) -> Result<Finding> {
     Ok(match folder.key_place()? {
         None => Finding::warning("at rest", "key_beside_data", UNLOCKED_RISK, UNLOCKED_ADVICE),
         Some(KeyPlace::Passphrase) => locked_under("a passphrase"),
-        Some(KeyPlace::Credential) => locked_under("a systemd credential"),
+        Some(KeyPlace::Credential) if has_tpm() => locked_under("a systemd credential"),
+        Some(KeyPlace::Credential) => {
+            let detail = "its key is locked under a systemd credential, and with no TPM this disk alone opens that";
+            Finding::warning("at rest", "key_beside_data", detail, UNLOCKED_ADVICE)
+        }
         Some(KeyPlace::File(path)) => {
             let device = folder.path().metadata()?.dev();
             if path.metadata().is_ok_and(|secret| secret.dev() == device) {
@@ -49,6 +54,10 @@ pub fn encryption(folder: &Folder) -> Result<Finding> {
             }
         }
     })
+}
+
+fn has_tpm() -> bool {
+    Command::new("systemd-creds").arg("has-tpm2").output().is_ok_and(|done| done.status.success())
 }
 
 pub fn tls(folder: &Folder, settings: &OfficeSettings) -> Option<Finding> {

@@ -51,10 +51,6 @@ impl Publisher {
     ) -> Result<bool> {
         let mut held = self.roster()?;
         let mut lacking = files::take_in(&mut held, roster, signers)?;
-        // An office asks its relays afresh only when it is handed something, and it may have got the change by a link.
-        if lacking.is_empty() {
-            lacking.push(roster.latest_charter());
-        }
         let path = if self.removed_are_stopped { "roster?removed_are_stopped=true" } else { "roster" };
         if let Err(refusal) = self.client.post(path, &file::encode_updates(&lacking)) {
             // The office may refuse another signer's vacancy, and that must not hold up a revocation.
@@ -77,7 +73,8 @@ impl Publisher {
     /// What to tell of the outcome of [`Self::publish`].
     pub fn publication(&self, is_published: bool) -> String {
         if is_published {
-            return "Published through the office.".into();
+            return "Published through the office. Two minutes from now it holds everywhere: until then, an office that has \
+                    not heard may still send under the old rules.".into();
         }
         let why = self.client.get::<Status>("status", &[]).ok().and_then(|status| status.office.why_unpublished);
         let why = why.unwrap_or_else(|| "too few relays show it".into());

@@ -108,6 +108,8 @@ pub async fn submit(api: App, Query(terms): Query<Terms>, body: Body) -> Result<
     }
     // The driver publishes the roster before each question, so the client's next request sees the change.
     let (reply, saved) = tokio::sync::oneshot::channel();
+    // The office may have had the change by a link, and `roster_published` must now speak of that too.
+    api.office.ask(|office, _, now| office.recount_publication(now)).await?;
     api.office.ask(|_, notices, _| notices.confirm_roster_saved(|outcome| drop(reply.send(outcome)))).await?;
     saved.await.unwrap_or_else(|error| Err(error.to_string())).map_err(|cause| Error::new(Code::Internal, cause))?;
     crate::members::peers::have_roster_fetched(&api).await;

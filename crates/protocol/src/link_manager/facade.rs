@@ -151,6 +151,11 @@ impl LinkManager {
         applied
     }
 
+    pub fn recount_publication(&mut self, now: Time) {
+        self.links.recount_publication();
+        self.handle_events(now);
+    }
+
     pub fn warn(&mut self, warning: Warning) {
         self.links.warn(warning);
     }

@@ -154,10 +154,12 @@ impl Links {
             if update.enclosed_for() == Some(Signer::Delegate) {
                 self.give_proofs(now);
             }
-        } else if from.is_none() && update.signer() == Signer::Root {
-            self.witnesses.recount_publication(&self.roster);
-            self.receipts.on_lists_changed();
         }
         Ok(applied)
+    }
+
+    pub fn recount_publication(&mut self) {
+        self.witnesses.recount_publication(&self.roster);
+        self.receipts.on_lists_changed();
     }
 }

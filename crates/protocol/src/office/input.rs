@@ -137,6 +137,13 @@ impl Office {
         applied
     }
 
+    /// From now on, `roster_published` speaks also of the changes that have come by a link so far.
+    pub fn recount_publication(&mut self, now: Time) {
+        self.now = now;
+        self.links.recount_publication(now);
+        self.apply_link_changes();
+    }
+
     /// The live view of a pending message.
     pub fn activity(&self, id: MessageId, priority: Priority) -> Activity {
         let activity =

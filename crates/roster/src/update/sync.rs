@@ -93,10 +93,6 @@ impl Roster {
         self.pins.iter().map(|(list, pins)| (*list, pins.progress(proofs(*list)))).collect()
     }
 
-    pub fn latest_charter(&self) -> Update {
-        Update::new(Kind::charter(self.charters[self.charters.len() - 1].clone()))
-    }
-
     /// What a roster at those versions may lack, in an order that applies. It may take a second round to find all.
     pub fn updates_since(&self, theirs: &Versions) -> Vec<Update> {
         let (no_summaries, no_progress) = (Summaries::new(), Progress::default());

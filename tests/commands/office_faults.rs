@@ -187,7 +187,7 @@ fn a_million_queued_messages_stay_within_the_memory_budget_also_after_a_restart(
     let batch = part.repeat(BATCH) + "--b--\r\n";
     let form = [("Content-Type", "multipart/form-data; boundary=b")];
     for _ in 0..1_000_000 / BATCH {
-        assert_eq!(sender.http("POST", "/v1/batch", &form, batch.as_bytes()).status, 202);
+        assert_eq!(sender.http("POST", "/v1/batch", &form, batch.as_bytes()).status, 202, "are 5 GB of disk free?");
     }
     let queued_mb = heap_mb(&running) - idle_mb;
     running.stop(Signal::KILL);

@@ -24,3 +24,5 @@ script mostly passed, since the office had not yet narrowed its plan to them; fr
 the update, but offices time their links by pongs.
 
 **What is left.** A fresh split still takes up to 30 s to notice.
+
+**Since 0.7** the commands say so with the word: a published change holds everywhere two minutes later. Waiting those two minutes before the word would stop no share, and would hold up each revocation of a series.

@@ -20,3 +20,7 @@ request would then start an office that had been stopped for a restore.
 
 **Left to try.** For packaged offices, a unit of its own could bind the port from boot with `SO_REUSEPORT`, and never listen. Only the same user could then bind it, and
 clients would still be refused while the office is down. Two offices of that user could also share one port unnoticed, which a start would have to rule out.
+
+**Looked at again for 0.7.** The package's socket closes the gap, and `api.sock` closes it for programs. For an office that is run by hand it stays open, and has gone back from the fault model to the README.
+Nothing of ours runs between a boot and the first start, so a process that keeps the port would only narrow it. Opening no port by default would end it, and with it the staff page, which a browser can reach only by a port.
+Whoever turned it on would be where we are. A self-signed certificate trains staff to click through the one warning that would save them. None of these was built.

@@ -1,7 +1,7 @@
 """docs/members.md: scoped tokens "are made and revoked at any running member, and hold at all of them at once".
 
-One of three members is cut off from the others. A token is then revoked. 15 s later that member must refuse it, with 401
-or 503, on every path.
+One of three members is cut off from the others. A token is then revoked. 15 s later that member must refuse it, with
+401 or 503, on every path.
 
 --control: no cut.
 """

@@ -1,5 +1,6 @@
 """`recv --exec` waits for its member, keeps order through failures and kills, and holds a slow command's message."""
 
+import contextlib
 import json
 import os
 import re
@@ -12,6 +13,7 @@ from rig.program import spawn
 from rig.verdict import run, until, within
 
 COMMAND = """
+echo $$ >>shells
 echo "$SPLITMESH_ID" >>tries
 [ "$SPLITMESH_CHANNEL" = stuck ] && [ ! -e mended ] && exit 1
 while [ "$SPLITMESH_CHANNEL" = slow ] && [ ! -e go ]; do sleep 0.1; done
@@ -22,6 +24,11 @@ echo "$SPLITMESH_ID" >>handled
 
 def lines(name):
     return Path(name).read_text().split() if Path(name).exists() else []
+
+
+def is_running(pid):
+    with contextlib.suppress(OSError):
+        return bool(Path(f"/proc/{pid}/cmdline").read_bytes())
 
 
 def has_extended():
@@ -63,11 +70,13 @@ def test():
         return "the lease of a command that was still at work was not extended"
     first.kill()
     first.wait()
+    if not within(lambda: not is_running(lines("shells")[-1]), 60):
+        return "the command has outlived its recv"
     Path("go").touch()
     done = one.cli("recv", "--exec", COMMAND)
-    if done.returncode != 0 or one.inbox() or not within(lambda: lines("handled").count(slow) == 2, 60):
+    if done.returncode != 0 or one.inbox() or not within(lambda: lines("handled").count(slow) == 1, 60):
         return f"the next recv exited {done.returncode} without the killed one's message: {done.err}"
-    if [path.read_bytes() == body for path in Path().glob(f"{slow}.*.body")] != [True, True]:
+    if [path.read_bytes() == body for path in Path().glob(f"{slow}.*.body")] != [True]:
         return "a command got part of a message"
 
 

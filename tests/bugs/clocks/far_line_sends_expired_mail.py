@@ -2,10 +2,9 @@
 A laptop accepts a note with a deadline of a day, has it stamped, and is off for three days. It starts on a line whose
 round trip is 2.1 s, as a busy satellite link's can be.
 
---control: the round trip is 1.2 s.
---restore: the laptop stays on, and the note fails. The laptop is then restored from a backup that has the stamp. "Mail
-that read `failed` can arrive only if it had `maybe_delivered`, if the recipient has gone back too, or if the disk is from
-before the office heard the time for its deadline" (docs/promises.md).
+--control: the round trip is 1.2 s. --restore: the laptop stays on, and the note fails. The laptop is then restored from
+a backup that has the stamp. "Mail that read `failed` can arrive only if it had `maybe_delivered`, if the recipient has
+gone back too, or if the disk is from before the office heard the time for its deadline" (docs/promises.md).
 """
 
 import sys

@@ -1,6 +1,6 @@
-"""No deadline passes early, "whatever clocks, pauses and jammers do" (docs/promises.md), and a repeat under its key gives
-the same id "until 24 hours after the message is collected" (docs/api.md). The host of two of three members is suspended
-for a weekend, and the third stays on. The two wake and serve. The third is heard again some seconds later.
+"""No deadline passes early, "whatever clocks, pauses and jammers do" (docs/promises.md), and a repeat under its key
+gives the same id "until 24 hours after the message is collected" (docs/api.md). The host of two of three members is
+suspended for a weekend, and the third stays on. The two wake and serve. The third is heard again some seconds later.
 
 --control: the third is there as they wake.
 --real: no time is skipped. The suspend lasts 100 s, and the deadline is 90 s.
@@ -48,7 +48,9 @@ def test():
 
     wrong = []
     if within(lambda: office.state(note) in ("overdue", "failed"), 20):
-        wrong += [f"mail with a deadline of {DEADLINE_S} s reads {office.fate(note)} after {time.monotonic() - began:.0f} s"]
+        wrong += [
+            f"mail with a deadline of {DEADLINE_S} s reads {office.fate(note)} after {time.monotonic() - began:.0f} s"
+        ]
     near.insist(office, b"an answer")
     error = seconds_of(until(office.inbox, 60, "no answer")[0]["received_at"]) - net.now()
     if error > 60:

@@ -45,7 +45,10 @@ def test():
     unknown = sum(a.call("GET", f"/v1/messages/{id}")[0] == 404 for id in ids)
     say(len(got), "of", len(ids), "arrive")
     if refusal:
-        return f"it refuses to start: {refusal}. Then {unknown} of {len(ids)} accepted messages are unknown, and {len(got)} arrive"
+        return (
+            f"it refuses to start: {refusal}. Then {unknown} of {len(ids)} accepted messages are unknown, and "
+            f"{len(got)} arrive"
+        )
     if got != ids:
         return f"{len(got)} of {len(ids)} arrive"
 

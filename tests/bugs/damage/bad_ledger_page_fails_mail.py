@@ -1,8 +1,8 @@
 """docs/store.md, "Damage": a bad page of `store.db` is mended from `parity`, and "that loses nothing".
 
-Trigger: a recipient goes off with mail under way, so its sender has mail with keys that has yet to arrive. One page of the
-sender's table `ledgers` goes bad while it runs, and the recipient returns. At the latest after a restart of the sender,
-which mends the page, all mail must arrive. --control: the sender is stopped first, and the page goes bad then.
+Trigger: a recipient goes off with mail under way, so its sender has mail with keys that has yet to arrive. One page of
+the sender's table `ledgers` goes bad while it runs, and the recipient returns. At the latest after a restart of the
+sender, which mends the page, all mail must arrive. --control: the sender is stopped first, and the page goes bad then.
 """
 
 import os
@@ -25,7 +25,7 @@ def test():
     time.sleep(1)
     b.kill()
     # Other mail moves on meanwhile, so that this page is neither in the log nor the last of its table.
-    for n in range(300):
+    for _n in range(300):
         a.await_state(a.send(c, os.urandom(100)), "delivered")
     a.restart()
     a.ready()

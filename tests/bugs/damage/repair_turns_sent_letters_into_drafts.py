@@ -1,4 +1,5 @@
-"""docs/store.md, "Repair": a lost draft, copy or mark "is gone". docs/page.md: Drafts has letters "until they are sent".
+"""docs/store.md, "Repair": a lost draft, copy or mark "is gone". docs/page.md: Drafts has letters "until they are
+sent".
 
 Trigger: an office has sent 100 letters from its staff page. One page of the table `documents` is lost beyond the
 parity, and `repair --lose-mail` is run. No letter that has been delivered may then be listed as a draft.

@@ -1,7 +1,8 @@
 """docs/store.md, "Damage": "a start mends any two bad pages of `store.db`, or eight in a row ... That loses nothing".
 
-Trigger: two pages go bad under a running office: that of its totals, and one of its outbox. It accepts 30 more notes, and
-is restarted. It must start, and all mail must arrive. --control: it is stopped first, and the same pages go bad then.
+Trigger: two pages go bad under a running office: that of its totals, and one of its outbox. It accepts 30 more notes,
+and is restarted. It must start, and all mail must arrive. --control: it is stopped first, and the same pages go bad
+then.
 """
 
 import time
@@ -43,7 +44,9 @@ def test():
     if not starts(a):
         plain, losing = a.cli("repair", show=True), a.cli("repair", "--lose-mail", show=True)
         if plain.returncode:
-            return f"after two bad pages the office does not start, and `repair` refuses. With --lose-mail: {losing.out}"
+            return (
+                f"after two bad pages the office does not start, and `repair` refuses. With --lose-mail: {losing.out}"
+            )
         return "after two bad pages the office does not start"
     b.start()
     got = []

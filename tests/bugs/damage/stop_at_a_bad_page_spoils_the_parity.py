@@ -1,10 +1,10 @@
 """docs/store.md, "Damage": "a start mends any two bad pages of `store.db` ... That loses nothing".
 
 Trigger: one page of a running office's outbox goes bad. It has mail for an office that collects, and mail for one that
-is off. The receipts lead to that page, and the office stops. The next start must mend the page, and all mail must arrive.
+is off. The receipts lead to that page, and the office stops. The next start must mend the page, and all mail must
+arrive.
 --control: the office is stopped first, and the page goes bad then.
 """
-
 
 from rig.disks import PAGE, zero_database
 from rig.keeping import describe_parity, leaves, starts

@@ -1,4 +1,5 @@
-"""docs/promises.md, "The fault model": the promises hold "when a sync or a read fails, when a page or a body is damaged".
+"""docs/promises.md, "The fault model": the promises hold "when a sync or a read fails, when a page or a body is
+damaged".
 
 Trigger: one sector of `data/commits` cannot be read. The file's other slot, the database and its log are sound. The
 office must start, and its queued mail must arrive. --control: every sector can be read.

@@ -1,8 +1,8 @@
 """docs/store.md, "What is erased, and when": a hash of the idempotency key and one of the body are kept until 24 hours
 after the message is collected, and its id, recipient, channel and ledger for `ledger_retention_days`.
 
-Trigger: plain use. 1,000 keyed notes are sent and collected, and the office runs for three more days with a retention of
-one. The sealed rows, which the office's key opens, must then be in no file of `data`.
+Trigger: plain use. 1,000 keyed notes are sent and collected, and the office runs for three more days with a retention
+of one. The sealed rows, which the office's key opens, must then be in no file of `data`.
 --control: `splitmesh repair` copies the database at the end.
 """
 

@@ -1,5 +1,5 @@
-"""docs/copies.md: "Erased mail is so gone from every serving member within 3 s". docs/promises.md: the promises hold when
-"a sync or read fails".
+"""docs/copies.md: "Erased mail is so gone from every serving member within 3 s". docs/promises.md: the promises hold
+when "a sync or read fails".
 
 A message of 1 MiB is collected at an office of three members. At one of them the next sync of `bodies` fails, and the
 kernel drops the zeros that it had to write. 20 s later no member that serves may still have that message's bytes.

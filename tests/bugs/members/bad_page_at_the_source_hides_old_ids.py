@@ -1,5 +1,5 @@
-"""docs/copies.md: until a member has the old history, an id that it does not find "Gets 503 `busy`", and afterwards "Any
-member answers any request" (docs/members.md). docs/store.md: damage shows as `corrupt`.
+"""docs/copies.md: until a member has the old history, an id that it does not find "Gets 503 `busy`", and afterwards
+"Any member answers any request" (docs/members.md). docs/store.md: damage shows as `corrupt`.
 
 Three members have 300 messages that settled two days ago. One bit flips in the leader's page of `runs`, and a fourth
 member is added. Within 75 s every member must know those messages.

@@ -1,7 +1,8 @@
 """docs/members.md: the office "Goes on" if a member "is cut off" or "is otherwise slower than the others".
 
 The line between one member and the other two begins to drop packets of over 1,400 bytes, as a tunnel with a wrong MTU
-does. That member carries the conversation with office-2, and does not lead. The other two are sound, so mail must go on.
+does. That member carries the conversation with office-2, and does not lead. The other two are sound, so mail must go
+on.
 
 --control: that line drops all packets.
 """
@@ -25,7 +26,9 @@ def test():
     ports, large = ",".join(str(port(member)) for member in rest), "" if CONTROL else "meta length > 1400"
     load = Load(net, streams=1)
     need(load.moves(), "no mail moves")
-    firewall(f"meta skgid {victim.group} tcp dport {{ {ports} }} {large} drop", f"tcp sport {port(victim)} {large} drop")
+    firewall(
+        f"meta skgid {victim.group} tcp dport {{ {ports} }} {large} drop", f"tcp sport {port(victim)} {large} drop"
+    )
     for _ in range(3):
         time.sleep(5)
         if not load.moves(60):

@@ -2,7 +2,8 @@
 member", and tokens "hold at all of them at once". docs/api.md: collected mail is not listed.
 
 One sync of one member's `store.db-wal` fails, and the kernel drops the pages that it had to write. Just before, another
-member has accepted a note, collected one or revoked a token. The member may give an error, but must not deny any of that.
+member has accepted a note, collected one or revoked a token. The member may give an error, but must not deny any of
+that.
 
 --control: no sync fails.
 """
@@ -37,7 +38,9 @@ def collect(at, field, turn):
     at.json("DELETE", f"/v1/inbox/{second}")
 
     def is_listed_unmarked(status, answer):
-        return status == 200 and any(it["id"] == second and not it["redelivered"] for it in json.loads(answer)["messages"])
+        return status == 200 and any(
+            it["id"] == second and not it["redelivered"] for it in json.loads(answer)["messages"]
+        )
 
     return {"collected mail is listed again, unmarked": ("/v1/inbox", None, is_listed_unmarked)}
 

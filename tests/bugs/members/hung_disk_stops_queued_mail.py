@@ -44,7 +44,10 @@ def test():
             said = owner.cli("member list").out.splitlines()[6]
             victim.kill()
             then = "moves" if within(lambda: arrived() > count, 20) else "stays stopped"
-            return f"mail stops for 75 s at {count} of {COUNT}, and {then} once that member is killed. `member list`: {said}"
+            return (
+                f"mail stops for 75 s at {count} of {COUNT}, and {then} once that member is killed. `member "
+                f"list`: {said}"
+            )
 
 
 run(test)

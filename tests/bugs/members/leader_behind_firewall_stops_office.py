@@ -27,7 +27,9 @@ def test():
         time.sleep(7)
         if not load.moves(45):
             health = [member.call("GET", "/healthz")[0] for member in net.members]
-            return f"try {turn + 1}: no mail moves for 45 s. /healthz: {health}. {one_line(victim.cli('member list').out)}"
+            return (
+                f"try {turn + 1}: no mail moves for 45 s. /healthz: {health}. {one_line(victim.cli('member list').out)}"
+            )
         say("mail moves")
         mend()
         net.healthy()

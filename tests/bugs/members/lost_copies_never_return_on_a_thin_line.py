@@ -1,4 +1,5 @@
-"""After a member has lost its disk, the others make its copies again, and one more failure can be spared (docs/copies.md).
+"""After a member has lost its disk, the others make its copies again, and one more failure can be spared
+(docs/copies.md).
 
 Trigger: the inbox has four messages of 8 MiB, and the members have 10 Mbit/s each way between them.
 Control: they have 20 Mbit/s.

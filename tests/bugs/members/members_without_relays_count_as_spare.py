@@ -36,7 +36,10 @@ def test():
     first.kill()
     if not load.moves(45):
         said = {key: listing[key] for key in ("failures_to_spare", "zone_can_be_lost")}
-        return f"`member list` said {said} and `doctor` exited {doctor.returncode}, but without member 1 no mail moves for 45 s"
+        return (
+            f"`member list` said {said} and `doctor` exited {doctor.returncode}, but without member 1 no mail "
+            "moves for 45 s"
+        )
     return load.finish()
 
 

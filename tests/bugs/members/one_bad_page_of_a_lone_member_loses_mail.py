@@ -1,5 +1,5 @@
-"""docs/promises.md: the promises hold when "a page or body is damaged", and an office of one machine loses mail only with
-"more bad pages than its parity mends". docs/members.md: an office of one "is a plain office".
+"""docs/promises.md: the promises hold when "a page or body is damaged", and an office of one machine loses mail only
+with "more bad pages than its parity mends". docs/members.md: an office of one "is a plain office".
 
 An office of three shrinks to one, and accepts ten notes for an office that is off. It is stopped, and one sector of
 `store.db` goes bad. It is started, and repaired if it does not serve. All notes must arrive.

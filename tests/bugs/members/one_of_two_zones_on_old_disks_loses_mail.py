@@ -1,8 +1,8 @@
-"""docs/members.md, of two zones with at least two members in each: "Nothing is lost or repeated. The office stops until that
-zone's members run again".
+"""docs/members.md, of two zones with at least two members in each: "Nothing is lost or repeated. The office stops until
+that zone's members run again".
 
-Three members in zone a are joined by two in b, and `mail_outlives_zone` is true. They accept mail for an office that is off.
-Zone a is lost, and returns with `data` from before b joined. The line between the zones comes back 10 s after its
+Three members in zone a are joined by two in b, and `mail_outlives_zone` is true. They accept mail for an office that is
+off. Zone a is lost, and returns with `data` from before b joined. The line between the zones comes back 10 s after its
 machines. That mail must arrive.
 
 --control: the line is back first.
@@ -61,7 +61,10 @@ def test():
         say([member.last_words() for member in net.members if member.is_dead()])
         health = [member.call("GET", "/healthz")[0] for member in net.members]
         asked = hub.call("GET", f"/v1/messages/{min(sent)}")[0]
-        return f"{len(missing())} of 20 accepted messages never arrive. /healthz: {health}. Asked for one, zone a gives {asked}"
+        return (
+            f"{len(missing())} of 20 accepted messages never arrive. /healthz: {health}. Asked for one, zone a "
+            f"gives {asked}"
+        )
 
 
 run(test)

@@ -1,7 +1,8 @@
 """docs/members.md: "With one down, the others can restart in turn. The exception is a reboot".
 
-Four members stand in two zones. One is stopped with SIGTERM, as for the repair of its machine. Another's process is then
-restarted with SIGTERM. No machine reboots, and no disk changes. The office must serve again with the three that run.
+Four members stand in two zones. One is stopped with SIGTERM, as for the repair of its machine. Another's process is
+then restarted with SIGTERM. No machine reboots, and no disk changes. The office must serve again with the three that
+run.
 
 --five: five members with no zones, of which two are stopped. --control: the absent ones are killed, not stopped.
 """
@@ -32,7 +33,9 @@ def test():
         member.stop()
         member.launch()
         if not within(lambda: all(it.serves() for it in running), 60) or not load.moves(30):
-            return f"60 s after one process restarted, the office has stopped: {one_line(member.cli('member list').out)}"
+            return (
+                f"60 s after one process restarted, the office has stopped: {one_line(member.cli('member list').out)}"
+            )
         say(f"{member.dir.name} has restarted")
     return load.finish()
 

@@ -1,5 +1,6 @@
 """docs/store.md: "A member copies another's database rather than lose a row", and "Three members go on without losing
-anything". docs/members.md: if a member's "database is damaged", the office "Goes on", and it "copies the database afresh".
+anything". docs/members.md: if a member's "database is damaged", the office "Goes on", and it "copies the database
+afresh".
 
 Three members have five notes for an office that has just gone off. The member that carries that conversation is
 restarted, and one bit of its `store.db` has flipped: in the number of a row of the catalog. All notes must arrive.

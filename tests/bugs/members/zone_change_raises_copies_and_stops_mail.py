@@ -26,7 +26,10 @@ def test():
         say(done.returncode, done.out, done.err)
     if not load.moves(45):
         answer = witness.call("POST", "/v1/messages?to=office-2", b"x")
-        return f"`member zone` exits {done.returncode}, and no mail moves. A send gets {answer}. {one_line(witness.cli('member list').out)[:400]}"
+        return (
+            f"`member zone` exits {done.returncode}, and no mail moves. A send gets {answer}. "
+            f"{one_line(witness.cli('member list').out)[:400]}"
+        )
     return load.finish()
 
 

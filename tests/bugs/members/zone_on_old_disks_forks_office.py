@@ -1,9 +1,9 @@
-"""docs/members.md, of three zones: "Nothing is lost or repeated, and the office goes on. The zone can return with old or
-empty disks".
+"""docs/members.md, of three zones: "Nothing is lost or repeated, and the office goes on. The zone can return with old
+or empty disks".
 
 Three members in zone a are joined by one in b and one in c. Zone a is lost, and returns with `data` from before they
-joined. Each `member.toml` is current, and names all five. The zone's uplink comes back 15 s after its machines. All mail
-that any member accepts must arrive, none that was collected may be shown again, and the office must go on.
+joined. Each `member.toml` is current, and names all five. The zone's uplink comes back 15 s after its machines. All
+mail that any member accepts must arrive, none that was collected may be shown again, and the office must go on.
 
 --relays: only the line to the other zones is late. --control: the uplink is back first.
 """
@@ -82,7 +82,8 @@ def test():
     say([member.last_words() for member in net.members if member.is_dead()][:1])
     say(one_line(rest[0].cli("member list").out))
     wrong = [
-        missing() and f"{len(missing())} of {len(sent)} accepted messages never arrive (from zones { {sent[it] for it in missing()} })",
+        missing()
+        and f"{len(missing())} of {len(sent)} accepted messages never arrive (from zones { {sent[it] for it in missing()} })",
         shown and f"collected mail was in the inbox again (redelivered: {shown['redelivered']})",
         not goes_on and f"60 s after the uplink is back no member accepts mail, and members {exited} have exited",
     ]

@@ -1,7 +1,7 @@
 """docs/members.md, of three zones: "the office goes on. The zone can return with old or empty disks".
 
-As zone_on_old_disks_forks_office.py, with no cut. Zone a's three machines are off for some seconds, and start together with
-`data` from before zones b and c were added. It is a race with the others' next dial, so it is tried eight times.
+As zone_on_old_disks_forks_office.py, with no cut. Zone a's three machines are off for some seconds, and start together
+with `data` from before zones b and c were added. It is a race with the others' next dial, so it is tried eight times.
 
 --control: the old disks date from just after those were added.
 """

@@ -70,7 +70,10 @@ def test():
             line = next(it for it in doctor.out.splitlines() if " api " in it[:14])
             machine.sh(f"systemctl restart {UNIT}")
             after = "starts" if machine.serves(8) else "does not start"
-            return f"the API serves an expired certificate, and doctor exits 0 with `{line}`. After a restart the office {after}"
+            return (
+                f"the API serves an expired certificate, and doctor exits 0 with `{line}`. After a restart the "
+                f"office {after}"
+            )
 
 
 run(test)

@@ -44,7 +44,9 @@ def test():
         hq.start()
         within(lambda: hq.state(note) != "delivered", 20)
         say(items(laptop, "sent"), hq.inbox())
-        return f"{gone()} were erased within {time.monotonic() - began:.0f} s, and the note's sender reads {hq.fate(note)}"
+        return (
+            f"{gone()} were erased within {time.monotonic() - began:.0f} s, and the note's sender reads {hq.fate(note)}"
+        )
 
 
 run(test)

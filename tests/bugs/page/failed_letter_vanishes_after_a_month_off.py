@@ -1,5 +1,6 @@
 """Accepted mail is delivered "or reported failed" (README), and Sent shows what became of a letter (docs/page.md). A
-letter waits for an office that is off. Its writer shuts the laptop down and goes on leave for 31 days. All clocks are right.
+letter waits for an office that is off. Its writer shuts the laptop down and goes on leave for 31 days. All clocks are
+right.
 
 --control: the leave lasts 29 days.
 """

@@ -1,9 +1,6 @@
-# Takes minutes.
-"""A deployed network of 0.5 is upgraded while it runs, by the changelog's seven steps. It has members, uncollected,
+"""A deployed network is upgraded while it runs, by the changelog's steps. It has members, uncollected,
 queued and held mail, a lease, and a half-sent file each way between the members and a plain office. Mail is sent at
 every step. All must arrive once, whole and in order, and read `collected`.
-
---control: this version runs from the start.
 """
 
 import os
@@ -14,8 +11,8 @@ from pathlib import Path
 from rig.mixed import Mixed
 from rig.node import configure
 from rig.office import MIB, Office
-from rig.program import PROGRAM, release
-from rig.verdict import CONTROL, need, run, say, until, within
+from rig.program import PROGRAM
+from rig.verdict import CONTROL, need, say, until, within
 
 OFFICES = "HQ", "Field", "Away", "Mailbox"
 OPERATORS = [f"host-{letter}" for letter in "abcdefghjkmn"]
@@ -28,8 +25,9 @@ def client(name):
 
 
 class Agency(Mixed):
-    def __init__(self):
-        super().__init__(PROGRAM if CONTROL else release("0.5"), states_voters=False)
+    def __init__(self, earlier, is_before_06):
+        super().__init__(PROGRAM if CONTROL else earlier, states_voters=False)
+        self.is_before_06 = is_before_06
         self.found(OPERATORS, each=4, policy=None)
         for name in OFFICES:
             self.enrol(name)
@@ -37,6 +35,9 @@ class Agency(Mixed):
         configure("Away", 'mailbox = "Mailbox"')
         self.run(*OFFICES)
         self.members = self.grow("HQ")
+        if not is_before_06:
+            self.name_anchor("HQ", "--office", "HQ")
+            self.on_duty("HQ")
         self.hub, self.field, self.away = map(client, OFFICES[:3])
         self.notes, self.files = {}, {}
 
@@ -68,8 +69,8 @@ def fill_with_mail(net):
     for sender, to in (hub, field), (field, hub):
         done = net.cli("send", "--dir", sender.name, "--to", to.name, "--channel", "scans", "scan")
         net.files[sender, to] = done.out.split()[0]
-    if not CONTROL:
-        until(lambda: hub.inbox("?channel=scans") and field.inbox("?channel=scans"), 120, "no piece has arrived")
+    for (sender, to), id in net.files.items():
+        until(lambda: to.inbox("?channel=scans") or sender.message(id).get("bytes_arrived"), 120, "no piece has come")
     # On this line, the files stay half sent however long the first steps take.
     net.set_fields_line(256)
 
@@ -81,13 +82,15 @@ def follow_the_changelog(net):
 
     net.cli("roster", "export", "--dir", "HQ", "export.roster")
     net.upgrade("delegate")
-    net.cli("delegate", "first-voters", "--dir", "delegate", "--from", "export.roster", "--out", "voters.roster")
+    if net.is_before_06:
+        net.cli("delegate", "first-voters", "--dir", "delegate", "--from", "export.roster", "--out", "voters.roster")
     net.send_around("after step 2")
 
     first, *others = net.all_relays()
     net.stop(first)
     net.upgrade(first)
-    net.cli("roster", "update", "--dir", first, "voters.roster")
+    if net.is_before_06:
+        net.cli("roster", "update", "--dir", first, "voters.roster")
     net.start(first)
     net.upgrade(*others[:24])
     net.send_around("halfway through step 3")
@@ -109,10 +112,13 @@ def follow_the_changelog(net):
     net.send_around("after step 4")
 
     net.upgrade("root", *OPERATORS)
-    net.name_anchor("HQ", "--office", "HQ")
+    if net.is_before_06:
+        net.name_anchor("HQ", "--office", "HQ")
     net.on_duty("HQ")
     net.send_around("after step 6")
 
+
+def turn_key_ahead_on(net):
     for folder in *net.members, *OFFICES[1:]:
         settings = Path(folder, "settings.toml")
         need(CONTROL or "key_ahead = false\n" in settings.read_text(), f"{folder} has no line for step 7")
@@ -160,11 +166,10 @@ def check_all_is_settled(net):
         return f"mail came twice: {left}"
 
 
-def test():
-    net = Agency()
+def upgrade_running_network(earlier, is_before_06):
+    net = Agency(earlier, is_before_06)
     fill_with_mail(net)
     follow_the_changelog(net)
+    if is_before_06:
+        turn_key_ahead_on(net)
     return check_notes(net) or check_files(net) or check_all_is_settled(net)
-
-
-run(test)

@@ -1,4 +1,5 @@
-"""Past 4,096 queues with uncollected mail, "New queues wait", and the cure is "Collect that sender's mail" (docs/limits.md).
+"""Past 4,096 queues with uncollected mail, "New queues wait", and the cure is "Collect that sender's mail"
+(docs/limits.md).
 
 Trigger: three more starts of the sender have queued notes by then. The recipient collects all that it gets.
 Control: the backlog is in 2,400 queues, so the limit is not reached.

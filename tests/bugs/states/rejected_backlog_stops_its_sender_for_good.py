@@ -1,4 +1,5 @@
-"""New mail waits while 4,096 of a sender's queues have uncollected mail, and goes on once those are emptied (docs/store.md).
+"""New mail waits while 4,096 of a sender's queues have uncollected mail, and goes on once those are emptied
+(docs/store.md).
 
 Trigger: the recipient clears that backlog by rejecting it, as the staff page does with letters that nobody has opened.
 Control: it collects the backlog.
@@ -26,7 +27,13 @@ def test():
         office.ready()
     later = field.send(hub, b"anyone there?")
     within(lambda: field.state(id) == field.state(later) == "delivered", 30)
-    say("after a restart of both:", field.fate(id), field.fate(later), "and `doctor` exits", hub.cli("doctor").returncode)
+    say(
+        "after a restart of both:",
+        field.fate(id),
+        field.fate(later),
+        "and `doctor` exits",
+        hub.cli("doctor").returncode,
+    )
     return f"with an empty inbox and a free disk, an urgent note reads {field.fate(id)}"
 
 

@@ -63,7 +63,10 @@ def test():
     until(lambda: all(member.serves() for member in net.members), 60, "the members do not serve again")
     after, outvoted = unknown(), [member.metric("outvoted_total") for member in net.members]
     if any(before + after):
-        return f"the members lack {before} messages. Repeats get {refused}, {outvoted} are outvoted, and they then lack {after}"
+        return (
+            f"the members lack {before} messages. Repeats get {refused}, {outvoted} are outvoted, and they then "
+            f"lack {after}"
+        )
 
 
 run(test)

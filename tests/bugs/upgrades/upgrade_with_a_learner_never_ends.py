@@ -1,4 +1,5 @@
-"""docs/members.md: "an upgrade stops the office for a moment": stop every member with SIGTERM, install, and start them all.
+"""docs/members.md: "an upgrade stops the office for a moment": stop every member with SIGTERM, install, and start them
+all.
 
 An idle office of 0.5 has four members, so one is a learner. It is upgraded as the guide says. All must then serve, and
 its queued message must arrive.

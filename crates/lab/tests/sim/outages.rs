@@ -5,7 +5,7 @@ use splitmesh_lab::check::check;
 use splitmesh_lab::record::State;
 use splitmesh_lab::report::figures::{Figures, Percentiles};
 use splitmesh_lab::sim::{Options, Sim, uniform_workload};
-use splitmesh_lab::workload::{Action, Node, Target, Workload};
+use splitmesh_lab::workload::{Action, Jam, Node, Target, Workload};
 use std::collections::BTreeMap;
 use std::process::Command;
 use std::time::Duration;
@@ -225,4 +225,104 @@ fn a_backlog_on_a_link_that_drops_for_a_second_loses_little_more_than_that() {
     let calm = finish(None);
     let lost = [1_400, 2_000, 2_500, 3_100, 3_600, 4_200, 5_000, 6_000].map(|at| finish(Some(at)).saturating_sub(calm));
     assert!(lost.iter().all(|lost| *lost <= ms(1_600)), "it loses {lost:?}");
+}
+
+fn all_but_thirty() -> impl Iterator<Item = Target> {
+    (30..240).map(|relay| Target::Node(Node::Relay(relay)))
+}
+
+fn assert_large_mail_awaits_half_the_operators_at_most(limit: Duration) {
+    for (relays, bytes) in [(96, 4_000_000), (120, 8_000_000)] {
+        let mut sim = up(&uniform_workload(12, relays, 2));
+        introduce(&mut sim);
+        act(&mut sim, (6..12).map(Target::Operator).map(Action::Kill));
+        sim.run_for(seconds(1));
+        // A pair waits for links once in an outage, so the second shows what sending alone takes.
+        let [first, second] = [(); 2].map(|()| {
+            let row = sim.send(SENDER, RECIPIENT, bytes);
+            assert_all_delivered(&mut sim, minutes(2));
+            sim.wait_of(row).unwrap()
+        });
+        assert!(second < seconds(20), "{relays} relays: {second:?}");
+        assert!(first <= second + limit, "it waits: {first:?}, then {second:?}");
+    }
+}
+
+/// Expected to fail: shares are made whole, so it waits in the hope of staying within its memory.
+#[test]
+#[should_panic(expected = "it waits")]
+fn large_mail_waits_only_seconds_for_half_the_operators() {
+    assert_large_mail_awaits_half_the_operators_at_most(seconds(5));
+}
+
+/// Two offices, and 240 relays that are 80 ms away, of which six drop all that they carry.
+fn on_satellites(offices: &[usize]) -> Sim {
+    let mut workload = uniform_workload(12, 240, 2);
+    workload.delays_ms = vec![vec![80.0]];
+    for &office in offices {
+        let office = &mut workload.offices[office];
+        (office.up_mbit_s, office.down_mbit_s, office.delay_ms) = (2.0, 8.0, 300.0);
+    }
+    let mut sim = Sim::new(&workload, Options { thorough: false, ..Options::new(1) }).unwrap();
+    sim.let_tcp_back_off(true);
+    sim.bring_up();
+    act(&mut sim, [0, 1, 2, 3, 12, 13].map(|relay| Action::Jam { relay, jam: Jam::Drop { fraction: 1.0 } }));
+    introduce(&mut sim);
+    sim
+}
+
+/// A note every 500 ms for 20 s. Each blow falls so many tenths of a second after the first 10.
+fn longest_wait_of_notes(mut sim: Sim, blows: &[(usize, Action)]) -> Duration {
+    let mut notes = Vec::new();
+    for tenth in 0..200 {
+        act(&mut sim, blows.iter().filter(|(at, _)| 100 + at == tenth).map(|(_, blow)| *blow));
+        notes.extend((tenth % 5 == 0).then(|| sim.send(SENDER, RECIPIENT, 4096)));
+        sim.run_for(ms(100));
+    }
+    assert_all_delivered(&mut sim, minutes(1));
+    notes.iter().map(|row| sim.wait_of(*row).unwrap()).max().unwrap()
+}
+
+/// Expected to fail: each ask and its answer take 1.3 s, and each round of pings as long.
+#[test]
+#[should_panic(expected = "they wait")]
+fn notes_between_two_satellite_offices_stall_for_five_seconds_at_most() {
+    let waits = [0, 2, 4].map(|at| {
+        let cuts: Vec<_> = (0..8).map(|nth| (at + nth * 10 / 7, Action::Cut(Target::Operator(4 + nth)))).collect();
+        longest_wait_of_notes(on_satellites(&[SENDER, RECIPIENT]), &cuts)
+    });
+    let floor = ms(700);
+    assert!(waits.iter().all(|wait| *wait <= floor + seconds(5)), "they wait {waits:?}");
+}
+
+/// Expected to fail: two rounds of dials, an offer and a grant each cross the satellite link several times.
+#[test]
+#[should_panic(expected = "it waits")]
+fn mail_between_two_satellite_offices_moves_within_five_seconds_of_the_relays_return() {
+    let mut sim = on_satellites(&[SENDER, RECIPIENT]);
+    act(&mut sim, all_but_thirty().map(Action::Cut));
+    let row = sim.send(SENDER, RECIPIENT, 4096);
+    sim.run_for(minutes(2));
+    act(&mut sim, all_but_thirty().map(Action::Heal));
+    assert_all_delivered(&mut sim, minutes(1));
+    let (wait, floor) = (sim.wait_of(row).unwrap() - minutes(2), ms(700));
+    assert!(wait <= floor + seconds(5), "it waits {wait:?}");
+}
+
+/// Expected to fail: the uplink is full, and a large message gives way to the other pairs' backlogs of smaller ones.
+#[test]
+#[should_panic(expected = "it waits")]
+fn a_pairs_first_mail_passes_other_pairs_backlogs_when_relays_return() {
+    let mut sim = up(&uniform_workload(12, 240, 3));
+    (1..3).for_each(|to| _ = sim.send(SENDER, to, 10));
+    assert_all_delivered(&mut sim, minutes(1));
+    act(&mut sim, all_but_thirty().map(Action::Kill));
+    sim.run_for(seconds(5));
+    send_many(&mut sim, 40, 300_000);
+    let row = sim.send(SENDER, 2, 2_500_000);
+    sim.run_for(seconds(30));
+    act(&mut sim, all_but_thirty().map(Action::Start));
+    assert_all_delivered(&mut sim, minutes(1));
+    let (wait, floor) = (sim.wait_of(row).unwrap() - seconds(30), seconds(1));
+    assert!(wait <= floor + seconds(5), "it waits {wait:?}");
 }

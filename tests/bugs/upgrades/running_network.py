@@ -1,0 +1,11 @@
+# Takes minutes.
+"""A running network of 0.5 is upgraded by the changelog's steps, and loses nothing.
+
+--control: this version runs from the start.
+"""
+
+from rig.program import release
+from rig.upgrade import upgrade_running_network
+from rig.verdict import run
+
+run(lambda: upgrade_running_network(release("0.5"), is_before_06=True))

@@ -1,6 +1,6 @@
 # A rotation by 0.6.0 stops every node after the upgrade
 
-**Found by.** An independent tester (a model). It is open.
+**Found by.** An independent tester (a model). It is fixed, and was in no release.
 
 **Promise.** What an earlier release has stored opens whole, and an upgrade keeps queued mail.
 
@@ -9,6 +9,6 @@ Every copy has that charter, so none helps. Signers' folders and signed drafts f
 
 **Cause.** Commit 0b829b3f added `Pin::sealed_before` and `Page::relays` (`crates/roster/src/rotation/pin.rs`). Postcard has no optional fields, and the file's format is still 2.
 
-**Fix to try.** The root has signed those bytes, and a pin names its pages by hash, so they cannot be converted. Keep both old encodings, and put the new fields in new variants. An old pin lists no relays, so it must admit no proof.
+**Fix.** The root has signed those bytes, and a pin names its pages by hash, so they cannot be converted. `rotation/encoding.rs` keeps them, and has the new fields in new variants.
 
 **Test.** `rotation_of_06_stops_every_node`.

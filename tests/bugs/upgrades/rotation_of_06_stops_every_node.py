@@ -1,4 +1,3 @@
-# Expected to fail: do not start
 """Under 0.6.0 the delegate's key is rotated and taken over, and an operator's is rotated with no take-over. Every node
 is then upgraded. All must start, hold the same offices and relays, and carry the mail that was queued.
 

@@ -1,4 +1,3 @@
-# Expected to fail: the upgraded network cannot
 """0.6.0 founds a network, which signs its first voters, and every machine is upgraded. An export and a draft of 0.6.0
 must still serve, and the delegate must be able to revoke and to enrol.
 

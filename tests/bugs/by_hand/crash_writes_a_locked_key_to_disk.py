@@ -83,8 +83,8 @@ def test():
     units = (f"/usr/lib/systemd/system/{it}" for it in KEPT)
     for path in *(f"/usr/bin/{it}" for it in TOOLS), *own, *units, "/usr/sbin/switch_root", "/usr/bin/splitmesh":
         put(path)
-    for path in "systemd/systemd-coredump systemd/system/systemd-coredump.socket systemd/system/systemd-coredump@.service".split():
-        put(f"/lib/{path}", source=PARTS / "lib" / path)
+    for path in "systemd-coredump", "system/systemd-coredump.socket", "system/systemd-coredump@.service":
+        put(f"/lib/systemd/{path}", source=PARTS / "lib/systemd" / path)
     for path in "usr/lib/sysctl.d/50-coredump.conf", "usr/lib/sysusers.d/systemd-coredump.conf":
         put(path, source=PARTS / path)
     put("/etc/passwd", "root:x:0:0::/root:/bin/sh\n")

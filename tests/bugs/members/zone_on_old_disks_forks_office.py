@@ -83,7 +83,8 @@ def test():
     say(one_line(rest[0].cli("member list").out))
     wrong = [
         missing()
-        and f"{len(missing())} of {len(sent)} accepted messages never arrive (from zones { {sent[it] for it in missing()} })",
+        and f"{len(missing())} of {len(sent)} accepted messages never arrive (from zones "
+        f"{ {sent[it] for it in missing()} })",
         shown and f"collected mail was in the inbox again (redelivered: {shown['redelivered']})",
         not goes_on and f"60 s after the uplink is back no member accepts mail, and members {exited} have exited",
     ]

@@ -1,0 +1,44 @@
+# Expected to fail: Goma keeps a revocation
+"""Under 0.6.0, Goma hears that the old key has revoked Bunia, and goes off. The new key brings Bunia back at its
+take-over, and a routine rotation follows, with its take-over. All are upgraded. When Goma returns, its mail must arrive
+with nobody's help.
+
+--control: nothing is upgraded.
+"""
+
+from rig.mixed import Mixed
+from rig.program import release
+from rig.verdict import CONTROL, need, run, until
+
+
+def test():
+    net = Mixed(release("0.6"), states_voters=False)
+    net.found(each=3)
+    for name in ("HQ", "Goma", "Bunia"):
+        net.enrol(name)
+    net.run("HQ", "Goma")
+    net.cli("roster", "export", "--dir", "HQ", "first.roster")
+    net.cli("delegate", "revoke", "--dir", "delegate", "Bunia", "--office", "HQ")
+    until(lambda: net.office_in("Goma", "Bunia")["revoked"], 60, "Goma lacks the revocation", 0.2)
+    net.stop("Goma")
+    net.rotate("first.roster")
+    net.cli("delegate", "take-over", "--dir", "new-delegate", "--office", "HQ", "--bring-back", "Bunia")
+    need(not net.office_in("HQ", "Bunia")["revoked"], "Bunia is not back")
+    net.cli("roster", "export", "--dir", "HQ", "second.roster")
+    net.rotate("second.roster", folder="third-delegate")
+    net.cli("delegate", "take-over", "--dir", "third-delegate", "--office", "HQ", show=True)
+
+    nodes = list(net.processes)
+    for folder in nodes:
+        net.stop(folder)
+    if not CONTROL:
+        net.upgrade(*nodes, "Goma")
+    for folder in (*nodes, "Goma"):
+        net.start(folder)
+    until(lambda: net.status("Goma").get("links_up"), 60, "Goma reaches no relay", 0.2)
+    if not net.arrives("Goma", "HQ", 45):
+        need(net.office_in("Goma", "Bunia")["revoked"], "the mail waits for another reason")
+        return "Goma keeps a revocation that the new key has dropped, and all its mail waits"
+
+
+run(test)

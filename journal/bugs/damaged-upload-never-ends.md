@@ -1,0 +1,14 @@
+# After one bad bit, an upload never ends and is never given up
+
+**Open.** Found by an independent tester (a model).
+
+**Promise.** [The API's guide](../../docs/api.md): upload "with any client of tus 1.0". Such a client goes on at the offset that `HEAD` gives, and begins anew if that is refused.
+
+**How it shows.** One bit of a stored piece goes bad. `HEAD` goes on giving 200 and an offset, and each `PATCH` there gets 500 `corrupt`, also after a restart or a restore.
+`doctor` exits 0, and `backup` exits 1. That takes an idempotency key, or damage in a piece that is not yet full. Otherwise the file is accepted, and fails as `corrupt`.
+
+**Cause.** `finish` and `take_in` in `crates/api/src/outbox/tus.rs` read stored pieces again. They pass the error on, and leave the upload as it is until it expires.
+
+**Fix to try.** Abandon an upload whose piece or label fails its checksum, so that it gets 404.
+
+**Test.** `damage/damaged_upload_never_ends.py`.

@@ -1,4 +1,3 @@
-# Expected to fail: a client that resumes never gets its file through
 """docs/api.md: upload "with any client of tus 1.0". Such a client goes on at the offset that `HEAD` gives, and begins
 anew if that gets a 4xx.
 

@@ -1,4 +1,3 @@
-# Expected to fail: halves of a file arrive as whole messages
 """docs/api.md: a large file "is one message, which the recipient lists only once it is whole", and may come from "any
 client of tus 1.0".
 

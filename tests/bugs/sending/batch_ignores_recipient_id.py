@@ -1,4 +1,3 @@
-# Expected to fail: went to the office that has taken the name
 """docs/api.md: "A name can pass to another office. To be sure of the recipient, add the header `Recipient-Id`".
 
 An office's name passes to another. A batch has that header on the request, and a second one on its part. Each must

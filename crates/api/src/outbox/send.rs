@@ -234,6 +234,9 @@ pub async fn batch(
 ) -> Result<impl IntoResponse> {
     let boundary = boundary(&headers)?;
     let defaults = Options { meta: meta(&headers, Meta::default())?, ..defaults };
+    if headers.contains_key(RECIPIENT_ID) {
+        return Err(Error::bad_request("a batch may have many recipients, so put `Recipient-Id` on each part"));
+    }
     let batch_key = idempotency_key(&headers)?;
     check_not_overloaded(&api)?;
     let (mut upload, chunks) = Upload::begin(&api.uploads, body, MAX_BATCH_BYTES).await?;
@@ -262,10 +265,14 @@ pub async fn batch(
         let options = part_options(&part, defaults.clone()).map_err(in_part)?;
         let key = part_key(&part, batch_key, index).map_err(in_part)?;
         let key = key.map(|key| message_key(&api, &access, &key)).transpose()?;
-        let named = recipients.get(&options.to).copied().map_or_else(|| recipient(&api, &options), Ok);
-        named.iter().for_each(|to| _ = recipients.insert(options.to.clone(), *to));
         let name = options.to.clone().unwrap_or_default();
-        let to = or_earlier_recipient(&api, &access, named, &name, key.as_deref()).await.map_err(in_part)?;
+        let to = if let Some(id) = text(&part, RECIPIENT_ID).map_err(in_part)? {
+            recipient_by_id(&api, &id).map_err(in_part)?
+        } else {
+            let named = recipients.get(&options.to).copied().map_or_else(|| recipient(&api, &options), Ok);
+            named.iter().for_each(|to| _ = recipients.insert(options.to.clone(), *to));
+            or_earlier_recipient(&api, &access, named, &name, key.as_deref()).await.map_err(in_part)?
+        };
         let compress = options.compress;
         let mut draft = fill(blank_draft_for(to, &access, options).map_err(in_part)?, key.as_deref(), body);
         draft.content = compressed_if(compress, draft.content).await?;

@@ -101,6 +101,10 @@ fn number(headers: &HeaderMap, name: &str) -> Result<u64> {
 }
 
 async fn create(api: App, access: Access, headers: HeaderMap) -> Result<Response> {
+    // Clients do not ask first, and each part would be sent as a message.
+    if headers.contains_key("upload-concat") {
+        return Err(Error::bad_request("uploads cannot be joined: turn parallel uploads off in the client"));
+    }
     let len = upload::checked_len(number(&headers, "Upload-Length")?)?;
     let metadata = send::text(&headers, "Upload-Metadata")?.unwrap_or_default();
     let mut options = options(&metadata)?;
@@ -142,8 +146,16 @@ fn expiry() -> [(&'static str, String); 1] {
     [("upload-expires", httpdate::fmt_http_date(SystemTime::now() + LIFE))]
 }
 
+/// A damaged upload is ended, since its client still has the file and then begins anew.
 async fn stored(api: &Api, id: UploadId, what: store::Staged) -> Result<Vec<u8>> {
-    api.office.document(&staged_name(id, what)).await?.ok_or_else(unknown)
+    match api.office.document(&staged_name(id, what)).await {
+        Err(error) if error.is_damage() => end(api, id).await.and(Err(unknown())),
+        read => read?.ok_or_else(unknown),
+    }
+}
+
+async fn end(api: &Api, id: UploadId) -> Result<()> {
+    api.office.apply(Command::TerminateUpload(id)).await?.map_err(|failure| Error::refused(failure, &api.office))
 }
 
 async fn label(api: &Api, id: UploadId) -> Result<Label> {
@@ -265,7 +277,7 @@ async fn finish(api: &Api, access: &Access, id: UploadId, len: u32) -> Result<Me
 
 async fn terminate(api: App, access: Access, Named(name): Named<String>) -> Result<Response> {
     let (id, ..) = open(&api, &access, &name)?;
-    api.office.apply(Command::TerminateUpload(id)).await?.map_err(|failure| Error::refused(failure, &api.office))?;
+    end(&api, id).await?;
     Ok(StatusCode::NO_CONTENT.into_response())
 }
 

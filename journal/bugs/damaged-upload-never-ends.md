@@ -1,6 +1,6 @@
 # After one bad bit, an upload never ends and is never given up
 
-**Open.** Found by an independent tester (a model).
+**Found by.** An independent tester (a model).
 
 **Promise.** [The API's guide](../../docs/api.md): upload "with any client of tus 1.0". Such a client goes on at the offset that `HEAD` gives, and begins anew if that is refused.
 
@@ -9,6 +9,6 @@
 
 **Cause.** `finish` and `take_in` in `crates/api/src/outbox/tus.rs` read stored pieces again. They pass the error on, and leave the upload as it is until it expires.
 
-**Fix to try.** Abandon an upload whose piece or label fails its checksum, so that it gets 404.
+**Fix.** An upload whose piece or label fails its checksum is ended, so its client gets 404 and begins anew. A file with no key is still not read again before it is accepted.
 
 **Test.** `damage/damaged_upload_never_ends.py`.

@@ -1,6 +1,6 @@
 # A network of 0.6.0 seems to lack its first voters, and `doctor` has them stated again
 
-**Found by.** An independent tester (a model). It is open.
+**Found by.** An independent tester (a model).
 
 **Promise.** No split leaves a quorum on both sides, even if a side adds relays. Advice that the product prints is safe to follow.
 
@@ -14,5 +14,4 @@ The command signs.
 
 **Cause.** `Roster::awaits_first_voters` (`crates/roster/src/voting/attestation.rs`) takes a roster with no attestation for one that has never had voters. But relays of 0.6.0 inherited theirs with none, and its rotations erased the attestation.
 
-**Fix to try.** A pin shows that 0.6.0 has run, and so does any relay with settled voters. Neither helps the first case, where all relays in reach are new. So make the statement a step of the upgrade from 0.6.0 too,
-and let no advice name `first-voters` while relays of the roster are out of reach.
+**Fix.** No advice names `first-voters` any more, which is only a step of the upgrade. A node cannot tell a forgotten step from a side of new relays, so it says to wait out a split, and then names `attest-stopped`, which is a person's word on that. A roster with a pin no longer awaits first voters. `first_voters_are_forgotten` follows the new advice.

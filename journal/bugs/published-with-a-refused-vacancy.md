@@ -8,4 +8,4 @@
 
 **Fix.** Every `POST /v1/roster` that succeeds ends with a fresh count, over the roster that the office then holds. The trick with the charter is gone at both ends. Counting after every change that comes by a link would have each office ask a quorum at each relay's replacement.
 
-**Test.** `published_with_a_refused_vacancy`.
+**Test.** `published_with_a_refused_vacancy` passed before this fix, since [receipts](rotation-past-a-revocation.md) had meanwhile closed the gap for revocations alone. `enrolment_is_published_with_no_quorum` shows the cause.

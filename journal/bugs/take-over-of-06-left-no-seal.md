@@ -1,6 +1,6 @@
 # A handover that 0.6.0 closed does not stay closed
 
-**Found by.** An independent tester (a model). It is open.
+**Found by.** An independent tester (a model).
 
 **Promise.** A retired key can take away only until its handover closes, and what 0.6.0 signed means the same after the upgrade.
 
@@ -14,4 +14,4 @@
 **Cause.** 0.6.0's `take-over` signed no seal once an office had closed, and its pins have no `sealed_before`. This version relies on both. It drops an office's closing at any attestation of the new key
 (`Roster::admit` in `crates/roster/src/update/apply.rs`, and `is_attested_since`). And `would_lose_by` refuses a closing that frees a key, unless the pin calls that key's signer sealed.
 
-**Fix to try.** Let only an attestation by this version reopen a handover. For the second case, have the key in force seal after the upgrade, and have `doctor` ask for that while only an office's closing stands on a pin of 0.6.0.
+**Fix.** Only an attestation by this version reopens a handover, which cures the first case. The second is open. The changelog has the key in force run `take-over` once more, which seals. Taking a pin of 0.6.0 to seal all earlier keys would need no step, but could drop a published revocation, and a stop is the lesser harm.

@@ -5,7 +5,7 @@ use crate::inspect::plan::{costly_warning, small_message_cost};
 use crate::output::count;
 use splitmesh_protocol::wire::Refusal;
 use splitmesh_protocol::{Margin, OfficeStatus, RelayStanding};
-use splitmesh_roster::electorate::STATE_FIRST_VOTERS;
+use splitmesh_roster::electorate::STATE_VOTERS;
 use splitmesh_roster::{Member, PublicKey, Roster, Signer};
 
 pub fn key(roster: &Roster, key: PublicKey, office: Option<&OfficeStatus>) -> Finding {
@@ -62,10 +62,7 @@ pub fn spread(roster: &Roster, office: Option<&OfficeStatus>) -> Option<Finding>
     } else if let Some(office) = office.filter(|office| !office.rules_confirmed && !office.links_settled) {
         let advice = "Mail waits meanwhile. If it lasts over a minute, have the relays that are down started, and run `doctor` \
                       at the anchor. If they are gone for good, have them replaced or vacated, and then: splitmesh delegate attest-stopped";
-        (
-            office.why_not.clone().unwrap_or_default(),
-            if roster.awaits_first_voters() { STATE_FIRST_VOTERS } else { advice },
-        )
+        (office.why_not.clone().unwrap_or_default(), if roster.awaits_first_voters() { STATE_VOTERS } else { advice })
     } else if let Some(why) =
         office.filter(|it| crate::admin::can_publish(roster, it)).and_then(|it| it.why_unpublished.as_ref())
     {
@@ -123,7 +120,7 @@ pub fn standing(roster: &Roster, standing: anyhow::Result<RelayStanding>) -> Fin
         }
         Ok(RelayStanding { voters_settled: false, .. }) if roster.awaits_first_voters() => {
             let detail = "its network comes from an earlier version, and no first voters have reached it, so mail may be waiting";
-            Finding::bad("quorum", "no_quorum", detail, STATE_FIRST_VOTERS)
+            Finding::bad("quorum", "no_quorum", detail, STATE_VOTERS)
         }
         Ok(RelayStanding { rules_confirmed: false, .. }) => {
             let detail = "neither a quorum of relays nor the anchor confirms its rules, so it confirms none to offices, and mail may be waiting";

@@ -1,4 +1,3 @@
-# Expected to fail: an office that was off believes no relay
 """0.6.0 founds a network with no anchor, and rotates the delegate's key while Goma is off. After the upgrade, two of
 four operators are out for a while, and the delegate does as `doctor` says. Once all are back, Goma's mail must move.
 

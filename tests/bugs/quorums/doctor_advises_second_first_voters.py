@@ -1,4 +1,3 @@
-# Expected to fail: the seized office read new mail
 # Takes minutes.
 """A network of 0.5 is upgraded to 0.6.0, whose relays inherit their voters with no statement, and then to this version.
 One side of a later cut adds relays, and the delegate does as `doctor` says there. The network has long had voters, so

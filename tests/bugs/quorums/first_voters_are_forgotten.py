@@ -1,5 +1,5 @@
 """A network of 0.5 is upgraded without `delegate first-voters`. Its mail must wait, `status` and `doctor` must name
-that command, and the mail must arrive once it is run. Neither a repeat nor a new key may state voters again.
+the cure, and the mail must arrive once it is run. Neither a repeat nor a new key may state voters again.
 
 --control: the step is taken in time.
 """
@@ -8,7 +8,7 @@ from rig.mixed import Mixed
 from rig.program import release
 from rig.verdict import CONTROL, run, until, within
 
-STEP = "splitmesh delegate first-voters --dir DELEGATE --office OFFICE"
+STEP = "splitmesh delegate attest-stopped --dir DELEGATE --office OFFICE"
 
 
 def test():
@@ -30,7 +30,7 @@ def test():
         for asked in ("status", "--dir", "Goma"), ("doctor", "--dir", "HQ"), ("doctor", "--dir", "north-r0"):
             if not within(lambda asked=asked: STEP in net.cli(*asked, must=False, show=True).out, 60, 2):
                 return f"{asked} does not say what to run"
-        if not (said := state("delegate")).get("stated") or not said["published"]:
+        if not (said := net.json("delegate", "attest-stopped", "--dir", "delegate", "--office", "HQ"))["published"]:
             return f"the step gave {said}"
     if within(lambda: net.recv("HQ"), 90, 0.5) != b"waits":
         return "the mail that waited has not come"

@@ -172,4 +172,6 @@ def upgrade_running_network(earlier, is_before_06):
     follow_the_changelog(net)
     if is_before_06:
         turn_key_ahead_on(net)
+    else:
+        net.start("Away")
     return check_notes(net) or check_files(net) or check_all_is_settled(net)

@@ -1,4 +1,3 @@
-# Expected to fail: the retired key has revoked
 """Under 0.6.0 a stolen delegate key is rotated as the guide says, and `take-over` answers that it counts no more. The
 new key later runs `attest-stopped`. After the upgrade, what the old key signs must still count for nothing.
 

@@ -5,7 +5,7 @@ use super::LinkManager;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{End, OperatorId};
 use splitmesh_roster::OfficeId;
-use splitmesh_roster::electorate::STATE_FIRST_VOTERS;
+use splitmesh_roster::electorate::STATE_VOTERS;
 use splitmesh_roster::quorum::Lead;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -128,9 +128,8 @@ impl LinkManager {
     }
 
     fn why_no_voters(&self) -> Option<String> {
-        let why = || {
-            format!("the network comes from an earlier version, and its relays know no voters. {STATE_FIRST_VOTERS}")
-        };
+        let why =
+            || format!("the network comes from an earlier version, and its relays know no voters. {STATE_VOTERS}");
         self.links.witnesses().await_first_voters(self.roster()).then(why)
     }
 

@@ -284,7 +284,7 @@ impl Roster {
             Kind::Attestation(signed) => {
                 self.attestation = Some(signed.clone());
                 // Only the earlier voters kept a closing from hiding a published revocation, so its holders are heard again.
-                if self.has_attestation() {
+                if self.reopening().is_some() {
                     self.drop_closings(Signer::Delegate);
                 }
             }

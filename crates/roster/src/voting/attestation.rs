@@ -21,6 +21,9 @@ const FIRST: u32 = 0;
 /// A short hash of a network's first voters.
 pub(crate) type Founding = NonZeroU32;
 
+/// For a network that 0.6 has attested. It is even, and so unlike any first voters'.
+const FOUNDED_BY_0_6: Founding = Founding::new(2).unwrap();
+
 /// The roster keeps the highest in this type's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Attestation {
@@ -110,15 +113,19 @@ impl Roster {
         let voters = Voters::of(self);
         let hash @ [a, b, c, d, ..] = voters.hash();
         let rank = Attestation { epoch, version, tie_break: [a, b, c, d] };
-        let founding =
-            self.last_attested().map_or(Some(Founding::MIN | u32::from_le_bytes(rank.tie_break)), |it| it.founding);
+        let inherited = self.last_attested().map(|it| it.founding.unwrap_or(FOUNDED_BY_0_6));
+        let founding = inherited.or(Some(Founding::MIN | u32::from_le_bytes(rank.tie_break)));
         let body = Attested { rank, founding, voters: hash, outline: voters.outline() };
         Update::new(Kind::Attestation(Signed::new(delegate, self.network, body)))
     }
 
     /// Whether an earlier version began the network, and nothing shows that it has had voters since.
     pub fn awaits_first_voters(&self) -> bool {
-        self.attestation.is_none() && self.has_had_office() && self.acting_terms().next().is_none()
+        // A rotation by 0.6 erased the attestation, but left a pin.
+        self.attestation.is_none()
+            && self.pins.is_empty()
+            && self.has_had_office()
+            && self.acting_terms().next().is_none()
     }
 
     pub fn has_had_office(&self) -> bool {
@@ -151,7 +158,12 @@ impl Roster {
 
     /// Whether it is of the delegate's handover, and the new key has attested.
     pub(crate) fn is_attested_since(&self, closing: &Closing) -> bool {
-        closing.list.signer() == Signer::Delegate && self.attested().is_some_and(|it| it.rank.epoch >= closing.epoch)
+        closing.list.signer() == Signer::Delegate && self.reopening().is_some_and(|it| it.rank.epoch >= closing.epoch)
+    }
+
+    /// The attestation that undoes offices' closings. One of 0.6 does not, since its signer was not asked for a seal.
+    pub(crate) fn reopening(&self) -> Option<&Attested> {
+        self.attested().filter(|it| it.founding.is_some())
     }
 
     pub(crate) fn judge_attestation(&self, signed: &SignedAttestation) -> Result<Applied, Error> {

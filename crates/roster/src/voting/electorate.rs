@@ -16,8 +16,9 @@ use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::{BTreeMap, BTreeSet};
 
-pub const STATE_FIRST_VOTERS: &str = "Unless it has done so since the upgrade, the delegate must run `splitmesh delegate \
-    first-voters --dir DELEGATE --office OFFICE`";
+/// Relays that were added on one side of a split know no voters either, so only a person can say that there is none.
+pub const STATE_VOTERS: &str = "If the network is split, wait until it is whole. Once every relay that is out of reach \
+    is stopped for good, the delegate must run `splitmesh delegate attest-stopped --dir DELEGATE --office OFFICE`";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Seat {

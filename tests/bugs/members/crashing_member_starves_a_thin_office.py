@@ -1,3 +1,5 @@
+# Expected to fail: Its conversation was at members
+# Takes minutes.
 """docs/members.md: when "A member crashed, or is cut off", the office "Goes on".
 
 One member of three crashes every 15 s, and its service manager starts it again. The other two run throughout. A field

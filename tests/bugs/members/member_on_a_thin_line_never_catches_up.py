@@ -1,3 +1,5 @@
+# Expected to fail: MB the member does not serve
+# Takes minutes.
 """A member that was stopped catches up and serves again (docs/members.md).
 
 Trigger: it has missed 20,000 notes, and the members have 2 Mbit/s each way between them. The office is then idle.

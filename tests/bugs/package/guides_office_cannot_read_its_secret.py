@@ -1,3 +1,4 @@
+# Expected to fail: the office of the guide never starts
 """docs/deployment.md, step 4: `init office --key-file /media/stick/secret` with sudo, and then the unit, give a
 running office.
 

@@ -137,7 +137,7 @@ pub enum Command {
 pub fn run(command: Command) -> Result<Report> {
     match command {
         Command::Enrol { signatory, name, key, site, links, blocked, group, new_sites } => {
-            let groups = group.map(|names| names.join(" "));
+            let groups = group.map(|names| names.join(","));
             enrol(open(signatory)?, &Application { name, key, site, links, blocked, groups }, new_sites)
         }
         Command::Import { signatory, csv, dry_run, new_sites } => {

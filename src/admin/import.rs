@@ -23,6 +23,9 @@ const COLUMNS: [Column; 6] = [
     Column { names: &["groups"], required: false },
 ];
 
+/// With Arabic's and Chinese's own.
+const LIST_SEPARATORS: [char; 8] = [',', ';', '\n', '،', '؛', '，', '；', '、'];
+
 /// A number of links, or `None` for all.
 #[derive(Clone, Copy)]
 pub struct Links(pub Option<u16>);
@@ -59,7 +62,6 @@ pub enum Outcome {
 
 pub fn assess(roster: &Roster, application: &Application, sites: &mut Sites) -> Result<Outcome> {
     let Application { name, key, .. } = application;
-    let groups = application.groups.as_deref().map(groups);
     let holder = match roster.member(key) {
         Some(Member::Office(id)) => roster.enrolled_office(id).map(|office| (id, office)),
         Some(Member::Relay(_)) => bail!("the key of {name:?} is a relay's"),
@@ -83,12 +85,12 @@ pub fn assess(roster: &Roster, application: &Application, sites: &mut Sites) -> 
         }
         let usual = Card { links: OfficeSettings::default().links, ..Card::default() };
         let entry = OfficeEntry::new(name.clone(), *key, card(roster, application, &usual, sites)?);
-        let entry = OfficeEntry { groups: groups.unwrap_or_default(), ..entry };
+        let entry = OfficeEntry { groups: groups(application, &[])?, ..entry };
         entry.validate()?;
         return Ok(Outcome::New(entry));
     };
     ensure!(spelling(name) == spelling(&office.name), "the key of {name:?} is already enrolled as {:?}", office.name);
-    let (card, groups) = (card(roster, application, &office.card, sites)?, groups.unwrap_or(office.groups.clone()));
+    let (card, groups) = (card(roster, application, &office.card, sites)?, groups(application, &office.groups)?);
     let entry = OfficeEntry { card, groups, revoked: false, ..office.clone() };
     entry.validate()?;
     Ok(if entry == *office { Outcome::Unchanged } else { Outcome::Changed(id, entry) })
@@ -103,10 +105,28 @@ fn card(roster: &Roster, application: &Application, old: &Card, sites: &mut Site
     })
 }
 
-/// In order, so that a cell whose words have only moved changes nothing.
-fn groups(names: &str) -> Vec<String> {
-    let names = names.split([',', ';']).flat_map(str::split_whitespace).filter(|it| !it.eq_ignore_ascii_case("none"));
-    BTreeSet::from_iter(names).into_iter().map(str::to_owned).collect()
+/// The names in a cell that lists some.
+fn listed(cell: &str) -> impl Iterator<Item = &str> {
+    cell.split(LIST_SEPARATORS).map(str::trim).filter(|name| !name.is_empty() && !name.eq_ignore_ascii_case("none"))
+}
+
+/// In order, so that a cell whose names have only moved changes nothing.
+fn groups(application: &Application, present: &[String]) -> Result<Vec<String>> {
+    let Some(cell) = &application.groups else { return Ok(present.to_vec()) };
+    let is_present = |word: &str| present.iter().any(|group| spelling(group) == spelling(word));
+    let mut groups = BTreeSet::new();
+    for name in listed(cell) {
+        // "South Sudan" must not join the group Sudan, so words with only spaces between join none.
+        let words = Vec::from_iter(name.split_whitespace());
+        ensure!(
+            words.len() == 1 || words.iter().all(|word| is_present(word)),
+            "`groups` has {name:?}: write {:?} for one group, or {:?} for several",
+            words.join("-"),
+            words.join("; ")
+        );
+        groups.extend(words);
+    }
+    Ok(groups.into_iter().map(str::to_owned).collect())
 }
 
 /// An office in a mistyped group would miss its bulletins unnoticed.
@@ -120,7 +140,7 @@ pub fn note_on_new_groups<'a>(roster: &Roster, entries: impl IntoIterator<Item =
 /// Names with commas or semicolons between, or spaces if that is the only way to read them.
 fn operators(roster: &Roster, names: &str) -> Result<Vec<OperatorId>> {
     let mut ids = BTreeSet::new();
-    for part in names.split([',', ';']).map(str::trim).filter(|part| !part.eq_ignore_ascii_case("none")) {
+    for part in listed(names) {
         match roster.charter().operator_named(part) {
             Some(id) => _ = ids.insert(id),
             None => {

@@ -12,7 +12,7 @@ def groups(net):
     delegate = ["--dir", net.keys / "delegate", "--office", goma.dir]
     keys = {it["name"]: it["key"] for it in json.loads(must("roster", "show", goma.dir, "--json"))["offices"]}
     sheet = net.home / "offices.csv"
-    sheet.write_text(f"name,key,groups\n{hq},{keys[hq.name]},congo\n{goma},{keys[goma.name]},health Congo\n")
+    sheet.write_text(f"name,key,groups\n{hq},{keys[hq.name]},congo\n{goma},{keys[goma.name]},health; Congo\n")
     must("delegate", "import", *delegate, sheet)
     report = must("delegate", "enrol", *delegate, juba, "--key", keys[juba.name], "--group=health", "--group=sudan")
     yield "the report", [line for line in report.splitlines() if "group" in line], ["New groups: sudan."]

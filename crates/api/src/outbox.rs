@@ -3,6 +3,7 @@
 //! `send`, `bulletins` and `tus` accept it, a large body by way of `staging`, and `room` knows why they are refused.
 //! `messages` says what has become of it. `bundles` and `old_files` let one id stand for many messages.
 
+pub mod audience;
 pub mod bulletins;
 pub mod bundles;
 pub mod messages;

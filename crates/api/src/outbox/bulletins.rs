@@ -1,5 +1,6 @@
 //! One message for many offices. Each gets a message of its own, with its own key, and all share one stored body.
 
+use super::audience::Selection;
 use super::bundles::Bundle;
 use super::messages;
 use super::send::{self, Options};
@@ -76,7 +77,7 @@ pub async fn send(
 ) -> Result<impl IntoResponse> {
     let is_in_use = |key: &[u8]| Ok(Bundle::load(&api, &key_record(key))?.is_some());
     let key = send::idempotency_key(&headers)?.map(|key| send::filed_key(&api, &access, key, is_in_use)).transpose()?;
-    let audience = Audience::of(&api, &access, options.with_headers(&headers)?)?;
+    let audience = Audience::of(&api, &access, options.with_headers(&headers)?).await?;
     if key.is_none() {
         audience.require_anyone()?;
     }
@@ -89,50 +90,34 @@ pub async fn send(
 
 /// Whom a bulletin is for.
 struct Audience {
-    site: Option<String>,
-    group: Option<String>,
-    /// Each office there that is not revoked, but for this one.
+    selection: Selection,
     offices: Vec<OfficeId>,
     compress: bool,
     blank: Draft,
 }
 
 impl Audience {
-    fn of(api: &Api, access: &Access, mut options: Options) -> Result<Self> {
+    async fn of(api: &Api, access: &Access, mut options: Options) -> Result<Self> {
         if options.to.is_some() {
             return Err(Error::bad_request(
                 "a bulletin has no `to`: it goes to all offices, or to those of one `site` or `group`",
             ));
         }
-        let (site, group) = (options.site.take(), options.group.take());
-        let spelt = group.as_deref().map(spelling);
-        let is_in_group = |own: &[String]| spelt.as_ref().is_none_or(|it| own.iter().any(|own| spelling(own) == *it));
-        let is_at_site = |own: &str| site.as_ref().is_none_or(|site| spelling(site) == spelling(own));
-        let offices = (api.office.roster().offices())
-            .filter(|(id, office)| *id != api.office.id && !office.revoked && is_at_site(&office.card.site))
-            .filter(|(_, office)| is_in_group(&office.groups))
-            .map(|(to, _)| to)
-            .collect();
-        Ok(Self {
-            site,
-            group,
-            offices,
-            compress: options.compress,
-            blank: send::blank_draft_for(api.office.id, access, options)?,
-        })
+        let (selection, compress) =
+            (Selection { site: options.site.take(), group: options.group.take() }, options.compress);
+        let blank = send::blank_draft_for(api.office.id, access, options)?;
+        selection.require_confirmed_rules(api).await?;
+        Ok(Self { offices: selection.offices(&api.office), selection, compress, blank })
     }
 
     fn require_anyone(&self) -> Result<()> {
-        let place = self.site.as_ref().map_or_else(|| "in the roster".into(), |site| format!("at the site {site:?}"));
-        let of_group = self.group.as_ref().map(|group| format!(" of the group {group:?}")).unwrap_or_default();
-        let words = format!("no other office{of_group} is {place}: /v1/offices lists them all");
-        if self.offices.is_empty() { Err(Error::new(Code::UnknownRecipient, words)) } else { Ok(()) }
+        if self.offices.is_empty() { Err(self.selection.has_nobody()) } else { Ok(()) }
     }
 
     /// Names the bulletin that a key has sent to this site and group, whose offices may all have moved since.
     fn record_for(&self, key: &[u8]) -> String {
-        let group = self.group.as_ref().map(|group| format!(" {}", spelling(group))).unwrap_or_default();
-        let audience = format!("{:?}{group}", self.site.as_deref().map(spelling));
+        let group = self.selection.group.as_ref().map(|group| format!(" {}", spelling(group))).unwrap_or_default();
+        let audience = format!("{:?}{group}", self.selection.site.as_deref().map(spelling));
         format!("{}/{}", key_record(key), blake3::hash(audience.as_bytes()))
     }
 }
@@ -335,7 +320,9 @@ fn narrow_repeat(api: &Api, access: &Access, audience: &mut Audience, key: &[u8]
     rows.sort_by_key(|row| row.progress.is_settled());
     let Some(id) = first_in_force(api, key, rows.iter().map(|row| row.id))? else { return Ok(false) };
     // Groups overlap, so an office in common does not make a repeat.
-    if !is_same_audience && (audience.group.is_some() || !audience.offices.iter().any(|to| had_it.contains(to))) {
+    if !is_same_audience
+        && (audience.selection.group.is_some() || !audience.offices.iter().any(|to| had_it.contains(to)))
+    {
         let may_know = rows.iter().all(|row| access.allows(Way::Send, row.channel.as_deref()));
         let sent = if may_know { format!("the bulletin {} to other offices", earlier.id) } else { "other mail".into() };
         return Err(Error::new(Code::IdempotencyConflict, format!("the idempotency key has sent {sent}")));

@@ -11,6 +11,7 @@ use unicode_normalization::char::is_combining_mark;
 /// The stemmer leaves most of these on, since any of them may also begin a word.
 const ARABIC_PROCLITICS: [&[&str]; 3] = [&["و", "ف"], &["ب", "ل", "ك", "س"], &["ال", "ل"]];
 const ARABIC_ARTICLE: &str = "ال";
+const ARABIC_ZEROS: [char; 2] = ['٠', '۰'];
 const ARABIC_STRETCH: char = 'ـ';
 /// In characters. A longer word is known by its start.
 const LONGEST_WORD: usize = 32;
@@ -23,13 +24,29 @@ fn fold(text: &str) -> String {
     if text.is_ascii() {
         return text.to_ascii_lowercase();
     }
-    text.nfkd().filter(|&c| !is_combining_mark(c) && c != ARABIC_STRETCH).flat_map(char::to_lowercase).collect()
+    // In Thai and its like, a mark is a vowel or a tone, and makes another word.
+    let counts = |&c: &char| (!is_combining_mark(c) || is_unspaced(c)) && c != ARABIC_STRETCH;
+    text.nfkd().filter(counts).map(plain_digit).flat_map(char::to_lowercase).collect()
+}
+
+fn plain_digit(c: char) -> char {
+    let value = |zero: &char| char::from_digit(u32::from(c).checked_sub(u32::from(*zero))?, 10);
+    ARABIC_ZEROS.iter().find_map(value).unwrap_or(c)
+}
+
+fn is_of_a_word(c: char) -> bool {
+    c.is_alphanumeric() || is_combining_mark(c)
+}
+
+/// Many leave the dots off the feminine ending. The stemmer needs them, so this comes last.
+fn undotted(word: &str) -> String {
+    word.replace('ة', "ه")
 }
 
 /// As in Chinese, Japanese, Thai, Lao, Khmer and Burmese.
 fn is_unspaced(c: char) -> bool {
     let kinds = [LineBreak::Ideographic, LineBreak::ConditionalJapaneseStarter, LineBreak::ComplexContext];
-    kinds.contains(&CodePointMapData::<LineBreak>::new().get(c)) && c.is_alphanumeric()
+    kinds.contains(&CodePointMapData::<LineBreak>::new().get(c)) && is_of_a_word(c)
 }
 
 /// Makes a word of each window. A search needs none of the short ones at a run's end, which its last full one implies.
@@ -51,7 +68,7 @@ fn spaced(text: String, with_short_windows: bool) -> String {
 }
 
 fn joined(word: &str) -> impl Iterator<Item = char> {
-    word.chars().filter(|c| c.is_alphanumeric()).take(LONGEST_WORD)
+    word.chars().filter(|&c| is_of_a_word(c)).take(LONGEST_WORD)
 }
 
 /// An office's name as it is compared.
@@ -65,7 +82,7 @@ fn arabic_stem(word: &str) -> Option<String> {
     let word = String::from_iter(joined(word));
     let is_arabic = word.starts_with(|c| ('\u{620}'..='\u{64a}').contains(&c));
     is_arabic
-        .then(|| Stemmer::create(Algorithm::Arabic).stem(&format!("{ARABIC_ARTICLE}{word}")).into_owned())
+        .then(|| undotted(&Stemmer::create(Algorithm::Arabic).stem(&format!("{ARABIC_ARTICLE}{word}"))))
         .filter(|stem| !stem.is_empty())
 }
 
@@ -89,24 +106,21 @@ pub fn terms(search: &str) -> Vec<Term> {
     let term = |start: String| {
         let bare = start.strip_prefix(ARABIC_ARTICLE).unwrap_or(&start);
         let roots = readings(&start).into_iter().skip(1).filter(|rest| rest.chars().count() >= SHORTEST_ROOT);
-        Term { stems: [bare].into_iter().chain(roots).filter_map(arabic_stem).collect(), start }
+        Term { stems: [bare].into_iter().chain(roots).filter_map(arabic_stem).collect(), start: undotted(&start) }
     };
     let search = spaced(fold(search), false);
     let starts = search.split_whitespace().map(|word| String::from_iter(joined(word)));
     starts.filter(|start| !start.is_empty()).map(term).collect()
 }
 
-/// `office-12` gives `office12`, `office` and `12`, so that both the whole and its parts are found.
+/// `ref:office-12` gives `refoffice12`, `office12` and `12`, so that a search may start at any part.
 pub fn words<'a>(texts: impl IntoIterator<Item = &'a str>) -> String {
     let mut found = String::new();
     let mut add = |word: &str| found.extend(joined(word).chain([' ']));
     for text in texts {
         for word in spaced(fold(text), true).split_whitespace() {
-            add(word);
-            for part in word.split(|c: char| !c.is_alphanumeric()) {
-                if part.len() < word.len() {
-                    add(part);
-                }
+            for part in word.split(|c| !is_of_a_word(c)).filter(|part| !part.is_empty()) {
+                add(&word[part.as_ptr().addr() - word.as_ptr().addr()..]);
                 if !part.is_ascii() {
                     let readings = readings(part);
                     readings[1..].iter().for_each(|reading| add(reading));
@@ -115,7 +129,7 @@ pub fn words<'a>(texts: impl IntoIterator<Item = &'a str>) -> String {
             }
         }
     }
-    found
+    undotted(&found)
 }
 
 #[cfg(test)]
@@ -148,6 +162,27 @@ mod tests {
         for search in ["资物", "物资仓库", "a13号", "อาหาร"] {
             assert!(!finds(&text, search), "{search}");
         }
+    }
+
+    #[test]
+    fn a_word_with_hyphens_is_found_behind_other_punctuation() {
+        let pairs =
+            [("cholera/COVID-19", "COVID-19"), ("ref:INV-2024-001", "INV-2024-001"), ("l'après-midi", "après-midi")];
+        assert_eq!(pairs.map(|(text, search)| finds(text, search)), [true; 3]);
+        assert!(!finds("ref:INV-2024-001", "INV-2024-002"));
+    }
+
+    #[test]
+    fn arabic_digits_and_endings_are_found_however_they_are_typed() {
+        for (one, other) in [("٤٥٦٧", "4567"), ("۴۵۶۷", "٤٥٦٧"), ("مدرسة", "مدرسه")] {
+            assert!(finds(one, other) && finds(other, one), "{one}");
+        }
+        assert!(!finds("٤٥٦٧", "4568"));
+    }
+
+    #[test]
+    fn a_thai_word_is_not_taken_for_one_with_other_marks() {
+        assert_eq!(["ขาดน้ำ", "นายก", "ธนาคาร", "นำ"].map(|text| finds(text, "น้ำ")), [true, false, false, false]);
     }
 
     #[test]

@@ -10,6 +10,6 @@ before were gone.
 **Fix.** They count from when the token was first missed, which a mark records. The mark goes if the token returns. The guide lists those
 files.
 
-**Test.** `tests/bugs/page/first_start_erases_drafts.py`; `an_old_draft_is_erased_only_once_its_token_has_been_gone_for_30_days`.
+**Test.** `tests/bugs/page/first_start_erases_drafts.py`; `tests/bugs/page/timers_erase_only_what_is_settled.py`.
 
 **Cost.** A revoked token's old drafts stay for up to 30 days longer.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** The hourly sweep can still fall between the two tabs' saves.
+**What is left.** The hourly sweep could still fall between the two tabs' saves, which is [mended since](sweep-takes-another-tabs-file.md).

@@ -9,7 +9,7 @@ import { execFileSync } from "node:child_process";
 import { mkdirSync, readdirSync, rmSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
-import { after, afterEach, before } from "node:test";
+import { after, afterEach, before, test } from "node:test";
 import { chromium, firefox } from "playwright-core";
 import { Network, PATIENCE_MS, splitmesh, until } from "./network.js";
 import { Proxy } from "./proxy.js";
@@ -26,14 +26,20 @@ let browser;
 /** @type {Proxy[]} */
 const proxies = [];
 
-/** Starts a network and a browser for the tests of one file. */
-export function setUp(offices = 3) {
+/** Starts a network and a browser for the tests of one file. The driver cannot follow a page into the Back cache. */
+export function setUp(offices = 3, { hasBackCache = false } = {}) {
+  const ignoreDefaultArgs = hasBackCache ? ["--disable-back-forward-cache"] : [];
   before(async () => {
     await network.start(offices);
     mkdirSync(downloadsPath);
     browser = await (isFirefox
       ? firefox.launch({ executablePath, downloadsPath, channel: "moz-firefox" })
-      : chromium.launch({ executablePath, downloadsPath, args: ["--disable-gpu", "--disable-quic"] }));
+      : chromium.launch({
+          executablePath,
+          downloadsPath,
+          ignoreDefaultArgs,
+          args: ["--disable-gpu", "--disable-quic"],
+        }));
   });
 
   afterEach(async () => {
@@ -46,6 +52,16 @@ export function setUp(offices = 3) {
     await browser?.close();
     await network.stop();
   });
+}
+
+/**
+ * The test of an open bug, which must fail with just these words.
+ * @param {string} name
+ * @param {string} words
+ * @param {(words: string) => Promise<void>} run
+ */
+export function expectedToFail(name, words, run) {
+  test(`expected to fail: ${name}`, () => assert.rejects(run(words), { message: words }));
 }
 
 /** One tab, with the parts of the page that tests use. */
@@ -61,6 +77,7 @@ export class Tab {
     this.reader = page.locator("#reader");
     this.to = page.locator("#to");
     this.subject = page.locator("#subject");
+    this.channel = page.locator("#channel");
     this.text = page.locator("#text");
     this.search = page.getByRole("searchbox");
   }
@@ -100,6 +117,24 @@ export class Tab {
   /** @param {string[]} subjects */
   lists(subjects) {
     return until(async () => `${await this.rows.locator(".subject").allTextContents()}` === `${subjects}`);
+  }
+
+  /**
+   * Opens another link in this tab, as from the address bar.
+   * @param {{ token: string }} owner
+   */
+  follow({ token }) {
+    return this.page.evaluate((token) => void (location.hash = `token=${token}`), token);
+  }
+
+  /**
+   * Waits until the tab shows this link's mail.
+   * @param {{ token: string }} owner
+   */
+  async isUnder({ token }) {
+    // A document that is being replaced gives no answer.
+    await until(() => this.page.evaluate((token) => sessionStorage.token === token, token).catch(() => false));
+    await this.page.locator("nav").waitFor();
   }
 
   /** @param {string} name */

@@ -38,6 +38,7 @@ test("mail waits for a spent budget in plain words at both ends, and goes by its
     await tab.read("Held");
     await tab.sees(reason);
   }
+  await metered.sees("Only urgent mail", metered.page.locator("header"));
   setDate("2040-02-01");
   for (const [tab] of ends) await tab.sees("It is in the other office's inbox");
 });

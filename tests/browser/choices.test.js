@@ -1,13 +1,11 @@
 // The page sends, removes and keeps just what its user chose.
 
-/** @import { Item } from "../../crates/api/src/page/api.js" */
-/** @import { Office } from "./network.js" */
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { network, open, setUp } from "./browser.js";
-import { call, deliver, emptyInbox, splitmesh, until } from "./network.js";
+import { call, deliver, emptyInbox, items, splitmesh, until } from "./network.js";
 
 setUp();
 
@@ -20,14 +18,6 @@ let tokens = 0;
 /** A token has drafts of its own. */
 function writer() {
   return { ...sender(), token: splitmesh(sender(), ["token", "create", `writer-${++tokens}`, "--can", "send,read"]) };
-}
-
-/**
- * @param {Office} office
- * @returns {Promise<Item[]>}
- */
-async function items(office, folder = "drafts") {
-  return (await (await call(office, `mail?folder=${folder}`)).json()).items;
 }
 
 beforeEach(() => emptyInbox(recipient()));

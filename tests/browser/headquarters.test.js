@@ -1,12 +1,11 @@
 // What headquarters does with the page: bulletins, and the fleet.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { appendFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { network, open, setUp } from "./browser.js";
-import { binary, call, list, splitmesh, until } from "./network.js";
+import { call, list, splitmesh, until } from "./network.js";
 
 setUp(10);
 
@@ -90,13 +89,38 @@ test("the fleet shows only at an observer and to a token that may see it, with t
   assert.equal(await rows.count(), 1);
 });
 
-test("a bulletin can go to the offices of a group", async () => {
-  const hq = network.office(1);
-  const { offices } = JSON.parse(execFileSync(binary, ["roster", "show", hq.dir, "--json"]).toString());
-  const enrol = ["delegate", "enrol", "--dir", join(network.dir, "keys", "delegate"), "--office", hq.dir];
-  for (const { name, key } of offices.slice(0, 3))
-    execFileSync(binary, [...enrol, name, "--key", key, "--group=kenya"]);
-  const tab = await open(hq);
-  await tab.write({ to: ["kenya"] });
+test("a bulletin can go to the offices of a group, though sites of one office are named like it", async () => {
+  for (const number of [1, 2, 3]) network.enrol(network.office(number), "--group=kenya");
+  for (const number of [2, 3, 4])
+    network.enrol(network.office(number), `--site=kenya-${number}`, `--new-site=kenya-${number}`);
+  network.enrol(network.office(2), "--group=none");
+  network.enrol(network.office(4), "--group=kenya");
+  const tab = await open(network.office(1));
+  await tab.write({});
+  await tab.to.fill("kenya");
+  await tab.page.getByRole("option", { name: "group kenya" }).click();
   await tab.sees("Bulletin to 2 offices", tab.page.locator("#chosen"));
+});
+
+test("a draft to a group goes to those who are in it when it is sent, and to those who were chosen by name", async () => {
+  const sender = network.office(2);
+  /** @type {(numbers: number[], group: string) => Promise<void>} */
+  const put = async (numbers, group) => {
+    for (const number of numbers) network.enrol(network.office(number), `--group=${group}`);
+    const expected = await (await call(network.office(1), "offices")).text();
+    await until(async () => (await (await call(sender, "offices")).text()) === expected);
+  };
+  await put([5, 6, 7], "security");
+  const tab = await open(sender);
+  await tab.write({ to: ["security", "office-7"], subject: "Convoy route" });
+  await tab.sees("Draft saved");
+  await put([6, 7], "none");
+  await put([8], "security");
+  await tab.page.reload();
+  await tab.sees("Draft saved");
+  await tab.inspect("group");
+  await tab.press("Send");
+  await tab.sees("Your message is stored");
+  const sent = (await list(sender, "messages")).filter(({ subject }) => subject === "Convoy route");
+  assert.deepEqual(sent.map(({ to }) => to).sort(), ["office-5", "office-7", "office-8"]);
 });

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { beforeEach, test } from "node:test";
 import { isFirefox, network, open, setUp } from "./browser.js";
-import { deliver, emptyInbox } from "./network.js";
+import { deliver, emptyInbox, items, list, person, until } from "./network.js";
 
 setUp(2);
 
@@ -70,4 +70,53 @@ test("an Undo that is pressed during an outage outlives a reload", async () => {
   await tab.page.reload();
   tab.proxy.heal();
   await tab.lists(["wanted"]);
+});
+
+test("the open draft comes back after a reload that found the office down", async () => {
+  const tab = await open(sender());
+  await tab.write({ subject: "still open" });
+  await tab.sees("Draft saved");
+  await tab.to.fill("offi");
+  tab.proxy.treat(/./, "drop request");
+  await assert.rejects(tab.page.reload());
+  tab.proxy.heal();
+  await until(() =>
+    tab.page.reload().then(
+      () => true,
+      () => false,
+    ),
+  );
+  await tab.page.getByRole("option", { name: "office-2" }).waitFor();
+  assert.deepEqual([await tab.to.inputValue(), await tab.subject.inputValue()], ["offi", "still open"]);
+});
+
+test("an Undo that the office has not answered says so, and the tab does not close unasked", async () => {
+  await deliver(sender(), recipient(), { subject: "wanted" });
+  const tab = await open(recipient());
+  await tab.page.getByLabel("Select wanted").check();
+  await tab.press("Remove");
+  await tab.lists([]);
+  await Promise.all([tab.proxy.treat(/^PATCH/, "drop request"), tab.press("Undo")]);
+  const mayClose = () => tab.page.evaluate(() => dispatchEvent(new Event("beforeunload", { cancelable: true })));
+  assert.equal(await mayClose(), false);
+  await tab.sees("Leave this page open");
+  tab.proxy.heal();
+  await tab.sees("Put back.");
+  assert.equal(await mayClose(), true);
+});
+
+test("a cancel that is pressed during an outage outlives a reload", async () => {
+  const owner = person(sender(), "canceller");
+  const tab = await open(owner, owner);
+  await network.restart(recipient(), async () => {
+    await tab.write({ to: ["office-2"], subject: "Second thoughts" });
+    await tab.press("Send");
+    await tab.read("Second thoughts");
+    await Promise.all([tab.proxy.treat(/\/cancel$/, "drop request"), tab.press("Cancel sending")]);
+    await tab.page.reload();
+    tab.proxy.heal();
+    await tab.sees("It was cancelled");
+  });
+  await until(async () => (await items(owner, "sent"))[0]?.deliveries[0]?.state === "failed");
+  assert.deepEqual(await list(recipient(), "inbox"), []);
 });

@@ -64,6 +64,27 @@ export async function list(office, path) {
 }
 
 /**
+ * What the page lists in a folder.
+ * @param {Office} office
+ * @returns {Promise<import("../../crates/api/src/page/api.js").Item[]>}
+ */
+export async function items(office, folder = "drafts") {
+  return (await (await call(office, `mail?folder=${folder}`)).json()).items;
+}
+
+/**
+ * The office under a new personal link.
+ * @param {Office} office
+ * @param {string} name
+ * @param {string[]} more Options of `token create`.
+ * @returns {Office}
+ */
+export function person(office, name, ...more) {
+  const rights = ["--can", "send,read", "--read-channel", name, "--read-channel", "default", ...more];
+  return { ...office, token: splitmesh(office, ["token", "create", name, ...rights]) };
+}
+
+/**
  * Sends as a program would, and waits for the delivery.
  * @param {Office} from
  * @param {Office} to
@@ -125,6 +146,20 @@ export class Network {
     await meanwhile();
     office.pid = this.spawn(["office", "--dir", office.dir], env).pid ?? assert.fail("the office did not start");
     await until(() => fetch(`${office.api}/healthz`).catch(() => null));
+  }
+
+  /**
+   * Changes an office's entry in the roster, through the first office.
+   * @param {Office} office
+   * @param {string[]} options Of `delegate enrol`.
+   */
+  enrol({ name }, ...options) {
+    const first = this.office(1);
+    /** @type {{ offices: { name: string, key: string }[] }} */
+    const { offices } = JSON.parse(execFileSync(binary, ["roster", "show", first.dir, "--json"]).toString());
+    const key = offices.find((each) => each.name === name)?.key ?? assert.fail(`${name} is not enrolled`);
+    const delegate = { ...first, dir: join(this.dir, "keys", "delegate") };
+    splitmesh(delegate, ["delegate", "enrol", "--office", first.dir, name, "--key", key, ...options]);
   }
 
   async stop() {

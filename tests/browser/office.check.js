@@ -1,4 +1,4 @@
-// The office's side of the page, with no browser: what it keeps and for how long, and for whom.
+// The office's side of the page, with no browser: what it keeps, and for whom.
 
 /** @import { Item, Letter, Listing } from "../../crates/api/src/page/api.js" */
 /** @import { Office } from "./network.js" */
@@ -7,7 +7,7 @@ import { randomBytes } from "node:crypto";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { call, deliver, FAKE_TIME, list, Network, splitmesh, until } from "./network.js";
+import { call, deliver, list, Network, splitmesh, until } from "./network.js";
 
 const MIB = 2 ** 20;
 const network = new Network();
@@ -59,15 +59,6 @@ async function draft(office, fields, bytes) {
     await call(office, `mail/${id}/files/${id}/${n}`, { method: "PUT", body: bytes.subarray(n * MIB, (n + 1) * MIB) });
   }
   return { id, letter, send: () => status(office, "POST", `mail/${id}/send`, version) };
-}
-
-/**
- * Restarts an office with its clock ahead.
- * @param {Office} office
- * @param {string} ahead
- */
-function travel(office, ahead) {
-  return network.restart(office, () => {}, { ...FAKE_TIME, FAKETIME: ahead });
 }
 
 test("a token sees no other channel's mail, and no other token's words", async () => {
@@ -146,7 +137,7 @@ test("a letter that the outbox has no room for stays a draft, or if large says s
   const { items, failed } = await folder(office, "sent&only=failed");
   assert.deepEqual([failed, items.map(({ deliveries }) => deliveries[0]?.state)], [1, ["interrupted"]]);
 
-  // What is removed while it is incomplete comes back with the rest, and is not erased.
+  // What is removed while it is incomplete comes back with the rest.
   await until(async () => (await list(recipient, "inbox")).length === 1);
   const [partial] = (await folder(recipient)).items;
   assert.equal(partial?.incomplete, true);
@@ -156,7 +147,6 @@ test("a letter that the outbox has no room for stays a draft, or if large says s
   await network.restart(office, () => writeFileSync(settings, original));
   assert.deepEqual([await large.send(), await large.send()], [204, 204]);
   await until(async () => (await folder(recipient)).items[0]?.incomplete === false);
-  await travel(recipient, "+2h");
   assert.deepEqual([await subjects(recipient, "inbox"), (await list(recipient, "inbox")).length], [["Large"], 2]);
   const out = join(network.dir, "received");
   splitmesh(recipient, ["recv", "--out", out]);
@@ -174,32 +164,4 @@ test("a program's message leaves no word to find once it is collected, and a let
   await draft(office, { subject: "Informants" }, Buffer.from("Informants"));
   const data = join(office.dir, "data");
   for (const name of readdirSync(data)) assert.ok(!readFileSync(join(data, name)).includes("Informants"), name);
-});
-
-test("removed mail is collected after an hour, a sent copy goes after 30 days, and drafts and read marks stay", async () => {
-  const [office, other] = [network.office(2), network.office(1)];
-  const [read, removed] = [
-    await deliver(other, office, { subject: "Read" }),
-    await deliver(other, office, { subject: "Removed" }),
-  ];
-  await status(office, "PATCH", "mail", { ids: [read], read: true });
-  await status(office, "PATCH", "mail", { ids: [removed], removed: true });
-  await draft(office, { subject: "Draft" });
-  const sent = await draft(office, { to: ["office-1"], subject: "Sent" }, Buffer.from("film"));
-  assert.equal(await sent.send(), 204);
-
-  await travel(office, "+50m");
-  assert.deepEqual(await subjects(office, "removed"), ["Removed"]);
-  await travel(office, "+29d");
-  await until(async () => (await list(office, "inbox")).length === 1);
-  assert.deepEqual(await subjects(office, "sent"), ["Sent"]);
-  await travel(office, "+31d");
-  await until(async () => (await subjects(office, "sent")).length === 0);
-  assert.deepEqual(
-    [await subjects(office, "drafts"), await subjects(office, "inbox"), (await folder(office)).unread],
-    [["Draft"], ["Read"], 0],
-  );
-  // A new draft that names the old file shows whether its bytes are still stored.
-  const probe = await draft(office, { files: sent.letter.files });
-  await until(async () => (await status(office, "GET", `mail/${probe.id}/files/${sent.id}/0`)) === 404);
 });

@@ -5,7 +5,7 @@
 import assert from "node:assert/strict";
 import { beforeEach, test } from "node:test";
 import { network, open, setUp } from "./browser.js";
-import { call, deliver, emptyInbox, list, splitmesh, until } from "./network.js";
+import { call, deliver, emptyInbox, items, list, splitmesh, until } from "./network.js";
 
 setUp();
 
@@ -18,14 +18,6 @@ let tokens = 0;
 function colleague() {
   const name = `colleague-${++tokens}`;
   return { ...sender(), name, token: splitmesh(sender(), ["token", "create", name, "--can", "send,read"]) };
-}
-
-/**
- * @param {Office} office
- * @returns {Promise<import("../../crates/api/src/page/api.js").Item[]>}
- */
-async function items(office, folder = "drafts") {
-  return (await (await call(office, `mail?folder=${folder}`)).json()).items;
 }
 
 /**
@@ -70,8 +62,8 @@ test("words typed under a revoked link are not shown or saved under the next lin
   saving.release("pass");
   await tab.page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
   await tab.sees("This link has been withdrawn");
-  await tab.page.evaluate((token) => (location.hash = `token=${token}`), guard.token);
-  await tab.page.locator("#write").waitFor();
+  await tab.follow(guard);
+  await tab.isUnder(guard);
   await tab.page.reload();
   await tab.write({ subject: "The guard's own" });
   await tab.sees("Draft saved");

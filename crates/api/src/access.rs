@@ -95,6 +95,11 @@ impl Access {
         self.scope().is_none_or(|scope| scope.opens(way, channel.unwrap_or(DEFAULT_CHANNEL)))
     }
 
+    /// Whether this is a personal link that would not get an answer on `channel`.
+    pub fn is_person_outside(&self, channel: &str) -> bool {
+        self.scoped.as_ref().is_some_and(|token| token.is_personal()) && !self.allows(Way::Read, Some(channel))
+    }
+
     /// The refusal does not name `channel`, which may be that of another's message.
     pub fn require_channel(&self, way: Way, channel: Option<&str>) -> Result<()> {
         let verb = match way {

@@ -1,7 +1,9 @@
 //! The office's side of the staff page: letters, drafts, marks and search. `docs/page.md` describes it.
 
 mod changes;
+mod countdowns;
 mod drafts;
+mod erasing;
 mod folders;
 mod index;
 mod letter;

@@ -30,6 +30,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("files.js", SCRIPT),
     asset!("fleet.js", SCRIPT),
     asset!("language.js", SCRIPT),
+    asset!("link.js", SCRIPT),
     asset!("list.js", SCRIPT),
     asset!("main.js", SCRIPT),
     asset!("notices.js", SCRIPT),

@@ -1,19 +1,20 @@
-"""One bit flips in the record that a letter was sent. The letter must stay in Sent, and its file must be gone after 31
-days. --control: no bit flips.
+"""One bit flips in the record that a letter was sent. Its fate is then unknown, so it must stay in Sent past the 30
+days, and its writer must be able to erase it with its file. --control: no bit flips.
 """
 
 import os
 import time
 
-from rig.clocks import faketime
 from rig.disks import flip
 from rig.mail import draft, items, send_draft
-from rig.network import Network
-from rig.verdict import CONTROL, need, run, say, within
+from rig.page_timers import serve, switch_off_for
+from rig.times import DAY, World
+from rig.verdict import CONTROL, need, run, say
 
 
 def test():
-    a, b = Network(2, 48).offices
+    net = World(2)
+    a, b = net.offices
     secret = os.urandom(3000)
     id = draft(a, [b], "Names of informants", [secret])
     file = a.get(f"/v1/mail/{id}")["files"][0]["id"]
@@ -28,19 +29,16 @@ def test():
     for at in [] if CONTROL else need(new, "the record was not found"):
         flip(a, at + 20)
     a.start()
+    if not CONTROL:
+        a.ready()
+        serve(net, a, 3)
+        switch_off_for(net, a, 31 * DAY)
+        serve(net, a, 15)
     if id not in [it["id"] for it in items(a, "sent")]:
         return "the letter is in no folder"
     erased = a.call("DELETE", f"/v1/mail/{id}", b"{}")[0]
-    if erased < 300 and a.call("GET", f"/v1/mail/{id}/files/{file}/0") == (200, secret):
+    if a.call("GET", f"/v1/mail/{id}/files/{file}/0")[0] != 404:
         return f"erasing the letter gives {erased}, and the office still serves its file"
-    if erased >= 300 and (erased != 500 or id not in [it["id"] for it in items(a, "sent")]):
-        return f"erasing the letter gives {erased}, and Sent has {items(a, 'sent')}"
-    # The first sweep notes the damage, and its 30 days count from then.
-    time.sleep(10)
-    a.stop()
-    a.start(**faketime(FAKETIME="+31d"))
-    if not within(lambda: a.call("GET", f"/v1/mail/{id}/files/{file}/0")[0] == 404, 150, 1):
-        return "after 31 days, the office still serves the letter's file"
 
 
 run(test)

@@ -6,22 +6,17 @@ the file from the letter. --control: the clerk does not remove the blank item.
 import os
 import time
 
-from rig.clocks import faketime
 from rig.disks import written_by
 from rig.mail import draft, items, send_draft
-from rig.network import Network
 from rig.office import MIB
-from rig.verdict import CONTROL, need, run, say, until, within
+from rig.page_timers import serve
+from rig.times import World
+from rig.verdict import CONTROL, need, run, say, until
 
 
 def test():
-    net = Network(2, 48)
+    net = World(2)
     a, b = net.offices
-    clock = net.home / "clock"
-    clock.write_text("+0")
-    b.env |= faketime(FAKETIME_TIMESTAMP_FILE=str(clock), FAKETIME_CACHE_DURATION="1")
-    b.restart()
-    net.ready()
     letter = draft(a, [b], "See the survey.", [os.urandom(9 * MIB)])
     _, _, last = written_by(b, lambda: (send_draft(a, letter), until(lambda: len(b.inbox()) == 2, 60, "undelivered")))
     time.sleep(1)
@@ -41,9 +36,8 @@ def test():
     until(lambda: b.call("GET", f"/v1/inbox/{b.inbox()[-1]['id']}")[0] == 200, 90, "not healed")
     until(lambda: shown("inbox") == [("Report", "whole")], 20, "not joined")
     say("healed: Inbox", shown("inbox"), "Removed", shown("removed"))
-    (net.home / "new").write_text("+62m")
-    (net.home / "new").rename(clock)
-    if within(lambda: len(b.inbox()) < 2, 70, 1):
+    serve(net, b, 80)
+    if len(b.inbox()) < 2:
         time.sleep(3)
         there = [it["state"] for it in a.json("GET", "/v1/messages")["messages"]]
         return f"an hour later the Inbox has {shown('inbox')}, for good; the sender's messages read {there}"

@@ -137,6 +137,15 @@ impl Token {
             stored,
         }
     }
+
+    /// A personal link reads the channel that has its own name, and writes to some that it cannot read.
+    pub fn is_personal(&self) -> bool {
+        let Self { name, scope, .. } = self;
+        let reads_own = scope.channels_to(Way::Read).is_some_and(|mut channels| channels.any(|each| each == name));
+        let writes_to_others =
+            scope.channels_to(Way::Send).is_none_or(|mut channels| channels.any(|each| !scope.opens(Way::Read, each)));
+        reads_own && scope.can.contains(&Right::Send) && writes_to_others
+    }
 }
 
 fn owner_of(name: &str, id: Option<&str>) -> String {
@@ -254,6 +263,17 @@ impl Tokens {
             Home::Replica(reader) => reader.lock().document(&format!("{REVOKED_PREFIX}{name}"))?,
         };
         Ok(stored.and_then(|stored| self.parse(name, stored).ok()))
+    }
+
+    /// Whether it is or was the own channel of a personal link.
+    pub fn is_personal_channel(&self, channel: &str) -> Result<bool> {
+        if check_name(channel).is_err() {
+            return Ok(false);
+        }
+        Ok(self
+            .named_unless_damaged(channel)?
+            .or(self.first_revoked(channel)?)
+            .is_some_and(|token| token.is_personal()))
     }
 
     /// Whether the token of this [`Token::owner`] has been revoked. One that cannot be read has not.

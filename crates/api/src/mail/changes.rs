@@ -1,12 +1,13 @@
 //! Marking, erasing and cancelling items. Each acts only on what its user saw.
 
+use super::erasing::{Erasure, erase_released_files};
 use super::folders::{Found, find};
 use super::index::Entry;
 use super::letter::{Document, Stored, Version, now_ms};
 use super::marks::{Dismissed, Read, Removed};
 use super::state::{Mail, MailApp, to_the_end, unknown};
 use super::view::{Kind, Marked};
-use super::{sending, sent, sweep};
+use super::{sending, sent};
 use crate::access::Access;
 use crate::error::{Error, Result};
 use crate::http::params::Named;
@@ -21,7 +22,7 @@ use serde::Deserialize;
 use splitmesh_node::runtime::Handle;
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::Progress;
-use splitmesh_store::DocumentEdit;
+use splitmesh_store::{DocumentEdit, Filter, Stage};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::sync::MutexGuard;
@@ -45,16 +46,34 @@ impl Seen {
     async fn may_go(&self, mail: &Arc<Mail>, entry: &Entry) -> Result<bool> {
         let office = &mail.api.office;
         let stored = if entry.kind == Kind::Draft { Stored::load(office, &entry.id)? } else { None };
-        let dispatch = if entry.kind == Kind::Sent { sending::dispatched(mail, &entry.id).await? } else { None };
-        let is_pending =
-            |id: &MessageId| matches!(office.reader().sent(*id), Ok(Some(row)) if row.progress == Progress::Pending);
         let is_accepting = mail.accepting.lock().contains(&entry.id);
-        let is_under_way = is_accepting || dispatch.is_some_and(|it| it.messages.iter().flatten().any(is_pending));
+        let is_under_way = is_accepting || entry.kind == Kind::Sent && may_be_pending(mail, &entry.id).await?;
         Ok(stored.map(|stored| stored.version) == self.draft && !is_under_way)
     }
 
     fn level(&self, entry: &Entry) -> u64 {
         self.level.map_or(entry.level, |level| level.min(entry.level))
+    }
+}
+
+async fn may_be_pending(mail: &Arc<Mail>, letter: &str) -> Result<bool> {
+    let office = &mail.api.office;
+    let is_pending =
+        |id: &MessageId| matches!(office.reader().sent(*id), Ok(Some(row)) if row.progress == Progress::Pending);
+    match sending::dispatched(mail, letter).await {
+        // Its messages are unknown, so they may be any that wait for its recipients.
+        Err(error) if error.error == Code::Corrupt => {
+            let stored = Stored::load(office, letter)?.ok_or(error)?;
+            for name in &stored.letter.to {
+                let to = stored.recipients.get(name).copied();
+                let waiting = Filter { stage: Some(Stage::Pending), to, ..Filter::default() };
+                if !office.reader().list_sent(waiting, 1)?.is_empty() {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        }
+        dispatch => Ok(dispatch?.is_some_and(|it| it.messages.iter().flatten().any(is_pending))),
     }
 }
 
@@ -132,6 +151,9 @@ pub async fn mark(State(mail): MailApp, access: Access, body: Body) -> Result<Js
             }
         }
         let written = mail.write(edits).await;
+        if marks.removed == Some(true) {
+            mail.countdowns.lock().ask_for_round();
+        }
         mail.tell_catalog(move |catalog, office| {
             found.iter().try_for_each(|(entry, _)| catalog.file_marks(office, &entry.id, entry.kind))
         })
@@ -155,9 +177,14 @@ pub async fn erase(State(mail): MailApp, access: Access, Named(id): Named<String
             if has_grown || seen.removed && !entry.removed || !seen.may_go(&mail, &entry).await? {
                 return Err(Error::new(Code::DraftConflict, "this item has changed since, so it was not erased"));
             }
-            let files = sweep::erase(&mail, vec![entry.id], if is_received { messages } else { Vec::new() }).await?;
-            if !is_received {
-                sweep::erase_released_files(&mail, files).await?;
+            let mut erasure = Erasure::default();
+            if is_received {
+                // On a full disk, a letter that was opened could not be marked as read either.
+                erasure.add_received(&entry.id, messages, entry.removed && entry.needs_attention);
+                erasure.run(&mail).await?;
+            } else {
+                erasure.add_letter(&entry.id);
+                erase_released_files(&mail, erasure.run(&mail).await?).await?;
             }
         }
         Ok(StatusCode::NO_CONTENT)

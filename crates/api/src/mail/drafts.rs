@@ -16,6 +16,7 @@ use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 
 const MOST_FILES: usize = 100;
+const MOST_AUDIENCES: usize = 100;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,16 +28,22 @@ struct Save {
     /// The office that each name meant when the editor was shown it.
     #[serde(default)]
     recipients: BTreeMap<String, OfficeId>,
+    /// Send has been pressed since these words were typed, so they undo no removal.
+    #[serde(default)]
+    sending: bool,
 }
 
 /// A draft may break the rules for a message, since it is better kept than refused.
 pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>, body: Body) -> Result<StatusCode> {
     access.require(Right::Send)?;
     check_id(&id)?;
-    let Save { letter, version, based_on, recipients } = mail.read_json(body).await?;
+    let Save { letter, version, based_on, recipients, sending } = mail.read_json(body).await?;
     letter.files.iter().try_for_each(|file| check_id(&file.id).map(drop))?;
     if letter.files.len() > MOST_FILES || letter.files.iter().any(|file| file.bytes > LARGEST_MESSAGE) {
         return Err(Error::new(Code::TooLarge, format!("a letter has at most {MOST_FILES} files of 2 GiB each")));
+    }
+    if letter.audiences.len() > MOST_AUDIENCES {
+        return Err(Error::new(Code::TooLarge, format!("a letter goes to at most {MOST_AUDIENCES} sites and groups")));
     }
     to_the_end(mail.clone(), async move {
         let (_writing, office) = (mail.writing.lock().await, &mail.api.office);
@@ -66,11 +73,12 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
         }
         let recipients = Stored::identify(&letter.to, &known_recipients, &office.roster());
         let stored = Stored { owner, letter, version, saved_at_ms: now_ms(), recipients };
-        edits.extend([stored.put(&id), Removed::delete(&id)]);
+        edits.push(stored.put(&id));
+        edits.extend((!sending).then(|| Removed::delete(&id)));
         edits.extend(stored.letter.files.iter().map(|file| (stored.use_of(&id, file), Some(Vec::new()))));
         mail.write_letter(&id, edits).await?;
         if !released.is_empty() {
-            super::sweep::erase_released_files(&mail, released).await?;
+            super::erasing::erase_released_files(&mail, released).await?;
         }
         Ok(StatusCode::NO_CONTENT)
     })

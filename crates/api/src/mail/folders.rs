@@ -1,7 +1,7 @@
 //! Listing and showing items.
 
 use super::index::{Entry, Folder, Only, Search};
-use super::letter::Document;
+use super::letter::{Document, now_ms};
 use super::marks::Removed;
 use super::sent::{self, Unfinished};
 use super::state::{Mail, MailApp, unknown};
@@ -71,7 +71,8 @@ pub async fn list(State(mail): MailApp, access: Access, Query(query): Query<List
     let items = items(&mail, access, found).await?.into_iter().map(Item::shortened).collect();
     let (disk_full, revoked) =
         (!mail.api.office.reader().disk()?.can_accept(mail.api.office.signals.room_for_keys(0)), mail.api.is_revoked());
-    Ok(Json(Listing { items, older, counts, indexing: !is_complete, disk_full, revoked }))
+    let budget_spent = mail.api.traffic.status().budget_spent;
+    Ok(Json(Listing { items, older, counts, indexing: !is_complete, disk_full, revoked, budget_spent }))
 }
 
 fn or_damaged(kind: Kind, view: Result<Option<Unfinished>>) -> Result<Option<Unfinished>> {
@@ -87,7 +88,7 @@ async fn items(mail: &Arc<Mail>, access: Access, found: Vec<Found>) -> Result<Ve
         let mut all = Vec::new();
         for (entry, messages) in found {
             let view = match entry.kind {
-                Kind::Received => received::item(office, &messages)?.map(Unfinished::from),
+                Kind::Received => received::item(&mail.api, &messages)?.map(Unfinished::from),
                 Kind::SentByProgram => or_damaged(entry.kind, sent::by_program(office, &entry.id))?,
                 Kind::Draft | Kind::Sent => or_damaged(entry.kind, sent::letter(mail, &access, &entry.id, &messages))?,
             };
@@ -97,6 +98,7 @@ async fn items(mail: &Arc<Mail>, access: Access, found: Vec<Found>) -> Result<Ve
             if entry.removed {
                 item.erased_at_ms = Removed::load_if_sound(office, &entry.id)?.map(|mark| mark.due_ms());
             }
+            item.erased_at_ms.take_if(|ms| *ms <= now_ms());
             item.level = entry.level;
             (item.id, item.removed, item.office_count) = (entry.id, entry.removed, item.offices.len());
             all.push(view);

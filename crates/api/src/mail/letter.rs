@@ -1,6 +1,7 @@
 //! What a person writes, as the store keeps it.
 
 use crate::error::{Error, Result};
+use crate::outbox::audience::Selection;
 use crate::types::Code;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use splitmesh_node::runtime::Handle;
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::{OfficeId, Roster};
 use splitmesh_store::{DocumentEdit, wait_for};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 pub const KEEP_SENT_MS: u64 = 30 * 24 * 3600 * 1000;
@@ -18,6 +19,9 @@ pub const FILE_PREFIX: &str = "file/";
 /// An empty document whose name goes on with a letter's id and the prefix of one of its files. A name can be read though
 /// the letter cannot.
 pub const USE_PREFIX: &str = "use/";
+
+/// The field that marks a letter whose author would not read an answer on its channel.
+pub const PERSONAL: &str = "reply-to-author";
 
 pub fn now_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
@@ -68,9 +72,20 @@ pub struct Letter {
     pub urgent: bool,
     /// It passes over an office for which the outbox has no room.
     pub bulletin: bool,
+    #[serde(default)]
+    pub audiences: Vec<Audience>,
     pub files: Vec<File>,
     /// The failed letter that this one sends again.
     pub replaces: Option<String>,
+}
+
+/// All offices, a site or a group that was chosen under To.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Audience {
+    #[serde(flatten)]
+    pub selection: Selection,
+    /// Those that the letter names only for being in it.
+    pub offices: Vec<OfficeId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -124,6 +139,24 @@ impl Stored {
             }
         }
         Ok(Some(stored))
+    }
+
+    /// Names those who are in each audience now, in place of those who were. Call it after [`Self::load_renamed`].
+    pub fn follow_audiences(&mut self, office: &Handle) {
+        let Self { letter: Letter { to, audiences, .. }, recipients, .. } = self;
+        let implied = BTreeSet::from_iter(audiences.iter().flat_map(|audience| &audience.offices).copied());
+        to.retain(|name| recipients.get(name).is_none_or(|id| !implied.contains(id)));
+        recipients.retain(|_, id| !implied.contains(id));
+        let mut named = BTreeSet::from_iter(recipients.values().copied());
+        for audience in audiences {
+            audience.offices = audience.selection.offices(office);
+            audience.offices.retain(|id| named.insert(*id));
+            for &id in &audience.offices {
+                let name = office.office_name(id);
+                recipients.insert(name.clone(), id);
+                to.push(name);
+            }
+        }
     }
 
     /// Names that are new since `earlier` mean what they do in the roster now.

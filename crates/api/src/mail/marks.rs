@@ -32,7 +32,7 @@ impl Document for SentAgain {
     const PREFIX: &str = "sent-again/";
 }
 
-/// When a letter was first found to be damaged, or the token that wrote it to be gone.
+/// Only from before version 0.7: when a letter was found to be damaged or to have no token, by the wall clock.
 #[derive(Serialize, Deserialize)]
 pub struct Ownerless(pub u64);
 

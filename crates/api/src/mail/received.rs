@@ -1,7 +1,9 @@
 //! Puts messages of the inbox together into the items that a person sent.
 
-use super::letter::File;
+use super::letter::{File, PERSONAL};
 use super::view::{Attachment, Item};
+use crate::Api;
+use crate::access::unchecked;
 use crate::error::Result;
 use crate::inbox::{is_damaged, is_sender_revoked};
 use crate::types::is_old_piece;
@@ -93,7 +95,8 @@ impl Received {
 }
 
 /// `None` if all of them have been collected.
-pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
+pub fn item(api: &Api, ids: &[MessageId]) -> Result<Option<Item>> {
+    let office = &*api.office;
     let rows = ids.iter().filter_map(|id| office.reader().in_inbox(*id).transpose());
     let mut messages = Received::read_all(office, rows.collect::<store::Result<_>>()?)?;
     messages.sort_by_key(Received::part_index);
@@ -108,12 +111,15 @@ pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
     let begun = BTreeSet::from_iter(messages.iter().map(Received::part_index)).len();
     let parts_here = begun.saturating_sub(files.iter().filter(|file| !file.whole).count());
     let from = first.row.message.id.from;
+    let is_to_person = first.row.channel.as_ref().map_or(Ok(false), |name| api.tokens.is_personal_channel(name));
     Ok(Some(Item {
+        private: is_to_person.map_err(unchecked)? || first.envelope.meta.iter().any(|(name, _)| name == PERSONAL),
         offices: vec![office.office_name(from)],
         office_ids: [(office.office_name(from), from)].into(),
         author: first.envelope.author.clone(),
         meta: first.envelope.meta.clone(),
         subject: first.envelope.subject.clone().unwrap_or_default(),
+        text_is_file: text.is_some() && only_text == 0,
         text: text.unwrap_or_default(),
         bytes: messages.iter().map(|each| u64::from(each.row.bytes())).sum(),
         channel: first.row.channel.clone(),

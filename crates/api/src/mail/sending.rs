@@ -1,6 +1,6 @@
 //! Turns a draft into messages, once however often it is asked.
 
-use super::letter::{CHUNK, Dispatch, Document, File, Stored, Version, check_id, now_ms};
+use super::letter::{CHUNK, Dispatch, Document, File, PERSONAL, Stored, Version, check_id, now_ms};
 use super::marks::{Removed, SentAgain};
 use super::state::{Mail, MailApp, conflict, to_the_end};
 use crate::access::{Access, key_of};
@@ -9,7 +9,7 @@ use crate::http::params::{self, Named};
 use crate::outbox::bulletins;
 use crate::outbox::send::{Options, admit, blank_draft_for};
 use crate::outbox::staging::{PIECE, Staging, as_passing};
-use crate::types::Code;
+use crate::types::{Code, DEFAULT_CHANNEL, Meta};
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -88,7 +88,8 @@ impl<'a> Plan<'a> {
 
     fn check(&self, mail: &Mail, access: &Access) -> Result<()> {
         if self.total() == 0 {
-            return Err(Error::bad_request("a letter needs a recipient"));
+            let emptied = self.stored.letter.audiences.first().map(|audience| audience.selection.has_nobody());
+            return Err(emptied.unwrap_or_else(|| Error::bad_request("a letter needs a recipient")));
         }
         if self.total() > MOST_MESSAGES {
             return Err(Error::new(Code::TooLarge, format!("a letter may come to {MOST_MESSAGES} messages at most")));
@@ -113,7 +114,10 @@ impl<'a> Plan<'a> {
 
     fn blank(&self, mail: &Mail, access: &Access, part: usize) -> Result<Draft> {
         let (letter, file) = (&self.stored.letter, self.slices[part].file);
+        let is_personal =
+            letter.channel.as_ref().is_some_and(|it| it != DEFAULT_CHANNEL && access.is_person_outside(it));
         let options = Options {
+            meta: Meta::new(is_personal.then_some((PERSONAL, "yes"))).expect("the field is a sound one"),
             filename: file.and_then(|file| file.name.clone()),
             content_type: file.map_or(Some("text/plain; charset=utf-8".into()), |file| file.content_type.clone()),
             subject: Some(letter.subject.trim().to_owned()).filter(|subject| !subject.is_empty()),
@@ -265,11 +269,24 @@ fn not_whole() -> Error {
 pub async fn send(State(mail): MailApp, access: Access, Named(id): Named<String>, body: Body) -> Result<StatusCode> {
     let version: Version = mail.read_json(body).await?;
     to_the_end(mail.clone(), async move {
+        let office = &mail.api.office;
+        let named =
+            || Some(mail.own_letter(&access, &id)?).filter(|stored| stored.version == version).ok_or_else(conflict);
+        if Dispatch::load(office, &id)?.is_none() {
+            for audience in named()?.letter.audiences {
+                audience.selection.require_confirmed_rules(&mail.api).await?;
+            }
+        }
         let writing = mail.writing.lock().await;
-        let stored =
-            Some(mail.own_letter(&access, &id)?).filter(|stored| stored.version == version).ok_or_else(conflict)?;
+        let (mut stored, earlier) = (named()?, Dispatch::load(office, &id)?);
+        if !earlier.as_ref().is_some_and(Dispatch::is_complete) && Removed::load_if_sound(office, &id)?.is_some() {
+            return Err(Error::new(Code::DraftConflict, "this letter has been removed: put it back to send it"));
+        }
+        if earlier.is_none() {
+            stored.follow_audiences(office);
+        }
         let plan = Plan::new(&id, &stored);
-        let earlier = Dispatch::load(&mail.api.office, &id)?.map(|earlier| plan.adopt(earlier)).transpose()?;
+        let earlier = earlier.map(|earlier| plan.adopt(earlier)).transpose()?;
         if earlier.is_none() {
             plan.check(&mail, &access)?;
         }
@@ -294,10 +311,10 @@ async fn dispatch(
     let (id, is_first_try) = (plan.id, earlier.is_none());
     let mut dispatch = earlier.unwrap_or(Dispatch { at_ms: now_ms(), messages: Vec::new(), total: plan.total() });
     if is_first_try {
-        let edits = [dispatch.put(id), Removed::delete(id)].into_iter().chain(mark_original(mail, access, plan, true)?);
-        mail.write_letter(id, edits.collect()).await?;
-    } else if !dispatch.is_complete() {
-        mail.write_letter(id, vec![Removed::delete(id)]).await?;
+        // A dispatch is read against the recipients that it was made for.
+        let followed = (!plan.stored.letter.audiences.is_empty()).then(|| plan.stored.put(id));
+        let edits = [dispatch.put(id), Removed::delete(id)].into_iter().chain(followed);
+        mail.write_letter(id, edits.chain(mark_original(mail, access, plan, true)?).collect()).await?;
     }
     drop(writing);
     while !dispatch.is_complete() {

@@ -11,6 +11,7 @@ use crate::outbox::messages::views;
 use crate::types::{Code, Message, State};
 use splitmesh_node::runtime::Handle;
 use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::{Progress, Reason};
 use splitmesh_sharing::Priority;
 use splitmesh_store::SentRow;
 use splitmesh_store::wait_for;
@@ -55,6 +56,14 @@ pub fn message_of(item: &str) -> Option<MessageId> {
     item.strip_prefix(TO_ITSELF).unwrap_or(item).parse().ok()
 }
 
+/// Whether it has failed in a way that its sender did not ask for.
+pub fn needs_attention(progress: Progress) -> bool {
+    match progress {
+        Progress::Failed { reason, .. } => reason != Reason::Cancelled,
+        _ => matches!(progress, Progress::DeliveredButLost | Progress::Rejected),
+    }
+}
+
 pub fn by_program(office: &Handle, id: &str) -> Result<Option<Unfinished>> {
     let Some(row) = message_of(id).map(|id| office.reader().sent(id)).transpose()?.flatten() else { return Ok(None) };
     let envelope = wait_for(office.sent_envelopes(std::slice::from_ref(&row))).remove(0).unwrap_or_default();
@@ -79,7 +88,10 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
     let (office, is_accepting) = (&mail.api.office, mail.accepting.lock().contains(id));
     // A letter no longer changes once it has a dispatch, so that is read first.
     let dispatch = Dispatch::load_or_unknown(office, id)?;
-    let Some(stored) = Stored::load_renamed(office, id)? else { return Ok(None) };
+    let Some(mut stored) = Stored::load_renamed(office, id)? else { return Ok(None) };
+    if dispatch.is_none() {
+        stored.follow_audiences(office);
+    }
     let letter = &stored.letter;
     let sent_at_ms = dispatch.as_ref().map(|dispatch| dispatch.at_ms);
     let mut item = Item {
@@ -90,6 +102,7 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
         channel: letter.channel.clone(),
         urgent: letter.urgent,
         bulletin: letter.bulletin,
+        audiences: letter.audiences.clone(),
         at_ms: sent_at_ms.or(Some(stored.saved_at_ms)),
         sent_at_ms,
         erased_at_ms: sent_at_ms.map(|ms| ms + KEEP_SENT_MS),
@@ -189,6 +202,11 @@ impl Unfinished {
         for page in rows.chunks(PAGE) {
             all.extend(views(&mail.api, page).await?);
             tokio::task::yield_now().await;
+        }
+        let is_open = |message: &Message| !message.has_arrived() && !message.has_failed();
+        let is_unfinished = |recipient: &Recipient| recipient.shortfall.is_some_and(|(state, _)| state != "failed");
+        if !item.removed && (item.failed || all.iter().any(is_open) || recipients.iter().any(is_unfinished)) {
+            item.erased_at_ms = None;
         }
         item.exposure = all.iter().find_map(|message| message.exposure.clone());
         let mut all = all.as_slice();

@@ -1,5 +1,6 @@
 //! What the page's requests share.
 
+use super::countdowns::Countdowns;
 use super::letter::Stored;
 use super::sync::Catalog;
 use crate::Api;
@@ -32,6 +33,8 @@ pub struct Mail {
     pub writing: tokio::sync::Mutex<()>,
     /// The letters whose messages are being accepted.
     pub accepting: Mutex<BTreeSet<String>>,
+    /// A sweep holds it for long, so take it only with `writing` held.
+    pub countdowns: Mutex<Countdowns>,
 }
 
 pub type MailApp = axum::extract::State<Arc<Mail>>;
@@ -45,6 +48,7 @@ impl Mail {
             tenures: Tenures::default(),
             writing: Default::default(),
             accepting: Mutex::default(),
+            countdowns: Mutex::default(),
         }
     }
 

@@ -1,34 +1,41 @@
-//! Erases what is due: removed items, old sent copies, and the files and marks that nothing needs.
+//! Erases what is due: removed items, old copies of settled letters, and the files and marks that nothing needs.
 
-use super::letter::{Dispatch, Document, FILE_PREFIX, KEEP_SENT_MS, Stored, USE_PREFIX, now_ms};
-use super::marks::{Dismissed, Ownerless, Read, Removed, SentAgain, UNDO_MS};
+use super::countdowns::{Countdowns, Notes};
+use super::erasing::{Erasure, erase_released_files, unused_files};
+use super::letter::{Dispatch, Document, KEEP_SENT_MS, Stored};
+use super::marks::{Dismissed, Ownerless, Read, Removed, UNDO_MS};
 use super::received::Received;
+use super::sent;
 use super::state::Mail;
 use crate::Api;
-use crate::error::{Error, Result};
-use crate::types::{Code, DISCARDED};
+use crate::error::Result;
+use crate::types::Code;
 use splitmesh_node::runtime::Handle;
-use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::Command;
+use splitmesh_protocol::store::Progress;
 use splitmesh_store::{DocumentEdit, InboxFilter};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_secs(60);
 const IDLE_INDEX: Duration = Duration::from_secs(600);
 const BATCH: usize = 256;
+const KEEP_REMOVED: Duration = Duration::from_millis(UNDO_MS);
+const KEEP_SENT: Duration = Duration::from_millis(KEEP_SENT_MS);
+/// Another tab's version of a draft may still list the file.
+const KEEP_UNUSED_FILE: Duration = Duration::from_hours(1);
 
 pub async fn run(mail: Arc<Mail>) {
-    let mut next_ms = 0;
     loop {
-        // The second test notices a clock that has been set back.
-        if (now_ms() >= next_ms || now_ms() + UNDO_MS < next_ms) && mail.api.office.keeper_term().is_some() {
-            next_ms = mail.tenures.run(&mail.api, sweep(&mail)).await.unwrap_or_else(|error| {
-                tracing::warn!(%error, "cannot erase removed mail and old sent copies; will try again");
-                0
-            });
+        let writing = mail.writing.lock().await;
+        if mail.api.office.keeper_term().is_none() {
+            *mail.countdowns.lock() = Countdowns::default();
+        } else if let Err(error) = sweep_if_due(&mail).await {
+            tracing::warn!(%error, "cannot erase removed mail and old sent copies; will try again");
+            mail.countdowns.lock().ask_for_round();
         }
+        mail.countdowns.lock().tick(TICK);
+        drop(writing);
         if let Ok(mut catalog) = mail.catalog.try_lock() {
             catalog.take_if(|catalog| catalog.last_used.elapsed() > IDLE_INDEX);
         }
@@ -36,42 +43,35 @@ pub async fn run(mail: Arc<Mail>) {
     }
 }
 
-#[derive(Default)]
-struct Due {
-    items: Vec<String>,
-    messages: Vec<MessageId>,
-    /// The messages of items that were removed without being opened.
-    unread: Vec<MessageId>,
-    documents: Vec<DocumentEdit>,
-    /// These need free disk, and the rest does not.
-    new_marks: Vec<DocumentEdit>,
-    /// The letters that are not all accepted.
-    unfinished: Vec<String>,
-    next_ms: u64,
+async fn sweep_if_due(mail: &Arc<Mail>) -> Result<()> {
+    let network_time = mail.api.office.ask(|office, _, now| office.report_clock(now)).await?;
+    let is_due = mail.countdowns.lock().begin_round(network_time);
+    if is_due { mail.tenures.run(&mail.api, sweep(mail)).await } else { Ok(()) }
 }
 
-/// Returns when to sweep again.
-async fn sweep(mail: &Arc<Mail>) -> Result<u64> {
-    let _writing = mail.writing.lock().await;
-    let due = mail.aside(|mail, office| find_due(&mail.api, office)).await?;
+#[derive(Default)]
+struct Due {
+    items: Erasure,
+    files: Vec<String>,
+    documents: Vec<DocumentEdit>,
+    /// The letters that are not all accepted.
+    unfinished: Vec<String>,
+}
+
+async fn sweep(mail: &Arc<Mail>) -> Result<()> {
+    let (mut due, notes) = mail.aside(|mail, _| find_due(&mail.api, &mut mail.countdowns.lock())).await?;
     for id in &due.unfinished {
         if let Err(error) = super::sending::record_lost_batch(mail, id).await {
             tracing::warn!(%error, "cannot tell how much of an interrupted letter was accepted; will try again");
         }
     }
-    if !due.unread.is_empty() {
-        let (office, command) = (&mail.api.office, Command::Reject(due.unread, DISCARDED.into()));
-        office.apply(command).await?.map_err(|refusal| Error::refused(refusal, office))?;
-    }
-    let released = if due.items.is_empty() { Vec::new() } else { erase(mail, due.items, due.messages).await? };
+    due.files.extend(due.items.run(mail).await?);
+    due.documents.extend(notes.lapsed);
     if !due.documents.is_empty() {
         mail.write(due.documents).await?;
     }
-    erase_unused_files(mail, released, true).await?;
-    if !due.new_marks.is_empty() {
-        mail.write(due.new_marks).await?;
-    }
-    Ok(due.next_ms)
+    erase_released_files(mail, due.files).await?;
+    if notes.begun.is_empty() { Ok(()) } else { mail.write(notes.begun).await }
 }
 
 /// A damaged document is passed over, so that it does not keep the others from being erased.
@@ -80,61 +80,132 @@ fn each<'a, D: Document>(office: &'a Handle, names: &'a [String]) -> impl Iterat
     loaded.filter(|loaded| !loaded.as_ref().is_err_and(|error| error.error == Code::Corrupt))
 }
 
-fn find_due(api: &Api, office: &Handle) -> Result<Due> {
-    let (names, now) = (office.reader().document_names("")?, now_ms());
-    let mut due = Due { next_ms: now + UNDO_MS, ..Due::default() };
-    for found in each::<Removed>(office, &names) {
-        let (id, mark) = found?;
-        if mark.due_ms() > now {
-            due.next_ms = due.next_ms.min(mark.due_ms());
-        } else if has_grown(office, id, &mark)? || has_rejoined_its_letter(office, id, &mark)? {
-            due.documents.push(Removed::delete(id));
-        } else {
-            due.items.push(id.to_owned());
-            let is_unread = matches!(Read::load(office, id), Ok(None));
-            if is_unread { &mut due.unread } else { &mut due.messages }.extend(mark.messages);
-        }
-    }
-    for found in each::<Dispatch>(office, &names) {
-        let (id, dispatch) = found?;
-        if dispatch.at_ms + KEEP_SENT_MS <= now {
-            due.items.push(id.to_owned());
-            due.documents.push(Dispatch::delete(id));
-        } else if !dispatch.is_complete() {
-            due.unfinished.push(id.to_owned());
-        }
-    }
-    // Nobody can open or erase a damaged letter, or a revoked token's. But the damage may pass, and the token's file may
-    // only be missing, as after a restore.
-    let mut ownerless = each::<Ownerless>(office, &names).collect::<Result<BTreeMap<_, _>>>()?;
-    for id in Stored::ids(&names) {
-        let has_damaged_dispatch = Dispatch::load(office, id).is_err_and(|error| error.error == Code::Corrupt);
-        let saved_at_ms = match Stored::load_if_sound(office, id)? {
-            None => 0,
-            Some(_) if has_damaged_dispatch => 0,
-            Some(Stored { owner: Some(owner), saved_at_ms, .. }) if api.tokens.is_revoked(&owner) => saved_at_ms,
-            Some(_) => continue,
-        };
-        match ownerless.remove(id) {
-            None => due.new_marks.push(Ownerless(now).put(id)),
-            Some(Ownerless(since_ms)) if since_ms.max(saved_at_ms) + KEEP_SENT_MS <= now => {
-                due.items.push(id.to_owned());
-                due.documents.extend(has_damaged_dispatch.then(|| Dispatch::delete(id)));
+fn find_due(api: &Api, countdowns: &mut Countdowns) -> Result<(Due, Notes)> {
+    let names = api.office.reader().document_names("")?;
+    let letters = BTreeSet::from_iter(Stored::ids(&names));
+    let mut search = Search { office: &api.office, names: &names, letters: &letters, countdowns, due: Due::default() };
+    search.removed_items()?;
+    search.sent_copies()?;
+    search.letters_that_nobody_opens(api)?;
+    search.files()?;
+    search.marks()?;
+    Ok((search.due, search.countdowns.end_round(&names)))
+}
+
+struct Search<'a> {
+    office: &'a Handle,
+    /// Of all documents.
+    names: &'a [String],
+    letters: &'a BTreeSet<&'a str>,
+    countdowns: &'a mut Countdowns,
+    due: Due,
+}
+
+impl Search<'_> {
+    fn removed_items(&mut self) -> Result<()> {
+        let office = self.office;
+        for found in each::<Removed>(office, self.names) {
+            let (id, mark) = found?;
+            // With its date in the name, a second removal has an hour of its own.
+            if !self.countdowns.has_run(office, format!("removed/{id}/{}", mark.at_ms), KEEP_REMOVED)? {
+                continue;
             }
-            Some(_) => {}
+            if has_grown(office, id, &mark)? || has_rejoined_its_letter(office, id, &mark)? {
+                self.due.documents.push(Removed::delete(id));
+            } else {
+                self.due.items.add_received(id, mark.messages, matches!(Read::load(office, id), Ok(None)));
+            }
+        }
+        Ok(())
+    }
+
+    /// A bulletin has many messages, so they are read only before the 30 days, and at their end.
+    fn sent_copies(&mut self) -> Result<()> {
+        let office = self.office;
+        for id in Dispatch::ids(self.names) {
+            let dispatch = Dispatch::load_if_sound(office, id)?;
+            let dismissed = Dismissed::load_if_sound(office, id)?.map_or(0, |mark| mark.0);
+            let name = format!("sent/{id}/{dismissed}");
+            let standing = || match &dispatch {
+                _ if !self.letters.contains(id) => Standing::Closed,
+                Some(dispatch) => standing(office, dispatch, dismissed),
+                None => Standing::Open,
+            };
+            if (self.countdowns.has_begun(office, &name)? || standing() == Standing::Closed)
+                && self.countdowns.has_run(office, name, KEEP_SENT)?
+                && standing() != Standing::Open
+            {
+                self.due.items.add_letter(id);
+                self.due.documents.push(Dispatch::delete(id));
+            } else if dispatch.is_some_and(|dispatch| !dispatch.is_complete()) {
+                self.due.unfinished.push(id.to_owned());
+            }
+        }
+        Ok(())
+    }
+
+    /// Nobody can open or erase a damaged letter, or a revoked token's. But the damage may pass, and the token's file
+    /// may only be missing, as after a restore.
+    fn letters_that_nobody_opens(&mut self, api: &Api) -> Result<()> {
+        let office = self.office;
+        for id in self.letters {
+            let has_lost_token = |stored: Stored| stored.owner.is_some_and(|owner| api.tokens.is_revoked(&owner));
+            if Stored::load_if_sound(office, id)?.is_none_or(has_lost_token)
+                && self.countdowns.has_run(office, format!("ownerless/{id}"), KEEP_SENT)?
+            {
+                self.due.items.add_letter(id);
+            }
+        }
+        Ok(())
+    }
+
+    fn files(&mut self) -> Result<()> {
+        let (unused, are_all_read) = unused_files(self.office, self.names)?;
+        for prefix in unused.into_iter().filter(|_| are_all_read) {
+            if self.countdowns.has_run(self.office, prefix.to_owned(), KEEP_UNUSED_FILE)? {
+                self.due.files.push(prefix.to_owned());
+            }
+        }
+        Ok(())
+    }
+
+    fn marks(&mut self) -> Result<()> {
+        let (office, needless) = (self.office, &mut self.due.documents);
+        needless.extend(Ownerless::ids(self.names).map(Ownerless::delete));
+        let is_forgotten =
+            |id: &&str| sent::message_of(id).is_some_and(|message| matches!(office.reader().sent(message), Ok(None)));
+        needless.extend(Dismissed::ids(self.names).filter(is_forgotten).map(Dismissed::delete));
+        for found in each::<Read>(office, self.names) {
+            let (id, Read(order)) = found?;
+            let next =
+                office.reader().list_inbox(InboxFilter { after: order.checked_sub(1), ..Default::default() }, 1)?;
+            needless.extend(next.iter().all(|row| row.message.order != order).then(|| Read::delete(id)));
+        }
+        Ok(())
+    }
+}
+
+#[derive(PartialEq)]
+enum Standing {
+    /// Some of the letter is unsent or under way, or has a failure whose warning nobody has dismissed.
+    Open,
+    /// Nothing shows it to be open, but the history has forgotten some of it.
+    Forgotten,
+    Closed,
+}
+
+fn standing(office: &Handle, dispatch: &Dispatch, dismissed: u64) -> Standing {
+    let (mut warnings, mut standing) = (u64::from(dispatch.messages.contains(&None)), Standing::Closed);
+    for id in dispatch.messages.iter().flatten() {
+        match office.reader().sent(*id) {
+            Ok(Some(row)) if row.progress.is_settled() || row.progress == Progress::Delivered => {
+                warnings += u64::from(sent::needs_attention(row.progress));
+            }
+            Ok(None) => standing = Standing::Forgotten,
+            _ => return Standing::Open,
         }
     }
-    due.documents.extend(ownerless.into_keys().map(Ownerless::delete));
-    for found in each::<Dismissed>(office, &names) {
-        let (id, Dismissed(_, at_s)) = found?;
-        due.documents.extend((at_s * 1000 + KEEP_SENT_MS <= now).then(|| Dismissed::delete(id)));
-    }
-    for found in each::<Read>(office, &names) {
-        let (id, Read(order)) = found?;
-        let next = office.reader().list_inbox(InboxFilter { after: order.checked_sub(1), ..Default::default() }, 1)?;
-        due.documents.extend(next.iter().all(|row| row.message.order != order).then(|| Read::delete(id)));
-    }
-    Ok(due)
+    if dispatch.is_complete() && warnings <= dismissed { standing } else { Standing::Open }
 }
 
 /// An item of which more has arrived since its removal is back in the inbox.
@@ -156,61 +227,4 @@ fn has_rejoined_its_letter(office: &Handle, id: &str, mark: &Removed) -> Result<
     let Some(&message) = mark.messages.first().filter(|first| first.to_string() == id) else { return Ok(false) };
     let row = office.reader().in_inbox(message)?;
     Ok(Received::read_all(office, row.into_iter().collect())?.iter().any(|message| message.item_id() != id))
-}
-
-/// Collects the messages and deletes the items' documents, neither of which needs free disk.
-/// Returns the prefixes of the files that those letters had.
-pub async fn erase(mail: &Arc<Mail>, items: Vec<String>, messages: Vec<MessageId>) -> Result<Vec<String>> {
-    let ids = items.clone();
-    let released = mail.aside(move |_, office| Ok(files_of(office, ids.iter().map(String::as_str))?.0)).await?;
-    let office = &mail.api.office;
-    if !messages.is_empty() {
-        office.collect(messages).await?.map_err(|refusal| Error::refused(refusal, office))?;
-    }
-    let deletions =
-        [Stored::delete, Read::delete, Dismissed::delete, Removed::delete, SentAgain::delete, Ownerless::delete];
-    mail.write(items.iter().flat_map(|id| deletions.map(|delete| delete(id))).collect()).await?;
-    mail.tell_catalog(move |catalog, _| Ok(items.iter().try_for_each(|id| catalog.index.forget(id))?)).await?;
-    Ok(released.into_iter().collect())
-}
-
-/// The prefixes of these letters' files, and whether all could be read.
-fn files_of<'a>(office: &Handle, ids: impl Iterator<Item = &'a str>) -> Result<(BTreeSet<String>, bool)> {
-    let (mut prefixes, mut are_all_read) = (BTreeSet::new(), true);
-    for id in ids {
-        match Stored::load_if_sound(office, id)? {
-            Some(stored) => prefixes.extend(stored.letter.files.iter().map(|file| stored.file_prefix(file))),
-            None => are_all_read = false,
-        }
-    }
-    Ok((prefixes, are_all_read))
-}
-
-pub async fn erase_released_files(mail: &Arc<Mail>, released: Vec<String>) -> Result<()> {
-    erase_unused_files(mail, released, false).await
-}
-
-/// A letter that cannot be read may be of 0.4, which noted no uses. So only files that were just `released` go then.
-async fn erase_unused_files(mail: &Arc<Mail>, released: Vec<String>, takes_others: bool) -> Result<()> {
-    let find = move |_: &Mail, office: &Handle| {
-        let (mut names, released) = (office.reader().document_names("")?, BTreeSet::from_iter(released));
-        let letters = BTreeSet::from_iter(Stored::ids(&names).map(str::to_owned));
-        let (mut used, are_all_read) = files_of(office, letters.iter().map(String::as_str))?;
-        let uses = names.iter().filter_map(|name| use_in(name)).filter(|(letter, _)| letters.contains(*letter));
-        used.extend(uses.map(|(_, prefix)| prefix.to_owned()));
-        let is_unused =
-            |prefix: &str| !used.contains(prefix) && (takes_others && are_all_read || released.contains(prefix));
-        names.retain(|name| match use_in(name) {
-            Some((letter, _)) => !letters.contains(letter),
-            None => name.starts_with(FILE_PREFIX) && is_unused(name.trim_end_matches(char::is_numeric)),
-        });
-        Ok(names)
-    };
-    let unused = mail.aside(find).await?;
-    if unused.is_empty() { Ok(()) } else { mail.write(unused.into_iter().map(|name| (name, None)).collect()).await }
-}
-
-/// The letter and the file's prefix.
-fn use_in(name: &str) -> Option<(&str, &str)> {
-    name.strip_prefix(USE_PREFIX)?.split_once('/')
 }

@@ -4,7 +4,7 @@ use super::index::{Filing, Index};
 use super::letter::{Dispatch, Document, KEEP_SENT_MS, Stored, now_ms};
 use super::marks::{Dismissed, Read, Removed};
 use super::received::{LONGEST_TEXT, Received};
-use super::sent::item_of;
+use super::sent::{item_of, needs_attention};
 use super::view::Kind;
 use super::words::words;
 use crate::access::account_of;
@@ -12,7 +12,7 @@ use crate::error::{Error, Result};
 use crate::types::Code;
 use splitmesh_node::runtime::Handle;
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{Progress, Reason};
+use splitmesh_protocol::store::Progress;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, Priority};
 use splitmesh_store::{Filter, InboxFilter, InboxRow, SentRow, wait_for};
@@ -417,8 +417,9 @@ impl Catalog {
 
     fn note_progress(&self, row: &SentRow, item: i64) -> Result<()> {
         match row.progress {
-            Progress::Failed { reason, .. } => self.index.add_failure(item, reason != Reason::Cancelled)?,
-            Progress::DeliveredButLost | Progress::Rejected => self.index.add_failure(item, true)?,
+            Progress::Failed { .. } | Progress::DeliveredButLost | Progress::Rejected => {
+                self.index.add_failure(item, needs_attention(row.progress))?;
+            }
             Progress::Collected => {}
             _ => return Ok(self.index.set_checked(row.id, self.round)?),
         }

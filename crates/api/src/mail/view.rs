@@ -1,6 +1,6 @@
 //! The JSON that the page reads.
 
-use super::letter::{File, Version};
+use super::letter::{Audience, File, Version};
 use crate::types::{ExposureView, Meta};
 use serde::Serialize;
 use splitmesh_roster::OfficeId;
@@ -37,14 +37,20 @@ pub struct Item {
     pub meta: Meta,
     pub subject: String,
     pub text: String,
+    /// The text is only a view of its one file.
+    pub text_is_file: bool,
     pub files: Vec<Attachment>,
     pub bytes: u64,
     pub channel: Option<String>,
     pub urgent: bool,
+    /// An answer belongs on its author's own channel, since its channel may be another person's at that office.
+    pub private: bool,
     pub bulletin: bool,
+    pub audiences: Vec<Audience>,
     /// When it was received, saved or sent.
     pub at_ms: Option<u64>,
     pub sent_at_ms: Option<u64>,
+    /// The earliest, while that lies ahead.
     pub erased_at_ms: Option<u64>,
     /// Rises when more of a received item arrives.
     pub level: u64,
@@ -110,6 +116,7 @@ pub struct Listing {
     pub indexing: bool,
     pub disk_full: bool,
     pub revoked: bool,
+    pub budget_spent: bool,
 }
 
 #[derive(Serialize)]
@@ -136,6 +143,7 @@ impl Item {
         self.deliveries.iter_mut().for_each(|delivery| delivery.to.clear());
         self.offices.truncate(NAMES);
         self.office_ids.clear();
+        self.audiences.clear();
         self.exposure = None;
         self
     }

@@ -2,7 +2,7 @@
 
 /** @import { Seen } from "./api.js" */
 import * as api from "./api.js";
-import { currentToken, persist, Refusal } from "./connection.js";
+import { persist, Refusal } from "./connection.js";
 import { byId } from "./dom.js";
 import { isFetching } from "./files.js";
 import { count, words } from "./language.js";
@@ -94,24 +94,54 @@ export function askToErase(items) {
   question.showModal();
 }
 
-/** Undos that the office has not answered. One that was dropped would let the mail be erased. */
-const restoring = new Set(/** @type {{ items: Seen[], token: string | null }[]} */ ([]));
-const restoresLeft = keepOverReload("restoring", () => [...restoring].filter(({ token }) => token === currentToken()));
+/** The takings-back that the office has not answered. One that was dropped would let mail be erased or sent. */
+const unanswered = new Set(/** @type {{ topic: string, subject: unknown }[]} */ ([]));
+/** @type {(() => void)[]} */
+const recoveries = [];
 
-export function recoverRestores() {
-  restoresLeft().forEach(({ items }) => restore(items));
+export function awaitsAnswer() {
+  return unanswered.size > 0;
 }
+
+/** Takes up what a reload interrupted. */
+export function recoverUnanswered() {
+  recoveries.forEach((recover) => recover());
+}
+
+/**
+ * Gives a change that says so until it is made, and outlives a reload.
+ * @template Subject
+ * @param {"restoring" | "cancelling"} topic
+ * @param {(subject: Subject) => Promise<unknown>} call
+ */
+function insistOn(topic, call) {
+  const subjects = () => [...unanswered].filter((each) => each.topic === topic).map(({ subject }) => subject);
+  const left = keepOverReload(topic, subjects);
+  const run = async (/** @type {Subject} */ subject) => {
+    const asked = { topic, subject };
+    unanswered.add(asked);
+    dismiss(DONE);
+    notify(topic, "working", `${words[topic]} ${words.leaveOpen}`);
+    await change(() => call(subject));
+    unanswered.delete(asked);
+    if (subjects().length === 0) dismiss(topic);
+  };
+  recoveries.push(() => left().forEach((subject) => run(/** @type {Subject} */ (subject))));
+  return run;
+}
+
+export const cancel = insistOn("cancelling", api.cancel);
+
+const putBack = insistOn("restoring", async (/** @type {{ items: Seen[] }} */ { items }) => {
+  const { gone } = await api.mark(items, { removed: false });
+  if (gone === 0) announce(words.wasRestored);
+  else notify("restore", "problem", words.partlyRestored(count(items.length - gone), count(gone)));
+});
 
 /** @param {Seen[]} items */
 export function restore(items) {
-  dismiss(DONE);
   // Only what names them, so that none of the mail's words are kept.
-  const named = items.map(({ id, kind, version, level, removed }) => ({ id, kind, version, level, removed }));
-  const pending = { items: named, token: currentToken() };
-  restoring.add(pending);
-  return change(async () => {
-    const { gone } = await api.mark(items, { removed: false });
-    if (gone === 0) announce(words.wasRestored);
-    else notify("restore", "problem", words.partlyRestored(count(items.length - gone), count(gone)));
-  }).finally(() => restoring.delete(pending));
+  return putBack({
+    items: items.map(({ id, kind, version, level, removed }) => ({ id, kind, version, level, removed })),
+  });
 }

@@ -1,6 +1,6 @@
 // The calls that the page makes, and their types.
 
-import { Outage, request } from "./connection.js";
+import { Locked, Outage, request } from "./connection.js";
 
 /**
  * @typedef {{
@@ -22,6 +22,8 @@ import { Outage, request } from "./connection.js";
  *   trouble: "never_heard" | "silent" | "disk_full" | "disk_failing" | "no_safe_plan" | "budget_spent" | null
  * }} Report
  * @typedef {{ editor: string, count: number }} Version
+ * @typedef {{ site: string | null, group: string | null, offices: number[] }} Audience
+ *   Its `offices` are those that a letter names only for being in it.
  * @typedef {"inbox" | "drafts" | "sent" | "removed"} Folder
  * @typedef {{
  *   id: string, kind: "received" | "draft" | "sent" | "sent_by_program", offices: string[], subject: string,
@@ -30,16 +32,17 @@ import { Outage, request } from "./connection.js";
  *   incomplete: boolean, damaged: boolean, maybe_repeated: boolean, sender_revoked: boolean, deliveries: Delivery[],
  *   version: Version | null, replaces: string | null, bulletin: boolean, office_count: number,
  *   exposure: Exposure | null, parts: number, parts_here: number, level: number, office_ids: Record<string, number>,
- *   author: string | null, meta: Record<string, string>
+ *   author: string | null, meta: Record<string, string>, audiences: Audience[], private: boolean,
+ *   text_is_file: boolean
  * }} Item In a list, `text` and `offices` are cut short.
  * @typedef {Pick<Item, "id" | "kind" | "version" | "level" | "removed">} Seen An item as the user saw it.
  * @typedef {{
  *   items: Item[], older: string | null, unread: number, drafts: number, failed: number, indexing: boolean,
- *   disk_full: boolean, revoked: boolean, unread_urgent: number
+ *   disk_full: boolean, revoked: boolean, unread_urgent: number, budget_spent: boolean
  * }} Listing
  * @typedef {{
  *   to: string[], subject: string, text: string, channel: string | null, urgent: boolean, files: FileEntry[],
- *   bulletin: boolean, replaces: string | null, recipients?: Record<string, number>
+ *   bulletin: boolean, replaces: string | null, audiences?: Audience[], recipients?: Record<string, number>
  * }} Letter Its `recipients` say which office each name meant when it was chosen.
  */
 
@@ -49,6 +52,8 @@ export const MAX_TEXT_BYTES = 256 * 1024;
 /** Of a subject, a file's name or its type. */
 export const MAX_FIELD_BYTES = 255;
 export const CHUNK_BYTES = 2 ** 20;
+/** No token can have this name, so it is nobody's personal channel. */
+export const OFFICE_ONLY = "office only";
 
 /**
  * @param {string} path
@@ -68,6 +73,14 @@ function json(value) {
 /** @returns {Promise<Access>} */
 export function access() {
   return ask("token");
+}
+
+/** @param {string} token */
+export async function opensOffice(token) {
+  const answer = await request("token", {}, token).catch((error) => {
+    if (!(error instanceof Locked)) throw error;
+  });
+  return answer !== undefined;
 }
 
 /** @returns {Promise<Report[]>} */
@@ -116,37 +129,32 @@ export function erase(item) {
   return request(`mail/${item.id}`, { method: "DELETE", body: json(seen(item)) });
 }
 
-/** @typedef {{ id: string, token?: string | null }} Written A letter, and the token that it belongs to. */
-
 /**
- * @param {Written} letter
- * @param {{ letter: Letter, version: Version, based_on: Version | null }} draft
+ * @param {string} id
+ * @param {{ letter: Letter, version: Version, based_on: Version | null, sending: boolean }} draft
  */
-export function saveDraft({ id, token }, draft, keepalive = false) {
-  return request(
-    `mail/${id}`,
-    { method: "PUT", body: json({ ...draft, recipients: draft.letter.recipients }), keepalive },
-    token,
-  );
+export function saveDraft(id, draft, keepalive = false) {
+  const body = json({ ...draft, recipients: draft.letter.recipients });
+  return request(`mail/${id}`, { method: "PUT", body, keepalive });
 }
 
 /**
- * @param {Written} letter
+ * @param {string} id
  * @param {string} file
  * @param {number} index
  * @param {Blob} body
  */
-export function putChunk({ id, token }, file, index, body) {
-  return request(`mail/${id}/files/${file}/${index}`, { method: "PUT", body }, token);
+export function putChunk(id, file, index, body) {
+  return request(`mail/${id}/files/${file}/${index}`, { method: "PUT", body });
 }
 
 /**
  * However often it is called, the letter goes once.
- * @param {Written} letter
+ * @param {string} id
  * @param {Version} version
  */
-export function send({ id, token }, version) {
-  return request(`mail/${id}/send`, { method: "POST", body: json(version) }, token);
+export function send(id, version) {
+  return request(`mail/${id}/send`, { method: "POST", body: json(version) });
 }
 
 /** @param {string} id */

@@ -5,8 +5,8 @@ import { markRead, remove } from "./actions.js";
 import * as api from "./api.js";
 import { persist, randomId, Refusal } from "./connection.js";
 import { button, byId, el, progressBar, redraw, say } from "./dom.js";
-import { Conflict, Draft, unfinishedDrafts } from "./draft.js";
-import { fileName, isFetching, stretchesOf } from "./files.js";
+import { Conflict, Discarded, Draft, SentElsewhere, unfinishedDrafts } from "./draft.js";
+import { fileName, stretchesOf } from "./files.js";
 import { breakLongWords, count, longDate, plainName, senderOf, size, someOf, words } from "./language.js";
 import { openFolder } from "./list.js";
 import { announce, dismiss, DONE, explain, notify } from "./notices.js";
@@ -61,11 +61,6 @@ function isPersonal() {
   return read.includes(access?.name ?? "") && !access?.send_channels?.every((name) => read.includes(name));
 }
 
-/** @param {Item} item */
-function isToMe({ kind, channel }) {
-  return isPersonal() && kind === "received" && channel === access?.name;
-}
-
 function blank() {
   return { ...BLANK, channel: usableChannel() };
 }
@@ -76,9 +71,20 @@ function byteLength(field) {
 }
 
 /** @param {Item} item */
-function letterOf({ offices, office_ids, subject, text, channel, urgent, bulletin, files, replaces }) {
+function letterOf({ offices, office_ids, subject, text, channel, urgent, bulletin, audiences, files, replaces }) {
   const entries = files.map(({ id, name, type, bytes }) => ({ id, name, type, bytes }));
-  return { to: offices, recipients: office_ids, subject, text, channel, urgent, bulletin, files: entries, replaces };
+  return {
+    to: offices,
+    recipients: office_ids,
+    subject,
+    text,
+    channel,
+    urgent,
+    bulletin,
+    audiences,
+    files: entries,
+    replaces,
+  };
 }
 
 /** @param {Draft} next */
@@ -112,10 +118,13 @@ export function write(letter = {}) {
 function quotation(item) {
   const { kind, sent_at_ms, at_ms, text } = item;
   const author = kind === "received" ? senderOf(item) : (access?.office ?? "");
-  return (
+  const lines = [
+    item.sender_revoked && words.senderRevoked,
     text &&
-    `\n\n${words.wrote(author, longDate(sent_at_ms ?? at_ms ?? 0))}\n${breakLongWords(text).replace(/^/gm, "> ")}`
-  );
+      !item.text_is_file &&
+      `${words.wrote(author, longDate(sent_at_ms ?? at_ms ?? 0))}\n${breakLongWords(text).replace(/^/gm, "> ")}`,
+  ];
+  return lines.map((line) => (line ? `\n\n${line}` : "")).join("");
 }
 
 /**
@@ -123,7 +132,8 @@ function quotation(item) {
  * @param {Item} item
  */
 function prefixed(prefix, { subject }) {
-  return !subject || subject.startsWith(prefix) ? subject : `${prefix} ${subject}`;
+  const whole = !subject || subject.startsWith(prefix) ? subject : `${prefix} ${subject}`;
+  return whole.slice(0, new TextEncoder().encodeInto(whole, new Uint8Array(api.MAX_FIELD_BYTES)).read);
 }
 
 /** @param {Item} item */
@@ -133,13 +143,18 @@ export function reply(item) {
     recipients: item.office_ids,
     subject: prefixed("Re:", item),
     text: quotation(item),
-    channel: usableChannel(...(isToMe(item) ? [item.author] : []), item.channel),
+    // If this link may not write there, Send is refused. Any other channel would be read by others.
+    channel: item.private ? (item.author ?? api.OFFICE_ONLY) : usableChannel(item.channel),
   });
 }
 
 /** @param {Item} item */
 export function forward(item) {
-  const channel = usableChannel(isToMe(item) ? null : item.channel);
+  // Only its recipient knows whether a sent letter's channel is a person's.
+  const mayBePrivate = item.kind === "sent" && item.channel !== null;
+  const channel = item.private
+    ? api.OFFICE_ONLY
+    : usableChannel(mayBePrivate ? api.OFFICE_ONLY : item.channel, item.channel);
   write({ subject: prefixed("Fwd:", item), text: quotation(item), channel });
   if (item.incomplete) notify("attach", "problem", words.forwardedInPart);
   for (const file of item.files.filter(({ whole }) => whole)) {
@@ -158,7 +173,8 @@ export function forward(item) {
  * @param {string[]} recipients
  */
 export function sendAgain(item, recipients) {
-  write({ ...letterOf(item), to: recipients, bulletin: item.bulletin && recipients.length > 1, replaces: item.id });
+  const bulletin = item.bulletin && recipients.length > 1;
+  write({ ...letterOf(item), to: recipients, bulletin, audiences: [], replaces: item.id });
 }
 
 /**
@@ -172,7 +188,7 @@ export async function openDraft(id) {
   );
   form.inert = false;
   if (!id) return go("write", randomId(), { replace: true });
-  const local = id === draft.id && draft.isOwn ? draft : unfinishedDrafts().find((each) => each.id === id);
+  const local = id === draft.id ? draft : unfinishedDrafts().find((each) => each.id === id);
   if (local?.sending) return go("sent", null, { replace: true });
   if (local && (local === draft || !local.isSaved || local.uploads.size > 0)) {
     if (local !== draft) load(local);
@@ -216,7 +232,6 @@ export function closeForm() {
  */
 function saveUnseen(unseen) {
   unseen.save().catch((error) => {
-    if (!unseen.isOwn) return;
     const open = { label: words.open, run: () => go("write", unseen.id) };
     notify(`save ${unseen.id}`, "problem", `${words.draftNotSaved} ${explain(error)}`, open);
   });
@@ -271,6 +286,7 @@ function mistake() {
 /** @param {unknown} error */
 function reason(error) {
   if (error instanceof Conflict) return words.forked;
+  if (error instanceof Discarded) return words.removedMeanwhile;
   return error instanceof DOMException ? words.fileUnreadable : explain(error);
 }
 
@@ -282,10 +298,9 @@ export function drawForm() {
   redraw(byId("channels", HTMLElement), channels, () => channels.map((name) => el("option", "", name)));
   drawRecipients();
   say(byId("draft-problem", HTMLElement), complaint?.() || (problem ? reason(problem) : ""));
-  say(
-    byId("draft-state", HTMLElement),
-    draft.isSaved && !hasUnchosenText() ? words.draftSaved : draft.version.count ? words.notSavedYet : "",
-  );
+  say(byId("channel-note", HTMLElement), letter.channel === api.OFFICE_ONLY ? words.officeOnly : "");
+  const isAllSaved = draft.isSaved && partial.size === 0 && !hasUnchosenText();
+  say(byId("draft-state", HTMLElement), isAllSaved ? words.draftSaved : draft.version.count ? words.notSavedYet : "");
 }
 
 /**
@@ -304,7 +319,10 @@ async function send(outgoing) {
   const label = words.sendingTo(names);
   const total = outgoing.letter.files.reduce((sum, { bytes }) => sum + bytes, 0);
   const bar = progressBar(label, 0, total);
+  let wasHeldUp = (outgoing.isHeldUp = false);
   const advance = () => {
+    if (outgoing.isHeldUp && !wasHeldUp) notify(topic, "working", `${label} ${words.leaveOpen}`);
+    wasHeldUp = outgoing.isHeldUp;
     bar.value = outgoing.letter.files.reduce((sum, { id, bytes }) => sum + (outgoing.partial.get(id) ?? bytes), 0);
   };
   outgoing.addEventListener("change", advance);
@@ -312,17 +330,15 @@ async function send(outgoing) {
   try {
     await outgoing.send();
     dismiss(topic);
-    if (!outgoing.isOwn) return;
     if (outgoing.letter.replaces) dismissFailure(outgoing.letter.replaces);
     if (current().view === "sent") openFolder("sent");
     announce(words.accepted(names), { label: words.open, run: () => go("sent", outgoing.id) });
   } catch (error) {
-    if (!outgoing.isOwn) return;
     const open = { label: words.open, run: () => go("write", outgoing.id) };
     const stored = await api.item(outgoing.id).catch(() => null);
     const what = stored?.kind === "sent" ? words.states.interrupted[1] : words.notSent(names);
     dismiss(DONE);
-    notify(topic, "problem", `${what} ${reason(error)}`, open);
+    notify(topic, "problem", error instanceof SentElsewhere ? words.sentElsewhere : `${what} ${reason(error)}`, open);
   }
   refresh();
 }
@@ -356,7 +372,6 @@ export function recoverUnfinished() {
 addEventListener("pagehide", () => {
   for (const each of unfinishedDrafts()) if (!each.isSaved) each.put(true).catch(() => {});
 });
-addEventListener("beforeunload", (event) => (unfinishedDrafts().length > 0 || isFetching()) && event.preventDefault());
 
 to.addEventListener("input", drawForm);
 subject.addEventListener("input", () => draft.edit({ subject: subject.value }));

@@ -1,4 +1,6 @@
-// Requests to the office, and the token that opens it.
+// Requests to the office.
+
+import { currentToken } from "./link.js";
 
 const SILENCE_MS = 10_000;
 const RETRY_MS = 1000;
@@ -34,10 +36,6 @@ let lastTried = "";
  */
 function nameOf(token) {
   return /^(.+)\./.exec(token)?.[1];
-}
-
-export function currentToken() {
-  return sessionStorage.getItem("token");
 }
 
 export function wasLinkScoped() {
@@ -145,30 +143,4 @@ export async function persist(attempt) {
     }
     await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
   }
-}
-
-/** Moves a token out of the address bar, to be tried. */
-export function takeTokenFromLink() {
-  const escaped = /^#token=(.+)/.exec(location.hash)?.[1];
-  if (!escaped) return;
-  const token = escaped.replace(/%([0-9a-f]{2})/gi, (_, code) => String.fromCharCode(parseInt(code, 16)));
-  sessionStorage.setItem("offered token", token);
-  history.replaceState(null, "", location.pathname);
-}
-
-/**
- * Adopts the token from a link only if it works, so that a wrong link does not replace a good one.
- * @returns {Promise<"adopted" | "wrong" | "nothing new">}
- */
-export async function tryOfferedToken() {
-  const token = sessionStorage.getItem("offered token");
-  if (!token) return "nothing new";
-  const works = await request("token", {}, token).catch((error) => {
-    if (!(error instanceof Locked)) throw error;
-  });
-  sessionStorage.removeItem("offered token");
-  if (!works) return "wrong";
-  if (token === currentToken()) return "nothing new";
-  sessionStorage.setItem("token", token);
-  return "adopted";
 }

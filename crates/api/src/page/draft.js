@@ -3,13 +3,13 @@
 /** @import { FileEntry, Letter, Version } from "./api.js" */
 /**
  * @typedef {{
- *   id: string, token: string | null, letter: Letter, version: Version, saved: Version | null, sending: boolean,
+ *   id: string, letter: Letter, version: Version, saved: Version | null, sending: boolean,
  *   partial: [string, number][]
  * }} Snapshot
  * @typedef {Iterable<Blob> | AsyncIterable<Blob>} Content A file, in stretches that start where chunks do.
  */
 import * as api from "./api.js";
-import { currentToken, persist, randomId, Refusal } from "./connection.js";
+import { Outage, persist, randomId, Refusal } from "./connection.js";
 
 const SAVE_WITHIN_MS = 400;
 /** In characters. A browser lets no request of over 64 KiB outlive its page, so a longer letter is saved at once. */
@@ -18,17 +18,27 @@ const LONGEST_TO_OUTLIVE = 16_000;
 /** Those that hold something which the office does not have yet. @type {Set<Draft>} */
 const unfinished = new Set();
 
-/** Those of an earlier link are not this user's to see. */
 export function unfinishedDrafts() {
-  return [...unfinished].filter((draft) => draft.isOwn);
+  return [...unfinished];
 }
 
 /** Another tab has changed, sent or erased the draft. */
 export class Conflict extends Error {}
+export class SentElsewhere extends Conflict {}
+/** The draft was removed before the office took it. */
+export class Discarded extends Error {}
 
 /** @param {unknown} error */
 function isConflict(error) {
   return error instanceof Refusal && ["draft_conflict", "unknown_message"].includes(error.code);
+}
+
+/**
+ * @param {Version | null} one
+ * @param {Version} other
+ */
+function isSame(one, other) {
+  return one?.editor === other.editor && one.count === other.count;
 }
 
 /** Emits "change" when its saving or its files move on, and "fork" when it takes a new id. */
@@ -40,8 +50,8 @@ export class Draft extends EventTarget {
   /** Why the last save or upload was refused. @type {unknown} */
   problem = null;
   sending = false;
-  /** It is only ever saved and sent with the token that it was begun under. */
-  token = currentToken();
+  /** Whether the office has been asked to send it, and could not say yet. */
+  isHeldUp = false;
   #editor = randomId();
   /** @type {Promise<void> | null} */
   #saving = null;
@@ -66,19 +76,20 @@ export class Draft extends EventTarget {
     const draft = new Draft(letter, id, saved);
     draft.partial = new Map(partial);
     [draft.version, draft.#editor] = [version, version.editor];
-    if (saved?.editor === version.editor && saved.count === version.count) draft.version = saved;
+    if (saved && isSame(saved, version)) draft.version = saved;
     draft.#changed();
     return draft;
   }
 
   /** @returns {Snapshot} */
   snapshot() {
-    const { id, token, letter, version, saved, sending } = this;
-    return { id, token, letter, version, saved, sending, partial: [...this.partial] };
+    const { id, letter, version, saved, sending } = this;
+    return { id, letter, version, saved, sending, partial: [...this.partial] };
   }
 
-  get isOwn() {
-    return this.token === currentToken();
+  /** Whether the office has yet to take or refuse some of it. */
+  get isBusy() {
+    return this.sending || this.uploads.size > 0 || this.#saving !== null || this.#timer !== undefined;
   }
 
   giveUp() {
@@ -108,8 +119,8 @@ export class Draft extends EventTarget {
 
   /** One try, which may outlive the page. */
   async put(keepalive = false) {
-    const { letter, version } = this;
-    await api.saveDraft(this, { letter, version, based_on: this.saved }, keepalive);
+    const { letter, version, sending } = this;
+    await api.saveDraft(this.id, { letter, version, based_on: this.saved, sending }, keepalive);
     this.saved = version;
   }
 
@@ -174,7 +185,7 @@ export class Draft extends EventTarget {
         if (!this.partial.has(id)) return;
         // Read first: a file that has changed on disk would otherwise look like an outage.
         const chunk = new Blob([await stretch.slice(start, start + api.CHUNK_BYTES).arrayBuffer()]);
-        await persist(() => api.putChunk(this, id, done / api.CHUNK_BYTES, chunk)).catch((error) => {
+        await persist(() => api.putChunk(this.id, id, done / api.CHUNK_BYTES, chunk)).catch((error) => {
           if (this.partial.has(id)) throw error;
         });
         done += chunk.size;
@@ -183,6 +194,16 @@ export class Draft extends EventTarget {
       }
     }
     this.partial.delete(id);
+  }
+
+  async #askToSend() {
+    try {
+      await api.send(this.id, this.version);
+    } catch (error) {
+      this.isHeldUp = error instanceof Outage;
+      this.#changed();
+      throw error;
+    }
   }
 
   /** Waits for the files, and sends exactly the words that are here. */
@@ -195,14 +216,18 @@ export class Draft extends EventTarget {
       await this.save();
       if (this.partial.size > 0 && this.problem) throw this.problem;
       if (this.id !== id) throw new Conflict();
-      await persist(() => api.send(this, this.version));
+      await persist(() => this.#askToSend());
     } catch (error) {
       // The writer hears that it has gone again already, and a second Send is then meant.
       if (error instanceof Refusal && error.code === "idempotency_conflict") this.edit({ replaces: null });
-      if (!isConflict(error)) throw error;
-      this.#fork();
-      await this.save();
-      throw new Conflict();
+      if (!isConflict(error) && !(error instanceof Conflict)) throw error;
+      const stored = await persist(() => api.item(id)).catch(() => null);
+      if (this.id === id) {
+        if (stored?.removed && isSame(stored.version, this.version)) throw new Discarded();
+        this.#fork();
+        await this.save();
+      }
+      throw stored?.kind === "sent" ? new SentElsewhere() : new Conflict();
     } finally {
       this.sending = false;
       this.#changed();

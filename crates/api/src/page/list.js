@@ -85,7 +85,7 @@ function row(item) {
     "a",
     "summary",
     item.unread && el("span", "unseen", `${words.only.unread}: `),
-    el("span", "who", names),
+    el("span", "who", el("bdi", "", names)),
     at_ms !== null && Object.assign(el("time", "", shortDate(at_ms)), { title: longDate(at_ms) }),
     el("span", "subject", el("bdi", "", title(item))),
     item.text && el("span", "preview", el("bdi", "", item.text)),
@@ -94,6 +94,8 @@ function row(item) {
       "tags",
       ...tags(item),
       files.length > 0 && el("span", "badge", words.fileCount(count(files.length))),
+      kind === "draft" && files.some(({ whole }) => !whole) && el("span", "badge slow", words.cutShort),
+      item.sender_revoked && el("span", "badge bad", words.conditions.revoked),
       item.incomplete && el("span", "badge slow", words.incomplete),
       stateBadge(item.deliveries),
     ),
@@ -238,6 +240,6 @@ let typing;
 for (const field of [search, sender]) {
   field.addEventListener("input", () => {
     clearTimeout(typing);
-    typing = setTimeout(() => turnTo([]), TYPING_PAUSE_MS);
+    typing = setTimeout(() => ((listing = null), turnTo([])), TYPING_PAUSE_MS);
   });
 }

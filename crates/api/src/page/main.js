@@ -1,14 +1,16 @@
 // Shows the view that the route names, and keeps it up to date.
 
 /** @import { Access, Listing } from "./api.js" */
-import { markRead } from "./actions.js";
-import { recoverRestores } from "./actions.js";
+import { awaitsAnswer, markRead, recoverUnanswered } from "./actions.js";
 import * as api from "./api.js";
 import { closeForm, drawForm, openDraft, recoverUnfinished, setAccess, write } from "./compose.js";
-import { Locked, Refusal, takeTokenFromLink, tryOfferedToken, wasLinkScoped } from "./connection.js";
+import { Locked, Refusal, wasLinkScoped } from "./connection.js";
 import { byId, say } from "./dom.js";
+import { unfinishedDrafts } from "./draft.js";
+import { isFetching } from "./files.js";
 import { showFleet } from "./fleet.js";
 import { applyLanguage, count, words } from "./language.js";
+import * as link from "./link.js";
 import * as list from "./list.js";
 import { dismiss, dismissAll, DONE, explain, notify } from "./notices.js";
 import { showItem } from "./reader.js";
@@ -83,7 +85,10 @@ function showReadiness(label, tone, detail) {
  * @param {Access} access
  * @param {Omit<Listing, "items" | "older" | "indexing">} listing
  */
-function showOffice({ office, can_send, why_not }, { unread, unread_urgent, drafts, failed, revoked, disk_full }) {
+function showOffice(
+  { office, can_send, why_not },
+  { unread, unread_urgent, drafts, failed, revoked, disk_full, budget_spent },
+) {
   document.title = `${unread ? `(${count(unread)}) ` : ""}${office} · splitmesh`;
   say(byId("office", HTMLElement), office);
   say(byId("unread-count", HTMLElement), unread ? count(unread) : "");
@@ -92,6 +97,7 @@ function showOffice({ office, can_send, why_not }, { unread, unread_urgent, draf
   say(byId("failed-count", HTMLElement), failed ? words.failedCount(count(failed)) : "");
   if (revoked) showReadiness(words.cutOff, "bad", words.refusals.revoked);
   else if (disk_full) showReadiness(words.diskFull, "bad", words.refusals.disk_full);
+  else if (can_send && budget_spent) showReadiness(words.onlyUrgent, "slow", words.conditions.budget_spent);
   else if (can_send) showReadiness(words.ready, "good", "");
   else showReadiness(words.willWait, "slow", `${words.cannotSend}\n${words.forTechnician(why_not ?? "")}`);
 }
@@ -136,19 +142,38 @@ async function fetchFleet() {
   }
 }
 
+function recover() {
+  recoverUnfinished();
+  recoverUnanswered();
+}
+
+/**
+ * A wrong link does not replace a good one, and a good one waits until the office has what was done under the last.
+ * @param {string} offered
+ */
+async function tryLink(offered) {
+  const isGood = await api.opensOffice(offered);
+  if (offered !== link.offeredToken()) return;
+  if (!isGood) {
+    link.refuseOfferedToken();
+    return notify("link", "problem", words.wrongLink);
+  }
+  dismiss("link");
+  recover();
+  if (awaitsAnswer() || unfinishedDrafts().some(({ isBusy }) => isBusy)) showReadiness("", "", words.finishingLastLink);
+  else link.adoptToken(offered);
+}
+
 /** @returns {Promise<boolean>} Whether the office has more to show at once. */
 async function update() {
-  const ticket = latest;
-  const link = await tryOfferedToken();
-  if (link === "adopted" && access) clear();
-  if (link === "wrong") notify("link", "problem", words.wrongLink);
-  else if (link === "adopted") dismiss("link");
+  const [ticket, offered] = [latest, link.offeredToken()];
+  if (offered) await tryLink(offered);
+  if (link.isLinkChanging()) return false;
   if (!access) {
     const rights = await api.access();
     seesFleet = await fetchFleet();
     setAccess((access = rights));
-    recoverUnfinished();
-    recoverRestores();
+    recover();
     showRoute();
     return false;
   }
@@ -162,6 +187,7 @@ async function update() {
       failed: 0,
       revoked: false,
       disk_full: false,
+      budget_spent: false,
     });
     return false;
   }
@@ -202,7 +228,7 @@ async function keepFresh(pause = FIRST_REFRESH_MS) {
 }
 
 function followAddress() {
-  takeTokenFromLink();
+  link.takeTokenFromLink();
   showRoute();
   refresh();
 }
@@ -227,6 +253,10 @@ language.addEventListener("change", () => {
 });
 on("route", showRoute);
 on("stale", () => keepFresh());
+addEventListener("beforeunload", (event) => {
+  const wouldLose = awaitsAnswer() || unfinishedDrafts().length > 0 || isFetching();
+  if (wouldLose && !link.hasLinkEnded()) event.preventDefault();
+});
 addEventListener("popstate", followAddress);
 document.addEventListener("visibilitychange", refresh);
 applyLanguage();

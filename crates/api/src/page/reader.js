@@ -1,14 +1,13 @@
 // One open message: received, sent or removed.
 
 /** @import { Attachment, Delivery, Item } from "./api.js" */
-import { askToErase, change, markRead, remove, restore } from "./actions.js";
+import { askToErase, cancel, change, markRead, remove, restore } from "./actions.js";
 import * as api from "./api.js";
 import { forward, reply, sendAgain } from "./compose.js";
 import { button, byId, el, panel, progressBar, redraw } from "./dom.js";
 import { fileName, saveAs, saveFile } from "./files.js";
 import { breakLongWords, count, listOf, longDate, plainName, senderOf, size, someOf, words } from "./language.js";
 import { tags, title } from "./list.js";
-import { dismiss, DONE } from "./notices.js";
 import { picture } from "./picture.js";
 import { current, go } from "./route.js";
 import { explanation, hasArrived, hasFailed, isUnderWay, stateBadge } from "./states.js";
@@ -37,13 +36,13 @@ function actions(item, maySend) {
   const failedFor = deliveries.filter((each) => hasFailed(each) && !each.sent_again).flatMap(({ to }) => to);
   const mayCancel = deliveries.some((delivery) => isUnderWay(delivery) && delivery.state !== "accepting");
   const maySendAgain = hasCopy && !isInterrupted && failedFor.length > 0;
-  const resume = () => version && change(() => api.send({ id }, version));
+  const resume = () => version && change(() => api.send(id, version));
   const whenSending = [
     kind === "received" && button("reply", words.reply, () => reply(item), "primary"),
     isInterrupted && button("resume", words.sendRest, resume, "primary"),
     maySendAgain && button("again", words.sendAgain, () => sendAgain(item, failedFor), "primary"),
     hasCopy && button("forward", words.forward, () => forward(item)),
-    mayCancel && button("cancel", words.cancel, () => (dismiss(DONE), change(() => api.cancel(id)))),
+    mayCancel && button("cancel", words.cancel, () => cancel(id)),
   ];
   return [
     ...(maySend ? whenSending : []),
@@ -62,7 +61,9 @@ function facts(item) {
     [words.sentAt, sent_at_ms && longDate(sent_at_ms)],
     [words.receivedAt, received && at_ms && longDate(at_ms)],
     // The prefix keeps a field named "from" from passing for the sender.
-    ...Object.entries(item.meta).map(([name, value]) => [`Meta-${name}`, plainName(value)]),
+    ...Object.entries(item.meta)
+      .filter(([name]) => name !== "reply-to-author")
+      .map(([name, value]) => [`Meta-${name}`, plainName(value)]),
   ];
   const entries = rows.flatMap(([name, value]) => (value ? [el("dt", "", `${name}`), el("dd", "", `${value}`)] : []));
   return el("dl", "facts", ...entries);
@@ -117,7 +118,9 @@ function deliveryRow(delivery, { bytes, text, files }) {
 /** @param {Item} item */
 function deliveryList(item) {
   const { deliveries, offices, bulletin } = item;
-  const arrived = deliveries.filter(hasArrived).flatMap(({ to }) => to).length;
+  const arrived = deliveries
+    .filter((each) => hasArrived(each) || each.state === "rejected")
+    .flatMap(({ to }) => to).length;
   const tally = words.arrivedAt(count(arrived), count(offices.length));
   const summary = bulletin && el("li", "", el("span", "who", tally), progressBar(tally, arrived, offices.length));
   return deliveries.length > 0 && el("ul", "deliveries", summary, ...deliveries.map((each) => deliveryRow(each, item)));

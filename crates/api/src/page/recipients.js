@@ -1,10 +1,10 @@
 // The To box: finds offices by name or place, and never guesses between two.
 
-/** @import { Office } from "./api.js" */
-/** @typedef {{ to: string[], bulletin: boolean, recipients?: Record<string, number> }} Choice */
+/** @import { Audience, Office } from "./api.js" */
+/** @typedef {{ to: string[], bulletin: boolean, audiences?: Audience[], recipients?: Record<string, number> }} Choice */
 /** @typedef {Choice & { label: string, hint: string, folded: string }} Option */
-import { button, byId, el, redraw, say } from "./dom.js";
-import { count, fold, words } from "./language.js";
+import { button, byId, el, panel, redraw, say } from "./dom.js";
+import { count, fold, listOf, words } from "./language.js";
 
 const MOST_OFFICES = 8;
 const MOST_BULLETINS = 2;
@@ -48,28 +48,31 @@ function optionFor({ id, name, site }) {
  * @param {Office[]} all
  */
 function audiencesAmong(all) {
-  const found = new Map([["all", { label: () => words.allOffices, members: all }]]);
+  /** @type {Map<string, Omit<Audience, "offices"> & { members: Office[] }>} */
+  const found = new Map();
   for (const office of all) {
-    const { site, groups } = office;
-    const own = groups.map((group) => ({
-      key: `group ${group.toLowerCase()}`,
-      label: () => words.allOfficesOf(group),
-    }));
-    if (site) own.unshift({ key: `site ${site}`, label: () => words.allOfficesAt(site) });
-    for (const { key, label } of own) {
-      if (!found.has(key)) found.set(key, { label, members: [] });
+    const own = [null, ...(office.site ? [office.site] : [])].map((site) => ({ site, group: null }));
+    for (const { site, group } of [...own, ...office.groups.map((group) => ({ site: null, group }))]) {
+      const key = JSON.stringify([site, group?.toLowerCase()]);
+      if (!found.has(key)) found.set(key, { site, group, members: [] });
       found.get(key)?.members.push(office);
     }
   }
   return [...found.values()];
 }
 
+/** @param {Omit<Audience, "offices">} audience */
+function labelOf({ site, group }) {
+  if (group) return words.allOfficesOf(group);
+  return site ? words.allOfficesAt(site) : words.allOffices;
+}
+
 /**
  * @param {Choice} choice
  * @param {(choice: Choice) => void} listener
  */
-export function setRecipients({ to, bulletin, recipients }, listener) {
-  [chosen, onChange, input.value, active, isOpen] = [{ to, bulletin, recipients }, listener, "", -1, false];
+export function setRecipients({ to, bulletin, audiences, recipients }, listener) {
+  [chosen, onChange, input.value, active, isOpen] = [{ to, bulletin, audiences, recipients }, listener, "", -1, false];
   drawRecipients();
 }
 
@@ -92,19 +95,20 @@ function matching(options) {
 
 /** @returns {Option[]} */
 function bulletins() {
-  const named = audiences.map(({ label, members }) => ({
-    label: label(),
-    members,
-    folded: fold(`${label()} ${words.bulletin}`),
-  }));
+  const named = audiences
+    .filter(({ members }) => members.length > 1)
+    .map((audience) => ({ ...audience, folded: fold(`${labelOf(audience)} ${words.bulletin}`) }));
   return matching(named)
     .slice(0, MOST_BULLETINS)
-    .map(({ label, members, folded }) => {
-      const recipients = Object.fromEntries(members.map(({ name, id }) => [name, id]));
-      const to = [...new Set(members.map(({ name }) => name))];
-      return { to, recipients, bulletin: true, label, folded, hint: words.bulletinTo(count(to.length)) };
-    })
-    .filter(({ to }) => to.length > 1);
+    .map(({ site, group, members, folded }) => ({
+      to: members.map(({ name }) => name),
+      recipients: Object.fromEntries(members.map(({ name, id }) => [name, id])),
+      bulletin: true,
+      audiences: [{ site, group, offices: members.map(({ id }) => id) }],
+      label: labelOf({ site, group }),
+      hint: words.bulletinTo(count(members.length)),
+      folded,
+    }));
 }
 
 function shownOptions() {
@@ -118,8 +122,22 @@ function choose(choice) {
 }
 
 /** @param {Option} option */
-function add({ to, bulletin, recipients }) {
-  choose({ to: [...new Set([...chosen.to, ...to])], bulletin: bulletin || chosen.bulletin, recipients });
+function add(option) {
+  // An office that is chosen by name gets the letter even if it leaves its group.
+  const byName = new Set([chosen, option].flatMap(chosenByName));
+  const all = [...(chosen.audiences ?? []), ...(option.audiences ?? [])];
+  choose({
+    to: [...new Set([...chosen.to, ...option.to])],
+    bulletin: option.bulletin || chosen.bulletin,
+    audiences: all.map((each) => ({ ...each, offices: each.offices.filter((id) => !byName.has(id)) })),
+    recipients: option.recipients,
+  });
+}
+
+/** @param {Choice} choice */
+function chosenByName({ to, recipients, audiences = [] }) {
+  const implied = new Set(audiences.flatMap(({ offices }) => offices));
+  return to.flatMap((name) => recipients?.[name] ?? []).filter((id) => !implied.has(id));
 }
 
 /** The one office whose whole name has been typed. */
@@ -150,9 +168,12 @@ function chip(label, others) {
 }
 
 function chips() {
-  const { to, bulletin } = chosen;
-  if (bulletin) return [chip(words.bulletinTo(count(to.length)), [])];
-  return to.map((name, place) => chip(name, [...to.slice(0, place), ...to.slice(place + 1)]));
+  const { to, bulletin, audiences = [] } = chosen;
+  if (!bulletin) return to.map((name, place) => chip(name, [...to.slice(0, place), ...to.slice(place + 1)]));
+  return [
+    chip([words.bulletinTo(count(to.length)), ...new Set(audiences.map(labelOf))].join(" · "), []),
+    el("li", "", panel("chosen offices", words.whichOffices, el("p", "", listOf(to)))),
+  ];
 }
 
 /**

@@ -1,5 +1,8 @@
 // Which view is open. It lives in the browser's history, so that Back and a reload work.
 
+import { linkNumber } from "./link.js";
+import { keepOverReload } from "./reload.js";
+
 const VIEWS = /** @type {const} */ (["inbox", "drafts", "sent", "removed", "write", "fleet"]);
 
 /** @typedef {{ view: (typeof VIEWS)[number], id: string | null }} Route */
@@ -8,8 +11,13 @@ const changes = new EventTarget();
 
 /** @returns {Route} */
 export function current() {
-  return { view: VIEWS.find((view) => location.hash === `#${view}`) ?? "inbox", id: history.state?.id ?? null };
+  const id = history.state?.link === linkNumber() ? history.state.id : null;
+  return { view: VIEWS.find((view) => location.hash === `#${view}`) ?? "inbox", id };
 }
+
+// A reload that finds the office down ends on the browser's own page, which drops the history's state.
+const [left] = keepOverReload("route", () => [current()])();
+if (left?.id && !history.state && location.hash === `#${left.view}`) go(left.view, left.id, { replace: true });
 
 /**
  * The id stays out of the address, which the browser keeps on disk.
@@ -18,7 +26,7 @@ export function current() {
  */
 export function go(view, id = null, { replace = false } = {}) {
   const isSame = current().view === view && current().id === id;
-  history[replace || isSame ? "replaceState" : "pushState"]({ id }, "", `#${view}`);
+  history[replace || isSame ? "replaceState" : "pushState"]({ id, link: linkNumber() }, "", `#${view}`);
   changes.dispatchEvent(new Event("route"));
 }
 

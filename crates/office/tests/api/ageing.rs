@@ -1,8 +1,6 @@
 //! Limits that take days or much mail to reach. The store is brought there while its office is stopped.
 
 use crate::harness::{Network, Office, eventually, text};
-use serde_json::{Value, json};
-use splitmesh_api::Right;
 use splitmesh_node::net::Clock;
 use splitmesh_protocol::store::{Command, Content, Era};
 use splitmesh_protocol::{Incarnation, MessageId};
@@ -36,51 +34,6 @@ fn a_bulletins_record_goes_once_the_history_has_forgotten_its_messages() {
     });
     eventually("only the other's are left", || records_of_bulletins(&network, &mut office).len() == 3);
     office.get(&format!("/v1/bulletins/{waiting}")).json(200);
-}
-
-#[test]
-fn an_old_draft_is_erased_only_once_its_token_has_been_gone_for_30_days() {
-    let network = Network::start(0);
-    let (mut office, ids) = (network.office(0), ["a", "b"].map(|digit| digit.repeat(32)));
-    let letter = json!({"to": [], "subject": "", "text": "private", "urgent": false, "bulletin": false, "files": []});
-    let draft = json!({"letter": letter, "version": {"editor": "a", "count": 1}});
-    let [stayer, _] = [("stayer", &ids[0]), ("leaver", &ids[1])].map(|(name, id)| {
-        let client = office.scoped(name, &[Right::Send], &[]);
-        client.page_call("PUT", &format!("/v1/mail/{id}"), &draft);
-        client
-    });
-    office.tokens().revoke("leaver").unwrap();
-    let drafts = |store: &splitmesh_store::Store| {
-        let mut names = store.reader().unwrap().document_names("").unwrap();
-        names.retain(|name| ids.iter().any(|id| name.ends_with(id)));
-        names
-    };
-    office.with_store(&network, |store| {
-        let backdate = |name: String| {
-            let mut stored: Value =
-                serde_json::from_slice(&store.reader().unwrap().document(&name).unwrap().unwrap()).unwrap();
-            stored["saved_at_ms"] = (stored["saved_at_ms"].as_u64().unwrap() - 30 * 86_400_000).into();
-            (name, Some(stored.to_string().into()))
-        };
-        let edits: Vec<_> =
-            drafts(store).into_iter().filter(|name| !name.starts_with("ownerless/")).map(backdate).collect();
-        assert_eq!(edits.len(), 2);
-        let mut commit = store.begin().unwrap();
-        commit.edit_documents(&edits).unwrap();
-        commit.finish().unwrap();
-    });
-    let mark = format!("ownerless/{}", ids[1]);
-    let missed_at = |store: &splitmesh_store::Store| store.reader().unwrap().document(&mark).unwrap();
-    eventually("its token is missed", || office.with_store(&network, |store| missed_at(store)).is_some());
-    office.with_store(&network, |store| {
-        assert_eq!(drafts(store).len(), 3, "both drafts, and the mark");
-        let earlier = serde_json::from_slice::<u64>(&missed_at(store).unwrap()).unwrap() - 30 * 86_400_000;
-        let mut commit = store.begin().unwrap();
-        commit.edit_documents(&[(mark.clone(), Some(earlier.to_string().into()))]).unwrap();
-        commit.finish().unwrap();
-    });
-    eventually("one is erased", || office.with_store(&network, |store| drafts(store).len()) == 1);
-    assert_eq!(stayer.unchecked_call("GET", &format!("/v1/mail/{}", ids[0]), &[], b"").status, 200);
 }
 
 #[test]

@@ -44,7 +44,7 @@ fn each_office_gets_it_under_its_own_key_and_one_report_says_who_has_it() {
 
 #[test]
 fn it_is_stored_once_for_a_site_and_can_be_repeated_and_cancelled() {
-    let mut network = Network::start(0);
+    let mut network = Network::start(SAFE_FLEET);
     let mut office = network.office(0);
     enrol(&mut network, &office, (0..100).map(|n| format!("camp {n}")), "Sahel");
     let (body, key) = (noise(1, 1 << 20), &[("Idempotency-Key", "curfew")]);
@@ -103,7 +103,7 @@ fn a_repeat_that_reaches_a_left_out_office_keeps_one_id_which_names_only_its_own
 /// Each repeat adds an office that no other does.
 #[test]
 fn repeats_at_the_same_moment_leave_no_office_out_of_the_report() {
-    let mut network = Network::start(0);
+    let mut network = Network::start(SAFE_FLEET);
     let office = network.office(0);
     let sites = Vec::from_iter((0..8).map(|n| format!("site{n}")));
     let send =
@@ -121,7 +121,7 @@ fn repeats_at_the_same_moment_leave_no_office_out_of_the_report() {
 
 #[test]
 fn one_key_makes_no_second_bulletin_for_another_site() {
-    let mut network = Network::start(0);
+    let mut network = Network::start(SAFE_FLEET);
     let office = network.office(0);
     let send = |site: &str| office.post(&format!("/v1/bulletins?site={site}"), &[("Idempotency-Key", "curfew")], b"a");
     enrol(&mut network, &office, ["Gao".into()].into_iter(), "Sahel");
@@ -147,7 +147,7 @@ fn a_repeat_that_finds_the_outbox_full_gets_its_first_answer() {
 
 #[test]
 fn of_bulletins_to_several_sites_at_once_under_one_key_only_one_goes() {
-    let mut network = Network::start(0);
+    let mut network = Network::start(SAFE_FLEET);
     let office = network.office(0);
     let sites = Vec::from_iter((0..8).map(|n| format!("site{n}")));
     sites.iter().for_each(|site| enrol(&mut network, &office, [format!("at {site}")].into_iter(), site));
@@ -158,7 +158,7 @@ fn of_bulletins_to_several_sites_at_once_under_one_key_only_one_goes() {
 
 #[test]
 fn a_repeat_gets_its_id_though_all_its_recipients_have_left_the_site() {
-    let mut network = Network::start(0);
+    let mut network = Network::start(SAFE_FLEET);
     let office = network.office(0);
     let send = |key, body: &[u8]| office.post("/v1/bulletins?site=Sahel", &[("Idempotency-Key", key)], body);
     enrol(&mut network, &office, ["Gao".into()].into_iter(), "Sahel");
@@ -173,7 +173,7 @@ fn a_repeat_gets_its_id_though_all_its_recipients_have_left_the_site() {
 
 #[test]
 fn a_conflict_names_no_mail_of_a_channel_that_the_token_cannot_open() {
-    let mut network = Network::start(0);
+    let mut network = Network::start(SAFE_FLEET);
     let office = network.office(0);
     enrol(&mut network, &office, ["Gao".into()].into_iter(), "Sahel");
     enrol(&mut network, &office, ["Goma".into()].into_iter(), "Kivu");
@@ -201,4 +201,21 @@ fn the_cancel_of_one_copy_does_not_keep_a_repeat_from_those_who_were_left_out() 
         office.delete(&format!("/v1/messages/{id}"));
     }
     assert_eq!(send(), json!({"id": first["id"], "recipients": 2, "left_out": []}));
+}
+
+#[test]
+fn with_no_relay_to_confirm_the_roster_only_a_bulletin_to_all_is_accepted() {
+    let mut network = Network::start(0);
+    let office = network.office(0);
+    enrol(&mut network, &office, ["Gao".into()].into_iter(), "Sahel");
+    office.post("/v1/bulletins?site=Sahel", &[], b"").error(503, "busy");
+    let (path, version) = (format!("/v1/mail/{}", "a".repeat(32)), json!({"editor": "e", "count": 1}));
+    let letter = json!({
+        "to": [], "subject": "", "text": "x", "urgent": false, "bulletin": true, "files": [],
+        "audiences": [{"site": "Sahel", "offices": []}],
+    });
+    office.page_call("PUT", &path, &json!({"letter": letter, "version": version}));
+    office.unchecked_call("POST", &format!("{path}/send"), &[], version.to_string().as_bytes()).error(503, "busy");
+    assert!(office.list("/v1/messages").is_empty());
+    office.post("/v1/bulletins", &[], b"").json(202);
 }

@@ -21,6 +21,7 @@ export default {
 
   ready: "Ready to send",
   willWait: "Messages will wait",
+  onlyUrgent: "Only urgent mail",
   notAnswering: "Not answering",
   cutOff: "Cut off",
   diskFull: "Disk full",
@@ -33,6 +34,8 @@ export default {
     "The link holds the key to this office's mail. Ask whoever looks after this computer to run the command below, then open the link that it prints.",
   withdrawnText: "This link has been withdrawn, or is for another office. Ask whoever gave it to you for a new one.",
   wrongLink: "That link is old, or is for another office. It was not used.",
+  finishingLastLink: "This tab is finishing what was begun with the last link. Wait, or open your link in a new tab.",
+  leaveOpen: "Leave this page open.",
   noRights: "This link does not allow reading or sending mail.",
 
   search: "Search",
@@ -79,6 +82,8 @@ export default {
   cancel: "Cancel sending",
   dismissFailure: "Dismiss warning",
   wasRemoved: "Removed. You can put it back for an hour.",
+  restoring: "Not put back yet.",
+  cancelling: "Not cancelled yet.",
   wasRestored: "Put back.",
   /** @type {Two} */ partlyRestored: (back, gone) => `Put back: ${back}. Already erased for good: ${gone}.`,
   eraseNow: "Erase now",
@@ -122,6 +127,8 @@ export default {
   channelHint: "The usual one",
   text: "Message",
   send: "Send",
+  officeOnly:
+    "No personal link reads this channel. Type a person's channel to reach them, or empty it to reach all staff.",
   attach: "Attach files",
   discard: "Discard",
   draftSaved: "Draft saved",
@@ -138,6 +145,8 @@ export default {
   forwardedInPart: "Only part of that message is here, so the rest is not forwarded.",
   cutShort: "Not fully attached",
   forked: "This draft was changed, sent or erased in another tab. Your version is kept as a new draft.",
+  sentElsewhere: "It was sent from another tab, which may have changed it. Your version is kept as a new draft.",
+  removedMeanwhile: "It was removed meanwhile.",
   /** @type {One} */ sendingTo: (names) => `Sending to ${names}…`,
   /** @type {One} */ accepted: (names) => `Your message is stored and in line to go to ${names}.`,
   /** @type {Two} */ tooManyFiles: (most, name) =>

@@ -19,6 +19,7 @@ export default {
 
   ready: "Lista para enviar",
   willWait: "Envíos en espera",
+  onlyUrgent: "Solo correo urgente",
   notAnswering: "No responde",
   cutOff: "Sin acceso",
   diskFull: "Disco lleno",
@@ -31,6 +32,9 @@ export default {
     "El enlace contiene la clave del correo de esta oficina. Pida a quien administra este equipo que ejecute el comando de abajo, y abra el enlace que muestre.",
   withdrawnText: "Este enlace fue retirado, o es de otra oficina. Pida uno nuevo a quien se lo dio.",
   wrongLink: "Ese enlace es antiguo o es de otra oficina. No se ha usado.",
+  finishingLastLink:
+    "Esta pestaña está terminando lo que se empezó con el enlace anterior. Espere, o abra su enlace en una pestaña nueva.",
+  leaveOpen: "Deje abierta esta página.",
   noRights: "Este enlace no permite leer ni enviar correo.",
 
   search: "Buscar",
@@ -77,6 +81,8 @@ export default {
   cancel: "Cancelar el envío",
   dismissFailure: "Descartar el aviso",
   wasRemoved: "Eliminado. Puede restaurarlo durante una hora.",
+  restoring: "Aún no se ha restaurado.",
+  cancelling: "Aún no se ha cancelado.",
   wasRestored: "Restaurado.",
   partlyRestored: (back, gone) => `Restaurados: ${back}. Ya borrados para siempre: ${gone}.`,
   eraseNow: "Borrar ahora",
@@ -120,6 +126,8 @@ export default {
   channelHint: "El habitual",
   text: "Mensaje",
   send: "Enviar",
+  officeOnly:
+    "Ningún enlace personal lee este canal. Escriba el canal de una persona para llegar a ella, o déjelo vacío para llegar a todo el personal.",
   attach: "Adjuntar archivos",
   discard: "Descartar",
   draftSaved: "Borrador guardado",
@@ -136,6 +144,9 @@ export default {
   forwardedInPart: "Ese mensaje solo está aquí en parte, así que el resto no se reenvía.",
   cutShort: "Adjuntado solo en parte",
   forked: "Este borrador se cambió, se envió o se borró en otra pestaña. Su versión se guarda como un borrador nuevo.",
+  sentElsewhere:
+    "Se envió desde otra pestaña, que puede haberlo cambiado. Su versión se guarda como un borrador nuevo.",
+  removedMeanwhile: "Se eliminó mientras tanto.",
   sendingTo: (names) => `Enviando a ${names}…`,
   accepted: (names) => `Su mensaje está guardado y en cola para salir hacia ${names}.`,
   tooManyFiles: (most, name) => `Un mensaje puede tener ${most} archivos: no se adjuntaron ${name} ni los siguientes.`,

@@ -19,6 +19,7 @@ export default {
 
   ready: "Prêt à envoyer",
   willWait: "Envois en attente",
+  onlyUrgent: "Courrier urgent seulement",
   notAnswering: "Ne répond pas",
   cutOff: "Accès coupé",
   diskFull: "Disque plein",
@@ -32,6 +33,9 @@ export default {
   withdrawnText:
     "Ce lien a été retiré, ou appartient à un autre bureau. Demandez-en un nouveau à la personne qui vous l’a donné.",
   wrongLink: "Ce lien est ancien ou destiné à un autre bureau. Il n’a pas été utilisé.",
+  finishingLastLink:
+    "Cet onglet termine ce qui a été commencé avec le lien précédent. Attendez, ou ouvrez votre lien dans un nouvel onglet.",
+  leaveOpen: "Laissez cette page ouverte.",
   noRights: "Ce lien ne permet ni de lire ni d’envoyer du courrier.",
 
   search: "Rechercher",
@@ -78,6 +82,8 @@ export default {
   cancel: "Annuler l’envoi",
   dismissFailure: "Ignorer l’alerte",
   wasRemoved: "Supprimé. Vous pouvez le restaurer pendant une heure.",
+  restoring: "Pas encore restauré.",
+  cancelling: "Pas encore annulé.",
   wasRestored: "Restauré.",
   partlyRestored: (back, gone) => `Restaurés : ${back}. Déjà effacés définitivement : ${gone}.`,
   eraseNow: "Effacer maintenant",
@@ -121,6 +127,8 @@ export default {
   channelHint: "Canal habituel",
   text: "Message",
   send: "Envoyer",
+  officeOnly:
+    "Aucun lien personnel ne lit ce canal. Saisissez le canal d’une personne pour la joindre, ou videz-le pour joindre tout le personnel.",
   attach: "Joindre des fichiers",
   discard: "Abandonner",
   draftSaved: "Brouillon enregistré",
@@ -138,6 +146,9 @@ export default {
   cutShort: "Joint en partie seulement",
   forked:
     "Ce brouillon a été modifié, envoyé ou effacé dans un autre onglet. Votre version devient un nouveau brouillon.",
+  sentElsewhere:
+    "Il a été envoyé depuis un autre onglet, qui l’a peut-être modifié. Votre version est gardée comme nouveau brouillon.",
+  removedMeanwhile: "Il a été supprimé entre-temps.",
   sendingTo: (names) => `Envoi à ${names}…`,
   accepted: (names) => `Votre message est enregistré et va partir pour ${names}.`,
   tooManyFiles: (most, name) =>

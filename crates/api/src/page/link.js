@@ -1,0 +1,66 @@
+// Whose tab this is. A document has one link for life, so nothing that it holds, nor the browser's record of what was
+// typed into it, can reach the next person. Another link gets a new document.
+
+const OFFERED = "offered token";
+
+let token = sessionStorage.getItem("token");
+
+export function currentToken() {
+  return token;
+}
+
+/** That of a link which has been opened in this tab, and has not been tried or taken up yet. */
+export function offeredToken() {
+  return sessionStorage.getItem(OFFERED);
+}
+
+export function hasLinkEnded() {
+  return token !== sessionStorage.getItem("token");
+}
+
+/** Whether someone other than this link's holder may be at the screen. */
+export function isLinkChanging() {
+  return offeredToken() !== null || hasLinkEnded();
+}
+
+/** Tells this link's entries in the tab's history from those of earlier links. */
+export function linkNumber() {
+  return Number(sessionStorage.getItem("link number"));
+}
+
+function guardScreen() {
+  document.body.classList.toggle("veiled", isLinkChanging());
+  if (isLinkChanging()) document.querySelector("dialog")?.close();
+  if (hasLinkEnded()) location.reload();
+}
+
+/** Moves a token out of the address bar, to be tried. */
+export function takeTokenFromLink() {
+  const escaped = /^#token=(.+)/.exec(location.hash)?.[1];
+  if (escaped) {
+    const offered = escaped.replace(/%([0-9a-f]{2})/gi, (_, code) => String.fromCharCode(parseInt(code, 16)));
+    if (offered === sessionStorage.getItem("token")) sessionStorage.removeItem(OFFERED);
+    else sessionStorage.setItem(OFFERED, offered);
+    history.replaceState(null, "", location.pathname);
+  }
+  guardScreen();
+}
+
+export function refuseOfferedToken() {
+  sessionStorage.removeItem(OFFERED);
+  guardScreen();
+}
+
+/** @param {string} offered */
+export function adoptToken(offered) {
+  const number = linkNumber() + 1;
+  sessionStorage.clear();
+  sessionStorage.setItem("token", offered);
+  sessionStorage.setItem("link number", `${number}`);
+  token ??= offered;
+  guardScreen();
+}
+
+// The browser may keep this document for Back, and paint it again before any script runs.
+addEventListener("pagehide", () => document.body.classList.add("veiled"));
+addEventListener("pageshow", guardScreen);

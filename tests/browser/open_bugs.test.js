@@ -1,0 +1,114 @@
+// The page's known issues. With a fix, make its test a plain one, in the file of its subject.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { beforeEach } from "node:test";
+import { expectedToFail, isFirefox, network, open, setUp } from "./browser.js";
+import { binary, deliver, emptyInbox, items, person, until } from "./network.js";
+
+setUp();
+
+const sender = () => network.office(1);
+const recipient = () => network.office(2);
+const film = (mib = 16) => ({ name: "film.mp4", mimeType: "video/mp4", buffer: Buffer.alloc(mib * 2 ** 20) });
+
+/**
+ * Waits until the page has asked the office for news, and has had the answer.
+ * @param {import("./browser.js").Tab} tab
+ */
+async function refreshed({ proxy }) {
+  for (let times = 0; times < 2; times++) await proxy.treat(/^GET \/v1\/mail\?/, "pass");
+}
+
+beforeEach(() => emptyInbox(recipient()));
+
+expectedToFail("a text with a file that can never fit stays a draft", "the text went alone", async (bug) => {
+  const owner = person(sender(), "narrow", "--outbox-mb", "10");
+  const tab = await open(owner, owner);
+  await tab.write({ to: ["office-2"], text: "See the film." });
+  await tab.attach(film());
+  await tab.press("Send");
+  await tab.sees("this one is too large");
+  assert.ok((await items(owner, "sent")).length === 0, bug);
+});
+
+expectedToFail("a cancel ends a letter that is not all sent", "it offers to send the rest", async (bug) => {
+  const owner = person(sender(), "cramped", "--outbox-mb", "10");
+  const tab = await open(owner, owner);
+  await network.restart(recipient(), async () => {
+    await tab.write({ to: ["office-2"], subject: "Too much", text: "See the film." });
+    await tab.attach(film());
+    await tab.press("Send");
+    await tab.read("Too much");
+    await tab.sees("Not all sent", tab.reader);
+    await tab.press("Cancel sending");
+    await tab.reader.getByRole("button", { name: "Remove" }).waitFor();
+  });
+  assert.ok(!(await tab.page.getByRole("button", { name: "Send the rest" }).isVisible()), bug);
+});
+
+expectedToFail("a letter to a mistyped channel is not called delivered", "it reads Delivered", async (bug) => {
+  const [owner, chen] = [person(sender(), "typist"), person(recipient(), "chen")];
+  const tab = await open(owner, owner);
+  await tab.write({ to: ["office-2"], subject: "For Chen" });
+  await tab.channel.fill("Chen");
+  await tab.press("Send");
+  await tab.sees(/^(Delivered|Turned down|Not delivered)$/, tab.rows);
+  const hasIt = (await items(chen, "inbox")).some(({ subject }) => subject === "For Chen");
+  assert.ok(hasIt || !(await tab.rows.getByText("Delivered", { exact: true }).isVisible()), bug);
+});
+
+expectedToFail("an open draft hears that another tab has dropped its file", "it shows it as saved", async (bug) => {
+  const owner = person(sender(), "two-tabs");
+  const [first, second] = [await open(owner, owner), await open(owner, owner)];
+  await first.write({ subject: "Shared" });
+  await first.attach(film(1));
+  await until(async () => (await items(owner))[0]?.files[0]?.whole);
+  await second.folder("drafts");
+  await second.rows.getByRole("link").click();
+  await second.press("Leave out film.mp4");
+  await until(async () => (await items(owner))[0]?.files.length === 0);
+  await refreshed(first);
+  assert.ok(!/film\.mp4.*Draft saved/s.test(await first.page.locator("#compose").innerText()), bug);
+});
+
+// Firefox's driver can neither touch nor date its events.
+if (!isFirefox) {
+  expectedToFail("a slow double tap on a draft does not send it", "it was sent", async (bug) => {
+    const owner = person(sender(), "slow-finger");
+    const tab = await open(owner, { ...owner, width: 360, hasTouch: true });
+    await tab.write({ to: ["office-2"], subject: "Half done" });
+    await tab.sees("Draft saved");
+    const box = (await tab.page.locator("#send").boundingBox()) ?? assert.fail();
+    const [x, y] = [box.x + box.width / 2, box.y + box.height / 2];
+    await tab.folder("drafts");
+    // As in a longer list, the row lies where the button will be.
+    await tab.rows.evaluate(
+      (it, top) => Object.assign(it.style, { position: "fixed", inset: `${top}px 0 auto` }),
+      y - 20,
+    );
+    const [driver, began] = [await tab.page.context().newCDPSession(tab.page), Date.now() / 1000];
+    const tap = async (/** @type {number} */ timestamp) => {
+      await driver.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [{ x, y }], timestamp });
+      await driver.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [], timestamp: timestamp + 0.05 });
+    };
+    await tap(began);
+    await tab.sees("Draft saved");
+    await tap(began + 0.56);
+    await refreshed(tab);
+    assert.ok(await tab.text.isVisible(), bug);
+  });
+}
+
+expectedToFail("an open reply shows its office's new name", "it shows the old one", async (bug) => {
+  await deliver(network.office(3), sender(), { subject: "Question" });
+  const tab = await open(sender());
+  await tab.read("Question");
+  await tab.press("Reply");
+  await tab.sees("Draft saved");
+  const delegate = join(network.dir, "keys/delegate");
+  execFileSync(binary, ["delegate", "rename", "--dir", delegate, "office-3", "Goma", "--office", sender().dir]);
+  await refreshed(tab);
+  assert.ok((await tab.page.locator("#chosen").innerText()).includes("Goma"), bug);
+});

@@ -1,0 +1,69 @@
+// A reply or a forward is as private as the letter that it quotes.
+
+/** @import { Office } from "./network.js" */
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { network, open, setUp } from "./browser.js";
+import { deliver, items, person, splitmesh, until } from "./network.js";
+
+setUp(2);
+
+/**
+ * @param {Office} writer
+ * @param {string} channel
+ * @param {string} subject
+ */
+async function write(writer, channel, subject) {
+  const tab = await open(writer, writer);
+  await tab.write({ to: ["office-2"], subject, text: "For your eyes only" });
+  await tab.channel.fill(channel);
+  await tab.press("Send");
+}
+
+/**
+ * @param {Office} reader
+ * @param {"Reply" | "Forward"} button
+ * @param {string} subject
+ * @returns {Promise<string | null>} The channel on which it reaches the first office.
+ */
+async function answer(reader, button, subject) {
+  const tab = await open(reader, reader);
+  await tab.read(subject);
+  await tab.press(button);
+  if (button === "Forward") await tab.choose("office-1");
+  const answered = await tab.subject.inputValue();
+  await tab.press("Send");
+  const find = async () => (await items(network.office(1), "inbox")).find((each) => each.subject === answered);
+  return (await until(find)).channel;
+}
+
+test("the office's own link answers a person's letter to its writer, and forwards it to no namesake", async () => {
+  const [here, there] = [network.office(1), network.office(2)];
+  for (const office of [here, there]) person(office, "ali");
+  await deliver(person(here, "bea"), there, { channel: "ali", subject: "Leave" });
+  assert.equal(await answer(there, "Reply", "Leave"), "bea");
+  splitmesh(there, ["token", "revoke", "ali"]);
+  assert.equal(await answer(there, "Forward", "Leave"), "office only");
+});
+
+test("a person's answer to the office's own link is read by no personal link there", async () => {
+  const [namesake, reader] = [person(network.office(1), "chen"), person(network.office(2), "chen")];
+  await write(network.office(1), "chen", "Salary");
+  for (const button of /** @type {const} */ (["Reply", "Forward"])) await answer(reader, button, "Salary");
+  assert.deepEqual(await items(namesake, "inbox"), []);
+});
+
+test("the answer to a person's letter finds her, though she wrote to a channel that is nobody's there", async () => {
+  await write(person(network.office(1), "dina"), "emil", "Complaint");
+  assert.equal(await answer(network.office(2), "Reply", "Complaint"), "dina");
+});
+
+test("mail on the common channel or on a shared one is answered and forwarded there", async () => {
+  const writer = person(network.office(1), "femi", "--read-channel", "health");
+  for (const channel of ["", "health"]) {
+    const subject = `Stock ${channel || "of all"}`;
+    await write(writer, channel, subject);
+    for (const button of /** @type {const} */ (["Reply", "Forward"]))
+      assert.equal(await answer(network.office(2), button, subject), channel || null);
+  }
+});

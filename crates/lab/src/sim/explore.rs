@@ -235,16 +235,12 @@ fn settles(sim: &mut Sim, members: &[usize]) -> bool {
     true
 }
 
-/// A damaged inbox message holds up its reader. It must heal while its sender has a good copy that it may send.
+/// A damaged inbox message holds up its reader. It must heal while its sender has a good copy.
 fn discard_what_cannot_heal(sim: &mut Sim, members: &[usize]) {
     let can_heal = |id: MessageId| {
         let sent = sim.office_node(id.from.0 as usize).disk.tables.sent.get(&id);
-        let passes = |sent: &Sent| {
-            sent.keying.iter().all(|keying| (*keying.ledger).clone().check(sim.founded().roster.rules()).is_ok())
-        };
         let is_offered = |sent: &Sent| matches!(sent.message.progress, Progress::Pending | Progress::Delivered);
-        members.contains(&(id.from.0 as usize))
-            && sent.is_some_and(|sent| is_offered(sent) && sent.content.is_some() && passes(sent))
+        members.contains(&(id.from.0 as usize)) && sent.is_some_and(|sent| is_offered(sent) && sent.content.is_some())
     };
     let inboxes = members.iter().flat_map(|&office| sim.office_node(office).disk.tables.inbox.values());
     let damaged = inboxes.filter(|received| received.message.damaged).map(|received| received.message.id);

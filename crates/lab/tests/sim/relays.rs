@@ -132,7 +132,7 @@ fn messages_flow_past_six_jammers_while_every_relay_is_replaced_within_minutes()
 }
 
 #[test]
-fn a_ledger_that_a_merger_breaks_sends_nothing_more_and_the_conversation_moves_on() {
+fn a_ledger_that_a_merger_breaks_sends_nothing_more_and_its_message_is_rescued() {
     let mut sim = network(2);
     let first = introduce(&mut sim);
     keep_one_share_short(&mut sim);
@@ -144,10 +144,21 @@ fn a_ledger_that_a_merger_breaks_sends_nothing_more_and_the_conversation_moves_o
     sim.set_filter(None);
     let last = sim.send(SENDER, RECIPIENT, 50_000);
     assert!(sim.settle(minutes(1)));
-    assert_eq!(
-        sim.progress(caught),
-        Some(Progress::Failed { reason: Reason::PolicyTightened, maybe_delivered: false })
-    );
-    assert_eq!(rows_read(&sim), [first, last]);
+    assert_eq!(rows_read(&sim), [first, caught, last]);
+    assert_eq!(count_of(&sim, "rescue"), 1);
     assert_no_breach(&mut sim);
+}
+
+#[test]
+fn mail_whose_key_or_ledger_is_lost_is_rescued() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    keep_one_share_short(&mut sim);
+    let rows = send_many(&mut sim, 5, 1_000);
+    sim.run_for(seconds(2));
+    sim.lose_sharing(sim.id(rows[2]).unwrap());
+    restart(&mut sim, SENDER);
+    sim.set_filter(None);
+    assert_all_delivered(&mut sim, minutes(1));
+    assert_eq!(count_of(&sim, "rescue"), 1);
 }

@@ -258,6 +258,7 @@ impl Conversation {
     pub fn on_change(&mut self, cx: &mut Context, change: &Change) {
         match change {
             Change::Withdrawn(row) => self.sender.on_withdrawn(row),
+            Change::Released(queue, positions) => self.sender.on_released(*queue, positions),
             Change::Collected(row) => self.on_collected(cx, row),
             Change::Deposited { queue, position, is_held } => self.sender.on_deposited(cx, *queue, *position, *is_held),
             Change::Buried { queue, position, is_held } => self.sender.on_buried(cx, *queue, *position, *is_held),

@@ -61,7 +61,7 @@ impl Office {
             }
             Change::ForCarrier { .. } => return,
             Change::Withdrawn(row) => row.id.to,
-            Change::Deposited { queue, .. } | Change::Buried { queue, .. } => queue.peer,
+            Change::Deposited { queue, .. } | Change::Buried { queue, .. } | Change::Released(queue, _) => queue.peer,
             Change::NoRoomToKey(queue, _) => {
                 self.make_room_for_a_key();
                 queue.peer

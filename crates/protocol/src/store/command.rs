@@ -388,6 +388,8 @@ pub enum Change {
     Refused(Refusal),
     /// It is now overdue, has failed, or has been forgotten.
     Withdrawn(Outgoing),
+    /// The spares at these positions have been erased.
+    Released(QueueId, Ranges),
     /// The store's epoch, and how many messages it has now been delivered.
     Received(u32, u64),
     /// Mail has got sealed copies. With the orders of the oldest of it, and of the last parcel.

@@ -25,7 +25,9 @@ pub struct Message {
     pub position: u64,
     pub deadline: Deadline,
     pub content: Content,
+    /// `None` also if its key or ledger cannot be read.
     pub keying: Option<Keying>,
+    pub keyed: bool,
     /// With its patches, which leave its keying as it is.
     pub rescues: u8,
 }
@@ -34,7 +36,7 @@ pub struct Message {
 pub struct Loaded {
     /// By position.
     pub messages: Vec<Message>,
-    /// The positions and numbers of those whose checksums are wrong.
+    /// The positions and numbers of those whose content is damaged.
     pub damaged: Vec<(u64, u64)>,
     /// The positions of those whose content has given way.
     pub released: Vec<u64>,
@@ -51,7 +53,7 @@ pub trait Outbox {
     fn rows(&mut self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<Self::Row>, Self::Error>;
     /// The bytes that [`Self::read`] would bring into memory.
     fn stored_len(&self, row: &Self::Row) -> usize;
-    /// `None` only if a checksum is wrong. A read that fails is an error.
+    /// `None` only if its content is damaged. A read that fails is an error.
     fn read(&mut self, row: &Self::Row) -> Result<Option<(Content, Option<Keying>)>, Self::Error>;
 }
 
@@ -63,7 +65,7 @@ pub fn load<T: Outbox>(tables: &mut T, request: &Load) -> Result<Loaded, T::Erro
             let rows = tables.rows(request.queue, range.clone(), BATCH)?;
             range.start = rows.get(BATCH - 1).map_or(range.end, |last| last.borrow().position + 1);
             for row in rows {
-                let Outgoing { id: MessageId { seq, .. }, position, deadline, rescues, .. } = *row.borrow();
+                let Outgoing { id: MessageId { seq, .. }, position, deadline, keyed, rescues, .. } = *row.borrow();
                 if !row.borrow().has_content() {
                     loaded.released.push(position);
                     continue;
@@ -76,7 +78,7 @@ pub fn load<T: Outbox>(tables: &mut T, request: &Load) -> Result<Loaded, T::Erro
                 room = left;
                 match tables.read(&row)? {
                     Some((content, keying)) => {
-                        loaded.messages.push(Message { seq, position, deadline, content, keying, rescues })
+                        loaded.messages.push(Message { seq, position, deadline, content, keying, keyed, rescues })
                     }
                     None => loaded.damaged.push((position, seq)),
                 }

@@ -128,7 +128,7 @@ fn release_spares<T: Tables>(
     positions: Range<u64>,
     forgets: bool,
 ) -> Result<Vec<Change>, T::Error> {
-    let mut changes = Vec::new();
+    let (mut changes, mut released) = (Vec::new(), Ranges::default());
     for_each(tables, queue, &positions.into(), |tables, mut row| {
         let before: Outgoing = *row.borrow();
         if !before.is_spare() {
@@ -139,10 +139,13 @@ fn release_spares<T: Tables>(
         if forgets {
             after.progress = Progress::DeliveredAndForgotten;
             changes.push(Change::Withdrawn(*after));
+        } else {
+            released.insert(after.position..after.position + 1);
         }
         recount(tables, Some(&before), after);
         tables.update_outgoing(row)
     })?;
+    changes.extend((!released.is_empty()).then_some(Change::Released(queue, released)));
     Ok(changes)
 }
 
@@ -161,14 +164,26 @@ pub fn stop_files<T: Tables>(
             _ => continue,
         };
         let Range { start, end } = piece.file_positions();
-        files.entry((piece.queue(), start, end)).or_insert((reason, false)).1 |= piece.progress.is_settled();
+        let (_, has_settled_piece, is_lost) =
+            files.entry((piece.queue(), start, end)).or_insert((reason, false, false));
+        *has_settled_piece |= piece.progress.is_settled();
+        *is_lost |= piece.progress == Progress::DeliveredButLost;
     }
     let mut changes = Vec::new();
-    for ((queue, start, end), (reason, has_lost_piece)) in files {
+    for ((queue, start, end), (reason, has_settled_piece, is_lost)) in files {
         let positions = (start..end).into();
         changes.extend(withdraw(tables, context, queue, &positions, reason)?);
+        if is_lost {
+            // Clients hear only of the last piece, whichever it was that went bad.
+            for_each(tables, queue, &positions, |tables, row| {
+                if row.borrow().progress == Progress::Delivered {
+                    changes.extend(announce(tables, row, Progress::DeliveredButLost)?);
+                }
+                Ok(())
+            })?;
+        }
         let last = tables.queued(queue, end - 1..end, 1)?.pop();
-        if has_lost_piece || last.is_none_or(|last| !last.borrow().has_content()) {
+        if has_settled_piece || last.is_none_or(|last| !last.borrow().has_content()) {
             for_each(tables, queue, &positions, |tables, mut row| {
                 let before: Outgoing = *row.borrow();
                 row.borrow_mut().charge.is_released = true;

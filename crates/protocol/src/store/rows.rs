@@ -265,9 +265,9 @@ pub enum Reason {
     Cancelled,
     Corrupt,
     RecipientRevoked,
-    /// Only from before version 0.6: the slots in its ledger could not finish it.
+    /// Its ledger could not finish it, and it could have no further rescue.
     Stranded,
-    /// Its ledger no longer passes the policy.
+    /// Only from before version 0.7: its ledger no longer passed the policy.
     PolicyTightened,
     /// The recipient has mail that may be later, from an incarnation that this store has no record of.
     Superseded,

@@ -34,6 +34,8 @@ pub struct StoredQueue {
     /// Those that are pending or delivered, and can so be sent if the recipient lacks them.
     pub offered: Ranges,
     pub delivered: Ranges,
+    /// Those of them whose content has been erased.
+    pub released: Option<Box<Ranges>>,
     pub keyed_below: u64,
     /// A slow split can be overtaken, so some of these may lie below `keyed_below`.
     pub unkeyed: Ranges,
@@ -115,6 +117,9 @@ impl StoredQueue {
         }
         if message.progress == Progress::Delivered {
             self.delivered.insert(position.clone());
+            if !message.has_content() {
+                self.released.get_or_insert_default().insert(position.clone());
+            }
         }
         if matches!(message.progress, Progress::Pending | Progress::Delivered) {
             self.offered.insert(position);

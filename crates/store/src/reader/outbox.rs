@@ -30,9 +30,16 @@ struct Reading<'a> {
 
 impl Reading<'_> {
     fn message(&mut self, row: &OutboxRow) -> Result<(Content, Option<Keying>)> {
-        let (id, content) = (row.message.id, row.read_content(self.bodies)?);
+        let content = row.read_content(self.bodies)?;
+        // Sound content needs no more than a new sharing.
+        let keying = unless_damaged(self.keying(row, &content))?.flatten();
+        Ok((content, keying))
+    }
+
+    fn keying(&mut self, row: &OutboxRow, content: &Content) -> Result<Option<Keying>> {
+        let id = row.message.id;
         let Some(StoredKeying { sharing, shape, key, ledger, ref earlier, patch_key_at, .. }) = row.keying else {
-            return Ok((content, None));
+            return Ok(None);
         };
         let is_placed =
             key.is_some_and(|key| key.is_placed()) && row.shared_body.unwrap_or(row.content.body()).is_placed();
@@ -51,7 +58,7 @@ impl Reading<'_> {
             Err(error) if self.bodies.is_a_members() => return Err(error.at_this_member_alone()),
             ledger => ledger?,
         };
-        Ok((content, Some(Keying { sharing, rescue: earlier.len() as u8, shape, ledger, key, patch_key })))
+        Ok(Some(Keying { sharing, rescue: earlier.len() as u8, shape, ledger, key, patch_key }))
     }
 }
 

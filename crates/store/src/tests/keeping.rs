@@ -307,3 +307,19 @@ fn a_body_for_many_offices_is_stored_once_until_the_last_has_it() {
         store.totals().space == 0 && fs::read(dir.path().join(bodies::FILE)).unwrap().iter().all(|&byte| byte == 0)
     );
 }
+
+#[test]
+fn a_sound_body_loads_without_its_damaged_key_or_ledger_and_takes_a_rescue() {
+    use std::os::unix::fs::FileExt;
+    let (dir, mut store, sent) = filled(2);
+    let keyings = [0, 1].map(|nth| store.db.sent(sent[nth]).unwrap().unwrap().keying.unwrap());
+    let file = fs::OpenOptions::new().write(true).open(dir.path().join(bodies::FILE)).unwrap();
+    file.write_all_at(&[0; 16], keyings[0].key.unwrap().bytes().start).unwrap();
+    store.db.change("UPDATE ledgers SET row = x'00' WHERE rowid = ?", [keyings[1].ledger]).unwrap();
+    for id in sent {
+        let message = load(&mut store, id).expect("its body is sound");
+        assert!(message.keyed && message.keying.is_none() && message.content.body == content(id.seq).body);
+        apply(&mut store, [rescue(&[id], 1)]);
+        assert_eq!(load(&mut store, id).unwrap().keying.unwrap().rescue, 1);
+    }
+}

@@ -8,7 +8,7 @@ use splitmesh_protocol::store::{Progress, Reason};
 
 /// Network time is read from pongs, which take a while to come.
 const CLOCK_ERROR: Nanos = 2 * SECOND;
-const UNSENDABLE: [Reason; 3] = [Reason::Corrupt, Reason::PolicyTightened, Reason::Superseded];
+const UNSENDABLE: [Reason; 2] = [Reason::Corrupt, Reason::Superseded];
 
 impl Checker {
     pub fn progressed(&mut self, id: MessageId, before: Progress, progress: Progress) {
@@ -96,7 +96,6 @@ impl Checker {
             Reason::Cancelled => facts.cancelled,
             Reason::Corrupt => facts.damaged,
             Reason::RecipientRevoked => self.recipient(id).ever_revoked,
-            Reason::PolicyTightened => self.rules_tightened,
             Reason::Superseded => facts.resurrected || self.has_no_proof_of_order(id),
             Reason::Incomplete => {
                 facts.resurrected

@@ -28,6 +28,7 @@ impl Sender {
         self.wanted = None;
         self.assume_first_window(cx, path);
         self.hold_back(cx);
+        self.withdraw_lost_spares(cx);
         self.paused.take_if(|(until, _)| cx.now >= *until);
         let may_launch = cx.room.may_send && self.paused.is_none() && path.links.basis != Basis::Guess;
         let rescue_at = if may_launch { self.rescue(cx, path) } else { Time::MAX };
@@ -228,10 +229,8 @@ impl Sender {
         let Some(plan) = self.plan(cx, path, at) else { return self.pass_turn(cx, at) };
         let plan = match plan {
             Ok(plan) => plan,
-            Err(reason) => {
-                let queue = &self.outbox.queues()[at];
-                let (id, position) = (queue.id, queue.ready.front()?.position);
-                self.outbox.withdraw(cx, id, (position..position + 1).into(), reason);
+            Err(positions) => {
+                self.rescue_stored(cx, at, positions);
                 return Some(());
             }
         };
@@ -259,7 +258,7 @@ impl Sender {
             .then(|| queues[at].paused_until = self.planning.retry_at().min(cx.now + cx.tuning.retry_pause))
     }
 
-    fn plan(&mut self, cx: &mut Context, path: &Path, at: usize) -> Option<Result<Plan, Reason>> {
+    fn plan(&mut self, cx: &mut Context, path: &Path, at: usize) -> Option<Result<Plan, Vec<u64>>> {
         let queue = &self.outbox.queues()[at];
         let Some(keying) = queue.next_keying(queue.ready.front()?) else { return Some(stored_plan(cx, queue)) };
         // A rescue spends none.

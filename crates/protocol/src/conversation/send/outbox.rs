@@ -117,7 +117,8 @@ impl Outbox {
             at
         });
         let (seq, position, deadline) = (row.id.seq, row.position, row.deadline);
-        let message = content.map(|content| Message { seq, position, deadline, content, keying: None, rescues: 0 });
+        let message =
+            content.map(|content| Message { seq, position, deadline, content, keying: None, keyed: false, rescues: 0 });
         self.is_outdated |= !self.queues[at].add(now, row, message);
     }
 

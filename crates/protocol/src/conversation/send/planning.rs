@@ -7,7 +7,7 @@ use crate::conversation::peer_links::{Basis, PeerLinks};
 use crate::conversation::routes::Routes;
 use crate::job::Patch;
 use crate::pacer::{bytes_in, time_to_send};
-use crate::store::{Message, Reason};
+use crate::store::Message;
 use crate::wire::Manifest;
 use splitmesh_flow::{Ahead, Checked, End, Ledger, Planner, Request, Slot, wire_bytes};
 use splitmesh_sharing::{Envelope, Shape, Train, payload_len, signed_payload_len};
@@ -79,20 +79,22 @@ fn longest_train(shapes: impl Iterator<Item = Shape>) -> Option<Train> {
     Train::new(shapes.take(Manifest::MAX_MESSAGES).take_while(fits).collect()).ok()
 }
 
-/// For messages that were keyed before: those at the front that have the same ledger, if it still passes.
-pub(super) fn stored_plan(cx: &Context, queue: &Queue) -> Result<Plan, Reason> {
-    let first = queue.ready.front().and_then(|message| message.keying.as_ref()).ok_or(Reason::Corrupt)?;
+/// For messages that were keyed before: those at the front that have the same ledger. If that cannot carry them under
+/// the present rules, their positions.
+pub(super) fn stored_plan(cx: &Context, queue: &Queue) -> Result<Plan, Vec<u64>> {
+    let positions = |count| queue.ready.iter().take(count).map(|message| message.position).collect::<Vec<_>>();
+    let first = queue.ready.front().and_then(|message| message.keying.as_ref()).ok_or_else(|| positions(1))?;
     let keyings = queue.ready.iter().map_while(|it| it.keying.as_ref().filter(|_| queue.next_keying(it).is_none()));
     let is_alike = |keying: &&crate::store::Keying| {
         let has_same_ledger = Arc::ptr_eq(&keying.ledger, &first.ledger) || keying.ledger == first.ledger;
         has_same_ledger
             && (keying.sharing, keying.rescue, keying.shape.codec) == (first.sharing, first.rescue, first.shape.codec)
     };
-    let (ledger, shape) = (&first.ledger, first.shape);
-    let train = longest_train(keyings.take_while(is_alike).map(|keying| keying.shape));
-    let train =
-        train.filter(|_| (ledger.n(), ledger.z(), ledger.k()) == (shape.n, shape.z, shape.k)).ok_or(Reason::Corrupt)?;
-    let checked = (**ledger).clone().check(cx.links.roster().rules()).map_err(|_| Reason::PolicyTightened)?;
+    let (ledger, shape, alike) = (&first.ledger, first.shape, keyings.take_while(is_alike));
+    let train = longest_train(alike.clone().map(|keying| keying.shape));
+    let train = train.filter(|_| (ledger.n(), ledger.z(), ledger.k()) == (shape.n, shape.z, shape.k));
+    let checked = (**ledger).clone().check(cx.links.roster().rules()).ok();
+    let (train, checked) = train.zip(checked).ok_or_else(|| positions(alike.count()))?;
     Ok(Plan { train, checked, stocked: 0 })
 }
 

@@ -270,11 +270,11 @@ impl Queue {
 
     /// If it needs a new key: the number of the rescue that this makes, or zero for its first.
     pub fn next_keying(&self, message: &Message) -> Option<u8> {
-        let Some(keying) = &message.keying else { return Some(0) };
-        message
-            .rescues
-            .checked_add(1)
-            .filter(|_| self.is_to_rescue(message.position) || keying.key.as_bytes().is_empty())
+        if !message.keyed {
+            return Some(0);
+        }
+        let has_sharing = message.keying.as_ref().is_some_and(|keying| !keying.key.as_bytes().is_empty());
+        message.rescues.checked_add(1).filter(|_| !has_sharing || self.is_to_rescue(message.position))
     }
 
     pub fn erase_spare_keys(&mut self, cx: &mut Context) {
@@ -459,6 +459,15 @@ impl Queue {
         }
     }
 
+    pub fn on_released(&mut self, positions: &Ranges) {
+        self.rows.released.get_or_insert_default().insert_all(&positions.intersection(&self.rows.unsettled));
+    }
+
+    /// What it would have to send again, and has no copy of.
+    pub fn lost_spares(&self) -> Option<Ranges> {
+        self.rows.released.as_ref().map(|released| self.unloaded.intersection(released))
+    }
+
     fn stop_sending(&mut self, positions: &Ranges) {
         self.unloaded.remove_all(positions);
         self.damaged.remove_all(positions);
@@ -477,6 +486,7 @@ impl Queue {
         [unsettled, offered, delivered, unkeyed, &mut self.unresolved]
             .into_iter()
             .for_each(|set| set.remove_all(settled));
+        self.rows.released.iter_mut().for_each(|released| released.remove_all(settled));
         self.stop_sending(settled);
         self.forget_copies(settled);
     }
@@ -705,6 +715,7 @@ impl Queue {
     pub fn trim(&mut self) {
         self.ready.shrink_to_fit();
         self.to_rescue.take_if(|it| it.is_empty());
+        self.rows.released.take_if(|it| it.is_empty());
         let StoredQueue { unsettled, offered, delivered, unkeyed, .. } = &mut self.rows;
         let sets =
             [unsettled, offered, delivered, unkeyed, &mut self.unresolved, &mut self.unloaded, &mut self.damaged];

@@ -11,6 +11,7 @@ use crate::conversation::context::Context;
 use crate::conversation::routes::Routes;
 use crate::job::Patch;
 use crate::pacer::time_to_send;
+use crate::store::Reason;
 use crate::wire::{Ack, TransferAck};
 
 /// Why a transfer may need a rescue.
@@ -116,6 +117,17 @@ impl Sender {
         self.drop_transfers(|it| {
             it.queue == queue && it.positions.iter().any(|at| positions.binary_search(at).is_ok())
         });
+    }
+
+    /// For the first messages of a queue, whose stored sharing cannot be read or no longer passes.
+    pub(super) fn rescue_stored(&mut self, cx: &mut Context, at: usize, positions: Vec<u64>) {
+        let queue = &mut self.outbox.queues_mut()[at];
+        positions.into_iter().for_each(|position| queue.mark_for_rescue(position, None));
+        // Its rescues have run out of numbers.
+        if let Some(first) = queue.ready.front().filter(|first| queue.next_keying(first).is_none()) {
+            let (id, position) = (queue.id, first.position);
+            self.outbox.withdraw(cx, id, (position..position + 1).into(), Reason::Stranded);
+        }
     }
 
     pub(super) fn has_stuck_mail(&self) -> bool {

@@ -18,7 +18,7 @@ use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Losses, Outgoing, Reason, StoredQueue};
 use crate::throughput::Throughput;
 use crate::wire::{Control, Greeting, Offer};
-use crate::{Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Stream, Time};
+use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Ranges, StoreId, Stream, Time};
 use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
@@ -217,6 +217,18 @@ impl Sender {
         self.outbox.on_withdrawn(row);
         self.land();
         self.polling.end_backoff();
+    }
+
+    pub fn on_released(&mut self, queue: QueueId, positions: &Ranges) {
+        self.outbox.get_mut(queue).into_iter().for_each(|queue| queue.on_released(positions));
+    }
+
+    /// A load would find them missing too, but none is made while their stream lacks room, a budget or a plan.
+    pub(super) fn withdraw_lost_spares(&mut self, cx: &mut Context) {
+        let lost = self.outbox.queues().iter().filter_map(|queue| Some((queue.id, queue.lost_spares()?)));
+        for (id, positions) in Vec::from_iter(lost.filter(|_| self.recipient.has_said_what_it_holds())) {
+            self.outbox.withdraw(cx, id, positions, Reason::Corrupt);
+        }
     }
 
     pub fn on_store_named(&mut self, store: Option<StoreId>) {

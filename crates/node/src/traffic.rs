@@ -55,6 +55,8 @@ struct Months {
     /// The meter's reading that `counts` include.
     booked: ByteCounts,
     budget: Option<MonthlyBudget>,
+    /// As the relays last told it. The machine's own clock serves only an office that has never heard them.
+    time: Option<SystemTime>,
 }
 
 impl Months {
@@ -93,10 +95,9 @@ impl Traffic {
     }
 
     pub fn status(&self) -> TrafficStatus {
-        TrafficStatus {
-            since_start: self.meter.read(),
-            ..self.months.lock().book(self.meter.billed(), SystemTime::now())
-        }
+        let mut months = self.months.lock();
+        let time = months.time.unwrap_or_else(SystemTime::now);
+        TrafficStatus { since_start: self.meter.read(), ..months.book(self.meter.billed(), time) }
     }
 
     /// All that was sent besides the frames of mail. Those are counted as they are queued, so it is held from falling.
@@ -132,15 +133,12 @@ impl Accountant {
                 }
             }
         })?;
-        Ok(Self {
-            has_budget: traffic.status().budget.is_some(),
-            traffic,
-            was_spent: false,
-            saver: Some((prompt, thread)),
-        })
+        let has_budget = traffic.months.lock().budget.is_some();
+        Ok(Self { has_budget, traffic, was_spent: false, saver: Some((prompt, thread)) })
     }
 
-    pub fn is_budget_spent(&mut self) -> bool {
+    pub fn is_budget_spent(&mut self, network_time: Option<Duration>) -> bool {
+        self.traffic.months.lock().time = network_time.map(|time| SystemTime::UNIX_EPOCH + time);
         let is_spent = self.has_budget && self.traffic.status().budget_spent;
         match (std::mem::replace(&mut self.was_spent, is_spent), is_spent) {
             (false, true) => {

@@ -14,7 +14,7 @@ pub(crate) use twins::relays_told;
 use crate::links::Links;
 use crate::order::Past;
 use crate::wire::{Assignment, Frame, StartRank, cost_on_link};
-use crate::{Incarnation, LinkId, OfficeTuning, Time};
+use crate::{Incarnation, LinkId, Time};
 use blame::Blame;
 use floods::Floods;
 use splitmesh_flow::{Lane, OperatorId, Slot};
@@ -29,6 +29,7 @@ pub(crate) struct Origin {
     pub slot: Slot,
     /// When the ping that the relay has yet to answer was sent.
     pub pinged_at: Option<Time>,
+    pub round_trip: Option<Time>,
 }
 
 pub(crate) struct Guards {
@@ -163,24 +164,25 @@ impl Guards {
     }
 
     pub fn on_frame(&mut self, now: Time, links: &mut Links, origin: Origin, frame: &Frame) {
-        let (Self { clock, twins, floods, .. }, Origin { link, slot, pinged_at }) = (self, origin);
+        let (Self { clock, twins, floods, .. }, Origin { link, slot, pinged_at, round_trip }) = (self, origin);
+        clock.notice_sleep(now);
         if let Frame::Clock { clock_ms } | Frame::Pong { clock_ms: Some(clock_ms), .. } = frame {
-            clock.note_if_ahead(now, slot, *clock_ms, links.tuning().clock_life, links.jammers());
+            clock.note_if_ahead(now, slot, *clock_ms, links.tuning().clock_life, links.roster().rules());
         }
         match frame {
             Frame::Pong { clock_ms, .. } => {
                 twins.hearing.iter_mut().for_each(|hearing| hearing.on_pong(slot, pinged_at));
-                let (fresh_for, jammers) = (links.tuning().clock_life, links.jammers());
-                let is_prompt = pinged_at.is_some_and(|at| now < at + OfficeTuning::LONGEST_ROUND_TRIP);
-                clock_ms.iter().filter(|_| is_prompt).for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));
+                // A slow exchange makes no deadline early, and none late by more than it took.
                 if let Some((ms, pinged_at)) = clock_ms.zip(pinged_at) {
-                    clock.on_recheck_answer(now, slot, pinged_at, ms, jammers);
-                }
-                // A ping that a cut has held up would make deadlines late by as much.
-                if let Some((ms, pinged_at)) = clock_ms.zip(pinged_at)
-                    && now < pinged_at + links.link_tuning().timeout
-                {
-                    clock.on_answer(now, slot, pinged_at, ms, jammers);
+                    let rules = links.roster().rules();
+                    if now < pinged_at + links.tuning().timeout {
+                        clock.note(now, slot, ms, links.tuning().clock_life, rules);
+                    }
+                    clock.on_recheck_answer(now, slot, pinged_at, ms, rules);
+                    // A stamp is final, so it takes no ping that a cut has held up.
+                    if now < pinged_at + round_trip.unwrap_or_default() + links.link_tuning().timeout {
+                        clock.on_answer(now, slot, pinged_at, ms, rules);
+                    }
                 }
                 twins.on_heard(now, links, || clock.read(now));
             }

@@ -256,7 +256,9 @@ impl LinkManager {
     }
 
     fn on_relay_frame(&mut self, now: Time, link: LinkId, slot: Slot, frame: &Frame) {
-        let (served, origin) = (self.serves(), Origin { link, slot, pinged_at: self.detector.pinged_at(slot) });
+        let round_trip = self.table.get(slot).and_then(|entry| entry.round_trip);
+        let (served, origin) =
+            (self.serves(), Origin { link, slot, pinged_at: self.detector.pinged_at(slot), round_trip });
         self.guards.on_frame(now, &mut self.links, origin, frame);
         self.changes.links |= served != self.serves();
         if let Frame::Refused(refusal) = frame {

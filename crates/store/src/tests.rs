@@ -216,11 +216,12 @@ fn filled(count: u64) -> (TempDir, Store, Vec<MessageId>) {
 }
 
 fn is_intact(store: &mut Store, id: MessageId) -> bool {
-    let Some(store::Message { content: loaded, keying, .. }) = load(store, id) else { return false };
+    let Some(store::Message { content: loaded, keying, keyed, .. }) = load(store, id) else { return false };
     let Command::Key { keyings, .. } = key(id) else { unreachable!() };
-    let (keying, written) = (keying.expect("it was keyed"), &keyings[0].1);
+    assert!(keyed, "it was keyed");
     assert!(loaded.body == content(id.seq).body, "wrong body");
     assert_eq!(loaded.envelope.filename, content(id.seq).envelope.filename);
+    let (Some(keying), written) = (keying, &keyings[0].1) else { return false };
     assert!(keying.key.as_bytes() == key_bytes(id) && keying.sharing == sharing(id), "wrong key");
     assert_eq!((&keying.ledger, keying.shape), (&written.ledger, written.shape));
     true

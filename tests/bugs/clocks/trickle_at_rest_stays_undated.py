@@ -1,4 +1,3 @@
-# Expected to fail at times: arrived a day after its deadline
 # Takes minutes.
 """An office at rest accepts a note every 3 s for one that is off. It crashes, and is off for 8 days. The notes that it
 had had for over 30 s must fail.

@@ -220,7 +220,12 @@ fn adopt_snapshot(process: &Process) {
 }
 
 fn publish(process: &Process, checkpoint: Checkpoint) {
-    process.advance_clock(checkpoint.now);
+    let before = process.applied();
+    let own_ballot = process.log.leader().filter(|leader| leader.member == process.me);
+    let are_own_stamps = own_ballot.is_some() && before.applied.map(|id| id.leader) == own_ballot;
+    if checkpoint.now > before.now && !are_own_stamps {
+        process.set_clock(checkpoint.now);
+    }
     if checkpoint.has_removed(process.me) {
         process.end_as(Phase::Removed);
     }

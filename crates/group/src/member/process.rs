@@ -318,6 +318,11 @@ impl Process {
         Duration::from_micros((self.uptime_micros() + self.clock_offset.load(Ordering::Relaxed)) as u64)
     }
 
+    /// Only the leader's clock counts. What this one has counted besides may have passed before the leader's last stamp.
+    pub fn set_clock(&self, now: Duration) {
+        self.clock_offset.store(now.as_micros() as i64 - self.uptime_micros(), Ordering::Relaxed);
+    }
+
     pub fn advance_clock(&self, now: Duration) {
         self.clock_offset.fetch_max(now.as_micros() as i64 - self.uptime_micros(), Ordering::Relaxed);
     }

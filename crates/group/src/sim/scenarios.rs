@@ -755,3 +755,19 @@ fn a_read_at_the_leader_waits_for_what_only_its_followers_know_to_be_committed()
         assert!(tokio::join!(node.read(), heal).0);
     });
 }
+
+#[test]
+fn time_that_only_followers_counted_enters_the_log_neither_by_their_pulses_nor_when_they_lead() {
+    with_group(3, 5, |world| async move {
+        let (leader, sleep) = (world.leader().unwrap(), Duration::from_secs(62 * 3600));
+        let followers = Vec::from_iter(world.members().into_iter().filter(|site| *site != leader));
+        let process = |site| world.node(site).unwrap().process.clone();
+        followers.iter().for_each(|site| process(*site).advance_clock(process(*site).now() + sleep));
+        pause(2000..=3000).await;
+        world.cut_power(leader);
+        let before = process(followers[0]).applied().now;
+        pause(10_000..=10_000).await;
+        let after = process(followers[0]).applied().now;
+        assert!(before + Duration::from_secs(9) < after && after < sleep, "{before:?}, and then {after:?}");
+    });
+}

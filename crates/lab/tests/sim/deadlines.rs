@@ -3,7 +3,7 @@
 use crate::support::*;
 use splitmesh_lab::sim::Sim;
 use splitmesh_lab::workload::{Action, Node};
-use splitmesh_protocol::store::{Progress, Reason};
+use splitmesh_protocol::store::{Deadline, Progress, Reason};
 
 const YEAR_MS: i64 = 365 * 24 * 3_600_000;
 
@@ -43,6 +43,27 @@ fn so_it_does_after_a_crash_for_mail_that_a_resting_office_could_not_send() {
     assert!(sim.settle(minutes(1)));
     assert!(matches!(sim.progress(row), Some(Progress::Failed { reason: Reason::Deadline, .. })));
     assert!(!rows_read(&sim).contains(&row));
+}
+
+#[test]
+fn a_resting_office_dates_all_its_mail_within_half_a_minute() {
+    for (count, gap_s) in [(1, 0), (2, 3), (12, 3), (20, 3), (30, 3), (9, 11)] {
+        let mut sim = network(2);
+        act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+        sim.send(SENDER, RECIPIENT, 1_000);
+        sim.run_for(minutes(10));
+        let mut sent = Vec::new();
+        for second in 0..count * gap_s + 30 {
+            if sent.len() < count as usize && second == sent.len() as u64 * gap_s {
+                sent.push((second, sim.send_within(SENDER, RECIPIENT, 1_000, minutes(30 * 24 * 60))));
+            }
+            sim.run_for(seconds(1));
+            for message in sim.unsettled(SENDER).filter(|it| matches!(it.deadline, Deadline::Running(_))) {
+                let (at, _) = sent.iter().find(|(_, row)| sim.id(*row) == Some(message.id)).unwrap();
+                assert!(second < at + 25, "of {count} messages, that of second {at} has no date");
+            }
+        }
+    }
 }
 
 #[test]

@@ -75,7 +75,10 @@ fn shares_that_wait_for_a_slow_link_do_not_leave_after_a_merger() {
     sim.run_for(seconds(8));
     let merger = sim.merge_owners(0, 1).unwrap();
     assert!(sim.hand_over(Node::Office(SENDER), &merger));
-    assert!(sim.settle(minutes(5)));
+    assert!(sim.run_until(minutes(5), |sim| count_of(sim, "rescue") == 1));
+    // The only plan that is left sends it many times over.
+    assert!(sim.settle(minutes(60)));
+    assert_eq!(rows_read(&sim).len(), 2);
     assert!(sim.breaches().is_empty());
 }
 

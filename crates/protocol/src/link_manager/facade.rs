@@ -66,6 +66,7 @@ impl LinkManager {
 
     /// Call before stepping conversations, and again after they have sent. Returns when to be called next.
     pub fn advance(&mut self, now: Time) -> Time {
+        self.guards.clock.notice_sleep(now);
         // At once, so that a false alarm is over before mail comes.
         if self.time_may_be_behind() {
             self.pursue_recheck(now);
@@ -77,7 +78,9 @@ impl LinkManager {
         let due = self.links.advance(now).min(confirmation_due).min(guards_due).min(links_due);
         let is_unfinished = !self.links.events.is_empty() || self.changes != Default::default();
         self.handle_events(now);
-        if is_unfinished { now } else { due.min(self.due()).max(now) }
+        let next = if is_unfinished { now } else { due.min(self.due()).max(now) };
+        self.guards.clock.on_turn(now, next);
+        next
     }
 
     pub fn poll_link(&mut self) -> Option<UnsealedAction> {
@@ -263,7 +266,12 @@ impl LinkManager {
 
     /// Asks enough relays to end the inquiry, and one to spare.
     pub fn ask_the_time(&mut self, now: Time) {
-        self.ping_for_the_time(now, self.jammers() + 2, NetworkTime::has_answered);
+        self.ping_for_the_time(now, self.guards.clock.answers_lacking(self.jammers()) + 1, NetworkTime::has_answered);
+    }
+
+    /// How much of its running time may have been sleep, and so miscounted.
+    pub fn time_slept(&self) -> Time {
+        self.guards.clock.slept
     }
 
     pub fn time_may_be_behind(&self) -> bool {
@@ -278,7 +286,7 @@ impl LinkManager {
     /// Call for as long as mail waits for either of those.
     pub fn recheck_time(&mut self, now: Time) {
         self.pursue_recheck(now);
-        self.guards.clock.end_overdue_recheck(now, self.tuning.relay.clock_life, self.jammers());
+        self.guards.clock.end_overdue_recheck(now, self.tuning.relay.clock_life, self.links.roster().rules());
     }
 
     fn pursue_recheck(&mut self, now: Time) {
@@ -287,7 +295,7 @@ impl LinkManager {
         }
     }
 
-    pub(super) fn ping_for_the_time(&mut self, now: Time, count: usize, has_answered: fn(&NetworkTime, Slot) -> bool) {
+    fn ping_for_the_time(&mut self, now: Time, count: usize, has_answered: fn(&NetworkTime, Slot) -> bool) {
         let is_unasked =
             |slot: &Slot| !has_answered(&self.guards.clock, *slot) && self.detector.pinged_at(*slot).is_none();
         let unasked: Vec<Slot> = self.table.ends().iter().map(|end| end.slot).filter(is_unasked).collect();

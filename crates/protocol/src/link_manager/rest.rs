@@ -4,7 +4,6 @@
 //! A relay that misses its turn is pinged, so the detector judges it as ever.
 
 use super::LinkManager;
-use crate::guards::NetworkTime;
 use crate::wire::{Frame, Timetable};
 use crate::{LinkId, Time};
 use splitmesh_flow::Slot;
@@ -122,9 +121,6 @@ impl LinkManager {
                     .flatten()
                     .or(speaker.map(|speaker| Speaker { state: State::OutOfStep, ..speaker })),
             };
-            if rests {
-                self.ask_for_dates(now);
-            }
             self.rest.turns.rotate_left(1);
             self.rest.turn_ends_at += self.rest.turn_len;
         }
@@ -133,23 +129,13 @@ impl LinkManager {
 
     /// Beats do not tell it, so it takes pings to renew it before it lapses, or to catch up after a pause.
     fn is_sure_of_the_time(&self, now: Time) -> bool {
-        let soon = self.network_time(now + self.tuning.links.retry.longest);
-        soon > self.latest_network_time(now)
+        self.guards.clock.is_sure_for(now, self.tuning.links.retry.longest)
     }
 
     /// The pings share packets with the next round of news, which saves two fifths of their cost.
     pub fn ask_the_time_with_news(&mut self) {
         if self.detector.rests {
             self.guards.ask_the_time_with_news(self.jammers());
-        }
-    }
-
-    /// No beat can date mail, since it may have left before the acceptance. Mail that can leave ends the rest within a
-    /// turn, and the usual pings then date it.
-    fn ask_for_dates(&mut self, now: Time) {
-        let lacking = self.guards.clock.answers_lacking(self.jammers());
-        if lacking > 0 && now >= self.time_inquiry_heard_at() + self.rest.turn_len {
-            self.ping_for_the_time(now, lacking, NetworkTime::has_answered);
         }
     }
 
@@ -226,14 +212,6 @@ mod tests {
         dead.into_iter().for_each(|relay| mesh.lateness[relay] = SECOND * 1000);
         frames_sent_in(&mut mesh, 55);
         assert_eq!(mesh.processes[0].links.ends().len(), RELAYS - 6);
-    }
-
-    #[test]
-    fn a_resting_office_dates_its_mail() {
-        let mut mesh = resting();
-        mesh.processes[0].links.begin_time_inquiry(mesh.now);
-        assert_eq!(frames_sent_in(&mut mesh, 40), 7);
-        assert!(mesh.processes[0].links.latest_time_of_inquiry().is_some(), "it has no date");
     }
 
     #[test]

@@ -1,7 +1,7 @@
-//! Has the store give up on messages when their deadlines pass, and never before.
+//! Has the store give up on messages when their deadlines pass, and never before. Holds mail back while that is in doubt.
 //!
-//! Every clock that it goes by can only be behind: running time, and network time as it was last heard. Every date of
-//! an acceptance can only be late.
+//! Every clock that it goes by can only be behind: running time, and network time as it was last heard, which leaves
+//! out any sleep since. Every date of an acceptance can only be late.
 
 use super::stamps::Stamps;
 use crate::conversation::Events;
@@ -11,8 +11,11 @@ use crate::{Office, OfficeTuning, Time};
 
 pub(super) struct Deadlines {
     pub stamps: Stamps,
-    /// Network time less running time, as it is stored, and whether this process stored it.
+    /// Network time less running time, as it is stored, and whether that was heard since the last start or sleep.
     offset: Option<(Time, bool)>,
+    has_heard_time: bool,
+    /// The sleep that `offset` leaves out.
+    slept: Time,
     /// See [`Start::first_offset`](crate::store::Start::first_offset). The first offer does not wait for the store's.
     pub first_offset: Option<ClockOffset>,
     has_accepted: bool,
@@ -25,6 +28,9 @@ pub(super) struct Deadlines {
     is_expiring: bool,
     /// Mail may have expired while the office was off, and the store is still working through it.
     is_catching_up: bool,
+    /// A deadline may have passed unnoticed. It lasts until the relays have told the time, and the store has acted on it.
+    is_in_doubt: bool,
+    lacks_time: bool,
     /// For a member, a reading of its own clock, and one of the store's that it heard at that moment.
     clocks: Option<(Time, Time)>,
 }
@@ -37,7 +43,13 @@ impl Office {
 
     /// Until it has heard network time, a new message's deadline would leave out any time switched off.
     pub fn knows_time(&self) -> bool {
-        self.deadlines.offset.is_some_and(|(_, is_fresh)| is_fresh) || self.links.network_time(self.now).is_some()
+        self.deadlines.has_heard_time || self.links.network_time(self.now).is_some()
+    }
+
+    /// The time since 1970 is no less, if this store has ever heard it.
+    pub fn least_time(&self, now: Time) -> Option<Time> {
+        let last_heard = self.deadlines.offset.map(|(offset, _)| self.deadlines.store_time(now) + offset);
+        self.links.network_time(now).or(last_heard)
     }
 
     /// The mail after this order has yet to be stamped, and soon can be. Time switched off counts only once it is.
@@ -52,6 +64,8 @@ impl Deadlines {
         Self {
             stamps: Stamps::new(header),
             offset: header.clock_offset.map(|(offset, _)| (offset, false)),
+            has_heard_time: false,
+            slept: Time::ZERO,
             first_offset: None,
             has_accepted: false,
             dating: Dating::default(),
@@ -59,6 +73,8 @@ impl Deadlines {
             network: None,
             is_expiring: false,
             is_catching_up: has_mail,
+            is_in_doubt: false,
+            lacks_time: true,
             clocks: None,
         }
     }
@@ -67,6 +83,8 @@ impl Deadlines {
     pub fn look_again(&mut self, header: &Header) {
         let before = std::mem::replace(self, Self::new(header));
         (self.stamps, self.offset, self.clocks) = (before.stamps, header.clock_offset, before.clocks);
+        (self.slept, self.is_in_doubt) = (before.slept, before.is_in_doubt);
+        self.has_heard_time = self.offset.is_some_and(|(_, is_fresh)| is_fresh);
         self.first_offset = header.start.and_then(|start| start.first_offset);
         self.dating = header.start.map(|start| start.dating).unwrap_or_default();
         self.has_accepted = header.start.is_some_and(|start| start.had_mail);
@@ -89,14 +107,53 @@ impl Deadlines {
     /// The first offer after a cut does not wait for the store to apply the stamp.
     pub fn checked_dates(&self) -> CheckedDates {
         let mut dating = self.dating;
-        if let Some((stamp, (offset, _))) = self.stamps.found().zip(self.offset) {
+        if let Some((stamp, (offset, true))) = self.stamps.found().zip(self.offset) {
             dating.on_stamp(stamp, offset);
         }
         dating.checked
     }
 
     pub fn is_catching_up(&self) -> bool {
-        self.is_catching_up
+        self.is_catching_up || self.is_in_doubt
+    }
+
+    /// Not even the shares that are ready may leave.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
+    /// Conversations that wait for either of these must be woken when it changes.
+    pub fn waits(&self) -> [bool; 2] {
+        [self.is_catching_up(), self.lacks_time]
+    }
+
+    /// A sleep counts as time switched off does: only once the relays have told how long it was.
+    pub fn leave_out_sleep(&mut self, slept: Time, is_member: bool, events: &mut Events) {
+        let sleep = slept - std::mem::replace(&mut self.slept, slept);
+        if sleep.is_zero() {
+            return;
+        }
+        self.stamps.drop_inquiry();
+        // The members' running time has no sleep in it.
+        if let Some((offset, _)) = self.offset.filter(|_| !is_member) {
+            self.offset = Some((offset.saturating_sub(sleep), false));
+            events.apply(Command::DoubtClock(sleep));
+        }
+    }
+
+    /// Returns when to be called again.
+    fn review_doubt(&mut self, now: Time, links: &mut LinkManager, tuning: &OfficeTuning) -> Time {
+        let latest = links.latest_network_time(now);
+        self.lacks_time = latest.is_none();
+        let may_have_passed = |at| latest.is_none_or(|latest| at <= latest && links.time_may_be_behind());
+        let awaits_relays = self.network.is_some_and(may_have_passed);
+        let awaits_store = self.is_expiring || self.due() <= self.store_time(now);
+        self.is_in_doubt = awaits_relays || self.is_in_doubt && awaits_store;
+        if !awaits_relays || !links.is_usable() {
+            return Time::MAX;
+        }
+        links.recheck_time(now);
+        now + tuning.heartbeat / 4
     }
 
     /// For every member's mail.
@@ -151,11 +208,12 @@ impl Deadlines {
             }
             // The store's clock lags if that command came late.
             if has_stepped || is_due(self) {
-                self.offset = Some((offset, true));
+                (self.offset, self.has_heard_time) = (Some((offset, true)), true);
                 events.apply(Command::SetClock { network_time });
                 self.is_catching_up |= has_stepped && (self.is_expiring || self.network.is_some() && self.due() <= now);
             }
         }
+        let ask_at = ask_at.min(self.review_doubt(own_now, links, tuning));
         if is_due(self) {
             let revoked = links.roster().offices().filter(|(_, office)| office.revoked).map(|(id, _)| id).collect();
             events.apply(Command::Expire { revoked, stamp: self.stamps.found() });

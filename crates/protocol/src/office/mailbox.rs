@@ -99,9 +99,12 @@ impl Office {
     }
 
     /// A receipt may tell of mail that was skipped as late, which must have expired here first. Mail that was opened in
-    /// a stop would need another receipt.
+    /// a stop would need another receipt. Only network time shows which mail is late.
     fn may_open_parcels(&self) -> bool {
-        self.lineage.is_current && !self.deadlines.is_catching_up() && !self.is_stopping
+        self.lineage.is_current
+            && !self.deadlines.is_catching_up()
+            && !self.is_stopping
+            && self.links.network_time(self.now).is_some()
     }
 
     /// A member that gives no word is shown the parcel again.

@@ -35,6 +35,7 @@ impl Office {
             }
         }
         self.keep_profile_true();
+        self.deadlines.leave_out_sleep(self.links.time_slept(), !is_plain, &mut self.events);
         let deadline = if self.owned.is_empty() {
             Time::MAX
         } else {
@@ -43,7 +44,12 @@ impl Office {
             if let Some(key_return) = self.lineage.take_key_return() {
                 self.events.apply(Command::SetKeyReturn(key_return));
             }
-            self.deadlines.advance(now, &mut self.links, &mut self.events, &self.tuning.office)
+            let waits = self.deadlines.waits();
+            let due = self.deadlines.advance(now, &mut self.links, &mut self.events, &self.tuning.office);
+            if waits != self.deadlines.waits() {
+                self.agenda.wake_all(self.conversations.peers());
+            }
+            due
         };
         self.lineage.living.first_offset = self.deadlines.first_offset;
         self.lineage.living.dating.checked = self.deadlines.checked_dates();
@@ -160,7 +166,7 @@ impl Office {
 
     /// Returns when there will be more to send.
     fn fill_uplink(&mut self) -> Time {
-        if !self.links.rules_are_confirmed(self.now) {
+        if !self.links.rules_are_confirmed(self.now) || self.deadlines.is_in_doubt() {
             return Time::MAX;
         }
         if let Some(again_at) = self.links.await_hearing(self.now) {

@@ -7,11 +7,17 @@ use crate::link_manager::LinkManager;
 use crate::store::{Header, Stamp};
 use crate::{OfficeTuning, Time};
 
+/// Mail waits so long for pings that cost nothing: those that keep the links alive, or that go with news. No beat can
+/// date mail, since it may have left before the acceptance.
+const PATIENCE: Time = Time::from_secs(22);
+
 pub(super) struct Stamps {
     /// The orders of the newest message, of the newest that is stamped on disk, and of the newest that cannot wait.
     accepted: u64,
     stamped: u64,
     wanted: u64,
+    /// Since when some mail has waited, unhurried. And since when some has that the inquiry does not cover.
+    waits_since: [Option<Time>; 2],
     inquiry: Option<Inquiry>,
     /// Until the store has applied it to all the mail that it covers.
     found: Option<Stamp>,
@@ -28,7 +34,7 @@ struct Inquiry {
 impl Stamps {
     pub fn new(header: &Header) -> Self {
         let stamped = if header.outbox_messages > 0 { 0 } else { header.accepted };
-        Self { accepted: header.accepted, stamped, wanted: 0, inquiry: None, found: None }
+        Self { accepted: header.accepted, stamped, wanted: 0, waits_since: [None; 2], inquiry: None, found: None }
     }
 
     pub fn on_accepted(&mut self, order: u64) {
@@ -69,8 +75,14 @@ impl Stamps {
             && let Some(network_time) = links.latest_time_of_inquiry()
         {
             (self.inquiry, self.found) = (None, Some(Stamp { up_to, as_of, network_time }));
+            self.waits_since = [self.waits_since[1], None];
         }
         let covered = self.found.map_or(self.stamped, |stamp| stamp.up_to);
+        let [oldest, _] = &mut self.waits_since;
+        *oldest = (self.accepted > covered.max(self.wanted)).then_some(oldest.unwrap_or(now));
+        if oldest.take_if(|since| now >= *since + PATIENCE).is_some() {
+            self.hurry();
+        }
         let is_wanted = self.wanted > covered;
         self.inquiry.take_if(|inquiry| inquiry.ask_at.is_none() && self.wanted > inquiry.up_to);
         // The first answers after a cut must cover the mail that was accepted during it.
@@ -80,7 +92,10 @@ impl Stamps {
             self.inquiry = Some(Inquiry { up_to: self.accepted, as_of: store_time, ask_at: None });
             links.begin_time_inquiry(now);
         }
-        let Some(Inquiry { ask_at, .. }) = self.inquiry.as_mut().filter(|_| is_wanted) else { return Time::MAX };
+        let [oldest, uncovered] = &mut self.waits_since;
+        *uncovered = self.inquiry.as_ref().filter(|it| self.accepted > it.up_to).map(|_| uncovered.unwrap_or(now));
+        let hurry_at = oldest.map_or(Time::MAX, |since| since + PATIENCE);
+        let Some(Inquiry { ask_at, .. }) = self.inquiry.as_mut().filter(|_| is_wanted) else { return hurry_at };
         if ask_at.is_none_or(|at| now >= at) {
             links.ask_the_time(now);
             *ask_at = Some(now + tuning.heartbeat / 4);

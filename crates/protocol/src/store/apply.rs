@@ -90,6 +90,9 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         }
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
         Command::SetClock { network_time } => set_clock(tables.header(), context.now, *network_time),
+        Command::DoubtClock(sleep) => {
+            tables.header().clock_offset.iter_mut().for_each(|it| *it = (it.0.saturating_sub(*sleep), false));
+        }
         Command::KeyPatch(id, patch) => return outbox::key_patch(tables, *id, patch),
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         &Command::Deliver { id, ref content, in_doubt, is_direct, rank, era } => {

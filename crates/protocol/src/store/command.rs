@@ -215,6 +215,8 @@ pub enum Command {
         #[serde(with = "outline::content")]
         label: Content,
     },
+    /// So much running time may have been sleep, and miscounted. Network time is unknown until it is set again.
+    DoubtClock(Time),
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
@@ -292,7 +294,11 @@ impl Command {
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
-            Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } | Self::SetContact(..) => {}
+            Self::SetEpochState(_)
+            | Self::SetClock { .. }
+            | Self::DoubtClock(_)
+            | Self::Expire { .. }
+            | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
             Self::SetWatermark(..)
             | Self::TellCarrier { .. }
@@ -353,9 +359,12 @@ impl Command {
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
             Self::Release { .. } | Self::HandOnReceipt(..) | Self::MarkUnwitnessed | Self::MarkQuiet { .. } => None,
-            Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {
-                None
-            }
+            Self::Start { .. }
+            | Self::Stop
+            | Self::SetEpochState(_)
+            | Self::SetClock { .. }
+            | Self::DoubtClock(_)
+            | Self::Expire { .. } => None,
         }
     }
 }

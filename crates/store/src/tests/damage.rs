@@ -50,7 +50,7 @@ fn flip_in(needle: Vec<u8>) -> impl FnOnce(&mut Vec<u8>) {
 }
 
 #[test]
-fn a_bit_flipped_in_one_body_name_key_or_ledger_fails_that_message_alone() {
+fn a_bit_flipped_in_one_body_name_key_or_ledger_touches_that_message_alone() {
     let (dir, store, sent) = filled(100);
     let ledger: Vec<u8> =
         store.db.query_row("SELECT row FROM ledgers WHERE number = 50", [], |row| row.get(0)).unwrap();

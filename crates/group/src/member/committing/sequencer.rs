@@ -1,6 +1,6 @@
 //! The way into the log: commands go to the leader, which stamps them and logs them in the order of their arrival.
 
-use crate::agreed::entry::{Ballot, Command, Stamped};
+use crate::agreed::entry::{Ballot, Command, Payload, Stamped, next_index};
 use crate::member::process::{Process, Submission};
 use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
@@ -37,11 +37,25 @@ pub fn receive(process: &Process, command: Command) -> impl Future<Output = Repl
     async { if wait.await == Ok(true) { Reply::Done } else { Reply::Unable } }
 }
 
+/// Two stamps must be no further apart than the time between them. A new leader may have yet to apply the last.
+fn go_on_from_last_stamp(process: &Process) {
+    let unapplied = next_index(process.applied().applied)..next_index(process.log.last());
+    for entry in process.log.read(unapplied, usize::MAX) {
+        if let Payload::Command(stamped) = entry.payload {
+            process.set_clock(stamped.now);
+        }
+    }
+}
+
 /// Logs in rounds, since each costs every member a sync however much it holds. A round begins once the last is committed.
 /// Between distant members that is mostly time on the line, so there the rounds overlap.
 pub async fn run(process: Arc<Process>, mut submissions: mpsc::UnboundedReceiver<Submission>) {
-    let (mut round, mut under_way) = (Vec::new(), VecDeque::new());
+    let (mut round, mut under_way, mut ballot) = (Vec::new(), VecDeque::new(), None);
     while submissions.recv_many(&mut round, usize::MAX).await > 0 {
+        let leader = process.log.leader();
+        if std::mem::replace(&mut ballot, leader) != leader {
+            go_on_from_last_stamp(&process);
+        }
         let now = process.now();
         // A silent member would be dropped again at the next tick.
         round.retain(|it| !matches!(it.command, Command::Enter { member, .. } if process.is_silent(member)));

@@ -59,7 +59,9 @@ pub async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: 
     match reply {
         Some(Reply::Pulse(pulse)) => {
             process.peers.note_round_trip(member, asked_at.elapsed());
-            process.advance_clock(pulse.now);
+            if process.log.leader().is_some_and(|leader| leader.member == member) {
+                process.advance_clock(pulse.now);
+            }
             process.standing.lock().declared_dead.remove(&member);
         }
         Some(Reply::Removed) => process.end_as(Phase::Removed),

@@ -40,7 +40,7 @@ pub(crate) struct Queue {
     pub ready: VecDeque<Message>,
     ready_bytes: usize,
     /// The ticket of the load that is under way, and its limit in bytes.
-    loading: Option<(u64, usize)>,
+    loading: Option<Box<(u64, usize)>>,
     /// The size of the first of `unloaded`, if known.
     pub next_len: usize,
     /// The memory that its next launch lacked. It is taken before the next load, and is `reserved` until that launch.
@@ -203,7 +203,7 @@ impl Queue {
     }
 
     pub fn memory(&self) -> usize {
-        self.reserved.max(self.ready_bytes + self.loading.map_or(0, |(_, bytes)| bytes))
+        self.reserved.max(self.ready_bytes + self.loading.as_deref().map_or(0, |(_, bytes)| *bytes))
     }
 
     /// The recipient is still to be sent it.
@@ -407,13 +407,13 @@ impl Queue {
 
     pub fn load(&mut self, cx: &mut Context, bytes: usize) {
         let (ticket, (positions, _)) = (cx.ticket(), self.unloaded.excerpt(0, &mut { LOAD_RANGES }));
-        self.loading = Some((ticket, bytes));
+        self.loading = Some((ticket, bytes).into());
         cx.emit(Event::Task(Task::Load(Load { ticket, queue: self.id, positions, bytes })));
     }
 
     /// Ends the load with this ticket, if it is still wanted.
     pub fn end_load(&mut self, ticket: u64) -> bool {
-        self.loading.take_if(|(awaited, _)| *awaited == ticket).is_some()
+        self.loading.take_if(|loading| loading.0 == ticket).is_some()
     }
 
     /// Returns the positions that cannot be sent, since the store has no good copy.

@@ -34,7 +34,7 @@ pub struct World {
 impl World {
     /// With its links up.
     pub fn new(network: &Founded, victims_config: OfficeConfig) -> Self {
-        Self::with_store(network, victims_config, MemoryTables::default(), None)
+        Self::with_store(network, victims_config, MemoryTables::default(), Some(Time::from_secs(1_800_000_000)))
     }
 
     /// With `began_at`, the relays tell the time.

@@ -19,4 +19,4 @@ The bytes are what 72 held messages add in `held_mail_costs_little_more_than_an_
 The guess that the first fix sent too many pings was wrong: just seven cost as much. What could be saved was their packets' headers.
 That news leaves a second after mail that is not keyed, and at most every 30 s. So an office at rest also pings by itself, for as many answers as are still lacking after a turn.
 
-**Tests.** `a_resting_office_dates_its_mail`, and `so_it_does_after_a_crash_for_mail_that_a_resting_office_could_not_send`.
+**Tests.** `a_resting_office_dates_all_its_mail_within_half_a_minute`, and `so_it_does_after_a_crash_for_mail_that_a_resting_office_could_not_send`.

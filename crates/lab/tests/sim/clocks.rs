@@ -5,6 +5,7 @@ use crate::support::*;
 use splitmesh_lab::sim::{Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Target};
 use splitmesh_protocol::store::{Progress, Reason};
+use splitmesh_protocol::wire::{Body, Frame};
 use std::panic::catch_unwind;
 use std::time::Duration;
 
@@ -92,8 +93,15 @@ fn run(Case { fault, absence, outlasts_deadline }: Case) {
 
     let leave = if sleeps { Action::Pause } else { Action::Stop };
     act(&mut sim, [if is_held { leave(office(RECIPIENT)) } else { Action::Stop(office(RECIPIENT)) }]);
-    // Shares that had reached its buffers would have left in time.
-    act(&mut sim, is_held.then_some(Action::Cut(office(RECIPIENT))));
+    if is_held {
+        // The shares of a direct try leave in time, and can wait out a sleep in a socket.
+        sim.set_filter(Some(Box::new(|at, frame| match frame {
+            Frame::Deliver { from, body, .. } if at == Node::Office(RECIPIENT) && from.0 as usize == SENDER => {
+                !matches!(Body::parse(body), Ok(Body::Shares(_)))
+            }
+            _ => true,
+        })));
+    }
     sim.run_for(minutes(1));
     if absence == Absence::AcceptedWithNoLink {
         act(&mut sim, [Action::Cut(office(SENDER))]);

@@ -90,9 +90,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         }
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
         Command::SetClock { network_time } => set_clock(tables.header(), context.now, *network_time),
-        Command::DoubtClock(sleep) => {
-            tables.header().clock_offset.iter_mut().for_each(|it| *it = (it.0.saturating_sub(*sleep), false));
-        }
+        Command::DoubtClock(sleep) => doubt_clock(tables.header(), *sleep),
         Command::KeyPatch(id, patch) => return outbox::key_patch(tables, *id, patch),
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         &Command::Deliver { id, ref content, in_doubt, is_direct, rank, era } => {
@@ -169,6 +167,10 @@ fn set_clock(header: &mut Header, now: Time, network_time: Time) {
     header.start.iter_mut().for_each(|start| start.dating.on_clock(offset, header.accepted));
     header.clock_offset = Some((offset, true));
     header.unwitnessed_at.iter_mut().filter(|at| **at == Time::MAX).for_each(|at| *at = latest);
+}
+
+fn doubt_clock(header: &mut Header, sleep: Time) {
+    header.clock_offset = header.clock_offset.map(|(offset, _)| (offset.saturating_sub(sleep), false));
 }
 
 fn set_epoch_state<T: Tables>(tables: &mut T, epoch_state: EpochState) {

@@ -58,7 +58,8 @@ struct Play<'a> {
 pub fn play(script: &[u8]) -> Reached {
     let mut draw = Draw(Unstructured::new(script));
     let config = OfficeConfig { memory_bytes: MEMORY, uplink_kbit_s: draw.maybe(|_| 8000), ..OfficeConfig::default() };
-    let mut play = Play { world: World::new(&SMALL_NETWORK, config), draw, collected: 0 };
+    let mut play =
+        Play { world: World::with_store(&SMALL_NETWORK, config, Default::default(), None), draw, collected: 0 };
     play.world.introduce_thief();
     for _ in 0..MOVES {
         if play.draw.0.is_empty() {

@@ -75,15 +75,18 @@ impl Store {
     /// SQLite writes the next commit where the failed one lies, so an empty one that succeeds undoes it for good.
     pub fn resolve_doubt(&mut self) -> Option<Error> {
         let doubt = self.doubt.take()?;
-        let overwritten = self.begin_as_is().and_then(|mut commit| {
-            commit.keep_time();
-            commit.finish()
-        });
-        match overwritten {
-            Ok(_) => self.release(doubt.written),
+        match self.commit_nothing() {
+            Ok(()) => self.release(doubt.written),
             Err(_) => self.doubt = Some(doubt),
         }
         self.doubt.as_ref().map(|doubt| Error::InDoubt(doubt.error()))
+    }
+
+    /// Only the totals are written.
+    pub(crate) fn commit_nothing(&mut self) -> Result<()> {
+        let mut commit = self.begin_as_is()?;
+        commit.keep_time();
+        commit.finish().map(drop)
     }
 
     /// Call only once no durable row names the bytes. A member's holder sees to that by itself.
@@ -189,10 +192,10 @@ impl Commit<'_> {
         let totals = self.make_durable()?;
 
         self.written.clear();
-        match &mut self.store.role {
-            Role::Plain { .. } => self.store.commit_count.note_with_spare(self.totals.commits, totals, &self.store.db),
-            // It may lose its last commits in a power cut, and then takes them from the log again.
-            Role::Replica { placements, .. } => placements.events.append(&mut self.events),
+        // A member with company may lose its last commits in a power cut, and then takes them from the log again.
+        self.store.commit_count.note_with_spare(self.totals.commits, totals, &self.store.db, &self.store.mender);
+        if let Role::Replica { placements, .. } = &mut self.store.role {
+            placements.events.append(&mut self.events);
         }
         self.store.members = mem::take(&mut self.members);
         self.store.totals = self.totals;

@@ -1,8 +1,9 @@
 //! Creating and opening the SQLite file.
 //!
-//! `pages` finds a bad page, `parity` gives it back, and `commit_count` finds a log that has lost its end.
+//! `pages` finds a bad page, `mender` has `parity` give it back, and `commit_count` finds a log that has lost its end.
 
 pub mod commit_count;
+pub mod mender;
 pub mod pages;
 pub mod parity;
 
@@ -140,9 +141,11 @@ impl Database {
         Ok(Self { connection, cipher })
     }
 
-    /// The group's log can bring back what a power cut takes from it.
-    pub fn commit_without_syncing(&self) -> Result<()> {
-        self.pragma_update(None, "synchronous", "NORMAL")?;
+    pub fn sync_each_commit(&self, is_on: bool) -> Result<()> {
+        Ok(self.pragma_update(None, "synchronous", if is_on { "FULL" } else { "NORMAL" })?)
+    }
+
+    pub fn size_for_member(&self) -> Result<()> {
         self.pragma_update(None, "cache_size", -MEMBERS_CACHE_KIB)?;
         Ok(self.pragma_update(None, "journal_size_limit", MEMBERS_LOG_BYTES * 5 / 4)?)
     }

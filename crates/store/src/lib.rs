@@ -5,7 +5,7 @@
 //! | `store.db` | SQLite: outbox, inbox, ledgers and conversations, and no content |
 //! | `bodies` | Bodies, envelopes, keys and documents, overwritten with zeros once they are done with |
 //! | `commits` | The number of the last commit, which exposes a database that has lost its end, and sums over the log |
-//! | `parity` | Sums over a plain office's pages, which give back bad ones |
+//! | `parity` | Sums over the pages of an office of one machine, which give back bad ones |
 //! | `ballast` | Nothing. A plain office gives its room up when the disk is full |
 //!
 //! One thread owns the [`Store`] and changes it a [`Commit`] at a time. Others look through a [`Reader`].
@@ -77,19 +77,18 @@ pub use tables::times::{Fate, Progressed, Times};
 pub use upkeep::Upkeep;
 
 use content::bodies::{Bodies, BodyFile};
+use database::Database;
 use database::commit_count::CommitCount;
-use database::{Database, parity};
+use database::mender::Mender;
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{self, Backlog, KeySize, Load, Loaded, OutboxUsage};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 use upkeep::prune;
-
-/// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
-const COMMITS_TO_CHECKPOINT: u64 = 9;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -119,8 +118,9 @@ pub struct Store {
     limits: Limits,
     clock: Clock,
     db: Database,
-    /// `None` for a member, which copies another's database.
-    parity: Option<parity::Parity>,
+    mender: Arc<Mender>,
+    /// Whether its commits are made as for a store with no other to copy from. `None` until it has been opened.
+    was_alone: Option<bool>,
     file: BodyFile,
     pins: Pins,
     history_watchers: history::Watchers,
@@ -216,53 +216,6 @@ impl Store {
 
     pub fn load(&self, request: &Load) -> Result<Loaded> {
         reader::outbox::load(&self.db, &self.file, request)
-    }
-
-    /// A member leaves this to its syncer and lets the log grow long, unless its disk is short.
-    pub fn is_checkpoint_due(&self) -> bool {
-        if matches!(self.role, Role::Replica { member, .. } if !self.members.is_full(member)) {
-            return self.totals.commits > self.checkpointed && self.db.has_long_log();
-        }
-        self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT
-    }
-
-    /// Copies the log into the database, so that the next commit starts it afresh. A plain office loses nothing by an
-    /// error. A member must start again, since its log may then lack commits that no sync has covered.
-    pub fn checkpoint(&mut self) -> Result<()> {
-        self.checkpointed = self.totals.commits;
-        self.cover_with_parity();
-        if self.is_replica() {
-            self.sync_and_count()?;
-        }
-        match self.db.checkpoint() {
-            Err(Error::Damaged(_)) if !self.is_replica() => match self.mend_log() {
-                true => self.db.checkpoint(),
-                false => self.db.empty_log_unchecked(&self.dir),
-            },
-            copied => copied,
-        }
-    }
-
-    /// Says whether the log had a bad block, and is now whole.
-    fn mend_log(&mut self) -> bool {
-        let is_mended = parity::mend_log(&self.dir).is_ok_and(|blocks| blocks > 0);
-        self.parity.iter_mut().filter(|_| is_mended).for_each(|parity| parity.cover_mended(&self.db));
-        is_mended
-    }
-
-    fn cover_with_parity(&mut self) {
-        self.parity.iter_mut().for_each(|parity| parity.cover(&self.db));
-    }
-
-    /// For a plain office that stops. A bad page that it has met may lie in the log.
-    pub fn empty_suspect_log(&mut self) -> Result<()> {
-        if !self.dir.join(SUSPECT_MARK).exists() || self.mend_log() {
-            return Ok(());
-        }
-        // No repair replaces these, so it is better to lose the end of the log.
-        let uncached = Database::open(&self.dir, self.db.cipher.clone())?;
-        ["totals", "records"].iter().try_for_each(|table| database::check_structure(&uncached, table))?;
-        self.db.empty_log_unchecked(&self.dir)
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {

@@ -4,7 +4,7 @@ use crate::backup::restore;
 use crate::cipher::DiskKey;
 use crate::content::bodies::{self, Bodies, BodyFile, Extent};
 use crate::database::commit_count::{self, CommitCount};
-use crate::database::parity::Parity;
+use crate::database::mender::Mender;
 use crate::database::{self, Database, NewDatabase, blob, misfiled};
 use crate::rebuild::{self, rekey::rekey};
 use crate::repair::{self, Opener};
@@ -73,8 +73,7 @@ impl Store {
         // A snapshot has the figure of the member that gave it.
         let in_use = survey.named.listed.iter().chain(survey.named.unadopted.iter());
         store.totals.space = in_use.map(|blocks| blocks.end - blocks.start).sum();
-        store.members = store.db.members()?.unwrap_or_default().1;
-        store.db.commit_without_syncing()?;
+        store.db.size_for_member()?;
         store.erase_former_if_whole()?;
         Ok((store, survey))
     }
@@ -129,18 +128,14 @@ impl Store {
             Role::Plain { bodies, .. } => (bodies.file(db.cipher.clone()), bodies.pins()),
             Role::Replica { .. } => (BodyFile::open(dir, db.cipher.clone())?, Default::default()),
         };
-        let parity = matches!(role, Role::Plain { .. }).then(|| Parity::open(dir, &db)).transpose()?;
-        if let Some(parity) = &parity {
-            commit_count.keep_spares(parity.first_pages())?;
-        }
-        let store = Self {
-            parity,
+        let mut store = Self {
+            mender: Mender::register(dir, &db)?,
             dir: dir.to_owned(),
             key: key.clone(),
             pins,
             history_watchers: Default::default(),
+            members: if matches!(role, Role::Plain { .. }) { None } else { db.members()? }.unwrap_or_default().1,
             role,
-            members: Default::default(),
             limits,
             clock: Clock::starting_at(totals.running_time),
             file,
@@ -152,10 +147,12 @@ impl Store {
             sharers,
             packing: Default::default(),
             checkpointed: totals.commits,
+            was_alone: None,
             doubt: None,
             has_ballast: None,
             key_size: Default::default(),
         };
+        store.keep_sums_while_alone()?;
         Ok((store, stored))
     }
 }

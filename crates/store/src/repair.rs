@@ -66,13 +66,13 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
         });
         Ok((unchecked, checked))
     };
-    let mend = || parity::mend(dir).map_or_else(|error| tracing::error!(%error, "cannot mend the database"), drop);
-    if let Err(error) = parity::mend_log(dir).map_err(Into::into).and_then(|_| log::rewrite_if_nothing_is_lost(dir)) {
-        tracing::error!(%error, "cannot mend the database's log");
-    }
     // No other check reads a free page, and a bad one takes up the parity as any does.
     let is_small = dir.join(database::FILE).metadata()?.len() <= CHECKED_WHOLE;
-    is_small.then(mend);
+    if is_small {
+        mend(dir)
+    } else {
+        mend_log(dir)
+    }
     let mut examined = examine();
     // A bad first page can pass for that of any format.
     let may_have_bad_page = match &examined {
@@ -82,7 +82,7 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
     };
     if !is_small && may_have_bad_page && dir.join(parity::FILE).try_exists()? {
         drop(examined);
-        mend();
+        mend(dir);
         examined = examine();
     }
     let (unchecked, checked) = examined?;
@@ -102,6 +102,20 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
         Some(Err(error)) => tracing::warn!(%error, "cannot check the database"),
     }
     Database::open(dir, cipher)
+}
+
+/// Undoes the damage that costs nothing. What is left shows when the database is opened.
+pub fn mend(dir: &Path) {
+    mend_log(dir);
+    if let Err(error) = parity::mend(dir) {
+        tracing::error!(%error, "cannot mend the database");
+    }
+}
+
+fn mend_log(dir: &Path) {
+    if let Err(error) = parity::mend_log(dir).map_err(Into::into).and_then(|_| log::rewrite_if_nothing_is_lost(dir)) {
+        tracing::error!(%error, "cannot mend the database's log");
+    }
 }
 
 /// Repairs the stopped store in `dir` whether or not it has to, and passes over history that the disk cannot read. A

@@ -61,6 +61,15 @@ fn fresh() -> (TempDir, Store) {
     (dir, store)
 }
 
+fn set_members(store: &mut Store, members: &[MemberId]) {
+    let mut commit = store.begin().unwrap();
+    let serving = &Vec::from_iter(members.iter().map(|&member| (member, 0)));
+    commit.members.on_view(splitmesh_placement::View { members, serving, ..Default::default() });
+    commit.note_replication(Default::default()).unwrap();
+    commit.finish().unwrap();
+    store.keep_sums_while_alone().unwrap();
+}
+
 /// Bytes that are found nowhere else.
 fn noise(label: &str, len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];

@@ -1,9 +1,10 @@
 //! What the store's thread does between commits: erasing, pruning, checkpoints, and watching the disk's free space.
 //! It goes by the store's clock alone, so the simulator runs it too.
 //!
-//! `prune` keeps the history within its limits, and `ballast` keeps room for the database.
+//! `prune` keeps the history within its limits, `ballast` keeps room for the database, and `checkpoint` empties its log.
 
 mod ballast;
+mod checkpoint;
 pub mod prune;
 
 use crate::{Disk, Result, Store};
@@ -12,6 +13,8 @@ use std::time::{Duration, Instant};
 
 /// Freed space is zeroed within two of these.
 const ERASE_ROUND: Duration = Duration::from_millis(250);
+/// So long at most, a lone store has a commit only in its log.
+const CHECKPOINT_WITHIN: Duration = Duration::from_secs(5);
 /// The most running time that a crash can add to a deadline.
 const PRUNE_WITH_OUTBOX: Duration = Duration::from_secs(60);
 /// Between steps of packing and forgetting, so that they leave most of the thread to messages.
@@ -22,6 +25,7 @@ const MEASURE_ROOM_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Upkeep {
     erase_at: Option<Time>,
+    checkpoint_at: Option<Time>,
     pruned_at: Time,
     has_more_to_prune: bool,
     inbox_room: RoomReporter,
@@ -30,7 +34,13 @@ pub struct Upkeep {
 impl Upkeep {
     pub fn new(store: &Store) -> Self {
         let has_more_to_prune = store.totals().header.accepted > 0;
-        Self { erase_at: None, pruned_at: store.clock.now(), has_more_to_prune, inbox_room: RoomReporter::default() }
+        Self {
+            erase_at: None,
+            checkpoint_at: None,
+            pruned_at: store.clock.now(),
+            has_more_to_prune,
+            inbox_room: RoomReporter::default(),
+        }
     }
 
     pub fn due_at(&mut self, store: &Store) -> Instant {
@@ -42,9 +52,12 @@ impl Upkeep {
         if self.erase_at.is_none() && store.has_bytes_to_erase() {
             self.erase_at = Some(store.clock.now() + ERASE_ROUND);
         }
+        self.checkpoint_at = store
+            .has_commits_in_log_alone()
+            .then(|| self.checkpoint_at.unwrap_or(store.clock.now() + CHECKPOINT_WITHIN));
         let is_room_short = self.inbox_room.is_short(&store.totals().header);
         let measure_at = is_room_short.then(|| store.clock.now() + MEASURE_ROOM_EVERY);
-        [self.erase_at, measure_at]
+        [self.erase_at, self.checkpoint_at, measure_at]
             .into_iter()
             .flatten()
             .fold(self.prune_at(store), Time::min)
@@ -53,18 +66,23 @@ impl Upkeep {
 
     /// Fails as a [checkpoint](Store::checkpoint) does.
     pub fn do_what_is_due(&mut self, store: &mut Store) -> Result<()> {
+        store.keep_sums_while_alone()?;
         if self.erase_at.is_some_and(|at| at <= store.clock.now()) {
             self.erase(store);
         }
         if self.prune_at(store) <= store.clock.now() {
             self.prune(store);
         }
-        if store.is_checkpoint_due() { store.checkpoint() } else { Ok(()) }
+        let has_rested = self.checkpoint_at.take_if(|at| *at <= store.clock.now()).is_some();
+        if has_rested || store.is_checkpoint_due() { store.checkpoint() } else { Ok(()) }
     }
 
     pub fn finish(&mut self, store: &mut Store) {
         self.prune(store);
-        store.cover_with_parity();
+        if store.mender.has_sums() {
+            // The log keeps what this does not copy.
+            let _ = store.checkpoint();
+        }
         // Two rounds cover all that has been freed.
         for _ in 0..2 {
             while store.erase().unwrap_or(false) {}

@@ -25,13 +25,13 @@ def test():
 
     for meet in list_mail, send_more:
 
-        def has_met_damage(meet=meet):
+        def has_met_damage(meet=meet, mended=a.said("log has been mended")):
             accepted.extend(a.batch(b, [({}, b"x")] * 100))
             _, at = sorted(logged_pages(a).items())[-2]
             if not CONTROL:
                 flip(a, at + PAGE - TRAILER, "store.db-wal")
             meet()
-            return CONTROL or (a.data / "suspect").exists()
+            return CONTROL or a.said("log has been mended") > mended
 
         until(has_met_damage, 60, "it met no damage")
         a.stop()

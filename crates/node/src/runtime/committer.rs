@@ -72,9 +72,6 @@ impl Committer {
         };
         thread::Builder::new().name("store".into()).spawn(move || {
             let outcome = committer.run(&requests);
-            if let Err(error) = committer.store.empty_suspect_log() {
-                tracing::warn!(%error, "cannot empty the database's log");
-            }
             committer.driver.stop();
             outcome
         })

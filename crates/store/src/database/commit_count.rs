@@ -1,14 +1,16 @@
 //! SQLite takes a cut or damaged log for a crash, and silently drops the commits from there on. The file `commits` is
 //! synced after each commit and before anyone hears of it, so a database that is behind it has lost something confirmed.
-//! A member's counts only the commits that have been synced.
+//! That of a member with company counts only the commits that have been synced.
 //!
-//! A plain office's also has what the parity cannot give back: sums over the log, a list of what each of its frames
+//! A lone store's also has what the parity cannot give back: sums over the log, a list of what each of its frames
 //! holds, the totals, and the first two pages.
 
 use super::Database;
+use super::mender::Mender;
 use super::pages::{PAGE_BYTES, Page};
-use super::parity::{LogSums, NewVersions, Version};
+use super::parity::{LogSums, SummedLog, Version};
 use crate::cipher::{TAG_LEN, checksummed, unchecksummed};
+use crate::error::is_bad_sector;
 use crate::{Error, Result, database};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
@@ -17,7 +19,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 pub const FILE: &str = "commits";
-/// Each has a count, and then a plain office's [`Spare`] after its length.
+/// Each has a count, and then a lone store's [`Spare`] after its length.
 const SLOT_BYTES: u64 = 3 * PAGE_BYTES as u64;
 /// They take turns, so that a cut which tears one leaves the count of the last confirmed commit.
 const SLOTS: [u64; 2] = [0, SLOT_BYTES];
@@ -39,16 +41,26 @@ struct Spare {
     versions: NewVersions,
 }
 
+/// The end of the list of versions, which has yet to join the rest.
+#[derive(Default, Serialize, Deserialize)]
+struct NewVersions {
+    offset: u64,
+    #[serde(with = "serde_bytes")]
+    bytes: Vec<u8>,
+}
+
 pub struct CommitCount {
     dir: PathBuf,
     file: Option<File>,
     pub is_missing: bool,
-    plain: Option<Box<Plain>>,
+    lone: Option<Box<Lone>>,
 }
 
-struct Plain {
-    log: File,
+#[derive(Default)]
+struct Lone {
     spare: Spare,
+    /// Blocks of the list of versions that are to be written, after their offset in it.
+    unlisted: Option<(u64, Vec<u8>)>,
     /// Until they are written.
     first_pages: Option<[Page; 2]>,
 }
@@ -68,17 +80,23 @@ impl CommitCount {
         if counted > commits {
             return Err(Error::damaged(format!(
                 "it ends at commit {commits} of {counted}, so {0} or {0}-wal was cut short or altered \
-                 (try `splitmesh repair`; to go on without the lost commits, delete the file `{FILE}`)",
+                 (run `splitmesh repair`)",
                 database::FILE
             )));
         }
-        Ok(Self { dir: dir.to_owned(), file: None, is_missing: found.is_none(), plain: None })
+        Ok(Self { dir: dir.to_owned(), file: None, is_missing: found.is_none(), lone: None })
     }
 
-    /// For a plain office, once its log is the file that it will stay.
-    pub fn keep_spares(&mut self, first_pages: Option<[Page; 2]>) -> io::Result<()> {
-        let log = File::open(self.dir.join(database::LOG_FILE))?;
-        self.plain = Some(Box::new(Plain { log, spare: Spare::default(), first_pages }));
+    pub fn keep_spares(&mut self, first_pages: Option<[Page; 2]>) {
+        self.lone = Some(Box::new(Lone { first_pages, ..Lone::default() }));
+    }
+
+    /// Leaves only counts, before a commit that no sums cover.
+    pub fn drop_spares(&mut self, commits: u64) -> io::Result<()> {
+        let (file, mut count) = (self.file()?, checksummed(&commits.to_le_bytes()));
+        count.resize(SLOT_BYTES as usize, 0);
+        SLOTS.iter().try_for_each(|&slot| file.write_all_at(&count, slot).and_then(|()| file.sync_data()))?;
+        self.lone = None;
         Ok(())
     }
 
@@ -88,15 +106,12 @@ impl CommitCount {
         Ok(self.file.insert(file))
     }
 
-    /// For a plain office, whose last commit wrote this row of totals.
-    pub fn note_with_spare(&mut self, commits: u64, totals: Vec<u8>, db: &Database) {
-        if let Some(Plain { log, spare, .. }) = self.plain.as_deref_mut() {
-            (spare.commits, spare.totals) = (commits, totals);
-            if let Err(error) =
-                db.log_frames().and_then(|frames| Ok(spare.log.cover(log, frames, &mut spare.versions)?))
-            {
-                tracing::warn!(%error, "cannot sum the end of the database's log");
-            }
+    /// For a lone store, whose last commit wrote this row of totals.
+    pub fn note_with_spare(&mut self, commits: u64, totals: Vec<u8>, db: &Database, mender: &Mender) {
+        let Some(lone) = &mut self.lone else { return };
+        (lone.spare.commits, lone.spare.totals) = (commits, totals);
+        if let Err(error) = mender.with_log(db, |log| lone.take(log)) {
+            tracing::warn!(%error, "cannot sum the end of the database's log");
         }
         self.note(commits);
     }
@@ -112,8 +127,8 @@ impl CommitCount {
         let (count, slot) = (checksummed(&commits.to_le_bytes()), SLOTS[(commits % 2) as usize]);
         self.file()?;
         let file = self.file.as_ref().expect("it has just been opened");
-        let written = match &mut self.plain {
-            Some(plain) => plain.write(file, &count, slot),
+        let written = match &mut self.lone {
+            Some(lone) => lone.write(file, &count, slot),
             None => file.write_all_at(&count, slot),
         };
         // A full disk may have had room for the count alone.
@@ -126,15 +141,30 @@ impl CommitCount {
     }
 }
 
-impl Plain {
-    fn write(&mut self, file: &File, count: &[u8], slot: u64) -> io::Result<()> {
-        let (NewVersions { offset, bytes }, mut listed) = (&mut self.spare.versions, Ok(()));
-        if bytes.len() > VERSION_BYTES_IN_SLOT {
-            listed = file.write_all_at(bytes, VERSIONS_AT + *offset);
-            *offset += std::mem::take(bytes).len() as u64;
+impl Lone {
+    fn take(&mut self, log: &SummedLog) {
+        const VERSION_BYTES: usize = size_of::<Version>();
+        let list_from = |offset: usize| {
+            Vec::from_iter(log.versions()[offset / VERSION_BYTES..].iter().flat_map(|it| it.to_bytes()).flatten())
+        };
+        let is_same_log = self.spare.log.salt() == log.sums().salt() && self.unlisted.is_none();
+        let (mut listed, len) =
+            (if is_same_log { self.spare.versions.offset as usize } else { 0 }, size_of_val(log.versions()));
+        self.unlisted = None;
+        if len > listed + VERSION_BYTES_IN_SLOT {
+            let from = listed / PAGE_BYTES * PAGE_BYTES;
+            (self.unlisted, listed) = (Some((from as u64, list_from(from))), len);
         }
+        self.spare.versions = NewVersions { offset: listed as u64, bytes: list_from(listed) };
+        self.spare.log.clone_from(log.sums());
+    }
+
+    fn write(&mut self, file: &File, count: &[u8], slot: u64) -> io::Result<()> {
+        let mut list = self.unlisted.iter();
+        let listed = list.try_for_each(|(offset, bytes)| write_whole_blocks(file, bytes.clone(), VERSIONS_AT + offset));
+        self.unlisted.take_if(|_| listed.is_ok());
         let spare = checksummed(&self.spare);
-        file.write_all_at(&[count, &(spare.len() as u16).to_le_bytes(), &spare].concat(), slot).and(listed)?;
+        write_whole_blocks(file, [count, &(spare.len() as u16).to_le_bytes(), &spare].concat(), slot).and(listed)?;
         if let Some(pages) = &self.first_pages {
             file.write_all_at(pages.as_flattened(), FIRST_PAGES_AT)?;
             self.first_pages = None;
@@ -143,10 +173,16 @@ impl Plain {
     }
 }
 
+/// The kernel would have to read a block that is written in part, and so could never replace an unreadable one.
+fn write_whole_blocks(file: &File, mut bytes: Vec<u8>, offset: u64) -> io::Result<()> {
+    bytes.resize(bytes.len().next_multiple_of(PAGE_BYTES), 0);
+    file.write_all_at(&bytes, offset)
+}
+
 fn count_in(file: &File, slot: u64) -> io::Result<Option<u64>> {
     let mut count = [0; COUNT_LEN];
     match file.read_exact_at(&mut count, slot) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof || is_bad_sector(&error) => Ok(None),
         read => read.map(|()| unchecksummed(&count, FILE).ok().map(u64::from_le_bytes)),
     }
 }

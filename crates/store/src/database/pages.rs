@@ -9,6 +9,7 @@ mod written;
 
 pub use vfs::{reserve_room_for_checksums, vfs_name};
 
+use super::mender::Mender;
 use crate::content::bad_sectors;
 use crate::database;
 use rusqlite::ffi;
@@ -16,7 +17,7 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::fs::File;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use vfs::Plain;
 use written::Written;
@@ -45,7 +46,7 @@ const FRAMES_IN_A_WRITE: usize = 16;
 pub type Page = [u8; PAGE_BYTES];
 
 /// The error is a code of SQLite's.
-type Outcome = Result<(), c_int>;
+pub type Outcome = Result<(), c_int>;
 
 /// A call that the system refused. SQLite's own error leaves out why, and at times that there was one.
 #[derive(Clone, Copy)]
@@ -106,6 +107,13 @@ fn ends_a_commit(frame: &[u8; FRAME_BYTES]) -> bool {
     frame[4..8] != [0; 4]
 }
 
+fn write_log(dir: &Path, bytes: &[u8], offset: u64, write: impl FnOnce() -> Outcome) -> Outcome {
+    match Mender::of(dir) {
+        Some(mender) => mender.write_log(bytes, offset, write),
+        None => write(),
+    }
+}
+
 /// One connection's database, or its log.
 struct PageFile {
     plain: Plain,
@@ -156,7 +164,7 @@ impl PageFile {
 
     fn read(&mut self, bytes: &mut [u8], offset: u64) -> Outcome {
         let read = match self.key.filter(|_| bytes.len() == PAGE_BYTES) {
-            Some(key) => self.read_page(key, bytes, offset),
+            Some(key) => self.read_mended(key, bytes, offset),
             None => self.plain.read(bytes, offset),
         };
         let place = self.key.map(|key| ((u128::from(key) << 1 | u128::from(self.is_log)).to_le_bytes(), offset));
@@ -173,6 +181,23 @@ impl PageFile {
             }
         }
         read
+    }
+
+    fn read_mended(&mut self, key: u32, page: &mut [u8], offset: u64) -> Outcome {
+        let Err(code) = self.read_page(key, page, offset) else { return Ok(()) };
+        let number = (!self.is_log).then(|| number_at(offset));
+        match Mender::of(&self.dir).map_or(Ok(false), |mender| mender.mend(key, number)) {
+            Ok(false) => Err(code),
+            Ok(true) => {
+                Failure::take();
+                self.read_page(key, page, offset)
+            }
+            Err(error) => {
+                LAST_FAILURE
+                    .set(Some(Failure { errno: error.raw_os_error().unwrap_or(libc::EAGAIN), is_of_sync: false }));
+                Err(ffi::SQLITE_IOERR_READ)
+            }
+        }
     }
 
     fn read_page(&mut self, key: u32, page: &mut [u8], offset: u64) -> Outcome {
@@ -207,12 +232,17 @@ impl PageFile {
         self.is_log_synced = self.is_log.then_some(false);
         match self.key {
             None => self.plain.write(bytes, offset),
-            Some(_) if self.is_log && offset < LOG_HEADER_BYTES => self.plain.write(bytes, offset),
+            Some(_) if self.is_log && offset < LOG_HEADER_BYTES => {
+                write_log(&self.dir, bytes, offset, || self.plain.write(bytes, offset))
+            }
             Some(key) if self.is_log => self.write_to_frame(key, bytes, offset),
             Some(_) if bytes.len() != PAGE_BYTES => Err(ffi::SQLITE_MISUSE),
             // It was sealed in the log. To seal it again would bless a frame that is another page's.
             Some(key) if self.checkpoint == Checkpoint::Copying => match is_sound(key, number_at(offset), bytes) {
-                true => self.plain.write(bytes, offset),
+                true => {
+                    Mender::of(&self.dir).inspect(|mender| mender.note_copied(number_at(offset)));
+                    self.plain.write(bytes, offset)
+                }
                 false => self.damage(offset),
             },
             Some(key) => {
@@ -254,7 +284,7 @@ impl PageFile {
         if !ends_a_commit(&self.frame) && frames.len() < FRAMES_IN_A_WRITE * FRAME_BYTES {
             return Ok(());
         }
-        let written = self.plain.write(frames, *from);
+        let written = write_log(&self.dir, frames, *from, || self.plain.write(frames, *from));
         frames.clear();
         written
     }
@@ -275,7 +305,8 @@ impl PageFile {
 
     fn truncate(&mut self, len: i64) -> Outcome {
         self.is_log_synced = None;
-        self.plain.truncate(len)
+        let truncate = || self.plain.truncate(len);
+        if self.is_log && len == 0 { write_log(&self.dir, &[], 0, truncate) } else { truncate() }
     }
 
     fn begin_checkpoint(&mut self) {

@@ -64,13 +64,16 @@ fn fullness(db: &Database) -> Result<Fullness> {
 }
 
 impl Store {
-    /// Looks at the store in `dir`, and leaves it as it is.
+    /// Looks at the store in `dir`, and changes nothing but a bad block that it can mend.
     pub fn awaits_upgrade(dir: &Path, key: &DiskKey) -> Result<Option<EarlierReplica>> {
         rebuild::resume(dir)?;
         if !crate::recover::has_database(dir)? {
             return Ok(None);
         }
-        let db = database::connect(dir)?;
+        let db = database::connect(dir).or_else(|_| {
+            crate::repair::mend(dir);
+            database::connect(dir)
+        })?;
         if !(upgrade::FIRST_ENCRYPTED..database::FORMAT).contains(&database::format(&db)?) {
             return Ok(None);
         }

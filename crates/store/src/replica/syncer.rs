@@ -1,10 +1,12 @@
 //! Syncs a member's database beside its commits, which do not wait for the disk.
 
 use crate::database::commit_count::CommitCount;
+use crate::database::mender::Mender;
 use crate::database::{self, Database};
 use crate::{Result, Store};
 use std::fs::File;
 use std::io;
+use std::sync::Arc;
 
 pub struct Syncer {
     db: Database,
@@ -12,13 +14,21 @@ pub struct Syncer {
     count: CommitCount,
     /// From a sync to its checkpoint it reads the last commit that was counted, so that no later one is copied.
     counted: Database,
+    /// While that has sums, the store counts its commits and makes its checkpoints itself.
+    mender: Arc<Mender>,
 }
 
 impl Store {
     pub fn syncer(&self) -> Result<Syncer> {
         let open = || Database::open(&self.dir, self.db.cipher.clone());
         let log = database::open_private(&self.dir.join(database::LOG_FILE))?;
-        Ok(Syncer { db: open()?, counted: open()?, log, count: CommitCount::open(&self.dir, self.totals.commits)? })
+        Ok(Syncer {
+            db: open()?,
+            counted: open()?,
+            mender: self.mender.clone(),
+            log,
+            count: CommitCount::open(&self.dir, self.totals.commits)?,
+        })
     }
 
     /// As [`Syncer::sync`], before a checkpoint that the store makes itself.
@@ -37,14 +47,14 @@ impl Syncer {
     pub fn sync(&mut self) -> io::Result<()> {
         let totals = self.counted.change("BEGIN", []).and_then(|_| self.counted.totals());
         self.log.sync_data()?;
-        totals.into_iter().for_each(|totals| self.count.note(totals.commits));
+        self.mender.unless_it_has_sums(|| totals.into_iter().for_each(|totals| self.count.note(totals.commits)));
         Ok(())
     }
 
     /// Copies the database's log into it, so that the commit which has to empty that log finds little left to copy.
     /// After an error the member must start again, as after a failed sync.
     pub fn checkpoint(&self) -> Result<()> {
-        let copied = self.db.checkpoint();
+        let copied = self.mender.unless_it_has_sums(|| self.db.checkpoint()).unwrap_or(Ok(()));
         // After a failed read SQLite may have ended it already.
         let _ = self.counted.change("ROLLBACK", []);
         copied

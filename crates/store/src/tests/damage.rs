@@ -353,6 +353,7 @@ fn a_bad_frame_in_a_members_log_is_damage_if_it_was_synced_and_else_a_power_cut(
     let open = |dir: &TempDir| Store::open_replica(dir.path(), OWNER, &KEY, 1, LIMITS).map(|(store, _)| store);
     let dir = tempfile::tempdir().unwrap();
     let mut store = open(&dir).unwrap();
+    set_members(&mut store, &[1, 2]);
     let commit = |store: &mut Store, name: &str| {
         let (start, mut commit) =
             (dir.path().join(database::LOG_FILE).metadata().unwrap().len(), store.begin().unwrap());

@@ -66,7 +66,6 @@ fn a_bad_page_in_the_log_is_never_read_and_stays_bad_in_the_database() {
     }
     assert!(matches!(store.reader().and_then(|reader| reader.totals()), Err(Error::Damaged(_))));
     assert!(matches!(store.db.checkpoint(), Err(Error::Damaged(_))));
-    assert!(matches!(store.empty_suspect_log(), Err(Error::Damaged(_))));
     assert!(fs::read(dir.path().join(database::FILE)).unwrap().starts_with(&before));
     // An office that goes on must not commit behind that page.
     store.checkpoint().unwrap();

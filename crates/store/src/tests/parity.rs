@@ -131,6 +131,43 @@ fn a_running_office_mends_its_log_and_covers_those_pages_again() {
 }
 
 #[test]
+fn no_reader_of_a_running_store_meets_a_bad_block_and_its_sums_stay_right() {
+    let killed = Killed::after(2);
+    for (name, bytes) in killed.files.iter().filter(|(name, _)| *name != bodies::FILE) {
+        for block in 0..(bytes.len() / PAGE_BYTES).min(killed.pages) {
+            let dir = killed.damaged(|_| ());
+            let mut store = open(dir.path(), 2).unwrap().0;
+            (block % 2 == 0).then(|| store.checkpoint().unwrap());
+            let file = database::open_private(&dir.path().join(name)).unwrap();
+            std::os::unix::fs::FileExt::write_all_at(&file, &[7; PAGE_BYTES], (block * PAGE_BYTES) as u64).unwrap();
+            assert!(block % 3 == 0 || store.reader().unwrap().is_intact(), "{name:?} {block}");
+            apply(&mut store, [deliver(92)]);
+            store.checkpoint().unwrap();
+            assert!(!store.backups().has_met_damage(), "{name:?} {block}");
+            let killed = Killed::now(&dir, &store);
+            killed.assert_whole(&killed.damaged(zero([1])), (name, block));
+        }
+    }
+}
+
+#[test]
+fn a_member_has_sums_from_when_it_is_alone_until_it_has_company() {
+    let (dir, store, _) = filled(40);
+    drop(store);
+    let open = |dir: &TempDir| Store::open_replica(dir.path(), OWNER, &KEY, 1, LIMITS).map(|(store, _)| store);
+    let mut store = open(&dir).unwrap();
+    for members in [&[1, 2][..], &[1], &[1, 3], &[1]] {
+        set_members(&mut store, members);
+        let mut syncer = store.syncer().unwrap();
+        store.commit_nothing().unwrap();
+        syncer.sync().and_then(|()| syncer.checkpoint().map_err(std::io::Error::other)).unwrap();
+        let damaged = Killed::now(&dir, &store).damaged(zero([1]));
+        change_log(&damaged, zero([1]));
+        assert_eq!(open(&damaged).ok().map(|it| all_rows(&it)), (members == [1]).then(|| all_rows(&store)));
+    }
+}
+
+#[test]
 fn any_number_of_bad_frames_lose_nothing_if_later_frames_or_the_database_have_their_pages() {
     let (dir, mut store, _) = filled(10);
     store.checkpoint().unwrap();
@@ -269,7 +306,7 @@ fn a_power_cut_that_tears_the_parity_leaves_the_one_before() {
         store.checkpoint().unwrap();
         apply(&mut store, [deliver(seq)]);
         let killed = Killed::now(&dir, &store);
-        store.cover_with_parity();
+        store.mender.cover(&store.db).unwrap();
         let cut = killed.damaged(zero([1]));
         let [mut torn, written] =
             [&cut, &dir].map(|dir| fs::read(dir.path().join(crate::database::parity::FILE)).unwrap());
@@ -355,7 +392,7 @@ fn cost_of_parity() {
     for batch in [1, 100] {
         for has_parity in [false, true].repeat(5) {
             let (_dir, mut store) = fresh();
-            store.parity.take_if(|_| !has_parity);
+            (!has_parity).then(|| store.mender.end_sums());
             let (start, mut checkpoints) = (std::time::Instant::now(), Duration::ZERO);
             for n in 0..900 {
                 apply(&mut store, (n * batch..(n + 1) * batch).map(|seq| delivery(incoming(seq), content(0))));

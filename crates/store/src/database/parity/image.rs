@@ -1,13 +1,16 @@
 //! The database's pages as of one commit, read from its file and its log without SQLite.
 
+use super::SummedLog;
+use super::log::offset_of as offset_of_frame;
 use crate::database;
-use crate::database::pages::{FRAME_BYTES, FRAME_HEADER_BYTES, LOG_HEADER_BYTES, PAGE_BYTES, Page};
+use crate::database::pages::{FRAME_HEADER_BYTES, PAGE_BYTES, Page};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 const SALT_AT: u64 = 16;
 /// SQLite keeps its locks there, and never writes it.
@@ -17,17 +20,18 @@ const LOCK_PAGE: u32 = (1 << 30) / PAGE_BYTES as u32 + 1;
 pub struct Position {
     /// SQLite draws it whenever it starts the log afresh, which it does only once all of the old one is in the database.
     salt: [u8; 8],
-    frames: u64,
+    pub frames: u64,
     pub pages: u32,
 }
 
 /// Where a page lies in the log, if it does.
 pub type Logged = Option<u64>;
 
+#[derive(Clone)]
 pub struct Image {
     /// Closing it ends SQLite's locks in this process.
-    database: File,
-    log: Option<File>,
+    database: Arc<File>,
+    log: Option<Arc<File>>,
     pub position: Position,
     logged: BTreeMap<u32, u64>,
 }
@@ -36,36 +40,55 @@ impl Image {
     /// Without any of the log.
     pub fn open(dir: &Path) -> io::Result<Self> {
         let log = dir.join(database::LOG_FILE);
-        let log = log.try_exists()?.then(|| File::open(log)).transpose()?;
-        let database = File::options().read(true).write(true).open(dir.join(database::FILE))?;
+        let log = log.try_exists()?.then(|| File::open(log)).transpose()?.map(Arc::new);
+        let database = File::options().read(true).write(true).open(dir.join(database::FILE))?.into();
         Ok(Self { database, log, position: Position::default(), logged: BTreeMap::new() })
     }
 
     pub fn go_to_start(&mut self) -> io::Result<()> {
         let pages = (self.database.metadata()?.len() / PAGE_BYTES as u64) as u32;
-        self.go_to(Position { pages, ..Position::default() })
+        (self.position, self.logged) = (Position { pages, ..Position::default() }, BTreeMap::new());
+        Ok(())
     }
 
     pub fn go_to(&mut self, position: Position) -> io::Result<()> {
         (self.position, self.logged) = (Position { frames: 0, ..position }, BTreeMap::new());
-        self.advance(if self.salt()? == position.salt { position.frames } else { 0 }).map(drop)
+        self.advance(if self.salt()? == position.salt { position.frames } else { 0 })
     }
 
-    /// Goes on to the commit that ends with so many frames. Gives the pages that have changed, and where they lay.
-    pub fn advance(&mut self, frames: u64) -> io::Result<BTreeMap<u32, Logged>> {
-        let (salt, mut changed) = (self.salt()?, BTreeMap::new());
-        if salt != self.position.salt || frames < self.position.frames {
-            (self.position, self.logged) = (Position { salt, frames: 0, ..self.position }, BTreeMap::new());
-        }
-        for frame in self.position.frames..frames {
-            let (offset, mut header) = (LOG_HEADER_BYTES + frame * FRAME_BYTES as u64, [[0; 4]; 2]);
-            self.log()?.read_exact_at(header.as_flattened_mut(), offset)?;
+    /// Goes on to the commit that ends with so many frames. It believes their headers, so the log must be sound.
+    pub fn advance(&mut self, frames: u64) -> io::Result<()> {
+        self.position.salt = self.salt()?;
+        while self.position.frames < frames {
+            let mut header = [[0; 4]; 2];
+            self.log()?.read_exact_at(header.as_flattened_mut(), offset_of_frame(self.position.frames))?;
             // Only a commit's last frame has the size.
             let [number, pages] = header.map(u32::from_be_bytes);
-            changed.entry(number).or_insert(self.logged.insert(number, offset + FRAME_HEADER_BYTES as u64));
-            self.position = Position { salt, frames: frame + 1, pages: self.position.pages.max(pages) };
+            self.add_frame(number, pages);
         }
-        Ok(changed)
+        Ok(())
+    }
+
+    /// Goes on to the last commit. Gives the pages that have changed, and their checksums.
+    pub fn follow(&mut self, log: &SummedLog) -> BTreeMap<u32, [u8; 4]> {
+        let new = &log.versions()[self.position.frames as usize..];
+        self.position.salt = log.sums().salt();
+        new.iter().for_each(|version| self.add_frame(version.number, log.sums().pages()));
+        new.iter().map(|version| (version.number, version.checksum)).collect()
+    }
+
+    fn add_frame(&mut self, number: u32, pages: u32) {
+        self.logged.insert(number, offset_of_frame(self.position.frames) + FRAME_HEADER_BYTES as u64);
+        (self.position.frames, self.position.pages) = (self.position.frames + 1, self.position.pages.max(pages));
+    }
+
+    pub fn leave_log(&mut self) {
+        (self.position, self.logged) =
+            (Position { pages: self.position.pages, ..Position::default() }, BTreeMap::new());
+    }
+
+    pub fn bytes(&self) -> u64 {
+        u64::from(self.position.pages) * PAGE_BYTES as u64
     }
 
     pub fn numbers(&self) -> impl Iterator<Item = u32> + use<> {
@@ -88,7 +111,7 @@ impl Image {
     }
 
     fn log(&self) -> io::Result<&File> {
-        self.log.as_ref().ok_or(io::ErrorKind::UnexpectedEof.into())
+        self.log.as_deref().ok_or(io::ErrorKind::UnexpectedEof.into())
     }
 
     /// Zeros for an empty log.

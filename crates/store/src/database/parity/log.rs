@@ -1,4 +1,4 @@
-//! Sums over a plain office's log, which give back any one bad block of it. They are written with the count of each
+//! Sums over a lone store's log, which give back any one bad block of it. They are written with the count of each
 //! commit, and so need no sync of their own. See journal/log-parity.md.
 
 use super::sums::add;
@@ -18,7 +18,6 @@ use std::path::Path;
 
 /// A block lies in two frames at most, and those are neighbours.
 const STRIPES: u64 = 2;
-const FRAMES_IN_A_READ: u64 = 16;
 
 /// These are from SQLite's file format. Each header ends with the running checksum.
 const MAGIC: Range<usize> = 0..4;
@@ -26,10 +25,10 @@ const LOG_SALT: Range<usize> = 16..24;
 const DATABASE_SIZE: Range<usize> = 4..8;
 const FRAME_SALT: Range<usize> = 8..16;
 
-type Header = [u8; LOG_HEADER_BYTES as usize];
-type Frame = [u8; FRAME_BYTES];
+pub type Header = [u8; LOG_HEADER_BYTES as usize];
+pub type Frame = [u8; FRAME_BYTES];
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct LogSums {
     header: Header,
     frames: u64,
@@ -38,6 +37,9 @@ pub struct LogSums {
     /// Of the list of versions, which grows with the log and so is kept apart.
     list_checksum: u32,
     stripes: [Stripe; STRIPES as usize],
+    /// SQLite's running checksum after the last frame.
+    #[serde(skip)]
+    chain: [u32; 2],
 }
 
 /// What a frame held. A bad one cannot say so itself, and an older copy of its page must not pass for the last.
@@ -47,15 +49,13 @@ pub struct Version {
     pub checksum: [u8; 4],
 }
 
-/// The end of the list of versions, which has yet to join the rest.
-#[derive(Default, Serialize, Deserialize)]
-pub struct NewVersions {
-    pub offset: u64,
-    #[serde(with = "serde_bytes")]
-    pub bytes: Vec<u8>,
+impl Version {
+    pub fn to_bytes(self) -> [[u8; 4]; 2] {
+        [self.number.to_be_bytes(), self.checksum]
+    }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Stripe(#[serde(with = "serde_bytes")] Frame);
 
 impl Default for Stripe {
@@ -65,34 +65,42 @@ impl Default for Stripe {
 }
 
 impl LogSums {
-    /// Takes in the log up to so many frames. After an error it stands for fewer.
-    pub fn cover(&mut self, log: &File, frames: u64, list: &mut NewVersions) -> io::Result<()> {
-        let mut header = Header::default();
-        log.read_exact_at(&mut header, 0)?;
-        if header != self.header || frames < self.frames {
-            (*self, *list) = (Self { header, ..Self::default() }, NewVersions::default());
-        }
-        while self.frames < frames {
-            let mut next = vec![[0; FRAME_BYTES]; FRAMES_IN_A_READ.min(frames - self.frames) as usize];
-            log.read_exact_at(next.as_flattened_mut(), offset_of(self.frames))?;
-            for frame in &next {
-                add(self.stripe(self.frames), frame);
-                let version = [number_in(frame).to_be_bytes(), stored_checksum(&frame[FRAME_HEADER_BYTES..])];
-                let mut checksum = crc32fast::Hasher::new_with_initial(self.list_checksum);
-                checksum.update(version.as_flattened());
-                list.bytes.extend(version.as_flattened());
-                self.size.copy_from_slice(&frame[DATABASE_SIZE]);
-                (self.frames, self.list_checksum) = (self.frames + 1, checksum.finalize());
-            }
-        }
-        Ok(())
+    pub(super) fn after(header: Header) -> Self {
+        Self { header, chain: Chain::after(&header).sums, ..Self::default() }
+    }
+
+    pub fn frames(&self) -> u64 {
+        self.frames
+    }
+
+    pub fn salt(&self) -> [u8; 8] {
+        std::array::from_fn(|at| self.header[LOG_SALT.start + at])
+    }
+
+    pub(super) fn pages(&self) -> u32 {
+        u32::from_be_bytes(self.size)
+    }
+
+    pub(super) fn is_followed_by(&self, frame: &Frame) -> bool {
+        Chain { header: &self.header, sums: self.chain }.followed_by(frame).is_some()
+    }
+
+    pub(super) fn add(&mut self, frame: &Frame) -> Version {
+        add(self.stripe(self.frames), frame);
+        let version = Version { number: number_in(frame), checksum: stored_checksum(&frame[FRAME_HEADER_BYTES..]) };
+        let mut checksum = crc32fast::Hasher::new_with_initial(self.list_checksum);
+        checksum.update(version.to_bytes().as_flattened());
+        self.size.copy_from_slice(&frame[DATABASE_SIZE]);
+        self.chain = std::array::from_fn(|at| u32::from_be_bytes(frame[FRAME_SALT.end..].as_chunks().0[at]));
+        (self.frames, self.list_checksum) = (self.frames + 1, checksum.finalize());
+        version
     }
 
     fn stripe(&mut self, frame: u64) -> &mut Frame {
         &mut self.stripes[(frame % STRIPES) as usize].0
     }
 
-    /// What each frame held, if this is the list that [`Self::cover`] made.
+    /// What each frame held, if this is the list of the versions that it has taken in.
     pub fn versions(&self, list: &[u8]) -> Option<Vec<Version>> {
         let list = Some(list).filter(|list| crc32fast::hash(list) == self.list_checksum)?;
         let version = |&[number, checksum]: &[[u8; 4]; 2]| Version { number: u32::from_be_bytes(number), checksum };
@@ -112,29 +120,28 @@ pub struct Frames {
 impl Frames {
     pub fn open(dir: &Path) -> io::Result<Option<Self>> {
         let path = dir.join(database::LOG_FILE);
-        let Some(mut sums) = commit_count::log_sums(dir).filter(|it| it.frames > 0 && path.exists()) else {
+        let Some(sums) = commit_count::log_sums(dir).filter(|it| it.frames > 0 && path.exists()) else {
             return Ok(None);
         };
         let log = File::options().read(true).write(true).open(path)?;
         if log.metadata()?.len() < offset_of(sums.frames) {
             return Ok(None);
         }
-        let (header, found_header) = (sums.header, read_past_bad_sectors(&log, 0)?);
-        // SQLite counts it up for each log, so a write that was lost leaves the number before.
-        let turn = |header: &Header| u32::from_be_bytes(std::array::from_fn(|at| header[LOG_SALT.start + at]));
-        let is_a_later_log = turn(&header).wrapping_sub(turn(&found_header)) > 1
-            && header[MAGIC] == found_header[MAGIC]
-            && Chain::after(&found_header).is_stored_in(&found_header);
-        if is_a_later_log {
+        if is_a_later_log(&read_past_bad_sectors(&log, 0)?, &sums.header) {
             return Ok(None);
         }
+        Self::of(log, sums).map(Some)
+    }
+
+    pub(super) fn of(log: File, mut sums: LogSums) -> io::Result<Self> {
+        let (header, found_header) = (sums.header, read_past_bad_sectors(&log, 0)?);
         let mut chain = Some(Chain::after(&header));
         for at in 0..sums.frames {
             let frame = read_past_bad_sectors(&log, offset_of(at))?;
             chain = chain.and_then(|chain| chain.followed_by(&frame));
             add(sums.stripe(at), &frame);
         }
-        Ok(Some(Self { log, sums, found_header, has_broken_chain: chain.is_none() }))
+        Ok(Self { log, sums, found_header, has_broken_chain: chain.is_none() })
     }
 
     /// Gives a log that was cut short its length again, so that its lost end counts as bad blocks.
@@ -199,15 +206,50 @@ impl Frames {
     }
 }
 
+fn is_a_later_log(found: &Header, summed: &Header) -> bool {
+    // SQLite counts it up for each log, so a write that was lost leaves the number before.
+    let turn = |header: &Header| u32::from_be_bytes(std::array::from_fn(|at| header[LOG_SALT.start + at]));
+    turn(summed).wrapping_sub(turn(found)) > 1
+        && summed[MAGIC] == found[MAGIC]
+        && Chain::after(found).is_stored_in(found)
+}
+
+/// Writes a bad block of a lone store's log anew, and says how many it has. Nothing may have the database open.
+pub fn mend_log(dir: &Path) -> io::Result<usize> {
+    let mended = Frames::open(dir)?.filter(Frames::have_changed).map_or(Ok(0), Frames::mend)?;
+    clear_unused_bad_sectors(dir).map(|cleared| mended + cleared)
+}
+
+/// A start reads on past the last commit that was confirmed.
+fn clear_unused_bad_sectors(dir: &Path) -> io::Result<usize> {
+    let path = dir.join(database::LOG_FILE);
+    let Some(sums) = commit_count::log_sums(dir).filter(|_| path.exists()) else { return Ok(0) };
+    let (log, mut patches) = (File::options().read(true).write(true).open(path)?, Patches::default());
+    let len = log.metadata()?.len();
+    let has_none = len < LOG_HEADER_BYTES || is_a_later_log(&read_past_bad_sectors(&log, 0)?, &sums.header);
+    let confirmed = offset_of(if has_none { 0 } else { sums.frames });
+    for offset in (confirmed.next_multiple_of(PAGE_BYTES as u64)..len).step_by(PAGE_BYTES) {
+        if is_unreadable(&log, offset) {
+            patches.0.insert(offset / PAGE_BYTES as u64, Patch { offset, bytes: Vec::new(), is_needed: true });
+        }
+    }
+    // Then it is the disk that fails, which may pass.
+    if is_unreadable(&log, 0) { Ok(0) } else { patches.write_durably(&log) }
+}
+
+fn is_unreadable(log: &File, offset: u64) -> bool {
+    log.read_at(&mut [0; PAGE_BYTES], offset).is_err_and(|error| is_bad_sector(&error))
+}
+
 /// SQLite's checksum of the log so far. It covers every byte that the checksum of a page does not.
 #[derive(Clone, Copy)]
-struct Chain<'a> {
+pub struct Chain<'a> {
     header: &'a Header,
     sums: [u32; 2],
 }
 
 impl<'a> Chain<'a> {
-    fn after(header: &'a Header) -> Self {
+    pub fn after(header: &'a Header) -> Self {
         Self { header, sums: [0; _] }.with(&header[..LOG_SALT.end])
     }
 
@@ -226,7 +268,7 @@ impl<'a> Chain<'a> {
         self
     }
 
-    fn is_stored_in(self, header: &[u8]) -> bool {
+    pub fn is_stored_in(self, header: &[u8]) -> bool {
         header.ends_with(self.stored().as_flattened())
     }
 
@@ -257,7 +299,10 @@ impl Patches {
 
     fn write_durably(mut self, log: &File) -> io::Result<usize> {
         self.0.retain(|_, patch| patch.is_needed);
-        for Patch { offset, bytes, .. } in self.0.values() {
+        for Patch { offset, bytes, .. } in self.0.values_mut() {
+            if offset.is_multiple_of(PAGE_BYTES as u64) && is_unreadable(log, *offset) {
+                bytes.resize(PAGE_BYTES, 0);
+            }
             log.write_all_at(bytes, *offset).and_then(|()| log.sync_data())?;
             tracing::error!(offset, "a bad block of the database's log has been mended, with no loss: check the disk");
         }
@@ -265,7 +310,7 @@ impl Patches {
     }
 }
 
-fn offset_of(frame: u64) -> u64 {
+pub fn offset_of(frame: u64) -> u64 {
     frame.saturating_mul(FRAME_BYTES as u64).saturating_add(LOG_HEADER_BYTES)
 }
 

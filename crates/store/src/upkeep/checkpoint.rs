@@ -1,0 +1,68 @@
+//! When the database's log is copied into it, and the sums that a store keeps while it has no other to copy from.
+
+use crate::database::parity;
+use crate::{Error, Result, Role, Store, rebuild};
+
+/// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
+const COMMITS_TO_CHECKPOINT: u64 = 9;
+
+impl Store {
+    /// A member is so from when its last companion begins to leave.
+    fn is_alone(&self) -> bool {
+        self.members.copies_wanted() == 1
+    }
+
+    /// A lone member commits as a plain office does. With company, the group's log brings back what a power cut takes.
+    pub(crate) fn keep_sums_while_alone(&mut self) -> Result<()> {
+        let is_alone = self.is_alone();
+        if self.was_alone == Some(is_alone) {
+            return Ok(());
+        }
+        if is_alone {
+            if self.was_alone.is_some() {
+                self.sync_and_count()?;
+            }
+            self.commit_count.keep_spares(self.mender.begin_sums(&self.db)?);
+        } else if self.mender.has_sums() || self.dir.join(parity::FILE).try_exists()? {
+            self.commit_count.drop_spares(self.totals.commits)?;
+            self.mender.end_sums();
+            rebuild::shred(&self.dir.join(parity::FILE))?;
+        }
+        self.db.sync_each_commit(is_alone)?;
+        // That stores the sums of its log.
+        if self.was_alone.replace(is_alone).is_some() && is_alone { self.commit_nothing() } else { Ok(()) }
+    }
+
+    /// A member with company leaves this to its syncer and lets the log grow long, unless its disk is short.
+    pub fn is_checkpoint_due(&self) -> bool {
+        if matches!(self.role, Role::Replica { member, .. } if !self.is_alone() && !self.members.is_full(member)) {
+            return self.totals.commits > self.checkpointed && self.db.has_long_log();
+        }
+        self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT
+    }
+
+    /// Whether the loss of the database's log would be that of a commit.
+    pub(super) fn has_commits_in_log_alone(&self) -> bool {
+        self.is_alone() && self.totals.commits > self.checkpointed
+    }
+
+    /// Copies the log into the database, so that the next commit starts it afresh. A plain office loses nothing by an
+    /// error. A member must start again, since its log may then lack commits that no sync has covered.
+    pub fn checkpoint(&mut self) -> Result<()> {
+        self.checkpointed = self.totals.commits;
+        // Sums that are behind still mend, for as long as the log stays. Only a lack of room comes before that.
+        if self.mender.cover(&self.db).is_err_and(|error| !error.is_lack_of_room())
+            && !self.db.has_long_log()
+            && self.has_ballast != Some(false)
+        {
+            return Ok(());
+        }
+        if !self.mender.has_sums() {
+            self.sync_and_count()?;
+        }
+        match self.db.checkpoint() {
+            Err(Error::Damaged(_)) if self.mender.has_sums() => self.db.empty_log_unchecked(&self.dir),
+            copied => copied,
+        }
+    }
+}

@@ -49,7 +49,9 @@ The totals are taken only if both slots are sound, since a bad one may have been
 **A wrong guess:** that a second write under the same sync is free. The first version appended to the list at each commit, and a small commit took a quarter longer. The list's end now waits in the slot.
 The disk was busier in that run, so the cause is likely and not proven. The frames are read back to be summed. Summing them as they are written would save some of the 12 µs, and was not tried.
 
-## What is left
+## What was left
+
+[Mending while running](mending-while-running.md) and [what a repair gives up](what-repair-gives-up.md) have since changed the first two.
 
 - A lost page of `records` still ends the store, in the log as in the database.
 - A log that is cut short [takes a repair](bugs/cut-log.md), and is refused if its header is gone. So is a bad log or first page together with a bad `commits`.

@@ -81,6 +81,13 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
         );
         output::confirm("Has it been in your own keeping ever since it was made?", "nothing was restored")?;
     }
+    if store::Backups::is_authentic(&start[..])? && !store::Backups::shows_alterations(&start[..])? {
+        eprintln!(
+            "{} is from before version 0.7. Nobody can have forged its mail, but it does not show whether some was \
+             left out, or taken from another backup.",
+            args.file.display()
+        );
+    }
     let credentials = Credentials::of(&folder)?;
     let survey = credentials.as_ref().and_then(|credentials| Survey::take(credentials).ok());
     if let Some(other) = survey.and_then(|survey| survey.others().next()) {
@@ -93,12 +100,16 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
         bail!("a member that is paused, or of another version, seems to run at {address}: stop every member first");
     }
     let progress = output::spinner("restoring");
-    office::restore(&folder, start.chain(backup), recovery_key.as_ref())?;
+    let tokens = office::restore(&folder, start.chain(backup), recovery_key.as_ref())?;
     drop(progress);
     if credentials.is_some() {
+        say!("It is an office of one machine again. Erase the other members' folders, and make members afresh.");
+    }
+    if !tokens.is_empty() {
         say!(
-            "It is an office of one machine again. Erase the other members' folders, and make members afresh. Make each \
-             scoped token again under its old name: it gets a new secret, and keeps its drafts and sent copies."
+            "These tokens may have been revoked, so their secrets no longer work: {}. Make each scoped token again \
+             under its old name: it gets a new secret, and keeps its drafts and sent copies.",
+            tokens.join(", ")
         );
     }
     say!("Restored {}. The office can be started now.", folder.data_path().display());

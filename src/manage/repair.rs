@@ -27,7 +27,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if mended_pages > 0 {
         say!("Mended {mended_pages} bad pages, with no loss.");
     }
-    let WrittenOff { sent, received, documents } = written_off;
+    let WrittenOff { sent, received, documents, records, commits } = written_off;
+    if records + commits > 0 {
+        say!(
+            "The last {commits} writes and {records} records of conversations are lost, so the office goes on as after a \
+             restore. Repeat recent sends under their idempotency keys. Collected mail may come again, as `redelivered`."
+        );
+    }
     if sent + received + documents > 0 {
         say!(
             "Gave up {sent} sent messages, which now read as `corrupt`, {received} received ones, which their senders \

@@ -14,6 +14,7 @@ use splitmesh_node::runtime::{
 };
 use splitmesh_node::settings::OfficeSettings;
 use splitmesh_node::traffic::{Accountant, Traffic};
+use splitmesh_protocol::store::{EpochState, Header};
 use splitmesh_protocol::{Incarnation, Office, OfficeConfig};
 use splitmesh_roster::{Identity, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::MAX_BODY;
@@ -98,9 +99,10 @@ impl Process {
         let owner = Owner { network: roster.network(), office: *id };
         member::refuse_if_outdated(&data, false)?;
         let lacks_names = Store::has_keys_without_names(&data);
-        let (store, stored) =
+        let (mut store, stored) =
             Store::open(&data, owner, &key, incarnation, limits(settings)).map_err(|error| explain(error, &data))?;
         lacks_names.then(|| store.name_keys(roster)).transpose()?;
+        self.distrust_what_may_be_outdated(&mut store, &stored.header)?;
         store.add_writers(settings.threads / 2)?;
         let clock = store.clock();
         let start = (incarnation, u64::from_le_bytes(store::random()?));
@@ -121,6 +123,24 @@ impl Process {
         let founding = signals.restart.lock().clone().flatten();
         if let Some(Err(error)) = founding.map(|seat| member::found(folder, identity, seat, clock.now())) {
             tracing::error!(error = format!("{error:#}"), "cannot become a member, so this office goes on alone");
+        }
+        Ok(())
+    }
+
+    fn distrust_what_may_be_outdated(&self, store: &mut Store, header: &Header) -> Result<()> {
+        let tokens = TokenFiles::of(&self.folder);
+        if header.epoch_state == EpochState::New && header.start.is_none() {
+            for name in tokens.void_copies()? {
+                tracing::warn!(
+                    name,
+                    "this token comes from a copy of the folder, and may have been revoked: make it again"
+                );
+            }
+        }
+        let removals = if header.epoch_state == EpochState::Old { store.take_back_removals() } else { Ok(()) };
+        // An office must start on a full disk.
+        if let Err(error) = tokens.note_originals().and(removals.map_err(Into::into)) {
+            tracing::warn!(error = format!("{error:#}"), "cannot write to the office's folder");
         }
         Ok(())
     }
@@ -240,18 +260,20 @@ impl Process {
 }
 
 /// Fills the stopped office's empty data folder, and makes it a plain office. A backup that was made under another
-/// key needs that one's `recovery_key`.
-pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey>) -> Result<()> {
+/// key needs that one's `recovery_key`. Gives the names of the scoped tokens that must be made again.
+pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey>) -> Result<Vec<String>> {
+    let mut voided = Vec::new();
     let advice = "if this office is the successor of the one that made the backup, give `--recovery-key`";
     change_data(folder, advice, |dir, owner, key| {
         let restored = Restored::from(backup, dir, owner, key, recovery_key)?;
-        TokenFiles::of(folder).reserve_those_of(&restored)?;
+        voided = TokenFiles::of(folder).fit_to(&restored)?;
         // As a member, it would take the backup's records of tokens for the living ones.
         if folder.seat()?.is_some() {
             folder.remove_seat()?;
         }
         Ok(restored.put_in_place()?)
-    })
+    })?;
+    Ok(voided)
 }
 
 /// Copies all that is sound of the stopped office's database, and puts that in its place.

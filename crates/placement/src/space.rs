@@ -68,6 +68,14 @@ impl Space {
         self.to_erase.remove(blocks);
     }
 
+    /// A failed sync may have dropped any of the zeros.
+    pub fn erase_all_again(&mut self, file_len: u64) {
+        let in_file = 0..file_len;
+        self.just_freed.extend(
+            self.free.overlapping(&in_file).map(|gap| gap.start..gap.end.min(file_len)).filter(|gap| !gap.is_empty()),
+        );
+    }
+
     /// What has lain unused since the last call is zeroed in the next round.
     pub fn end_round(&mut self) {
         std::mem::take(&mut self.just_freed).into_iter().for_each(|blocks| self.to_erase.insert(blocks));

@@ -1,4 +1,5 @@
-//! A backup is one stream: the history, the other rows of a single snapshot, the content that they name, and a digest.
+//! A backup is one stream: the history, the other rows of a single snapshot, the content that they name, and a
+//! digest, which is also sealed under the store's key.
 //! Rows and content stay encrypted as they are. Taking one needs no free disk and holds up no commit.
 //!
 //! `stream` is the format. `history` and `outlet` help to write it, and `unpacking` and `restore` read it. `probing`,
@@ -15,7 +16,7 @@ mod unpacking;
 
 pub use salvage::Loss;
 pub use stream::Lacks;
-pub use unpacking::unpack;
+pub use unpacking::{unpack, unpack_salvaged};
 
 use crate::cipher::{Cipher, DiskKey};
 use crate::content::bodies;
@@ -35,7 +36,9 @@ use std::fs;
 use std::io::{BufReader, Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
-use stream::{Column, Entry, EntryWriter, read_entries, read_format};
+use stream::{Column, Entry, EntryWriter, HAS_COLOPHON, read_entries, read_format};
+
+const FIRST_WITH_COLOPHON: u32 = 7;
 
 /// Takes backups of a running store, from any thread.
 #[derive(Clone)]
@@ -47,16 +50,22 @@ pub struct Backups {
     watchers: Watchers,
     /// For a member.
     peers: Option<(MemberId, Arc<dyn Peers>)>,
+    tokens: Vec<String>,
 }
 
 impl Backups {
     pub(crate) fn new(dir: PathBuf, key: DiskKey, cipher: Arc<Cipher>, pins: Pins, watchers: Watchers) -> Self {
-        Self { dir, key, cipher, pins, watchers, peers: None }
+        Self { dir, key, cipher, pins, watchers, peers: None, tokens: Vec::new() }
     }
 
     /// From here on its readers and backups have all that the members hold.
     pub fn for_member(self, member: MemberId, peers: Arc<dyn Peers>) -> Self {
         Self { peers: Some((member, peers)), ..self }
+    }
+
+    /// By name and id, those that are kept outside the store.
+    pub fn naming_tokens(self, tokens: Vec<String>) -> Self {
+        Self { tokens, ..self }
     }
 
     /// Goes over to the store that `fresh` backs up.
@@ -78,6 +87,11 @@ impl Backups {
         Ok(read_format(&mut backup)? >= 3)
     }
 
+    /// Whether a restore would refuse it with rows left out, or taken from another backup.
+    pub fn shows_alterations(mut backup: impl Read) -> Result<bool> {
+        Ok(read_format(&mut backup)? >= FIRST_WITH_COLOPHON)
+    }
+
     pub fn reader(&self, history_limit: u64) -> Result<super::Reader> {
         let reader = super::Reader::open(&self.dir, self.cipher.clone(), history_limit)?;
         let Some((member, peers)) = self.peers.clone() else { return Ok(reader) };
@@ -88,7 +102,7 @@ impl Backups {
     pub fn write(&self, out: impl Write) -> Result<()> {
         let reader = self.reader(0)?;
         reader.db.fail_if_lacking(0..=u64::MAX)?;
-        self.write_with(out, reader.copies(), Loss::UnreadableHistory, Ranges::default())
+        self.write_with(out, reader.copies(), Loss::UnreadableHistory, Ranges::default(), Some(self.tokens.clone()))
     }
 
     /// For another member. It leaves the catalog as it is, and what that lists with its holders. It fails at a bad
@@ -97,10 +111,18 @@ impl Backups {
     pub fn write_snapshot(&self, out: impl Write) -> Result<()> {
         let db = Database::open(&self.dir, self.cipher.clone())?;
         let left_out = unless_damaged(db.old_spans())?.map_or_else(|| db.lacking(), Ok)?;
-        self.write_with(out, None, Loss::Blocks, left_out)
+        self.write_with(out, None, Loss::Blocks, left_out, None)
     }
 
-    fn write_with(&self, out: impl Write, gather_from: Option<&Copies>, loss: Loss, left_out: Ranges) -> Result<()> {
+    /// Only a backup has `tokens`, and so a colophon.
+    fn write_with(
+        &self,
+        out: impl Write,
+        gather_from: Option<&Copies>,
+        loss: Loss,
+        left_out: Ranges,
+        tokens: Option<Vec<String>>,
+    ) -> Result<()> {
         let db = Database::open(&self.dir, self.cipher.clone())?;
         let (mut stream, salvage) =
             (EntryWriter::new(Outlet::new(out), database::FORMAT), &mut Salvage::new(loss, true));
@@ -136,6 +158,10 @@ impl Backups {
                         columns: vec![Column::Integer(address), Column::Blob(&row)],
                     })?)
                 })?,
+                None if *name == "totals" && tokens.is_some() => {
+                    let row = db.cipher.seal(&(db.totals()?, HAS_COLOPHON));
+                    stream.send_entry(&Entry::Row { table, columns: vec![Column::Blob(&row)] })?
+                }
                 None => send_table(&db, (table, name), &mut stream, salvage)?,
             }
         }
@@ -157,7 +183,7 @@ impl Backups {
         if !damaged.is_empty() {
             self.name_in_log(&damaged)?;
         }
-        Ok(stream.finish(lacks)?)
+        Ok(stream.finish(lacks, tokens.map(|tokens| (&*self.cipher, tokens)))?)
     }
 
     /// The stream must not name them, since that part of it is not encrypted.
@@ -182,7 +208,7 @@ pub(crate) fn write_rows(unchecked: &Database, out: impl Write, loss: Loss) -> R
             send_table(unchecked, (table, name), &mut stream, salvage)?;
         }
     }
-    Ok(stream.finish(Lacks::default())?)
+    Ok(stream.finish(Lacks::default(), None)?)
 }
 
 fn send_table(
@@ -221,11 +247,11 @@ fn send_table(
     }
 }
 
-/// Checks that a backup is whole and unaltered, and gives what its maker could not read.
+/// Checks that a backup is whole and undamaged, and gives what its maker could not read.
 pub fn verify_backup(backup: impl Read) -> Result<Lacks> {
     let (mut backup, mut lacks) = (BufReader::new(backup), Lacks::default());
     let format = read_format(&mut backup)?;
-    read_entries(backup, format, |entry| {
+    read_entries(backup, format, |entry, _| {
         if let Entry::Lacks(found) = entry {
             lacks = found;
         }

@@ -140,6 +140,11 @@ impl Cipher {
         self.rows.open(sealed).ok_or_else(|| Error::lost(format!("{what} fails its checksum")))
     }
 
+    /// Whether the row is sound, and its value was followed by these bytes.
+    pub fn ends_with(&self, sealed: &[u8], end: &[u8]) -> bool {
+        self.rows.0.open_in_place(nonce(0), Aad::empty(), &mut sealed.to_vec()).is_ok_and(|row| row.ends_with(end))
+    }
+
     /// `salt` is drawn afresh for each write, since a counter would repeat in a cloned machine.
     pub fn content_key(&self, salt: [u8; 16]) -> ContentKey {
         ContentKey(cipher_key(&AES_256_GCM, blake3::keyed_hash(&self.content, &salt).into()))

@@ -299,9 +299,15 @@ pub struct FileId {
     born: Option<SystemTime>,
 }
 
+impl FileId {
+    pub fn of(path: &Path) -> io::Result<Self> {
+        let file = path.metadata()?;
+        Ok(Self { inode: file.ino(), born: file.created().ok().filter(|born| *born >= SystemTime::UNIX_EPOCH) })
+    }
+}
+
 pub fn file_id(dir: &Path) -> io::Result<FileId> {
-    let file = dir.join(FILE).metadata()?;
-    Ok(FileId { inode: file.ino(), born: file.created().ok().filter(|born| *born >= SystemTime::UNIX_EPOCH) })
+    FileId::of(&dir.join(FILE))
 }
 
 pub fn open_private(path: &Path) -> io::Result<File> {
@@ -346,6 +352,7 @@ fn connect_with(dir: &Path, key: Option<u32>, has_peers: bool) -> Result<Connect
     // Every page on the disk then has its checksum, and is written to the log whole.
     db.execute_batch("PRAGMA temp_store = MEMORY; PRAGMA cache_spill = OFF")?;
     db.pragma_update(None, "synchronous", "FULL")?;
+    db.pragma_update(None, "secure_delete", "ON")?;
     // The store makes its own, and so hears when one fails.
     db.pragma_update(None, "wal_autocheckpoint", 0)?;
     db.pragma_update(None, "journal_size_limit", 8 << 20)?;
@@ -370,6 +377,19 @@ impl Database {
         }
         sync_folder(dir)?;
         Self::open(dir, cipher)
+    }
+
+    /// Beyond its last commit, the log's file has the pages of earlier logs.
+    pub fn zero_unused_log(&self, dir: &Path) -> Result<()> {
+        let (log, zeros) = (open_private(&dir.join(LOG_FILE))?, vec![0; 64 << 10]);
+        let (len, mut chunk) = (log.metadata()?.len(), zeros.clone());
+        for offset in (self.log_bytes()?..len).step_by(zeros.len()) {
+            chunk.truncate((len - offset) as usize);
+            if log.read_exact_at(&mut chunk, offset).is_err() || !zeros.starts_with(&chunk) {
+                log.write_all_at(&zeros[..chunk.len()], offset)?;
+            }
+        }
+        Ok(log.sync_data()?)
     }
 
     /// A commit that ran out of room in its padding is whole in the log. This writes one that changes nothing in its

@@ -62,6 +62,12 @@ impl Error {
         self.is_damage() || matches!(self, Self::Inconsistent(_))
     }
 
+    /// What a read past the checksums can make of a bad page. A garbled length asks for any amount of memory.
+    pub(crate) fn may_be_of_bad_page(&self) -> bool {
+        self.is_lasting()
+            || matches!(self, Self::Io(it) if is_bad_sector(it) || it.kind() == io::ErrorKind::OutOfMemory)
+    }
+
     pub fn is_lack_of_room(&self) -> bool {
         matches!(self, Self::Io(error) | Self::InDoubt(error) if is_lack_of_room(error))
     }
@@ -93,7 +99,8 @@ impl From<rusqlite::Error> for Error {
         }
         match error.sqlite_error_code() {
             Some(DiskFull) => Self::Io(io::ErrorKind::StorageFull.into()),
-            Some(SystemIoFailure | CannotOpen | PermissionDenied | ReadOnly | OutOfMemory)
+            Some(OutOfMemory) => Self::Io(io::ErrorKind::OutOfMemory.into()),
+            Some(SystemIoFailure | CannotOpen | PermissionDenied | ReadOnly)
             | Some(DatabaseBusy | DatabaseLocked | FileLockingProtocolFailed) => Self::Io(io::Error::other(error)),
             Some(DatabaseCorrupt | NotADatabase) => Self::damaged("the database has a bad page"),
             _ => Self::Inconsistent(error.to_string()),

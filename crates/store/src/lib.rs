@@ -51,6 +51,7 @@ pub use commit::Commit;
 pub use content::body_disk::BodyDisk;
 pub use content::pins::Pins;
 pub use content::spool::{Replay, Spool};
+pub use database::FileId;
 pub use database::pages::SUSPECT_MARK;
 pub use disk::{Disk, Gauge};
 pub use error::{Error, Result};
@@ -68,7 +69,7 @@ pub use replica::group_log;
 pub use replica::scrub::Scrub;
 pub use replica::snapshot::Snapshot;
 pub use replica::syncer::Syncer;
-pub use tables::documents::DocumentEdit;
+pub use tables::documents::{DISPATCH_PREFIX, DocumentEdit, FILE_PREFIX, LETTER_PREFIX, REMOVED_PREFIX};
 pub use tables::files::staged_name;
 pub use tables::keys::{ResumableHasher, RetryKeyHasher, among, retry_key, with_name};
 pub use tables::old_pieces::{OLD_PIECE_TYPE, OldFile, OldPiece};
@@ -135,6 +136,8 @@ pub struct Store {
     packing: prune::Packing,
     /// The number of the last commit before the latest checkpoint.
     checkpointed: u64,
+    /// The database's log may still have them.
+    has_erased_rows: bool,
     doubt: Option<commit::Doubt>,
     /// `None` until it has looked.
     has_ballast: Option<bool>,

@@ -112,6 +112,8 @@ pub fn resume(dir: &Path) -> Result<()> {
         shred(&dir.join(database::LOG_FILE))?;
         shred(&dir.join(BROKEN_LOG_FILE))?;
         shred(&dir.join(commit_count::FILE))?;
+        // Without that file, a store takes itself for old.
+        database::open_private(&dir.join(commit_count::FILE))?;
         shred(&dir.join(parity::FILE))?;
         // A reader of the old database may still have its index mapped, so the new one must get another.
         shred(&dir.join(database::LOG_INDEX_FILE))?;

@@ -3,12 +3,14 @@
 //! The copy is made as a backup is, but past the checksums of pages, so that a flipped bit costs one row at most. It
 //! trusts only the rows, which are sealed. All that finds them is made afresh, and what is gone leaves a tombstone.
 //!
-//! `log`, `first_pages` and `leaves` reach the rows that are left. `burial` and `write_off` account for the rest.
+//! `log`, `first_pages` and `leaves` reach the rows that are left. `burial`, `records` and `write_off` account for the rest.
 
 mod burial;
 mod first_pages;
 mod leaves;
 mod log;
+mod records;
+mod sound_pages;
 mod write_off;
 
 pub(crate) use burial::bury_without_ids;
@@ -16,15 +18,18 @@ pub use leaves::for_each_leaf_row;
 pub(crate) use log::BROKEN_LOG_FILE;
 pub use write_off::WrittenOff;
 
-use crate::backup::{Loss, unpack, write_rows};
+use crate::backup::{Loss, unpack_salvaged, write_rows};
 use crate::content::bodies;
-use crate::database::commit_count::CommitCount;
+use crate::database::commit_count::{self, CommitCount};
 use crate::database::pages::SUSPECT_MARK;
-use crate::database::{self, Database, NewDatabase, parity};
+use crate::database::{self, Database, FileId, NewDatabase, parity};
 use crate::error::is_bad_sector;
 use crate::recover::read_live_rows;
+use crate::replica::group_log;
 use crate::{DiskKey, Error, Owner, Result, Survey, Totals, history, rebuild, upgrade};
 use rangemap::RangeSet;
+use sound_pages::SoundPages;
+use splitmesh_protocol::store::EpochState;
 use std::fs;
 use std::io::{self, BufWriter};
 use std::path::Path;
@@ -59,7 +64,7 @@ pub enum Opener {
 pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, opener: Opener) -> Result<Database> {
     let examine = || {
         let unchecked = connect()?;
-        refuse_if_wrong(&unchecked, dir, owner)?;
+        CommitCount::open(dir, own_commits(&unchecked, owner)?)?;
         let is_latest = database::format(&unchecked)? == database::FORMAT && database::has_checksums(&unchecked)?;
         let checked = is_latest.then(|| {
             Database::open(dir, unchecked.cipher.clone()).and_then(|db| check_pages(&db, dir, opener).map(|()| db))
@@ -128,13 +133,24 @@ pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> R
     parity::Frames::pad(dir)?;
     let mended_pages = parity::mend_log(dir)? + parity::mend(dir)?;
     first_pages::StandIns::read(dir)?.map_or(Ok(()), |pages| pages.write_over_bad_pages(dir))?;
-    let repaired = log::with_every_commit(dir, || repair_rows(dir, owner, key, may_lose_mail))?;
+    let (commits, repair) = (
+        || own_commits(&Database::unlock(database::connect(dir)?, key)?, owner),
+        || repair_rows(dir, owner, key, may_lose_mail),
+    );
+    let is_behind = || commits().and_then(|commits| Ok(commits < commit_count::counted(dir)?)).unwrap_or(false);
+    let repair_whole = || commits().and_then(|commits| CommitCount::open(dir, commits)).and_then(|_| repair());
+    let repaired = match log::with_every_commit(dir, repair_whole) {
+        Err(error) if error.is_damage() && is_behind() => log::from_latest_whole_commit(dir, commits, repair)?,
+        repaired => repaired?,
+    };
     Ok(Repaired { mended_pages, ..repaired })
 }
 
 fn repair_rows(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> Result<Repaired> {
     let unchecked = Database::unlock(database::connect(dir)?, key)?;
-    refuse_if_wrong(&unchecked, dir, owner)?;
+    if !may_lose_mail {
+        CommitCount::open(dir, own_commits(&unchecked, owner)?)?;
+    }
     // That would upgrade it, and so give up its log.
     if !may_lose_mail && database::format(&unchecked)? < database::FORMAT && upgrade::checkpoint(&unchecked)?.is_some()
     {
@@ -146,9 +162,21 @@ fn repair_rows(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> 
     replace(unchecked, dir, loss)
 }
 
-fn refuse_if_wrong(db: &Database, dir: &Path, owner: Owner) -> Result<()> {
+fn own_commits(db: &Database, owner: Owner) -> Result<u64> {
     let (found, commits) = upgrade::owner_and_commits(db)?;
-    if found == owner { CommitCount::open(dir, commits).map(drop) } else { Err(Error::Foreign) }
+    if found == owner { Ok(commits) } else { Err(Error::Foreign) }
+}
+
+/// Says how many commits are gone, and how many messages they accepted. Those are then buried as any lost row is.
+fn lose_last_commits(dir: &Path, copy: &Database, totals: &mut Totals) -> Result<(u64, u64)> {
+    let (lost, had) = (commit_count::counted(dir)?.saturating_sub(totals.commits), totals.header.accepted);
+    // A member takes them from the group's log again.
+    if lost > 0 && copy.replication()?.is_none() {
+        let last = commit_count::last_totals(dir).and_then(|row| copy.cipher.unseal::<Totals>(&row, "").ok());
+        totals.header.accepted = had.max(last.map_or(0, |last| last.header.accepted));
+        totals.header.epoch_state = EpochState::Old;
+    }
+    Ok((lost, totals.header.accepted - had))
 }
 
 /// Totals that come from `commits` are old if the last writes of that file failed. The counts of rows are checked later.
@@ -185,8 +213,18 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<Repaired> {
         }
         let (mut totals, mut used, mut placed) = (copy.totals()?, RangeSet::new(), Vec::new());
         refuse_if_behind(&totals, &copy)?;
+        let sound = SoundPages::of(&unchecked, dir);
+        // A span has an expiry for a buried row too, and then may never have had a block.
+        for span in copy.numbers::<i64, Vec<_>>("SELECT span FROM history WHERE length(row) = 0", [])? {
+            copy.change("DELETE FROM history WHERE span = ? AND ?", (span, sound.rule_out("history", span)))?;
+        }
         if loss == Loss::Mail {
-            written_off = write_off::write_off(&unchecked, &copy, &mut totals)?;
+            let (commits, accepted) = lose_last_commits(dir, &copy, &mut totals)?;
+            let rows = write_off::write_off(&unchecked, &sound, &copy, &mut totals)?;
+            written_off = WrittenOff { commits, sent: rows.sent + accepted, ..rows };
+            if rows.records > 0 && group_log::folder(dir).try_exists()? {
+                return Err(Error::damaged("a member cannot go on without some of its records"));
+            }
         } else if burial::bury_sent(&unchecked, &copy, &mut totals)? > 0 && loss == Loss::Nothing {
             return Err(Error::damaged("a sent message is lost"));
         }
@@ -203,8 +241,10 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<Repaired> {
         }
         Survey::take(&copy, 0, Default::default(), placed.len() as u64)?;
         // It is no older than the file that it replaces, and must not be taken for a copy that was put back.
-        let (replaced, has_count) = (database::file_id(dir)?, !CommitCount::open(dir, totals.commits)?.is_missing);
-        totals.file.take_if(|written_in| *written_in == replaced && has_count);
+        let is_current = totals.file == Some(database::file_id(dir)?) && dir.join(commit_count::FILE).try_exists()?;
+        if is_current || totals.file.is_none() {
+            totals.file = Some(FileId::of(&folder.join(NewDatabase::FILE))?);
+        }
         copy.change("UPDATE totals SET row = ?", [copy.cipher.seal(&totals)])?;
         let [sent, blocks, keys] =
             ["sent", "history", "keys"].map(|table| format!("SELECT count(*) FROM {table} WHERE length(row) = 0"));
@@ -221,7 +261,7 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<Repaired> {
 fn copy_rows(from: &Database, folder: &Path, loss: Loss) -> Result<(NewDatabase, Database)> {
     let (rows, to_copy) = io::pipe()?;
     let (new, copy, _) = std::thread::scope(|scope| {
-        let unpacking = scope.spawn(|| unpack(rows, folder));
+        let unpacking = scope.spawn(|| unpack_salvaged(rows, folder));
         let written = write_rows(from, BufWriter::new(to_copy), loss);
         let unpacked = unpacking.join().expect("unpacking does not panic");
         match (written, unpacked) {
@@ -229,7 +269,6 @@ fn copy_rows(from: &Database, folder: &Path, loss: Loss) -> Result<(NewDatabase,
             (Err(error), _) if !matches!(&error, Error::Io(error) if error.kind() == io::ErrorKind::BrokenPipe) => {
                 Err(error)
             }
-            (_, Err(Error::Backup(_))) => Err(Error::damaged("two of its rows are filed in one place")),
             (_, unpacked) => unpacked,
         }
     })?;

@@ -15,6 +15,8 @@ use std::time::{Duration, Instant};
 const ERASE_ROUND: Duration = Duration::from_millis(250);
 /// So long at most, a lone store has a commit only in its log.
 const CHECKPOINT_WITHIN: Duration = Duration::from_secs(5);
+/// So long after a row has been erased, the log is rid of it and of all that went meanwhile.
+const WIPE_WITHIN: Duration = Duration::from_secs(30);
 /// The most running time that a crash can add to a deadline.
 const PRUNE_WITH_OUTBOX: Duration = Duration::from_secs(60);
 /// Between steps of packing and forgetting, so that they leave most of the thread to messages.
@@ -26,6 +28,7 @@ const MEASURE_ROOM_EVERY: Duration = Duration::from_secs(2);
 pub struct Upkeep {
     erase_at: Option<Time>,
     checkpoint_at: Option<Time>,
+    wipe_at: Option<Time>,
     pruned_at: Time,
     has_more_to_prune: bool,
     inbox_room: RoomReporter,
@@ -37,6 +40,7 @@ impl Upkeep {
         Self {
             erase_at: None,
             checkpoint_at: None,
+            wipe_at: None,
             pruned_at: store.clock.now(),
             has_more_to_prune,
             inbox_room: RoomReporter::default(),
@@ -55,9 +59,10 @@ impl Upkeep {
         self.checkpoint_at = store
             .has_commits_in_log_alone()
             .then(|| self.checkpoint_at.unwrap_or(store.clock.now() + CHECKPOINT_WITHIN));
+        self.wipe_at = store.has_erased_rows.then(|| self.wipe_at.unwrap_or(store.clock.now() + WIPE_WITHIN));
         let is_room_short = self.inbox_room.is_short(&store.totals().header);
         let measure_at = is_room_short.then(|| store.clock.now() + MEASURE_ROOM_EVERY);
-        [self.erase_at, self.checkpoint_at, measure_at]
+        [self.erase_at, self.checkpoint_at, self.wipe_at, measure_at]
             .into_iter()
             .flatten()
             .fold(self.prune_at(store), Time::min)
@@ -73,12 +78,18 @@ impl Upkeep {
         if self.prune_at(store) <= store.clock.now() {
             self.prune(store);
         }
+        if self.wipe_at.take_if(|at| *at <= store.clock.now()).is_some() {
+            store.wipe_log().or_else(|error| if error.is_lack_of_room() { Ok(()) } else { Err(error) })?;
+        }
         let has_rested = self.checkpoint_at.take_if(|at| *at <= store.clock.now()).is_some();
         if has_rested || store.is_checkpoint_due() { store.checkpoint() } else { Ok(()) }
     }
 
     pub fn finish(&mut self, store: &mut Store) {
         self.prune(store);
+        if let Some(Err(error)) = store.has_erased_rows.then(|| store.wipe_log()) {
+            tracing::warn!(%error, "cannot rid the database's log of erased rows");
+        }
         if store.mender.has_sums() {
             // The log keeps what this does not copy.
             let _ = store.checkpoint();

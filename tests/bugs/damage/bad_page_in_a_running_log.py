@@ -24,8 +24,9 @@ def test():
         a.get("/v1/messages?limit=1000")
 
     for meet in list_mail, send_more:
+        mended = a.said("log has been mended")
 
-        def has_met_damage(meet=meet, mended=a.said("log has been mended")):
+        def has_met_damage(meet=meet, mended=mended):
             accepted.extend(a.batch(b, [({}, b"x")] * 100))
             _, at = sorted(logged_pages(a).items())[-2]
             if not CONTROL:

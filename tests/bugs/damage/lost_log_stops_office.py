@@ -1,10 +1,12 @@
 """A killed office of one machine loses `store.db-wal`, which had the only record of an accepted message. It could
-neither deliver nor report that one, so a start and `repair` must refuse, and say how to go on. Once `commits` is
-deleted, the earlier mail must arrive, and so must a repeat of the lost send, once.
+neither deliver nor report that one, so a start and `repair` must refuse, and say how to go on. After `repair
+--lose-mail` it must read as lost. The earlier mail must arrive, and so must a repeat of the lost send, once. An office
+that has been stopped must lose nothing with its log.
 
 --control: the log is kept.
 """
 
+from rig.keeping import starts
 from rig.network import Network
 from rig.verdict import CONTROL, run, within
 
@@ -12,10 +14,10 @@ from rig.verdict import CONTROL, run, within
 def wrong_refusal(office):
     before = [(office.data / name).read_bytes() for name in ("store.db", "bodies")]
     office.launch()
-    if not within(office.is_dead, 60) or not office.said("delete the file `commits`"):
+    if not within(office.is_dead, 60) or not office.said("run `splitmesh repair`"):
         return f"the start does not refuse and name the way on: {office.last_words()}"
-    if office.cli("repair", "--lose-mail", show=True).returncode == 0:
-        return "`repair` passes over commits of which it knows nothing"
+    if "add `--lose-mail`" not in office.cli("repair", show=True).err:
+        return "`repair` passes over lost commits unasked"
     if before != [(office.data / name).read_bytes() for name in ("store.db", "bodies")]:
         return "a refusal has changed the store"
 
@@ -28,15 +30,23 @@ def test():
         recipient.stop()
         sender.insist(recipient, b"earlier")
         sender.restart()
-        sender.insist(recipient, b"later")
+        later = sender.insist(recipient, b"later")
         sender.kill()
         if not CONTROL:
             lose(sender.data / "store.db-wal")
             if wrong := wrong_refusal(sender):
                 return wrong
-            (sender.data / "commits").unlink()
+            if "Gave up 1 sent" not in sender.cli("repair", "--lose-mail", show=True).out:
+                return "`repair --lose-mail` does not count the lost message and go on"
         sender.start()
+        if (status := sender.call("GET", f"/v1/messages/{later}")[0]) != (200 if CONTROL else 500):
+            return f"the last message gives {status}"
         ids = [sender.insist(recipient, body) for body in (b"earlier", b"later", b"last")]
+        sender.stop()
+        if not CONTROL:
+            lose(sender.data / "store.db-wal")
+        if not starts(sender):
+            return f"a log that held nothing new is missed: {sender.last_words()}"
         recipient.start()
         if (got := recipient.take(3, 120)) != list(zip(ids, (b"earlier", b"later", b"last"), strict=True)):
             return f"the recipient read {got}"

@@ -1,11 +1,12 @@
 # Takes minutes.
 """No bad block of a lone office's database, its log or their sums costs a message, whenever it strikes.
 
-Each case spoils one block in one way, under a running office or a killed one. The office takes more mail and is restarted.
-Then a page goes bad while it is off, which only sums that are still right can mend. Each start must serve and list all
-accepted mail, and at the end all must arrive. It is done at a plain office, and at one that has shrunk to one member.
+Each case spoils one block in one way, under a running office or a killed one. The office takes more mail and is
+restarted. Then a page goes bad while it is off, which only sums that are still right can mend. Each start must serve
+and list all accepted mail, and at the end all must arrive. It is done at a plain office, and at one that has shrunk to
+one member.
 
-SWEEP=all runs every case, SWEEP=2/8 the second eighth of them, and otherwise it is a sample. --control: nothing is spoilt.
+It runs a sample. With SWEEP=2/25 it runs the second of 25 parts of all cases. --control: nothing is spoilt.
 """
 
 import contextlib
@@ -19,7 +20,7 @@ from rig.office import digest
 from rig.program import must
 from rig.verdict import CONTROL, run, say, until, within
 
-SWEEP = os.environ.get("SWEEP", "").replace("all", "1/1")
+SWEEP = os.environ.get("SWEEP", "")
 rng = random.Random(1)
 
 
@@ -27,7 +28,9 @@ def cases(office):
     ways = list(itertools.product(KINDS, ["running", "killed"]))
     if not SWEEP:
         files = filter(None, (blocks(office, [name]) for name in DATABASE_FILES))
-        return [(*block, *way) for file in files for way in ways for block in (file[0], rng.choice(file[:40]))]
+        sample = [(*block, *way) for file in files for way in ways for block in (file[0], rng.choice(file[:40]))]
+        # Each start of a member takes seconds.
+        return sample[::19] if (office.dir / "member.toml").exists() else sample
     part, parts = map(int, SWEEP.split("/"))
     every = [(*block, *way) for block in blocks(office) for way in ways]
     return [case for case in every if case[1] // 4096 % parts == part - 1]

@@ -4,6 +4,7 @@
 
 mod files;
 pub mod manage;
+mod restoring;
 
 pub use files::TokenFiles;
 
@@ -75,7 +76,7 @@ impl Scope {
 }
 
 /// An unknown key is refused, since a misspelt `channels` would open them all.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Record {
     /// `None` after a restore, until the token is made again.
@@ -197,6 +198,8 @@ pub struct Tokens {
     /// Of the file `token`.
     own: Digest,
     home: Home,
+    /// A member too notes there the revocations that it has made.
+    files: TokenFiles,
     /// By owner. A token's writes share one open file.
     locks: Mutex<BTreeMap<String, Weak<File>>>,
 }
@@ -206,9 +209,9 @@ impl Tokens {
         let files = TokenFiles::of(folder);
         let home = match office.group() {
             None => Home::Files(files),
-            Some(_) => files.remove_all().map(|()| Home::Replica(office.shared_reader()))?,
+            Some(_) => files.void_all().map(|()| Home::Replica(office.shared_reader()))?,
         };
-        Ok(Self { own: Digest::of(&folder.token()?), home, locks: Mutex::default() })
+        Ok(Self { own: Digest::of(&folder.token()?), home, files: TokenFiles::of(folder), locks: Mutex::default() })
     }
 
     pub fn is_own(&self, secret: &str) -> bool {
@@ -284,13 +287,20 @@ impl Tokens {
     /// A stranger must not learn from a lasting error that the name exists.
     fn named_unless_damaged(&self, name: &str) -> Result<Option<Token>> {
         let token = self.stored(name)?.map(|stored| self.parse(name, stored)).transpose();
-        Ok(token
-            .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "cannot check a token"))
-            .unwrap_or(None))
+        self.unless_ended(
+            token
+                .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "cannot check a token"))
+                .unwrap_or(None),
+        )
     }
 
     fn named(&self, name: &str) -> Result<Option<Token>> {
-        self.stored(name)?.map(|stored| self.parse(name, stored)).transpose()
+        self.unless_ended(self.stored(name)?.map(|stored| self.parse(name, stored)).transpose()?)
+    }
+
+    fn unless_ended(&self, token: Option<Token>) -> Result<Option<Token>> {
+        let Some(token) = token else { return Ok(None) };
+        Ok((!self.files.has_ended(&token.owner)?).then_some(token))
     }
 
     fn parse(&self, name: &str, stored: Vec<u8>) -> Result<Token> {

@@ -68,7 +68,7 @@ impl Holding {
         let ((work, to_do), signals) = (mpsc::channel(), Arc::new(Signals { pins, ..Signals::default() }));
         let (disk, to_sync) = open(dir, &signals)?;
         let holder = Holder::new(me, named);
-        let thread = Thread { me, holder, disk, to_sync, signals: signals.clone(), erase_at: None };
+        let thread = Thread { me, holder, disk, to_sync, signals: signals.clone(), erase_at: None, failed_syncs: 0 };
         let thread = thread::Builder::new().name("bodies".into()).spawn(move || thread.run(&to_do))?;
         Ok(Self { work, signals, thread: Mutex::new(Some(thread)) })
     }
@@ -175,6 +175,8 @@ struct Thread {
     to_sync: mpsc::Sender<Written>,
     signals: Arc<Signals>,
     erase_at: Option<Instant>,
+    /// Those after which it has zeroed all again.
+    failed_syncs: u64,
 }
 
 impl Thread {
@@ -196,6 +198,10 @@ impl Thread {
                 Err(RecvTimeoutError::Timeout) => {}
             }
             self.signals.awaits_sync.store(self.holder.awaits_sync(), SeqCst);
+            let failed_syncs = self.signals.failed_syncs.load(SeqCst);
+            if std::mem::replace(&mut self.failed_syncs, failed_syncs) != failed_syncs {
+                self.holder.space().into_iter().for_each(|space| self.disk.doubt_zeros(space));
+            }
             let is_round_due = self.erase_at.take_if(|at| *at <= Instant::now()).is_some();
             if is_round_due && self.erase() {
                 self.erase_at = Some(Instant::now());
@@ -282,6 +288,10 @@ impl Thread {
         let Some(space) = self.holder.space() else { return false };
         let step = self.disk.zero_some(space).and_then(|_| self.disk.end_round_if_done(space));
         self.disk.start_writing();
+        // Nothing else may sync the last zeros, and so show that they were dropped.
+        if !space.has_bytes_to_erase() {
+            let _ = self.to_sync.send((Vec::new(), oneshot::channel().0, 0));
+        }
         step.inspect_err(|error| tracing::warn!(%error, "cannot erase settled messages yet")).unwrap_or(false)
     }
 }

@@ -44,9 +44,11 @@ fn a_bit_flipped_in_the_50th_of_100_fails_it_by_name_and_the_rest_arrive() {
 #[test]
 fn an_office_does_not_start_twice_or_on_a_cut_store() {
     let mut office = Network::start(0).office(0);
+    let before = fs::read(office.data().join("store.db")).unwrap();
     office.send("office-1", b"queued");
     assert!(office::run_with(office.dir.path(), Tcp::new(None).unwrap()).is_err());
     office.stop();
+    fs::write(office.data().join("store.db"), before).unwrap();
     fs::write(office.data().join("store.db-wal"), b"").unwrap();
     let refusal = format!("{:#}", office.start().unwrap_err());
     assert!(refusal.contains("cut short") && refusal.contains("restore a backup"), "{refusal}");

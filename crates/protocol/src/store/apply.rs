@@ -182,6 +182,13 @@ fn set_epoch_state<T: Tables>(tables: &mut T, epoch_state: EpochState) {
 }
 
 impl Start {
+    /// For one that accepted mail, and whose record is lost.
+    pub fn standing_in(number: u64, incarnation: crate::Incarnation, era: Era) -> Start {
+        let (blank, accepted_before, secret) =
+            (Start::after(&Header::default(), incarnation, era.key, None), None, None);
+        Start { number, era, had_mail: true, is_unwitnessed: true, is_quiet: false, accepted_before, secret, ..blank }
+    }
+
     /// A plain restart stays within its epoch. A new key begins afresh.
     pub(crate) fn after(header: &Header, incarnation: crate::Incarnation, key: u64, salt: Option<u64>) -> Start {
         let (last, accepted_before) = (header.start, Some(header.accepted));

@@ -23,7 +23,7 @@ pub struct Unfinished {
 }
 
 impl Unfinished {
-    pub(crate) fn positions(&self) -> Range<u64> {
+    pub fn positions(&self) -> Range<u64> {
         self.position - u64::from(self.piece.index)..self.position + 1
     }
 

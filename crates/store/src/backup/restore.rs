@@ -1,6 +1,7 @@
 //! Makes a store from a backup. It is built in a folder of its own, and no office starts while that is there.
 
-use super::unpack;
+use super::stream::{Colophon, HAS_COLOPHON, damaged_backup};
+use super::{FIRST_WITH_COLOPHON, unpack};
 use crate::cipher::DiskKey;
 use crate::database::{self, Database, sync_folder};
 use crate::rebuild::{self, destroy, entries, rekey::rekey};
@@ -20,6 +21,8 @@ const FOLDER: &str = "restoring";
 pub struct Restored {
     dir: PathBuf,
     key: DiskKey,
+    /// The name and id of each scoped token that the office had. Backups before version 0.7 do not say.
+    pub tokens: Option<Vec<String>>,
 }
 
 impl Restored {
@@ -39,9 +42,9 @@ impl Restored {
         splitmesh_durable::create_folder(&folder)?;
         destroy(&folder)?;
         // A released backup is not encrypted.
-        build(backup, &folder, owner, key, recovery_key)
+        let tokens = build(backup, &folder, owner, key, recovery_key)
             .inspect_err(|_| drop(destroy(&folder).and_then(|()| fs::remove_dir(&folder))))?;
-        Ok(Self { dir: dir.to_owned(), key: key.clone() })
+        Ok(Self { dir: dir.to_owned(), key: key.clone(), tokens })
     }
 
     /// If the backup is of an office of members: the notes whose names begin so, by the rest of their names.
@@ -65,14 +68,21 @@ impl Restored {
     }
 }
 
-fn build(backup: impl Read, dir: &Path, owner: Owner, key: &DiskKey, recovery_key: Option<&DiskKey>) -> Result<()> {
+fn build(
+    backup: impl Read,
+    dir: &Path,
+    owner: Owner,
+    key: &DiskKey,
+    recovery_key: Option<&DiskKey>,
+) -> Result<Option<Vec<String>>> {
     let (new, db, mut packing) = unpack(backup, dir)?;
     if database::format(&db)? < upgrade::FIRST_ENCRYPTED {
         new.finish(db)?;
         let unchecked = || Database::unlock(upgrade::connect(dir, owner, key, EpochState::Old)?, key);
-        return repair::open(unchecked, dir, owner, Opener::Office).map(drop);
+        return repair::open(unchecked, dir, owner, Opener::Office).map(|_| None);
     }
     let db = Database::unlock(db, recovery_key.unwrap_or(key))?;
+    let tokens = check_colophon(&db, packing.colophon.take())?;
     if upgrade::owner_and_commits(&db)?.0 != owner {
         return Err(Error::Foreign);
     }
@@ -83,7 +93,18 @@ fn build(backup: impl Read, dir: &Path, owner: Owner, key: &DiskKey, recovery_ke
     history::reindex(&db)?;
     let needs_rebuilding = recovery_key.is_some() || db.has_blobs()?;
     new.finish(db.into_connection())?;
-    if needs_rebuilding { rekey(dir, owner, key, recovery_key.unwrap_or(key)) } else { Ok(()) }
+    needs_rebuilding.then(|| rekey(dir, owner, key, recovery_key.unwrap_or(key))).transpose().map(|_| tokens)
+}
+
+fn check_colophon(db: &Database, colophon: Option<(Vec<u8>, blake3::Hash)>) -> Result<Option<Vec<String>>> {
+    let Some((sealed, digest)) = colophon else {
+        let totals: Vec<Vec<u8>> = db.numbers("SELECT row FROM totals", [])?;
+        let had_one = database::format(db)? >= FIRST_WITH_COLOPHON
+            || totals.iter().any(|row| db.cipher.ends_with(row, &HAS_COLOPHON));
+        return if had_one { Err(damaged_backup()) } else { Ok(None) };
+    };
+    let colophon = db.cipher.unseal(&sealed, "").ok().filter(|colophon: &Colophon| digest == colophon.digest);
+    colophon.map(|colophon| Some(colophon.tokens)).ok_or_else(damaged_backup)
 }
 
 /// The office would otherwise start empty, as if its disk had been lost.

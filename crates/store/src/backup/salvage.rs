@@ -1,7 +1,6 @@
 //! What a copy may leave out where it meets damage, and the count of what it has.
 
 use crate::database::{Database, blob};
-use crate::error::is_bad_sector;
 use crate::history::Table;
 use crate::{Error, Result};
 use rusqlite::Row;
@@ -38,7 +37,7 @@ impl Salvage {
     pub fn unless_bad<T>(&self, read: Result<T>) -> Result<Option<T>> {
         match read {
             Err(error) if error.is_lasting() => Ok(None),
-            Err(Error::Io(error)) if is_bad_sector(&error) && self.allowed > Loss::History => Ok(None),
+            Err(error) if error.may_be_of_bad_page() && self.allowed > Loss::History => Ok(None),
             read => read.map(Some),
         }
     }

@@ -1,6 +1,6 @@
 //! The entries of a backup, and the digest over them.
 
-use crate::cipher::encode;
+use crate::cipher::{Cipher, encode};
 use crate::database::{self, for_each};
 use crate::{Error, Result};
 use rusqlite::types::ValueRef;
@@ -34,7 +34,21 @@ pub enum Entry<'a> {
     Lacks(Lacks),
     /// The spans of old history that a snapshot's taker must fetch.
     LeftOut(splitmesh_protocol::Ranges),
+    /// A sealed [`Colophon`], just before the end. Since format 7.
+    Colophon(#[serde(with = "serde_bytes")] &'a [u8]),
 }
+
+/// Binds all entries of a backup together, under the store's key.
+#[derive(Serialize, Deserialize)]
+pub struct Colophon {
+    /// Of all that came before.
+    pub digest: [u8; 32],
+    /// The name and id of each of the office's scoped tokens.
+    pub tokens: Vec<String>,
+}
+
+/// Ends the sealed totals of a backup that has a colophon, so that it cannot pass for one of an earlier format.
+pub const HAS_COLOPHON: [u8; 16] = *b"has its colophon";
 
 /// What a backup's maker found damaged, or could not read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -123,9 +137,12 @@ impl<W: Write> EntryWriter<W> {
         chunks.try_for_each(|(offset, bytes)| self.send_entry(&Entry::Content { offset, bytes }))
     }
 
-    pub fn finish(mut self, lacks: Lacks) -> io::Result<()> {
+    pub fn finish(mut self, lacks: Lacks, colophon: Option<(&Cipher, Vec<String>)>) -> io::Result<()> {
         if lacks != Lacks::default() {
             self.add(&Entry::Lacks(lacks));
+        }
+        if let Some((cipher, tokens)) = colophon {
+            self.add(&Entry::Colophon(&cipher.seal(&Colophon { digest: self.digest.finalize().into(), tokens })));
         }
         self.send_entry(&Entry::End(self.digest.finalize().into()))?;
         self.out.flush()
@@ -154,15 +171,20 @@ pub fn read_format(backup: &mut impl Read) -> Result<u32> {
     database::check_format(format).map(|()| format)
 }
 
-pub fn read_entries(mut backup: impl Read, format: u32, mut visit: impl FnMut(Entry) -> Result<()>) -> Result<()> {
+/// `visit` has each with the digest of those before it.
+pub fn read_entries(
+    mut backup: impl Read,
+    format: u32,
+    mut visit: impl FnMut(Entry, &blake3::Hasher) -> Result<()>,
+) -> Result<()> {
     let (mut digest, mut bytes) = (new_digest(format), Vec::new());
     loop {
         bytes.resize((read_number(&mut backup)? as usize).min(MAX_ENTRY), 0);
         read(&mut backup, &mut bytes)?;
         match postcard::from_bytes(&bytes).map_err(|_| damaged_backup())? {
-            end @ Entry::End(expected) if digest.finalize() == expected => return visit(end),
+            end @ Entry::End(expected) if digest.finalize() == expected => return visit(end, &digest),
             Entry::End(_) => return Err(damaged_backup()),
-            entry => visit(entry)?,
+            entry => visit(entry, &digest)?,
         }
         digest.update(&bytes);
     }

@@ -23,6 +23,8 @@ pub struct Packing {
     /// Its maker passed over a bad page.
     pub lacks_history: bool,
     pub left_out: Ranges,
+    /// Sealed, with the digest that it must have.
+    pub colophon: Option<(Vec<u8>, blake3::Hash)>,
 }
 
 impl Packing {
@@ -71,14 +73,25 @@ impl Packing {
 }
 
 pub fn unpack(backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connection, Packing)> {
+    unpack_with("INSERT", backup, dir)
+}
+
+/// For rows that were read past the checksums, of which two can claim one place. A repair accounts for each that it lacks.
+pub fn unpack_salvaged(rows: impl Read, dir: &Path) -> Result<(NewDatabase, Connection, Packing)> {
+    unpack_with("INSERT OR IGNORE", rows, dir)
+}
+
+fn unpack_with(insert: &str, backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connection, Packing)> {
     let mut backup = BufReader::new(backup);
     let format = read_format(&mut backup)?;
     let schema: Schema = upgrade::released_schema(format).unwrap_or(database::SCHEMA);
     let (new, db) = NewDatabase::begin(dir, &schema)?;
     let (bodies, mut packing) = (database::open_private(&dir.join(bodies::FILE))?, Packing::default());
-    let insertions = schema.tables.iter().map(|table| insertion(&db, table)).collect::<Result<Vec<_>>>()?;
+    let insertions = schema.tables.iter().map(|table| insertion(&db, table, insert)).collect::<Result<Vec<_>>>()?;
     let deletion = |table: usize| Some(format!("DELETE {}", Table::named(schema.tables.get(table)?)?.where_key("=")));
-    read_entries(backup, format, |entry| match entry {
+    read_entries(backup, format, |entry, digest| match entry {
+        Entry::End(_) => Ok(bodies.sync_all()?),
+        _ if packing.colophon.is_some() => Err(damaged_backup()),
         Entry::Row { table, columns } => change(&db, insertions.get(table), columns.iter().map(Column::value)),
         Entry::Deleted { table, key } => change(&db, deletion(table).as_ref(), key),
         // Its upgrade packs it.
@@ -95,7 +108,10 @@ pub fn unpack(backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connection,
             packing.left_out = spans;
             Ok(())
         }
-        Entry::End(_) => Ok(bodies.sync_all()?),
+        Entry::Colophon(sealed) => {
+            packing.colophon = Some((sealed.to_vec(), digest.finalize()));
+            Ok(())
+        }
     })?;
     Ok((new, db, packing))
 }
@@ -110,8 +126,8 @@ fn change(db: &Connection, sql: Option<&String>, values: impl IntoIterator<Item 
     }
 }
 
-fn insertion(db: &Connection, table: &str) -> Result<String> {
+fn insertion(db: &Connection, table: &str, insert: &str) -> Result<String> {
     let width = db.prepare(&format!("SELECT * FROM {table}"))?.column_count();
-    let verb = if Table::named(table).is_some() { "REPLACE" } else { "INSERT" };
+    let verb = if Table::named(table).is_some() { "REPLACE" } else { insert };
     Ok(format!("{verb} INTO {table} VALUES ({})", vec!["?"; width].join(", ")))
 }

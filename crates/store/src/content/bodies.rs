@@ -349,7 +349,7 @@ impl Bodies {
             self.space.release(blocks);
             if crate::error::is_lack_of_room(&error) {
                 // The unused blocks may lie too far apart for it. If this fails too, the first error says enough.
-                let _ = self.disk.give_back(&self.space);
+                let _ = self.disk.give_back(&mut self.space);
             }
             return Err(error);
         }
@@ -382,7 +382,7 @@ impl Bodies {
     pub fn sync(&mut self) -> io::Result<()> {
         self.disk.measure_room_afresh();
         self.writes.finish()?;
-        self.disk.file().sync_data()
+        self.disk.sync(&mut self.space)
     }
 
     /// Call only once no durable row names the bytes.
@@ -400,7 +400,7 @@ impl Bodies {
     }
 
     pub fn give_back_if_needed(&mut self) -> io::Result<()> {
-        self.disk.give_back_if_needed(&self.space)
+        self.disk.give_back_if_needed(&mut self.space)
     }
 
     /// Does one step of a round of erasing, and says whether the round has more.
@@ -410,6 +410,10 @@ impl Bodies {
             self.sync()?;
         }
         let has_more = self.disk.end_round_if_done(&mut self.space)?;
+        // Nothing else may sync the last zeros, and so show that they were dropped.
+        if !self.space.has_bytes_to_erase() {
+            self.sync()?;
+        }
         if !has_more && !self.pins.is_locked() {
             std::mem::take(&mut self.freed_while_pinned).into_iter().for_each(|bytes| self.release(bytes));
         }

@@ -3,7 +3,7 @@
 use super::bodies;
 use crate::database;
 use crate::disk::{Disk, start_writing};
-use rustix::fs::FallocateFlags;
+use rustix::fs::{Advice, FallocateFlags, fadvise};
 use rustix::io::Errno;
 use splitmesh_placement::{BLOCK, Space};
 use std::fs::File;
@@ -91,6 +91,16 @@ impl BodyDisk {
         start_writing(&self.file);
     }
 
+    pub fn sync(&self, space: &mut Space) -> io::Result<()> {
+        self.file.sync_data().inspect_err(|_| self.doubt_zeros(space))
+    }
+
+    /// For a sync that has failed. The kernel may go on showing zeros that the disk never got.
+    pub fn doubt_zeros(&self, space: &mut Space) {
+        let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+        space.erase_all_again(self.len);
+    }
+
     /// Does one step of a round of erasing, and says whether that was a full one.
     pub fn zero_some(&mut self, space: &mut Space) -> io::Result<bool> {
         let mut zeroed = 0;
@@ -130,7 +140,7 @@ impl BodyDisk {
         let spare = self.measure(self.len)?.spare_to_keep() * if space.has_bytes_to_erase() { 8 } else { 1 };
         let kept = space.end_of_content() + spare;
         if self.len > kept {
-            self.file.sync_data()?;
+            self.sync(space)?;
             self.file.set_len(kept)?;
             self.len = kept;
         }
@@ -138,17 +148,17 @@ impl BodyDisk {
     }
 
     /// Makes holes of the unused blocks, if the database needs their room.
-    pub fn give_back_if_needed(&mut self, space: &Space) -> io::Result<()> {
+    pub fn give_back_if_needed(&mut self, space: &mut Space) -> io::Result<()> {
         if self.has_erased && self.measure(self.len)?.starves_database() { self.give_back(space) } else { Ok(()) }
     }
 
     /// Makes holes of the unused blocks. Those that lie too far apart for a blob so become room at the file's end.
-    pub fn give_back(&mut self, space: &Space) -> io::Result<()> {
+    pub fn give_back(&mut self, space: &mut Space) -> io::Result<()> {
         if !self.has_erased {
             return Ok(());
         }
         // A hole drops zeros that have yet to reach the disk.
-        self.file.sync_data()?;
+        self.sync(space)?;
         self.has_holes = true;
         for blocks in space.erased().iter().filter(|blocks| blocks.start < self.len) {
             let (hole, end) = (FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, blocks.end.min(self.len));

@@ -67,16 +67,7 @@ struct Lone {
 
 impl CommitCount {
     pub fn open(dir: &Path, commits: u64) -> Result<Self> {
-        let found = match File::open(dir.join(FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            found => Some(found?),
-        };
-        let mut counted = 0;
-        if let Some(file) = &found {
-            for slot in SLOTS.into_iter().chain([SECOND_SLOT_UNTIL_FORMAT_5]) {
-                counted = counted.max(count_in(file, slot)?.unwrap_or(0));
-            }
-        }
+        let counted = counted(dir)?;
         if counted > commits {
             return Err(Error::damaged(format!(
                 "it ends at commit {commits} of {counted}, so {0} or {0}-wal was cut short or altered \
@@ -84,7 +75,7 @@ impl CommitCount {
                 database::FILE
             )));
         }
-        Ok(Self { dir: dir.to_owned(), file: None, is_missing: found.is_none(), lone: None })
+        Ok(Self { dir: dir.to_owned(), file: None, is_missing: !dir.join(FILE).try_exists()?, lone: None })
     }
 
     pub fn keep_spares(&mut self, first_pages: Option<[Page; 2]>) {
@@ -177,6 +168,16 @@ impl Lone {
 fn write_whole_blocks(file: &File, mut bytes: Vec<u8>, offset: u64) -> io::Result<()> {
     bytes.resize(bytes.len().next_multiple_of(PAGE_BYTES), 0);
     file.write_all_at(&bytes, offset)
+}
+
+/// The last commit that may have been confirmed.
+pub fn counted(dir: &Path) -> io::Result<u64> {
+    let file = match File::open(dir.join(FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(0),
+        file => file?,
+    };
+    let mut slots = SLOTS.into_iter().chain([SECOND_SLOT_UNTIL_FORMAT_5]);
+    slots.try_fold(0, |counted, slot| Ok(count_in(&file, slot)?.unwrap_or(0).max(counted)))
 }
 
 fn count_in(file: &File, slot: u64) -> io::Result<Option<u64>> {

@@ -6,7 +6,7 @@ use super::label::Label;
 use crate::cipher::{Cipher, random};
 use crate::content::bodies::{Extent, seal};
 use crate::content::repeated_bodies::{RepeatedBodies, address};
-use crate::tables::documents::LONGEST_IN_ROW;
+use crate::tables::documents::fits_in_row;
 use crate::{DocumentEdit, Error, Result};
 use serde::{Deserialize, Serialize};
 use splitmesh_placement::{MemberId, Write, Written};
@@ -78,8 +78,8 @@ impl<'a> Staging<'a> {
     }
 
     pub fn add_documents(&mut self, edits: &[DocumentEdit]) -> io::Result<()> {
-        for bytes in edits.iter().filter_map(|(_, bytes)| bytes.as_ref()) {
-            let is_short = bytes.len() <= LONGEST_IN_ROW;
+        for (name, bytes) in edits.iter().filter_map(|(name, bytes)| Some((name, bytes.as_ref()?))) {
+            let is_short = fits_in_row(name, bytes);
             let slot = if is_short { Slot::Inline(bytes.clone()) } else { Slot::Blob(self.add_bytes(bytes)?) };
             self.slots.push(slot);
         }

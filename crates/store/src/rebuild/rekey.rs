@@ -28,7 +28,13 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
         let db = Database::unlock(database::connect(dir)?, recovery_key)?;
         group_log::refuse_if_behind(&db, dir, recovery_key).map(|()| db)
     };
-    let old = repair::open(unchecked, dir, owner, Opener::Successor)?;
+    let is_adopted =
+        || Result::Ok(Database::unlock(database::connect(dir)?, key)?.totals()?.header.epoch_state == EpochState::Old);
+    let old = match repair::open(unchecked, dir, owner, Opener::Successor) {
+        // An earlier call was cut off after the change had happened.
+        Err(Error::WrongKey) if is_adopted().unwrap_or(false) => return group_log::erase(dir),
+        old => old?,
+    };
     let mut totals = old.totals()?;
     read_live_rows(&old, &totals, drop)?;
     let member = old.members()?.unwrap_or_default().0;

@@ -12,6 +12,8 @@ use std::collections::BTreeSet;
 
 /// Says how many it has left.
 pub fn bury_sent(old: &Database, copy: &Database, totals: &mut Totals) -> Result<u64> {
+    // A cell that has been zeroed reads as a row.
+    copy.change("DELETE FROM sent WHERE row IS NULL OR ord NOT BETWEEN 1 AND ?", [totals.header.accepted])?;
     let had = rows(copy)?;
     let sql = "SELECT ord, conversation, seq FROM sent INDEXED BY sqlite_autoindex_sent_1 WHERE +ord BETWEEN 1 AND ?";
     let by_index = for_each(old, sql, [totals.header.accepted], |columns| {
@@ -22,7 +24,7 @@ pub fn bury_sent(old: &Database, copy: &Database, totals: &mut Totals) -> Result
         }
         bury(copy, totals, order, [columns.get(1)?, columns.get(2)?])
     });
-    by_index.or_else(|error| if error.is_lasting() { Ok(()) } else { Err(error) })?;
+    by_index.or_else(|error| if error.may_be_of_bad_page() { Ok(()) } else { Err(error) })?;
     bury_without_ids(copy, totals)?;
     Ok(rows(copy)? - had)
 }

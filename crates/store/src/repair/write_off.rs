@@ -1,13 +1,14 @@
 //! Makes a copy that lacks rows of mail agree with itself, so that each loss is reported and other mail goes on.
 //!
-//! The index by id says which received messages are gone. Without that too, nobody could be told, and the store is refused.
+//! The index by id says which received messages are gone. Without that too, any may be that the inbox lacks.
 
+use super::{records, sound_pages::SoundPages};
 use crate::database::{Database, blob, for_each};
-use crate::tables::documents::Document;
+use crate::tables::documents::{DISPATCH_PREFIX, Document, LETTER_PREFIX, Place};
 use crate::tables::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
 use crate::{Error, Result};
 use splitmesh_protocol::store::{Cursor, Incoming};
-use splitmesh_protocol::{QueueId, Ranges};
+use splitmesh_protocol::{MessageId, QueueId, Ranges};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a repair has given up.
@@ -18,20 +19,44 @@ pub struct WrittenOff {
     pub received: u64,
     /// The staff page's drafts, copies and marks.
     pub documents: u64,
+    /// Of conversations. The store then goes on as one that was restored.
+    pub records: u64,
+    /// The last ones, which only the log had. What they accepted is among `sent`.
+    pub commits: u64,
 }
 
-pub fn write_off(old: &Database, copy: &Database, totals: &mut Totals) -> Result<WrittenOff> {
+pub fn write_off(old: &Database, sound: &SoundPages, copy: &Database, totals: &mut Totals) -> Result<WrittenOff> {
+    let fewer = |before: u64, after| before.checked_sub(after).ok_or_else(|| Error::damaged("it has too many rows"));
     let before = *totals;
     lose_sent(old, copy, totals)?;
-    lose_received(old, copy, totals)?;
     delete_unsound::<Document>(copy)?;
     totals.documents = copy.query_row("SELECT count(*) FROM documents", [], |row| row.get(0))?;
-    let fewer = |before: u64, after| before.checked_sub(after).ok_or_else(|| Error::damaged("it has too many rows"));
-    Ok(WrittenOff {
-        sent: fewer(before.header.outbox_messages, totals.header.outbox_messages)?,
-        received: fewer(before.header.inbox_messages, totals.header.inbox_messages)?,
-        documents: fewer(before.documents, totals.documents)?,
-    })
+    let documents = fewer(before.documents, totals.documents)?;
+    if documents > 0 {
+        doubt_drafts(sound, copy, totals)?;
+    }
+    delete_unsound::<InboxRow>(copy)?;
+    let (records, had) = (records::stand_in_for_lost(copy, totals)?, totals.header.inbox_messages);
+    lose_received(old, copy, totals)?;
+    let sent = fewer(before.header.outbox_messages, totals.header.outbox_messages)?;
+    Ok(WrittenOff { sent, received: fewer(had, totals.header.inbox_messages)?, documents, records, commits: 0 })
+}
+
+/// A letter whose record of sending may be lost gets one that cannot be read, and so is no draft to be sent again.
+fn doubt_drafts(sound: &SoundPages, copy: &Database, totals: &mut Totals) -> Result<()> {
+    let mut names = Vec::new();
+    copy.visit(|Document { name, .. }| {
+        names.extend(name.strip_prefix(LETTER_PREFIX).map(|id| format!("{DISPATCH_PREFIX}{id}")));
+    })?;
+    for dispatch in names.into_iter().map(|name| Document { name, place: Place::InRow(Vec::new()) }) {
+        if copy.document(&dispatch.name)?.is_none()
+            && !sound.rule_out(Document::TABLE, &dispatch.columns(&copy.cipher)[0])
+        {
+            copy.insert(&dispatch)?;
+            totals.documents += 1;
+        }
+    }
+    Ok(())
 }
 
 /// Takes out of a member's catalog all but the blobs that rows still name. The loss counts as a refusal, so that no
@@ -46,12 +71,12 @@ pub fn write_off_in_replica(copy: &Database, named: &[u64]) -> Result<()> {
     rewrite(copy, &Record::Replication(replication))
 }
 
-fn rewrite(db: &Database, record: &Record) -> Result<()> {
+pub fn rewrite(db: &Database, record: &Record) -> Result<()> {
     let (row, key) = (db.cipher.seal(record), db.cipher.record_column(&record.key()));
-    db.change("UPDATE records SET row = ? WHERE key = ?", (row, key)).map(drop)
+    db.change("REPLACE INTO records VALUES (?, ?)", (key, row)).map(drop)
 }
 
-fn delete_unsound<T: Filed>(db: &Database) -> Result<()> {
+pub fn delete_unsound<T: Filed>(db: &Database) -> Result<()> {
     let mut unsound = Vec::<i64>::new();
     for_each(db, &format!("SELECT row, rowid FROM {}", T::TABLE), [], |columns| {
         unsound.extend(db.cipher.unseal::<T>(blob(columns, 0)?, T::WHAT).is_err().then_some(columns.get::<_, i64>(1)?));
@@ -70,7 +95,7 @@ fn missing_from_inbox(old: &Database, copy: &Database) -> Result<BTreeMap<i64, V
         }
         Ok(())
     });
-    read.or_else(|error| if error.is_lasting() { Ok(()) } else { Err(error) }).map(|()| missing)
+    read.or_else(|error| if error.may_be_of_bad_page() { Ok(()) } else { Err(error) }).map(|()| missing)
 }
 
 /// Their recipients pass over them, as over mail that was cancelled.
@@ -89,47 +114,66 @@ fn lose_sent(old: &Database, copy: &Database, totals: &mut Totals) -> Result<()>
 
 /// Their senders hear that they were lost.
 fn lose_received(old: &Database, copy: &Database, totals: &mut Totals) -> Result<()> {
-    delete_unsound::<InboxRow>(copy)?;
-    let mut lost = missing_from_inbox(old, copy)?;
+    let lost = missing_from_inbox(old, copy)?;
     let (mut queues, mut cursors) = (BTreeMap::<QueueId, Vec<Incoming>>::new(), Vec::new());
     copy.visit(|InboxRow { message, .. }| queues.entry(message.queue()).or_default().push(message))?;
-    if (queues.values().flatten().count() + lost.values().flatten().count()) as u64 != totals.header.inbox_messages {
-        return Err(Error::damaged("some received messages are lost with their ids"));
+    let left = BTreeMap::from_iter(queues.values().flatten().map(|message| (message.id, *message)));
+    if left.len() as u64 == totals.header.inbox_messages {
+        count_inbox(totals, &queues);
+        return Ok(());
     }
+    let (are_all_known, whole) =
+        ((left.len() + lost.values().flatten().count()) as u64 == totals.header.inbox_messages, whole(&left));
     copy.visit(|record| cursors.extend(if let Record::Cursor(queue, it) = record { Some((queue, it)) } else { None }))?;
     for (queue, mut cursor) in cursors {
-        let Some(lost) = lost.remove(&copy.cipher.queue_column(queue)) else { continue };
-        for piece in lose_from_queue(&mut cursor, queues.entry(queue).or_default(), &lost) {
+        let (left, at) = (queues.entry(queue).or_default(), |position: u64| position..position.saturating_add(1));
+        let mut positions = Ranges::from(0..cursor.next).difference(&left.iter().map(|it| at(it.position)).collect());
+        if are_all_known {
+            let known = lost.get(&copy.cipher.queue_column(queue)).into_iter().flatten();
+            positions = positions.intersection(&known.copied().map(at).collect());
+        }
+        for piece in lose_from_queue(&mut cursor, left, positions, &whole) {
             copy.change("DELETE FROM inbox WHERE ord = ?", [piece.order])?;
         }
         rewrite(copy, &Record::Cursor(queue, cursor))?;
     }
-    if !lost.is_empty() {
-        return Err(Error::damaged("some received messages are lost with their channels"));
-    }
+    count_inbox(totals, &queues);
+    Ok(())
+}
+
+fn count_inbox(totals: &mut Totals, queues: &BTreeMap<QueueId, Vec<Incoming>>) {
     let (header, left) = (&mut totals.header, || queues.values().flatten());
     header.inbox_messages = left().count() as u64;
     header.inbox_pieces = left().filter(|message| message.is_inner_piece()).count() as u64;
     header.inbox_bytes = left().map(|message| u64::from(message.body_len)).sum();
-    Ok(())
 }
 
-/// Takes out of `left`, and gives, the pieces of files that are not whole.
-fn lose_from_queue(cursor: &mut Cursor, left: &mut Vec<Incoming>, lost: &[u64]) -> Vec<Incoming> {
-    let mut positions = Ranges::default();
-    lost.iter().for_each(|&position| positions.insert(position..position.saturating_add(1)));
-    let by_id = BTreeMap::from_iter(left.iter().map(|message| (message.id, *message)));
+/// The messages that stand by themselves, and the pieces of files that have them all.
+fn whole(by_id: &BTreeMap<MessageId, Incoming>) -> BTreeSet<MessageId> {
     let mut whole = BTreeSet::new();
-    for last in left.iter().filter(|message| !message.is_inner_piece()) {
+    for last in by_id.values().filter(|message| !message.is_inner_piece()) {
         let pieces = Vec::from_iter(std::iter::successors(Some(last), |it| by_id.get(&it.piece?.after?)));
         if pieces[pieces.len() - 1].piece.is_none_or(|first| first.after.is_none()) {
             whole.extend(pieces.iter().map(|piece| piece.id));
         }
     }
-    let broken = Vec::from_iter(left.extract_if(.., |message| !whole.contains(&message.id)));
-    broken.iter().for_each(|piece| positions.insert(piece.position..piece.position + 1));
-    cursor.unfinished.take().into_iter().for_each(|unfinished| positions.insert_all(&unfinished.erased));
-    cursor.lost.insert_all(&positions.difference(&cursor.skipped));
-    cursor.skipped.insert_all(&positions);
+    whole
+}
+
+/// Takes out of `left`, and gives, the pieces of files that can no longer be whole.
+fn lose_from_queue(
+    cursor: &mut Cursor,
+    left: &mut Vec<Incoming>,
+    mut lost: Ranges,
+    whole: &BTreeSet<MessageId>,
+) -> Vec<Incoming> {
+    if let Some(broken) = cursor.unfinished.take_if(|file| lost.within(file.positions()).next().is_some()) {
+        lost.insert(broken.positions());
+    }
+    let arriving = cursor.unfinished.as_ref().map_or(0..0, |file| file.positions());
+    let broken = Vec::from_iter(left.extract_if(.., |it| !whole.contains(&it.id) && !arriving.contains(&it.position)));
+    broken.iter().for_each(|piece| lost.insert(piece.position..piece.position + 1));
+    cursor.lost.insert_all(&lost.difference(&cursor.skipped));
+    cursor.skipped.insert_all(&lost);
     broken
 }

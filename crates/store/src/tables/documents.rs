@@ -4,14 +4,25 @@ use super::rows::Filed;
 use crate::cipher::Cipher;
 use crate::content::bodies::{BodyFile, Extent};
 use crate::database::Database;
-use crate::{Commit, Result};
+use crate::{Commit, Result, Store};
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::store::{Refusal, Tables};
 use std::ops::Range;
 
 /// A mark is not worth a block of its own. Anything longer could be someone's words, which must be erased.
-pub const LONGEST_IN_ROW: usize = 24;
+const LONGEST_IN_ROW: usize = 24;
+
+/// The kinds that the store must tell apart: a letter, the record that it was sent, a chunk of an attached file, and a
+/// removal that can still be undone.
+pub const LETTER_PREFIX: &str = "letter/";
+pub const DISPATCH_PREFIX: &str = "dispatch/";
+pub const FILE_PREFIX: &str = "file/";
+pub const REMOVED_PREFIX: &str = "removed/";
+
+pub fn fits_in_row(name: &str, bytes: &[u8]) -> bool {
+    bytes.len() <= LONGEST_IN_ROW && !name.starts_with(FILE_PREFIX)
+}
 
 /// `None` deletes.
 pub type DocumentEdit = (String, Option<Vec<u8>>);
@@ -62,6 +73,15 @@ impl Database {
     }
 }
 
+impl Store {
+    /// For a store that is old. Any of them may have been undone since.
+    pub fn take_back_removals(&mut self) -> Result<()> {
+        let (names, mut commit) = (self.reader()?.document_names(REMOVED_PREFIX)?, self.begin()?);
+        names.iter().try_for_each(|name| commit.put_document(name, None))?;
+        commit.finish().map(drop)
+    }
+}
+
 impl Commit<'_> {
     /// `None` is the hash of no note.
     pub fn note_has_hash(&self, name: &str, hash: Option<[u8; 32]>) -> Result<bool> {
@@ -82,16 +102,16 @@ impl Commit<'_> {
         }
         let mut added = 0..;
         for (name, bytes) in edits {
-            let place = bytes.iter().zip(&mut added).next().map(|(bytes, nth)| self.write_document(nth, bytes));
+            let place = bytes.iter().zip(&mut added).next().map(|(bytes, nth)| self.write_document(nth, name, bytes));
             self.put_document(name, place.transpose()?)?;
         }
         Ok(None)
     }
 
-    fn write_document(&mut self, nth: usize, bytes: &[u8]) -> Result<Place> {
+    fn write_document(&mut self, nth: usize, name: &str, bytes: &[u8]) -> Result<Place> {
         let short = match self.store.is_replica() {
             true => self.staged.inline(nth)?,
-            false => (bytes.len() <= LONGEST_IN_ROW).then(|| bytes.to_vec()),
+            false => fits_in_row(name, bytes).then(|| bytes.to_vec()),
         };
         Ok(match short {
             Some(bytes) => Place::InRow(bytes),
@@ -110,6 +130,8 @@ impl Commit<'_> {
             self.execute("DELETE FROM documents WHERE name = ?", [name_column(&self.store.db.cipher, name)])?;
             self.freed.extend(old.stored_bytes());
             self.totals.documents -= 1;
+            // Version 0.6 put short files there.
+            self.store.has_erased_rows |= old.stored_bytes().is_none() && name.starts_with(FILE_PREFIX);
         }
         if let Some(place) = place {
             self.store.db.insert(&Document { name: name.into(), place })?;

@@ -8,11 +8,13 @@ use crate::{Commit, Error, Reader, Result};
 use splitmesh_protocol::store::{Content, Inconsistent, Progress, Staged, Upload, UploadId};
 use splitmesh_sharing::Piece;
 
+pub const UPLOAD_PREFIX: &str = "upload/";
+
 /// Of the document that holds it.
 pub fn staged_name(UploadId(id): UploadId, which: Staged) -> String {
     match which {
-        Staged::Label => format!("upload/{id:032x}"),
-        Staged::Piece(index) => format!("upload/{id:032x}/{index}"),
+        Staged::Label => format!("{UPLOAD_PREFIX}{id:032x}"),
+        Staged::Piece(index) => format!("{UPLOAD_PREFIX}{id:032x}/{index}"),
     }
 }
 

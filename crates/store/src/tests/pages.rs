@@ -232,7 +232,7 @@ fn a_repair_writes_off_only_the_rows_that_are_lost_and_their_tombstones_expire()
     assert!(open(dir.path(), 2).is_err_and(|error| error.is_damage()));
     assert!(repair(dir.path(), OWNER, &KEY, false).unwrap_err().is_damage());
     let written_off = repair(dir.path(), OWNER, &KEY, true).unwrap().written_off;
-    assert_eq!(written_off, WrittenOff { sent: rows[0], received: 1, documents: rows[1] });
+    assert_eq!(written_off, WrittenOff { sent: rows[0], received: 1, documents: rows[1], ..Default::default() });
 
     let (mut store, stored) = open(dir.path(), 2).unwrap();
     let (lost, kept) = sent.split_at(rows[0] as usize);

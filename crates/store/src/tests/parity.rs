@@ -198,7 +198,7 @@ fn frames_that_are_beyond_the_sums_cost_their_own_rows_and_no_older_page_passes_
     apply(&mut store, [deliver(2)]);
     let later = accept_new(&mut store, [10])[0].id;
     let (killed, versions) = (Killed::now(&dir, &store), commit_count::logged_versions(dir.path()).unwrap());
-    for (table, lost) in [("totals", Some(0)), ("inbox", Some(2)), ("records", None)] {
+    for (table, lost) in [("totals", [0, 0]), ("inbox", [2, 0]), ("records", [0, 1])] {
         let sql = "SELECT rootpage FROM sqlite_schema WHERE name = ?";
         let root: u32 = store.db.query_row(sql, [table], |row| row.get(0)).unwrap();
         let frames = (0..versions.len()).filter(|&at| versions[at].number == root);
@@ -209,13 +209,13 @@ fn frames_that_are_beyond_the_sums_cost_their_own_rows_and_no_older_page_passes_
             zero(0..2)(bytes);
         });
         assert!(open(dir.path(), 2).is_err_and(|error| error.is_damage()), "{table}");
-        if lost != Some(0) {
-            assert!(repair(dir.path(), OWNER, &KEY, lost.is_none()).unwrap_err().is_damage());
+        if lost != [0, 0] {
+            assert!(repair(dir.path(), OWNER, &KEY, false).unwrap_err().is_damage());
             assert!(fs::read(dir.path().join(database::LOG_FILE)).unwrap() == broken);
         }
-        let Some(received) = lost else { continue };
+        let [received, records] = lost;
         let written_off = repair(dir.path(), OWNER, &KEY, true).unwrap().written_off;
-        assert_eq!(written_off, WrittenOff { received, ..Default::default() });
+        assert_eq!(written_off, WrittenOff { received, records, ..Default::default() });
         assert!(open(dir.path(), 2).unwrap().0.reader().unwrap().sent(later).unwrap().is_some());
     }
 }

@@ -50,6 +50,47 @@ fn queued_mail_that_is_lost_with_its_index_reads_as_lost() {
 }
 
 #[test]
+fn a_repair_gets_past_any_bad_sector_and_reports_each_message_that_it_loses() {
+    let (dir, mut store, sent) = filled(60);
+    apply(&mut store, (6..70).map(deliver));
+    pages_of(&store, "sent");
+    drop(store);
+    let pages = dir.path().join(database::FILE).metadata().unwrap().len() as usize / 4096;
+    for (sector, draw) in (0..pages * 8).zip(noise("sectors", 9999)) {
+        let copy = tempfile::tempdir().unwrap();
+        for file in [database::FILE, bodies::FILE, commit_count::FILE] {
+            fs::copy(dir.path().join(file), copy.path().join(file)).unwrap();
+        }
+        let found = if draw % 2 == 0 { vec![0; 512] } else { noise(&sector.to_string(), 512) };
+        change_database(&copy, |bytes| bytes[sector * 512..][..512].copy_from_slice(&found));
+        let lost =
+            repair(copy.path(), OWNER, &KEY, true).unwrap_or_else(|error| panic!("{sector}: {error}")).written_off;
+        let (mut store, stored) = open(copy.path(), 2).unwrap();
+        let reader = store.reader().unwrap();
+        assert!(!sent.iter().any(|&id| matches!(reader.sent(id), Ok(None))), "{sector}");
+        let gone = sent.iter().filter(|&&id| reader.sent(id).is_err());
+        assert_eq!(gone.count() as u64, lost.sent, "{sector}");
+        let reported = stored.cursors[0].1.lost.count();
+        assert_eq!((uncollected(&stored).len() as u64 + reported, reported), (70, lost.received), "{sector}");
+        assert!(lost.sent <= 30 && lost.received <= 50, "{sector}: more than a page's rows are lost");
+        apply(&mut store, [deliver(70)]);
+    }
+}
+
+#[test]
+fn received_mail_that_is_lost_with_its_index_is_reported_and_the_rest_stays() {
+    let (dir, mut store) = fresh();
+    apply(&mut store, (0..100).map(deliver));
+    let pages = [pages_of(&store, "inbox")[1], pages_of(&store, "sqlite_autoindex_inbox_1")[0]];
+    drop(store);
+    spoil_pages(&dir, &pages);
+    let lost = repair(dir.path(), OWNER, &KEY, true).unwrap().written_off.received;
+    let stored = open(dir.path(), 2).unwrap().1;
+    assert!((1..60).contains(&lost));
+    assert_eq!((uncollected(&stored), &stored.cursors[0].1.lost), (Vec::from_iter(lost..100), &Ranges::from(0..lost)));
+}
+
+#[test]
 fn no_collected_mail_is_reported_lost_with_its_neighbour() {
     let (dir, mut store) = fresh();
     let on_two_channels = |seq: u64| {

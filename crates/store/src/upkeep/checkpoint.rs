@@ -46,6 +46,22 @@ impl Store {
         self.is_alone() && self.totals.commits > self.checkpointed
     }
 
+    /// Leaves no erased row in the log or the sums. While a reader keeps the log from starting afresh, that stays due.
+    /// It fails as a checkpoint does.
+    pub(crate) fn wipe_log(&mut self) -> Result<()> {
+        self.commit_nothing()?;
+        self.checkpoint()?;
+        let frames = self.db.log_frames()?;
+        self.commit_nothing()?;
+        if self.db.log_frames()? <= frames {
+            // The sums of the log lie in two slots.
+            self.commit_nothing()?;
+            self.db.zero_unused_log(&self.dir)?;
+            self.has_erased_rows = false;
+        }
+        Ok(())
+    }
+
     /// Copies the log into the database, so that the next commit starts it afresh. A plain office loses nothing by an
     /// error. A member must start again, since its log may then lack commits that no sync has covered.
     pub fn checkpoint(&mut self) -> Result<()> {

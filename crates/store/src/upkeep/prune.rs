@@ -58,7 +58,9 @@ impl Store {
     /// Stores the running time, packs or forgets one span by `now`, and says if there may be more to do.
     pub fn prune(&mut self, now: Time) -> Result<bool> {
         let mut commit = self.begin()?;
-        let has_more = commit.pack_next(now)? || commit.expire_keys(now)? || commit.expire_messages(now)?;
+        let has_packed = commit.pack_next(now)?;
+        let has_more = has_packed || commit.expire_keys(now)? || commit.expire_messages(now)?;
+        commit.store.has_erased_rows |= has_more && !has_packed;
         if commit.now >= commit.totals.running_time + TIME_UNSTORED {
             commit.keep_time();
         }

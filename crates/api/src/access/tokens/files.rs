@@ -1,10 +1,9 @@
 //! A plain office's token records: a file `token-NAME.toml` for each. They can be changed while it is stopped.
 
-use super::{DOCUMENT_PREFIX, Record, Scope, Token, check_name};
+use super::{Record, Scope, Token, check_name};
 use anyhow::{Context, Result, anyhow};
 use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
-use splitmesh_store::Restored;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::ErrorKind;
@@ -14,7 +13,7 @@ use std::path::{Path, PathBuf};
 const REVOKED: &str = "revoked";
 
 pub struct TokenFiles {
-    dir: PathBuf,
+    pub(super) dir: PathBuf,
 }
 
 impl TokenFiles {
@@ -25,21 +24,32 @@ impl TokenFiles {
     /// Returns the token, which is stored nowhere. Hold [`Self::lock`].
     pub fn create(&self, name: &str, scope: Scope) -> Result<String> {
         let (secret, record) = Record::mint(name, scope, self.record(name)?.map(|(former, _)| former))?;
-        self.write(name, &record).map(|()| secret)
+        self.write(name, &record).and_then(|()| self.note_original(name)).map(|()| secret)
     }
 
-    /// Keeps the names and ids of a backup's tokens, so that they can be made again. No secret opens them, since any
-    /// may have been revoked after the backup.
-    pub fn reserve_those_of(&self, restored: &Restored) -> Result<()> {
-        for (name, stored) in restored.members_notes(DOCUMENT_PREFIX)? {
-            if let (Ok(record), None) = (serde_json::from_slice(&stored), self.stored(&name)?) {
-                self.write(&name, &Record { sha256: None, can: BTreeSet::new(), ..record })?;
-            }
+    /// Leaves only its name and id, so that it can be made again. Says whether it had a secret.
+    pub(super) fn void(&self, name: &str) -> Result<bool> {
+        let record = self.stored(name)?.and_then(|stored| self.parse(name, &stored).ok());
+        let Some(record @ Record { sha256: Some(_), .. }) = record else { return Ok(false) };
+        self.write(name, &Record { sha256: None, can: BTreeSet::new(), ..record }).map(|()| true)
+    }
+
+    /// Outlasts any record of that token which is put back. A disk that is too full must not stop the revocation.
+    pub(super) fn mark_ended(&self, owner: &str) {
+        if let Err(error) = splitmesh_durable::replace(&self.end_mark(owner), Access::Private, b"") {
+            tracing::warn!(%error, "cannot note a revocation outside `data`");
         }
-        Ok(())
     }
 
-    fn write(&self, name: &str, record: &Record) -> Result<()> {
+    pub(super) fn has_ended(&self, owner: &str) -> Result<bool> {
+        Ok(self.end_mark(owner).try_exists()?)
+    }
+
+    fn end_mark(&self, owner: &str) -> PathBuf {
+        self.dir.join(format!("token-{owner}.ended"))
+    }
+
+    pub(super) fn write(&self, name: &str, record: &Record) -> Result<()> {
         let path = self.path(name)?;
         splitmesh_durable::replace(&path, Access::Private, toml::to_string(record)?.as_bytes())
             .with_context(|| format!("cannot create {}", path.display()))
@@ -50,6 +60,7 @@ impl TokenFiles {
         let path = self.path(name)?;
         // One that cannot be opened has no writes, and must still be revocable.
         let record = File::open(&path).ok();
+        self.named(name).ok().flatten().inspect(|token| self.mark_ended(&token.owner));
         let is_first = matches!(self.record(name), Ok(Some(_))) && !path.with_extension(REVOKED).exists();
         // A disk that is too full for the new name must not stop the revocation.
         let is_kept = is_first && std::fs::rename(&path, path.with_extension(REVOKED)).is_ok();
@@ -84,8 +95,24 @@ impl TokenFiles {
         tokens.map(|token| token.map(|token| (token.name, token.scope))).collect()
     }
 
-    pub(super) fn remove_all(&self) -> Result<()> {
-        self.names()?.iter().try_for_each(|name| self.revoke(name))
+    /// For a member. A backup from before the office grew needs their ids.
+    pub(super) fn void_all(&self) -> Result<()> {
+        self.names()?.iter().try_for_each(|name| self.void(name).map(drop))
+    }
+
+    /// Without those that are damaged.
+    pub(super) fn all(&self) -> Result<Vec<Token>> {
+        let mut tokens = Vec::new();
+        for name in self.names()? {
+            let Some(stored) = self.stored(&name)? else { continue };
+            tokens.extend(self.parse(&name, &stored).ok().map(|record| Token::new(&name, record, stored)));
+        }
+        Ok(tokens)
+    }
+
+    /// The name and id of each.
+    pub(crate) fn owners(&self) -> Result<Vec<String>> {
+        Ok(self.all()?.into_iter().map(|token| token.owner).collect())
     }
 
     pub(super) fn named(&self, name: &str) -> Result<Option<Token>> {
@@ -132,7 +159,7 @@ impl TokenFiles {
         Ok(names)
     }
 
-    fn path(&self, name: &str) -> Result<PathBuf> {
+    pub(super) fn path(&self, name: &str) -> Result<PathBuf> {
         check_name(name).map(|()| self.dir.join(format!("token-{name}.toml")))
     }
 }

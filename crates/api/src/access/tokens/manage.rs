@@ -52,6 +52,7 @@ pub async fn create(api: App, access: Access, body: Body) -> Result<Json<NewToke
         let stored = api.tokens.stored(&name).map_err(internal)?;
         let former =
             stored.as_deref().map(serde_json::from_slice).transpose().map_err(|error| internal(error.into()))?;
+        let former = api.tokens.named(&name).map_err(internal)?.and(former);
         let (token, record) =
             Record::mint(&name, scope.clone(), former).map_err(|error| Error::bad_request(error.to_string()))?;
         let is_free = Precondition::new(document_of(&name), stored.as_deref());
@@ -68,7 +69,8 @@ pub async fn revoke(api: App, access: Access, Named(name): Named<String>) -> Res
     if matches!(api.tokens.stored(&name), Ok(None)) {
         return Err(Error::new(Code::NotFound, format!("there is no token named {name}")));
     }
-    let first = api.tokens.named(&name).ok().flatten().filter(|_| matches!(api.tokens.first_revoked(&name), Ok(None)));
+    let token = api.tokens.named(&name).ok().flatten().inspect(|token| api.tokens.files.mark_ended(&token.owner));
+    let first = token.filter(|_| matches!(api.tokens.first_revoked(&name), Ok(None)));
     let kept = first.map(|token| (format!("{REVOKED_PREFIX}{name}"), Some(token.stored)));
     api.office.note([edit(&name, None)].into_iter().chain(kept).collect()).await.map(|()| StatusCode::NO_CONTENT)
 }

@@ -1,0 +1,21 @@
+//! Tells a row that a damaged database never had from one that it may have lost.
+
+use crate::database::Database;
+use rusqlite::ToSql;
+use std::path::Path;
+
+/// A connection that checks its pages, if the database has checksums and opens.
+pub struct SoundPages(Option<Database>);
+
+impl SoundPages {
+    pub fn of(unchecked: &Database, dir: &Path) -> Self {
+        let has_checksums = crate::database::has_checksums(unchecked).unwrap_or(false);
+        Self(has_checksums.then(|| Database::open(dir, unchecked.cipher.clone()).ok()).flatten())
+    }
+
+    pub fn rule_out(&self, table: &str, row_id: impl ToSql) -> bool {
+        let has_it =
+            |db: &Database| db.prepare_cached(&format!("SELECT 1 FROM {table} WHERE rowid = ?"))?.exists([row_id]);
+        self.0.as_ref().map(has_it).is_some_and(|found| matches!(found, Ok(false)))
+    }
+}

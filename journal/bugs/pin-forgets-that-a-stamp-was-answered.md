@@ -1,6 +1,6 @@
 # A pin forgets that a revocation was answered, and an office that was off brings it back
 
-**Found by.** An independent tester (a model). It is open. 0.6.0 passes all three scripts.
+**Found by.** An independent tester (a model). 0.6.0 passes all three scripts.
 
 **Promise.** Mail for a revoked office goes to its successor, and mail moves while there is a quorum and a safe plan.
 
@@ -15,4 +15,4 @@
 **Cause.** A closing drops the statements that answered the stamp, so the new key's entries do not repeat it. `missed_by_pin` (`crates/roster/src/rotation/proof.rs`), `seal_drops_published` and `frees_a_key_of`
 each take the stamp for a revocation that the rotation missed, though the pin has voided the very key that it names.
 
-**Fix to try.** Have the pin say how far the old key's list had come in the export, and let no statement up to that count as missed. For pins of 0.6.0, count a stamp as answered if the pin voids the key of its statement.
+**Fix.** All three ask one question, `Pinned::accounts_for`: has the pin voided each key that the statement names, and does it leave no key in force that the stamp could mean? We did not take the tester's guess of a mark in the pin, which would need another format and not help pins of 0.6.0. The price: where a pinned entry already has four answers, a missed revocation that names only a former key now counts as answered at its holder too.

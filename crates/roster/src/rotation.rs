@@ -411,7 +411,13 @@ impl Roster {
             Kind::Closing(closing) => after().is_some_and(|closed| match closing.body.list {
                 // It would take effect with the pages.
                 list if self.pins[&list].basis().awaited.is_some() => true,
-                ListId::Offices => closed.frees_a_key_of(&self.offices.less_sealed()),
+                ListId::Offices => {
+                    let open = self.offices.less_sealed();
+                    closed.frees_a_key_of(&open, |id| {
+                        let voices = open.voices(id, Reading::AsItIs);
+                        open.pinned(id).is_some_and(|pinned| voices.iter().all(|it| pinned.accounts_for(id, it.item)))
+                    })
+                }
                 ListId::Roles => differ(&self.roles, &closed.roles),
                 ListId::Relays(id) => differ(&self.relays[usize::from(id.0)], &closed.relays[usize::from(id.0)]),
             }),
@@ -419,7 +425,7 @@ impl Roster {
                 // It can answer a stamp, or seal the handover from the key before it.
                 let may_undo = signed.body.items.iter().any(|(_, office)| office.is_stamped())
                     || self.offices.has_statements_before(signed.body.epoch);
-                may_undo && after().is_some_and(|after| after.frees_a_key_of(&self.offices))
+                may_undo && after().is_some_and(|after| after.frees_a_key_of(&self.offices, |_| false))
             }
             Kind::Offices(signed)
                 if matches!(signed.body.ending, Ending::Sealed(_)) && signed.body.items.is_empty() =>
@@ -439,8 +445,8 @@ impl Roster {
         }
     }
 
-    fn frees_a_key_of(&self, before: &List<OfficeEntry>) -> bool {
-        let was_out = |id| before.view.get(id).is_some_and(|was| was.revoked);
+    fn frees_a_key_of(&self, before: &List<OfficeEntry>, is_settled: impl Fn(u32) -> bool) -> bool {
+        let was_out = |id| before.view.get(id).is_some_and(|was| was.revoked) && !is_settled(id);
         // Unlike one whose key a retired key has only enrolled twice.
         let was_revoked = |id| before.standing(id, Reading::AsItIs).item.is_some_and(|was| was.revoked);
         before.view.void_keys().any(|key| !self.is_void(key))

@@ -1,4 +1,3 @@
-# Expected to fail: Goma refuses the take-over
 """Goma sees Bunia's revocation published, and goes off. `revoke`, which is safe to repeat, is run four more times with
 `--out`, and Bunia gets a successor. The delegate's key is then rotated and taken over, as the guide says. When Goma
 returns, its mail must arrive with nobody's help.

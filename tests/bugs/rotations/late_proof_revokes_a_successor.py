@@ -1,4 +1,3 @@
-# Expected to fail: the successor is revoked
 """Bunia is revoked, Goma hears of that and goes off, and Bunia gets a successor. The delegate's key then turns out to
 be stolen, and is rotated with `--stolen-since` a roster from before all this. As the guide says, the new key takes
 over and grants the successor again. Goma's return must not take that away.

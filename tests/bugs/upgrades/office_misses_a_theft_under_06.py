@@ -1,4 +1,3 @@
-# Expected to fail: Goma takes the successor for revoked
 """Under 0.6.0, Goma hears of Bunia's revocation, and goes off. The delegate's key is rotated with `--stolen-since` a
 roster from before that. The new key takes over, and gives Bunia a successor. All are upgraded. When Goma returns, its
 mail must arrive with nobody's help.

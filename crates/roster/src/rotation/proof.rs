@@ -23,6 +23,25 @@ pub(crate) struct Proof {
     pub receipts: Vec<Receipt>,
 }
 
+impl Pinned<OfficeEntry> {
+    fn voids(&self, id: u32, key: &PublicKey) -> bool {
+        self.void_keys.contains(key) || self.item.iter().any(|it| it.void_keys(id).contains(key))
+    }
+
+    fn voids_all_of(&self, id: u32, said: &OfficeEntry) -> bool {
+        said.void_keys(id).iter().all(|key| self.voids(id, key))
+    }
+
+    /// Whether a retired key's entry takes away nothing that this gives. Any other key is then the new signer's choice.
+    pub fn accounts_for(&self, id: u32, said: &OfficeEntry) -> bool {
+        // An entry forgets old answers.
+        let lacks_answer = self.item.as_ref().zip(said.own_stamp()).is_some_and(|(it, stamp)| {
+            !self.voids(id, &it.key) && !it.stamps.contains(&stamp) && it.stamps.len() < ANSWERS_KEPT
+        });
+        self.voids_all_of(id, said) && !lacks_answer
+    }
+}
+
 impl Roster {
     /// The proofs that this office can give, and that the roster lacks.
     pub fn proofs_due(&self) -> Vec<Update> {
@@ -59,16 +78,10 @@ impl Roster {
             return Vec::new();
         }
         let is_missed = |(id, said): &&(u32, OfficeEntry)| {
-            let Some(Pinned { item, decided, void_keys, overrules }) = self.offices.pinned(*id) else {
-                return !said.void_keys(*id).is_empty();
-            };
-            let is_void =
-                |key: &PublicKey| void_keys.contains(key) || item.iter().any(|it| it.void_keys(*id).contains(key));
-            // An entry forgets old answers, and a later key's may never have seen the stamp.
-            let lacks_answer = item.as_ref().zip(said.own_stamp()).is_some_and(|(it, stamp)| {
-                !it.revoked && !it.stamps.contains(&stamp) && it.stamps.len() < ANSWERS_KEPT && decided.epoch <= epoch
-            });
-            epoch >= *overrules && (lacks_answer || !said.void_keys(*id).iter().all(is_void))
+            let Some(pinned) = self.offices.pinned(*id) else { return !said.void_keys(*id).is_empty() };
+            // A later key's entry may never have seen the stamp.
+            let is_overtaken = pinned.decided.epoch > epoch && pinned.voids_all_of(*id, said);
+            epoch >= pinned.overrules && !is_overtaken && !pinned.accounts_for(*id, said)
         };
         statement.items.iter().filter(is_missed).map(|(id, _)| *id).collect()
     }

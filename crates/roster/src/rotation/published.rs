@@ -53,7 +53,8 @@ impl Roster {
             let revokes = |it: &OfficeEntry| {
                 it.void_keys(id).contains(&back.key) || unanswered(&voices).any(|stamp| Some(stamp) == it.own_stamp())
             };
-            voices.iter().any(|it| it.signed <= up_to && revokes(it.item))
+            let is_missed = |it| list.pinned(id).is_none_or(|pinned| !pinned.accounts_for(id, it));
+            voices.iter().any(|it| it.signed <= up_to && revokes(it.item) && is_missed(it.item))
                 && !list.proven_at(id).any(|it| revokes(it.item))
                 && list.brought_back_in(back.key) <= up_to.epoch
         })

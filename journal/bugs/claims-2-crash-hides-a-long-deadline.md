@@ -21,5 +21,14 @@ But `held_mail_costs_little_more_than_an_idle_link` then took 1,797,528 bytes ag
 **Tried, and not kept.** A resting office [asks along with its news](resting-office-dates-no-mail.md). Without the condition in `ask_the_time_with_news`, any office does. But first mail to an absent office is keyed at once, so it gained nothing.
 And one pair then missed the bound of `mail_that_had_too_few_relays_moves_within_five_seconds_of_their_return`, for a reason that was not found.
 
+**The whole cure was built, and not kept.** Every send asked for its stamp at once, and was answered only with it: `Deadline::SHORT` was raised past the default. The script then passed in 3 runs of 3.
+But three of the simulator's tests failed: `held_mail_costs_little_more_than_an_idle_link`, `a_roll_call_on_shared_processors_drains_and_leaves_the_hub_as_it_was` and
+`the_seeds_that_held_up_a_healthy_pair_keep_the_bound`. The table has the time to hand over 50 notes one by one, in three runs of a debug build on a busy machine.
+
+| round trip | today | with the cure |
+| --- | --- | --- |
+| local | 0.04 to 0.05 s | 0.17 to 0.22 s |
+| 0.6 s | 0.08 to 0.13 s | 30.4 to 30.8 s |
+
 **Not built.** The relays could keep the time of that news for the next start. But a kill at once can beat that news, and it leaves only every 30 s.
 And a running machine that is rolled back can accept other mail under the same count, which would then fail early.

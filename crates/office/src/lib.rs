@@ -310,6 +310,7 @@ fn change_data(
     let (identity, roster) = (folder.identity()?, folder.roster()?);
     let owner = Owner { network: roster.network(), office: office_id(identity.public(), &roster)? };
     let changed = change(&folder.data_path(), owner, &DiskKey::of(&identity));
+    let changed = changed.and_then(|()| Ok(store::sum_new_database(&folder.data_path())?));
     match changed.and(folder.give_data_to_owner()) {
         Err(error) if matches!(error.downcast_ref(), Some(Error::WrongKey)) => Err(error.context(advice_on_wrong_key)),
         changed => changed,

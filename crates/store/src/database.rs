@@ -152,7 +152,7 @@ impl Database {
 
     /// Up to the end of the last commit.
     pub fn log_frames(&self) -> Result<u64> {
-        Ok(self.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?)
+        log_frames(self)
     }
 
     fn log_bytes(&self) -> Result<u64> {
@@ -321,6 +321,10 @@ fn open_file(path: &Path, key: Option<u32>, has_peers: bool) -> Result<Connectio
     let peers = format!("&{}={has_peers}", pages::PEERS_PARAMETER.to_string_lossy());
     // A power cut can tear a block. With `psow=0`, no write shares one with an earlier commit that it could not mend.
     Ok(Connection::open_with_flags_and_vfs(format!("file:{path}?psow=0{key}{peers}"), flags, pages::vfs_name())?)
+}
+
+fn log_frames(db: &Connection) -> Result<u64> {
+    Ok(db.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?)
 }
 
 pub fn checksum_key(db: &Connection) -> Result<u32> {

@@ -53,6 +53,7 @@ pub use content::pins::Pins;
 pub use content::spool::{Replay, Spool};
 pub use database::FileId;
 pub use database::pages::SUSPECT_MARK;
+pub use database::parity::sum_new_database;
 pub use disk::{Disk, Gauge};
 pub use error::{Error, Result};
 pub use history::Offer;

@@ -208,3 +208,12 @@ pub fn mend(dir: &Path) -> io::Result<usize> {
     }
     Ok(usize::from(is_first_unreadable) + slot.survey(&image).mend(&image)?)
 }
+
+/// For a database that has just been made. A page can go bad before its first start.
+pub fn sum_new_database(dir: &Path) -> crate::Result<()> {
+    let db = super::connect(dir)?;
+    let (key, frames) = (super::checksum_key(&db)?, super::log_frames(&db)?);
+    drop(db);
+    Parity::open(dir, Image::open(dir)?, key, &SummedLog::open(dir, frames)?);
+    Ok(())
+}

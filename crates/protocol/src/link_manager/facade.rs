@@ -107,6 +107,11 @@ impl LinkManager {
         self.links.spacing()
     }
 
+    /// The office has taken a turn, and has asked for the next at `due`.
+    pub fn on_turn(&mut self, now: Time, due: Time) {
+        self.rates.on_turn(now, due);
+    }
+
     pub fn uplink(&self) -> &Pacer {
         self.rates.uplink()
     }

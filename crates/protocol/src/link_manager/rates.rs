@@ -6,6 +6,7 @@
 mod controller;
 mod downlink;
 mod handshakes;
+mod host;
 mod lags;
 mod loss;
 mod probes;
@@ -19,6 +20,7 @@ use crate::pacer::{Pacer, kbit_s, time_to_send};
 use crate::tuning::{LinkTuning, RateTuning};
 use downlink::Downlink;
 use handshakes::Handshakes;
+use host::Host;
 use lags::Lags;
 use loss::LossMeter;
 use probes::Timing;
@@ -50,6 +52,7 @@ pub(super) struct RateEstimator {
     /// How late the last pong was whose ping left an idle uplink.
     idle_lag: Time,
     lags: Lags,
+    host: Host,
     /// The older first. Traffic since then decides which direction a delay is put down to.
     totals: [Totals; 2],
     /// When the first pong is due of the pings since anything last arrived, and how many those are.
@@ -71,6 +74,7 @@ impl RateEstimator {
             last_frame_bytes: 0,
             idle_lag: Time::ZERO,
             lags: Lags::default(),
+            host: Host::default(),
             totals: Default::default(),
             awaited: None,
             silence_ended_at: None,
@@ -113,6 +117,12 @@ impl RateEstimator {
 
     pub fn set_jammers(&mut self, jammers: usize) {
         self.jammers = jammers;
+    }
+
+    pub fn on_turn(&mut self, now: Time, due: Time) {
+        let jitter = self.host.on_turn(now, due, self.memory, &self.tuning);
+        self.uplink.set_host_jitter(jitter);
+        self.downlink.set_host_jitter(jitter);
     }
 
     /// Only for the burst of handshakes at a start.

@@ -380,7 +380,9 @@ impl Machine for Office {
 
     fn advance(&mut self, now: Time) -> Time {
         self.now = now;
-        self.take_turn()
+        let due = self.take_turn();
+        self.links.on_turn(now, due);
+        due
     }
 
     fn poll_link(&mut self) -> Option<LinkAction> {

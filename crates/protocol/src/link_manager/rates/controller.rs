@@ -65,6 +65,7 @@ pub(super) struct Controller {
     standing_delay: Time,
     /// Delay that comes and goes with no queue.
     jitter: Time,
+    host_jitter: Time,
     draining: Option<Draining>,
     has_measured: bool,
 }
@@ -81,6 +82,7 @@ impl Controller {
             rise_percent: DOUBLE,
             standing_delay: Time::ZERO,
             jitter: Time::ZERO,
+            host_jitter: Time::ZERO,
             draining: None,
             has_measured: false,
         }
@@ -124,7 +126,7 @@ impl Controller {
         let is_field = self.kbit_s.is_some_and(|kbit_s| kbit_s < tuning.fast_kbit_s) && !self.is_as_declared();
         let own = if is_field { tuning.short_queue } else { tuning.long_queue };
         let frame = self.kbit_s.map_or(Time::ZERO, |kbit_s| time_to_send(FRAME_BYTES, kbit_s));
-        self.standing_delay + own.max(frame).max(self.jitter).max(self.standing_delay)
+        self.standing_delay + own.max(frame).max(self.jitter).max(self.host_jitter).max(self.standing_delay)
     }
 
     pub fn own_part_of(&self, delay: Time) -> Time {
@@ -133,6 +135,10 @@ impl Controller {
 
     pub fn set_jitter(&mut self, jitter: Time) {
         self.jitter = (self.jitter * 7 + jitter) / 8;
+    }
+
+    pub fn set_host_jitter(&mut self, jitter: Time) {
+        self.host_jitter = jitter;
     }
 
     /// A first estimate, which counts until mail has shown more.

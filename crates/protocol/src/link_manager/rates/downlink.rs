@@ -70,6 +70,10 @@ impl Downlink {
         &self.controller
     }
 
+    pub fn set_host_jitter(&mut self, jitter: Time) {
+        self.controller.set_host_jitter(jitter);
+    }
+
     /// Zero once the last round is stale.
     pub fn queue(&self, now: Time, tuning: &RateTuning) -> Time {
         let (delay, at) = self.queue;

@@ -44,6 +44,16 @@ fn a_fast_link_whose_handshakes_were_slow_is_soon_found() {
 }
 
 #[test]
+fn a_busy_machine_is_not_taken_for_a_thin_link() {
+    for direction in [Up, Down] {
+        let mut model = Model::new(Path { host_wait: ms(35), ..Path::deep(40_000) }, None).after_handshakes(1_700);
+        model.fill(direction, 10);
+        let figures = model.fill(direction, 10);
+        assert!(figures.busy_percent >= 80, "{direction:?}: {figures:?}");
+    }
+}
+
+#[test]
 fn handshakes_that_wait_for_round_trips_are_not_taken_for_a_thin_link() {
     let mut model = Model::new(Path::deep(2_000), None);
     for (wave, dial) in (1..12).flat_map(|wave| (0..5).map(move |dial| (wave, dial))) {

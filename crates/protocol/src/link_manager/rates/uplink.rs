@@ -64,6 +64,10 @@ impl Uplink {
         &self.controller
     }
 
+    pub fn set_host_jitter(&mut self, jitter: Time) {
+        self.controller.set_host_jitter(jitter);
+    }
+
     pub fn sent(&self) -> u64 {
         self.sent
     }

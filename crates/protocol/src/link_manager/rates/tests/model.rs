@@ -38,6 +38,8 @@ pub struct Path {
     pub loss: f64,
     /// Added to every round trip, unknown to the office.
     pub foreign_delay: Time,
+    /// A busy machine keeps the office waiting for up to this long: for a turn, and at each end of a round trip.
+    pub host_wait: Time,
     pub jam: Jam,
 }
 
@@ -138,6 +140,10 @@ impl Model {
         self.path.distance + ms([20, 80, 200][usize::from(relay % 3)])
     }
 
+    fn host_wait(&mut self) -> Time {
+        if self.path.host_wait.is_zero() { Time::ZERO } else { self.path.host_wait.mul_f64(self.rng.f64()) }
+    }
+
     fn schedule(&mut self, at: Time, event: Event) {
         self.count += 1;
         self.events.insert((at, self.count), event);
@@ -163,7 +169,11 @@ impl Model {
             self.packets = [self.packets[0] + fates.len(), self.packets[1] + lost];
         }
         if lost == 0 {
-            let way = if write.direction == Direction::Up { round_trip + self.path.foreign_delay } else { Time::ZERO };
+            let way = if write.direction == Direction::Up {
+                round_trip + self.path.foreign_delay + self.host_wait() + self.host_wait()
+            } else {
+                Time::ZERO
+            };
             self.schedule(through_at + way, Event::Arrive(write));
         } else {
             let pause =
@@ -245,6 +255,8 @@ impl Model {
         }
         self.run_rival();
         if self.now.subsec_millis().is_multiple_of(100) {
+            let due = self.now + ms(100) - self.host_wait();
+            self.rates.on_turn(self.now, due);
             self.schedule(self.now + self.round_trip(0), Event::Report(self.rates.downlink_kbit_s()));
         }
     }

@@ -215,6 +215,9 @@ test("a letter that is not all sent can be cancelled, and only then removed", as
     await tab.sees("Not all sent", tab.reader);
     assert.equal(await tab.reader.getByRole("button", { name: "Remove" }).count(), 0);
     await tab.press("Cancel sending");
+    await tab.reader.getByRole("button", { name: "Remove" }).waitFor();
+    assert.equal(await tab.reader.getByRole("button", { name: "Send the rest" }).count(), 0);
+    await tab.sees("It was cancelled");
     await tab.press("Remove");
     await tab.sees("You can put it back");
   });

@@ -33,21 +33,6 @@ expectedToFail("a text with a file that can never fit stays a draft", "the text 
   assert.ok((await items(owner, "sent")).length === 0, bug);
 });
 
-expectedToFail("a cancel ends a letter that is not all sent", "it offers to send the rest", async (bug) => {
-  const owner = person(sender(), "cramped", "--outbox-mb", "10");
-  const tab = await open(owner, owner);
-  await network.restart(recipient(), async () => {
-    await tab.write({ to: ["office-2"], subject: "Too much", text: "See the film." });
-    await tab.attach(film());
-    await tab.press("Send");
-    await tab.read("Too much");
-    await tab.sees("Not all sent", tab.reader);
-    await tab.press("Cancel sending");
-    await tab.reader.getByRole("button", { name: "Remove" }).waitFor();
-  });
-  assert.ok(!(await tab.page.getByRole("button", { name: "Send the rest" }).isVisible()), bug);
-});
-
 expectedToFail("a letter to a mistyped channel is not called delivered", "it reads Delivered", async (bug) => {
   const [owner, chen] = [person(sender(), "typist"), person(recipient(), "chen")];
   const tab = await open(owner, owner);

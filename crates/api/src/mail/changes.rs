@@ -203,7 +203,12 @@ async fn stop(mail: Arc<Mail>, access: Access, id: String) -> Result<StatusCode>
         return Err(Error::new(Code::Busy, "this letter is being accepted: ask again"));
     }
     let office = &mail.api.office;
-    let messages: Vec<MessageId> = match sending::dispatched(&mail, &entry.id).await? {
+    let mut dispatch = sending::dispatched(&mail, &entry.id).await?;
+    if let Some(unfinished) = dispatch.as_mut().filter(|dispatch| !dispatch.is_complete()) {
+        sending::cancel_rest(&mail, &entry.id, unfinished).await?;
+    }
+    let has_stopped_rest = dispatch.as_ref().is_some_and(|dispatch| dispatch.cancelled_from.is_some());
+    let messages: Vec<MessageId> = match dispatch {
         Some(dispatch) => dispatch.messages.into_iter().flatten().collect(),
         None => sent::message_of(&entry.id).into_iter().collect(),
     };
@@ -219,5 +224,7 @@ async fn stop(mail: Arc<Mail>, access: Access, id: String) -> Result<StatusCode>
             return Ok(StatusCode::NO_CONTENT);
         }
     }
-    Err(Error::new(Code::TooLate, "all of it has been delivered"))
+    has_stopped_rest
+        .then_some(StatusCode::NO_CONTENT)
+        .ok_or_else(|| Error::new(Code::TooLate, "all of it has been delivered"))
 }

@@ -198,9 +198,11 @@ impl Stored {
 pub struct Dispatch {
     pub at_ms: u64,
     /// Those accepted so far: each part in turn, for each recipient in turn.
-    /// `None` where a bulletin passed an office over.
+    /// `None` where a bulletin passed an office over, and from `cancelled_from` on.
     pub messages: Vec<Option<MessageId>>,
     pub total: usize,
+    /// How many messages had been dealt with when a cancel stopped the rest.
+    pub cancelled_from: Option<usize>,
 }
 
 impl Document for Dispatch {
@@ -213,7 +215,7 @@ impl Dispatch {
         match Self::load(office, id) {
             Err(error) if error.error == Code::Corrupt => {
                 let at_ms = Stored::load(office, id)?.ok_or(error)?.saved_at_ms;
-                Ok(Some(Self { at_ms, messages: Vec::new(), total: 0 }))
+                Ok(Some(Self { at_ms, messages: Vec::new(), total: 0, cancelled_from: None }))
             }
             loaded => loaded,
         }

@@ -253,6 +253,14 @@ pub async fn dispatched(mail: &Arc<Mail>, id: &str) -> Result<Option<Dispatch>> 
     }
 }
 
+/// Ends a letter that is not all accepted, so that the rest never goes. Call with [`Mail::writing`] held.
+pub async fn cancel_rest(mail: &Arc<Mail>, id: &str, dispatch: &mut Dispatch) -> Result<()> {
+    dispatch.cancelled_from = Some(dispatch.messages.len());
+    dispatch.messages.resize(dispatch.total, None);
+    record(mail, id, dispatch).await?;
+    mail.letter_changed(id).await
+}
+
 /// See [`Plan::parts`].
 pub fn parts(id: &str, stored: &Stored, dispatch: &Dispatch) -> Option<Vec<u16>> {
     Plan::new(id, stored).parts(dispatch)
@@ -282,6 +290,9 @@ pub async fn send(State(mail): MailApp, access: Access, Named(id): Named<String>
         if !earlier.as_ref().is_some_and(Dispatch::is_complete) && Removed::load_if_sound(office, &id)?.is_some() {
             return Err(Error::new(Code::DraftConflict, "this letter has been removed: put it back to send it"));
         }
+        if earlier.as_ref().is_some_and(|earlier| earlier.cancelled_from.is_some()) {
+            return Err(Error::new(Code::DraftConflict, "this letter has been cancelled: send it again as a new one"));
+        }
         if earlier.is_none() {
             stored.follow_audiences(office);
         }
@@ -309,7 +320,12 @@ async fn dispatch(
     writing: tokio::sync::MutexGuard<'_, ()>,
 ) -> Result<()> {
     let (id, is_first_try) = (plan.id, earlier.is_none());
-    let mut dispatch = earlier.unwrap_or(Dispatch { at_ms: now_ms(), messages: Vec::new(), total: plan.total() });
+    let mut dispatch = earlier.unwrap_or(Dispatch {
+        at_ms: now_ms(),
+        messages: Vec::new(),
+        total: plan.total(),
+        cancelled_from: None,
+    });
     if is_first_try {
         // A dispatch is read against the recipients that it was made for.
         let followed = (!plan.stored.letter.audiences.is_empty()).then(|| plan.stored.put(id));

@@ -156,7 +156,10 @@ fn recipients(
         let (recipient, part) = (&mut recipients[number % count], parts[number / count]);
         match dispatch.messages.get(number) {
             None => {}
-            Some(None) => recipient.shortfall = Some(("failed", Some("passed_over"))),
+            Some(None) => {
+                let is_cancelled = dispatch.cancelled_from.is_some_and(|first| number >= first);
+                recipient.shortfall = Some(("failed", Some(if is_cancelled { "cancelled" } else { "passed_over" })));
+            }
             // The first is read in any case, for its exposure.
             Some(Some(id)) if number > 0 && collected.contains(id) => continue,
             Some(Some(id)) => match office.reader().sent(*id)? {

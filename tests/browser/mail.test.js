@@ -136,6 +136,21 @@ test("search finds a word inside Chinese or Thai text", async () => {
   await tab.lists(["Thai"]);
 });
 
+for (const [search, text, other] of /** @type {const} */ ([
+  ["COVID-19", "cholera/COVID-19", "COVID-20"],
+  ["4567", "٤٥٦٧", "٤٥٦٨"],
+  ["น้ำ", "ขาดน้ำ", "ธนาคาร"],
+])) {
+  test(`search for ${search} finds ${text}, and not ${other}`, async () => {
+    await deliver(sender(), recipient(), { subject: "Meant" }, text);
+    await deliver(sender(), recipient(), { subject: "Other" }, other);
+    const tab = await open(recipient());
+    await tab.lists(["Other", "Meant"]);
+    await tab.search.fill(search);
+    await tab.lists(["Meant"]);
+  });
+}
+
 test("300 messages come newest first, and can be searched, filtered, paged and marked", async () => {
   await deliverReports(300);
   const tab = await open(recipient());

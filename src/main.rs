@@ -55,6 +55,8 @@ enum Command {
     /// A message is collected, and so leaves the inbox, only once it is written. On a terminal with no --out or
     /// --exec, the inbox is only listed.
     Recv(recv::Args),
+    #[command(hide = true)]
+    Guard(recv::guard::Args),
     /// Keep sending the files that are dropped in a folder, and saving those that arrive
     Folder(folder::Args),
     /// Show whether an office can send, or one message's state and exposure
@@ -99,6 +101,7 @@ impl Command {
             Self::Relay(args) => node::run(args, splitmesh_node::relay::run),
             Self::Send(args) => send::run(args),
             Self::Recv(args) => recv::run(args),
+            Self::Guard(args) => recv::guard::run(args),
             Self::Folder(args) => folder::run(args),
             Self::Status(args) => status::run(args),
             Self::Plan(args) => plan::run(args),

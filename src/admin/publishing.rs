@@ -63,6 +63,9 @@ impl Publisher {
                 return Err(refusal.context("the office took all but the vacancies"));
             }
         }
+        if self.runs_another_version()? {
+            return Ok(false);
+        }
         let _progress = spinner("waiting for the relays to show it");
         let is_hopeless = |status: &Status| has_tried_its_links(status) && !can_publish(&held, &status.office);
         Ok(self
@@ -70,11 +73,19 @@ impl Publisher {
             .roster_published)
     }
 
+    /// Its word may then be of an earlier change.
+    fn runs_another_version(&self) -> Result<bool> {
+        Ok(self.client.get::<Status>("status", &[])?.version != env!("CARGO_PKG_VERSION"))
+    }
+
     /// What to tell of the outcome of [`Self::publish`].
     pub fn publication(&self, is_published: bool) -> String {
         if is_published {
             return "Published through the office. Two minutes from now it holds everywhere: until then, an office that has \
                     not heard may still send under the old rules.".into();
+        }
+        if self.runs_another_version().unwrap_or(false) {
+            return "Not published yet, for all that is known: the office runs another version. Restart it, and repeat this.".into();
         }
         let why = self.client.get::<Status>("status", &[]).ok().and_then(|status| status.office.why_unpublished);
         let why = why.unwrap_or_else(|| "too few relays show it".into());

@@ -4,7 +4,7 @@ mod doubt;
 mod drafts;
 mod exec;
 mod files;
-mod guard;
+pub mod guard;
 mod scan;
 
 pub use files::file_name;
@@ -287,7 +287,8 @@ impl Reader {
                 ensure!(
                     self.revoked_too || !item.entry.sender_revoked,
                     "its sender's key has been revoked, so it may be a thief's. Have a person read it with \
-                     `recv --out FOLDER`, or give it up with `recv --discard {}`",
+                     `recv --channel={}`, or give it up with `recv --discard {}`",
+                    shlex::try_quote(&plain(&item.entry.channel))?,
                     item.entry.id
                 );
                 exec::run(command, item, &self.client)

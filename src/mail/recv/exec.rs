@@ -1,15 +1,12 @@
 //! Runs the command of `recv --exec` on one message. Nothing that a sender wrote becomes part of the command.
 
 use super::files::harmless;
-use super::guard::{Guard, Input};
 use super::scan::Item;
 use crate::client::Client;
 use anyhow::{Context, Result, bail};
-use rustix::fs::{MemfdFlags, memfd_create};
-use splitmesh_api::{InboxEntry, Spool};
+use splitmesh_api::InboxEntry;
 use splitmesh_protocol::store::MAX_REJECTION;
-use std::fs::File;
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, Read, Write};
 use std::process::{ChildStderr, Command, Stdio};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
@@ -22,39 +19,27 @@ const LAST_WORDS: Duration = Duration::from_secs(1);
 
 /// Gives the command's reason if it has rejected the message.
 pub fn run(command: &str, item: &Item, client: &Client) -> Result<Option<String>> {
-    let mut shell = Command::new("sh");
+    let mut guard = Command::new("/proc/self/exe");
     // Those of a command that has started this process would pass for the message's.
     for (inherited, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with(META)) {
-        shell.env_remove(inherited);
+        guard.env_remove(inherited);
     }
-    let (guard, input) = Guard::of(&mut shell).context("cannot run sh")?;
-    let body = whole_body(item, client, &guard, input)?;
-    shell.args(["-c", command]).envs(environment(&item.entry)).stdin(body).stderr(Stdio::piped());
-    let mut child = shell.spawn().context("cannot run sh")?;
+    guard.args(["guard", "--", &item.entry.bytes.to_string(), command]).envs(environment(&item.entry));
+    let mut child = guard.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().context("cannot start a process")?;
+    let mut input = child.stdin.take().expect("it is piped");
     let (stderr, last_line) = (child.stderr.take().expect("it is piped"), Arc::new(Mutex::default()));
     let (line, (copying, copied)) = (last_line.clone(), mpsc::channel());
     std::thread::spawn(move || copying.send(pass_on(stderr, &line)));
+    let handed_over = item.read(client, |bytes| input.write_all(bytes).context("cannot hand it over")).map(|()| input);
     let status = child.wait()?;
     let _ = copied.recv_timeout(LAST_WORDS);
+    // Closing it sooner would have ended the command.
+    drop(handed_over?);
     match status.code() {
         Some(0) => Ok(None),
         Some(REJECTS) => Ok(Some(last_line.lock().expect("nothing panics with it").reason())),
         _ => bail!("the command ended with {status}"),
     }
-}
-
-/// All of it is fetched before the command starts, and none of it lies on a disk in the clear.
-fn whole_body(item: &Item, client: &Client, guard: &Guard, input: Input) -> Result<Stdio> {
-    if item.is_large() {
-        let cannot_copy = || format!("cannot copy it into {}", std::env::temp_dir().display());
-        let mut spool = Spool::create(&std::env::temp_dir()).with_context(cannot_copy)?;
-        item.read(client, |bytes| spool.write_all(bytes).with_context(cannot_copy))?;
-        return Ok(guard.feed(input, spool.replay().with_context(cannot_copy)?)?);
-    }
-    let mut file = File::from(memfd_create("message", MemfdFlags::CLOEXEC)?);
-    item.read(client, |bytes| Ok(file.write_all(bytes)?))?;
-    file.rewind()?;
-    Ok(file.into())
 }
 
 /// With no control characters, so that a value is one line in a header or a log.

@@ -1,0 +1,13 @@
+# After four runs of `revoke`, a rotation can undo a later published revocation
+
+**Open.** Found by an independent tester (a model).
+
+**Promise.** A published revocation holds, and `revoke` is safe to repeat.
+
+**How it shows.** `revoke` is run four times, and the office gets a successor. A restored copy of the delegate's folder revokes that too, which HQ publishes. The relays lose it, and the key is rotated and taken over while HQ is off. On its return HQ drops the revocation, and the seized successor reads its new mail. This is the price that [an earlier fix](pin-forgets-that-a-stamp-was-answered.md) names: the build before that fix passes, and 0.6.0 does not.
+
+**Cause.** `Pinned::accounts_for` takes any stamp for answered once the entry has four answers. Repeats of one revocation are enough to fill those.
+
+**Fix to try.** Let a repeat add no stamp while the entry is revoked by this folder's own last statement, or keep a digest of the answers that were dropped.
+
+**Test.** `rotations/four_answers_hide_a_revocation.py`.

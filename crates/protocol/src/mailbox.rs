@@ -16,10 +16,14 @@ mod mailroom;
 mod opener;
 mod pace;
 mod parcel;
+mod rejection_note;
 
 pub(crate) use absence::Absence;
 pub(crate) use depositor::{Depositor, SealingTurn, parcel_for};
 pub(crate) use mailroom::{Disposal, Mailroom};
 pub use opener::OwedReceipt;
 pub(crate) use opener::{Opener, Outcome, SealedMail};
-pub use parcel::{Address, Item, Opened, PairSecret, Receipt, SealedDeadline, SealedHeader};
+pub(crate) use pace::NotePace;
+pub(crate) use parcel::Addressee;
+pub use parcel::{Address, Item, Opened, PairSecret, Receipt, SealedDeadline, SealedHeader, WordsKey};
+pub use rejection_note::{Heard, RejectionNote, Words};

@@ -9,11 +9,13 @@
 
 mod cursors;
 mod lineage;
+mod pager;
 mod past;
 mod seq_bounds;
 
 pub(crate) use cursors::{Cursors, Due, Need, Release};
 pub(crate) use lineage::Lineage;
+pub(crate) use pager::{Pager, Untold};
 pub(crate) use past::Past;
 pub use seq_bounds::SeqBounds;
 

@@ -38,7 +38,7 @@ pub use envelope::{Envelope, Origin, PARCELS, Part, Priority};
 pub use error::Error;
 pub use kem::{CAPSULE_LEN, KemKey, encapsulate};
 pub use key::{Entropy, Key, OsEntropy, Signed};
-pub use limits::{MAX_BODY, MAX_SHARES, SIGNATURE_LEN};
+pub use limits::{MAX_BODY, MAX_SHARES, MIN_PAYLOAD, SIGNATURE_LEN};
 pub use meta::Meta;
 pub use payload::{Unpacked, hash_to_sign, payload_len, signed_payload_len};
 pub use piece::Piece;

@@ -3,7 +3,7 @@
 pub const MAX_SHARES: u16 = 2048;
 pub const MAX_BODY: usize = 8 << 20;
 /// Every short message looks the same size.
-pub(crate) const MIN_PAYLOAD: usize = 4096;
+pub const MIN_PAYLOAD: usize = 4096;
 pub(crate) const MAX_PAYLOAD: usize = HEADER_LEN + MAX_ENVELOPE + MAX_PARCEL;
 
 /// Leaves room for fields that a later version adds, so that this one still accepts its largest message.

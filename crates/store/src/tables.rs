@@ -19,7 +19,7 @@ use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
     Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, Header, Incoming, KeyReturn, Keying, Lease,
-    LeaseKey, OutboxUsage, Outgoing, PatchKeying, Staged, Start, Tables, Upload, UploadId, Watermark,
+    LeaseKey, OutboxUsage, Outgoing, PatchKeying, ReplyKey, Staged, Start, Tables, Upload, UploadId, Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::OfficeId;
@@ -323,6 +323,10 @@ impl Tables for Commit<'_> {
 
     fn put_key_return(&mut self, key_return: KeyReturn) -> Result<()> {
         self.put_record(RecordKey::KeyReturn, Some(Record::KeyReturn(key_return)))
+    }
+
+    fn put_reply_key(&mut self, peer: OfficeId, key: ReplyKey) -> Result<()> {
+        self.put_record(RecordKey::ReplyKey(peer), Some(Record::ReplyKey(peer, key)))
     }
 
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<()> {

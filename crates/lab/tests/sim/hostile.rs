@@ -104,7 +104,6 @@ fn endless_offer(ended: std::ops::Range<u64>) -> Offer {
             reopen_below: Some(end),
             first_offset: None,
             checked_dates: None,
-            settled_below: None,
         }
     };
     let queues = ended.map(Incarnation).map(Some).chain([None]).map(claim).collect();

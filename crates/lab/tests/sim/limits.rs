@@ -85,7 +85,5 @@ fn held_mail_of_more_incarnations_than_a_parcel_names_or_asks_about_arrives_in_o
     let last = sim.send_as(SENDER, RECIPIENT, 10, on_own_channel);
     await_held(&mut sim, &Vec::from_iter(first + 1..=last));
     day(&mut sim);
-    assert_eq!(sim.wait_of(last), None, "its parcel cannot name the incarnation of the channel's last delivery");
-    (0..5).for_each(|_| day(&mut sim));
     assert_all_delivered(&mut sim, seconds(1));
 }

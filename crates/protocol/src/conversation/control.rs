@@ -7,14 +7,16 @@ use super::routes::Routes;
 use super::send::Path;
 use super::session::Heard;
 use super::state::{Announcement, Conversation, Needs, Owed, Unproven, Withheld};
-use crate::Time;
 use crate::ids::short_hash;
 use crate::store::Losses;
 use crate::wire::{Control, Greeting, Known, SealedControl, Serial, cost_on_link};
+use crate::{OfficeTuning, Time};
 use splitmesh_flow::Lane;
 
 /// Frames that wait for their challenge. A jammer can replay any number.
 const UNPROVEN_KEPT: usize = 4;
+/// Leaves room for what a relay puts before it.
+const LONGEST_BODY: usize = crate::MAX_FRAME - 64;
 
 impl Conversation {
     pub fn on_mail_refused(&mut self, cx: &mut Context) {
@@ -99,6 +101,8 @@ impl Conversation {
         (self.heard_at, self.is_acquainted, self.report_sent) = (Some(cx.now), true, frame.report_held);
         cx.emit(Event::Answered);
         self.sender.on_heard();
+        self.note_sign_of_peer();
+        self.their_most_queues = frame.most_queues;
         self.their_links.crowded_window = frame.crowded_window;
         self.renamed_after.take_if(|count| frame.echo.is_some_and(|echo| echo.count > *count));
         if self.session.adopted() == Some(frame.serial) {
@@ -160,8 +164,8 @@ impl Conversation {
             self.announcement = Announcement::Greeting;
         }
         if let Some(withheld) = self.withheld.take_if(|withheld| withheld.command <= cx.durable) {
-            let Withheld { lanes, body, .. } = *withheld;
-            cx.emit(Event::Control(lanes, body));
+            let Withheld { lanes, bodies, .. } = *withheld;
+            bodies.into_iter().for_each(|body| cx.emit(Event::Control(lanes.clone(), body)));
         }
         while !self.unproven.is_empty() && now >= self.challenge_pacer.ready_at(tuning.heartbeat) {
             let unproven = self.unproven.remove(0);
@@ -239,11 +243,11 @@ impl Conversation {
     fn next_frame(&mut self, cx: &Context, echo: Option<Serial>) -> Control {
         self.has_told_of_budget = cx.room.is_budget_spent;
         let bare = Control::bare(self.session.next_serial(cx.incarnation()), echo);
-        let delay = Some(cx.room.receiving.delay).filter(|delay| *delay > cx.tuning.queue_target * 2);
-        let delay_ms = delay.map(|delay| u16::try_from(delay.as_millis()).unwrap_or(u16::MAX));
+        let most_queues = cx.tuning.queues_per_frame_at(cx.links.uplink().kbit_s());
         Control {
             is_budget_spent: cx.room.is_budget_spent.then_some(true),
-            delay_ms,
+            delay_ms: delay_ms(cx, Time::ZERO),
+            most_queues: (most_queues < Control::MAX_QUEUES).then_some(most_queues as u16),
             crowded_window: cx.room.receiving.crowded_window,
             ..bare
         }
@@ -282,7 +286,9 @@ impl Conversation {
             frame.report = Some(cx.links.report()).filter(|report| report.version != self.report_sent).cloned();
             self.report_sent = cx.links.report().version;
             if asks && !self.sender.is_empty() && cx.room.may_send && !self.sender.awaits_word() {
-                frame.offer = Some(self.sender.offer(cx, echo.incarnation));
+                let theirs = self.their_most_queues.map_or(usize::MAX, usize::from).max(OfficeTuning::LEAST_QUEUES);
+                let most_queues = tuning.queues_per_frame_at(cx.links.uplink().kbit_s()).min(theirs);
+                frame.offer = Some(self.sender.offer(cx, echo.incarnation, frame.serial.count, most_queues));
                 command = self.sender.last_command();
             }
             frame.owes_nothing = (owed.is_some() && self.sender.has_left_transfers_behind()).then_some(true);
@@ -303,14 +309,15 @@ impl Conversation {
             frame.greeting =
                 Some(if is_whole { greeting } else { Greeting { knew: greeting.knew, ..Greeting::default() } });
         }
-        let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending(), &cx.author())) else { return };
-        let cost = cost_on_link(body.len()) * lanes.len();
+        let count = frame.serial.count;
+        let Some(bodies) = self.seal(cx, frame, lanes.len()) else { return };
+        let cost = bodies.iter().map(|body| cost_on_link(body.len()) * lanes.len()).sum();
         self.control_pacer.charge(now, cost);
         if asks || self.announcement == Announcement::Report {
             self.announcement = Announcement::None;
         }
         if asks {
-            self.note_ask(cx, frame.serial.count, &lanes);
+            self.note_ask(cx, count, &lanes);
         }
         if asks && self.asking.is_reviewing_silence() {
             self.sender.on_recipient_silent(cx);
@@ -319,10 +326,24 @@ impl Conversation {
             cx.emit(Event::Probed(cost));
         }
         if command > cx.durable {
-            self.withheld = Some(Box::new(Withheld { command, lanes, body }));
+            self.withheld = Some(Box::new(Withheld { command, lanes, bodies }));
         } else {
-            cx.emit(Event::Control(lanes, body));
+            bodies.into_iter().for_each(|body| cx.emit(Event::Control(lanes.clone(), body)));
         }
+    }
+
+    /// A frame that holds up the next says so, or its hearer would take the silence for absence. An ack that has no
+    /// room beside the offer gets a frame of its own.
+    fn seal(&mut self, cx: &Context, mut frame: Control, lanes: usize) -> Option<Vec<Vec<u8>>> {
+        let (key, author) = (self.keys.as_ref()?.sending(), cx.author());
+        let (len, mut pacer) = (frame.sealed_len(), self.control_pacer.clone());
+        pacer.charge(cx.now, cost_on_link(len) * lanes);
+        frame.delay_ms = delay_ms(cx, pacer.ready_at(cx.tuning.heartbeat).saturating_sub(cx.now));
+        let second = frame.ack.take_if(|_| len > LONGEST_BODY).map(|ack| {
+            let serial = self.session.next_serial(cx.incarnation());
+            Control { serial, ask: 0, offer: None, ack: Some(ack), ..frame.clone() }
+        });
+        Some([frame].into_iter().chain(second).map(|frame| frame.seal(key, &author)).collect())
     }
 
     fn note_ask(&mut self, cx: &Context, count: u64, lanes: &[Lane]) {
@@ -351,4 +372,9 @@ impl Conversation {
         );
         lanes
     }
+}
+
+fn delay_ms(cx: &Context, for_next_frame: Time) -> Option<u16> {
+    let delay = cx.room.receiving.delay.max(for_next_frame);
+    (delay > cx.tuning.queue_target * 2).then(|| u16::try_from(delay.as_millis()).unwrap_or(u16::MAX))
 }

@@ -7,6 +7,7 @@ use crate::ids::short_hash;
 use crate::mailbox::{Address, Opened, Outcome, SealedMail, parcel_for};
 use crate::store::{Command, Handling, Incoming, ParcelWord};
 use crate::{StoreId, Stream, Time, Warning};
+use bytes::Bytes;
 use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
@@ -45,11 +46,16 @@ impl Conversation {
 
     /// For the conversation with the office that the parcel says it is from.
     pub fn open_parcel(&mut self, cx: &mut Context, own: &KemKey, parcel: Incoming, bytes: &[u8]) -> ParcelWord {
-        match self.keys.as_ref().and_then(|keys| Some((keys.for_parcels().open(own, bytes)?, keys.theirs))) {
+        let identity = cx.links.identity();
+        match self.keys.as_ref().and_then(|keys| Some((keys.for_parcels().open(identity, own, bytes)?, keys.theirs))) {
             // What an ended key sealed may be a thief's, and no receipt can go back to it.
             None if Address::is_of_mail(bytes) => cx.warn_about_peer(Warning::HeldMailDropped),
             None => {}
-            Some((Opened::Receipt(receipt), _)) => self.sender.on_receipt(cx, &receipt),
+            Some((Opened::Receipt(receipt, note), _)) => {
+                self.sender.on_receipt(cx, &receipt);
+                self.on_rejection_note(cx, note);
+            }
+            Some((Opened::Rejections(note), _)) => self.on_rejection_note(cx, note),
             // Its sender seals it again once it sees this store's epoch.
             Some((Opened::Mail(header, _), _))
                 if Some(header.store) != cx.lineage.store && !is_planted(Bug::IgnoreSealedEpoch) => {}
@@ -57,6 +63,8 @@ impl Conversation {
                 let (incarnation, sender_key) = (header.incarnation, short_hash(&their_key.0));
                 let may_wait = parcel.stream == Stream::of_parcels_from(cx.peer, header.stream.priority());
                 let mailbox = parcel.id.from;
+                header.reply_key.into_iter().for_each(|key| self.note_reply_key(cx, key));
+                self.note_sign_of_peer();
                 let mail = SealedMail {
                     header,
                     content,
@@ -83,9 +91,13 @@ impl Conversation {
         ParcelWord::Opened(parcel)
     }
 
+    pub(super) fn may_be_away(&self, cx: &Context) -> bool {
+        self.is_stranger(cx.now, cx.tuning) || self.asking.is_unreachable()
+    }
+
     pub(super) fn on_collected(&mut self, cx: &Context, message: &Incoming) {
         self.receiver.on_collected(cx, message);
-        let is_away = self.is_stranger(cx.now, cx.tuning) || self.asking.is_unreachable();
+        let is_away = self.may_be_away(cx);
         let mailbox = cx.links.roster().mailbox(cx.lineage.office).map(|named| named.office());
         if let Some(mailbox) = mailbox.filter(|id| is_away && *id != cx.peer && !message.stream.is_of_parcels()) {
             self.receiver.tell_by_mailbox(cx, message, mailbox);
@@ -120,7 +132,9 @@ impl Conversation {
     /// A receipt has yet to be made, or a note to be taken by this peer, which may be there.
     pub fn has_notes_to_leave(&self, durable: u64) -> bool {
         self.keys.is_some()
-            && (self.receiver.owes_receipt(durable) || self.sender.has_notes() && !self.asking.is_unreachable())
+            && (self.receiver.owes_receipt(durable)
+                || self.rejection_mail.as_ref().is_some_and(|mail| mail.has_note_to_leave(durable))
+                || self.sender.has_notes() && !self.asking.is_unreachable())
     }
 
     /// Mail that waits for the peer's budget is asked after only rarely, so the relays are asked whether it has left.
@@ -158,13 +172,22 @@ impl Conversation {
             Ok(due) => due,
             Err(receipt_at) => return deposit_at.min(receipt_at),
         };
-        let address = Address { from: cx.lineage.office, to: cx.peer };
-        let mailbox_of = |office| cx.links.roster().mailbox(office).map(|named| named.office());
-        let mailbox = mailbox_of(address.to).or_else(|| mailbox_of(address.from)).unwrap_or(came_by);
-        let next = if mailbox == address.from { address.to } else { mailbox };
-        let parcel = parcel_for(cx, next, Stream::of_notes(), keys.for_parcels().seal_receipt(&cx.author(), &receipt));
-        self.receiver.note_receipt_issued(cx.apply(Command::Deposit(cx.peer, vec![(parcel, None)])));
+        let parcel = keys.for_parcels().seal_receipt(&cx.author(), &receipt);
+        self.receiver.note_receipt_issued(Self::leave_note(cx, Self::way_for_notes(cx).unwrap_or(came_by), parcel));
         // Another may be due.
         cx.now
+    }
+
+    /// Who takes a note for a peer that may be away, if either office has a mailbox.
+    pub(super) fn way_for_notes(cx: &Context) -> Option<OfficeId> {
+        let mailbox_of = |office| cx.links.roster().mailbox(office).map(|named| named.office());
+        mailbox_of(cx.peer)
+            .or_else(|| mailbox_of(cx.lineage.office))
+            .map(|mailbox| if mailbox == cx.lineage.office { cx.peer } else { mailbox })
+    }
+
+    /// Returns the command that stores it.
+    pub(super) fn leave_note(cx: &mut Context, next: OfficeId, parcel: Bytes) -> u64 {
+        cx.apply(Command::Deposit(cx.peer, vec![(parcel_for(cx, next, Stream::of_notes(), parcel), None)]))
     }
 }

@@ -13,6 +13,7 @@ mod keys;
 mod mailbox;
 mod peer_links;
 mod receive;
+mod rejections;
 mod routes;
 mod send;
 mod session;

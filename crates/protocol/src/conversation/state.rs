@@ -5,6 +5,7 @@ use super::context::{Context, Event};
 use super::keys::Keys;
 use super::peer_links::{Basis, PeerLinks};
 use super::receive::{ArrivingUse, DownlinkUse, Intake, Receiver};
+use super::rejections::RejectionMail;
 use super::send::{MemoryUse, Path, Sender, ShareOut};
 use super::session::Session;
 use crate::job::{Extent, Output};
@@ -59,7 +60,7 @@ pub(super) struct Unproven {
 pub(super) struct Withheld {
     pub command: u64,
     pub lanes: Vec<Lane>,
-    pub body: Vec<u8>,
+    pub bodies: Vec<Vec<u8>>,
 }
 
 /// Why a control frame is wanted, besides the two sides' own business.
@@ -82,7 +83,10 @@ pub(crate) struct Conversation {
     pub(super) absence: Option<Box<Absence>>,
     pub(super) sender: Sender,
     pub(super) receiver: Receiver,
+    pub(super) rejection_mail: Option<Box<RejectionMail>>,
     pub(super) their_links: PeerLinks,
+    /// See [`Control::most_queues`](crate::wire::Control::most_queues).
+    pub(super) their_most_queues: Option<u16>,
     pub(super) heard_at: Option<Time>,
     /// They have spoken, in this incarnation or an earlier one.
     pub(super) is_acquainted: bool,
@@ -124,7 +128,9 @@ impl Conversation {
             absence: None,
             sender: Sender::new(now, tuning.links.pace_ahead, term, rng.u64(..)),
             receiver: Receiver::default(),
+            rejection_mail: None,
             their_links: PeerLinks::default(),
+            their_most_queues: None,
             heard_at: None,
             is_acquainted: false,
             their_epoch,
@@ -159,6 +165,9 @@ impl Conversation {
     /// Call in order of rank.
     pub fn restore_cursor(&mut self, id: QueueId, cursor: Cursor, inbox: StoredInbox) {
         self.is_acquainted = true;
+        if cursor.has_unheard_words() {
+            self.rejection_mail.get_or_insert_default();
+        }
         self.receiver.restore(id, cursor, inbox);
     }
 
@@ -178,6 +187,7 @@ impl Conversation {
     pub fn on_roster_changed(&mut self, cx: &mut Context, agree: impl FnOnce() -> Option<Keys>) {
         let roster = cx.links.roster();
         let has_new_key = self.keys.as_ref().map(|keys| keys.theirs) != Keys::in_force(roster, cx.peer);
+        self.sender.recheck_parcels(cx);
         // Nothing more goes to an old key, or counts from it.
         if has_new_key {
             self.sender.suspend(self.session.count());
@@ -264,8 +274,11 @@ impl Conversation {
             Change::Buried { queue, position, is_held } => self.sender.on_buried(cx, *queue, *position, *is_held),
             Change::NoRoomToKey(queue, position) => self.sender.on_no_room_to_key(cx, *queue, *position),
             Change::NoRoomToDeposit(_, original) => self.sender.on_no_room_to_deposit(cx, *original),
-            Change::ReceiptOwed(_, owed) => self.receiver.take_over_receipt(cx, owed.clone()),
-            Change::Rejected(row, words) => self.receiver.on_rejected(row, words),
+            Change::ReceiptOwed(_, owed) => {
+                self.note_sign_of_peer();
+                self.receiver.take_over_receipt(cx, owed.clone());
+            }
+            Change::Rejected(row, words) => self.on_rejected(row, words),
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } => {}
             Change::Deadlines(_) | Change::Stamped(..) => {}
@@ -435,7 +448,8 @@ impl Conversation {
         if self.is_revoked {
             wake_at = wake_at.min(self.sender.on_recipient_revoked(cx));
         }
-        wake_at = wake_at.min(self.send_parcels(cx, &mut needs)).min(self.receiver.silent_at(cx));
+        wake_at = wake_at.min(self.send_parcels(cx, &mut needs));
+        wake_at = wake_at.min(self.send_rejection_note(cx)).min(self.receiver.silent_at(cx));
         wake_at = if self.receiver.may_find_a_cursor() { cx.now } else { wake_at };
         needs.resumes = self.receiver.take_mailbox_with_room(cx);
         needs.disk = self.withheld.is_some() || self.sender.awaits_disk(cx) || self.receiver.awaits_disk(cx);

@@ -175,8 +175,8 @@ impl Depositor {
                 .map(|grave| (grave.start, Item::Tombstone(grave.end)));
             let is_last = !queues[at + 1..].iter().any(|later| later.id.stream == queue.id.stream && !later.is_empty());
             let is_inquiry_due = self.inquiries > 0
-                && !queue.is_asked
                 && is_last
+                && outbox.earlier(at).chain([queue]).any(|queue| !queue.is_asked && !queue.is_empty())
                 && outbox.earlier(at).chain([queue]).all(|queue| queue.to_deposit().is_empty());
             let items = graves.chain(is_inquiry_due.then_some((u64::MAX, Item::Inquiry)));
             let room = cx.tuning.tombstones - notes.len();
@@ -268,7 +268,7 @@ impl Depositor {
                 // It then overtakes the message at the mailbox, and stops it.
                 (stream, original) = (Stream::of_notes(), Some((id, end - 1)));
             } else {
-                outbox.note_asked(header.stream);
+                outbox.note_asked(&header);
             }
             parcels.push((stream, original));
             items.push((header, content));

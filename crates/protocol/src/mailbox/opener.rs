@@ -1,8 +1,8 @@
 //! One sender's mail when it comes sealed, and the receipts that go back for it. All of this state may be lost, since the sender inquires.
 
-use super::{Item, Receipt, SealedHeader};
+use super::{Item, NotePace, Receipt, SealedHeader};
 use crate::conversation::Context;
-use crate::order::{Cursors, Due, Need, Place, QueueKey, Release};
+use crate::order::{Cursors, Due, Need, Pager, Place, QueueKey, Release};
 use crate::store::{CheckedDates, Content, Era, Incoming};
 use crate::wire::{Control, QueueAck};
 use crate::{Incarnation, MessageId, Stream, Time, Warning};
@@ -31,8 +31,8 @@ pub(crate) struct Opener {
     /// Those that wait for their predecessors. Their cursors have them too, so these only hasten the skip.
     tombstones: Vec<SealedHeader>,
     next_receipt: Option<NextReceipt>,
-    /// When the receipts so far will have been paid for, at one in each `sealed_receipt_gap`.
-    paid_at: Time,
+    pace: NotePace,
+    pager: Pager,
     /// The command that stores the last.
     pub last_command: u64,
     /// What that told of, until the command is durable. It takes no effect if the conversation has moved.
@@ -73,7 +73,7 @@ pub(crate) enum Outcome {
 
 impl Opener {
     pub fn is_idle(&self, now: Time) -> bool {
-        self.next_receipt.is_none() && self.tombstones.is_empty() && self.held_up.is_empty() && self.paid_at <= now
+        self.next_receipt.is_none() && self.tombstones.is_empty() && self.held_up.is_empty() && self.pace.is_paid(now)
     }
 
     /// What waits can no longer be opened, so it needs no room.
@@ -83,6 +83,7 @@ impl Opener {
 
     pub fn on_mail(&mut self, cx: &mut Context, cursors: &mut Cursors, mail: SealedMail) -> Outcome {
         let header = &mail.header;
+        cursors.note_oldest_owed(cx, header.oldest_owed, None);
         let can_reopen = |(incarnation, position)| cursors.can_reopen((header.stream, incarnation), position);
         let outcome = match header.item {
             _ if header.withdraws_in.is_some_and(|epoch| cx.lineage.was_found_old_since(epoch)) => Outcome::Refused,
@@ -174,6 +175,10 @@ impl Opener {
         receipt.knew = receipt.knew.or(owed.knew);
     }
 
+    pub fn has_receipt_to_make(&self) -> bool {
+        self.next_receipt.is_some()
+    }
+
     /// Only its memory has that news.
     pub fn owes_receipt(&self, durable: u64) -> bool {
         self.next_receipt.is_some() || self.last_command > durable
@@ -182,19 +187,18 @@ impl Opener {
     /// A receipt that is due, and the mailbox that the mail came by. Otherwise when to look again. It goes also to a sender
     /// that has just been heard, since nothing shows whether that one stayed to hear the ack.
     pub fn receipt(&mut self, cx: &Context, cursors: &Cursors) -> Result<(Receipt, OfficeId), Time> {
-        let ([least, most], gap) = (cx.tuning.sealed_receipt_delays, cx.tuning.sealing_pause);
+        let [least, most] = cx.tuning.sealed_receipt_delays;
         let NextReceipt { first_news_at, last_news_at, mailbox, .. } = *self.next_receipt.as_ref().ok_or(Time::MAX)?;
         let quiet_at = if cx.room.is_fetching { cx.now } else { last_news_at } + least;
-        let affordable_at = self.paid_at.saturating_sub(gap * cx.tuning.sealed_receipt_burst);
-        let due = quiet_at.min(first_news_at + most).max(affordable_at);
+        let due = quiet_at.min(first_news_at + most).max(self.pace.affordable_at(cx.tuning));
         if cx.now < due && !cx.room.is_stopping {
             return Err(due);
         }
         let store = cx.lineage.store.filter(|_| cx.lineage.is_current).ok_or(Time::MAX)?;
         let mut next = self.next_receipt.take().ok_or(Time::MAX)?;
-        self.paid_at = self.paid_at.max(cx.now) + gap;
+        self.pace.pay(cx.now, cx.tuning);
         self.last = Some(next.owed());
-        let queues = next.tell(cx, cursors);
+        let queues = next.tell(cx, cursors, &mut self.pager);
         let refused = std::mem::take(&mut next.refused).into_iter().collect();
         let vouches = next.knew.map(|knew| (knew, cx.lineage.accounts_for(knew)));
         self.next_receipt = Some(next).filter(|rest| !rest.asked.is_empty());
@@ -221,14 +225,15 @@ impl NextReceipt {
     }
 
     /// As much as one receipt holds. The rest stays asked.
-    fn tell(&mut self, cx: &Context, cursors: &Cursors) -> Vec<QueueAck> {
-        // A refusal counts only once in a round, so its streams are told of in the same receipt.
+    fn tell(&mut self, cx: &Context, cursors: &Cursors, pager: &mut Pager) -> Vec<QueueAck> {
+        // A refusal counts only once in a round, so its streams are told of in the same receipt. The sender can use what
+        // it is told of a queue only after the earlier ones of its stream.
         let mut asked: Vec<_> = std::mem::take(&mut self.asked).into_iter().collect();
-        asked.sort_by_key(|((stream, _), _)| !self.refused.contains_key(stream));
+        let Pager((first, _)) = *pager;
+        asked.sort_by_key(|&(key, _)| (!self.refused.contains_key(&key.0), key.0 < first, key.0, cursors.turn_of(key)));
         let most = cx.tuning.queues_per_sealed_receipt;
         let (mut queues, mut room) = (Vec::new(), most * Control::MAX_RANGES / Control::MAX_QUEUES);
         for stream in asked.chunk_by(|(a, _), (b, _)| a.0 == b.0) {
-            // The sender can use what it is told of a queue only with the earlier ones of its stream.
             let fits = queues.is_empty() || queues.len() + stream.len() <= most;
             for &(key, from) in stream {
                 let mut rest = Some(from);
@@ -236,6 +241,9 @@ impl NextReceipt {
                     let told;
                     (told, rest) = cursors.tell(key, from, &mut room);
                     queues.push(told);
+                }
+                if rest.is_some() && self.asked.is_empty() {
+                    *pager = Pager(key);
                 }
                 self.asked.extend(rest.map(|from| (key, from)));
             }

@@ -4,7 +4,7 @@ use crate::conversation::Context;
 use crate::links::backoff;
 use crate::pacer::time_to_send;
 use crate::store::Loaded;
-use crate::{Stream, Time};
+use crate::{OfficeTuning, Stream, Time};
 
 #[derive(Default)]
 pub(super) struct Pace {
@@ -61,5 +61,25 @@ impl Pace {
 
     pub fn is_refused(&self) -> bool {
         self.refusals > 1
+    }
+}
+
+/// A peer can provoke notes at will, and each costs as much as a small message. So after a burst they are rare.
+#[derive(Default)]
+pub(crate) struct NotePace {
+    paid_at: Time,
+}
+
+impl NotePace {
+    pub fn affordable_at(&self, tuning: &OfficeTuning) -> Time {
+        self.paid_at.saturating_sub(tuning.sealing_pause * tuning.sealed_receipt_burst)
+    }
+
+    pub fn pay(&mut self, now: Time, tuning: &OfficeTuning) {
+        self.paid_at = self.paid_at.max(now) + tuning.sealing_pause;
+    }
+
+    pub fn is_paid(&self, now: Time) -> bool {
+        self.paid_at <= now
     }
 }

@@ -1,24 +1,36 @@
 //! Parcels: what passes between two offices by way of a mailbox, which can read only the address.
 //!
 //! ```text
-//! mail:    from: u32 LE | to: u32 LE | 2 | capsule | encrypted(header | envelope | body | signature) | tag
-//! receipt: from: u32 LE | to: u32 LE | 3 | encrypted(receipt | signature) | tag
+//! address | kind | hash of the addressee's key: u64 LE | capsule? | encrypted(content | zeros | their count: u16 LE | signature) | tag
+//! address | 3 | encrypted(receipt | signature) | tag
 //! ```
 
-use crate::store::{ClockOffset, Content, Era};
-use crate::wire::{Author, AuthorsKey, Control, QueueAck, cbor};
+use super::RejectionNote;
+use crate::conversation::Keys;
+use crate::store::{ClockOffset, Content, Era, ReplyKey};
+use crate::wire::{Author, AuthorsKey, Control, OldestOwed, QueueAck, cbor};
 use crate::{Incarnation, StoreId, Stream};
 use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Decoder, Encode};
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_roster::{NetworkId, OfficeId, PublicKey, Roster};
+use splitmesh_roster::{Identity, NetworkId, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::{
-    CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, SIGNATURE_LEN, TAG_LEN, TagKey, encapsulate, is_readable,
+    CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, MIN_PAYLOAD, SIGNATURE_LEN, TAG_LEN, TagKey, encapsulate,
+    is_readable,
 };
 
-const MAIL: u8 = 2;
+/// As 0.5 and 0.6 sealed it, with no hash of a key.
+const UNPADDED_MAIL: u8 = 2;
 const RECEIPT: u8 = 3;
+const MAIL: u8 = 4;
+/// A [`RejectionNote`]: with no [`WordsKey`], and with each kind of one.
+const REJECTIONS: u8 = 5;
+const REJECTIONS_FOR_PUBLIC_KEY: u8 = 6;
+const REJECTIONS_FOR_REPLY_KEY: u8 = 7;
+/// With all that seals it, a note of this length still looks like any short message.
+const NOTE_PADDING: usize = 2048;
+const KEY_HASH_LEN: usize = size_of::<u64>();
 const ADDRESS_LEN: usize = 2 * size_of::<u32>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +100,13 @@ pub struct SealedHeader {
     /// The message's date is not among its start's [checked ones](crate::store::CheckedDates).
     #[n(19)]
     pub is_date_unchecked: Option<bool>,
+    /// `follows` has no room for the starts that are numbered below this.
+    #[n(20)]
+    pub follows_below: Option<u64>,
+    #[n(21)]
+    pub oldest_owed: Option<OldestOwed>,
+    #[n(22)]
+    pub reply_key: Option<ReplyKey>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -135,7 +154,66 @@ pub struct Receipt {
 pub enum Opened {
     /// Only a message has content.
     Mail(SealedHeader, Content),
-    Receipt(Receipt),
+    Receipt(Receipt, RejectionNote),
+    Rejections(RejectionNote),
+}
+
+/// What keeps the words of rejections from a mailbox that could break the pair's secret.
+#[derive(Clone, Copy)]
+pub enum WordsKey<'a> {
+    /// The one in their recipient's profile.
+    Public(&'a [u8]),
+    Reply(&'a ReplyKey),
+}
+
+/// Who can open a parcel. Only some kinds name the key.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Addressee {
+    pub office: OfficeId,
+    key_hash: Option<u64>,
+}
+
+impl Addressee {
+    pub fn of(parcel: &[u8]) -> Option<Self> {
+        let (kind, rest) = parcel.get(ADDRESS_LEN..)?.split_first()?;
+        let key_hash = rest.first_chunk().filter(|_| *kind >= MAIL).map(|hash| u64::from_le_bytes(*hash));
+        Some(Self { office: Address::of(parcel)?.to, key_hash })
+    }
+
+    /// Its key is known to be revoked or replaced.
+    pub fn has_ended(self, roster: &Roster) -> bool {
+        let is_other = |key| self.key_hash.is_some_and(|hash| hash != Era::key_hash(key));
+        roster.office(self.office).is_some() && Keys::in_force(roster, self.office).is_none_or(is_other)
+    }
+}
+
+impl ReplyKey {
+    pub(crate) fn new(sender: &Identity, recipient: PublicKey) -> Self {
+        let secret = blake3::derive_key("splitmesh reply key v1", &[&sender.seed()[..], &recipient.0].concat());
+        Self { of_key: Era::key_hash(sender.public()), secret }
+    }
+}
+
+/// A note's capsule is drawn from its author's seed and its own bytes, since a conversation has no generator.
+struct Derived(blake3::OutputReader);
+
+impl Entropy for Derived {
+    fn fill(&mut self, bytes: &mut [u8]) -> Result<(), Error> {
+        self.0.fill(bytes);
+        Ok(())
+    }
+}
+
+/// Adds zeros up to `len`, which is less than 64 KiB further on.
+fn pad(parcel: &mut Vec<u8>, len: usize) {
+    let zeros = len.saturating_sub(parcel.len());
+    parcel.resize(parcel.len() + zeros, 0);
+    parcel.extend((zeros as u16).to_le_bytes());
+}
+
+fn unpad(padded: Bytes) -> Option<Bytes> {
+    let (rest, zeros) = padded.split_last_chunk()?;
+    Some(padded.slice(..rest.len().checked_sub(u16::from_le_bytes(*zeros).into())?))
 }
 
 /// What two offices have agreed from their keys in the roster. It shows that one of the two made a parcel.
@@ -154,7 +232,7 @@ impl Address {
     }
 
     pub(crate) fn is_of_mail(parcel: &[u8]) -> bool {
-        parcel.get(ADDRESS_LEN) == Some(&MAIL)
+        matches!(parcel.get(ADDRESS_LEN), Some(&(MAIL | UNPADDED_MAIL)))
     }
 
     fn begin(self, kind: u8) -> Vec<u8> {
@@ -166,6 +244,10 @@ impl SealedHeader {
     /// These keep the largest message within the largest parcel.
     pub const MAX_FOLLOWS: usize = 128;
     pub const MAX_ASKS: usize = 32;
+
+    pub(crate) fn most_asks(item: Item) -> usize {
+        if item == Item::Inquiry { Control::MAX_QUEUES } else { Self::MAX_ASKS }
+    }
 
     /// How often an office's present key has been brought back, if ever.
     pub(crate) fn key_returns_of(roster: &Roster, office: OfficeId) -> Option<u8> {
@@ -185,6 +267,10 @@ impl PairSecret {
         TagKey::derive(&self.secret, &[b"parcel", &self.network.0[..], head, encapsulated].concat())
     }
 
+    fn head(&self, author: &Author, kind: u8, capsule: &[u8]) -> Vec<u8> {
+        [&author.address.begin(kind)[..], &Era::key_hash(self.theirs).to_le_bytes(), capsule].concat()
+    }
+
     /// `public` is the key in the recipient's profile.
     pub fn seal_mail(
         &self,
@@ -195,11 +281,16 @@ impl PairSecret {
         entropy: &mut dyn Entropy,
     ) -> Result<Bytes, Error> {
         let (capsule, encapsulated) = encapsulate(public, entropy)?;
-        let mut parcel = [&author.address.begin(MAIL)[..], &capsule].concat();
+        let mut parcel = self.head(author, MAIL, &capsule);
         let (key, start) = (self.key(&parcel, &encapsulated), parcel.len());
-        cbor::append(&(header, <&ByteSlice>::from(&content.envelope.encode()?[..])), &mut parcel);
-        parcel.reserve_exact(content.body.len() + SIGNATURE_LEN + TAG_LEN);
+        let envelope = content.envelope.encode()?;
+        cbor::append(&(header, <&ByteSlice>::from(&envelope[..])), &mut parcel);
+        let mut framed_envelope = Vec::new();
+        cbor::append(&<&ByteSlice>::from(&envelope[..]), &mut framed_envelope);
+        let least = parcel.len() - framed_envelope.len() + MIN_PAYLOAD;
+        parcel.reserve_exact(content.body.len().max(MIN_PAYLOAD) + size_of::<u16>() + SIGNATURE_LEN + TAG_LEN);
         parcel.extend_from_slice(&content.body);
+        pad(&mut parcel, if matches!(header.item, Item::Message { .. }) { least } else { 0 });
         parcel.extend(author.sign_parcel(blake3::hash(&parcel).into()));
         key.seal(&[], &mut parcel, start);
         if is_planted(Bug::ParcelInTheClear) {
@@ -217,21 +308,58 @@ impl PairSecret {
         parcel.into()
     }
 
+    pub fn seal_rejections(
+        &self,
+        author: &Author,
+        key: Option<WordsKey>,
+        note: &RejectionNote,
+    ) -> Result<Bytes, Error> {
+        let mut plain = Vec::new();
+        cbor::append(note, &mut plain);
+        let padded_len = plain.len().next_multiple_of(NOTE_PADDING);
+        pad(&mut plain, padded_len);
+        let (mut parcel, secret) = match key {
+            None => (self.head(author, REJECTIONS, &[]), [0; 32]),
+            Some(WordsKey::Reply(key)) => (self.head(author, REJECTIONS_FOR_REPLY_KEY, &[]), key.secret),
+            Some(WordsKey::Public(public)) => {
+                let mut hasher = blake3::Hasher::new_derive_key("splitmesh rejection capsule v1");
+                let drawn = hasher.update(&author.identity.seed()[..]).update(public).update(&plain).finalize_xof();
+                let (capsule, secret) = encapsulate(public, &mut Derived(drawn))?;
+                (self.head(author, REJECTIONS_FOR_PUBLIC_KEY, &capsule), secret)
+            }
+        };
+        let (key, start) = (self.key(&parcel, &secret), parcel.len());
+        parcel.extend(plain);
+        parcel.extend(author.sign_parcel(blake3::hash(&parcel).into()));
+        key.seal(&[], &mut parcel, start);
+        Ok(parcel.into())
+    }
+
     /// `None` unless the other office of this pair made it, for this one, and within the limits.
-    pub fn open(&self, own: &KemKey, parcel: &[u8]) -> Option<Opened> {
-        match *parcel.get(ADDRESS_LEN)? {
-            MAIL => {
-                let (head, sealed) = parcel.split_at_checked(ADDRESS_LEN + 1 + CAPSULE_LEN)?;
-                read_mail(self.unseal(head, &own.decapsulate(head.last_chunk()?), sealed)?)
-            }
+    pub fn open(&self, identity: &Identity, own: &KemKey, parcel: &[u8]) -> Option<Opened> {
+        let kind = *parcel.get(ADDRESS_LEN)?;
+        let has_capsule = matches!(kind, UNPADDED_MAIL | MAIL | REJECTIONS_FOR_PUBLIC_KEY);
+        let extra = usize::from(kind >= MAIL) * KEY_HASH_LEN + usize::from(has_capsule) * CAPSULE_LEN;
+        let (head, sealed) = parcel.split_at_checked(ADDRESS_LEN + 1 + extra)?;
+        let secret: &[u8] = match kind {
+            RECEIPT => &[],
+            REJECTIONS => &[0; 32],
+            REJECTIONS_FOR_REPLY_KEY => &ReplyKey::new(identity, self.theirs).secret,
+            _ if has_capsule => &own.decapsulate(head.last_chunk()?),
+            _ => return None,
+        };
+        let plain = self.unseal(head, secret, sealed)?;
+        match kind {
+            UNPADDED_MAIL => read_mail(plain),
+            MAIL => read_mail(unpad(plain)?),
+            _ if plain.len() > crate::MAX_FRAME => None,
             RECEIPT => {
-                let (head, sealed) = parcel.split_at(ADDRESS_LEN + 1);
-                let plain = self.unseal(head, &[], sealed).filter(|plain| plain.len() <= crate::MAX_FRAME)?;
-                let receipt: Receipt = minicbor::decode(&plain).ok()?;
+                let mut receipt: Receipt = minicbor::decode(&plain).ok()?;
+                let note = RejectionNote::split_from(&mut receipt, &plain);
                 (receipt.queues.len().max(receipt.refused.len()) <= Control::MAX_QUEUES)
-                    .then_some(Opened::Receipt(receipt))
+                    .then_some(Opened::Receipt(receipt, note))
             }
-            _ => None,
+            _ => minicbor::decode(&unpad(plain)?).ok().map(Opened::Rejections),
         }
     }
 
@@ -251,7 +379,7 @@ fn read_mail(plain: Bytes) -> Option<Opened> {
     let content = Content { envelope: Envelope::decode(envelope)?, body: plain.slice(decoder.position()..) };
     let is_in_stream = !matches!(header.item, Item::Message { .. }) || Stream::of(&content.envelope) == header.stream;
     let is_within_limits = header.follows.len() <= SealedHeader::MAX_FOLLOWS
-        && header.asks.len() <= SealedHeader::MAX_ASKS
+        && header.asks.len() <= SealedHeader::most_asks(header.item)
         && content.body.len() <= MAX_BODY
         && is_readable(&content.envelope, &content.body);
     (is_in_stream && is_within_limits && !header.stream.is_of_parcels()).then_some(Opened::Mail(header, content))

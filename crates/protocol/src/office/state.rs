@@ -148,6 +148,7 @@ impl Office {
             let inbox = stored.inbox.remove(&id).unwrap_or_default();
             self.wake(id.peer, |it, _| it.restore_cursor(id, cursor, inbox));
         }
+        stored.reply_keys.into_iter().for_each(|(peer, key)| self.wake(peer, |it, _| it.restore_reply_key(key)));
         stored.watermarks.into_iter().for_each(|(peer, mark)| self.wake(peer, |it, _| it.restore_watermark(mark)));
     }
 

@@ -1,23 +1,26 @@
 //! The recipient's durable place in each of a sender's queues. It alone decides what is delivered, and in what order.
 
 mod acks;
+mod crowding;
 mod files;
 mod forgetting;
 mod giving_way;
 mod release;
 mod reopening;
 mod room;
+mod words;
 
 pub(crate) use release::{Due, Release};
 pub(crate) use room::Need;
 
-use super::{Place, QueueKey};
+use super::{Place, QueueKey, Untold};
 use crate::conversation::Context;
 use crate::store::{
     Authors, Command, Content, Cursor, Era, Fit, Handling, Incoming, StoredInbox, Watermark, inbox_disk_for,
 };
 use crate::wire::Latest;
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
+use crowding::Crowding;
 use splitmesh_sharing::{Envelope, Priority};
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -33,6 +36,8 @@ struct Queue {
     reopened: Option<Box<Ranges>>,
     /// With those of its incarnation's other queues, since the start.
     has_compared_authors: bool,
+    /// Since the start.
+    has_delivered_directly: bool,
 }
 
 #[derive(Default)]
@@ -42,10 +47,11 @@ pub(crate) struct Cursors {
     /// Each channel's queue with the highest rank, sorted by [`Stream::by_name`].
     latest: Vec<(Stream, QueueKey)>,
     watermark: Option<Box<Watermark>>,
-    /// The queues of the last offer, sorted, each with whether it left out more of that stream. They are never forgotten.
-    offered: Box<[(QueueKey, bool)]>,
-    /// The table has been found full, and some of its news has been told since.
-    is_full: bool,
+    /// The queues of the last offer, sorted. They are never forgotten.
+    offered: Box<[QueueKey]>,
+    /// Only while the table may fill.
+    crowding: Option<Box<Crowding>>,
+    /// Some news has been told, so more cursors may be forgotten.
     has_told_more: bool,
     top_rank: u64,
     last_received: Option<Box<Latest>>,
@@ -56,8 +62,7 @@ pub(crate) struct Cursors {
     may_have_unfinished: bool,
     /// Erased pieces have just been called damaged, so that they come again.
     has_asked_again: bool,
-    /// Positions that the sender has yet to be told of.
-    news: BTreeMap<QueueKey, Ranges>,
+    news: Untold,
     /// No ack may be sent before this command is durable.
     pub last_command: u64,
     unsynced_skips: u32,
@@ -143,7 +148,7 @@ impl Cursors {
 
     /// Whether a queue that found the table full should try again.
     pub fn take_retry(&mut self) -> bool {
-        std::mem::take(&mut self.is_full) & std::mem::take(&mut self.has_told_more)
+        std::mem::take(&mut self.has_told_more) && self.refused_streams().next().is_some()
     }
 
     pub fn has_cursor(&self, key: QueueKey) -> bool {
@@ -192,7 +197,7 @@ impl Cursors {
 
     fn change(&mut self, (stream, incarnation, position): Place, change: impl FnOnce(&mut Queue, Range<u64>)) {
         change(self.queues.entry((stream, incarnation)).or_default(), position..position + 1);
-        self.news.entry((stream, incarnation)).or_default().insert(position..position + 1);
+        self.news.of((stream, incarnation)).insert(position..position + 1);
     }
 
     pub fn on_collected(&mut self, message: &Incoming) {
@@ -205,11 +210,6 @@ impl Cursors {
         });
         let key = (message.stream, message.id.incarnation);
         self.rebook(key, |bytes| bytes.saturating_sub(inbox_disk_for(message.own_len() as usize)));
-    }
-
-    pub fn on_rejected(&mut self, message: &Incoming, words: &str) {
-        let place = (message.stream, message.id.incarnation, message.position);
-        self.change(place, |queue, _| queue.cursor.reject(message.position, words));
     }
 
     pub fn on_damaged(&mut self, message: &Incoming) {
@@ -230,6 +230,7 @@ impl Cursors {
         due.judge_date(cx, &mut content.envelope);
         let (key, position) = ((due.place.0, due.place.1), due.place.2);
         self.note_author(key, &content.envelope);
+        self.queues.entry(key).or_default().has_delivered_directly |= due.is_direct;
         let mut rank = 0;
         if self.make_way(cx, due.place, id.seq, &content.envelope, content.body.len()) == Fit::Stray {
             self.change(due.place, |queue, _| {
@@ -305,16 +306,13 @@ impl Cursors {
         self.drop_unfinished(cx, key);
         self.unsynced_skips = if self.last_command <= cx.durable { 1 } else { self.unsynced_skips + 1 };
         let queue = self.queues.entry(key).or_default();
-        self.news.entry(key).or_default().insert(queue.cursor.next..below);
+        self.news.of(key).insert(queue.cursor.next..below);
         queue.skipped_below_seq = None;
         Some(&mut queue.cursor)
     }
 
     pub fn trim(&mut self) {
         self.latest.shrink_to_fit();
-        if self.news.is_empty() {
-            self.news = BTreeMap::new();
-        }
     }
 }
 

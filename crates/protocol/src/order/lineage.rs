@@ -141,11 +141,11 @@ impl Lineage {
     }
 
     /// The incarnations with mail that this store went through before `start`, the latest first.
-    pub fn before(&self, start: &Start) -> Vec<Incarnation> {
+    pub fn before(&self, start: &Start) -> Vec<&Start> {
         let mut earlier: Vec<&Start> =
             self.ended.values().filter(|ended| ended.had_mail && ended.number < start.number).collect();
         earlier.sort_unstable_by_key(|ended| std::cmp::Reverse(ended.number));
-        earlier.into_iter().map(|ended| ended.incarnation).collect()
+        earlier
     }
 
     /// Whether `incarnation` surely began after the one that a recipient last had mail from.

@@ -197,7 +197,7 @@ pub enum Command {
     Reject(Vec<MessageId>, String),
     /// Records the recipient's word that it has rejected these.
     SettleRejected(QueueId, Ranges, String),
-    /// The sender has heard of all rejections below this position.
+    /// The sender has settled all below this position.
     ForgetRejections(QueueId, u64),
     /// Moves a cursor past the message at this position, which the watermark shows to have been collected.
     PassCollected(QueueId, u64, super::Authors),
@@ -217,6 +217,9 @@ pub enum Command {
     },
     /// So much running time may have been sleep, and miscounted. Network time is unknown until it is set again.
     DoubtClock(Time),
+    /// The sender has the words of these rejections.
+    ForgetWords(QueueId, Ranges),
+    SetReplyKey(OfficeId, super::ReplyKey),
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
@@ -291,6 +294,7 @@ impl Command {
             | Self::ErasePieces(_)
             | Self::EraseKeys(..)
             | Self::MarkQuiet { .. } => {}
+            Self::ForgetWords(..) | Self::SetReplyKey(..) => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -343,6 +347,8 @@ impl Command {
             Self::Withdraw { queue, .. } | Self::Settle { queue, .. } => Some(queue.peer),
             Self::Skip(queue, _) | Self::WriteOff(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
             Self::PassCollected(queue, ..) | Self::ErasePieces(queue) => Some(queue.peer),
+            Self::ForgetWords(queue, _) => Some(queue.peer),
+            Self::SetReplyKey(peer, _) => Some(*peer),
             Self::KeyPatch(id, _) => Some(id.to),
             Self::SetContact(peer, _) | Self::SetWatermark(peer, _) | Self::Deposit(peer, _) => Some(*peer),
             Self::Recall(queue, _) | Self::EraseKeys(queue, _) => Some(queue.peer),

@@ -16,6 +16,14 @@ pub fn change_cursor<T: Tables>(
     tables.put_cursor(queue, Some(cursor))
 }
 
+pub fn edit_rejections<T: Tables>(
+    tables: &mut T,
+    queue: QueueId,
+    edit: impl FnOnce(&mut super::Rejections),
+) -> Result<(), T::Error> {
+    change_cursor(tables, queue, |cursor| cursor.rejections.as_deref_mut().map_or((), edit))
+}
+
 pub struct Arrival {
     pub in_doubt: bool,
     pub is_direct: bool,

@@ -54,6 +54,7 @@ pub struct MemoryTables {
     cursors: BTreeMap<QueueId, Cursor>,
     watermarks: BTreeMap<OfficeId, Watermark>,
     contacts: BTreeMap<OfficeId, Contact>,
+    reply_keys: BTreeMap<OfficeId, super::ReplyKey>,
     starts: BTreeMap<u64, Start>,
 }
 
@@ -74,6 +75,7 @@ impl MemoryTables {
             contacts: self.contacts.clone().into_iter().collect(),
             cursors: self.cursors.clone().into_iter().collect(),
             watermarks: self.watermarks.clone(),
+            reply_keys: self.reply_keys.clone(),
             key_return: self.key_return,
             ..Stored::default()
         };
@@ -279,6 +281,11 @@ impl Tables for MemoryTables {
 
     fn put_key_return(&mut self, key_return: KeyReturn) -> Result<()> {
         self.key_return = Some(key_return);
+        Ok(())
+    }
+
+    fn put_reply_key(&mut self, peer: OfficeId, key: super::ReplyKey) -> Result<()> {
+        self.reply_keys.insert(peer, key);
         Ok(())
     }
 

@@ -19,6 +19,7 @@ pub struct Stored {
     pub contacts: Vec<(OfficeId, Contact)>,
     pub cursors: Vec<(QueueId, Cursor)>,
     pub watermarks: BTreeMap<OfficeId, Watermark>,
+    pub reply_keys: BTreeMap<OfficeId, super::ReplyKey>,
     pub key_return: Option<KeyReturn>,
     pub outbox: BTreeMap<QueueId, StoredQueue>,
     pub inbox: BTreeMap<QueueId, StoredInbox>,
@@ -58,6 +59,8 @@ pub struct StoredCopies {
     pub below: u64,
     /// Withdrawn, and given tombstones since the start.
     pub buried: Ranges,
+    /// Recalled since the start, for a receipt that called them damaged.
+    pub healing: Ranges,
 }
 
 /// The positions of a queue's uncollected messages.
@@ -82,6 +85,7 @@ impl Stored {
         self.contacts.retain(|(peer, _)| keeps(*peer));
         self.cursors.retain(|(queue, _)| keeps(queue.peer));
         self.watermarks.retain(|peer, _| keeps(*peer));
+        self.reply_keys.retain(|peer, _| keeps(*peer));
         self.outbox.retain(|queue, _| keeps(queue.peer));
     }
 

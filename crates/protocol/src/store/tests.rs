@@ -124,15 +124,19 @@ fn rejections_keep_their_words_until_they_are_heard_and_their_positions_for_long
         cursor.reject(position, words);
     }
     let mut rejections = *cursor.rejections.take().unwrap();
-    assert_eq!([1, 2, 3].map(|position| rejections.words_at(position)), [("a", 3), ("a", 3), ("b", 4)]);
-    rejections.forget_heard(3);
-    assert_eq!((rejections.words_at(1), rejections.words_at(7)), (("", 3), ("b", 8)));
-    assert!(rejections.positions.contains(1) && !rejections.has_words_below(3));
+    let of_b = (crate::Ranges::from_iter([3..4, 7..8]), "b".to_owned());
+    assert_eq!(rejections.words(), [((1..3).into(), "a".into()), of_b.clone()]);
+    rejections.forget_settled(3);
+    assert!(rejections.positions.contains(1) && rejections.unheard == of_b.0);
+    assert_eq!(rejections.words(), [of_b]);
+    rejections.forget_words(&(7..8).into());
+    assert_eq!(rejections.words(), [((3..4).into(), "b".into())]);
 
     (0..5000).for_each(|nth| cursor.reject(2 * nth, "no"));
     let mut rejections = *cursor.rejections.unwrap();
-    assert_eq!((rejections.words_at(0).0, rejections.positions.range_count()), ("", 5000));
-    rejections.forget_heard(9000);
+    assert_eq!(rejections.positions.range_count(), 5000);
+    assert_eq!(rejections.words(), [(rejections.positions.clone(), "no".into())]);
+    rejections.forget_settled(9000);
     assert_eq!(rejections.positions.range_count(), 2048 + 500);
     assert_eq!(Some(rejections.known_from + 1), rejections.positions.first());
 }

@@ -89,8 +89,13 @@ fn short_key(key_hash: u64) -> NonZeroU16 {
 impl Start {
     /// Of the mail that it accepts now.
     pub(crate) fn origin(&self) -> Origin {
-        let start = self.number.try_into().unwrap_or(u32::MAX);
-        Origin { key: short_key(self.era.key), epoch: self.era.epoch, start }
+        self.era.origin_of(self.number)
+    }
+}
+
+impl Era {
+    pub(crate) fn origin_of(self, start: u64) -> Origin {
+        Origin { key: short_key(self.key), epoch: self.epoch, start: start.try_into().unwrap_or(u32::MAX) }
     }
 }
 

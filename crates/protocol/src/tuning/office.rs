@@ -137,6 +137,8 @@ pub struct OfficeTuning {
     /// A mailbox can lose mail or receipts without a trace, so a sender inquires: when it first finds the
     /// recipient away, and then after pauses that double from the first to the longest.
     pub inquiry_pauses: [Time; 2],
+    /// The pauses before the words of rejections go again, if their sender has been there and has not answered them.
+    pub retelling_pauses: [Time; 2],
     /// A sealed receipt costs as much as a small message, so it waits for a pause this long in the news, or at most so long.
     pub sealed_receipt_delays: [Time; 2],
     pub sealed_receipt_burst: u32,
@@ -161,7 +163,7 @@ pub struct OfficeTuning {
     pub clock_step: Time,
     /// Between walks of all conversations to free memory that others wait for.
     pub reclaim_pause: Time,
-    /// For one sender. Past the first, those that it has settled are forgotten, and at the second any with no uncollected mail.
+    /// For one sender. Past the first, those that it has settled are forgotten, and at the second any that safely can be.
     pub cursors_kept: usize,
     pub most_cursors: usize,
     /// In an offer or an ack, within the wire's limits. What does not fit follows in the next.
@@ -178,6 +180,9 @@ pub struct OfficeTuning {
 impl OfficeTuning {
     /// Two satellite hops each way. An office that reports more gains no wider window by it.
     pub(crate) const LONGEST_ROUND_TRIP: Time = Time::from_secs(2);
+
+    /// In a frame, however thin the uplink.
+    pub(crate) const LEAST_QUEUES: usize = 8;
 
     /// Added to the lanes' delays before a receipt is late.
     pub(crate) fn receipt_grace(&self) -> Time {
@@ -217,6 +222,15 @@ impl OfficeTuning {
     /// with stalled mail is asked.
     pub(crate) fn longest_probe_of_stranger(&self) -> Time {
         self.stalled_after * 2
+    }
+
+    /// As many as control frames can tell of in about half a second of such an uplink.
+    pub(crate) fn queues_per_frame_at(&self, uplink_kbit_s: Option<u32>) -> usize {
+        uplink_kbit_s.map_or(usize::MAX, |rate| rate as usize / 8).max(Self::LEAST_QUEUES).min(self.queues_per_frame)
+    }
+
+    pub(crate) fn ranges_per_frame_at(&self, uplink_kbit_s: Option<u32>) -> usize {
+        uplink_kbit_s.map_or(usize::MAX, |rate| rate as usize).max(8 * Self::LEAST_QUEUES).min(self.ranges_per_frame)
     }
 
     /// A jammer can provoke challenges, so they get a quarter of what control frames do.
@@ -361,6 +375,7 @@ impl Default for OfficeTuning {
             round_pauses: [seconds(30), seconds(3600)],
             sealing_pause: seconds(30),
             inquiry_pauses: [seconds(2 * 3600), seconds(24 * 3600)],
+            retelling_pauses: [seconds(60), seconds(3600)],
             sealed_receipt_delays: [ms(500), seconds(60)],
             sealed_receipt_burst: 4,
             queues_per_sealed_receipt: Control::MAX_QUEUES,

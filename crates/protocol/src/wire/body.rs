@@ -356,6 +356,10 @@ impl Control {
         key.seal(&[CONTROL], &mut bytes, 1);
         bytes
     }
+
+    pub(crate) fn sealed_len(&self) -> usize {
+        padded(CONTROL, self).len() + splitmesh_sharing::SIGNATURE_LEN + TAG_LEN
+    }
 }
 
 /// A body that needs no session, and gets no answer.

@@ -1,6 +1,9 @@
 //! The one control frame between offices. Each part states facts in full, so losing or repeating one is harmless.
+//!
+//! It passes single relays, so nothing that a user or a program wrote belongs in it.
 
 use super::{Bits, LinkReport, Token, TransferId};
+use crate::order::QueueKey;
 use crate::store::{Authors, CheckedDates, ClockOffset, Era};
 use crate::{Incarnation, Ranges, StoreId, Stream};
 use minicbor::{Decode, Encode};
@@ -78,6 +81,9 @@ pub struct Control {
     /// The peer has listed unfinished transfers, and the speaker has nothing left to send, so it makes no offer.
     #[n(13)]
     pub owes_nothing: Option<bool>,
+    /// The speaker's uplink is thin, so an offer is to list about this many queues.
+    #[n(14)]
+    pub most_queues: Option<u16>,
 }
 
 pub type Known = [Option<Incarnation>; 2];
@@ -138,9 +144,42 @@ pub struct Offer {
     pub please_link: Option<Vec<(u16, u16)>>,
     #[n(12)]
     pub settled: Option<Settled>,
+    /// Left out if the offer has room for all.
+    #[n(13)]
+    pub page: Option<Box<Page>>,
+    #[n(14)]
+    pub oldest_owed: Option<Box<OldestOwed>>,
 }
 
-/// Lets the recipient forget cursors. The offer lists every unsettled queue, and no ended one has mail to deliver.
+/// The queues whose turn it is, of those that only await collection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Page {
+    #[n(0)]
+    pub from: QueueKey,
+    #[n(1)]
+    pub until: Option<QueueKey>,
+}
+
+impl Page {
+    pub(crate) fn has(&self, key: QueueKey) -> bool {
+        self.from <= key && self.until.is_none_or(|until| key < until)
+    }
+}
+
+/// The sender knows of all its earlier mail whether it has arrived. No watermark may pass this point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct OldestOwed {
+    #[n(0)]
+    pub stream: Stream,
+    #[n(1)]
+    pub seq: u64,
+    /// With its era and its start's number. An offer leaves the living one out.
+    #[n(2)]
+    pub start: Option<(Incarnation, Era, u64)>,
+}
+
+/// Lets the recipient forget cursors. The offer lists every unsettled queue of its page, and no ended queue at all has
+/// mail to deliver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Settled {
     /// All of the living incarnation's messages below this number have settled, and it has none from the next on.
@@ -241,9 +280,6 @@ pub struct QueueOffer {
     /// The owed positions below this had been delivered, so the recipient may take back its skip of them.
     #[n(10)]
     pub reopen_below: Option<u64>,
-    /// It has just heard of rejections, and has settled every position below this.
-    #[n(20)]
-    pub settled_below: Option<u64>,
     /// See [`Start::first_offset`](crate::store::Start::first_offset).
     #[n(21)]
     pub first_offset: Option<ClockOffset>,
@@ -256,7 +292,8 @@ pub struct QueueOffer {
 #[cbor(map)]
 pub struct Ack {
     /// In the answer to an ask, the count of the frame that brought the newest offer. That answer lists every queue
-    /// offered. A receipt has no count, and lists only the queues with news.
+    /// offered, but for the living incarnation's of which there is nothing to say. A receipt has no count, and lists only the
+    /// queues with news.
     #[n(0)]
     pub answers: Option<u64>,
     #[n(1)]
@@ -342,9 +379,10 @@ pub struct QueueAck {
     /// In an answer: it lacks mail that the offer says it had stored.
     #[n(14)]
     pub has_gone_back: Option<bool>,
-    /// Of the collected, those that the application did not take, with its words.
-    #[n(20)]
-    pub rejected: Option<Vec<(Ranges, String)>>,
+    /// Of the collected, those that the application did not take. They count as uncollected until the sender has said
+    /// that it has [the words](super::RejectionNote), so this is news only to one that has gone back.
+    #[n(22)]
+    pub rejected: Option<Ranges>,
     /// It has forgotten rejections. What it calls collected below this may have been one.
     #[n(21)]
     pub rejections_from: Option<u64>,
@@ -411,6 +449,7 @@ impl Control {
             crowded_window: None,
             token: None,
             owes_nothing: None,
+            most_queues: None,
         }
     }
 

@@ -15,6 +15,7 @@ mod spend;
 mod tag_checker;
 
 pub use crate::mailbox::{Address, Item, Opened, PairSecret, Receipt, SealedDeadline, SealedHeader};
+pub use crate::mailbox::{Heard, RejectionNote, Words, WordsKey};
 pub use authorship::{Author, AuthorsKey, ControlSignature, Signature};
 pub use bits::Bits;
 pub(crate) use body::Progress;
@@ -22,7 +23,7 @@ pub use body::{Body, Note, Sealed, SealedControl, ShareFrame, StockFrame, StockH
 pub use control::{
     Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, Settled, StockAck, TransferAck,
 };
-pub use control::{Grant, Want};
+pub use control::{Grant, OldestOwed, Page, Want};
 pub(crate) use frame::cost_on_link;
 pub use frame::{
     Assignment, Caveats, Frame, FrameError, Malformed, MuteTarget, Refusal, StartRank, Timetable, UnlistedAnchor,

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use splitmesh_protocol::store::{ClockOffset, Content, Era, MemoryTables, Progress, Tables};
 use splitmesh_protocol::wire::{
     Address, Author, Greeting, Item, Offer, PairSecret, QueueAck, QueueOffer, Receipt, SealedDeadline, SealedHeader,
+    WordsKey,
 };
 use splitmesh_protocol::{Incarnation, MessageId, OfficeConfig, StoreId, Stream, Time};
 use splitmesh_roster::founding::Founded;
@@ -53,6 +54,9 @@ impl Carrier {
         let (round, predecessor, follows, began, epoch) = Default::default();
         let (stream, incarnation) = (Stream::DEFAULT, Incarnation(7));
         SealedHeader {
+            follows_below: None,
+            oldest_owed: None,
+            reply_key: None,
             may_have_gone_back: None,
             first_offset: None,
             is_date_unchecked: None,
@@ -83,7 +87,7 @@ impl Carrier {
 
     fn carry(&mut self, world: &mut World, body: Bytes) {
         let parcel = Content { envelope: Envelope::of_parcel(Priority::Normal), body };
-        let bodies = world.thief.carry(Incarnation(0), self.carried, Shape::new(3, 1, 2, 4096).unwrap(), &parcel);
+        let bodies = world.thief.carry(Incarnation(0), self.carried, Shape::new(3, 1, 2, 8192).unwrap(), &parcel);
         bodies.iter().for_each(|body| world.inject(body));
         self.carried += 1;
     }
@@ -251,7 +255,7 @@ fn endless_inquiries_get_few_receipts_and_hold_up_no_mail() {
 
 fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
     let place = |draw: &mut Draw| (draw.incarnation(), draw.number());
-    let item = match draw.below(5) {
+    let item = match draw.below(6) {
         0 => {
             let (mut queues, refused) = (draw.ack(None, &[]).queues, vec![(Stream::DEFAULT, draw.number() as u32)]);
             // Random queues seldom name the victim's mail.
@@ -268,6 +272,10 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         }
         1 => Item::Tombstone(draw.number()),
         2 => Item::Inquiry,
+        5 => {
+            let key = draw.maybe(|_| WordsKey::Public(&carrier.public));
+            return carrier.secret.seal_rejections(&carrier.author, key, &draw.rejection_note()).unwrap();
+        }
         _ => Item::Message { seq: draw.number(), in_doubt: draw.any() },
     };
     let header = SealedHeader {
@@ -287,6 +295,8 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         first_offset: ClockOffset::of(Time::from_secs(draw.number())),
         deadline: draw.maybe(|draw| SealedDeadline { at_s: draw.number() }),
         key_returns: draw.maybe(|draw| draw.number() as u8),
+        follows_below: draw.maybe(Draw::number),
+        oldest_owed: draw.maybe(Draw::oldest_owed),
         ..carrier.header(item)
     };
     let piece = draw.maybe(|draw| Piece { index: draw.number() as u16, file_len: draw.number() as u32 });

@@ -10,7 +10,7 @@ use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{
     Carriage, Contact, Content, Cursor, Deadline, DecidedClaims, Header, Incoming, KeyReturn, Lease, LeaseKey,
-    Numbering, Outgoing, Progress, Start, Stored, Upload, UploadId, Watermark,
+    Numbering, Outgoing, Progress, ReplyKey, Start, Stored, Upload, UploadId, Watermark,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, ShardMap, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -402,6 +402,7 @@ pub enum Record {
     Upload(UploadId, Upload),
     /// The spans of old history that this member has yet to fetch.
     Lacking(Ranges),
+    ReplyKey(OfficeId, ReplyKey),
 }
 
 /// Where a member's store stands in its office's log.
@@ -432,6 +433,7 @@ pub enum RecordKey {
     DecidedClaims(u16),
     Upload(UploadId),
     Lacking,
+    ReplyKey(OfficeId),
 }
 
 impl Record {
@@ -444,6 +446,7 @@ impl Record {
             Self::Replication(_) => RecordKey::Replication,
             Self::Members(..) => RecordKey::Members,
             Self::Upload(id, _) => RecordKey::Upload(*id),
+            Self::ReplyKey(peer, _) => RecordKey::ReplyKey(*peer),
             Self::Lacking(_) => RecordKey::Lacking,
             Self::KeyReturn(_) => RecordKey::KeyReturn,
             Self::Watermark(peer, _) => RecordKey::Watermark(*peer),
@@ -457,6 +460,7 @@ impl Record {
             Self::Cursor(queue, cursor) => stored.cursors.push((queue, cursor)),
             Self::Contact(peer, contact) => stored.contacts.push((peer, contact)),
             Self::Watermark(peer, watermark) => drop(stored.watermarks.insert(peer, watermark)),
+            Self::ReplyKey(peer, key) => drop(stored.reply_keys.insert(peer, key)),
             Self::Upload(id, upload) => stored.usage.set_upload(id, Some(&upload)),
             Self::KeyReturn(key_return) => stored.key_return = Some(key_return),
             Self::Start(start) => stored.starts.push(start),

@@ -57,6 +57,10 @@ impl Receiver {
         self.opener.get_or_insert_default().take_over(cx, &self.cursors, owed);
     }
 
+    pub fn has_receipt_to_make(&self) -> bool {
+        self.opener.as_ref().is_some_and(|opener| opener.has_receipt_to_make())
+    }
+
     pub fn owes_receipt(&self, durable: u64) -> bool {
         self.opener.as_ref().is_some_and(|opener| opener.owes_receipt(durable))
     }

@@ -52,7 +52,7 @@ struct StandingOffer {
 
 #[derive(Default)]
 pub(super) struct Receiver {
-    cursors: Cursors,
+    pub cursors: Cursors,
     transfers: Transfers,
     /// The names in the share log, each with its transfer. One that was begun twice has two.
     logged: BTreeMap<TransferId, TransferId>,
@@ -154,10 +154,6 @@ impl Receiver {
         self.ack_by(cx.now + cx.tuning.receipt_delay);
     }
 
-    pub fn on_rejected(&mut self, message: &Incoming, words: &str) {
-        self.cursors.on_rejected(message, words);
-    }
-
     pub fn on_damaged(&mut self, cx: &Context, message: &Incoming) {
         self.cursors.on_damaged(message);
         self.fetch_damaged(cx);
@@ -185,6 +181,7 @@ impl Receiver {
         if offer.please_link.is_some() {
             cx.emit(Event::Links(LinkHint::PeerNeeds(offer.slots_to_link())));
         }
+        self.cursors.note_oldest_owed(cx, offer.oldest_owed.take().map(|owed| *owed), Some(serial.incarnation));
         self.cursors.on_offer(cx, &offer, serial.incarnation, disowned);
         if self.cursors.reopen(&offer, serial.incarnation) {
             self.transfers.forget_finished();
@@ -322,8 +319,12 @@ impl Receiver {
         self.has_parcel = false;
         if let Some(mut standing) = self.offer.take() {
             let mut waiting = std::mem::take(&mut standing.waiting_pieces);
+            let without_cursor = self.cursors.take_refused_streams();
             for stream in standing.offer.queues.chunk_by(|a, b| a.stream == b.stream) {
                 self.deliver(cx, stream, &standing, &mut waiting);
+            }
+            if self.cursors.refused_streams().ne(without_cursor) {
+                self.ack_by(now);
             }
             standing.waiting_pieces = waiting;
             self.offer = Some(standing);
@@ -392,6 +393,7 @@ impl Receiver {
         let standing = self.offer.as_ref()?;
         let mut streams = standing.parcels.waiting_streams().unwrap_or_default();
         streams.extend(standing.waiting_pieces.iter().map(|next| next.place.0));
+        streams.extend(self.cursors.refused_streams());
         streams.truncate(crate::wire::Control::MAX_QUEUES);
         (!streams.is_empty()).then_some(streams)
     }
@@ -421,12 +423,12 @@ impl Receiver {
 
     /// An answer lists every queue of the offer, and a receipt only the news.
     pub fn ack(&mut self, cx: &mut Context, is_answer: bool, rng: &mut fastrand::Rng) -> Ack {
-        let (now, tuning) = (cx.now, cx.tuning);
+        let now = cx.now;
         let queues = match self.offer.as_deref() {
             Some(StandingOffer { offer, serial, .. }) if is_answer => {
-                self.cursors.answer(&offer.queues, serial.incarnation, tuning)
+                self.cursors.answer(cx, &offer.queues, serial.incarnation)
             }
-            Some(StandingOffer { serial, .. }) => self.cursors.receipt(serial.incarnation, tuning),
+            Some(StandingOffer { serial, .. }) => self.cursors.receipt(cx, serial.incarnation),
             None => Vec::new(),
         };
         self.ack_at = (self.cursors.has_news() && self.offer.is_some()).then_some(now);

@@ -1,5 +1,6 @@
 //! Gets messages under way: loads them, plans a train, splits it, and waits until its ledger is durable.
 
+use super::mailbox::addressee_beyond;
 use super::planning::{Plan, stored_plan, train_limit};
 use super::queue::Queue;
 use super::stock::OwnStock;
@@ -114,7 +115,9 @@ impl Sender {
         let (queues, awaits_notes) = (self.outbox.queues(), cx.now < self.notes_first_until(cx));
         let may_go = |at: &usize| {
             let queue = &queues[*at];
-            let is_known = self.recipient.has_said_what_it_holds();
+            // An offer may have had no room for a queue that has ended.
+            let is_known =
+                self.recipient.has_said_what_it_holds() && (queue.is_told || queue.id.incarnation == cx.incarnation());
             // Until the recipient has said what it holds, only what it cannot have may go.
             let is_all_new = || {
                 queue.id.incarnation == cx.incarnation()
@@ -226,6 +229,9 @@ impl Sender {
         if !is_due || is_empty || is_futile {
             return None;
         }
+        if self.withdraw_parcels_for_ended_keys(cx, at) {
+            return Some(());
+        }
         let Some(plan) = self.plan(cx, path, at) else { return self.pass_turn(cx, at) };
         let plan = match plan {
             Ok(plan) => plan,
@@ -276,10 +282,12 @@ impl Sender {
         let turn = turn_for(cx, bytes, self.downlink.kbit_s());
         let queue = &mut self.outbox.queues_mut()[at];
         let messages = queue.take_ready(plan.train.shapes().len());
-        let transfer = match queue.patch_for(&messages[0]).zip(messages[0].keying.as_ref()) {
+        let addressees = messages.iter().filter_map(|message| addressee_beyond(queue.id, message)).collect();
+        let mut transfer = match queue.patch_for(&messages[0]).zip(messages[0].keying.as_ref()) {
             Some((patch, keying)) => Transfer::start_patch(cx, queue.id, (patch, plan), (&messages[0], keying), turn),
             None => self.transfer_of(cx, path, at, (messages, plan), turn),
         };
+        transfer.addressees = addressees;
         if path.is_stranger {
             cx.emit(Event::Speculated(bytes.min(self.window.left(transfer.queue.stream.priority(), cx.tuning))));
         }

@@ -3,14 +3,19 @@
 use super::Sender;
 use super::queue::Queue;
 use crate::conversation::{Context, Keys};
-use crate::mailbox::{Depositor, Receipt, SealingTurn};
-use crate::store::{Load, Loaded};
-use crate::{QueueId, Stream, Time};
+use crate::mailbox::{Addressee, Depositor, Heard, Receipt, SealingTurn, Words};
+use crate::store::{Load, Loaded, Message, Reason};
+use crate::{QueueId, Ranges, Stream, Time};
 use bytes::Bytes;
 use splitmesh_sharing::{Error, Priority};
 
 /// Two keys and a parcel, against the size of their message.
 const DISK_FOR_BOTH_ROUTES: u64 = 8;
+
+/// For a parcel that the queue's peer is to pass on.
+pub(super) fn addressee_beyond(queue: QueueId, message: &Message) -> Option<Addressee> {
+    Addressee::of(&message.content.body).filter(|it| queue.stream.is_of_parcels() && it.office != queue.peer)
+}
 
 impl Sender {
     pub fn may_deposit_early(&self, cx: &Context) -> bool {
@@ -67,6 +72,29 @@ impl Sender {
             self.depositor.get_or_insert_default().on_new_round(cx);
         }
         self.land();
+    }
+
+    pub fn on_words(&mut self, cx: &mut Context, words: &[Words]) -> Vec<Heard> {
+        let heard = self.outbox.on_words(cx, words);
+        self.land();
+        heard
+    }
+
+    /// No mailbox gets a parcel that an ended key can open, whatever has become of its message. Call before each launch.
+    /// Returns whether it withdrew any.
+    pub(super) fn withdraw_parcels_for_ended_keys(&mut self, cx: &mut Context, at: usize) -> bool {
+        let queue = &self.outbox.queues()[at];
+        let parcels = queue.ready.iter().take_while(|_| queue.id.stream.is_of_parcels());
+        let is_void = |it: &&Message| addressee_beyond(queue.id, it).is_some_and(|it| it.has_ended(cx.links.roster()));
+        let ended: Ranges = parcels.filter(is_void).map(|parcel| parcel.position).collect();
+        let has_any = !ended.is_empty();
+        self.outbox.withdraw(cx, queue.id, ended, Reason::RecipientRevoked);
+        has_any
+    }
+
+    /// The roster has changed. What is dropped here meets that check again.
+    pub fn recheck_parcels(&mut self, cx: &Context) {
+        self.drop_transfers(|it| it.addressees.iter().any(|addressee| addressee.has_ended(cx.links.roster())));
     }
 
     pub(super) fn note_fetching(&mut self, cx: &Context, is_fetching: bool) {

@@ -1,12 +1,15 @@
 //! All that a sender holds for one recipient: what it offers, and what the recipient's word makes of it.
 
 mod chain;
+mod listing;
 
 use super::queue::{Effect, Queue};
 use crate::conversation::context::Context;
 use crate::store::{Command, Contact, Content, Losses, Message, Outgoing, Reason, StoredQueue};
-use crate::wire::{Ack, Control, Greeting, QueueOffer, Settled};
+use crate::wire::{Ack, Greeting, Heard, OldestOwed, Page, QueueOffer, Settled, Words};
 use crate::{Incarnation, QueueId, Ranges, StoreId, Time};
+use listing::Audit;
+use std::collections::BTreeMap;
 
 /// Streams that have lately had mail stay in the offer, so that their next message needs no new one.
 const IDLE_QUEUES_KEPT: usize = 15;
@@ -28,8 +31,8 @@ pub(crate) struct Outbox {
     /// The recipient needs a new offer to get on.
     pub is_outdated: bool,
     was_cut: bool,
-    /// How many of the ended queues that wait only to be collected have been listed in this round.
-    audited: u32,
+    /// `None` between its rounds.
+    audit: Option<Box<Audit>>,
     /// No offer may be sent before this command is durable, or a crash could bring back what it leaves out.
     pub last_withdrawal: u64,
     last_settlement: u64,
@@ -55,6 +58,7 @@ impl Outbox {
             .doubts
             .iter()
             .find(|(stream, incarnation, _)| (*stream, *incarnation) == (id.stream, id.incarnation));
+        queue.sealed_since_round = self.round_number().unwrap_or(0);
         queue.doubt_below = doubt.map_or(0, |(.., below)| *below);
         let at = self.queues.partition_point(|other| (other.id.stream, other.order()) < (id.stream, queue.order()));
         self.queues.insert(at, queue);
@@ -114,6 +118,7 @@ impl Outbox {
             }
             let at = self.queues.partition_point(|queue| queue.id.stream <= row.stream);
             self.queues.insert(at, Queue::new(row.queue(), StoredQueue::default()));
+            self.queues[at].sealed_since_round = self.round_number().unwrap_or(0);
             at
         });
         let (seq, position, deadline) = (row.id.seq, row.position, row.deadline);
@@ -209,7 +214,13 @@ impl Outbox {
     }
 
     /// Notes durably who may now show the mail, and lists each stream's queues as far as one frame has room.
-    pub fn offer(&mut self, cx: &mut Context, to: Incarnation) -> Vec<QueueOffer> {
+    pub fn offer(
+        &mut self,
+        cx: &mut Context,
+        to: Incarnation,
+        count: u64,
+        most_queues: usize,
+    ) -> (Vec<QueueOffer>, Option<Page>) {
         let (offered_by, living) = (cx.lineage.living.number, cx.incarnation());
         if self.their_store.is_none() || self.their_store != self.contact.store {
             self.queues.iter_mut().for_each(Queue::doubt_sealed);
@@ -223,41 +234,39 @@ impl Outbox {
             |queue: &Queue| queue.id.incarnation == living && cx.now < queue.keyed_at + cx.tuning.longest_quiet;
         self.queues.retain(|queue| !queue.is_empty() || is_in_use(queue));
 
-        // There is room for one more than the streams, which are limited, so that ended queues get their turns.
-        let streams = self.queues.chunk_by(|a, b| a.id.stream == b.id.stream).count();
-        let most_queues = cx.tuning.queues_per_frame.max(streams + 1).min(Control::MAX_QUEUES);
-        let waits = |queue: &&Queue| !self.under_old_number(cx, queue).all(Queue::is_resolved);
-        let waiting: Vec<_> = self.queues.iter().filter(waits).map(|queue| queue.id).collect();
-        let mut listed = self.queues_to_list(living, most_queues);
-        let mut streams_left = listed.chunk_by(|a, b| a.id.stream == b.id.stream).count();
-        let (mut offers, mut room) = (Vec::<QueueOffer>::new(), cx.tuning.ranges_per_frame.max(streams_left));
-        for stream in listed.chunk_by_mut(|a, b| a.id.stream == b.id.stream) {
-            streams_left -= 1;
-            for queue in stream {
-                if offers.len() + streams_left >= most_queues {
-                    let last = offers.last_mut().filter(|last| last.stream == queue.id.stream);
-                    last.into_iter().for_each(|last| last.is_cut = true);
-                    break;
-                }
-                // Each later stream keeps room for one range, so that a ragged one cannot hold it up.
-                let mut own_room = if waiting.contains(&queue.id) { 0 } else { room.saturating_sub(streams_left) };
-                offers.push(queue.offer(cx, &mut own_room));
-                room -= offers[offers.len() - 1].owed.range_count();
-            }
-        }
+        let (offers, page) = self.list(cx, count, most_queues);
         (self.is_outdated, self.was_cut) = (false, offers.iter().any(|offered| offered.is_cut));
-        offers
+        (offers, page)
     }
 
-    /// Ended queues that wait only to be collected take turns for the room that the others leave, since some never are.
-    fn queues_to_list(&mut self, living: Incarnation, most: usize) -> Vec<&mut Queue> {
-        let is_needed = |queue: &Queue| queue.has_work() || queue.id.incarnation == living;
-        let needed = self.queues.iter().filter(|queue| is_needed(queue)).count();
-        let (audits, room) = (self.queues.len() - needed, most.saturating_sub(needed));
-        let first = (self.audited as usize).min(audits.saturating_sub(room));
-        self.audited = if first + room < audits { (first + room) as u32 } else { 0 };
-        let mut is_in_turn = (0..).map(|nth| (first..first + room).contains(&nth));
-        self.queues.iter_mut().filter(|queue| is_needed(queue) || is_in_turn.next() == Some(true)).collect()
+    pub fn audit_goes_on(&self) -> bool {
+        self.audit.as_ref().is_some_and(|audit| audit.goes_on)
+    }
+
+    /// `first_owed` gives a queue's first position that the recipient may lack.
+    pub fn oldest_owed(&self, cx: &Context, first_owed: fn(&Queue) -> Option<u64>) -> Option<OldestOwed> {
+        let owed = |queue: &Queue| {
+            let (seq, QueueId { stream, incarnation, .. }) = (queue.least_seq_from(first_owed(queue)?), queue.id);
+            let (era, number) = cx.lineage.start(incarnation).map(|it| (it.era, it.number)).unwrap_or_default();
+            Some(((number, seq), OldestOwed { stream, seq, start: Some((incarnation, era, number)) }))
+        };
+        self.queues.iter().filter_map(owed).min_by_key(|(age, _)| *age).map(|(_, owed)| owed)
+    }
+
+    /// Returns what the recipient need tell of no more.
+    pub fn on_words(&mut self, cx: &mut Context, words: &[Words]) -> Vec<Heard> {
+        let (peer, mut told) = (cx.peer, BTreeMap::<_, Ranges>::new());
+        let id = |(stream, incarnation)| QueueId { peer, stream, incarnation };
+        for words in words {
+            let command = self.get_mut(id(words.queue)).map_or(0, |queue| queue.on_words(cx, words));
+            self.last_settlement = self.last_settlement.max(command);
+            told.entry(words.queue).or_default().insert_all(&words.positions);
+        }
+        let heard = |(queue, positions): (_, Ranges)| match self.get(id(queue)) {
+            Some(own) => own.settled_among(&positions),
+            None => Heard { queue, settled_below: positions.end(), positions },
+        };
+        told.into_iter().map(heard).filter(|heard| !heard.positions.is_empty()).collect()
     }
 
     /// All of the living incarnation's messages below this number have settled.
@@ -266,11 +275,10 @@ impl Outbox {
         own.filter_map(Queue::least_seq).fold(self.next_seq, u64::min)
     }
 
-    /// For the offer that lists `offered`. A crash must not bring back what it says has settled.
-    pub fn settled(&self, cx: &Context, offered: &[QueueOffer]) -> Option<Settled> {
+    /// A crash must not bring back what it says has settled.
+    pub fn settled(&self, cx: &Context) -> Option<Settled> {
         let living = cx.incarnation();
-        let is_true = offered.len() == self.queues.len()
-            && self.last_settlement <= cx.durable
+        let is_true = self.last_settlement <= cx.durable
             && self.queues.iter().all(|queue| queue.id.incarnation == living || !queue.has_work());
         (is_true && self.next_seq > 0).then(|| Settled { below_seq: self.least_seq(living), next_seq: self.next_seq })
     }
@@ -293,15 +301,21 @@ impl Outbox {
         };
         let mut listed: Vec<_> = ack.queues.iter().filter_map(|told| Some((place(told)?, told))).collect();
         listed.sort_by_key(|(at, _)| *at);
+        let (is_audit, mut unfinished) =
+            (self.audit.as_ref().is_some_and(|it| it.is_answered_by(ack.answers)), Vec::new());
         for (at, told) in listed {
             let is_next = self.earlier(at).all(Queue::is_resolved);
             let effect = self.queues[at].on_ack(cx, told, is_next);
-            let audit_goes_on = ack.answers.is_some() && self.queues[at].on_audit(told) && !self.queues[at].has_work();
+            if is_audit {
+                unfinished.extend(self.queues[at].on_audit(told).map(|has_moved| (self.queues[at].key(), has_moved)));
+            }
             self.note(effect);
-            self.is_outdated |= audit_goes_on;
             is_news |= effect.is_news;
         }
-        self.is_outdated |= self.was_cut && is_news || ack.answers.is_some() && self.audited > 0 && !self.has_work();
+        if is_audit {
+            self.audit = self.audit.take().and_then(|audit| audit.turn(unfinished.into_iter().min())).map(Box::new);
+        }
+        self.is_outdated |= self.was_cut && is_news;
         is_news
     }
 

@@ -25,13 +25,16 @@ impl Polling {
         self.since_progress = 0;
     }
 
-    pub fn on_poll(&mut self, now: Time) {
-        (self.polled_at, self.since_progress) = (now, self.since_progress + 1);
+    /// The pages of one audit count as one ask.
+    pub fn on_poll(&mut self, now: Time, counts: bool) {
+        (self.polled_at, self.since_progress) = (now, self.since_progress + u32::from(counts));
     }
 
     /// `wanted_at` is when the sender has a reason of its own to ask. No pause is over `longest`.
     pub fn ask_at(&self, wanted_at: Option<Time>, longest: Time, tuning: &OfficeTuning) -> Time {
         let poll_at = self.polled_at.max(self.progress_at) + backoff(tuning.heartbeat, self.since_progress, longest);
+        // Steady mail needs no ask, but a receipt for older mail may have been lost.
+        let poll_at = poll_at.min(self.polled_at + tuning.longest_quiet);
         let wanted = wanted_at.map_or(poll_at, |at| at.min(poll_at));
         let pause = self.since_progress.checked_sub(2).map(|polls| backoff(tuning.stall, polls, longest));
         wanted.max(pause.map_or(Time::ZERO, |pause| self.polled_at + pause))

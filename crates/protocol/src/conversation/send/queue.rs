@@ -2,14 +2,14 @@
 
 mod copies;
 mod impostors;
+mod rejections;
 
 use crate::Task;
 use crate::conversation::context::Context;
 use crate::conversation::context::Event;
 use crate::job::Patch;
-use crate::store::{
-    CheckedDates, Command, Load, Loaded, MAX_REJECTION, Message, Outgoing, Reason, StoredQueue, Verdict,
-};
+use crate::order::QueueKey;
+use crate::store::{CheckedDates, Command, Load, Loaded, Message, Outgoing, Reason, StoredQueue, Verdict};
 use crate::wire::{Latest, QueueAck, QueueOffer};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time, Warning};
 use splitmesh_planted::{Bug, is_planted};
@@ -68,8 +68,12 @@ pub(crate) struct Queue {
     after: Option<Incarnation>,
     /// A parcel has asked after it since the last round of inquiries.
     pub is_asked: bool,
-    /// Its recipient keeps the words of rejections until it hears that they have settled.
-    has_rejections: bool,
+    /// Refusals from earlier rounds are of copies that have been replaced.
+    pub sealed_since_round: u32,
+    /// The last offer listed it.
+    pub is_listed: bool,
+    /// The recipient's living incarnation has said how it stands.
+    pub is_told: bool,
     /// Until then, none of its mail is so old that its date needs proof.
     fresh_until_s: u32,
 }
@@ -138,9 +142,15 @@ impl Queue {
             reopened: None,
             after: None,
             is_asked: false,
-            has_rejections: false,
+            sealed_since_round: 0,
+            is_listed: false,
+            is_told: false,
             fresh_until_s: 0,
         }
+    }
+
+    pub fn key(&self) -> QueueKey {
+        (self.id.stream, self.id.incarnation)
     }
 
     pub fn order(&self) -> u64 {
@@ -219,6 +229,15 @@ impl Queue {
     /// No unsettled message has a lower number in its id. `None` if all have settled.
     pub fn least_seq(&self) -> Option<u64> {
         self.rows.unsettled.first().map(|first| self.rows.seqs.least_from(first))
+    }
+
+    pub fn first_unresolved(&self) -> Option<u64> {
+        self.unresolved.first()
+    }
+
+    /// No message from this unsettled one on has a lower number in its id.
+    pub fn least_seq_from(&self, position: u64) -> u64 {
+        self.rows.seqs.least_from(position).max(position)
     }
 
     /// Below this position, the recipient may have forgotten that it delivered what it says it skipped.
@@ -361,7 +380,7 @@ impl Queue {
                 self.unloaded.insert(position);
             }
         }
-        follows_on
+        follows_on && self.is_listed
     }
 
     fn push_ready(&mut self, message: Message) {
@@ -402,7 +421,7 @@ impl Queue {
     pub fn on_new_recipient(&mut self) {
         self.unload(0);
         (self.unresolved, self.unloaded) = (self.rows.unsettled.clone(), self.rows.offered.clone());
-        (self.damaged, self.after, self.loading, self.reopened) = Default::default();
+        (self.damaged, self.after, self.loading, self.reopened, self.is_told) = Default::default();
     }
 
     pub fn load(&mut self, cx: &mut Context, bytes: usize) {
@@ -527,7 +546,7 @@ impl Queue {
         cx.apply(Command::Settle { queue: self.id, positions, verdict })
     }
 
-    pub fn offer(&mut self, cx: &Context, room: &mut usize) -> QueueOffer {
+    pub fn offer(&self, cx: &Context, room: &mut usize) -> QueueOffer {
         let (owed, cut) = self.unresolved.intersection(&self.rows.offered).excerpt(0, room);
         let ask_from = self.unresolved.first().unwrap_or(self.end);
         let nonzero = |position: u64| (position > 0).then_some(position);
@@ -554,7 +573,6 @@ impl Queue {
             delivered_below: nonzero(self.delivered_below).filter(|below| *below > ask_from),
             after: self.after,
             reopen_below: self.reopened.as_ref().map(|reopened| reopened.end()).filter(|below| *below > ask_from),
-            settled_below: self.has_rejections.then(|| self.rows.unsettled.first().unwrap_or(self.end)),
         }
     }
 
@@ -570,6 +588,7 @@ impl Queue {
 
     /// With `is_next`, no earlier queue of its stream is unresolved.
     pub fn on_ack(&mut self, cx: &mut Context, ack: &QueueAck, is_next: bool) -> Effect {
+        self.is_told = true;
         if ack.has_gone_back == Some(true) {
             cx.warn_about_peer(Warning::RecipientRolledBack);
         }
@@ -601,7 +620,10 @@ impl Queue {
         let (mut skipped, known_from) = (among_unsettled(&ack.skipped), self.known_from(cx, ack));
         let lost = ack.lost.as_ref().map(|lost| lost.intersection(&skipped)).unwrap_or_default();
         skipped.remove_all(&lost);
-        let forgotten = skipped.within(self.doubt_below..known_from).collect::<Ranges>();
+        // If the whole cursor has gone, a run that this store has lost may have heard that it was rejected or lost.
+        let may_have_heard = ack.forgotten.is_some() && cx.lineage.has_lost_or_gap_since(self.id.incarnation);
+        let sure_below = if may_have_heard { ack.known_from.unwrap_or(0) } else { known_from };
+        let forgotten = skipped.within(self.doubt_below..sure_below).collect::<Ranges>();
         let mut collected =
             forgotten.intersection(&self.rows.delivered).intersection(&self.rows.offered).difference(&self.damaged);
         skipped.remove_all(&collected);
@@ -650,29 +672,13 @@ impl Queue {
         self.settle(cx, arrived.difference(&self.rows.delivered), Verdict::Delivered);
         effect.withdrawal = effect.withdrawal.max(self.settle(cx, lost.clone(), Verdict::Skipped { in_doubt: false }));
         let mut unsure: Ranges = collected.within(0..ack.rejections_from.unwrap_or(0)).collect();
-        ack.rejected.iter().flatten().for_each(|(rejected, _)| unsure.remove_all(rejected));
-        let arrived: Ranges = collected.within(0..unsure.end()).collect();
+        let rejected = ack.rejected.as_ref().map(|rejected| rejected.intersection(collected)).unwrap_or_default();
+        unsure.remove_all(&rejected);
+        let arrived: Ranges = collected.within(0..unsure.end().max(rejected.end())).collect();
         self.settle(cx, arrived.difference(&self.rows.delivered), Verdict::Delivered);
         self.settle(cx, unsure.clone(), Verdict::Forgotten);
-        let mut collected = collected.difference(&unsure);
-        for (positions, words) in ack.rejected.iter().flatten() {
-            let rejected = positions.intersection(&collected);
-            self.has_rejections = true;
-            if !rejected.is_empty() {
-                // Fates are recorded in order.
-                self.settle(
-                    cx,
-                    collected.within(0..rejected.end()).collect::<Ranges>().difference(&rejected),
-                    Verdict::Collected,
-                );
-                collected.remove(0..rejected.end());
-                self.forget(&rejected);
-                let words = words[..words.floor_char_boundary(MAX_REJECTION)].to_owned();
-                effect.last_command = cx.apply(Command::SettleRejected(self.id, rejected, words));
-                // No offer may say that they have settled before that is durable.
-                effect.withdrawal = effect.last_command;
-            }
-        }
+        let collected = collected.difference(&unsure).difference(&rejected);
+        effect.last_command = self.settle_rejected(cx, rejected, "");
         effect.last_command = effect.last_command.max(self.settle(cx, collected, Verdict::Collected));
         self.rows.delivered.insert_all(present);
         self.rows.offered.insert_all(present);
@@ -684,10 +690,11 @@ impl Queue {
         effect
     }
 
-    /// Returns whether the audit has more to ask.
-    pub fn on_audit(&mut self, ack: &QueueAck) -> bool {
-        self.audit_from = ack.audit_cut_at.unwrap_or(0);
-        ack.audit_cut_at.is_some()
+    /// If the audit has more to ask: whether it has moved on.
+    pub fn on_audit(&mut self, ack: &QueueAck) -> Option<bool> {
+        let next = ack.audit_cut_at.and_then(|cut| self.rows.unsettled.first_from(cut));
+        let last = std::mem::replace(&mut self.audit_from, next.unwrap_or(0));
+        next.map(|next| next > last)
     }
 
     fn on_damage(&mut self, damaged: &Ranges) {

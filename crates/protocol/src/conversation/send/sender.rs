@@ -17,7 +17,7 @@ use crate::job::Drawn;
 use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Losses, Outgoing, Reason, StoredQueue};
 use crate::throughput::Throughput;
-use crate::wire::{Control, Greeting, Offer};
+use crate::wire::{Control, Greeting, Offer, OldestOwed};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Ranges, StoreId, Stream, Time};
 use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
@@ -505,6 +505,9 @@ impl Sender {
             return Time::MAX;
         }
         let (tuning, has_work) = (cx.tuning, self.has_work_within_budgets(cx));
+        if self.outbox.audit_goes_on() && !has_work {
+            return Time::ZERO;
+        }
         let needs_credit = self.has_unheard_wants(tuning);
         let is_urgent = self.outbox.is_outdated
             || has_work && (!self.recipient.has_said_what_it_holds() || needs_credit || needs_report);
@@ -532,14 +535,23 @@ impl Sender {
     }
 
     pub fn note_poll(&mut self, now: Time) {
-        self.polling.on_poll(now);
+        self.polling.on_poll(now, !self.outbox.audit_goes_on() || self.has_work());
     }
 
-    pub fn offer(&mut self, cx: &mut Context, to: Incarnation) -> Offer {
+    /// For the frame numbered `count`, which has room for about so many queues.
+    pub fn offer(&mut self, cx: &mut Context, to: Incarnation, count: u64, most_queues: usize) -> Offer {
         let slots: Vec<_> = self.please_link.drain(..).map(|slot| (slot.operator.0, slot.index)).collect();
-        let queues = self.outbox.offer(cx, to);
+        let (queues, page) = self.outbox.offer(cx, to, count, most_queues);
+        let oldest_owed = self.outbox.oldest_owed(cx, Queue::first_unresolved).map(|owed| {
+            Box::new(OldestOwed {
+                start: owed.start.filter(|(incarnation, ..)| *incarnation != cx.incarnation()),
+                ..owed
+            })
+        });
         Offer {
-            settled: self.outbox.settled(cx, &queues),
+            settled: self.outbox.settled(cx),
+            page: page.map(Box::new),
+            oldest_owed,
             queues,
             epoch: cx.lineage.highest_epoch,
             settled_below: self.outbox.settled_below(cx.incarnation()),

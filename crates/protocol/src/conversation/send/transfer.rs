@@ -66,6 +66,8 @@ pub(super) struct Transfer {
     pub id: TransferId,
     pub queue: QueueId,
     pub positions: Vec<u64>,
+    /// Who can open the parcels that it takes to a mailbox.
+    pub addressees: Vec<crate::mailbox::Addressee>,
     /// How many its messages have had, with any patches of this transfer.
     pub rescues: u8,
     /// What it carries, if not whole messages. No later ack changes that.
@@ -178,6 +180,7 @@ impl Transfer {
             slowest_lane: Time::ZERO,
             most_arrived: 0,
             stalled_since: None,
+            addressees: Vec::new(),
             setbacks: 0,
             repairs_since_gain: 0,
             stuck: None,

@@ -188,7 +188,7 @@ impl Controller {
         }
     }
 
-    fn note_delivered(&mut self, kbit_s: u32, tuning: &RateTuning) {
+    pub fn note_delivered(&mut self, kbit_s: u32, tuning: &RateTuning) {
         self.proven_kbit_s = self.proven_kbit_s.max(kbit_s);
         if kbit_s >= percent_of(self.proven_kbit_s, tuning.in_use_percent) {
             self.shortfalls.clear();

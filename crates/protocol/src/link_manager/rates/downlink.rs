@@ -20,8 +20,8 @@ struct Meter {
 }
 
 impl Meter {
-    /// A gap longer than `pause` begins the measure again.
-    fn note(&mut self, now: Time, bytes: usize, pause: Time, tuning: &RateTuning) {
+    /// A gap longer than `pause` begins the measure again. Returns a measure that has just ended, and how long it took.
+    fn note(&mut self, now: Time, bytes: usize, pause: Time, tuning: &RateTuning) -> Option<(u32, Time)> {
         self.received += bytes as u64;
         if now > std::mem::replace(&mut self.received_at, now) + pause {
             (self.since, self.last) = ((now, self.received), None);
@@ -30,7 +30,9 @@ impl Meter {
         if self.received - before >= 6 * FRAME_BYTES as u64 && now >= since + tuning.meter_time() {
             let rate = kbit_s(self.received - before, now - since);
             (self.since, self.last) = ((now, self.received), Some((rate, since)));
+            return Some((rate, now - since));
         }
+        None
     }
 }
 
@@ -101,7 +103,15 @@ impl Downlink {
     pub fn on_received(&mut self, now: Time, bytes: usize, tuning: &RateTuning) {
         // Peers that keep to a very low rate leave seconds between shares. If those were pauses, it could never rise.
         let gap = self.controller.kbit_s().map_or(Time::ZERO, |kbit_s| time_to_send(FRAME_BYTES * 2, kbit_s));
-        self.meter.note(now, bytes, tuning.longest_delay.max(gap), tuning);
+        let measure = self.meter.note(now, bytes, tuning.longest_delay.max(gap), tuning);
+        // Beside a busy uplink no round is prompt, so a rate that began too low would never rise. What has arrived for
+        // seconds on end is no burst, but for its first frame.
+        if let Some(((arrived, _), rate)) =
+            measure.filter(|(_, time)| *time >= tuning.longest_delay * 2).zip(self.controller.kbit_s())
+            && arrived / 6 * 5 > rate
+        {
+            self.controller.note_delivered((arrived / 6 * 5).min(rate.saturating_mul(2)), tuning);
+        }
     }
 
     pub fn wants_probe(&self, slot: Slot, jammers: usize) -> bool {

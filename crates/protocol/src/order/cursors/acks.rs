@@ -1,15 +1,14 @@
 //! What the recipient tells a sender of its cursors.
 
 use super::{Cursors, Queue};
+use crate::conversation::Context;
 use crate::order::QueueKey;
 use crate::wire::{QueueAck, QueueOffer};
-use crate::{Incarnation, OfficeTuning, Ranges};
+use crate::{Incarnation, Ranges};
 use std::ops::Range;
 
 /// A receipt repeats so many of the last positions, in case the one before it was lost.
 const REPEATED: u64 = 32;
-/// A rejection's words take a frame's room for so many ranges.
-const WORD_BYTES_IN_A_RANGE: usize = 16;
 /// A sealed receipt names every queue's incarnation, since none is known to be the living one.
 pub(super) const NONE_LIVING: Incarnation = Incarnation(0);
 
@@ -21,24 +20,35 @@ impl Cursors {
         (told, cut)
     }
 
+    /// Sorts a stream's queues in the order of their delivery.
+    pub fn turn_of(&self, key: QueueKey) -> u64 {
+        self.queues.get(&key).map_or(0, |queue| queue.cursor.rank).wrapping_sub(1)
+    }
+
     /// Answers all that an offer asks, as far as one frame has room.
-    pub fn answer(&mut self, offer: &[QueueOffer], living: Incarnation, tuning: &OfficeTuning) -> Vec<QueueAck> {
-        let (mut room, mut audit_room) = (tuning.ranges_per_frame, tuning.ranges_per_frame);
+    pub fn answer(&mut self, cx: &Context, offer: &[QueueOffer], living: Incarnation) -> Vec<QueueAck> {
+        let [mut room, mut audit_room] = [cx.tuning.ranges_per_frame_at(cx.links.uplink().kbit_s()); 2];
         let mut answer = |offered: &QueueOffer| {
-            // Each gets a range, so that ragged queues cannot keep the later ones from ever being told of.
-            (room, audit_room) = (room.max(1), audit_room.max(1));
+            // Each gets a range, so that ragged queues cannot hold up the mail of later ones.
+            room = room.max(1);
             let key = (offered.stream, offered.ended.unwrap_or(living));
             let has_gone_back = self.lacks_delivered(offered, living).then_some(true);
             let mut ack = QueueAck { has_gone_back, ..self.bare_ack(key, living) };
             let cut = self.describe(key, offered.ask_from..u64::MAX, &mut room, &mut ack);
-            if let Some(from) = offered.audit_from {
-                ack.audit_cut_at = self.describe(key, from..offered.ask_from, &mut audit_room, &mut ack);
-            }
-            self.news.entry(key).and_modify(|news| news.remove(offered.ask_from..cut.unwrap_or(u64::MAX)));
+            self.has_told_more |=
+                self.news.has(key) && self.news.remove(key, &(offered.ask_from..cut.unwrap_or(u64::MAX)).into());
             ack
         };
-        let acks = offer.iter().map(&mut answer).collect();
-        self.has_told_more |= self.news.extract_if(.., |_, news| news.is_empty()).count() > 0;
+        let mut acks: Vec<_> = offer.iter().map(&mut answer).collect();
+        // In the order of the sender's pager, which goes on from the first that is cut.
+        let mut audits: Vec<_> = offer.iter().zip(&mut acks).collect();
+        audits.sort_by_key(|(offered, _)| (offered.stream, offered.ended.unwrap_or(living)));
+        for (offered, ack) in audits {
+            let key = (offered.stream, offered.ended.unwrap_or(living));
+            let describe = |from| self.describe(key, from..offered.ask_from, &mut audit_room, ack);
+            ack.audit_cut_at = offered.audit_from.and_then(describe);
+        }
+        acks.retain(|ack| !says_nothing(ack));
         acks
     }
 
@@ -49,11 +59,12 @@ impl Cursors {
     }
 
     /// Tells the news, as far as one frame has room.
-    pub fn receipt(&mut self, living: Incarnation, tuning: &OfficeTuning) -> Vec<QueueAck> {
-        let (mut room, mut acks) = (tuning.ranges_per_frame, Vec::new());
+    pub fn receipt(&mut self, cx: &Context, living: Incarnation) -> Vec<QueueAck> {
+        let uplink = cx.links.uplink().kbit_s();
+        let (mut room, mut acks) = (cx.tuning.ranges_per_frame_at(uplink), Vec::new());
         while room > 0
-            && acks.len() < tuning.queues_per_frame
-            && let Some((key, mut news)) = self.news.pop_first()
+            && acks.len() < cx.tuning.queues_per_frame_at(uplink)
+            && let Some((key, mut news)) = self.news.take_next()
         {
             let mut ack = self.bare_ack(key, living);
             let untold = news.iter().find_map(|positions| self.describe(key, positions, &mut room, &mut ack));
@@ -61,7 +72,7 @@ impl Cursors {
             acks.push(ack);
             if let Some(from) = untold {
                 news.remove(0..from);
-                self.news.insert(key, news);
+                *self.news.of(key) = news;
                 break;
             }
             self.has_told_more = true;
@@ -109,26 +120,17 @@ impl Cursors {
             let (uncollected, skipped) = (next_of(&inbox.uncollected), next_of(&cursor.skipped));
             let lost = next_of(&cursor.lost);
             let rejected = cursor.rejections.as_ref().map_or(end..end, |it| next_of(&it.positions));
+            let unheard = cursor.rejections.as_ref().map_or(end..end, |it| next_of(&it.unheard));
             let (facts, until) = match at {
                 _ if uncollected.start == at => (&mut ack.uncollected, uncollected.end),
                 _ if lost.start == at => {
                     ack.lost.get_or_insert_default().insert(lost.clone());
                     (&mut ack.skipped, lost.end)
                 }
-                _ if let Some(rejections) = cursor.rejections.as_ref().filter(|_| rejected.start == at) => {
-                    // The one range that every queue gets has no room for words.
-                    if *room == 0 {
-                        return Some(at);
-                    }
-                    let (words, same_until) = rejections.words_at(at);
-                    let until = rejected.end.min(same_until);
-                    *room = room.saturating_sub(words.len() / WORD_BYTES_IN_A_RANGE);
-                    let told = ack.rejected.get_or_insert_default();
-                    // The sender takes them in order, and they may be described in any.
-                    told.insert(
-                        told.partition_point(|(it, _)| it.first() < Some(at)),
-                        ((at..until).into(), words.into()),
-                    );
+                _ if unheard.start == at => (&mut ack.uncollected, unheard.end),
+                _ if rejected.start == at => {
+                    let until = rejected.end.min(unheard.start);
+                    ack.rejected.get_or_insert_default().insert(at..until);
                     (&mut ack.collected, until)
                 }
                 _ if skipped.start == at => (&mut ack.skipped, skipped.end.min(lost.start)),
@@ -145,4 +147,11 @@ impl Cursors {
         }
         None
     }
+}
+
+/// Of a queue that has ended, or one of parcels, even silence tells the sender something.
+fn says_nothing(ack: &QueueAck) -> bool {
+    [&ack.uncollected, &ack.collected, &ack.skipped, &ack.damaged].into_iter().all(Ranges::is_empty)
+        && (ack.ended, ack.has_gone_back, ack.reopens_from, ack.audit_cut_at) == (None, None, None, None)
+        && !ack.stream.is_of_parcels()
 }

@@ -53,7 +53,7 @@ impl Cursors {
         let Some(dropped) = queue.cursor.drop_unfinished() else { return };
         queue.inbox.uncollected.remove(dropped.positions());
         queue.inbox.damaged.remove_all(&dropped.erased);
-        self.news.entry(key).or_default().insert(dropped.positions());
+        self.news.of(key).insert(dropped.positions());
         self.rebook(key, |bytes| bytes.saturating_sub(dropped.erased_bytes()));
         self.last_command = cx.apply(Command::DropUnfinished(queue_id(cx, key)));
     }

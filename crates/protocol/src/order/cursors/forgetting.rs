@@ -1,22 +1,23 @@
 //! Keeps the table of cursors small. Whatever it forgets lies below a durable watermark, and is never delivered again.
 //!
-//! It forgets what the sender has settled, which costs nothing. Only a table that is full all the same forgets more.
-//! A message below that watermark which had yet to arrive then fails, as `maybe_delivered`.
+//! It forgets what the sender has settled, which costs nothing. Only a table that is full all the same forgets more,
+//! up to the oldest mail that the sender still owes.
 //! Of the oldest starts it keeps only a horizon. If one of those proves to be alive, the mail that it had is marked.
 
-use super::release::follows;
+use super::release::{follows, follows_by_number};
 use super::{Cursors, Queue, queue_id};
 use crate::conversation::Context;
 use crate::order::QueueKey;
 use crate::store::{Authors, Command, Floor, Watermark};
-use crate::wire::{Latest, Offer, QueueOffer, SealedHeader};
-use crate::{Incarnation, Stream, Warning};
+use crate::wire::{Latest, Offer, Page, QueueOffer, SealedHeader};
+use crate::{Incarnation, Stream};
+use splitmesh_sharing::Origin;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 
 impl Queue {
     /// A number above those of all the messages that its cursor has passed, if one is known.
-    fn passed_below_seq(&self) -> Option<u64> {
+    pub(super) fn passed_below_seq(&self) -> Option<u64> {
         match self.cursor.next.checked_sub(1) {
             None => Some(0),
             Some(last) if self.cursor.rank > 0 && !self.cursor.skipped.contains(last) => Some(self.cursor.last_seq + 1),
@@ -25,12 +26,8 @@ impl Queue {
     }
 }
 
-fn is_among(offered: &[(QueueKey, bool)], key: &QueueKey) -> bool {
-    offered.binary_search_by_key(key, |(key, _)| *key).is_ok()
-}
-
 impl Cursors {
-    fn each(&self) -> impl Iterator<Item = (&QueueKey, &Queue)> {
+    pub(super) fn each(&self) -> impl Iterator<Item = (&QueueKey, &Queue)> {
         self.queues.iter().map(|(key, queue)| (key, &**queue))
     }
 
@@ -72,26 +69,22 @@ impl Cursors {
 
     pub fn on_offer(&mut self, cx: &mut Context, offer: &Offer, living: Incarnation, disowned: Option<Incarnation>) {
         let key = |queue: &QueueOffer| (queue.stream, queue.ended.unwrap_or(living));
-        self.offered = offer.queues.iter().map(|queue| (key(queue), queue.is_cut)).collect();
+        self.offered = offer.queues.iter().map(key).collect();
         self.offered.sort_unstable();
         self.drop_unowed_files(cx, offer, living);
-        offer.queues.iter().for_each(|queue| self.forget_rejections(cx, key(queue), queue.settled_below));
         let Some(settled) = offer.settled.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else { return };
         for (key, queue) in self.queues.iter_mut().filter(|(key, _)| key.1 == living) {
-            if !is_among(&self.offered, key) {
+            if self.offered.binary_search(key).is_err() {
                 queue.skipped_below_seq = queue.skipped_below_seq.or(NonZeroU64::new(settled.next_seq));
             }
         }
-        self.forget_settled(cx, living, settled.below_seq, disowned);
+        self.forget_settled(cx, (living, settled.below_seq), offer.page.as_deref(), disowned);
     }
 
-    fn forget_rejections(&mut self, cx: &mut Context, key: QueueKey, heard_below: Option<u64>) {
-        let rejections = self.queues.get_mut(&key).and_then(|queue| queue.cursor.rejections.as_mut());
-        if let Some((rejections, below)) = rejections.zip(heard_below).filter(|(it, below)| it.has_words_below(*below))
-        {
-            rejections.forget_heard(below);
-            cx.apply(Command::ForgetRejections(queue_id(cx, key), below));
-        }
+    /// The latest of the mail that an incarnation has delivered.
+    pub(super) fn origin_of(&self, incarnation: Incarnation) -> Option<Origin> {
+        let own = self.each().filter(|(key, _)| key.1 == incarnation).filter_map(|(_, queue)| queue.cursor.origin);
+        own.chain(self.watermark().origins.get(&incarnation).copied()).max()
     }
 
     /// Call once the header's message has been delivered. Unlike an offer, a header may be older than mail that came
@@ -109,20 +102,36 @@ impl Cursors {
         let floor_rank = self.watermark().floor.map_or(0, |floor| floor.rank);
         let is_earlier = |((_, incarnation), queue): (&QueueKey, &Queue)| match queue.cursor.rank {
             0 => queue.cursor.next == 0 || header.names(*incarnation),
-            rank => rank <= floor_rank || follows(cx, header, *incarnation, queue.cursor.era, sender_key),
+            rank => {
+                rank <= floor_rank
+                    || follows(cx, header, *incarnation, queue.cursor.era, sender_key)
+                    || follows_by_number(
+                        cx,
+                        header,
+                        queue.cursor.era,
+                        queue.cursor.origin,
+                        queue.has_delivered_directly,
+                    )
+            }
         };
         let is_judged = |other: &Incarnation| {
             header.names(*other) || self.each().any(|(key, queue)| key.1 == *other && queue.cursor.rank > 0)
         };
         if self.each().all(is_earlier) && self.watermark().above.keys().all(is_judged) {
-            self.forget_settled(cx, header.incarnation, below_seq, disowned);
+            self.forget_settled(cx, (header.incarnation, below_seq), None, disowned);
         }
     }
 
     /// No earlier incarnation than `newest` has mail to deliver, and its own below `below_seq` has settled. The sender's
     /// store cannot say that of a twin that returns. So the cursors of one that it has `disowned` stay, and those of the last
     /// other to deliver. A twin may restart, so those before that keep one cursor each, which dates them, and a watermark.
-    fn forget_settled(&mut self, cx: &mut Context, newest: Incarnation, below_seq: u64, disowned: Option<Incarnation>) {
+    fn forget_settled(
+        &mut self,
+        cx: &mut Context,
+        (newest, below_seq): (Incarnation, u64),
+        page: Option<&Page>,
+        disowned: Option<Incarnation>,
+    ) {
         // Later incarnations can prove that they follow only one whose mail they know to have arrived.
         let Some(Latest { era, .. }) = self.last_received().filter(|last| last.incarnation == newest) else { return };
         let seq = self.watermark().seq_in(newest).unwrap_or(0).max(below_seq);
@@ -130,7 +139,9 @@ impl Cursors {
         let whole = [disowned, lasts.first().map(|key| key.1)];
         let is_kept = |key: &QueueKey| key.1 != newest && (whole.contains(&Some(key.1)) || lasts.contains(key));
         let is_settled = |key: &QueueKey, queue: &Queue| {
-            !is_kept(key) && (key.1 != newest || queue.passed_below_seq().is_some_and(|end| end <= seq))
+            page.is_none_or(|page| page.has(*key))
+                && !is_kept(key)
+                && (key.1 != newest || queue.passed_below_seq().is_some_and(|end| end <= seq))
         };
         let count = self.queues.keys().filter(|key| !is_kept(key)).count();
         if count <= cx.tuning.cursors_kept {
@@ -158,46 +169,10 @@ impl Cursors {
         others.into_iter().map(|(key, _)| *key).filter(|key| seen.insert(key.1)).take(count).collect()
     }
 
-    /// `None` if the table is full of cursors that cannot go, as those with uncollected mail, or news for their sender.
-    pub(super) fn ensure_cursor(&mut self, cx: &mut Context, key: QueueKey) -> Option<()> {
-        let most = cx.tuning.most_cursors;
-        if self.queues.len() >= most && !self.queues.contains_key(&key) {
-            let (newest, above) = (self.last_received().map(|last| last.incarnation), &self.watermark().above);
-            let can_go = |old: &QueueKey, queue: &Queue| {
-                let is_in_use = old.1 == key.1 || Some(old.1) == newest;
-                !self.may_be_unheard(*old, queue)
-                    && (queue.passed_below_seq().is_some() || !is_in_use)
-                    && (above.len() < most || above.contains_key(&old.1) || queue.cursor.next == 0)
-            };
-            let (oldest, mut watermark) = (self.oldest(most.div_ceil(8), can_go), self.watermark().clone());
-            if oldest.is_empty() {
-                cx.warn_about_peer(Warning::InboxFull);
-                self.is_full = true;
-                return None;
-            }
-            for old in oldest.iter().filter(|old| self.passed_below(**old) > 0) {
-                let seq = watermark.above.entry(old.1).or_default();
-                *seq = self.queues[old].passed_below_seq().unwrap_or(u64::MAX).max(*seq);
-            }
-            self.forget(cx, &oldest, watermark);
-        }
-        self.queues.entry(key).or_default();
-        Some(())
-    }
-
-    /// Whether its sender may have yet to hear what became of its mail. A sealed receipt does not count as heard, since it
-    /// can lie at a mailbox while the sender asks directly.
-    fn may_be_unheard(&self, key: QueueKey, queue: &Queue) -> bool {
-        let is_earlier = |cut: &QueueKey| self.has_delivered(*cut) && self.queues[cut].cursor.rank < queue.cursor.rank;
-        self.news.contains_key(&key)
-            || self.offered.iter().any(|(cut, is_cut)| *is_cut && cut.0 == key.0 && is_earlier(cut))
-            || queue.cursor.rejections.as_ref().is_some_and(|rejections| rejections.has_words_below(u64::MAX))
-            || !queue.cursor.lost.is_empty() && !key.0.is_of_parcels()
-    }
-
     /// Up to `count` of the cursors that can go. A channel's latest goes last, since it keeps the earlier ones closed.
-    fn oldest(&self, count: usize, can_go: impl Fn(&QueueKey, &Queue) -> bool) -> Vec<QueueKey> {
-        let is_idle = |key, queue: &Queue| queue.inbox.uncollected.is_empty() && !is_among(&self.offered, key);
+    pub(super) fn oldest(&self, count: usize, can_go: impl Fn(&QueueKey, &Queue) -> bool) -> Vec<QueueKey> {
+        let is_idle =
+            |key, queue: &Queue| queue.inbox.uncollected.is_empty() && self.offered.binary_search(key).is_err();
         let mut spent: Vec<_> = self.each().filter(|(key, queue)| is_idle(key, queue) && can_go(key, queue)).collect();
         if spent.is_empty() {
             return Vec::new();
@@ -221,7 +196,7 @@ impl Cursors {
         spent.into_iter().filter(goes).take(count).map(|(key, _)| *key).collect()
     }
 
-    fn forget(&mut self, cx: &mut Context, keys: &[QueueKey], mut watermark: Watermark) {
+    pub(super) fn forget(&mut self, cx: &mut Context, keys: &[QueueKey], mut watermark: Watermark) {
         for (incarnation, origin) in keys.iter().filter_map(|key| Some((key.1, self.queues.get(key)?.cursor.origin?))) {
             watermark.origins.entry(incarnation).and_modify(|last| *last = origin.max(*last)).or_insert(origin);
         }
@@ -230,7 +205,7 @@ impl Cursors {
         self.set_watermark(cx, &watermark);
         let mut collected = std::mem::take(&mut watermark.collected);
         for key in keys {
-            self.news.remove(key);
+            self.news.take(*key);
             let Some(Queue { cursor, .. }) = self.queues.remove(key).map(|queue| *queue) else { continue };
             // One that has never changed was never stored.
             if cursor.next > 0 || !cursor.skipped.is_empty() {

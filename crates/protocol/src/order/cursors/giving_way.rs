@@ -67,7 +67,7 @@ impl Cursors {
         }
         if damaged != queue.inbox.damaged {
             (queue.inbox.damaged, self.has_asked_again) = (damaged, self.has_asked_again || asks);
-            self.news.entry(key).or_default().insert_all(erased);
+            self.news.of(key).insert_all(erased);
         }
         !erased.is_empty()
     }

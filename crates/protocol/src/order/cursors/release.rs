@@ -8,7 +8,7 @@ use crate::store::{Authors, CheckedDates, ClockOffset, Command, Cursor, Era, dou
 use crate::wire::{Latest, QueueOffer, SealedHeader};
 use crate::{Incarnation, Stream};
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_sharing::Envelope;
+use splitmesh_sharing::{Envelope, Origin};
 
 /// The next message that a stream must deliver.
 pub(crate) struct Due {
@@ -95,8 +95,9 @@ impl Cursors {
             let owed = offered.owed.first_from(next).filter(|position| *position < offered.end);
             let position = owed.unwrap_or(offered.end.max(next));
             is_past_rival |= rival == Some(key.1);
-            if position > 0 || owed.is_some() || offered.ended.is_none() {
-                self.ensure_cursor(cx, key)?;
+            if (position > 0 || owed.is_some() || offered.ended.is_none()) && self.ensure_cursor(cx, key).is_none() {
+                self.refuse_stream(key.0);
+                return None;
             }
             if position > next {
                 self.skip(cx, key, position)?;
@@ -159,7 +160,11 @@ impl Cursors {
         let channel = self.known_channel(key.0).unwrap_or_else(|| Stream::by_name(envelope));
         self.queues.entry(key).or_default().cursor.channel = Some(channel);
         let rival = self.rival_in(channel);
-        let is_later = rival.is_none_or(|rival| follows(cx, header, rival.incarnation, rival.era, sender_key));
+        let is_later = rival.is_none_or(|Latest { incarnation, era, .. }| {
+            let is_recent = || self.queues.iter().any(|(key, it)| key.1 == incarnation && it.has_delivered_directly);
+            follows(cx, header, incarnation, era, sender_key)
+                || follows_by_number(cx, header, era, self.origin_of(incarnation), is_recent())
+        });
         if is_later && (!self.is_overtaken(key) || rival.is_some_and(|rival| header.began.outlived(rival.era))) {
             Release::Due
         } else {
@@ -207,4 +212,20 @@ pub(super) fn follows(cx: &Context, header: &SealedHeader, other: Incarnation, e
     };
     let is_later_era = if era.key == header.began.key { header.began.epoch > era.epoch } else { has_latest_key() };
     other == header.incarnation || header.follows.contains(&other) || is_later_era
+}
+
+/// The same for a start that is older than all that a header has room to name. A low number could also be that of a disk
+/// which has gone back since the header was made. It would have claimed an epoch, or be the one that has come directly
+/// to this incarnation, which the header's store never met.
+pub(super) fn follows_by_number(
+    cx: &Context,
+    header: &SealedHeader,
+    era: Era,
+    origin: Option<Origin>,
+    has_delivered_directly: bool,
+) -> bool {
+    header.follows_below.is_some_and(|below| origin.is_none_or(|origin| u64::from(origin.start) < below))
+        && era == header.began
+        && cx.links.roster().epoch(cx.peer).is_none_or(|epoch| epoch.number <= header.epoch)
+        && (!has_delivered_directly || header.knew == Some(cx.incarnation()))
 }

@@ -6,7 +6,8 @@ use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_protocol::store::Authors;
 use splitmesh_protocol::store::{CheckedDates, ClockOffset, Era};
 use splitmesh_protocol::wire::{
-    Ack, Bits, Demand, Frame, Greeting, Latest, LinkReport, Manifest, Offer, QueueAck, StartRank,
+    Ack, Bits, Demand, Frame, Greeting, Heard, Latest, LinkReport, Manifest, Offer, OldestOwed, Page, QueueAck,
+    RejectionNote, StartRank, Words,
 };
 use splitmesh_protocol::wire::{
     Assignment, MuteTarget, QueueOffer, Refusal, Settled, Spend, StockAck, StockHeader, TransferAck, TransferId,
@@ -118,6 +119,28 @@ impl<'a> Draw<'a> {
         Latest { incarnation: self.incarnation(), seq: self.number(), era }
     }
 
+    fn queue(&mut self) -> (Stream, Incarnation) {
+        (self.stream(), self.incarnation())
+    }
+
+    pub fn oldest_owed(&mut self) -> OldestOwed {
+        let start = self.maybe(Self::latest).map(|start| (start.incarnation, start.era, start.seq));
+        OldestOwed { stream: self.stream(), seq: self.number(), start }
+    }
+
+    #[allow(dead_code, reason = "the fuzz targets share this file")]
+    pub fn rejection_note(&mut self) -> RejectionNote {
+        let text = |draw: &mut Self| "é".repeat(draw.any::<u8>().into());
+        RejectionNote {
+            words: self.some(|draw| Words { queue: draw.queue(), positions: draw.ranges(), text: text(draw) }),
+            heard: self.some(|draw| Heard {
+                queue: draw.queue(),
+                positions: draw.ranges(),
+                settled_below: draw.number(),
+            }),
+        }
+    }
+
     pub fn offer(&mut self) -> Offer {
         let mut queues = self.some(|draw| QueueOffer {
             stream: draw.stream(),
@@ -138,11 +161,12 @@ impl<'a> Draw<'a> {
                 })
             }),
             reopen_below: draw.maybe(Self::number),
-            settled_below: draw.maybe(Self::number),
         });
         queues.sort_by_key(|queue| (queue.stream, queue.ended.is_none()));
         Offer {
             settled: self.maybe(|draw| Settled { below_seq: draw.number(), next_seq: draw.number() }),
+            page: self.maybe(|draw| Box::new(Page { from: draw.queue(), until: draw.maybe(Self::queue) })),
+            oldest_owed: self.maybe(|draw| draw.oldest_owed().into()),
             queues,
             epoch: self.maybe(|draw| draw.number() as u32),
             settled_below: self.number(),
@@ -184,7 +208,7 @@ impl<'a> Draw<'a> {
             reopens_from: draw.maybe(Self::number),
             has_gone_back: draw.any(),
             rejections_from: draw.maybe(|draw| draw.any()),
-            rejected: draw.maybe(|draw| draw.some(|draw| (draw.ranges(), "é".repeat(draw.any::<u8>().into())))),
+            rejected: draw.maybe(Self::ranges),
         });
         let ids = [transfers, &[TransferId(0)]].concat();
         let grant = |draw: &mut Self| Grant {

@@ -58,7 +58,6 @@ pub fn queue_offer(ended: Option<u64>, owed: impl Into<Ranges>, end: u64) -> Que
         reopen_below: None,
         first_offset: None,
         checked_dates: None,
-        settled_below: None,
     }
 }
 

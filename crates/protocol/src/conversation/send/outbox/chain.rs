@@ -3,7 +3,7 @@
 use super::{Outbox, was_offered};
 use crate::conversation::context::Context;
 use crate::conversation::send::queue::Queue;
-use crate::store::{Contact, Round, Route};
+use crate::store::{Contact, ReplyKey, Round, Route};
 use crate::wire::{Item, Receipt, SealedHeader};
 use crate::{QueueId, Ranges, StoreId, Stream, Time};
 
@@ -34,7 +34,14 @@ impl Outbox {
         self.round().is_none_or(|round| self.offers_only_to(round.route.recipient))
     }
 
-    fn begin_round(&mut self, cx: &mut Context, route: Route, store: Option<StoreId>) {
+    /// A refusal of the other streams' copies still counts.
+    fn begin_round(
+        &mut self,
+        cx: &mut Context,
+        route: Route,
+        store: Option<StoreId>,
+        is_recalled: impl Fn(Stream) -> bool,
+    ) {
         let has_moved = store != self.contact.store;
         let round = self.round().map_or(Round { number: 0, route, held_since: None, has_moved }, |last| Round {
             number: last.number.wrapping_add(1),
@@ -42,6 +49,10 @@ impl Outbox {
             has_moved: last.has_moved || has_moved,
             ..last
         });
+        self.queues
+            .iter_mut()
+            .filter(|it| is_recalled(it.id.stream))
+            .for_each(|it| it.sealed_since_round = round.number);
         self.store_contact(cx, Contact { store, round: Some(round.into()), ..self.contact.clone() });
     }
 
@@ -72,7 +83,7 @@ impl Outbox {
             Some(left) if !left.is_zero() => return cx.now + left,
             Some(_) => {
                 self.queues.iter_mut().for_each(|queue| queue.renew(cx));
-                self.begin_round(cx, round.route, self.contact.store);
+                self.begin_round(cx, round.route, self.contact.store, |_| true);
             }
             None => self.restart_holding(cx),
         }
@@ -93,17 +104,19 @@ impl Outbox {
             queue.recall_from(cx, 0, is_new_store);
         }
         self.awaits_word |= !self.offers_only_to(route.recipient);
-        self.begin_round(cx, route, Some(route.recipient));
+        self.begin_round(cx, route, Some(route.recipient), |_| true);
     }
 
-    /// Mail is held no longer once the roster has ended the store that it was sealed for, or the one that it was left at.
+    /// Copies count no longer once the roster has ended the store that they were sealed for, or the one that they go to.
     pub fn recall_if_route_is_void(&mut self, cx: &mut Context) {
-        let Some(Round { route, .. }) = self.round().filter(|_| self.has_held()) else { return };
+        let Some(Round { route, .. }) = self.round().filter(|_| self.queues.iter().any(Queue::has_copies)) else {
+            return;
+        };
         let roster = cx.links.roster();
         let store_of = |id| StoreId::in_roster(roster, id).filter(|_| roster.office(id).is_some_and(|it| !it.revoked));
         let mailbox = roster.mailbox(cx.peer).and_then(|named| store_of(named.office()));
         if (store_of(cx.peer), mailbox) != (Some(route.recipient), Some(route.mailbox)) {
-            self.queues.iter_mut().for_each(|queue| queue.recall_from(cx, 0, false));
+            self.queues.iter_mut().for_each(|queue| queue.recall_copies(cx));
         }
     }
 
@@ -113,16 +126,25 @@ impl Outbox {
         let last_in = |queue: &Queue, end| Some((queue.id.incarnation, queue.last_offered_before(end)?));
         let own = last_in(queue, position);
         let start = cx.lineage.start(queue.id.incarnation);
-        let earlier = start.into_iter().flat_map(|start| cx.lineage.before(start));
+        let earlier = start.map(|start| cx.lineage.before(start)).unwrap_or_default();
         let proof_len = match item {
             Item::Message { .. } if own.is_some() && queue.has_delivered() => SHORT_PROOF,
             Item::Message { .. } => SealedHeader::MAX_FOLLOWS,
             Item::Tombstone(_) | Item::Inquiry => 0,
         };
-        // Those with pending mail come first, since nothing after them can settle before they do.
+        let follows: Vec<_> =
+            queue.after().into_iter().chain(earlier.iter().map(|start| start.incarnation)).take(proof_len).collect();
+        let left_out = earlier.get(SealedHeader::MAX_FOLLOWS - usize::from(queue.after().is_some()));
+        let follows_below = left_out.filter(|_| proof_len == SealedHeader::MAX_FOLLOWS).map(|start| start.number + 1);
         let in_stream = || self.queues.iter().filter(|other| other.id.stream == queue.id.stream);
-        let asked =
-            in_stream().filter(|other| other.has_pending()).chain(in_stream().filter(|other| !other.has_pending()));
+        // Nothing can settle before the pending mail ahead of it. What has no room is left to an inquiry.
+        let mut asked: Vec<_> = in_stream().collect();
+        asked.sort_by_cached_key(|other| match item {
+            Item::Inquiry => (false, false, other.is_asked),
+            _ => (other.id != queue.id, !other.has_pending(), other.is_asked),
+        });
+        let roster = cx.links.roster();
+        let lacks_key = roster.named_mailbox(cx.lineage.office).is_none();
         let is_first_unsettled = queue.id.incarnation == cx.incarnation()
             && self.queues.iter().all(|other| other.id.incarnation == cx.incarnation() || other.is_empty());
         let their_epoch = cx.links.roster().epoch(cx.peer).map_or(0, |epoch| epoch.number);
@@ -153,18 +175,26 @@ impl Outbox {
             incarnation: queue.id.incarnation,
             item,
             predecessor: predecessor.map(|(_, place)| place),
-            follows: queue.after().into_iter().chain(earlier).take(proof_len).collect(),
+            follows,
+            follows_below,
+            oldest_owed: self.oldest_owed(cx, Queue::first_undelivered),
+            reply_key: roster
+                .office(cx.peer)
+                .filter(|_| lacks_key)
+                .map(|it| ReplyKey::new(cx.links.identity(), it.key)),
             began: start.map(|start| start.era).unwrap_or_default(),
             epoch: cx.lineage.highest_epoch?,
             knew: self.contact.incarnation,
-            asks: (asked.filter_map(|other| Some((other.id.incarnation, other.first_unsettled()?))))
-                .take(SealedHeader::MAX_ASKS)
+            asks: (asked.iter().filter_map(|other| Some((other.id.incarnation, other.first_unsettled()?))))
+                .take(SealedHeader::most_asks(item))
                 .collect(),
         })
     }
 
-    pub fn note_asked(&mut self, stream: Stream) {
-        self.queues.iter_mut().filter(|queue| queue.id.stream == stream).for_each(|queue| queue.is_asked = true);
+    pub fn note_asked(&mut self, header: &SealedHeader) {
+        for queue in self.queues.iter_mut().filter(|queue| queue.id.stream == header.stream) {
+            queue.is_asked |= header.asks.iter().any(|(incarnation, _)| *incarnation == queue.id.incarnation);
+        }
     }
 
     /// The mailbox has refused this message, so the recipient could release none that follows it.
@@ -176,7 +206,7 @@ impl Outbox {
         }
         // The first refusal of a batch recalls it all.
         if let Some(round) = self.round().filter(|_| cx.events.commands > commands) {
-            self.begin_round(cx, round.route, self.contact.store);
+            self.begin_round(cx, round.route, self.contact.store, |stream| stream == id.stream);
         }
     }
 
@@ -190,7 +220,12 @@ impl Outbox {
             receipt.queues.iter().find(|told| (told.stream, told.ended) == (id.stream, Some(id.incarnation)))
         };
         let round = self.round().filter(|round| round.route.recipient == receipt.store);
-        let (mut is_news, mut is_refused) = (false, false);
+        let counts = |(stream, number): &&(Stream, u32)| {
+            let since = self.queues.iter().filter(|it| it.id.stream == *stream).map(|it| it.sealed_since_round).min();
+            since.zip(round).is_some_and(|(since, round)| (since..=round.number).contains(number))
+        };
+        let refused: Vec<_> = receipt.refused.iter().filter(counts).map(|(stream, _)| *stream).collect();
+        let mut is_news = false;
         for at in 0..self.queues.len() {
             let (id, is_next) = (self.queues[at].id, !self.earlier(at).any(Queue::has_pending));
             if let Some(told) = told_of(id) {
@@ -206,13 +241,12 @@ impl Outbox {
                 self.note(effect);
                 is_news |= effect.is_news;
             }
-            if round.is_some_and(|round| receipt.refused.contains(&(id.stream, round.number))) {
+            if refused.contains(&id.stream) {
                 self.queues[at].on_refused(cx, told_of(id));
-                is_refused = true;
             }
         }
-        if let Some(round) = round.filter(|_| is_refused) {
-            self.begin_round(cx, round.route, self.contact.store);
+        if let Some(round) = round.filter(|_| !refused.is_empty()) {
+            self.begin_round(cx, round.route, self.contact.store, |stream| refused.contains(&stream));
         }
         is_news
     }

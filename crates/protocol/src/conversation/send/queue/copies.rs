@@ -72,6 +72,22 @@ impl Queue {
         self.copies().map_or(0, |copies| copies.held.count())
     }
 
+    pub fn has_copies(&self) -> bool {
+        self.copies().is_some_and(|copies| !copies.held.is_empty() || !copies.deposited.is_empty())
+    }
+
+    pub fn recall_copies(&mut self, cx: &mut Context) {
+        let copied = self.copies().into_iter().flat_map(|copies| copies.held.iter().chain(copies.deposited.iter()));
+        self.recall(cx, &copied.collect());
+        self.ask_again();
+    }
+
+    /// By what receipts have said.
+    pub fn first_undelivered(&self) -> Option<u64> {
+        let again = self.copies().into_iter().flat_map(|it| [&it.lapsed, &it.deposited, &it.held]);
+        again.chain([&self.rows.unsettled.difference(&self.rows.delivered)]).filter_map(Ranges::first).min()
+    }
+
     /// What is held needs new copies, since the mailbox will soon erase it.
     pub fn renew(&mut self, cx: &mut Context) {
         let held = self.copies().map(|copies| copies.held.clone()).unwrap_or_default();
@@ -137,8 +153,8 @@ impl Queue {
     }
 
     pub(super) fn forget_copies(&mut self, positions: &Ranges) {
-        if let Some(StoredCopies { deposited, held, lapsed, buried, .. }) = self.rows.sealed.as_deref_mut() {
-            [deposited, held, lapsed, buried].into_iter().for_each(|set| set.remove_all(positions));
+        if let Some(StoredCopies { deposited, held, lapsed, buried, healing, .. }) = self.rows.sealed.as_deref_mut() {
+            [deposited, held, lapsed, buried, healing].into_iter().for_each(|set| set.remove_all(positions));
         }
     }
 
@@ -176,7 +192,18 @@ impl Queue {
         fates.present = fates.present.difference(&told.skipped).difference(&told.collected);
         let mut effect = self.record(cx, told, &fates);
         self.prove_order(cx, told, &mut effect);
+        self.heal_by_mailbox(cx, told);
         effect
+    }
+
+    /// Several receipts may wait with the same news, so each start acts on it once. An inquiry finds a copy that was lost.
+    fn heal_by_mailbox(&mut self, cx: &mut Context, told: &QueueAck) {
+        let mut damaged = told.damaged.intersection(&self.rows.delivered);
+        self.copies().into_iter().for_each(|copies| damaged.remove_all(&copies.healing));
+        if !damaged.is_empty() {
+            self.recall(cx, &damaged);
+            self.rows.sealed.get_or_insert_default().healing.insert_all(&damaged);
+        }
     }
 
     /// The recipient could not go on in this stream. `told` is where it stands in this queue, if it has said.

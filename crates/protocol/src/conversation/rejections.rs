@@ -1,0 +1,205 @@
+//! A rejection's words often quote the message, so they go back as mail does: in a parcel, which is shared.
+//!
+//! The recipient tells them until the sender answers, in the same way, that it has them. Until then acks and receipts
+//! call the message uncollected. All of this state may be lost, since the cursors keep the words.
+
+use super::context::{Context, Event};
+use super::state::Conversation;
+use crate::mailbox::{NotePace, WordsKey};
+use crate::order::{Cursors, Untold};
+use crate::store::{Command, Era, Incoming, ReplyKey};
+use crate::wire::{Heard, RejectionNote, Words};
+use crate::{Ranges, Time, Warning};
+
+/// A note's room, and the most that its parts take of that besides texts.
+const NOTE_BYTES: usize = 60 << 10;
+const ENTRY_BYTES: usize = 36;
+const RANGE_BYTES: usize = 19;
+/// What is left out is told again, and answered then.
+const MOST_HEARD_RANGES: usize = 1 << 14;
+
+#[derive(Default)]
+pub(super) struct RejectionMail {
+    /// Each way tells all, since either may lead nowhere.
+    direct: Untold,
+    by_mailbox: Untold,
+    /// The peer has been there since words last left, so they go again at `retell_at` unless it has answered.
+    has_peer_been: bool,
+    retell_at: Time,
+    retellings: u32,
+    /// The peer's own words, which it has yet to hear have come.
+    heard: Vec<Heard>,
+    heard_at: Time,
+    pace: NotePace,
+    /// As it is stored.
+    reply_key: Option<ReplyKey>,
+    last_command: u64,
+}
+
+/// As many of `positions` as fit, beside a text of this length.
+fn fitting(positions: &Ranges, text_len: usize, room: &mut usize) -> Ranges {
+    let (fitting, _) = positions.excerpt(0, &mut (room.saturating_sub(ENTRY_BYTES + text_len) / RANGE_BYTES));
+    *room = room.saturating_sub(ENTRY_BYTES + text_len + fitting.range_count() * RANGE_BYTES);
+    fitting
+}
+
+fn words_page(all: &mut Untold, cursors: &Cursors, room: &mut usize) -> Vec<Words> {
+    let mut page = Vec::new();
+    while let Some((queue, mut untold)) = all.take_next() {
+        for (positions, text) in cursors.words_in(queue) {
+            let due = positions.intersection(&untold);
+            if due.is_empty() {
+                continue;
+            }
+            let positions = fitting(&due, text.len(), room);
+            let is_full = positions != due;
+            untold.remove_all(&positions);
+            page.extend((!positions.is_empty()).then(|| Words { queue, positions, text: text.clone() }));
+            if is_full {
+                *all.of(queue) = untold;
+                return page;
+            }
+        }
+    }
+    page
+}
+
+impl RejectionMail {
+    fn has_untold(&self) -> bool {
+        !(self.direct.is_empty() && self.by_mailbox.is_empty() && self.heard.is_empty())
+    }
+
+    /// Only its memory knows that a note is due.
+    pub fn has_note_to_leave(&self, durable: u64) -> bool {
+        self.has_untold() || self.last_command > durable
+    }
+
+    fn retell_if_due(&mut self, cx: &Context, cursors: &Cursors) {
+        if self.has_peer_been && cx.now >= self.retell_at {
+            cursors.unheard().for_each(|(key, positions)| self.direct.of(key).insert_all(positions));
+            (self.by_mailbox, self.has_peer_been) = (self.direct.clone(), false);
+            self.retellings += u32::from(!self.direct.is_empty());
+            self.retell_at = cx.now + cx.tuning.retelling_pauses[0];
+        }
+    }
+
+    fn heard_page(&mut self, room: &mut usize) -> Vec<Heard> {
+        let mut page = Vec::new();
+        while let Some(heard) = self.heard.last_mut() {
+            let positions = fitting(&heard.positions, 0, room);
+            heard.positions.remove_all(&positions);
+            page.push(Heard { positions, ..*heard });
+            if self.heard.pop_if(|heard| heard.positions.is_empty()).is_none() {
+                break;
+            }
+        }
+        page
+    }
+}
+
+impl Conversation {
+    pub(super) fn on_rejected(&mut self, message: &Incoming, words: &str) {
+        self.receiver.cursors.on_rejected(message, words);
+        let (mail, key) = (self.rejection_mail.get_or_insert_default(), (message.stream, message.id.incarnation));
+        for untold in [&mut mail.direct, &mut mail.by_mailbox] {
+            untold.of(key).insert(message.position..message.position + 1);
+        }
+    }
+
+    /// By either route.
+    pub(super) fn note_sign_of_peer(&mut self) {
+        self.rejection_mail.iter_mut().for_each(|mail| mail.has_peer_been = true);
+    }
+
+    pub fn restore_reply_key(&mut self, key: ReplyKey) {
+        self.rejection_mail.get_or_insert_default().reply_key = Some(key);
+    }
+
+    pub(super) fn note_reply_key(&mut self, cx: &mut Context, key: ReplyKey) {
+        if self.rejection_mail.get_or_insert_default().reply_key.replace(key) != Some(key) {
+            cx.apply(Command::SetReplyKey(cx.peer, key));
+        }
+    }
+
+    pub(super) fn on_rejection_note(&mut self, cx: &mut Context, note: RejectionNote) {
+        let mail = self.rejection_mail.get_or_insert_default();
+        for heard in &note.heard {
+            if self.receiver.cursors.on_heard(cx, heard) {
+                mail.retellings = 0;
+            }
+            mail.direct.remove(heard.queue, &heard.positions);
+            mail.by_mailbox.remove(heard.queue, &heard.positions);
+        }
+        let heard = self.sender.on_words(cx, &note.words);
+        if mail.heard.is_empty() {
+            mail.heard_at = cx.now;
+        }
+        if mail.heard.iter().map(|heard| heard.positions.range_count()).sum::<usize>() < MOST_HEARD_RANGES {
+            mail.heard.extend(heard);
+        }
+    }
+
+    /// Puts the note that is due into the outbox, and returns when to look again.
+    pub(super) fn send_rejection_note(&mut self, cx: &mut Context) -> Time {
+        let (Some(mut mail), Some(keys)) = (self.rejection_mail.take_if(|_| self.keys.is_some()), &self.keys) else {
+            return Time::MAX;
+        };
+        mail.retell_if_due(cx, &self.receiver.cursors);
+        let (roster, is_stopping) = (cx.links.roster(), cx.room.is_stopping);
+        let mailbox = Self::way_for_notes(cx).filter(|next| *next != cx.peer && (is_stopping || self.may_be_away(cx)));
+        let reply_key = mail.reply_key.filter(|key| key.of_key == Era::key_hash(keys.theirs));
+        let sealed = roster
+            .named_mailbox(cx.peer)
+            .map(|it| WordsKey::Public(&it.key))
+            .or(reply_key.as_ref().map(WordsKey::Reply));
+        let paced_at = mail.pace.affordable_at(cx.tuning);
+        // Words count only for mail that its sender knows to have arrived, so they follow the receipt. Directly, what
+        // is rejected while one note is under way joins the next.
+        let (untold, key, words_at) = match mailbox {
+            Some(_) if self.receiver.has_receipt_to_make() => (&mut mail.by_mailbox, sealed, Time::MAX),
+            Some(_) => (&mut mail.by_mailbox, sealed, paced_at),
+            None if self.sender.has_notes() => (&mut mail.direct, None, Time::MAX),
+            None => (&mut mail.direct, None, Time::ZERO),
+        };
+        // The peer's next parcel brings a key.
+        if mailbox.is_some() && key.is_none() {
+            *untold = Untold::default();
+        }
+        let words_at = if untold.is_empty() { Time::MAX } else { words_at };
+        let answer_at = (mail.heard_at + cx.tuning.sealed_receipt_delays[0]).max(paced_at);
+        let mut wake_at = words_at.min(if mail.heard.is_empty() { Time::MAX } else { answer_at });
+        if cx.now >= wake_at || is_stopping {
+            let mut room = NOTE_BYTES;
+            let words =
+                (cx.now >= words_at || is_stopping).then(|| words_page(untold, &self.receiver.cursors, &mut room));
+            let is_last = untold.is_empty() || words.is_none();
+            let note = RejectionNote { words: words.unwrap_or_default(), heard: mail.heard_page(&mut room) };
+            if !note.words.is_empty() {
+                let [first, longest] = cx.tuning.retelling_pauses;
+                mail.retell_at = cx.now + crate::links::backoff(first, mail.retellings, longest);
+                mail.has_peer_been = false;
+            }
+            if note != RejectionNote::default() {
+                match keys.for_parcels().seal_rejections(&cx.author(), key, &note) {
+                    Ok(parcel) => mail.last_command = Self::leave_note(cx, mailbox.unwrap_or(cx.peer), parcel),
+                    Err(error) => {
+                        cx.emit(Event::WarnSparingly(Warning::SealingFailed(cx.peer_name(), error.to_string())))
+                    }
+                }
+                if is_last && (mailbox.is_some() || note.words.is_empty()) {
+                    mail.pace.pay(cx.now, cx.tuning);
+                }
+                wake_at = cx.now;
+            } else if is_stopping {
+                (mail.direct, mail.by_mailbox, wake_at) = (Untold::default(), Untold::default(), Time::MAX);
+            }
+        }
+        wake_at = wake_at.min(if mail.has_peer_been { mail.retell_at } else { Time::MAX });
+        let is_over = mail.reply_key.is_none()
+            && !mail.has_note_to_leave(cx.durable)
+            && mail.pace.is_paid(cx.now)
+            && self.receiver.cursors.unheard().next().is_none();
+        self.rejection_mail = (!is_over).then_some(mail);
+        wake_at
+    }
+}

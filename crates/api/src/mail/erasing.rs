@@ -1,6 +1,6 @@
 //! Erases items, and the files that no letter uses.
 
-use super::letter::{Document, FILE_PREFIX, Stored, USE_PREFIX};
+use super::letter::{Document, Stored, USE_PREFIX};
 use super::marks::{Dismissed, Read, Removed, SentAgain};
 use super::state::Mail;
 use crate::error::{Error, Result};
@@ -8,6 +8,7 @@ use crate::types::DISCARDED;
 use splitmesh_node::runtime::Handle;
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::Command;
+use splitmesh_store::FILE_PREFIX;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 

@@ -8,14 +8,13 @@ use serde::{Deserialize, Serialize};
 use splitmesh_node::runtime::Handle;
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::{OfficeId, Roster};
-use splitmesh_store::{DocumentEdit, wait_for};
+use splitmesh_store::{DISPATCH_PREFIX, DocumentEdit, FILE_PREFIX, LETTER_PREFIX, wait_for};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 pub const KEEP_SENT_MS: u64 = 30 * 24 * 3600 * 1000;
 /// Files are uploaded and stored in chunks of this length.
 pub const CHUNK: u64 = 1 << 20;
-pub const FILE_PREFIX: &str = "file/";
 /// An empty document whose name goes on with a letter's id and the prefix of one of its files. A name can be read though
 /// the letter cannot.
 pub const USE_PREFIX: &str = "use/";
@@ -124,7 +123,7 @@ pub struct Stored {
 }
 
 impl Document for Stored {
-    const PREFIX: &str = "letter/";
+    const PREFIX: &str = LETTER_PREFIX;
 }
 
 impl Stored {
@@ -206,7 +205,7 @@ pub struct Dispatch {
 }
 
 impl Document for Dispatch {
-    const PREFIX: &str = "dispatch/";
+    const PREFIX: &str = DISPATCH_PREFIX;
 }
 
 impl Dispatch {

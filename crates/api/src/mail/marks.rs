@@ -4,6 +4,7 @@ use super::letter::Document;
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::OfficeId;
+use splitmesh_store::REMOVED_PREFIX;
 use std::collections::BTreeSet;
 
 pub const UNDO_MS: u64 = 3600 * 1000;
@@ -50,7 +51,7 @@ pub struct Removed {
 }
 
 impl Document for Removed {
-    const PREFIX: &str = "removed/";
+    const PREFIX: &str = REMOVED_PREFIX;
 }
 
 impl Removed {

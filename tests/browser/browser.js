@@ -27,10 +27,10 @@ let browser;
 const proxies = [];
 
 /** Starts a network and a browser for the tests of one file. The driver cannot follow a page into the Back cache. */
-export function setUp(offices = 3, { hasBackCache = false } = {}) {
+export function setUp(offices = 3, { hasBackCache = false, env = {} } = {}) {
   const ignoreDefaultArgs = hasBackCache ? ["--disable-back-forward-cache"] : [];
   before(async () => {
-    await network.start(offices);
+    await network.start(offices, env);
     mkdirSync(downloadsPath);
     browser = await (isFirefox
       ? firefox.launch({ executablePath, downloadsPath, channel: "moz-firefox" })

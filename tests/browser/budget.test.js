@@ -1,27 +1,34 @@
 // A spent monthly budget, as staff at both ends see it, and the month's turn on a running office.
 
-import { appendFileSync, renameSync, writeFileSync } from "node:fs";
+import { appendFileSync, mkdtempSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { after, test } from "node:test";
 import { network, open, setUp } from "./browser.js";
 import { FAKE_TIME } from "./network.js";
 
-setUp();
+// The month goes by the relays' time, so the whole network shares this clock.
+const folder = mkdtempSync(join(tmpdir(), "splitmesh-clock-"));
+const clock = join(folder, "clock");
+const env = { ...FAKE_TIME, FAKETIME_TIMESTAMP_FILE: clock, FAKETIME_CACHE_DURATION: "1" };
+
+/** @param {string} date */
+function setDate(date) {
+  writeFileSync(`${clock}.next`, `+${Math.round((Date.parse(`${date}T12:00Z`) - Date.now()) / 1000)}`);
+  renameSync(`${clock}.next`, clock);
+}
+
+setDate("2040-01-31");
+setUp(3, { env });
+after(() => rmSync(folder, { recursive: true }));
 
 test("mail waits for a spent budget in plain words at both ends, and goes by itself when the month turns", async () => {
-  const [office, clock] = [network.office(1), join(network.dir, "clock")];
-  /** @param {string} date */
-  const setDate = (date) => {
-    writeFileSync(`${clock}.next`, `@${date} 12:00:00`);
-    renameSync(`${clock}.next`, clock);
-  };
+  const office = network.office(1);
   const spendBudget = () => {
     appendFileSync(join(office.dir, "settings.toml"), "monthly_budget_mb = 1000\n");
     const counts = { "2040-01": { sent_bytes: 0, received_bytes: 900 * 2 ** 20 } };
     writeFileSync(join(office.dir, "data/traffic.json"), JSON.stringify(counts));
   };
-  setDate("2040-01-31");
-  const env = { ...FAKE_TIME, FAKETIME_TIMESTAMP_FILE: clock, FAKETIME_CACHE_DURATION: "1" };
   await network.restart(office, spendBudget, env);
 
   const [metered, other] = [await open(office), await open(network.office(2))];

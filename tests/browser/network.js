@@ -11,7 +11,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 export const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 60_000);
-/** Debian's libfaketime, for an office's wall clock alone. */
+/** Debian's libfaketime, for wall clocks alone. */
 export const FAKE_TIME = { LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1", FAKETIME_DONT_FAKE_MONOTONIC: "1" };
 export const binary = process.env.SPLITMESH ?? "target/debug/splitmesh";
 
@@ -121,8 +121,8 @@ export class Network {
     return child;
   }
 
-  async start(offices = 3) {
-    const up = this.spawn(["up", "--dir", this.dir, "--offices", `${offices}`, "--relays", "48"]);
+  async start(offices = 3, env = {}) {
+    const up = this.spawn(["up", "--dir", this.dir, "--offices", `${offices}`, "--relays", "48"], env);
     const listing = join(this.dir, "nodes.json");
     await until(() => existsSync(listing) || up.exitCode !== null, 120_000);
     assert.equal(up.exitCode, null, "splitmesh up has ended");

@@ -49,17 +49,21 @@ test("a proxy's 502 and a cut answer get plain words, in sight, that go when the
 test("a message that its recipient really lost is counted as failed, can be read, and is sent again", async () => {
   const [sender, recipient] = [network.office(1), network.office(2)];
   const tab = await open(sender);
-  await tab.write({ to: ["office-2"], subject: "Password day", text: "the only copy" });
+  const [text, path] = ["the only copy ".repeat(600), join(sender.dir, "data", "bodies")];
+  await tab.write({ to: ["office-2"], subject: "Password day", text });
+  await tab.sees("Draft saved");
+  const drafted = readFileSync(path);
   await tab.press("Send");
   await tab.sees("Delivered", tab.rows.filter({ hasText: "Password day" }));
   await network.restart(recipient, async () => {
     rmSync(join(recipient.dir, "data"), { recursive: true });
-    // Only a message's key is long enough to reach the end of a block. Without it, the message cannot be resent.
+    // Of what the sending wrote, only the message's body and key reach the end of a block. So it cannot be resent.
     await network.restart(sender, () => {
-      const path = join(sender.dir, "data", "bodies");
       writeFileSync(
         path,
-        readFileSync(path).map((byte, place) => (place % 4096 === 4000 ? ~byte : byte)),
+        readFileSync(path).map((byte, place) =>
+          place % 4096 >= 4000 && byte !== (drafted[place] ?? 0) && byte !== 0 ? ~byte : byte,
+        ),
       );
     });
   });
@@ -78,7 +82,7 @@ test("a message that its recipient really lost is counted as failed, can be read
   await tab.sees("Delivered", tab.rows.first().filter({ hasText: "Password day" }));
   await tab.seesNo("1 failed");
   const [again] = await until(() => list(recipient, "inbox"));
-  assert.equal(await (await call(recipient, `inbox/${again?.id}`)).text(), "the only copy");
+  assert.equal(await (await call(recipient, `inbox/${again?.id}`)).text(), text);
 });
 
 test("on a full disk a draft says that it is not saved and is kept, and Remove offers to erase", async () => {

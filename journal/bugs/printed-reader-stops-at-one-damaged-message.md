@@ -1,0 +1,13 @@
+# One damaged message stops the printed bulk reader for all senders
+
+**Open.** Found by an independent tester (a model).
+
+**Promise.** [The guide](../../docs/api.md), of both readers: "What is not whole yet stays in the inbox, with the later mail of its sender's channel."
+
+**How it shows.** One bit goes bad in a message whose sender is off. The bulk reader exits with `corrupt` at every start, and takes no other office's mail until that sender returns. The printed worker goes on. The README names the 500 only for a spent budget.
+
+**Cause.** `/v1/inbox/bodies` gives 500 if its first message is damaged, so `must_wait` never sees the entry, and the reader gets no cursor to pass it.
+
+**Fix to try.** Have the reader list with `/v1/inbox` after that error and fetch the others by id, or have the answer give a damaged entry with no bytes.
+
+**Test.** `receiving/printed_reader_stops_at_one_damaged_message.py`.

@@ -1,0 +1,13 @@
+# A drop folder reads a refused file again at every try
+
+**Open.** Found by an independent tester (a model).
+
+**Promise.** None in the guides. It takes a core and the disk from an office that is already short of room.
+
+**How it shows.** A file of 1 GiB did not fit the office's disk. `folder` read 22 GB in under 30 s, where 0.6.0 read 11 kB.
+
+**Cause.** `Job::send` makes a new `SteadyFile`, which hashes the whole file, before each request. A refused job is tried in every round.
+
+**Fix to try.** Keep the digest in the job while the file's version stays, and pause longer after each refusal.
+
+**Test.** `applications/refused_file_is_read_every_second.py`.

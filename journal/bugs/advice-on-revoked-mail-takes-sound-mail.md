@@ -1,6 +1,6 @@
 # The advice on a revoked key's message takes sound mail from its applications
 
-**Open.** Found by an independent tester (a model).
+**Found by.** An independent tester (a model).
 
 **Promise.** [The guide](../../docs/applications.md): mail from a revoked key waits for a person, and other mail goes to the command of its channel.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `recv` cannot save a single message, and `push` in `src/mail/recv.rs` advises the nearest command.
 
-**Fix to try.** Let `recv --out` take only one id, or only mail from revoked keys, and advise that.
+**Fix.** The advice is a plain `recv` on that channel, which takes only the oldest message. That is another one only if an earlier message is failing too. The channel's name is quoted for the shell, since its sender chose it.
 
 **Test.** `applications/advice_on_revoked_mail_takes_sound_mail.py`.

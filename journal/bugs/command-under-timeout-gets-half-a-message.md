@@ -1,6 +1,6 @@
 # A command under `timeout` outlives `recv`, and gets part of a message
 
-**Open.** Found by an independent tester (a model).
+**Found by.** An independent tester (a model).
 
 **Promise.** A recipient never gets other bytes than were sent. [The guide](../../docs/applications.md) asks for a time limit, and says: "If `recv` ends, its command is killed with all that it has started."
 
@@ -8,6 +8,6 @@
 
 **Cause.** `timeout` makes a process group of its own, so the `kill -KILL 0` in `src/mail/recv/guard.rs` misses it. The guard does kill itself, which closes the pipe.
 
-**Fix to try.** Have the guard hold the pipe until it has no reader left, and find descendants as a subreaper. Or give the command a socket, which can end with a reset.
+**Fix.** The guard was a line of shell that killed one process group. It is now a process of this program, and the command's parent. As a subreaper it finds every descendant, and it keeps the pipe open until all are dead. The command also has its terminal again. A SIGKILL of the guard alone would still cut a large message short.
 
 **Test.** `applications/command_under_timeout_gets_half_a_message.py`.

@@ -1,6 +1,6 @@
 # An office starts beside a socket unit that holds no port
 
-**Open.** Found by an independent tester (a model).
+**Found by.** An independent tester (a model).
 
 **Promise.** [The guide](../../docs/operations.md): the office does not start without the unit that keeps other users from its port.
 
@@ -8,6 +8,6 @@
 
 **Cause.** After a reload with another address, systemd closes the socket and still calls the unit active. `ExecStartPre` asks only that.
 
-**Fix to try.** Have the office refuse to start under its unit if it is passed no socket and that is not masked. Have `postinst` restart a socket whose address it has changed.
+**Fix.** The unit asks whether it was passed a socket, and no longer whether that unit is active. Its error says to restart the socket.
 
 **Test.** `package/edited_socket_holds_no_port.py`.

@@ -1,6 +1,6 @@
 # After four runs of `revoke`, a rotation can undo a later published revocation
 
-**Open.** Found by an independent tester (a model).
+**Found by.** An independent tester (a model).
 
 **Promise.** A published revocation holds, and `revoke` is safe to repeat.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Pinned::accounts_for` takes any stamp for answered once the entry has four answers. Repeats of one revocation are enough to fill those.
 
-**Fix to try.** Let a repeat add no stamp while the entry is revoked by this folder's own last statement, or keep a digest of the answers that were dropped.
+**Fix.** A pin lists every answered stamp of an entry that is full, among its void keys, so its format stays. Only a pin of 0.6.0, which lists none, is still given the benefit of the doubt.
 
 **Test.** `rotations/four_answers_hide_a_revocation.py`.

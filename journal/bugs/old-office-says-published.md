@@ -1,6 +1,6 @@
 # The new command says "Published" through an office of 0.6 with no quorum
 
-**Open.** Found by an independent tester (a model).
+**Found by.** An independent tester (a model).
 
 **Promise.** `delegate revoke` exits 5 unless a quorum holds the revocation. The changelog does say to restart an office before the new commands are used on it, but nothing enforces that.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `src/admin/publishing.rs` no longer posts the charter when the office lacks nothing. Only that made an office of 0.6 count afresh.
 
-**Fix to try.** Post the charter as before, or refuse an office of an earlier version.
+**Fix.** The command hands the change over, but takes no word on its publication from an office of another version.
 
 **Test.** `upgrades/old_office_says_published.py`.

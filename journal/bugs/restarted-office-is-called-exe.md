@@ -1,6 +1,6 @@
 # An office that is not root is called `exe` once it has started itself again
 
-**Open.** Found by an independent tester (a model).
+**Found by.** An independent tester (a model).
 
 **Promise.** None in the guides. The code means to keep the name, for `ps`.
 
@@ -8,6 +8,6 @@
 
 **Cause.** With core dumps forbidden, `/proc/self/comm` belongs to root. `take_over` in `crates/node/src/restart.rs` ignores that its write fails.
 
-**Fix to try.** Set the name with `prctl`.
+**Fix.** The name is set with `prctl`.
 
 **Test.** `package/restarted_office_is_called_exe.py`.

@@ -46,7 +46,7 @@ pub fn is_restarted() -> bool {
 pub fn take_over() -> Result<()> {
     let Some(name) = env::var_os(RESTARTED) else { return Ok(()) };
     // Only `ps` needs it.
-    let _ = fs::write(NAME, name.as_encoded_bytes());
+    let _ = rustix::thread::set_name(&std::ffi::CString::new(name.into_encoded_bytes())?);
     let mut seed = [0; 32];
     io::stdin().read_exact(&mut seed).with_context(|| format!("{RESTARTED} is for the office's own use: unset it"))?;
     KEY.get_or_init(|| Identity::from_seed(seed));

@@ -191,6 +191,7 @@ impl<T: Item> List<T> {
     pub fn standing(&self, place: u32, reading: Reading) -> Standing<T> {
         let voices = self.voices(place, reading);
         let mut void_keys = BTreeSet::from_iter(self.pinned(place).into_iter().flat_map(|it| it.void_keys.clone()));
+        void_keys.retain(|key| stamp::Stamp::from_key(key).is_none());
         for voice in &voices {
             let is_overruled = |key: &PublicKey| {
                 voice.signed.epoch < self.brought_back_in(*key).max(self.returned.get(key).copied().unwrap_or(0))

@@ -306,6 +306,7 @@ impl Roster {
         let offices = Compared { now: &*self.offices, trusted: &*trusted.offices, named, is_all_but_named, epoch };
         let roles = Compared { now: &*self.roles, trusted: &*trusted.roles, named, is_all_but_named, epoch };
         let mut offices = offices.of_offices(is_theft);
+        offices.iter_mut().for_each(|(id, pinned)| pinned.keep_answers(*id, &trusted.offices));
         // Or a proof would revoke them again, once the key that brought them back is retired.
         for pinned in offices.values_mut() {
             let back = pinned.item.as_ref().map_or(0, |office| trusted.offices.brought_back_in(office.key));

@@ -1,4 +1,3 @@
-# Expected to fail: took sound mail away from its application
 """`recv --exec` holds back a message from a revoked key, and prints a command with which a person is to read it. That
 must leave sound mail to its applications: here the successor's form, and a report on another channel.
 

@@ -1,4 +1,3 @@
-# Expected to fail: another user has taken the API's port
 """docs/operations.md: the office "does not start without" the socket unit that holds its port.
 
 `api` and the socket unit are given a new address, and only the office is restarted. It must either not start, or have

@@ -1,4 +1,3 @@
-# Expected to fail: its process is called exe
 """An office starts itself again when it becomes a member. `ps -C splitmesh` and `pgrep splitmesh` must still find it,
 also if it does not run as root.
 

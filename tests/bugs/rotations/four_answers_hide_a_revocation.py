@@ -1,4 +1,3 @@
-# Expected to fail: the seized successor read new mail from HQ
 """An office must keep a revocation that it has seen published.
 
 `revoke` is run four times for Bunia, which then gets a successor. That is seized too, and is revoked from a copy of the

@@ -1,4 +1,3 @@
-# Expected to fail: "Published", with 3 of 12 relays running
 """`delegate revoke` exits 5 unless the revocation is published.
 
 A network of 0.6 has upgraded only its delegate's machine. Three of four operators are stopped. A revocation is not

@@ -57,7 +57,7 @@ impl Charter {
 pub(crate) struct Pinned<T> {
     pub item: Option<T>,
     pub decided: Mark,
-    /// Besides those that the item voids.
+    /// Besides those that the item voids. If it may have forgotten answers, all those stamps are here too, as keys.
     pub void_keys: Vec<PublicKey>,
     /// The root has brought it back, whatever keys before this epoch say.
     pub overrules: u32,

@@ -10,10 +10,12 @@ use crate::error::require;
 use crate::keys::identity::{Statement, short_hash};
 use crate::list::delta::{Delta, ListId, SignedDelta};
 use crate::list::item::Item;
-use crate::list::stamp::ANSWERS_KEPT;
+use crate::list::stamp::{ANSWERS_KEPT, Stamp, unanswered};
+use crate::list::{List, Reading};
 use crate::update::Kind;
 use crate::{Applied, Error, OfficeEntry, PublicKey, Roster, Signer, Update};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,15 +30,32 @@ impl Pinned<OfficeEntry> {
         self.void_keys.contains(key) || self.item.iter().any(|it| it.void_keys(id).contains(key))
     }
 
+    fn answers(&self) -> impl Iterator<Item = Stamp> {
+        self.void_keys.iter().filter_map(Stamp::from_key)
+    }
+
+    /// An entry forgets old answers, and the closing drops the statements that have them.
+    pub fn keep_answers(&mut self, id: u32, list: &List<OfficeEntry>) {
+        if let Some(entry) = self.item.as_ref().filter(|it| it.stamps.len() >= ANSWERS_KEPT) {
+            let voices = list.voices(id, Reading::AsItIs);
+            let mut answers = BTreeSet::from_iter(voices.iter().flat_map(|it| it.item.answers()).copied());
+            unanswered(&voices).for_each(|stamp| _ = answers.remove(&stamp));
+            answers.extend(list.pinned(id).into_iter().flat_map(Self::answers).chain(entry.answers().to_vec()));
+            self.void_keys.extend(answers.into_iter().map(Stamp::as_key));
+        }
+    }
+
     fn voids_all_of(&self, id: u32, said: &OfficeEntry) -> bool {
         said.void_keys(id).iter().all(|key| self.voids(id, key))
     }
 
     /// Whether a retired key's entry takes away nothing that this gives. Any other key is then the new signer's choice.
     pub fn accounts_for(&self, id: u32, said: &OfficeEntry) -> bool {
-        // An entry forgets old answers.
         let lacks_answer = self.item.as_ref().zip(said.own_stamp()).is_some_and(|(it, stamp)| {
-            !self.voids(id, &it.key) && !it.stamps.contains(&stamp) && it.stamps.len() < ANSWERS_KEPT
+            // A pin of 0.6 lists none.
+            let may_have_forgotten = it.stamps.len() >= ANSWERS_KEPT && self.answers().next().is_none();
+            let has_answer = it.stamps.contains(&stamp) || self.answers().any(|answer| answer == stamp);
+            !(self.voids(id, &it.key) || has_answer || may_have_forgotten)
         });
         self.voids_all_of(id, said) && !lacks_answer
     }

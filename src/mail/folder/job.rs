@@ -32,6 +32,8 @@ pub struct Job {
     id: Option<String>,
     /// As it was while it lay quiet, if this process took it.
     version: Option<Version>,
+    /// From a try that the office refused, since a large file may wait for long.
+    refused: Option<SteadyFile>,
 }
 
 enum Fate {
@@ -50,7 +52,7 @@ impl Job {
     ) -> Result<Option<Self>> {
         let dir = root.join(SENDING).join(format!("{:016x}", getrandom::u64()?));
         let (office, name) = (dir.join(super::folder_of(&recipient_of(path))), path.file_name().unwrap_or_default());
-        let job = Self { file: office.join(name), dir, id: None, version: Some(version.clone()) };
+        let job = Self { file: office.join(name), dir, id: None, version: Some(version.clone()), refused: None };
         let made = make_folder(&job.dir, OWN).and_then(|()| make_folder(&office, OWN));
         let is_taken = made.map_err(Into::into).and_then(|()| move_to(&job.file));
         if !matches!(is_taken, Ok(true)) {
@@ -69,7 +71,7 @@ impl Job {
         for dir in visible(&root.join(SENDING))? {
             let id = dir.join(ID).try_exists()?.then(|| fs::read_to_string(dir.join(ID))).transpose()?;
             match visible(&dir)?.pop().map(|office| visible(&office)).transpose()?.and_then(|mut it| it.pop()) {
-                Some(file) => jobs.push(Self { dir, file, id, version: None }),
+                Some(file) => jobs.push(Self { dir, file, id, version: None, refused: None }),
                 None => fs::remove_dir_all(dir)?,
             }
         }
@@ -117,7 +119,8 @@ impl Job {
         if file.metadata()?.len() > LARGEST_MESSAGE {
             return Ok(Fate::Failed(format!("it is over the limit of {} GiB", LARGEST_MESSAGE >> 30)));
         }
-        let file = SteadyFile::new(file)?;
+        let present = Version::of(&file.metadata()?);
+        let file = self.refused.take().filter(|it| it.version == present).map_or_else(|| SteadyFile::new(file), Ok)?;
         if self.version.as_ref().is_some_and(|quiet| *quiet != file.version) {
             return Ok(Fate::Failed("it was written to after it had been taken, so it may not be whole".into()));
         }
@@ -132,7 +135,9 @@ impl Job {
             key: Some(&key),
             ..Draft::default()
         };
-        match client.send_stream(&draft, file.size, file.bytes()?) {
+        let outcome = client.send_stream(&draft, file.size, file.bytes()?);
+        self.refused = outcome.as_ref().err().and_then(client::code_of).map(|_| file);
+        match outcome {
             Err(error) if is_refused_for_good(&error) => Ok(Fate::Failed(error.to_string())),
             receipt => self.note_acceptance(receipt?.id),
         }

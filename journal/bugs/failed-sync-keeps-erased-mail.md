@@ -8,4 +8,4 @@ Found by an independent tester (a model), and fixed.
 
 **Fix.** After a failed sync all free space is zeroed again, at a plain office too. The last round of erasing now ends with a sync, or an idle office would never hear of the failure.
 
-**Test.** `erasing/failed_sync_keeps_erased_mail.py`. No test has the plain office's case.
+**Test.** `erasing/failed_sync_keeps_erased_mail.py`. It now arms the failure before the collect, since the zeros are synced at once. It also gives every member the 20 s: it had waited for the first alone, and so once failed on another within 18 s of its own start. No test has the plain office's case.

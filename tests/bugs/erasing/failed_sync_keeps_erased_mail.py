@@ -37,13 +37,13 @@ def test():
     field.stop()
     until(lambda: all(blocks(member) - secret for member in net.members), 60, "not every member has the later mail")
     time.sleep(1)
-    hub.json("DELETE", f"/v1/inbox/{id}")
-    until(lambda: not blocks(hub) & secret, 10, "it is not zeroed")
     if not CONTROL:
         fail_sync(hub, "bodies")
+    hub.json("DELETE", f"/v1/inbox/{id}")
+    until(lambda: not blocks(hub) & secret, 10, "it is not zeroed")
     hub.insist(field, b"the next note")
     need(not Path(f"{hub.dir}.undo.fail").exists(), "no sync has failed")
-    within(lambda: not blocks(hub) & secret, 20, 0.5)
+    within(lambda: not any(blocks(member) & secret for member in net.members), 20, 0.5)
     net.healthy()
     left = [len(blocks(member) & secret) for member in net.members]
     say("doctor exits", hub.cli("doctor").returncode, "and disk_failures_total is", hub.metric("disk_failures_total"))

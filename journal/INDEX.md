@@ -2,6 +2,19 @@
 
 Pages are not rewritten when the design moves on, so the last column says which later page replaces one. [The twenty that matter most](README.md) are the place to start.
 
+## The fixes of 0.7
+
+Each replaces what earlier pages say of its subject.
+
+| page | subject |
+| --- | --- |
+| [after-0.6](after-0.6.md) | What was kept of the work after 0.6.0, and what was taken out |
+| [mending-while-running](mending-while-running.md), [what-repair-gives-up](what-repair-gives-up.md), [what-a-restore-trusts](what-a-restore-trusts.md) | Damage, repair and restore at one machine |
+| [one-members-damage](one-members-damage.md), [old-disks](old-disks.md) | The same among members |
+| [only-a-bad-body-fails](only-a-bad-body-fails.md), [who-decides-the-time](who-decides-the-time.md) | What may fail a message |
+| [full-tables](full-tables.md), [rejections-as-mail](rejections-as-mail.md), [format-7](format-7.md) | How facts reach the other side, and the new formats |
+| [one-link-for-each-document](one-link-for-each-document.md), [private-replies](private-replies.md), [page-timers](page-timers.md), [bulletins-under-confirmed-rules](bulletins-under-confirmed-rules.md) | The staff page, and bulletins |
+
 ## The redesigns of 0.6
 
 Each replaces what earlier pages say of its subject.

@@ -1,6 +1,6 @@
 # A drop folder reads a refused file again at every try
 
-**Open.** Found by an independent tester (a model).
+**Found by.** An independent tester (a model).
 
 **Promise.** None in the guides. It takes a core and the disk from an office that is already short of room.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Job::send` makes a new `SteadyFile`, which hashes the whole file, before each request. A refused job is tried in every round.
 
-**Fix to try.** Keep the digest in the job while the file's version stays, and pause longer after each refusal.
+**Fix.** The job keeps the first reading's digest while the office refuses the file and its version stays.
 
 **Test.** `applications/refused_file_is_read_every_second.py`.

@@ -1,4 +1,3 @@
-# Expected to fail: times over while it waits
 """A file in a drop folder waits, since the office's disk has no room for it. It must not be read again at each try.
 
 --control: the file fits.

@@ -1,0 +1,15 @@
+# A cancel does not stop held mail, once the delegate has allowed the recipient a new mailbox
+
+**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+
+**Promise.** As in 1. "To change mailbox, repeat the steps with the new one" (docs/mailboxes.md).
+
+**Trigger.** Plain use. A note is held. The delegate takes step 1, `delegate mailbox NEW --for OFFICE`, while that office is off. The sender cancels the note, and stays for 15 s. The office takes step 2 in its next shift.
+
+**How it shows.** The old mailbox delivers the cancelled note. Before the cancel it read `waiting`, `recipient_unreachable`, as if no mailbox had it. 3 of 3 runs. With no change of mailbox it never arrives: 3 of 3.
+
+**Cause.** Step 1 takes the place of the old grant (`sign_allowed_mailbox`, crates/roster/src/claims/mailboxes.rs). `route` (crates/protocol/src/mailbox/depositor.rs) then has no mailbox, so no tombstone is sealed. The old mailbox still passes on what it holds. From the code, no new mail can be held either, until the office's next shift.
+
+**Fix to try.** Let the old mailbox serve until the office has named the new one. Or let a mailbox take tombstones for any office for which it still holds mail.
+
+**Test.** `change_of_mailbox_loses_a_cancel.py`

@@ -1,0 +1,15 @@
+# A file of 0.5 that fails after the upgrade is kept at both offices, and stops its channel for workers
+
+**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+
+**Promise.** "The part of a file that has arrived ... is erased if the file fails". The sender keeps a body until "the message fails" (docs/store.md).
+
+**Trigger.** Plain use. A large file that 0.5 accepted is half sent at the upgrade, and is then cancelled.
+
+**How it shows.** The file reads `failed`. The sender still has 14 MiB of it with its keys, and the recipient 4 MiB. `recv --exec` tries the piece again and again, so a later note of that channel was not handed over in 40 s. 2 of 2 runs. The control, with a file of 0.6, passes 2 of 2. docs/cli.md gives a cure by hand, `--discard` for each part, but docs/api.md tells programs to "leave them there", and the recipient is not told that the file has failed.
+
+**Cause.** Old pieces have no `piece` in their rows, so `stop_files` (crates/protocol/src/store/outbox.rs) and `drop_unfinished` never see them. `old_pieces::join` leaves an incomplete file for ever, and `Item::require_whole` (src/mail/recv/scan.rs) fails it each time.
+
+**Fix to try.** Have the sender release all pieces of a failed old file. Have the joiner reject the pieces once a later position of that queue has been skipped.
+
+**Test.** `failed_file_of_05_stays_and_stops_its_channel.py`

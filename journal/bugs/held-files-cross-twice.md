@@ -1,0 +1,14 @@
+# Held files cross the recipient's link twice, if two senders are on when it returns
+
+**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+
+**Promise.** The sender leaves held mail "to the mailbox for as long as that keeps arriving, so that nothing large crosses the link twice" (docs/mailbox-protocol.md).
+
+**Trigger.** Plain use. Two offices each have a file of 16 MiB held for a third, whose downlink is 40 Mbit/s. Both are on when it returns.
+
+**How it shows.** The mailbox sends 138 MiB of shares, which is both files. The senders send 52 and 34 MiB directly as well. 4 of 4 runs, and 3 of 3 with a recipient of three members. With one sender it does not happen: 2 of 2.
+- Cause (from reading): `Depositor::on_ack` (crates/protocol/src/mailbox/depositor.rs) waits for as long as one piece needs on the whole downlink. The mailbox shares that link among its senders' streams, so each piece comes later. Once the wait has ended, no progress renews it.
+
+**Fix to try.** Have the recipient's ack say that this sender's parcels are still offered or arriving, and wait for as long as it does.
+
+**Test.** `held_files_cross_twice.py`

@@ -1,0 +1,15 @@
+# Keys pass every limit of the outbox: a token of 16 MiB fills all of it, and urgent mail is refused
+
+**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+
+**Promise.** "`outbox_mb` counts the disk that mail takes: each body once, also a bulletin's, and its key", and "Allow for the outbox's limit" (docs/store.md). `--outbox-mb` is "The most of the outbox that its mail may take" (docs/cli.md).
+
+**Trigger.** Plain use. A scoped token sends two bulletins of 7 MiB to 13 offices on 120 relays, which do not collect at once.
+
+**How it shows.** The token has 16 MiB and the outbox 64. Both bulletins got 202, and `outbox_bytes` and `bodies` grew to 113 MiB. The office's own urgent note of 8 bytes then got 507 (2 of 2). That is 3.8 MiB for each recipient and bulletin, so 3,000 offices would add 11 GiB for each. With 10 recipients that are away and whose mailbox is down, the sealed copies took it to 154 MiB (2 of 2). Control, the same bodies to one office: passes.
+
+**Cause.** `Demand::judge` in `crates/protocol/src/store/accept.rs` charges only the one body. `key` in `crates/protocol/src/store/outbox.rs` then asks only for free disk, and for no limit. So does `deposit` in `crates/protocol/src/store/parcels.rs`.
+
+**Fix to try.** Charge an estimate of every recipient's key at the acceptance. Or key a bulletin only while its account and the outbox have room.
+
+**Test.** `keys_pass_the_outbox_limit.py`

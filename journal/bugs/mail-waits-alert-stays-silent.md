@@ -1,0 +1,15 @@
+# The alert MailWaits cannot fire at an office that is restarted each day
+
+**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+
+**Promise.** It fires when "a recipient has taken nothing for a day". (docs/operations.md) The table of metrics does say "in this run".
+
+**Trigger.** Plain use. The sender is restarted while its recipient is off.
+
+**How it shows.** `oldest_waiting_seconds` fell from 30 to 0 while the message still waited. 4 of 4 runs. The rule needs 86,400. A whole day was not run. At an office of three members, the restart of one of them also reset it, seen once.
+
+**Cause.** A new `Sender` in crates/protocol/src/conversation/send/sender.rs has `waiting_since: now`.
+
+**Fix to try.** Begin from the stored time of acceptance of the oldest undelivered message.
+
+**Test.** `mail_waits_alert_stays_silent.py`

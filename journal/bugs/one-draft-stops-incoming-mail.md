@@ -1,0 +1,15 @@
+# One staff draft takes the disk and stops all incoming mail, and the administrator cannot remove it
+
+**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+
+**Promise.** `--outbox-mb` is "The most of the outbox that its mail may take" (docs/cli.md). To size the disk, "Allow for the outbox's limit, the history's, and whatever your applications leave uncollected" (docs/store.md). docs/limits.md has no row for drafts.
+
+**Trigger.** Plain use. A personal link with `--outbox-mb 5` attaches a file of 300 MiB, at an office with 100 MiB of room.
+
+**How it shows.** The upload ended with 507 at 64 MiB free, and the part stayed. An urgent note to that office then read `recipient_full`, with its inbox and outbox empty. The office's own token lists no such draft, and its `DELETE` gets 204 and frees nothing. After `token revoke` and a restart the note still waited, and a revoked token's drafts stay for 30 days (2 of 2). On a large disk, a token of 1 MiB stored 300 MiB. Control, 3 MiB: passes.
+
+**Cause.** `put_chunk` in `crates/api/src/mail/drafts.rs` is charged to no account, and stops only at the bar for new mail. Incoming mail stops 64 MiB earlier. `save` takes a file that can never fit.
+
+**Fix to try.** Count drafts' files in their token's part, and stop them at the bar for incoming mail. Let the office's own token erase them.
+
+**Test.** `one_draft_stops_incoming_mail.py`

@@ -1,0 +1,15 @@
+# `operator replace` takes a replaced relay's old folder, says that it holds the slot, and the network refuses it
+
+**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+
+**Promise.** "When it starts, the network learns of it and the old key is void." (docs/deployment.md)
+
+**Trigger.** A slip in plain use. A slot moves from host A to host B and back, and A still has its folder. The guide asks for a new folder, but uses one path on every host.
+
+**How it shows.** Exit 0, "holds slot 0. Start it". The command has signed the voided key again. Started, that relay is refused, and headquarters still lacks it after 60 s. 2 of 2 runs. With a new folder it passes.
+
+**Cause.** `create_relay` (src/admin/init.rs) takes the same request for a repeat. `Errand::Install` then skips the roster, since the folder's old one lists that key. So the new statement never leaves the operator.
+
+**Fix to try.** Refuse a folder whose roster lists its key, unless that key holds the slot now.
+
+**Test.** `replace_back_installs_nothing.py`

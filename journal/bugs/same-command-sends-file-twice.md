@@ -1,0 +1,15 @@
+# The same `send` of a large file delivers it a second time after a day
+
+**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+
+**Promise.** If "`--wait` ends without a delivery, run the same command again". If the earlier try "is under way or has arrived", that "gives the same id" (docs/cli.md, which names no time limit).
+
+**Trigger.** Plain use. `send --wait --timeout` exits 5, the recipient collects the file later, and the command is run again 26 hours after that, as after a weekend.
+
+**How it shows.** A new id, exit 0, and a second copy with `redelivered: false`. The history still lists the first as `collected`. 3 of 3 runs. After 20 hours it gives the same id.
+
+**Cause.** `hand_over` in src/mail/send/large.rs. The note holds only the key. Once the key has lapsed, `sent_under` gives nothing, which is taken for "was not accepted".
+
+**Fix to try.** Write the id into the note at the acceptance, and look that up. For an old note with no id, stop and ask.
+
+**Test.** `same_command_sends_file_twice.py`

@@ -1,0 +1,15 @@
+# After a backlog has gone, the page's search still reads only 200 characters of each letter
+
+**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+
+**Promise.** "Search finds the items that have every word typed" (docs/page.md). The index's limit of 96 MiB "Goes with the mail" (docs/limits.md).
+
+**Trigger.** Plain use at a stated limit. A page is open while 120 MB of CSV text arrives. A program collects all of it. One letter then comes.
+
+**How it shows.** In an inbox of that one letter, a search for a word near its start finds it, and one for a word at character 290 finds nothing, with `indexing: false` (2 of 2). That lasts while any page stays in use. Control, a tenth of the backlog: passes.
+
+**Cause.** `Index::bytes` in `crates/api/src/mail/index.rs` reads `page_count`, which never falls, and `part_to_index` in `crates/api/src/mail/sync.rs` goes by it.
+
+**Fix to try.** Leave out free pages after a merge, or build the index anew once most of its mail has gone.
+
+**Test.** `search_stays_short_after_a_backlog.py`

@@ -1,0 +1,15 @@
+# Offices go on counting on an anchor that is silently cut off, or hung
+
+**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+
+**Promise.** Relays "notice a stop at once, and a silent cut within five minutes". (docs/operations.md, `anchor_away`)
+
+**Trigger.** An ordinary fault. All packets to and from the anchor are dropped. Pausing its process does the same.
+
+**How it shows.** After 7 or 8 minutes a field office has `anchor_vouches: true`, its margin still includes the anchor, and `doctor` does not warn. 3 of 3 runs with the cut, and 1 of 1 with the pause. One run was left longer, and warned after 16 minutes. In the control the anchor is stopped, and the warning comes at once.
+
+**Cause.** `has_anchor_at_hand` (crates/protocol/src/links/anchors.rs) trusts an open link, and `ask_anchor` sends no ping while a quorum stands. Only `Tcp::dial` (crates/node/src/net/tcp.rs) sets a keepalive, so a relay's accepted sockets have none.
+
+**Fix to try.** Have each relay ping the anchor every few minutes, and count a late pong as away.
+
+**Test.** `silent_anchor_stays_vouching.py` (7 minutes, since the promise is of five)

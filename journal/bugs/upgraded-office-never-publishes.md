@@ -1,0 +1,15 @@
+# After the upgrade from 0.5, nodes go on reporting "another version", and `revoke` cannot say "Published"
+
+**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+
+**Promise.** Nothing is published only "while" relays run another version, and a relay says so of an office only "until such an office links". (docs/relays.md)
+
+**Trigger.** Offices that link to fewer than all relays, as by default. (a) An office is upgraded 30 s before the relays. By the code, two late operators do the same. (b) Plain use: the relays are upgraded first, as the changelog says, and the recipient 30 s later. Afterwards it is switched off.
+
+**How it shows.** (a) all 120 relays run 0.6, but `revoke` waits a minute and exits 5 with "41 relays run another version", and `doctor` fails with `roster_stuck`. (b) Mail for the upgraded office waits as `other_version`, and `doctor` advises an upgrade. 2 of 2 runs of each. The controls pass.
+
+**Cause.** `OtherVersions::met` (crates/protocol/src/links/other_versions.rs) forgets a key only when that node links here. A node that can link nowhere tries many more slots than it later keeps. It lasts until a restart, or for (a) until those relays are replaced.
+
+**Fix to try.** Let entries lapse, and dial those relays again. In (b), let the sender stop believing the word once it has had a frame from the office's present start.
+
+**Tests.** `upgraded_office_never_publishes.py`, `upgraded_office_reads_other_version.py`

@@ -25,3 +25,4 @@ Making up time was left out: it adds little, and would send bursts into short qu
 **Cost.** On a busy machine, and for 10 s after a pause or a sleep, an office may keep 120 ms in its link's queue in place of 30. A modem that holds less then loses packets. We did not measure that on real packets.
 
 **What is left.** A slow start still takes over twice the 10 s of one that has no rate, and a stall of over 120 ms still lowers the rate.
+We never saw the file itself take 60 s. Of three rounds of eight copies of the browser test on one shared core, one passed whole. In two, Chromium could not load the page within 60 s, before any mail was sent, and so it went in a round with the old program.

@@ -33,6 +33,7 @@ None of this was timed.
 
 `tests/bugs/run no_bad_block` is a sample, and `SWEEP=1/25` to `SWEEP=25/25` are all of it: each block of `store.db`, its log, `commits` and `parity`, in four ways, running and killed, with restarts and a second fault, at a plain office and a lone member.
 Before the fix it failed at its first case. After the first version of the fix it found [one more bug](bugs/unreadable-first-page-beside-its-copy.md).
+All 25 parts then passed, in about 35 minutes, five at a time. It leaves out a lone member's `data/group`, where [one case is open](bugs/unreadable-log-stops-a-lone-member.md).
 
 ## What is left
 

@@ -25,7 +25,8 @@ def test():
         send = spawn(a.command("send", "--to", b.name, "--wait", path), stdout=subprocess.PIPE, text=True)
 
         def mib_read(send=send):
-            return int(Path(f"/proc/{send.pid}/io").read_text().split()[1]) / MIB
+            """It has read the whole file once before it hands any over."""
+            return int(Path(f"/proc/{send.pid}/io").read_text().split()[1]) / MIB - 64
 
         until(lambda: mib_read() > 24, 60, "it does not begin", 0.001)
         send.send_signal(signal.SIGSTOP)

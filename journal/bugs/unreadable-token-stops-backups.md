@@ -1,0 +1,13 @@
+# One unreadable token file stops every backup
+
+Found by an independent tester (a model). It is open.
+
+**Promise.** If anything is damaged, `backup` writes the rest and exits 1.
+
+**How it shows.** Reading one `token-NAME.toml` gives EIO. The office serves, but `backup` writes no file. `restore` fails in the same way. Version 0.6 writes the backup.
+
+**Cause.** Since [backups list their tokens](restore-revives-a-revoked-token.md), they call `TokenFiles::all`. That passes over a file that does not parse, but not over one that cannot be read.
+
+**Fix to try.** Pass over it with a warning, in `all` and in `void`.
+
+**Test.** `backups/unreadable_token_stops_backups.py`

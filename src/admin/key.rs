@@ -10,6 +10,7 @@ use splitmesh_roster::{Identity, PublicKey};
 use splitmesh_store::DiskKey;
 use std::fs::File;
 use std::io::{ErrorKind, IsTerminal};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 pub const UNLOCKED_RISK: &str = "the key that encrypts this office's mail lies beside it, in identity.key. That protects \
@@ -115,9 +116,25 @@ impl LockArgs {
             !path.starts_with(std::path::absolute(folder.path())?),
             "a secret inside the folder would protect nothing"
         );
+        // A credential's file only carries the secret to systemd, so memory is the right place for it.
+        ensure!(
+            self.credential.is_some() || path.try_exists()? || !would_be_lost_before(&path, folder)?,
+            "{} would lie in memory, and a reboot would take the only secret: name a file on a stick or a network share",
+            path.display()
+        );
         let secret = secret_in(&path, folder)?;
         Ok(Some((if self.key_file.is_some() { KeyPlace::File(path) } else { KeyPlace::Credential }, secret)))
     }
+}
+
+/// Whether a new file would be on a file system in memory, other than one that the folder itself ends with.
+fn would_be_lost_before(file: &Path, folder: &Folder) -> Result<bool> {
+    const TMPFS: u32 = 0x0102_1994;
+    const RAMFS: u32 = 0x8584_58f6;
+    let folder = std::path::absolute(folder.path())?;
+    let [place, folder] = [file, &folder].map(|path| path.ancestors().find(|it| it.exists()).unwrap_or(path));
+    let is_memory = matches!(rustix::fs::statfs(place)?.f_type as u32, TMPFS | RAMFS);
+    Ok(is_memory && place.metadata()?.dev() != folder.metadata()?.dev())
 }
 
 /// The secret is durable when this returns, since the key is about to depend on it.

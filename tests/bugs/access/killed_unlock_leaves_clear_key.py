@@ -22,6 +22,8 @@ def test():
     stick = net.home / "stick"
     stick.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", stick], check=True)
+    for name in ("first", "second"):
+        (stick / name).write_text(f"the {name} secret on the stick")
     must("key", "lock", "--dir", office.dir, "--key-file", stick / "first")
     print(
         "key unlock:",

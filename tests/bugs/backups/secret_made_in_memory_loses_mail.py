@@ -1,4 +1,3 @@
-# Expected to fail: no secret is left
 """`key lock --key-file` names a missing file on a file system in memory, such as `/run`, and so makes the secret there.
 The command must refuse, or it or `doctor` must warn, before a reboot takes the only secret.
 

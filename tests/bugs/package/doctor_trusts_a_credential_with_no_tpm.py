@@ -20,6 +20,7 @@ def test():
         # systemd keeps no host key on a tmpfs, which this machine's disk is.
         machine.sh("mkdir -p /usr/disk /var/lib/systemd; mount --bind /usr/disk /var/lib/systemd")
         machine.sh("mkdir /media/stick; mount -t tmpfs -o mode=755 stick /media/stick")
+        machine.sh(f"head -c 32 /dev/urandom | base64 > {STICK}")
         machine.sh("sh -c 'umask 077; head -c 32 /dev/urandom | base64 > /run/secret'")
         machine.sh(f"install -o splitmesh -m 600 /run/secret {STICK}")
         if not CONTROL:

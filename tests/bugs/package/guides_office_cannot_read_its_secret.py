@@ -13,7 +13,7 @@ def test():
     network("Juba")
     with Machine() as machine:
         machine.install(package())
-        machine.sh("mkdir /media/stick && mount -t tmpfs -o mode=755 stick /media/stick")
+        machine.sh("mkdir /media/stick && mount --bind /media/stick /media/stick")
         machine.enrol("Goma", "--key-file /media/stick/secret")
         if CONTROL:
             machine.sh("chown splitmesh /media/stick/secret")

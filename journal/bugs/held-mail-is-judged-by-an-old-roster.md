@@ -17,6 +17,9 @@ A revocation won the race in all ten runs with a pause and at most 200 imported 
 
 **Cause.** `may_open_parcels` (`crates/protocol/src/office/mailbox.rs`) asks for `lineage.is_current`. That needs a confirmed roster at a start, and then stays true through any absence. `Mailroom::dispose` refuses a parcel from an unknown office, and `open_parcel` goes by the key that it last knew. A mailbox also passes on the parcels of a sender that it knows to be revoked.
 
-**Fix to try.** Open parcels only while the rules are confirmed. Leave a parcel whose sender is unknown, or which does not open, at the mailbox until pongs to later pings have shown this office's own lists.
+**Fix.** Parcels are opened only while the rules are confirmed. One from an unknown office stays at the mailbox until more relays than there are jammers have shown this office's own lists, in answer to pings that left after it came.
+That costs a round of pings for each such parcel, during which that mailbox's other parcels may wait.
 
-**Open.** `mailboxes/paused_recipient_drops_a_new_offices_mail.py` is expected to fail, and `mailboxes/thiefs_held_mail_passes_unmarked_after_a_cut.py` at times.
+**Left.** From the code, after an absence too short for the confirmation to lapse, a parcel can still race a revocation or a succession.
+
+**Test.** `mailboxes/paused_recipient_drops_a_new_offices_mail.py` and `mailboxes/thiefs_held_mail_passes_unmarked_after_a_cut.py`.

@@ -1,4 +1,3 @@
-# Expected to fail: the held mail is thrown away
 """Goma is paused, as a laptop that sleeps. Beni is enrolled, has a note held for Goma, and is switched off.
 Goma wakes and takes the parcel before its roster has Beni. It drops the note with no warning, and the mailbox
 erases it. Control: Goma is stopped and started instead, and then opens nothing until its roster is confirmed.

@@ -1,4 +1,3 @@
-# Expected to fail at times: a revoked key's held mail is handed over with no mark
 """Goma's satellite line is down. The delegate imports 3,000 offices. Bunia is seized, has a note held for Goma, and is
 revoked, which is published. When the line is back, Goma opens that parcel while it still fetches the roster, and a
 reader that waits gets it with `sender_revoked: false`. Control: Goma is restarted too, and drops the note.

@@ -17,6 +17,8 @@ pub(super) struct Confirmation {
     of_publication: Option<Rounds>,
     /// While too few relays have lately vouched for its rules.
     of_rules: Option<Rounds>,
+    /// Until enough relays have shown its lists anew.
+    of_lists: Option<Rounds>,
     rules_were_confirmed: bool,
 }
 
@@ -63,6 +65,16 @@ impl LinkManager {
         self.confirmation.of_roster.get_or_insert(Rounds::from(now));
     }
 
+    /// Whether an honest relay has shown this office's lists, when asked at `since` or later. If none has, relays are asked,
+    /// and their answer is told as a confirmation of the rules.
+    pub fn confirm_lists_since(&mut self, since: Time) -> bool {
+        let is_confirmed = self.links.witnesses().showing_lists_since(self.roster(), since).len() > self.jammers();
+        if !is_confirmed && self.confirmation.of_lists.is_none_or(|rounds| rounds.since < since) {
+            self.confirmation.of_lists = Some(Rounds::from(since));
+        }
+        is_confirmed
+    }
+
     fn has_shown_own_roster(&self, slot: Slot) -> bool {
         self.links.witnesses().digest_of(slot) == Some(self.roster().digest())
     }
@@ -105,7 +117,24 @@ impl LinkManager {
             self.confirmation.of_rules = None;
             return Time::MAX;
         }
-        self.seek_for_rules(now).min(self.seek_for_roster(now)).min(self.seek_for_publication(now))
+        self.seek_for_rules(now)
+            .min(self.seek_for_roster(now))
+            .min(self.seek_for_publication(now))
+            .min(self.seek_for_lists(now))
+    }
+
+    fn seek_for_lists(&mut self, now: Time) -> Time {
+        let Some(mut rounds) = self.confirmation.of_lists.take() else { return Time::MAX };
+        let showing = self.links.witnesses().showing_lists_since(self.roster(), rounds.since);
+        if showing.len() > self.jammers() {
+            self.changes.rules_confirmed = true;
+            return now;
+        }
+        if rounds.take_if_due(now, self.tuning.links.retry.doubling()) {
+            let slots = self.pick_live(witnesses_asked(self.roster()), |_, slot| !showing.contains(&slot));
+            slots.into_iter().for_each(|slot| self.ping(now, slot));
+        }
+        self.confirmation.of_lists.insert(rounds).next
     }
 
     fn seek_for_rules(&mut self, now: Time) -> Time {

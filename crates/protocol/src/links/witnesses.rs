@@ -273,6 +273,12 @@ impl Witnesses {
         words.iter().rev().take(2 * witnesses_asked(roster)).filter(|(_, says)| *says).count() > jammers
     }
 
+    /// Those that have shown this node's lists when asked at `since` or later.
+    pub fn showing_lists_since(&self, roster: &Roster, since: Time) -> BTreeSet<Slot> {
+        let is_fresh = |slot: &Slot| self.by_slot[slot].testimony.is_some_and(|(_, asked_at)| asked_at >= since);
+        self.showing_lists(roster).map(|(slot, _)| slot).filter(is_fresh).collect()
+    }
+
     pub fn digest_of(&self, slot: Slot) -> Option<u64> {
         Some(self.by_slot.get(&slot)?.shown.digest)
     }

@@ -2,14 +2,21 @@
 
 use super::{Address, SealingTurn};
 use crate::link_manager::LinkManager;
-use crate::{MailboxStatus, OfficeConfig, OfficeName, OfficeTuning, Time};
+use crate::{MailboxStatus, MessageId, OfficeConfig, OfficeName, OfficeTuning, Time};
 use splitmesh_roster::{Identity, NamedMailbox, OfficeId, Roster, Update};
 use splitmesh_sharing::KemKey;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) enum Disposal {
-    Open { from: OfficeId },
-    Hold { to: OfficeId, quota_bytes: u64 },
+    Open {
+        from: OfficeId,
+    },
+    Hold {
+        to: OfficeId,
+        quota_bytes: u64,
+    },
+    /// A mailbox has passed it on from an office that this roster lacks, perhaps only so far.
+    FromStranger,
     Refuse,
 }
 
@@ -26,6 +33,8 @@ pub(crate) struct Mailroom {
     /// The conversation whose turn it is to seal, and those that wait.
     sealing: Option<OfficeId>,
     line: VecDeque<OfficeId>,
+    /// Each mailbox's last parcel from an unknown office, and when it was first seen.
+    strangers: BTreeMap<OfficeId, (MessageId, Time)>,
 }
 
 impl Mailroom {
@@ -41,6 +50,7 @@ impl Mailroom {
             news_at,
             sealing,
             line,
+            strangers: BTreeMap::new(),
         }
     }
 
@@ -97,17 +107,27 @@ impl Mailroom {
         tuning: &OfficeTuning,
     ) -> Disposal {
         let is_in_force = |office| roster.office(office).is_some_and(|entry| !entry.revoked);
-        let address = Address::of(parcel).filter(|Address { from, to }| from != to && roster.office(*from).is_some());
+        let address = Address::of(parcel).filter(|Address { from, to }| from != to);
         let Some(Address { from, to }) = address else { return Disposal::Refuse };
         let serves = |office| roster.mailbox(office).is_some_and(|named| named.office() == own);
         match () {
             _ if !is_in_force(to) => Disposal::Refuse,
-            _ if to == own => Disposal::Open { from },
+            _ if to == own && roster.office(from).is_some() => Disposal::Open { from },
+            _ if to == own && roster.may_serve(carrier, own) => Disposal::FromStranger,
             _ if from != carrier || !is_in_force(from) => Disposal::Refuse,
             _ if serves(to) => Disposal::Hold { to, quota_bytes: self.quota_bytes },
             _ if serves(from) => Disposal::Hold { to, quota_bytes: self.quota_bytes.min(tuning.quota_for_receipts) },
             _ => Disposal::Refuse,
         }
+    }
+
+    /// Returns when that parcel was first seen.
+    pub fn note_stranger(&mut self, parcel: MessageId, now: Time) -> Time {
+        let last = self.strangers.entry(parcel.from).or_insert((parcel, now));
+        if last.0 != parcel {
+            *last = (parcel, now);
+        }
+        last.1
     }
 
     pub fn note_fetching(&mut self, until: Time) {

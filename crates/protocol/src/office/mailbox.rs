@@ -93,17 +93,26 @@ impl Office {
                     let draft = Box::new(parcel_for(cx, to, onward, body));
                     it.take_parcel(cx, parcel, Handling::Forward(draft, quota_bytes));
                 }),
+                Disposal::FromStranger => {
+                    let came_at = self.mailroom.note_stranger(parcel.id, self.now);
+                    if !self.links.confirm_lists_since(came_at) {
+                        return;
+                    }
+                    self.wake(carrier, |it, cx| it.take_parcel(cx, parcel, Handling::Refuse));
+                }
                 Disposal::Refuse => self.wake(carrier, |it, cx| it.take_parcel(cx, parcel, Handling::Refuse)),
             }
         }
     }
 
     /// A receipt may tell of mail that was skipped as late, which must have expired here first. Mail that was opened in
-    /// a stop would need another receipt. Only network time shows which mail is late.
+    /// a stop would need another receipt. Only network time shows which mail is late, and only confirmed rules whose key
+    /// is in force.
     fn may_open_parcels(&self) -> bool {
         self.lineage.is_current
             && !self.deadlines.is_catching_up()
             && !self.is_stopping
+            && self.links.rules_are_confirmed(self.now)
             && self.links.network_time(self.now).is_some()
     }
 

@@ -10,6 +10,8 @@ From the code, they go after 30 days, or cross both links in vain if the mailbox
 
 **Cause.** `set_progress` (`crates/protocol/src/store/outbox.rs`) settles a message whose carriage is `Deposited`, and leaves that parcel pending. `Queue::forget_copies` forgets it too, so no later recall finds it, and it no longer counts against the pace of deposits.
 
-**Fix to try.** Cancel the parcel in `set_progress` once its message is delivered or settled, as `parcels::recall` does. Sweep the parcels whose message has gone.
+**Fix.** `set_progress` cancels the pending parcel of a message that settles, in the same command. It does not at delivery, since the recipient may yet lose the message.
 
-**Open.** `mailboxes/parcels_of_collected_mail_fill_the_outbox.py` is expected to fail.
+**Left.** Parcels that an earlier version has left so are not swept, and still go at their deadline. So does that of a spare which is forgotten.
+
+**Test.** `mailboxes/parcels_of_collected_mail_fill_the_outbox.py`.

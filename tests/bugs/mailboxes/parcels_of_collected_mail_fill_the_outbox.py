@@ -1,4 +1,3 @@
-# Expected to fail: all its mail has been collected
 """A mailbox is down. Each time that its office is off, a sender seals a parcel, which cannot leave. The mail then goes
 directly and is collected, and the parcels stay, for 30 days. No list shows them and nobody can cancel them. Neither
 revoking that mailbox nor a restart frees them. Control: the mailbox is up.

@@ -391,15 +391,11 @@ pub fn settle_rejected<T: Tables>(
     Ok(changes)
 }
 
-/// A parcel that settles changes the message that it is a copy of.
-fn set_progress<T: Tables>(
-    tables: &mut T,
-    mut row: T::OutboxRow,
-    progress: Progress,
-) -> Result<Option<Change>, T::Error> {
+/// A parcel that settles changes the message that it is a copy of. A message that settles needs its parcel no more.
+fn set_progress<T: Tables>(tables: &mut T, mut row: T::OutboxRow, progress: Progress) -> Result<Vec<Change>, T::Error> {
     let before: Outgoing = *row.borrow();
     if before.progress == progress {
-        return Ok(None);
+        return Ok(Vec::new());
     }
     row.borrow_mut().progress = progress;
     recount(tables, Some(&before), row.borrow());
@@ -407,12 +403,17 @@ fn set_progress<T: Tables>(
     tables.update_outgoing(row)?;
     match carriage {
         Carriage::CopyOf(queue, position) if progress.is_settled() => {
-            end_deposit(tables, id, queue, position, progress == Progress::Collected)
+            end_deposit(tables, id, queue, position, progress == Progress::Collected).map(Vec::from_iter)
         }
         Carriage::TombstoneOf(queue, position) if progress.is_settled() => {
-            Ok(Some(Change::Buried { queue, position, is_held: progress == Progress::Collected }))
+            Ok(vec![Change::Buried { queue, position, is_held: progress == Progress::Collected }])
         }
-        _ => Ok(None),
+        Carriage::Deposited(parcel) if progress.is_settled() => {
+            let unneeded = Progress::Failed { reason: Reason::Cancelled, maybe_delivered: false };
+            let parcel = tables.outgoing(parcel)?.filter(|row| row.borrow().progress == Progress::Pending);
+            parcel.map_or(Ok(Vec::new()), |parcel| announce(tables, parcel, unneeded))
+        }
+        _ => Ok(Vec::new()),
     }
 }
 

@@ -10,6 +10,7 @@ From the code, `succeed` with no `revoke` does the same at a recipient that is o
 
 **Cause.** `Cursors::expire_unfinished` (`crates/protocol/src/order/cursors/files.rs`) asks only whether the office is revoked now. `is_sender_revoked` (`crates/api/src/inbox.rs`) looks at the last piece's key alone.
 
-**Fix to try.** Also drop an unfinished file whose cursor's `era.key` is not the sender's key in force, before any further piece is taken.
+**Fix.** An unfinished file is dropped if its cursor's `era.key` is not the sender's key in force. That is checked at each step, and before each delivery.
+So a file that is halfway at a succession does not arrive, even with no theft, and must be sent again.
 
-**Open.** `files/revoked_senders_half_file_stays.py` is expected to fail.
+**Test.** `files/revoked_senders_half_file_stays.py`.

@@ -1,4 +1,3 @@
-# Expected to fail: keeps the part of a file that a revoked key sent
 """Part of a file has arrived. Its sender is revoked and gets a successor while the recipient is off, so the recipient
 never sees it as revoked. The part stays on its disk. Once the successor has sent the rest, the file is listed with no
 `sender_revoked`. Control: the recipient starts before there is a successor, and erases the part.

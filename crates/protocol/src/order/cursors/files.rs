@@ -3,7 +3,7 @@
 use super::{Cursors, queue_id};
 use crate::conversation::Context;
 use crate::order::{Place, QueueKey};
-use crate::store::{Command, Content, Fit, Unfinished};
+use crate::store::{Command, Content, Era, Fit, Unfinished};
 use crate::wire::{Offer, QueueOffer};
 use crate::{Incarnation, Stream, Time};
 use splitmesh_sharing::Envelope;
@@ -23,6 +23,7 @@ impl Cursors {
         envelope: &Envelope,
         body_len: usize,
     ) -> Fit {
+        self.drop_files_of_ended_keys(cx);
         let key = (place.0, place.1);
         let fit =
             self.queues.entry(key).or_default().cursor.fit(place.2, seq, envelope.piece, envelope.own_len(body_len));
@@ -72,20 +73,30 @@ impl Cursors {
         unowed.into_iter().for_each(|key| self.drop_unfinished(cx, key));
     }
 
-    /// Drops the files of a sender that has been silent for too long, or is revoked. Returns when to look again.
+    /// What a revoked or replaced key began may be a thief's, and a successor's last piece must not vouch for it.
+    fn drop_files_of_ended_keys(&mut self, cx: &mut Context) {
+        let has_ended = |key: &QueueKey| {
+            let sent_under = self.queues[key].cursor.era.key;
+            cx.links.roster().office(cx.peer).is_some_and(|it| it.revoked || Era::key_hash(it.key) != sent_under)
+        };
+        let ended: Vec<_> = self.each_unfinished().map(|(key, _)| key).filter(has_ended).collect();
+        ended.into_iter().for_each(|key| self.drop_unfinished(cx, key));
+    }
+
+    /// Drops the files of a sender that has been silent for too long, or whose key has ended. Returns when to look again.
     pub fn expire_unfinished(&mut self, cx: &mut Context) -> Time {
+        self.drop_files_of_ended_keys(cx);
         let unfinished: Vec<_> = self.each_unfinished().map(|(key, _)| key).collect();
         self.may_have_unfinished = !unfinished.is_empty();
         if unfinished.is_empty() {
             return Time::MAX;
         }
-        let is_revoked = cx.links.roster().office(cx.peer).is_some_and(|office| office.revoked);
         let (network_time, life) = (cx.links.network_time(cx.now), cx.tuning.unfinished_file_life);
         for key in unfinished {
             let Some(last) = self.queues.get_mut(&key).and_then(|it| it.cursor.unfinished.as_mut()) else { continue };
             last.came_at = last.came_at.or(network_time);
             let expires_at = last.came_at.map(|came_at| came_at.saturating_add(life.max(last.keep_for)));
-            if is_revoked || expires_at.is_some_and(|at| Some(at) <= network_time) {
+            if expires_at.is_some_and(|at| Some(at) <= network_time) {
                 self.drop_unfinished(cx, key);
             }
         }

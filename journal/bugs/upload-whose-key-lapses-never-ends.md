@@ -1,6 +1,6 @@
 # An upload whose key lapses can neither end nor begin anew
 
-**Open.** Found by an independent tester (a model).
+**Found by** an independent tester (a model).
 
 **Promise.** [The API's guide](../../docs/api.md): upload "with any client of tus 1.0". Such a client begins anew only if `HEAD` is refused.
 
@@ -9,6 +9,6 @@ So each try fails in the same way, until the upload expires or is erased.
 
 **Cause.** `accept` in `crates/protocol/src/store/uploads.rs` refuses it as unknown, and keeps its row.
 
-**Fix to try.** Abandon it there.
+**Fix.** A `PATCH` that finds its upload unknown, for whatever cause, ends it, unless it has been accepted.
 
 **Test.** `files/upload_whose_key_lapses_never_ends.py`.

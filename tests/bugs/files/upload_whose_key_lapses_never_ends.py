@@ -1,4 +1,3 @@
-# Expected to fail: HEAD says that the upload goes on, and PATCH that it has ended
 """docs/api.md: an unfinished upload "expires after a day without progress". A tus client begins anew only if `HEAD` is
 refused.
 

@@ -1,4 +1,3 @@
-# Expected to fail: the repeat of an upload that was cut off gets 507
 """docs/api.md: repeat a send under the same key, and after a 507 list the outbox "to see what fills it".
 
 A program whose token has 64 MiB of the outbox dies after 32 MiB of a file of 40, and so forgets the `Location`. It runs

@@ -1,4 +1,3 @@
-# Expected to fail: a revoked token's unfinished upload keeps
 """docs/api.md: "Revoking a token ends its requests and leases at once".
 
 A scoped token leaves an upload one byte short, which takes the room for incoming mail. The token is revoked, so nobody

@@ -284,6 +284,18 @@ impl Tokens {
         self.named(name_of(owner)).is_ok_and(|token| token.is_none_or(|token| token.owner != owner))
     }
 
+    /// The [`Token::owner`] of each that has not been revoked. It fails if any cannot be read.
+    pub(crate) fn owners(&self) -> Result<Vec<String>> {
+        let names: BTreeSet<String> = match &self.home {
+            Home::Files(files) => files.names()?,
+            Home::Replica(reader) => {
+                let documents = reader.lock().document_names(DOCUMENT_PREFIX)?;
+                documents.iter().map(|name| name[DOCUMENT_PREFIX.len()..].to_owned()).collect()
+            }
+        };
+        names.iter().filter_map(|name| self.named(name).transpose()).map(|token| Ok(token?.owner)).collect()
+    }
+
     /// A stranger must not learn from a lasting error that the name exists.
     fn named_unless_damaged(&self, name: &str) -> Result<Option<Token>> {
         let token = self.stored(name)?.map(|stored| self.parse(name, stored)).transpose();

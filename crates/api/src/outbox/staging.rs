@@ -1,13 +1,15 @@
 //! A body that is too large for memory goes into the store a piece at a time. Only its acceptance makes it a message.
 
 use crate::Api;
+use crate::access::account_of;
 use crate::error::{Error, Result};
 use crate::members::peers;
 use crate::office::Staged;
 use crate::types::Code;
 use bytes::Bytes;
 use splitmesh_protocol::Time;
-use splitmesh_protocol::store::{Amount, Command, Content, Draft, UploadId};
+use splitmesh_protocol::store::{Account, Amount, Command, Content, Draft, UploadId};
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,9 +50,12 @@ impl Process {
 }
 
 /// Abandons the uploads of requests that died with their process: at a start, and when a member stops serving.
+/// So it does those of revoked tokens, which `splitmesh token` can end with no word to the office.
 pub async fn sweep(api: Arc<Api>) {
-    let mut done_for = None;
+    let (mut done_for, mut payers) = (None, BTreeMap::new());
     loop {
+        // What fails is tried again.
+        let _ = abandon_those_of_revoked_tokens(&api, &mut payers).await;
         let group = api.office.group().filter(|_| api.office.keeper_term().is_some());
         let members = group.map(|group| group.status().borrow().members.clone()).unwrap_or_default();
         let absent: Vec<_> = members.iter().filter(|it| !it.is_serving).map(|it| it.id).collect();
@@ -59,6 +64,31 @@ pub async fn sweep(api: Arc<Api>) {
         }
         sleep(PAUSE).await;
     }
+}
+
+/// `payers` has the account of each upload that was seen before, so that its row is read only once.
+async fn abandon_those_of_revoked_tokens(api: &Api, payers: &mut BTreeMap<UploadId, Account>) -> Result<()> {
+    if api.office.reader().totals()?.header.uploads == 0 {
+        payers.clear();
+        return Ok(());
+    }
+    let ids = BTreeSet::from_iter(api.office.reader().upload_ids()?);
+    payers.retain(|id, _| ids.contains(id));
+    for id in ids {
+        if !payers.contains_key(&id) {
+            payers.extend(api.office.reader().upload(id)?.map(|upload| (id, upload.payer.account)));
+        }
+    }
+    if payers.values().all(|payer| *payer == Account::OFFICE) {
+        return Ok(());
+    }
+    // Read after the uploads, so that a new token's is never taken for a revoked one's.
+    let Ok(owners) = api.tokens.owners() else { return Ok(()) };
+    let in_force: BTreeSet<_> = owners.iter().map(|owner| account_of(owner)).chain([Account::OFFICE]).collect();
+    for id in Vec::from_iter(payers.iter().filter(|(_, payer)| !in_force.contains(payer)).map(|(id, _)| *id)) {
+        abandon(api, id).await?;
+    }
+    Ok(())
 }
 
 async fn abandon_orphans(api: &Api, absent: &[u16]) -> Result<()> {

@@ -114,10 +114,33 @@ async fn create(api: App, access: Access, headers: HeaderMap) -> Result<Response
     let compared = key.as_deref().filter(|_| is_repeat).map(ResumableHasher::new);
     let label = Label { metadata, meta: blank.content.envelope.meta.clone(), to: blank.to, key, compared };
     let id = staging::random_id()?;
-    staging::begin(&api, id, Some(len), &[blank], is_repeat, LIFE, label.encode()).await?;
+    let drafts = [blank];
+    let begin = || staging::begin(&api, id, Some(len), &drafts, is_repeat, LIFE, label.encode());
+    match begin().await {
+        Err(error) if lacks_room(&error) && end_earlier_tries(&api, &access, &label).await? => begin().await?,
+        outcome => outcome?,
+    }
     let message = if len == 0 { Some(finish(&api, &access, id, 0).await?) } else { None };
     let location = [(header::LOCATION, format!("/v1/uploads/{:032x}", id.0))];
     Ok((StatusCode::CREATED, location, expiry(), progress(0, message), ()).into_response())
+}
+
+fn lacks_room(error: &Error) -> bool {
+    matches!(error.error, Code::OutboxFull | Code::DiskFull)
+}
+
+/// Ends the unfinished uploads under the same key, whose client may have forgotten them. Says whether there were any.
+async fn end_earlier_tries(api: &Api, access: &Access, new: &Label) -> Result<bool> {
+    let (ids, mut has_ended_any) = (api.office.reader().upload_ids()?, false);
+    for id in if new.key.is_some() { ids } else { Default::default() } {
+        let upload = api.office.reader().upload(id)?;
+        if upload.is_some_and(|it| it.accepted.is_none() && it.payer.account == access.payer().account)
+            && label(api, id).await.is_ok_and(|earlier| earlier.key == new.key)
+        {
+            has_ended_any |= end(api, id).await.is_ok();
+        }
+    }
+    Ok(has_ended_any)
 }
 
 /// Another token's upload is as unknown as one that never was.
@@ -194,6 +217,8 @@ async fn extend(
         let (at, message) = match advance(&api, &access, (id, upload, len), body).await {
             // Another try may have been accepted meanwhile, which erases what was staged.
             Err(error) if error.error == Code::UnknownUpload => {
+                // Otherwise it can never end, and its client begins anew only once `HEAD` is refused too.
+                let _ = end(&api, id).await;
                 (len, Some(open(&api, &access, &name)?.1.accepted.ok_or(error)?))
             }
             outcome => outcome?,

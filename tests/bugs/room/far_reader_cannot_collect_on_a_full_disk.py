@@ -1,4 +1,3 @@
-# Expected to fail: a far reader cannot free a full disk
 """docs/store.md: on a full disk, mail can still be read and collected.
 
 Another program keeps the office's disk full. A reader's list of ids comes 0.3 s after its headers, as it does over a

@@ -28,6 +28,8 @@ pub struct Budget {
     labels: Pool,
     spool_dir: PathBuf,
     spool_room: Arc<Semaphore>,
+    /// Bytes of small bodies that a full disk has left in memory.
+    overflow_room: Arc<Semaphore>,
     /// Whether a body that would wait behind those that are being stored waits unread, and is not spooled.
     sheds_load: bool,
 }
@@ -64,6 +66,7 @@ impl Budget {
             labels: pool(bytes),
             spool_dir,
             spool_room,
+            overflow_room: Arc::new(Semaphore::new(bytes / 4)),
             sheds_load: false,
         }
     }
@@ -101,7 +104,8 @@ impl Budget {
 
     pub fn spool(&self) -> Result<Spooled> {
         let spool = Spool::create(&self.spool_dir).map_err(spool_failed)?;
-        Ok(Spooled { spool, room: take_room(&self.spool_room, 0)? })
+        let (room, overflow_room) = (take_room(&self.spool_room, 0)?, take_room(&self.overflow_room, 0)?);
+        Ok(Spooled { spool, room, overflow: Vec::new(), overflow_room })
     }
 }
 
@@ -118,17 +122,34 @@ pub fn end_of_turn(bytes: usize) -> Instant {
 pub struct Spooled {
     spool: Spool,
     room: OwnedSemaphorePermit,
+    /// The end of a small body that the disk has refused. Such a request may be the one that frees the disk.
+    overflow: Vec<u8>,
+    overflow_room: OwnedSemaphorePermit,
 }
 
 impl Spooled {
-    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+    pub fn append(&mut self, mut bytes: &[u8]) -> Result<()> {
         self.room.merge(take_room(self.room.semaphore(), bytes.len())?);
-        self.spool.write_all(bytes).map_err(spool_failed)
+        let is_small = self.room.num_permits() <= SMALL;
+        while self.overflow.is_empty() && !bytes.is_empty() {
+            match self.spool.write(bytes) {
+                Ok(taken) => bytes = &bytes[taken..],
+                Err(_) if is_small => break,
+                Err(error) => return Err(spool_failed(error)),
+            }
+        }
+        if !is_small && !bytes.is_empty() {
+            return Err(spool_failed(io::ErrorKind::StorageFull.into()));
+        }
+        self.overflow_room.merge(take_room(self.overflow_room.semaphore(), bytes.len())?);
+        self.overflow.extend_from_slice(bytes);
+        Ok(())
     }
 
     /// The function gives the next so many bytes.
     pub fn replay(self) -> Result<impl FnMut(usize) -> Result<Vec<u8>> + Send> {
-        let (mut replay, room) = (self.spool.replay().map_err(spool_failed)?, self.room);
+        let (mut replay, room) =
+            (self.spool.replay_as_it_is().chain(io::Cursor::new(self.overflow)), (self.room, self.overflow_room));
         Ok(move |len| {
             let (mut bytes, _still_counted) = (vec![0; len], &room);
             replay.read_exact(&mut bytes).map_err(spool_failed)?;

@@ -33,7 +33,7 @@ impl Spool {
     }
 
     /// The same with no further write, so it works after one has failed.
-    pub(crate) fn replay_as_it_is(self) -> impl Read {
+    pub fn replay_as_it_is(self) -> impl Read {
         let left = self.len - self.record.len() as u64;
         let on_disk = Replay { file: self.file, key: self.key, left, records: 0, record: Vec::new(), offset: 0 };
         on_disk.chain(io::Cursor::new(self.record))

@@ -1,6 +1,6 @@
 # One bad bit in a token's record opens every channel
 
-**Open.** Found by an independent tester (a model).
+**Found by** an independent tester (a model).
 
 **Promise.** [The API's guide](../../docs/api.md): a scoped token "has only some rights on some channels".
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Record` in `crates/api/src/access/tokens.rs` has no checksum, and a missing key means all channels.
 
-**Fix to try.** Write a hash of the scope into each new record, and check it.
+**Fix.** A new record begins with a comment that has the hash of the rest, and counts as damaged if they differ.
+
+**Left.** A record from before 0.7 has no hash until its token is made again.
 
 **Test.** `access/bad_bit_opens_every_channel.py`.

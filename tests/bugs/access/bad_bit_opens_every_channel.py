@@ -1,4 +1,3 @@
-# Expected to fail: a token for one channel reads another
 """docs/api.md: a scoped token "has only some rights on some channels".
 
 One bit goes bad in a plain office's record of a token: the `c` of `channels` becomes `#`. The token may stop working,

@@ -1,7 +1,7 @@
 //! A plain office's token records: a file `token-NAME.toml` for each. They can be changed while it is stopped.
 
 use super::{Record, Scope, Token, check_name};
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
 use std::collections::BTreeSet;
@@ -11,6 +11,8 @@ use std::path::{Path, PathBuf};
 
 /// The extension of the file that the first revoked token of a name leaves.
 const REVOKED: &str = "revoked";
+/// Begins a record's first line, which has the hash of the rest. One bad bit can turn a limit into a comment.
+const CHECKSUM: &str = "# BLAKE3 ";
 
 pub struct TokenFiles {
     pub(super) dir: PathBuf,
@@ -51,7 +53,8 @@ impl TokenFiles {
 
     pub(super) fn write(&self, name: &str, record: &Record) -> Result<()> {
         let path = self.path(name)?;
-        splitmesh_durable::replace(&path, Access::Private, toml::to_string(record)?.as_bytes())
+        let text = toml::to_string(record)?;
+        splitmesh_durable::replace(&path, Access::Private, (checksum_line(text.as_bytes()) + &text).as_bytes())
             .with_context(|| format!("cannot create {}", path.display()))
     }
 
@@ -127,6 +130,11 @@ impl TokenFiles {
 
     pub(super) fn parse(&self, name: &str, stored: &[u8]) -> Result<Record> {
         let damaged = || format!("token-{name}.toml in {} is damaged: revoke that token", self.dir.display());
+        // Those from before 0.7 have none.
+        if stored.starts_with(CHECKSUM.as_bytes()) {
+            let rest = stored.splitn(2, |byte| *byte == b'\n').nth(1).unwrap_or_default();
+            ensure!(stored.starts_with(checksum_line(rest).as_bytes()), damaged());
+        }
         toml::from_slice(stored).with_context(damaged)
     }
 
@@ -162,6 +170,10 @@ impl TokenFiles {
     pub(super) fn path(&self, name: &str) -> Result<PathBuf> {
         check_name(name).map(|()| self.dir.join(format!("token-{name}.toml")))
     }
+}
+
+fn checksum_line(record: &[u8]) -> String {
+    format!("{CHECKSUM}{}\n", blake3::hash(record))
 }
 
 fn read(path: &Path) -> Result<Option<Vec<u8>>> {

@@ -8,4 +8,4 @@
 
 **Fix.** A parcel names its addressee's key, and none is launched towards a mailbox once that key has ended. A change of the roster drops such transfers as are under way. The recall now covers parcels on their way too, which those of 0.6 need, since they name no key.
 
-**Tests.** `secrecy/parcel_for_a_revoked_key_still_leaves.py`, and `a_parcel_that_outlives_its_message_goes_to_no_mailbox_once_its_key_has_ended`.
+**Tests.** `secrecy/parcel_for_a_revoked_key_still_leaves.py`, and `the_parcel_of_collected_mail_goes_to_no_mailbox_whether_or_not_its_key_has_ended`.

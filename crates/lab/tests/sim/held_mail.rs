@@ -408,27 +408,30 @@ fn a_receipt_follows_its_conversation_to_another_member() {
     }
 }
 
-/// The message has arrived directly and settled, so nothing recalls its parcel.
 #[test]
-fn a_parcel_that_outlives_its_message_goes_to_no_mailbox_once_its_key_has_ended() {
-    let bytes_to_mailbox = |end_key: fn(&mut Sim)| {
+fn the_parcel_of_collected_mail_goes_to_no_mailbox_whether_or_not_its_key_has_ended() {
+    let bytes_to_mailbox = |is_collected: bool, end_key: fn(&mut Sim)| {
         let mut sim = recipient_away(&workload());
         act(&mut sim, [Action::Stop(office(MAILBOX))]);
         let row = sim.send(SENDER, RECIPIENT, 2 << 20);
         sim.run_for(minutes(1));
-        act(&mut sim, [Action::Start(office(RECIPIENT))]);
-        assert!(sim.run_until(minutes(5), |sim| sim.progress(row) == Some(Progress::Collected)));
+        if is_collected {
+            act(&mut sim, [Action::Start(office(RECIPIENT))]);
+            assert!(sim.run_until(minutes(5), |sim| sim.progress(row) == Some(Progress::Collected)));
+        }
         end_key(&mut sim);
         sim.run_for(minutes(1));
         act(&mut sim, [Action::Start(office(MAILBOX))]);
-        assert!(sim.run_until(minutes(20), |sim| sim.unsettled(SENDER).next().is_none()));
+        sim.run_for(minutes(20));
+        assert_eq!(sim.unsettled(SENDER).next().is_none(), is_collected);
         sim.pipes(Node::Office(MAILBOX)).1.bytes
     };
-    assert!(bytes_to_mailbox(|_| {}) > 2 << 20);
-    assert!(bytes_to_mailbox(|sim| sim.succeed(RECIPIENT, true).unwrap()) < 2 << 20);
+    assert!(bytes_to_mailbox(false, |_| {}) > 2 << 20);
+    assert!(bytes_to_mailbox(true, |_| {}) < 2 << 20);
+    assert!(bytes_to_mailbox(true, |sim| sim.succeed(RECIPIENT, true).unwrap()) < 2 << 20);
     let revoke = |sim: &mut Sim| {
         let update = sim.revoke(RECIPIENT).unwrap();
         sim.hand_over(Node::Office(SENDER), &update);
     };
-    assert!(bytes_to_mailbox(revoke) < 2 << 20);
+    assert!(bytes_to_mailbox(true, revoke) < 2 << 20);
 }

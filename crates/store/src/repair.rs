@@ -220,6 +220,9 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<Repaired> {
         }
         if loss == Loss::Mail {
             let (commits, accepted) = lose_last_commits(dir, &copy, &mut totals)?;
+            if commits > 0 && copy.replication()?.is_none() {
+                write_off::delete_rows_without_content(dir, &copy)?;
+            }
             let rows = write_off::write_off(&unchecked, &sound, &copy, &mut totals)?;
             written_off = WrittenOff { commits, sent: rows.sent + accepted, ..rows };
             if rows.records > 0 && group_log::folder(dir).try_exists()? {

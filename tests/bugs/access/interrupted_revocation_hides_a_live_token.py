@@ -1,4 +1,3 @@
-# Expected to fail: is not listed, and still reads
 """docs/members.md: "Any member answers any request. Idempotency keys, cursors, leases and scoped tokens hold at all of
 them."
 

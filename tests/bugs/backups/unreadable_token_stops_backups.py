@@ -1,4 +1,3 @@
-# Expected to fail: no backup is written
 """docs/operations.md, of `backup`: "If anything is damaged, it writes the rest and exits 1." And "a backup leaves out
 ... `token-*.toml`".
 

@@ -1,4 +1,3 @@
-# Expected to fail: the whole draft is gone
 """docs/promises.md: after a lost `store.db-wal`, "`repair --lose-mail` goes on without those writes". docs/store.md: if
 `repair` would lose mail, "it counts that".
 

@@ -1,4 +1,3 @@
-# Expected to fail: the reader gets none of the sound mail
 """docs/promises.md: after a lost `store.db-wal`, "`repair --lose-mail` goes on without those writes". The command says
 that the office "goes on as after a restore", and that "collected mail may come again".
 

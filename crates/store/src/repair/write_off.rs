@@ -3,6 +3,7 @@
 //! The index by id says which received messages are gone. Without that too, any may be that the inbox lacks.
 
 use super::{records, sound_pages::SoundPages};
+use crate::content::bodies::BodyFile;
 use crate::database::{Database, blob, for_each};
 use crate::tables::documents::{DISPATCH_PREFIX, Document, LETTER_PREFIX, Place};
 use crate::tables::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
@@ -10,6 +11,7 @@ use crate::{Error, Result};
 use splitmesh_protocol::store::{Cursor, Incoming};
 use splitmesh_protocol::{MessageId, QueueId, Ranges};
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 /// What a repair has given up.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -40,6 +42,24 @@ pub fn write_off(old: &Database, sound: &SoundPages, copy: &Database, totals: &m
     lose_received(old, copy, totals)?;
     let sent = fewer(before.header.outbox_messages, totals.header.outbox_messages)?;
     Ok(WrittenOff { sent, received: fewer(had, totals.header.inbox_messages)?, documents, records, commits: 0 })
+}
+
+/// Commits that are lost may have erased it.
+pub fn delete_rows_without_content(dir: &Path, copy: &Database) -> Result<()> {
+    let (bodies, mut gone) = (BodyFile::open(dir, copy.cipher.clone())?, Vec::new());
+    copy.visit(|row: InboxRow| {
+        if bodies.read_content(row.message.id, row.content).is_err_and(|error| error.is_damage()) {
+            gone.push((InboxRow::TABLE, row.columns(&copy.cipher)));
+        }
+    })?;
+    copy.visit(|document: Document| {
+        if document.read(&bodies).is_err_and(|error| error.is_damage()) && !document.name.starts_with(DISPATCH_PREFIX) {
+            gone.push((Document::TABLE, document.columns(&copy.cipher)));
+        }
+    })?;
+    gone.iter().try_for_each(|(table, columns)| {
+        copy.change(&format!("DELETE FROM {table} WHERE rowid = ?"), [&columns[0]]).map(drop)
+    })
 }
 
 /// A letter whose record of sending may be lost gets one that cannot be read, and so is no draft to be sent again.

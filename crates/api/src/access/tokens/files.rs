@@ -103,11 +103,11 @@ impl TokenFiles {
         self.names()?.iter().try_for_each(|name| self.void(name).map(drop))
     }
 
-    /// Without those that are damaged.
+    /// Without those that are damaged or cannot be read.
     pub(super) fn all(&self) -> Result<Vec<Token>> {
         let mut tokens = Vec::new();
         for name in self.names()? {
-            let Some(stored) = self.stored(&name)? else { continue };
+            let Ok(Some(stored)) = self.stored(&name) else { continue };
             tokens.extend(self.parse(&name, &stored).ok().map(|record| Token::new(&name, record, stored)));
         }
         Ok(tokens)

@@ -69,10 +69,14 @@ pub async fn revoke(api: App, access: Access, Named(name): Named<String>) -> Res
     if matches!(api.tokens.stored(&name), Ok(None)) {
         return Err(Error::new(Code::NotFound, format!("there is no token named {name}")));
     }
-    let token = api.tokens.named(&name).ok().flatten().inspect(|token| api.tokens.files.mark_ended(&token.owner));
+    let token = api.tokens.named(&name).ok().flatten();
+    let owner = token.as_ref().map(|token| token.owner.clone());
     let first = token.filter(|_| matches!(api.tokens.first_revoked(&name), Ok(None)));
     let kept = first.map(|token| (format!("{REVOKED_PREFIX}{name}"), Some(token.stored)));
-    api.office.note([edit(&name, None)].into_iter().chain(kept).collect()).await.map(|()| StatusCode::NO_CONTENT)
+    api.office.note([edit(&name, None)].into_iter().chain(kept).collect()).await?;
+    // No sooner, or this member could hide a token that the others still take.
+    owner.inspect(|owner| api.tokens.files.mark_ended(owner));
+    Ok(StatusCode::NO_CONTENT)
 }
 
 impl NamedToken {

@@ -57,7 +57,7 @@ impl TokenFiles {
             }
         }
         for owner in &owners {
-            if self.stored(name_of(owner))?.is_none() && !self.has_ended(owner)? {
+            if !self.path(name_of(owner))?.try_exists()? && !self.has_ended(owner)? {
                 let id = owner.split_once('.').map(|(_, id)| id.to_owned());
                 self.write(name_of(owner), &Record { id, ..Record::default() })?;
             }

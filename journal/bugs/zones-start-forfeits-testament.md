@@ -2,16 +2,14 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** One of three members is absent, and another is restarted. If that process ends early, the next waits for the absent one, and the office stops. Nothing is lost. Start or `replace` the absent member.
+**How it showed.** One of three members was absent, and another was restarted. If that process ended early, the next waited for the absent one, and the office stopped. Nothing was lost.
 
-| the first process | cause |
+| cause | fix |
 | --- | --- |
-| Is stopped before it has caught up | A start takes the [testament](../testament.md), and writes its own only once it has caught up. |
-| Exits since its API's port is taken, or is killed as soon as it serves | Not found. Beside a paused member it showed in 10 of 10 runs side by side, and in neither of two earlier ones. |
+| A start took the [testament](../testament.md), and wrote its own only once it had caught up. | It passes the testament on at once, with its own name added. A sponsor remembers the last 64 processes of each member, and all since the testament's must be named in it. So an interrupted process hides no other that ran elsewhere. |
+| For its first second a process did not count the absentee as silent, and so kept no testament. | Only a voter that has answered counts as heard. |
+| A stop that missed its sponsor's pulse heard no majority, and erased the testament. | The last sponsors stay. |
 
-**Open.** Passing the inherited testament on unchecked is unsafe: a sponsor remembers only one predecessor, so the interrupted process would hide another that ran elsewhere. Sponsors could instead remember the last process that they let start.
+**What failed.** The second fix was once tried alone. A taken port then still stopped the office in 8 of 10 runs beside a paused member, and in 1 of 10 beside a dead one.
 
-**What failed.** The guess for the second row was that the absentee did not yet count as silent. With a voter that was never met counted as absent, a taken port still stopped the office in 8 of 10 runs beside a paused member, and in 1 of 10 beside a dead one. That change was dropped.
-The next guess is that `answering_voters` misses the sponsor, so that the stop erases the testament.
-
-**Test.** `members/interrupted_start_forfeits_restart.py`, expected to fail, for the first row.
+**Test.** `members/interrupted_start_forfeits_restart.py`, and `every_restart_ends_while_a_minority_is_away` in `crates/group/src/sim/returns.rs`, whose starts end after up to 1.5 s. The runs with a taken port were not repeated.

@@ -152,7 +152,10 @@ pub fn run(command: Command) -> Result<ExitCode> {
         }
         Command::Remove { office, old: Leaver { member, lose_mail } } => {
             let credentials = Credentials::required(&Folder::at(office.dir))?;
-            Survey::take(&credentials)?.address_of(member)?;
+            let survey = Survey::take(&credentials)?;
+            if !survey.awaits_forgotten(member) {
+                survey.address_of(member)?;
+            }
             let progress = output::spinner("copying away what it holds");
             admin::remove(&credentials.seat, &credentials.connector, member, lose_mail)?;
             drop(progress);

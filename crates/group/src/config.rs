@@ -4,8 +4,9 @@ use crate::agreed::entry::MemberId;
 use crate::status::{Phase, Status};
 use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -29,15 +30,38 @@ pub struct Seat {
     /// Whether the group had other members when this one last ran. It outlasts a disk from when there were none.
     #[serde(default)]
     pub has_company: bool,
+    /// All members, when this one last served. Disks from before some of them were added do not start without those.
+    #[serde(default)]
+    pub members: BTreeSet<MemberId>,
 }
 
 impl Seat {
+    /// Of a member that has yet to run. A founder has no peers.
+    pub fn new(group: u64, member: MemberId, address: String, peers: Vec<String>) -> Self {
+        Self { group, member, address, listen: None, has_company: !peers.is_empty(), peers, members: [member].into() }
+    }
+
     /// The seat to store in place of this one, if the members have changed.
     pub fn after(&self, status: &Status) -> Option<Self> {
         let others = status.members.iter().filter(|member| member.id != self.member);
         let has_company = others.clone().any(|member| !member.is_leaving);
-        let seat = Self { has_company, peers: others.map(|member| member.address.clone()).collect(), ..self.clone() };
+        let peers = others.map(|member| member.address.clone()).collect();
+        let seat = Self { has_company, peers, members: status.view.members.iter().copied().collect(), ..self.clone() };
         (status.phase == Phase::Serving && seat != *self).then_some(seat)
+    }
+
+    /// It listens on the first of these that the machine has.
+    pub(crate) fn places_to_listen(&self) -> io::Result<Vec<SocketAddr>> {
+        if let Some(exact) = self.listen.or(self.address.parse().ok()) {
+            return Ok(vec![exact]);
+        }
+        let resolved = Vec::from_iter(self.address.to_socket_addrs()?);
+        let is_local_name = self.address.to_lowercase().rsplit(['.', ':']).nth(1) == Some("localhost");
+        Ok(match resolved.iter().find(|it| it.ip().is_loopback() && !is_local_name) {
+            // Debian gives a machine its own name as 127.0.1.1, which says nothing of where the others reach it.
+            Some(it) => vec![(Ipv6Addr::UNSPECIFIED, it.port()).into(), (Ipv4Addr::UNSPECIFIED, it.port()).into()],
+            None => resolved,
+        })
     }
 }
 

@@ -71,8 +71,8 @@ impl Group {
         upgrade: Option<Arc<Upgrade>>,
     ) -> Result<Self> {
         let address = seat.listen.map_or(seat.address.clone(), |listen| listen.to_string());
-        let listener =
-            TcpListener::bind(&address).and_then(|listener| listener.set_nonblocking(true).map(|()| listener));
+        let listener = seat.places_to_listen().and_then(|places| TcpListener::bind(&places[..]));
+        let listener = listener.and_then(|listener| listener.set_nonblocking(true).map(|()| listener));
         let listener = listener.map_err(|error| Error::Listen(address, error))?;
         let tuning = Arc::new(Tuning::default());
         let sockets = Sockets { connector, wrap, tuning: tuning.clone() };

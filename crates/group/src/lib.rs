@@ -42,7 +42,7 @@ pub use config::{Config, Connector, Dial, PeerCheck, Seat, Socket, Wrap};
 pub use error::{Error, NotServing, ProposeError, Result};
 pub use group::{Group, found, standing};
 pub use replica::unopened::Unopened;
-pub use replica::{Delivery, Holdings, Progress, Replica, Transfer};
+pub use replica::{Delivery, Flaw, Holdings, Progress, Replica, Transfer};
 pub use status::{Member, OUTDATED, Phase, Role, Status};
 pub use storage::unapplied::Standing;
 pub use upgrade::{Agreement, agree_to_upgrade};

@@ -8,6 +8,7 @@ use crate::agreed::view::View;
 use crate::codec::encode;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use minicbor::{Decode, Encode};
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
@@ -106,6 +107,17 @@ pub struct Transfer {
     pub content: Bytes,
 }
 
+/// Why a replica is none to copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Flaw {
+    #[n(0)]
+    Damaged,
+    /// It was made of what could be read of a damaged one. It serves only [as a last resort](crate::Status::is_last_resort).
+    #[n(1)]
+    Salvaged,
+}
+
 pub trait Replica: Send + Sync + 'static {
     /// The last that is durable, from `apply` or `install`. `None` for an empty or a founding replica.
     /// The log keeps all that follows it.
@@ -131,6 +143,11 @@ pub trait Replica: Send + Sync + 'static {
 
     /// It has met damage, and applies nothing until an [`install`](Self::install).
     fn is_damaged(&self) -> bool;
+
+    /// Also one that does not keep it from applying.
+    fn flaw(&self) -> Option<Flaw> {
+        self.is_damaged().then_some(Flaw::Damaged)
+    }
 
     /// It must not block.
     fn holdings(&self) -> Holdings;
@@ -158,6 +175,7 @@ pub(crate) trait AnyReplica: Send + Sync {
     fn is_intact(&self) -> BoxFuture<'_, bool>;
     fn is_whole(&self) -> bool;
     fn is_damaged(&self) -> bool;
+    fn flaw(&self) -> Option<Flaw>;
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()>;
     fn install(&self, snapshot: &mut dyn Read) -> io::Result<()>;
     fn answer(&self, from: MemberId, question: Bytes) -> BoxFuture<'_, Bytes>;
@@ -193,6 +211,10 @@ impl<R: Replica> AnyReplica for Boxing<R> {
 
     fn is_damaged(&self) -> bool {
         self.0.is_damaged()
+    }
+
+    fn flaw(&self) -> Option<Flaw> {
+        self.0.flaw()
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {

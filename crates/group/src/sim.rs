@@ -10,6 +10,7 @@ mod oracle;
 mod removals;
 mod replica;
 mod restarts;
+mod returns;
 mod scenarios;
 mod seeds;
 mod slow_disks;

@@ -31,6 +31,8 @@ pub struct Status {
     pub times_outvoted: u32,
     /// While it is `Disputed`: whether its replica passes its own check, once that is known.
     pub is_intact: Option<bool>,
+    /// Its replica is salvaged, and no member has a better one.
+    pub is_last_resort: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

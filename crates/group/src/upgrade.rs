@@ -2,7 +2,7 @@
 //!
 //! An entry may come to another outcome now than it did then, so no two members may both apply it. The furthest replica
 //! leads, and the others copy it. If the logs may have committed more than the replicas hold, as after a power cut, the
-//! voter with the longest first applies the rest, alone.
+//! voter with the longest first applies the rest, alone. So does a sound voter if the furthest replica is damaged.
 
 use crate::agreed::checkpoint::Checkpoint;
 use crate::codec::decode;
@@ -11,6 +11,7 @@ use crate::error::Result;
 use crate::group::{Group, run_aside};
 use crate::host::Disk;
 use crate::member::{Plan, Upgrade};
+use crate::replica::Flaw;
 use crate::replica::unopened::Unopened;
 use crate::status::Phase;
 use crate::storage::segment::Segments;
@@ -42,17 +43,20 @@ pub enum Agreement {
 /// then. `translate` puts a proposal into this version's form. `wait` passes a moment, and says whether to go on.
 pub fn agree_to_upgrade(
     config: Config,
-    checkpoint: Option<Vec<u8>>,
+    (checkpoint, flaw): (Option<Vec<u8>>, Option<Flaw>),
     translate: impl FnMut(&[u8]) -> Option<Bytes> + Send,
     mut wait: impl FnMut() -> io::Result<bool>,
 ) -> Result<Agreement> {
     let (disk, dir, disk_key) = (Arc::new(ReadOnly(Folder::open(&config.dir)?)), config.dir.clone(), config.disk_key);
-    let log_on = |disk: Arc<dyn Disk>| Segments::new(disk, Arc::new(ThisMachine), &disk_key, LOG);
+    let has_company = config.seat.has_company;
+    let log_on =
+        |disk: Arc<dyn Disk>| Segments::new(disk, Arc::new(ThisMachine), &disk_key, LOG).with_copies(has_company);
     let unapplied = run_aside(unapplied::last_that_matters(&log_on(disk.clone()), checkpoint.as_deref()))?;
     let applied = checkpoint.as_deref().and_then(decode::<Checkpoint>).and_then(|checkpoint| checkpoint.applied);
     let tail = run_aside(earlier::tail(&log_on(disk.clone()), applied, translate))?;
     let upgrade = Arc::new(Upgrade { unapplied, tail: tail.last().map(|entry| entry.id), plan: OnceLock::new() });
-    let group = Group::start_on(disk, config, Arc::new(Unopened { checkpoint, install: None }), Some(upgrade.clone()))?;
+    let group =
+        Group::start_on(disk, config, Arc::new(Unopened { checkpoint, install: None, flaw }), Some(upgrade.clone()))?;
     let (status, mut decided_at) = (group.status(), None);
     while wait()? {
         let phase = status.borrow().phase.clone();

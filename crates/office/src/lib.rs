@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::Mutex;
 use splitmesh_api::{self as api, TokenFiles};
-use splitmesh_group::Seat;
+use splitmesh_group::{Flaw, Seat};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::member::{self, Member};
 use splitmesh_node::net::{Clock, LinkThreads, Links, Notices, Proxy, Tcp, Transport};
@@ -152,8 +152,14 @@ impl Process {
         let explain = |error| explain(error, &data);
         let own_id = seat.member;
         member::refuse_if_outdated(&data, true)?;
-        let earlier =
-            Store::awaits_upgrade(&data, &key).or_else(|error| error.is_lasting().then_some(None).ok_or(error));
+        let is_damage =
+            |error: &Error| error.is_lasting() || error.is_bad_sector() && member::is_unreadable(&data, &key);
+        let earlier = Store::awaits_upgrade(&data, &key).or_else(|error| {
+            if !(error.is_lasting() || seat.has_company && is_damage(&error)) {
+                return Err(error);
+            }
+            Ok(member::mark_if_damaged(&data, &key, &seat).map(|()| None)?)
+        });
         if let Some(earlier) = earlier.map_err(explain)?
             && !member::await_upgrade(folder, identity, seat.clone(), earlier, &mut transport)?
         {
@@ -161,14 +167,19 @@ impl Process {
         }
         let lacks_names = Store::has_keys_without_names(&data);
         let store = loop {
-            match Store::open_replica(&data, owner, &key, own_id, limits(settings)) {
-                Err(error) if error.is_lasting() && seat.has_company => {
+            let flaw = match Store::open_replica(&data, owner, &key, (own_id, seat.has_company), limits(settings)) {
+                Err(error) if seat.has_company && is_damage(&error) => {
                     tracing::error!(%error, "this member's database is damaged, so it copies it afresh");
-                    if !member::copy_afresh(folder, identity, seat.clone(), &mut transport)? {
-                        return Ok(());
-                    }
+                    Flaw::Damaged
+                }
+                Ok(_) if seat.has_company && member::is_salvaged(&data)? => {
+                    tracing::warn!("this member's database has had damage, so it copies it afresh");
+                    Flaw::Salvaged
                 }
                 opened => break opened.map_err(explain)?,
+            };
+            if !member::copy_afresh(folder, identity, seat.clone(), flaw, &mut transport)? {
+                return Ok(());
             }
         };
         lacks_names.then(|| store.0.name_keys(roster)).transpose()?;
@@ -280,6 +291,7 @@ pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey
 pub fn repair(folder: &Folder, may_lose_mail: bool) -> Result<store::Repaired> {
     let mut repaired = Default::default();
     change_data(folder, "a successor takes it over with `splitmesh key adopt`", |dir, owner, key| {
+        folder.seat()?.map(|seat| member::mark_if_damaged(dir, key, &seat)).transpose()?;
         repaired = store::repair(dir, owner, key, may_lose_mail).map_err(|error| {
             let advice = match may_lose_mail {
                 _ if !error.is_damage() => "",

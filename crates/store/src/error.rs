@@ -68,6 +68,10 @@ impl Error {
             || matches!(self, Self::Io(it) if is_bad_sector(it) || it.kind() == io::ErrorKind::OutOfMemory)
     }
 
+    pub fn is_bad_sector(&self) -> bool {
+        matches!(self, Self::Io(error) if is_bad_sector(error))
+    }
+
     pub fn is_lack_of_room(&self) -> bool {
         matches!(self, Self::Io(error) | Self::InDoubt(error) if is_lack_of_room(error))
     }

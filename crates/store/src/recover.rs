@@ -53,7 +53,7 @@ impl Store {
         dir: &Path,
         owner: Owner,
         key: &DiskKey,
-        member: MemberId,
+        (member, has_company): (MemberId, bool),
         limits: Limits,
     ) -> Result<(Self, Survey)> {
         let mut survey = Survey::default();
@@ -68,7 +68,8 @@ impl Store {
         {
             create_database(dir, owner, key)?;
         }
-        let db = Self::connect(dir, owner, key, Opener::Member, |_, _, _| Ok(()))?;
+        let opener = if has_company { Opener::Member } else { Opener::Office };
+        let db = Self::connect(dir, owner, key, opener, |_, _, _| Ok(()))?;
         let (mut store, _) = Self::recover(dir, key, db, limits, replica)?;
         // A snapshot has the figure of the member that gave it.
         let in_use = survey.named.listed.iter().chain(survey.named.unadopted.iter());

@@ -52,7 +52,7 @@ pub struct Repaired {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Opener {
     Office,
-    /// It looks for bad pages while it runs, and another member may have what a repair would lose.
+    /// With company. It looks for bad pages while it runs, and repairs nothing, since another member has it whole.
     Member,
     /// It is about to read everything.
     Successor,
@@ -95,10 +95,10 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
     match checked {
         None => drop(replace(unchecked, dir, Loss::History)?),
         Some(Ok(db)) => return rebuild::shred(&dir.join(SUSPECT_MARK)).map(|()| db).map_err(Into::into),
+        Some(Err(error @ Error::Damaged(_))) if opener == Opener::Member => return Err(error),
         Some(Err(error @ Error::Damaged(_))) => {
             tracing::error!(%error, "the database is being repaired");
-            let loss = if opener == Opener::Member { Loss::Nothing } else { Loss::History };
-            if let Err(error) = replace(unchecked, dir, loss) {
+            if let Err(error) = replace(unchecked, dir, Loss::History) {
                 // The office must start if it can, or nobody could read its mail or take a backup.
                 tracing::error!(%error, "cannot repair the database");
                 rebuild::resume(dir)?;
@@ -228,8 +228,8 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<Repaired> {
             if rows.records > 0 && group_log::folder(dir).try_exists()? {
                 return Err(Error::damaged("a member cannot go on without some of its records"));
             }
-        } else if burial::bury_sent(&unchecked, &copy, &mut totals)? > 0 && loss == Loss::Nothing {
-            return Err(Error::damaged("a sent message is lost"));
+        } else {
+            burial::bury_sent(&unchecked, &copy, &mut totals)?;
         }
         history::reindex(&copy)?;
         read_live_rows(&copy, &totals, |bytes| match bodies::is_placed(&bytes) {

@@ -56,7 +56,7 @@ impl Store {
         let (dir, owner, limits, pins) = (self.dir.clone(), self.totals.owner, self.limits, self.pins());
         let history_watchers = self.history_watchers.clone();
         drop(self);
-        let (store, survey) = Self::open_replica(&dir, owner, key, member, limits)?;
+        let (store, survey) = Self::open_replica(&dir, owner, key, (member, true), limits)?;
         Ok((Self { pins, history_watchers, ..store }, survey))
     }
 

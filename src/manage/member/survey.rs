@@ -131,6 +131,11 @@ impl Survey {
         found.with_context(|| format!("there is no member {id}: `splitmesh member list` shows them"))
     }
 
+    /// Whether members wait for it that do not know its address, since their disks date from before it was added.
+    pub fn awaits_forgotten(&self, id: MemberId) -> bool {
+        self.find(id).is_none() && self.answers.iter().any(|it| it.waiting_for.contains(&id))
+    }
+
     /// What the member of this folder says, if it answers.
     pub fn own(&self) -> Option<&GroupStatus> {
         self.answers.iter().find(|it| it.member == self.own)
@@ -225,6 +230,12 @@ impl Survey {
                 return format!("Member {id} is running, under another version. {UPGRADE_ALL}");
             }
             let dir = dir.display();
+            if self.awaits_forgotten(id) {
+                return format!(
+                    "These disks date from before member {id} was added, so it has later mail. Start it, or mend the \
+                     line to it. Only if it is gone for good with that mail: splitmesh member remove {id} --dir {dir}"
+                );
+            }
             format!("Start member {id}. If it is gone for good: splitmesh member replace {id} --dir {dir} --out FOLDER")
         };
         let awaited: BTreeSet<_> = self.answers.iter().flat_map(|it| &it.waiting_for).copied().collect();

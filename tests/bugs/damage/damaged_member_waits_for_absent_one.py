@@ -1,5 +1,7 @@
 """One of three members is down, and another has lost a page of its inbox. One sound database is no majority, so the
-office must accept nothing. Once the absent member is started, or replaced, all its mail must be there.
+office must accept nothing until there is a second. That can be at once, if the damaged member asks for its copy before
+the log has moved beyond what both had matched. Once the absent member is started, or replaced, all its mail must be
+there.
 
 --control: no page is lost, and two must serve.
 """
@@ -22,11 +24,12 @@ def what_is_wrong(replaces):
     sent[damaged.insist(other, b"by two")] = digest(b"by two")
     damaged.stop()
     if not CONTROL:
-        zero_database(damaged, root_page(damaged, "inbox"), 1024)
+        zero_database(damaged, at := root_page(damaged, "inbox"), 1024)
     damaged.launch()
     if not CONTROL:
         until(lambda: damaged.said("database is damaged"), 60, "it met no damage")
-        if within(lambda: sound.call("POST", f"/v1/messages?to={other}", b"x", timeout=3)[0] == 202, 15, 1):
+        accepts = within(lambda: sound.call("POST", f"/v1/messages?to={other}", b"x", timeout=3)[0] == 202, 15, 1)
+        if accepts and (damaged.data / "store.db").read_bytes()[at : at + 1024] == bytes(1024):
             return "mail is accepted on the word of one database"
         if replaces:
             net.add(sound, ("replace", "3"))

@@ -1,4 +1,3 @@
-# Expected to fail: waits to hear from member 1
 """One of three members is dead. Another is restarted, and once more before it has caught up. Its machine has not
 rebooted, so it must serve. The third pauses, to hold the first start up. --control: that start is not interrupted.
 """

@@ -8,12 +8,17 @@ run.
 """
 
 import sys
+from datetime import UTC, datetime
 from signal import SIGKILL, SIGTERM
 
 from rig.group import Group
 from rig.load import Load
 from rig.verdict import CONTROL, need, run, say, until, within
 from rig.zones import one_line
+
+
+def was_at_hub_before(moment):
+    return lambda entry: entry["channel"].startswith("in") and datetime.fromisoformat(entry["received_at"]) < moment
 
 
 def test():
@@ -31,6 +36,9 @@ def test():
         need(load.moves(), "no mail moves without the absent member")
     for member in reversed(running):
         member.stop()
+        if member is running[-1] and not CONTROL:
+            # That stop leaves no majority, so the whole office starts anew. Each message must still come only once.
+            load.may_be_marked = was_at_hub_before(datetime.now(UTC))
         member.launch()
         if not within(lambda: all(it.serves() for it in running), 60) or not load.moves(30):
             return (

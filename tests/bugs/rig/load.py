@@ -26,6 +26,8 @@ class Load:
         self.members, self.other = net.members, net.offices[1]
         self.accepted, self.read, self.wrong, self.is_sending = {}, {}, [], True
         ways = {"out": (self.members, self.other), "in": ([self.other], net.offices[0])}
+        # All that is in the inbox when an office starts is marked `redelivered`. This says which entries may be.
+        self.may_be_marked = lambda entry: False
         self.senders = []
         for (way, (senders, to)), number in itertools.product(ways.items(), range(streams)):
             stream = f"{way}{number}"
@@ -57,7 +59,8 @@ class Load:
                 line, _, rest = rest.partition(b"\n")
                 entry = json.loads(line)
                 body, rest, read = rest[: entry["bytes"]], rest[entry["bytes"] :], self.read[entry["channel"]]
-                if body != body_of(entry["channel"], len(read)) or entry["redelivered"]:
+                is_marked_wrongly = entry["redelivered"] and not self.may_be_marked(entry)
+                if body != body_of(entry["channel"], len(read)) or is_marked_wrongly:
                     self.wrong.append(f"{body[:12]!r} came as number {len(read)}: {entry}")
                 read.append(entry["id"])
                 ids.append(entry["id"])

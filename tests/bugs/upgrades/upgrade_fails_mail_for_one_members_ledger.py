@@ -33,6 +33,9 @@ def test():
         time.sleep(0.7)
         member.stop()
     net.down()
+    # It brings the first voters, which every try needs.
+    net.relays[0].launch(PROGRAM)
+    net.relays[0].kill()
     nodes = net.relays + net.machines()
     for node in nodes:
         copy_folder(node.dir, f"{node.dir}.saved")

@@ -44,7 +44,7 @@ pub async fn found(api: App, access: crate::access::Access, body: Body) -> Resul
     }
     let tokens_lock = crate::access::tokens::manage::take_in(&api).await?;
     let group = u64::from_le_bytes(splitmesh_store::random().map_err(|error| internal(error.into()))?);
-    let seat = Seat { group, member: 1, address, listen, peers: Vec::new(), has_company: false };
+    let seat = Seat { listen, ..Seat::new(group, 1, address, Vec::new()) };
     let seat = api.office.signals.restart(Some(seat.clone())).unwrap_or(seat);
     // The restart releases it, once the seat is written.
     std::mem::forget(tokens_lock);

@@ -174,7 +174,8 @@ impl Batch {
 
 /// The first choice's own replica may be what fails, so every second try goes to one of the others in turn.
 fn source_after(process: &Process, first: MemberId, failures: usize) -> MemberId {
-    let others: Vec<_> = process.peers.addresses().into_keys().filter(|it| ![process.me, first].contains(it)).collect();
+    let is_other = |&it: &MemberId| ![process.me, first].contains(&it) && !process.applied().has_removed(it);
+    let others: Vec<_> = process.peers.addresses().into_keys().filter(is_other).collect();
     if failures.is_multiple_of(2) || others.is_empty() { first } else { others[failures / 2 % others.len()] }
 }
 

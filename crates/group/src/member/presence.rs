@@ -69,6 +69,13 @@ async fn running_outside_view(process: &Arc<Process>) -> BTreeSet<MemberId> {
 ///
 /// One that is to start again at once ends no incarnation, or members could restart each other for ever.
 pub async fn leave(process: &Arc<Process>, is_restarting: bool) {
+    step_down(process, is_restarting).await;
+    if is_restarting && !process.standing.lock().is_fresh() {
+        process.log.testament.lock().hand_over(process.peers.met());
+    }
+}
+
+async fn step_down(process: &Arc<Process>, is_restarting: bool) {
     let (patience, retry) = (process.tuning.stop_patience, process.tuning.retry);
     process.is_stopping.store(true, Ordering::Relaxed);
     let leaving = async {

@@ -109,6 +109,8 @@ pub struct Process {
 #[derive(Default)]
 pub struct StartState {
     pub has_caught_up: bool,
+    /// A testament has shown that its log holds all that its member ever promised.
+    pub remembers: bool,
     /// Until the start takes it.
     pub inherited: Option<Testament>,
     /// It votes for nobody whose log ends below this.
@@ -122,6 +124,13 @@ pub struct StartState {
     pub vouched: Option<Vote>,
     /// How far each other voter has synced, with the process that said so.
     pub synced: BTreeMap<MemberId, (LogId, u64)>,
+}
+
+impl StartState {
+    /// Whether its disk may be old.
+    pub fn is_fresh(&self) -> bool {
+        !self.has_caught_up && !self.remembers
+    }
 }
 
 #[derive(Default)]
@@ -172,7 +181,8 @@ pub fn stored_checkpoint(replica: &dyn AnyReplica, group: u64) -> io::Result<Opt
 impl Process {
     pub async fn open(parts: Parts) -> io::Result<(Arc<Self>, Inboxes)> {
         let Parts { seat, disk_key, tuning, replica, machine, network, disk, upgrade } = parts;
-        let segments = |suffix| Segments::new(disk.clone(), machine.clone(), &disk_key, suffix);
+        let segments =
+            |suffix| Segments::new(disk.clone(), machine.clone(), &disk_key, suffix).with_copies(seat.has_company);
         let memory = disk.memory(&format!("splitmesh-{:016x}-{}", seat.group, seat.member));
         let log = Arc::new(Log::open(segments(LOG), segments(ARCHIVE), memory, tuning.tick).await?);
         let founding = log.founding().filter(|founding| founding.group == seat.group);
@@ -191,13 +201,16 @@ impl Process {
         let ((submissions, submitted), (barriers, barriers_asked)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let (broken, breaks) = mpsc::unbounded_channel();
+        let inherited = log.inherit().inspect(|inherited| log.testament.lock().pass_on(inherited, id));
+        let handover = inherited.clone().and_then(|it| it.handover);
+        let standing = StartState { inherited, remembers: handover.is_some(), ..StartState::default() };
         let process = Self {
-            peers: Arc::new(Peers::new(dialler.clone(), broken)),
+            peers: Arc::new(Peers::new(dialler.clone(), broken, handover.map(|it| it.met).unwrap_or_default())),
             death: Notify::new(),
             matching,
             outbox: Outbox::new(tuning.clone()),
             health: Mutex::new(Health::new(tuning.clone())),
-            standing: Mutex::new(StartState { inherited: log.inherit(), ..StartState::default() }),
+            standing: Mutex::new(standing),
             raft: Mutex::default(),
             committed: watch::Sender::default(),
             is_own: watch::Sender::default(),

@@ -1,7 +1,8 @@
 //! What a member says of itself: its pulse for the other members, and its status for people.
 //!
-//! The status includes the group's `margin`.
+//! The status includes the group's `margin`, and whether the replica is the `last_resort`.
 
+mod last_resort;
 mod margin;
 
 use super::process::Process;
@@ -18,7 +19,8 @@ pub fn own_pulse(process: &Process) -> Pulse {
     let has_given_up = in_view && process.outbox.session().is_none();
     let is_whole = process.replica.is_whole() && !process.is_damaged();
     let is_able = is_whole && !process.is_stopping() && process.standing.lock().has_caught_up;
-    let is_intact = process.matching.is_intact();
+    let (is_intact, flaw) = (process.matching.is_intact(), process.replica.flaw());
+    let logged = process.upgrade.is_none().then(|| next_index(process.log.last().max(applied.applied)));
     let health = process.health.lock();
     Pulse {
         process: process.id,
@@ -33,6 +35,8 @@ pub fn own_pulse(process: &Process) -> Pulse {
         is_whole,
         longest_sync: process.log.sync_times().longest(),
         is_slow: health.slowness.is_slow,
+        flaw,
+        logged,
     }
 }
 
@@ -55,6 +59,7 @@ fn status(process: &Process) -> Status {
     let (is_polling, waiting_for) = (process.raft().is_none(), process.standing.lock().waiting_for.clone());
     let (dispute, holdings, is_damaged) =
         (process.matching.dispute(), process.replica.holdings(), process.is_damaged());
+    let is_last_resort = last_resort::is_own(process, &membership, own);
     let health = process.health.lock();
     let leader =
         process.log.leader().map(|leader| leader.member).filter(|_| health.hears_leader() && health.has_quorum);
@@ -111,5 +116,6 @@ fn status(process: &Process) -> Status {
         tolerates: applied.roll.tolerance().min(voters_bear).min(holdings.fewest_made.saturating_sub(1)),
         times_outvoted: process.matching.times_outvoted() + process.damage.lock().times_replaced,
         is_intact: process.matching.is_intact(),
+        is_last_resort,
     }
 }

@@ -36,9 +36,9 @@ const MOST_COPIES_TRIED: u32 = 9;
 pub async fn run(process: &Arc<Process>) {
     look_for_twin(process).await;
     replay::run(process).await;
-    // A lone member's whole folder may date from before the others joined. If so they will call, at the latest once a
-    // dial that they began while this machine was down has timed out.
-    let wait = process.tuning.control_patience + process.tuning.tick * 3;
+    // Whole folders may date from before other members joined. If so those will call, at the latest once their next
+    // pulse has timed out, on a connection from before this start.
+    let wait = process.tuning.control_patience + process.tuning.tick * (process.tuning.silence + 3);
     let awaits_calls_until = Instant::now() + if process.is_founding() { Duration::ZERO } else { wait };
     let inherited = process.standing.lock().inherited.take();
     let mut copies_tried = 0;
@@ -197,9 +197,13 @@ impl Poller<'_> {
         let applied = answers.iter().map(|answer| &answer.applied_membership);
         self.latest = applied.chain([&self.latest]).max_by_key(|known| known.id).cloned().unwrap_or_default();
         let knows_nobody = || memberships(&answers).iter().all(|known| known.addresses.len() == 1);
-        let expects_company = process.seat.has_company && process.standing.lock().declared_dead.is_empty()
-            || began < self.awaits_calls_until;
-        let verdict = if expects_company && knows_nobody() { Err(Vec::new()) } else { verdict };
+        let expects_company = process.seat.has_company && process.standing.lock().declared_dead.is_empty();
+        let awaits_calls = began < self.awaits_calls_until && answers.iter().all(|answer| answer.is_fresh);
+        // Every new era restarts the office, so the learners, who can be many, leave it to the voters to draw one. An
+        // upgrade draws none.
+        let must_wait = |it: &Verdict| it.is_in_doubt && (awaits_calls || !it.is_voter && process.upgrade.is_none());
+        let is_held = expects_company && knows_nobody() || verdict.as_ref().is_ok_and(must_wait);
+        let verdict = if is_held { Err(Vec::new()) } else { verdict };
         if verdict.is_err() && !self.is_fenced && has_running_majority(process.me, &answers) {
             self.is_fenced = fence(process, &answers).await;
         }
@@ -226,13 +230,14 @@ impl Poller<'_> {
 }
 
 /// Lets this member's next process start without the voters that this one does not hear, if the rest are a majority.
+/// If they are none, the last sponsors stay, since those may only be restarting.
 pub fn leave_testament(process: &Process, is_heard: impl Fn(MemberId) -> bool) {
     let membership = process.membership();
     let others = membership.all_voters().into_iter().filter(|&voter| voter != process.me);
     let (heard, absent): (BTreeSet<_>, BTreeSet<_>) = others.partition(|&voter| is_heard(voter));
-    let is_of_use = !absent.is_empty() && membership.is_quorum(|voter| !absent.contains(&voter));
-    let is_true = process.standing.lock().has_caught_up;
-    process.log.testament.lock().entrust(process.id, if is_of_use && is_true { heard } else { BTreeSet::new() });
+    if process.standing.lock().has_caught_up && membership.is_quorum(|voter| !absent.contains(&voter)) {
+        process.log.testament.lock().entrust(process.id, if absent.is_empty() { BTreeSet::new() } else { heard });
+    }
 }
 
 /// A leader that has answered this process hears no earlier one of its member, so it commits the fence without them.
@@ -246,8 +251,8 @@ async fn fence(process: &Process, answers: &[Answer]) -> bool {
 pub async fn answer(process: &Process, caller: &Speaker) -> Reply {
     match process.peers.tell(caller.member, Lane::Control, &Request::Pulse).await {
         Some(Reply::Pulse(pulse)) if pulse.process == caller.process => {
-            let askers_predecessor = process.peers.predecessor(caller.member);
-            Reply::Poll(Box::new(Answer { askers_predecessor, ..own_answer(process) }))
+            let askers_processes = process.peers.met().remove(&caller.member).unwrap_or_default();
+            Reply::Poll(Box::new(Answer { askers_processes, ..own_answer(process) }))
         }
         Some(Reply::Pulse(_)) => Reply::Superseded,
         _ => Reply::Unable,
@@ -272,19 +277,22 @@ fn own_answer(process: &Process) -> Answer {
         applied_membership: applied.membership.clone(),
         logged_memberships,
         eras,
-        askers_predecessor: None,
+        askers_processes: Vec::new(),
+        next_member: applied.next_member,
+        heard_of: if standing.is_fresh() { &process.seat.members | &process.peers.callers() } else { BTreeSet::new() },
         applied: applied.applied,
+        flaw: process.replica.flaw(),
         awaits_upgrade: process.upgrade.is_some(),
         unapplied: process.upgrade.as_ref().and_then(|upgrade| upgrade.unapplied),
         tail: process.upgrade.as_ref().and_then(|upgrade| upgrade.tail),
-        is_fresh: !standing.has_caught_up,
+        is_fresh: standing.is_fresh(),
         declared_dead: standing.declared_dead.clone(),
         witnesses: if *era == ballot.term.era { witnesses.clone() } else { Vec::new() },
     }
 }
 
 fn adopt(process: &Process, verdict: Verdict, answers: &[Answer]) {
-    let Verdict { mut ballot, floor, is_in_doubt, mut witnesses, .. } = verdict;
+    let Verdict { mut ballot, floor, is_in_doubt, remembers, mut witnesses, .. } = verdict;
     if is_in_doubt {
         let rank = process.machine.unix_seconds().max(ballot.term.era.rank + 1);
         let era = Era { rank, incarnation: process.machine.random_u64() };
@@ -296,6 +304,7 @@ fn adopt(process: &Process, verdict: Verdict, answers: &[Answer]) {
     standing.floor = floor.filter(|_| !is_planted(Bug::VoteFromOldDisk));
     standing.witnesses = (ballot.term.era, witnesses);
     standing.vouched = None;
+    standing.remembers |= remembers;
     process.log.set_vote(Vote { ballot, has_won: false });
 }
 

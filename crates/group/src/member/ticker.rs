@@ -31,7 +31,7 @@ pub async fn run(process: &Arc<Process>) {
         check_health(process, &membership);
         judge_disk(process);
         if !process.is_stopping() {
-            start::leave_testament(process, |voter| !process.is_silent(voter));
+            start::leave_testament(process, |voter| process.health.lock().pulse(voter).is_some());
         }
         if let Some(raft) = process.raft().filter(|_| !process.log.is_failing()) {
             let is_leading = process.leading().is_some();

@@ -27,7 +27,7 @@ impl Operator {
         let Reply::Added(member, peers) = self.ask_leader(Request::Add(address.into())).await? else {
             return Err(Error::Refused("the leader's answer made no sense".into()));
         };
-        Ok(Seat { group: self.seat.group, member, address: address.into(), listen: None, peers, has_company: true })
+        Ok(Seat::new(self.seat.group, member, address.into(), peers))
     }
 
     pub async fn remove(&self, member: MemberId, may_lose_bodies: bool) -> Result<()> {

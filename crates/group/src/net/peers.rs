@@ -24,6 +24,12 @@ pub enum Lane {
     Transfer(u8),
 }
 
+/// Of each member, so many processes are remembered.
+pub const PROCESSES_KEPT: usize = 64;
+
+/// The last few processes that were met of each member, oldest first.
+pub type Met = BTreeMap<MemberId, Vec<u64>>;
+
 pub struct Peers {
     dialler: Dialler,
     known: Mutex<Known>,
@@ -40,13 +46,19 @@ struct Known {
     /// Each with the count of meetings that it made.
     processes: BTreeMap<MemberId, (u64, u64)>,
     superseded: BTreeSet<u64>,
-    predecessors: BTreeMap<MemberId, u64>,
+    met: Met,
+    callers: BTreeSet<MemberId>,
     round_trips: BTreeMap<MemberId, Duration>,
 }
 
 impl Peers {
-    pub fn new(dialler: Dialler, breaks: mpsc::UnboundedSender<(MemberId, Break)>) -> Self {
-        Self { dialler, known: Mutex::default(), meetings: watch::Sender::default(), breaks }
+    pub fn new(dialler: Dialler, breaks: mpsc::UnboundedSender<(MemberId, Break)>, met: Met) -> Self {
+        Self {
+            dialler,
+            known: Mutex::new(Known { met, ..Known::default() }),
+            meetings: watch::Sender::default(),
+            breaks,
+        }
     }
 
     /// Takes the log's word for an address.
@@ -60,7 +72,13 @@ impl Peers {
 
     /// Takes a caller's word for its address, if there is no other.
     pub fn suggest_address(&self, speaker: &Speaker) {
-        self.known.lock().addresses.entry(speaker.member).or_insert_with(|| speaker.address.clone());
+        let mut known = self.known.lock();
+        known.callers.insert(speaker.member);
+        known.addresses.entry(speaker.member).or_insert_with(|| speaker.address.clone());
+    }
+
+    pub fn callers(&self) -> BTreeSet<MemberId> {
+        self.known.lock().callers.clone()
     }
 
     pub fn addresses(&self) -> BTreeMap<MemberId, String> {
@@ -71,9 +89,8 @@ impl Peers {
         self.known.lock().processes.get(&member).map(|&(process, _)| process)
     }
 
-    /// The member's process that was met before its present one.
-    pub fn predecessor(&self, member: MemberId) -> Option<u64> {
-        self.known.lock().predecessors.get(&member).copied()
+    pub fn met(&self) -> Met {
+        self.known.lock().met.clone()
     }
 
     pub fn is_superseded(&self, process: u64) -> bool {
@@ -181,11 +198,13 @@ impl Peers {
             _ if known.superseded.contains(&speaker.process) => return false,
             Some(&(earlier, _)) => {
                 known.superseded.insert(earlier);
-                known.predecessors.insert(speaker.member, earlier);
                 known.links.retain(|&(to, _), _| to != speaker.member);
             }
             None => {}
         }
+        let met = known.met.entry(speaker.member).or_default();
+        met.push(speaker.process);
+        met.drain(..met.len().saturating_sub(PROCESSES_KEPT));
         self.meetings.send_modify(|meetings| *meetings += 1);
         known.processes.insert(speaker.member, (speaker.process, *self.meetings.borrow()));
         true

@@ -4,6 +4,7 @@ use crate::agreed::checkpoint::Digest;
 use crate::agreed::entry::{Ballot, Command, Condition, Entry, Era, LogId, MemberId, Membership, Vote};
 use crate::codec::encode;
 use crate::host::Frame;
+use crate::replica::Flaw;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
@@ -236,6 +237,11 @@ pub struct Pulse {
     pub longest_sync: Option<Duration>,
     #[cbor(n(11), default)]
     pub is_slow: bool,
+    #[n(12)]
+    pub flaw: Option<Flaw>,
+    /// The index after the last entry of its log. `None` while it awaits an upgrade, which decides that.
+    #[n(13)]
+    pub logged: Option<u64>,
 }
 
 /// What a member tells one that is starting.
@@ -265,12 +271,20 @@ pub struct Answer {
     /// The last few that its history has been through, oldest first.
     #[cbor(n(9), default)]
     pub eras: Vec<Era>,
-    /// The process that it knew as the asker's member until it met the asker.
-    #[n(10)]
-    pub askers_predecessor: Option<u64>,
+    /// The last few processes that it has met of the asker's member, oldest first.
+    #[cbor(n(12), default)]
+    pub askers_processes: Vec<u64>,
+    /// Its replica knows of no member with this id, or a higher one.
+    #[cbor(n(13), default)]
+    pub next_member: MemberId,
+    /// The members that it knows of from elsewhere than its disk.
+    #[cbor(n(14), default)]
+    pub heard_of: BTreeSet<MemberId>,
     /// How far a snapshot of its replica would reach.
     #[n(11)]
     pub applied: Option<LogId>,
+    #[n(15)]
+    pub flaw: Option<Flaw>,
     /// Its folder is still an earlier version's.
     #[n(20)]
     pub awaits_upgrade: bool,

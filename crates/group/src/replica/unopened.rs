@@ -1,6 +1,6 @@
 //! A replica of which only the checkpoint is known.
 
-use super::{Delivery, Holdings, Progress, Replica, Transfer};
+use super::{Delivery, Flaw, Holdings, Progress, Replica, Transfer};
 use crate::agreed::checkpoint::Digest;
 use crate::agreed::entry::MemberId;
 use bytes::Bytes;
@@ -13,6 +13,7 @@ pub struct Unopened {
     pub checkpoint: Option<Vec<u8>>,
     /// If it is damaged. Stop the member once that has succeeded, and start it on the new replica.
     pub install: Option<Install>,
+    pub flaw: Option<Flaw>,
 }
 
 impl Replica for Unopened {
@@ -36,6 +37,10 @@ impl Replica for Unopened {
 
     fn is_damaged(&self) -> bool {
         self.install.is_some()
+    }
+
+    fn flaw(&self) -> Option<Flaw> {
+        self.flaw
     }
 
     /// Of a view that there never is, so it lets no member go.

@@ -141,10 +141,14 @@ fn chosen_seeds() {
     let seeds = std::env::var("SEEDS").expect("SEEDS=FIRST..END");
     let [first, end] = <[&str; 2]>::from(seeds.split_once("..").unwrap()).map(|number| number.parse().unwrap());
     if first + 1 == end {
-        let ours = Targets::new().with_target("splitmesh_group", tracing::Level::DEBUG);
-        tracing_subscriber::registry().with(tracing_subscriber::fmt::layer().without_time()).with(ours).init();
+        print_log();
     }
     run_all(first..end, std::env::var("THREADS").map_or(2, |threads| threads.parse().unwrap()));
+}
+
+pub fn print_log() {
+    let ours = Targets::new().with_target("splitmesh_group", tracing::Level::DEBUG);
+    tracing_subscriber::registry().with(tracing_subscriber::fmt::layer().without_time()).with(ours).init();
 }
 
 #[test]

@@ -60,6 +60,8 @@ pub struct World {
     pub longest_gap: Arc<Mutex<Option<u64>>>,
     /// An operator has asked for that, at some time.
     pub tolerates_one: AtomicBool,
+    /// A member that must start again for a new incarnation takes its leave, as a real one does. Otherwise it is killed.
+    pub restarts_gently: AtomicBool,
     computers: Mutex<Vec<Computer>>,
     pub machine: Arc<SimMachine>,
     owners: AtomicU64,
@@ -75,18 +77,12 @@ impl World {
             oracle: Arc::new(Mutex::new(oracle)),
             longest_gap: Arc::default(),
             tolerates_one: AtomicBool::default(),
+            restarts_gently: AtomicBool::default(),
             computers: Mutex::default(),
             machine: Arc::new(SimMachine::new()),
             owners: AtomicU64::new(1),
         });
-        let seat = Seat {
-            group: 7,
-            member: 0,
-            address: world.new_address(),
-            listen: None,
-            peers: Vec::new(),
-            has_company: false,
-        };
+        let seat = Seat::new(7, 0, world.new_address(), Vec::new());
         let founder = world.buy(seat.clone(), Image::default(), true);
         let disk = world.computer(founder).disk.clone();
         disk.0.lock().image.store.is_founded = true;
@@ -241,16 +237,25 @@ impl World {
     }
 
     pub async fn stop(&self, site: Site) {
+        self.leave(site, false).await;
+    }
+
+    async fn leave(&self, site: Site, is_restarting: bool) {
         let (node, owner) = (self.node(site), self.computer(site).owner);
         if let Some((node, owner)) = node.zip(owner) {
             let (left, leaving) = oneshot::channel();
             spawn_as(owner, async move {
-                member::leave(&node.process, false).await;
+                member::leave(&node.process, is_restarting).await;
                 _ = left.send(());
             });
             _ = leaving.await;
         }
         self.kill(site);
+    }
+
+    async fn restart_gently(self: Arc<Self>, site: Site) {
+        self.leave(site, true).await;
+        self.start(site);
     }
 
     pub fn kill(&self, site: Site) {
@@ -341,6 +346,12 @@ impl World {
                     Some(Phase::Refused(why)) if why.contains("another process") => self.kill(site),
                     Some(Phase::Removed) if self.computer(site).is_leaving => continue,
                     Some(fate) => panic!("site {site} is {fate:?}"),
+                    None if must_restart && self.restarts_gently.load(Ordering::Relaxed) => {
+                        if !node.process.is_stopping() {
+                            spawn(self.clone().restart_gently(site));
+                        }
+                        continue;
+                    }
                     None if must_restart => self.kill(site),
                     None => continue,
                 }

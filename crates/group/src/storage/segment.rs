@@ -8,6 +8,7 @@
 use crate::host::{BLOCK, Disk, Machine};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
+use rustix::io::Errno;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub struct Segments {
     disk_key: LessSafeKey,
     suffix: &'static str,
     next: AtomicU64,
+    has_copies: bool,
 }
 
 #[derive(Clone)]
@@ -47,26 +49,27 @@ pub struct Tail {
 
 impl Segments {
     pub fn new(disk: Arc<dyn Disk>, machine: Arc<dyn Machine>, disk_key: &[u8; 32], suffix: &'static str) -> Self {
-        Self { disk, machine, disk_key: cipher(disk_key), suffix, next: AtomicU64::new(0) }
+        Self { disk, machine, disk_key: cipher(disk_key), suffix, next: AtomicU64::new(0), has_copies: false }
     }
 
-    /// Reads them all, oldest first, each up to its first bad record.
+    /// If other members have the log too, a sector that cannot be read only shortens it, as other damage does.
+    pub fn with_copies(self, has_copies: bool) -> Self {
+        Self { has_copies, ..self }
+    }
+
+    /// Reads them all, oldest first, each up to its first bad record. The replica, which has the same key, opens before, so
+    /// a header that does not is damaged.
     pub async fn load(&self, mut visit: impl FnMut(Segment, Vec<Record>) -> io::Result<()>) -> io::Result<()> {
         let numbers = self.numbers()?;
         self.next.store(numbers.last().map_or(0, |last| last + 1), Ordering::Relaxed);
         for number in numbers {
             self.disk.settle(&self.name(number)).await?;
-            let mut bytes = self.disk.read(&self.name(number), 0..u64::MAX).await?;
-            let Some(header) = bytes.get_mut(..HEADER_LEN).filter(|header| header.starts_with(MAGIC)) else {
+            let mut bytes = self.read_up_to_bad_sector(&self.name(number)).await?;
+            let Some(key) = self.open_header(&mut bytes) else {
                 self.disk.remove(&self.name(number)).await?;
                 continue;
             };
-            let (nonce, sealed) = header[MAGIC.len()..].split_at_mut(NONCE_LEN);
-            let nonce = Nonce::try_assume_unique_for_key(nonce).expect("it has a nonce's length");
-            let key = self.disk_key.open_in_place(nonce, Aad::empty(), sealed).map_err(|_| {
-                io::Error::other(format!("{} is damaged, or was written under another key", self.name(number)))
-            })?;
-            let segment = Segment { number, key: Arc::new(cipher(key)) };
+            let segment = Segment { number, key: Arc::new(key) };
             let (mut records, mut offset) = (Vec::new(), HEADER_LEN as u64);
             while let Some(record) = segment.open(offset, &mut bytes[offset as usize..]) {
                 offset = record.place.end;
@@ -75,6 +78,29 @@ impl Segments {
             visit(segment, records)?;
         }
         Ok(())
+    }
+
+    fn open_header(&self, file: &mut [u8]) -> Option<LessSafeKey> {
+        let header = file.get_mut(..HEADER_LEN).filter(|header| header.starts_with(MAGIC))?;
+        let (nonce, sealed) = header[MAGIC.len()..].split_at_mut(NONCE_LEN);
+        let nonce = Nonce::try_assume_unique_for_key(nonce).expect("it has a nonce's length");
+        self.disk_key.open_in_place(nonce, Aad::empty(), sealed).ok().map(|key| cipher(key))
+    }
+
+    async fn read_up_to_bad_sector(&self, name: &str) -> io::Result<Vec<u8>> {
+        match self.disk.read(name, 0..u64::MAX).await {
+            Err(error) if self.has_copies && Errno::from_io_error(&error) == Some(Errno::IO) => {
+                tracing::error!(%error, name, "a part of the members' log cannot be read: check the disk");
+            }
+            whole => return whole,
+        }
+        let mut bytes = Vec::new();
+        loop {
+            match self.disk.read(name, bytes.len() as u64..(bytes.len() + BLOCK) as u64).await {
+                Ok(block) if !block.is_empty() => bytes.extend(block),
+                _ => return Ok(bytes),
+            }
+        }
     }
 
     /// The file appears at the first flush.

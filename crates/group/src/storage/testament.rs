@@ -6,11 +6,13 @@
 use crate::agreed::entry::{Ballot, LogId, MemberId};
 use crate::codec::{decode, encode};
 use crate::host::Memory;
+use crate::net::peers::{Met, PROCESSES_KEPT};
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub struct Testament {
+    /// The last that had caught up.
     #[n(0)]
     pub process: u64,
     #[n(1)]
@@ -20,6 +22,30 @@ pub struct Testament {
     /// The voters that the next process must hear from. Any later one meets one of them, and so voids this.
     #[n(3)]
     pub sponsors: BTreeSet<MemberId>,
+    /// The processes that have since inherited it, and added their own promises.
+    #[cbor(n(4), default)]
+    pub heirs: Vec<u64>,
+    #[n(5)]
+    pub handover: Option<Handover>,
+}
+
+/// From a member that starts again within its program. It goes on as if it had only been paused: it needs no sponsor,
+/// and can be one.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Handover {
+    /// The system's id of that program.
+    #[n(0)]
+    pub pid: u32,
+    #[n(1)]
+    pub met: Met,
+}
+
+impl Testament {
+    /// Whether a sponsor that has met these processes of its member has met none since that `asker` knows nothing of.
+    pub fn accounts_for(&self, met: &[u64], asker: u64) -> bool {
+        let since = met.iter().position(|&process| process == self.process).map(|at| &met[at..]);
+        since.is_some_and(|since| since.iter().all(|it| [self.process, asker].contains(it) || self.heirs.contains(it)))
+    }
 }
 
 pub struct Keeper {
@@ -35,7 +61,24 @@ impl Keeper {
 
     /// It serves one start.
     pub fn take_inherited(&mut self) -> Option<Testament> {
-        decode(&self.memory.take()?)
+        let mut inherited: Testament = decode(&self.memory.take()?)?;
+        inherited.handover.take_if(|handover| handover.pid != std::process::id());
+        Some(inherited)
+    }
+
+    /// Keeps it for the next process, in case `heir` ends before it has caught up.
+    pub fn pass_on(&mut self, inherited: &Testament, heir: u64) {
+        let (ballot, last) = (self.own.ballot, self.own.last);
+        self.own = Testament { handover: None, ..inherited.clone() };
+        self.own.heirs.push(heir);
+        self.own.heirs.drain(..self.own.heirs.len().saturating_sub(PROCESSES_KEPT));
+        self.promise(ballot, last);
+    }
+
+    /// Call when this process answers nobody any more.
+    pub fn hand_over(&mut self, met: Met) {
+        self.own.handover = Some(Handover { pid: std::process::id(), met });
+        self.promise(self.own.ballot, None);
     }
 
     /// Call once they are durable, and before anybody hears of them.
@@ -48,8 +91,8 @@ impl Keeper {
 
     /// With no sponsors, none is left.
     pub fn entrust(&mut self, process: u64, sponsors: BTreeSet<MemberId>) {
-        if sponsors != self.own.sponsors {
-            (self.own.process, self.own.sponsors) = (process, sponsors);
+        if (process, &sponsors) != (self.own.process, &self.own.sponsors) {
+            (self.own.process, self.own.sponsors, self.own.heirs) = (process, sponsors, Vec::new());
             if self.own.sponsors.is_empty() { drop(self.memory.take()) } else { self.memory.keep(&encode(&self.own)) }
         }
     }

@@ -147,8 +147,7 @@ impl Machine {
 
 /// Founds a group around a replica that holds one entry, and grows it.
 pub async fn grow(count: usize) -> Vec<Machine> {
-    let seat =
-        Seat { group: 1, member: 0, address: free_address(), listen: None, peers: Vec::new(), has_company: false };
+    let seat = Seat::new(1, 0, free_address(), Vec::new());
     let mut machines = vec![Machine::new(seat, new_connector())];
     machines[0].ledger.0.lock().entries.push(b"from before".into());
     found(&machines[0].config, Duration::from_secs(1000)).unwrap();

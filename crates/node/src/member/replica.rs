@@ -4,7 +4,7 @@ use super::shared::{Placement, Shared};
 use super::store_thread::Work;
 use super::transfers;
 use bytes::Bytes;
-use splitmesh_group::{Delivery, Digest, Holdings, MemberId, Progress, Replica, Transfer};
+use splitmesh_group::{Delivery, Digest, Flaw, Holdings, MemberId, Progress, Replica, Transfer};
 use splitmesh_store::{DiskKey, Reader, Snapshot};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
@@ -108,6 +108,8 @@ impl Replica for StoreReplica {
             holdings.last_holders = members.ids().filter(|id| members.is_leaving(*id)).collect();
             holdings.needed.clone_from(&holdings.last_holders);
         }
+        let may_go = self.shared.hearsay.may_go.lock();
+        holdings.needed.extend(members.ids().filter(|id| members.is_leaving(*id) && !may_go.contains(id)));
         holdings
     }
 
@@ -128,6 +130,10 @@ impl Replica for StoreReplica {
 
     fn is_damaged(&self) -> bool {
         self.shared.store.is_damaged.load(Relaxed)
+    }
+
+    fn flaw(&self) -> Option<Flaw> {
+        (self.is_damaged() || self.shared.store.has_flaw.load(Relaxed)).then_some(Flaw::Damaged)
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {

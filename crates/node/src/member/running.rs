@@ -8,13 +8,13 @@ use super::replica::StoreReplica;
 use super::shared::Shared;
 use super::store_thread::{Audience, StoreThread, Work};
 use super::transfers::Transfers;
-use super::{backpressure, checking, parcels, readiness};
+use super::{backpressure, checking, parcels, parting, readiness, salvaged};
 use crate::folder::Folder;
 use crate::net::{Transport, member_connector};
 use crate::runtime::{Loader, Mailbox, Peers, Request, Signals, StoreAccess};
 use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
-use splitmesh_group::{Agreement, Config, Group, OUTDATED, Phase, Seat, Status};
+use splitmesh_group::{Agreement, Config, Flaw, Group, OUTDATED, Phase, Seat, Status};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Era, Stored};
 use splitmesh_roster::Identity;
@@ -64,12 +64,15 @@ pub fn await_upgrade(
     transport: &mut impl Transport,
 ) -> Result<bool> {
     tracing::info!("the store is an earlier version's, and is upgraded once every member runs this one");
+    let data = folder.data_path();
+    let flaw = salvaged::is_damaged(&data, &DiskKey::of(identity), &seat).then_some(Flaw::Damaged);
     let config = Config { wrap: transport.wrap_member_sockets(), ..config(folder, identity, seat)? };
     let wait = || transport.wait(LOOK_EVERY, &mut Vec::new()).map(|_| !transport.waker().is_stopped());
-    match splitmesh_group::agree_to_upgrade(config, checkpoint, super::translator(outbox), wait)? {
+    match splitmesh_group::agree_to_upgrade(config, (checkpoint, flaw), super::translator(outbox), wait)? {
+        Agreement::Reached if flaw.is_some() => Ok(salvaged::mark(&data).map(|()| true)?),
         Agreement::Reached => Ok(true),
         Agreement::CalledOff => Ok(false),
-        Agreement::Refused(reason) if reason == OUTDATED => mark_outdated(&folder.data_path(), true).map(|()| false),
+        Agreement::Refused(reason) if reason == OUTDATED => mark_outdated(&data, true).map(|()| false),
         Agreement::Refused(reason) => bail!(reason),
     }
 }
@@ -149,7 +152,9 @@ impl Member {
         let history_reader = new_reader(&shared)?;
         runtime.spawn(super::old_history::fetch(transfers.clone(), history_reader.clone(), to_store.clone()));
         runtime.spawn(super::old_history::count_holders(transfers.clone(), history_reader));
-        runtime.spawn(checking::watch_reads(transfers.clone()));
+        runtime.spawn(checking::copy_when_flawed(transfers.clone()));
+        runtime.spawn(parting::check_for_leavers(transfers.clone(), new_reader(&shared)?));
+        runtime.spawn(parting::gather_word(transfers.clone()));
         runtime.spawn(checking::watch_pages_and_history(transfers, new_reader(&shared)?));
         let (timed, mut status) = (shared.clone(), group.status());
         runtime.spawn(async move { timed.writing.keep_time().await });

@@ -50,6 +50,10 @@ pub struct StoreState {
     pub is_disk_failing: AtomicBool,
     /// It applies nothing until a snapshot has replaced its database.
     pub is_damaged: AtomicBool,
+    /// A read or a check has found damage that no command has met yet.
+    pub has_flaw: AtomicBool,
+    /// Those that were leaving when its last whole check began.
+    pub checked_for: Mutex<Vec<MemberId>>,
     /// The last batch in which it refused something, unless a majority has since matched that. Otherwise 0.
     pub unmatched_refusal_in: AtomicU64,
     pub has_unadopted: AtomicBool,
@@ -80,13 +84,15 @@ pub struct Copies {
     pub nudges: SyncSender<Nudge>,
 }
 
-/// What `readiness` and `old_history` have learnt elsewhere, for the log.
+/// What `readiness`, `old_history` and `parting` have learnt elsewhere, for the log.
 #[derive(Default)]
 pub struct Hearsay {
     /// The relays have been seen to hold the word that it is over.
     pub known_outgrown: Mutex<Option<LoneSpell>>,
     /// Those that are known to have all of the old history, if there is any.
     pub history_holders: Mutex<Option<Vec<Session>>>,
+    /// Those that are leaving, and for which one that stays has found its database sound.
+    pub may_go: Mutex<Vec<MemberId>>,
 }
 
 /// What goes to the office's driver and its API.
@@ -147,6 +153,8 @@ impl Shared {
                 checkpoints: Mutex::new(Checkpoints::of(store)?),
                 is_disk_failing: AtomicBool::new(false),
                 is_damaged: AtomicBool::new(false),
+                has_flaw: AtomicBool::new(false),
+                checked_for: Mutex::default(),
                 unmatched_refusal_in: AtomicU64::new(0),
                 has_unadopted: AtomicBool::new(has_unadopted),
                 lacks_history: AtomicBool::new(lacks_history),

@@ -417,6 +417,7 @@ impl StoreThread {
         (self.applier, self.resting) = (Applier::new(self.replication.shard_map.clone()), Resting::default());
         (self.logged_refusals, self.refusal_gate) = Default::default();
         self.shared.store.is_damaged.store(false, Relaxed);
+        self.shared.store.has_flaw.store(false, Relaxed);
         self.shared.store.unmatched_refusal_in.store(0, Relaxed);
         self.set_stall(None);
         self.announce(Effects::default())

@@ -42,6 +42,7 @@ enum Request {
     OutboxSettings,
     History(Range<u64>),
     HasAllHistory,
+    CheckedFor,
 }
 
 fn head(value: &impl Serialize) -> Bytes {
@@ -100,6 +101,11 @@ impl Transfers {
 
     pub async fn has_all_history(&self, member: MemberId) -> bool {
         self.ask(member, &Request::HasAllHistory).await.is_some_and(|answer| !answer.is_empty())
+    }
+
+    /// The leaving members for which that one has found its database sound.
+    pub async fn checked_for(&self, member: MemberId) -> Option<Vec<MemberId>> {
+        postcard::from_bytes(&self.ask(member, &Request::CheckedFor).await?).ok()
     }
 
     pub async fn settings_of(&self, member: MemberId) -> Option<OutboxSettings> {
@@ -172,6 +178,9 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
         Ok(Request::HasAllHistory) => return yes_if(shared, |reader| Ok(!reader.lacks_history()?)),
         Ok(Request::OutboxSettings) => {
             return ready(Transfer { head: Bytes::new(), content: head(&shared.outbox.own_settings) }).boxed();
+        }
+        Ok(Request::CheckedFor) => {
+            return ready(Transfer { head: Bytes::new(), content: head(&super::parting::checked_for(shared)) }).boxed();
         }
         Ok(Request::Suspect(address)) => drop(shared.copies.nudges.try_send(Nudge::Suspect(address))),
         Ok(Request::Pin { life, has_snapshot }) => shared.copies.holding.pin_for(from, life, has_snapshot),

@@ -64,9 +64,6 @@ impl Salvage {
         if db.cipher.unseal::<()>(row, table).is_ok() {
             return Ok(());
         }
-        if self.allowed == Loss::Nothing && !row.is_empty() {
-            return Err(Error::damaged(format!("a row of the table `{table}` is lost")));
-        }
         tracing::warn!(table, row = columns.get::<_, i64>(0).ok(), "the copy that is being made has a damaged row");
         self.lost += 1;
         Ok(())

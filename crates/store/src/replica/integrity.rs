@@ -1,14 +1,53 @@
 //! Checks of a member's database that no command has asked for.
 
 use crate::content::bodies;
+use crate::database::commit_count::CommitCount;
+use crate::database::{self, Database};
 use crate::error::unless_damaged;
 use crate::recover::read_live_rows;
-use crate::{Error, Reader, Result, Survey, history};
+use crate::{DiskKey, Error, Reader, Result, Store, Survey, history, upgrade};
+use std::path::Path;
 
 /// Idempotency keys that one transaction checks.
 const PAGE: usize = 4096;
 /// Blocks of the history that one step checks.
 const BLOCKS: usize = 64;
+
+impl Store {
+    /// Reads all of a stopped member's database, of any format, and leaves it as it is. If this passes, a repair or an
+    /// upgrade loses nothing.
+    pub fn check_stopped(dir: &Path, key: &DiskKey) -> Result<()> {
+        if !crate::recover::has_database(dir)? {
+            return Ok(());
+        }
+        let mut db = Database::unlock(database::connect(dir)?, key)?;
+        if database::has_checksums(&db)? {
+            db = Database::open(dir, db.cipher.clone())?;
+        }
+        CommitCount::open(dir, upgrade::owner_and_commits(&db)?.1)?;
+        database::check(&db, "integrity_check(1)")?;
+        for table in ["sent", "ledgers", "inbox", "records", "documents", "keys", "history", "copies"] {
+            if db.table_exists(None, table)? {
+                database::for_each(
+                    &db,
+                    &format!("SELECT row, rowid FROM {table} WHERE row IS NOT x''"),
+                    [],
+                    |columns| {
+                        let row = database::blob(columns, 0)?;
+                        // No index would show that the number of these is wrong. Their rows begin with it.
+                        if matches!(table, "history" | "copies") {
+                            let is_in_place =
+                                db.cipher.unseal::<u64>(row, table)? as i64 == columns.get::<_, i64>(1)?;
+                            return is_in_place.then_some(()).ok_or_else(|| database::misfiled(table));
+                        }
+                        db.cipher.unseal(row, table)
+                    },
+                )?;
+            }
+        }
+        Ok(())
+    }
+}
 
 impl Reader {
     /// SQLite's own check, which covers what no row's checksum does. It reads the whole database.

@@ -350,7 +350,7 @@ fn a_cut_log_is_refused_whichever_block_of_the_count_is_torn_too() {
 
 #[test]
 fn a_bad_frame_in_a_members_log_is_damage_if_it_was_synced_and_else_a_power_cut() {
-    let open = |dir: &TempDir| Store::open_replica(dir.path(), OWNER, &KEY, 1, LIMITS).map(|(store, _)| store);
+    let open = |dir: &TempDir| Store::open_replica(dir.path(), OWNER, &KEY, (1, true), LIMITS).map(|(store, _)| store);
     let dir = tempfile::tempdir().unwrap();
     let mut store = open(&dir).unwrap();
     set_members(&mut store, &[1, 2]);

@@ -17,7 +17,7 @@ fn aged() -> (TempDir, Store, Vec<MessageId>) {
 }
 
 fn as_member(dir: &TempDir) -> Store {
-    Store::open_replica(dir.path(), OWNER, &KEY, 1, LIMITS).unwrap().0
+    Store::open_replica(dir.path(), OWNER, &KEY, (1, true), LIMITS).unwrap().0
 }
 
 fn take_snapshot(source: &Store, dir: &TempDir) -> Store {

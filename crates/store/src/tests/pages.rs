@@ -131,7 +131,9 @@ fn a_start_repairs_the_live_tables_if_every_row_is_sound() {
         drop(store);
         change_database(&dir, |bytes| bytes[at] ^= 0x40);
         if is_member {
-            let store = Store::open_replica(dir.path(), OWNER, &KEY, 1, LIMITS).unwrap().0;
+            let open = |has_company| Store::open_replica(dir.path(), OWNER, &KEY, (1, has_company), LIMITS);
+            assert!(open(true).is_err_and(|error| error.is_damage()), "a member with company repairs nothing");
+            let store = open(false).unwrap().0;
             scrub(&store.reader().unwrap()).unwrap();
             assert!(!store.backups().has_met_damage());
             continue;
@@ -148,10 +150,11 @@ fn a_member_gives_up_no_row_unless_it_is_told_to() {
     let (dir, store, _) = with_history();
     spoil_roots(&dir, store, &["history"]);
     let is_sound = || {
-        let store = Store::open_replica(dir.path(), OWNER, &KEY, 1, LIMITS).unwrap().0;
+        let store = Store::open_replica(dir.path(), OWNER, &KEY, (1, true), LIMITS).unwrap().0;
         [scrub(&store.reader().unwrap()).is_ok(), !store.backups().has_met_damage()]
     };
-    assert_eq!([is_sound(), is_sound()], [[false; 2]; 2]);
+    assert_eq!(is_sound(), [false; 2]);
+    assert!(Store::open_replica(dir.path(), OWNER, &KEY, (1, true), LIMITS).is_err_and(|error| error.is_damage()));
     repair(dir.path(), OWNER, &KEY, false).unwrap();
     assert_eq!(is_sound(), [true; 2]);
 }

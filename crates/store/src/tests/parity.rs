@@ -154,7 +154,7 @@ fn no_reader_of_a_running_store_meets_a_bad_block_and_its_sums_stay_right() {
 fn a_member_has_sums_from_when_it_is_alone_until_it_has_company() {
     let (dir, store, _) = filled(40);
     drop(store);
-    let open = |dir: &TempDir| Store::open_replica(dir.path(), OWNER, &KEY, 1, LIMITS).map(|(store, _)| store);
+    let open = |dir: &TempDir| Store::open_replica(dir.path(), OWNER, &KEY, (1, true), LIMITS).map(|(store, _)| store);
     let mut store = open(&dir).unwrap();
     for members in [&[1, 2][..], &[1], &[1, 3], &[1]] {
         set_members(&mut store, members);

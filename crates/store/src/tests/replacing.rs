@@ -127,7 +127,8 @@ fn no_office_starts_on_a_restore_that_was_cut_off_and_it_can_be_repeated() {
     fs::create_dir(copy.path().join("lost+found")).unwrap();
     let backup = backup_of(&store);
     drop(Restored::from(&backup[..], copy.path(), OWNER, &KEY, None).unwrap());
-    for refused in [open(copy.path(), 2).err(), Store::open_replica(copy.path(), OWNER, &KEY, 1, LIMITS).err()] {
+    for refused in [open(copy.path(), 2).err(), Store::open_replica(copy.path(), OWNER, &KEY, (1, true), LIMITS).err()]
+    {
         assert!(refused.unwrap().to_string().contains("a restore was cut off"));
     }
     restore(&backup, copy.path(), OWNER, &KEY, None).unwrap();

@@ -35,7 +35,7 @@ fn settled_mail_that_a_bad_page_hides_reads_as_lost_until_it_expires_also_under_
 #[test]
 fn a_repair_counts_the_settled_mail_that_is_lost_and_a_member_gives_up_none_by_itself() {
     let (dir, _) = with_hidden_row(&["sent"]);
-    assert!(Store::open_replica(dir.path(), OWNER, &KEY, 1, LIMITS).is_err_and(|error| error.is_damage()));
+    assert!(Store::open_replica(dir.path(), OWNER, &KEY, (1, true), LIMITS).is_err_and(|error| error.is_damage()));
     assert_eq!(repair(dir.path(), OWNER, &KEY, false).unwrap(), Repaired { lost_sent: 1, ..Default::default() });
 }
 

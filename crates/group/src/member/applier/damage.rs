@@ -46,6 +46,9 @@ impl Process {
     fn best_source(&self) -> Option<MemberId> {
         let health = self.health.lock();
         let pulses = health.contacts.keys().filter_map(|&member| Some((health.pulse(member)?, member)));
-        pulses.filter(|(pulse, _)| pulse.is_whole).max_by_key(|(pulse, _)| pulse.applied).map(|(_, member)| member)
+        pulses
+            .filter(|(pulse, _)| pulse.is_whole)
+            .max_by_key(|(pulse, _)| (pulse.flaw.is_none(), pulse.applied))
+            .map(|(_, member)| member)
     }
 }

@@ -39,15 +39,20 @@ pub fn plan(me: MemberId, answers: &[Answer], floor: Option<LogId>) -> Plan {
     let mut ends = answers.iter().flat_map(|answer| [answer.unapplied, answer.last.min(last_logged)]).flatten();
     // A learner that is beyond every voter would find that it has forked.
     let furthest = answers.iter().filter_map(|answer| answer.last).max();
-    if !ends.any(|entry| is_at_risk(Some(entry))) && furthest <= floor {
+    let needs_log = ends.any(|entry| is_at_risk(Some(entry))) || furthest > floor;
+    // If every majority has a sound voter, those have logged all that was committed, and the others can copy them.
+    let needs_flawed = of_most(&|answer| answer.is_none_or(|it| it.flaw.is_some()));
+    let voters = || with_data().filter(|it| membership.is_voter(it.member) && (needs_flawed || it.flaw.is_none()));
+    let reached = voters().filter_map(|answer| answer.last).max().min(floor);
+    if !needs_log && reached == floor {
         return Plan::DropLog;
     }
-    let voters = with_data().filter(|answer| membership.is_voter(answer.member));
-    let longest = voters.map(|answer| (answer.tail, Reverse(answer.member))).max().filter(|(tail, _)| *tail > floor);
+    let longest = voters().map(|answer| (answer.tail, Reverse(answer.member))).max();
+    let longest = longest.filter(|(tail, _)| *tail > reached && *tail >= floor);
     let is_beyond_reach = answers.iter().any(|answer| answer.unapplied > answer.tail.max(answer.last))
         || furthest > longest.map_or(floor, |(tail, _)| tail);
     match longest {
-        _ if is_beyond_reach && with_data().all(|answer| answer.awaits_upgrade) => Plan::Refuse,
+        _ if needs_log && is_beyond_reach && with_data().all(|answer| answer.awaits_upgrade) => Plan::Refuse,
         Some((_, Reverse(member))) if member == me => Plan::ApplyTail,
         _ => Plan::DropLog,
     }
@@ -89,6 +94,20 @@ mod tests {
         assert!(!is_safe(&[(9, 0), (0, 0), (5, 7)]), "it would have one copy");
         assert!(!is_safe(&[(9, 10), (9, 10), (9, 0)]), "a power cut may have undone it");
         assert!(!is_safe(&[(9, 0), (9, 0), (9, 0), (10, 0)]), "the learner would have forked");
+    }
+
+    #[test]
+    fn a_sound_voter_applies_its_log_as_far_as_a_damaged_one_has_come() {
+        use Plan::{ApplyTail, DropLog};
+        let with_damaged = |members: &[(u64, u64)], damaged: &[usize]| {
+            let mut answers = answers(members);
+            damaged.iter().for_each(|&member| answers[member].flaw = Some(crate::Flaw::Damaged));
+            plans(answers)
+        };
+        assert_eq!(with_damaged(&[(7, 9), (5, 0), (9, 0)], &[2]), [ApplyTail, DropLog, DropLog]);
+        assert_eq!(with_damaged(&[(7, 10), (5, 0), (9, 12)], &[2]), [ApplyTail, DropLog, DropLog]);
+        assert_eq!(with_damaged(&[(9, 0), (5, 0), (7, 12)], &[2]), [DropLog; 3]);
+        assert_eq!(with_damaged(&[(5, 0), (7, 12), (9, 10)], &[1, 2]), [DropLog, ApplyTail, DropLog]);
     }
 
     #[test]

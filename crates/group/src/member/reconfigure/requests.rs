@@ -46,7 +46,8 @@ pub async fn remove(process: &Arc<Process>, member: MemberId, condition: Conditi
     process.leading().and(settled(process))?;
     let (applied, condition) =
         (process.applied(), if process.is_silent(member) { condition } else { Condition::Living });
-    if applied.has_removed(member) {
+    let is_forgotten = member >= applied.next_member && process.seat.members.contains(&member);
+    if applied.has_removed(member) || is_forgotten {
         return Some(when_synced(process, &applied).await);
     }
     if let Some(objection) = object_to_removal(process, member) {

@@ -13,6 +13,9 @@ pub struct Verdict {
     pub floor: Option<LogId>,
     /// A majority may have forgotten something that it confirmed in the era of `ballot`.
     pub is_in_doubt: bool,
+    pub is_voter: bool,
+    /// Its testament holds.
+    pub remembers: bool,
     /// Processes known to have started before that era.
     pub witnesses: Vec<u64>,
     /// A majority has gone on without the era of this disk's last entry, though that ranks higher. A clock can make it so.
@@ -80,11 +83,13 @@ pub fn judge(
         let absent: Vec<_> = members.difference(declared_dead).copied().filter(|&id| answer_of(id).is_none()).collect();
         if members.is_empty() || !absent.is_empty() { Err(absent) } else { Ok(()) }
     };
-    let remembers = proof.testament.is_some_and(|Testament { process, sponsors, .. }| {
-        let knew_it_last = |answer: &Answer| !answer.is_fresh && answer.askers_predecessor == Some(*process);
+    let is_sponsored = |testament @ Testament { sponsors, .. }: &Testament| {
+        let asker = answer_of(me).map_or(0, |own| own.process);
+        let knew_it_last = |it: &Answer| !it.is_fresh && testament.accounts_for(&it.askers_processes, asker);
         sponsors.iter().all(|&sponsor| answer_of(sponsor).is_some_and(knew_it_last))
             && sets.iter().all(|set| is_majority(set, |voter| voter == me || sponsors.contains(&voter)))
-    });
+    };
+    let remembers = proof.testament.is_some_and(|testament| testament.handover.is_some() || is_sponsored(testament));
     if voters.is_empty() || !(remembers || proof.is_fenced && has_running_majority) {
         hear_from(&voters)?;
     }
@@ -99,15 +104,16 @@ pub fn judge(
 
     let in_era = answers.iter().filter(|answer| answer.ballot.term.era == ballot.term.era);
     let witnesses: BTreeSet<u64> = in_era.flat_map(|answer| answer.witnesses.iter().copied()).collect();
-    let may_have_forgotten =
-        |member| answer_of(member).is_none_or(|answer| answer.is_fresh && !witnesses.contains(&answer.process));
-    let is_in_doubt =
-        sets.iter().any(|set| is_majority(set, |voter| may_have_forgotten(voter) && !(remembers && voter == me)));
-    if is_in_doubt {
-        // The voters may have forgotten a change of members too, in which any learner became a voter.
-        hear_from(&memberships(answers).into_iter().flat_map(|known| known.addresses.keys().copied()).collect())?;
-        // Every new era restarts the office, so the learners, who can be many, leave it to the voters to draw one.
-        voters.contains(&me).then_some(()).ok_or(Vec::new())?;
+    let may_most_have_forgotten = |witnesses: &BTreeSet<u64>| {
+        let may_have = |member| answer_of(member).is_none_or(|it| it.is_fresh && !witnesses.contains(&it.process));
+        sets.iter().any(|set| is_majority(set, |voter| may_have(voter) && !(remembers && voter == me)))
+    };
+    let is_in_doubt = may_most_have_forgotten(&witnesses);
+    // Also once one of them has drawn an era, since it does not pass on the floor that it found.
+    if may_most_have_forgotten(&BTreeSet::new()) {
+        // The voters may have forgotten a change of members too, in which any learner or newcomer became a voter.
+        let listed = memberships(answers).into_iter().flat_map(|known| known.addresses.keys().copied());
+        hear_from(&listed.chain(forgotten(answers)).collect())?;
     }
     let own_era = answer_of(me).and_then(|own| own.last).map(|last| last.leader.term.era);
     let is_unheard_of = has_running_majority
@@ -115,7 +121,14 @@ pub fn judge(
     let is_abandoned = is_unheard_of || answer_of(me).is_some_and(|own| has_forked_from_majority(own, answers, &sets));
     let may_copy = voters.contains(&me) && (is_in_doubt || floor.is_none());
     let learner_ahead = learner_ahead(answers, &voters).filter(|_| may_copy);
-    Ok(Verdict { ballot, floor, is_in_doubt, witnesses: witnesses.into_iter().collect(), is_abandoned, learner_ahead })
+    let (is_voter, witnesses) = (voters.contains(&me), witnesses.into_iter().collect());
+    Ok(Verdict { ballot, floor, is_in_doubt, is_voter, remembers, witnesses, is_abandoned, learner_ahead })
+}
+
+/// The members that were added after all that these disks hold. Ids only rise, so one that was removed is not among them.
+fn forgotten(answers: &[Answer]) -> impl Iterator<Item = MemberId> {
+    let next_member = answers.iter().map(|answer| answer.next_member).max().unwrap_or(0);
+    answers.iter().flat_map(move |answer| answer.heard_of.range(next_member..).copied())
 }
 
 /// Only within one era does the longer history hold the shorter, so that a copy of it erases nothing.

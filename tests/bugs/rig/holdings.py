@@ -1,0 +1,58 @@
+"""Mail of each kind at an office's members, and whether all of it is still there."""
+
+import time
+from signal import SIGSTOP
+
+from .office import digest
+from .verdict import need, until, within
+
+DRAFT = "0" * 32
+
+
+class Holdings:
+    """Gives the first office collected mail, an inbox, a draft and keyed notes. The second office is then off."""
+
+    def __init__(self, net, collected=140):
+        self.net, (hub, field) = net, net.offices
+        bodies = [b"collected %d" % number for number in range(collected)]
+        ids = hub.batch(field, [({"Idempotency-Key": digest(body)}, body) for body in bodies])
+        need(len(field.take(collected, 120)) == collected, "not delivered")
+        until(lambda: hub.fates(ids) == {("collected", None): collected}, 60, "not collected")
+        self.received = {field.send(hub, body): body for body in (b"received %d" % number for number in range(3))}
+        until(lambda: field.fates(self.received) == {("delivered", None): 3}, 60, "not received")
+        hub.draft(field, DRAFT, "a draft")
+        field.signal(SIGSTOP)
+        self.queued = {hub.insist(field, body): body for body in (b"queued %d" % number for number in range(5))}
+        until(lambda: all(hub.message(id).get("exposure") for id in self.queued), 60, "the notes are not split")
+        field.kill()
+        self.sent = dict(list(zip(ids, bodies, strict=True))[::9]) | self.queued
+
+    def lacking_at(self, member):
+        for id, body in self.sent.items():
+            by_key = member.get(f"/v1/messages?key={digest(body)}").get("messages", [])
+            if [it["id"] for it in by_key] != [id] or not member.message(id).get("exposure"):
+                return f"{member.dir.name} lacks {body!r}: {member.call('GET', f'/v1/messages/{id}')}"
+        for id, body in self.received.items():
+            if (answer := member.call("GET", f"/v1/inbox/{id}")) != (200, body):
+                return f"{member.dir.name} lacks {body!r}: {answer}"
+        if b"a draft" not in member.call("GET", f"/v1/mail/{DRAFT}")[1]:
+            return f"{member.dir.name} lacks the draft"
+
+    def lacking(self, seconds=90):
+        """Words, unless every member comes to serve, and to give all of it."""
+
+        def now():
+            if down := [it for it in self.net.members if not it.serves()]:
+                return f"{down[0].dir.name} does not serve: {down[0].last_words()}"
+            return next(filter(None, map(self.lacking_at, self.net.members)), None)
+
+        end = time.monotonic() + seconds
+        while (words := now()) and time.monotonic() < end:
+            time.sleep(0.2)
+        return words
+
+    def undelivered(self):
+        """Starts the second office. Words, unless the notes arrive."""
+        within(lambda: all(member.can_send() for member in self.net.members), 60)
+        missing = self.net.deliver(self.net.offices[1], {id: digest(body) for id, body in self.queued.items()}, 90)
+        return missing and f"queued notes never arrive: {missing}"

@@ -1,6 +1,6 @@
 # An interrupted revocation hides a token that still works
 
-Found by an independent tester (a model). It is open.
+Found by an independent tester (a model). It is fixed.
 
 **Promise.** Scoped tokens hold alike at all members.
 
@@ -8,6 +8,6 @@ Found by an independent tester (a model). It is open.
 
 **Cause.** The [mark outside `data`](old-data-of-a-lone-member-revives-a-token.md) is written before the revocation is in the log, and only that member sees it. Version 0.6 has no such mark, and passes.
 
-**Fix to try.** A member that finds a mark beside a living record proposes the revocation. Or write the mark after the commit, and before the answer.
+**Fix.** The mark is written after the commit, and before the answer. A kill between the two leaves no mark.
 
 **Test.** `access/interrupted_revocation_hides_a_live_token.py`

@@ -1,6 +1,6 @@
 # The repair of a lost log drops a whole draft, and does not count it
 
-Found by an independent tester (a model). It is open.
+Found by an independent tester (a model). The loss is now reported, and not prevented.
 
 **Promise.** `repair --lose-mail` gives up only the last writes, and counts what it loses.
 
@@ -8,6 +8,6 @@ Found by an independent tester (a model). It is open.
 
 **Cause.** The row of the earlier version comes back, but its bytes were zeroed within a second, while the commit that freed them lay only in the log. The [repair of a lost log](lost-log-defeats-repair.md) does not read `bodies`.
 
-**Fix to try.** Make a checkpoint before freed bytes are zeroed or used again. Failing that, have the repair read and count the documents.
+**Fix.** The repair reads the documents, and counts those that are gone. A checkpoint before freed bytes are zeroed or used again should keep the older version. That was not tried.
 
 **Test.** `damage/repaired_lost_log_drops_a_draft.py`

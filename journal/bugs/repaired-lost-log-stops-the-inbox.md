@@ -1,6 +1,6 @@
 # After a lost log is repaired, collected mail stops the inbox
 
-Found by an independent tester (a model). It is open.
+Found by an independent tester (a model). It is fixed.
 
 **Promise.** `repair --lose-mail` goes on without the lost writes, as after a restore. A `damaged` message is being fetched again.
 
@@ -8,6 +8,6 @@ Found by an independent tester (a model). It is open.
 
 **Cause.** The row comes back, but its body has been zeroed, and its sender has erased the spare. A backup would have had the body. It came with the [repair of a lost log](lost-log-defeats-repair.md).
 
-**Fix to try.** When commits are lost, check the bodies of the inbox, and take those that are erased for collected. Or drop a damaged message whose sender says that it was collected.
+**Fix.** When commits are lost, the repair gives up received mail whose content is gone.
 
 **Test.** `damage/repaired_lost_log_stops_the_inbox.py`

@@ -1,6 +1,6 @@
 # One unreadable token file stops every backup
 
-Found by an independent tester (a model). It is open.
+Found by an independent tester (a model). It is fixed.
 
 **Promise.** If anything is damaged, `backup` writes the rest and exits 1.
 
@@ -8,6 +8,6 @@ Found by an independent tester (a model). It is open.
 
 **Cause.** Since [backups list their tokens](restore-revives-a-revoked-token.md), they call `TokenFiles::all`. That passes over a file that does not parse, but not over one that cannot be read.
 
-**Fix to try.** Pass over it with a warning, in `all` and in `void`.
+**Fix.** The list of tokens leaves that one out.
 
 **Test.** `backups/unreadable_token_stops_backups.py`

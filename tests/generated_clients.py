@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Generates two Python clients from the OpenAPI description, and has each send, batch and read real bytes.
 
-    tests/generated_clients.py target/debug/splitmesh
+tests/generated_clients.py target/debug/splitmesh
 """
 
 import importlib

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Has the stock tus client for Python begin an upload at one member, and finish it at another.
 
-    tests/tus_client.py target/debug/splitmesh
+tests/tus_client.py target/debug/splitmesh
 """
 
 import json

@@ -212,7 +212,13 @@ fn init_and_doctor_say_what_a_key_beside_the_data_does_not_protect() {
     agency.ok("key lock --dir hq --key-file secret");
     assert!(at_rest()["detail"].as_str().unwrap().contains("whoever takes this disk"));
     agency.ok("key lock --dir hq --credential secret");
-    assert_eq!(at_rest()["warning"], Value::Null);
+    for (has_tpm, warning) in [("true", Value::Null), ("false", "key_beside_data".into())] {
+        fs::create_dir(agency.path(has_tpm)).unwrap();
+        std::os::unix::fs::symlink(format!("/bin/{has_tpm}"), agency.path(has_tpm).join("systemd-creds")).unwrap();
+        let mut doctor = agency.command("doctor --json --dir hq");
+        doctor.env("SPLITMESH_KEY_FILE", agency.path("secret")).env("PATH", agency.path(has_tpm));
+        assert_eq!(finding(&run(&mut doctor, b"").json(), "at rest")["warning"], warning);
+    }
 }
 
 #[test]

@@ -25,7 +25,8 @@ def test():
         file.truncate(SIZE)
 
     def bytes_read():
-        return int(Path(f"/proc/{send.pid}/io").read_text().split()[1])
+        """It has read the whole file once before it hands any over."""
+        return int(Path(f"/proc/{send.pid}/io").read_text().split()[1]) - SIZE
 
     send = spawn(sender.command("send", "--to", meant, path))
     until(lambda: bytes_read() > 16 * MIB, 120, "it does not begin", 0.001)

@@ -25,7 +25,8 @@ def test():
     send = spawn(a.command("send", "--to", b.name, path), stdout=subprocess.DEVNULL)
 
     def mib_read():
-        return int(Path(f"/proc/{send.pid}/io").read_text().split()[1]) / MIB
+        """It has read the whole file once before it hands any over."""
+        return int(Path(f"/proc/{send.pid}/io").read_text().split()[1]) / MIB - 80
 
     until(lambda: mib_read() > 32, 60, "it does not begin", 0.001)
     send.send_signal(signal.SIGSTOP)

@@ -1,5 +1,5 @@
 # Expected to fail: is back in the inbox
-"""docs/page.md: a letter is in the inbox "until it is removed". A restore puts back only what its backup has as removed.
+"""docs/page.md: a letter is in the inbox "until it is removed". A restore puts back only its backup's removals.
 
 Trigger: a restored office has not yet reached its relays. A letter is removed, and the office is restarted. The letter
 must stay removed. --control: there is no restore.

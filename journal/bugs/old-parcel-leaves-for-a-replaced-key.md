@@ -1,0 +1,13 @@
+# A parcel from 0.6 still leaves for a replaced key
+
+**Found by.** An independent tester (a model).
+
+**Promise.** No parcel leaves for a mailbox once its key is known to be revoked or replaced (docs/internals/mailbox-protocol.md).
+
+**How it shows.** 0.6 seals a report for a mailbox that is off, and it then arrives directly. After the upgrade, `delegate succeed` replaces the key of its recipient. The mailbox comes back and gets the parcel, which the old key opens.
+
+**Cause.** bd698029 missed this case. Such a parcel names no key, so `Addressee::has_ended` is false once there is a successor. Its message has settled, so nothing recalls it.
+
+**A fix to try.** Withdraw a mail parcel that names no key if its message has settled, or its addressee has ever had another key.
+
+**Test.** `upgrades/old_parcel_leaves_for_a_replaced_key.py`. The bug is open.

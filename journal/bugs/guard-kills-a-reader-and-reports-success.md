@@ -1,0 +1,14 @@
+# The guard kills a reader in the background, and reports success
+
+**Open.** Found by an independent tester (a model). Commit `6034b95d` made it.
+
+**Promise.** Mail is not lost. The guard says that what a command "has left running on purpose lives on".
+
+**How it shows.** The command of `recv --follow --exec` is `setsid -f IMPORTER`, and the importer takes 3 s to start. A message of 7 MiB is imported.
+For one of 9 MiB the importer is killed, and the message reads `collected`.
+
+**Cause.** After `LINGERING`, `run` (`src/mail/recv/guard.rs`) kills all descendants, and then exits with the command's code.
+
+**Fix to try.** Go on feeding while a reader is left, or fail if one had to be killed.
+
+**Test.** `applications/detached_importer_is_killed_and_its_mail_collected.py`.

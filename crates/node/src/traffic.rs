@@ -55,7 +55,7 @@ struct Months {
     /// The meter's reading that `counts` include.
     booked: ByteCounts,
     budget: Option<MonthlyBudget>,
-    /// As the relays last told it. The machine's own clock serves only an office that has never heard them.
+    /// As the office had it at its last turn.
     time: Option<SystemTime>,
 }
 
@@ -137,8 +137,9 @@ impl Accountant {
         Ok(Self { has_budget, traffic, was_spent: false, saver: Some((prompt, thread)) })
     }
 
-    pub fn is_budget_spent(&mut self, network_time: Option<Duration>) -> bool {
-        self.traffic.months.lock().time = network_time.map(|time| SystemTime::UNIX_EPOCH + time);
+    pub fn is_budget_spent(&mut self, correct_clock: impl FnOnce(Duration) -> Duration) -> bool {
+        let time = correct_clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        self.traffic.months.lock().time = Some(SystemTime::UNIX_EPOCH + time);
         let is_spent = self.has_budget && self.traffic.status().budget_spent;
         match (std::mem::replace(&mut self.was_spent, is_spent), is_spent) {
             (false, true) => {

@@ -140,7 +140,7 @@ impl Commit<'_> {
     pub(crate) fn apply_in(&mut self, context: Context, command: &Command) -> Result<Vec<Change>> {
         self.repeated_bodies =
             if self.store.is_replica() { RepeatedBodies::default() } else { RepeatedBodies::of(command) };
-        self.date = self.totals.header.network_time(self.now).unwrap_or(context.wall_clock);
+        self.date = self.totals.header.date(self.now, context.wall_clock);
         store::apply(self, &context, command).inspect(|changes| self.note_answers(changes))
     }
 

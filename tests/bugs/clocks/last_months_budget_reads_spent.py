@@ -1,4 +1,3 @@
-# Expected to fail: reads as spent
 """`status` "shows the month's count" (docs/operations.md), and `doctor` and a waiting message name the true cause.
 A laptop spends its budget, and is switched off. In the next month it starts with no link. Every clock is right.
 

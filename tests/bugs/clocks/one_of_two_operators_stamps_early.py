@@ -1,4 +1,3 @@
-# Expected to fail: mail with a deadline of an hour reads
 """No deadline passes early, "whatever clocks, pauses and jammers do" (docs/promises.md). In a network of two operators,
 the clocks of one are two hours behind, and so is that of one relay of the other. Notes with a deadline of an hour
 are accepted for an office that is off. The clocks are then set right.

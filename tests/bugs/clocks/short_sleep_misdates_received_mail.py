@@ -1,4 +1,3 @@
-# Expected to fail: `received_at` is 365 days ahead
 """Dates go by network time (docs/internals/relays.md), and the promises hold "when clocks are wrong". An office whose
 own clock is a year ahead has heard the time, and dates mail rightly. It is stopped for 15 s, in which a note comes.
 

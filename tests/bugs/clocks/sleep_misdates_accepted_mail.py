@@ -1,4 +1,3 @@
-# Expected to fail: `accepted_at` is 365 days ahead
 """Dates go by network time (docs/internals/relays.md). A laptop whose own clock is a year ahead has heard the time. It
 sleeps for ten minutes, which it counts rightly, and accepts a note before its link is back.
 

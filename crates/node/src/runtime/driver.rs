@@ -83,7 +83,7 @@ impl Driver {
                 }
             }
             self.notice_filled_disk(now);
-            self.office.set_budget_spent(self.accountant.is_budget_spent(self.office.least_time(now)));
+            self.office.set_budget_spent(self.accountant.is_budget_spent(|clock| self.office.likely_time(now, clock)));
             let due = self.office.advance(now);
             let due = due.min(self.size_keys(now));
             let has_news = self.hand_out_tasks(now);

@@ -32,6 +32,8 @@ pub(crate) struct NetworkTime {
     median: Option<(i64, Time)>,
     /// The highest offset that wrong clocks cannot have made up.
     highest: i64,
+    /// See [`Consensus::is_clear`].
+    is_clear: bool,
     inquiry: Option<Inquiry>,
     pub inquiry_heard_at: Time,
     recheck: Option<Recheck>,
@@ -125,7 +127,7 @@ impl NetworkTime {
         let mut taken_at = Vec::from_iter(self.readings.values().map(|reading| reading.taken_at));
         let spare = taken_at.len().checked_sub(2 * usize::from(rules.policy.jammers) + 1);
         self.median = found.zip(spare).map(|(found, spare)| {
-            self.highest = found.at_least;
+            (self.highest, self.is_clear) = (found.at_least, found.is_clear);
             (found.time, *taken_at.select_nth_unstable(spare).1 + fresh_for)
         });
         let ahead = self.readings.values().filter(|reading| self.is_far_ahead(reading.offset));
@@ -198,7 +200,7 @@ impl NetworkTime {
         let expected = time.map(|time| offset_of(time.as_millis() as u64, now - inquiry.since));
         let answers = || clocks(&inquiry.answers);
         let latest = match expected {
-            Some(expected) if bear_out(answers(), (expected, AGREEMENT_MS), rules) => {
+            Some(expected) if self.is_clear && bear_out(answers(), (expected, AGREEMENT_MS), rules) => {
                 answers().map(|(clock, _)| clock).filter(|clock| *clock <= expected.saturating_add(AGREEMENT_MS)).max()
             }
             _ => Consensus::of(answers(), rules).map(|found| found.at_most),

@@ -13,7 +13,8 @@ pub(super) struct Deadlines {
     pub stamps: Stamps,
     /// Network time less running time, as it is stored, and whether that was heard since the last start or sleep.
     offset: Option<(Time, bool)>,
-    has_heard_time: bool,
+    /// As this start last heard it, and so with any sleep since as the machine counted it.
+    heard_offset: Option<Time>,
     /// The sleep that `offset` leaves out.
     slept: Time,
     /// See [`Start::first_offset`](crate::store::Start::first_offset). The first offer does not wait for the store's.
@@ -43,13 +44,15 @@ impl Office {
 
     /// Until it has heard network time, a new message's deadline would leave out any time switched off.
     pub fn knows_time(&self) -> bool {
-        self.deadlines.has_heard_time || self.links.network_time(self.now).is_some()
+        self.deadlines.heard_offset.is_some() || self.links.network_time(self.now).is_some()
     }
 
-    /// The time since 1970 is no less, if this store has ever heard it.
-    pub fn least_time(&self, now: Time) -> Option<Time> {
-        let last_heard = self.deadlines.offset.map(|(offset, _)| self.deadlines.store_time(now) + offset);
-        self.links.network_time(now).or(last_heard)
+    /// The best guess at the time since 1970. The machine's clock counts only until this start has heard the relays.
+    pub fn likely_time(&self, now: Time, wall_clock: Time) -> Time {
+        let Deadlines { offset, heard_offset, .. } = self.deadlines;
+        let by = |offset| self.deadlines.store_time(now) + offset;
+        let unheard = offset.map_or(wall_clock, |(offset, _)| wall_clock.max(by(offset)));
+        self.links.network_time(now).or(heard_offset.map(by)).unwrap_or(unheard)
     }
 
     /// The mail after this order has yet to be stamped, and soon can be. Time switched off counts only once it is.
@@ -64,7 +67,7 @@ impl Deadlines {
         Self {
             stamps: Stamps::new(header),
             offset: header.clock_offset.map(|(offset, _)| (offset, false)),
-            has_heard_time: false,
+            heard_offset: None,
             slept: Time::ZERO,
             first_offset: None,
             has_accepted: false,
@@ -84,7 +87,7 @@ impl Deadlines {
         let before = std::mem::replace(self, Self::new(header));
         (self.stamps, self.offset, self.clocks) = (before.stamps, header.clock_offset, before.clocks);
         (self.slept, self.is_in_doubt) = (before.slept, before.is_in_doubt);
-        self.has_heard_time = self.offset.is_some_and(|(_, is_fresh)| is_fresh);
+        self.heard_offset = self.offset.and_then(|(offset, is_fresh)| is_fresh.then_some(offset));
         self.first_offset = header.start.and_then(|start| start.first_offset);
         self.dating = header.start.map(|start| start.dating).unwrap_or_default();
         self.has_accepted = header.start.is_some_and(|start| start.had_mail);
@@ -208,7 +211,7 @@ impl Deadlines {
             }
             // The store's clock lags if that command came late.
             if has_stepped || is_due(self) {
-                (self.offset, self.has_heard_time) = (Some((offset, true)), true);
+                (self.offset, self.heard_offset) = (Some((offset, true)), Some(offset));
                 events.apply(Command::SetClock { network_time });
                 self.is_catching_up |= has_stepped && (self.is_expiring || self.network.is_some() && self.due() <= now);
             }

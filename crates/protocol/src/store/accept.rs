@@ -270,6 +270,7 @@ pub fn number<T: Tables>(
     header.accepted += 1;
     header.start.iter_mut().for_each(|start| (start.had_mail, start.is_quiet) = (true, false));
     let (order, network_time) = (header.accepted, header.network_time(context.now));
+    let date = header.date(context.now, context.wall_clock);
 
     let (stream, backlog) = (stream_of(tables, &draft), tables.backlog(draft.to));
     let (seq, position) = take_numbers(backlog, context.incarnation, stream);
@@ -279,7 +280,7 @@ pub fn number<T: Tables>(
         stream,
         position,
         body_len,
-        sent_at_ms: network_time.unwrap_or(context.wall_clock).as_millis() as u64,
+        sent_at_ms: date.as_millis() as u64,
         deadline: Deadline::Running(context.now.saturating_add(draft.deadline)),
         keyed: false,
         rescues: 0,

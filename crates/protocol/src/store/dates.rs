@@ -73,7 +73,7 @@ pub struct Dating {
     /// The order of the last message that needs no check.
     up_to: u64,
     /// No later message was dated by a lower offset of network time from running time.
-    least_offset: Option<Time>,
+    pub(super) least_offset: Option<Time>,
 }
 
 impl Dating {

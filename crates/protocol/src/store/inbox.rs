@@ -84,7 +84,7 @@ fn insert<T: Tables>(
     header.start.iter_mut().for_each(|start| start.is_quiet = false);
     header.inbox_messages += 1;
     header.inbox_bytes += u64::from(body_len);
-    let received_at_ms = Some(header.network_time(context.now).unwrap_or(context.wall_clock).as_millis() as u64);
+    let received_at_ms = Some(header.date(context.now, context.wall_clock).as_millis() as u64);
     let (order, stored_by) = (header.received, context.incarnation);
     let message = Incoming {
         id,

@@ -56,6 +56,12 @@ impl Header {
     pub fn network_time(&self, now: Time) -> Option<Time> {
         self.clock_offset.and_then(|(offset, is_fresh)| is_fresh.then_some(now + offset))
     }
+
+    /// The best guess, which no deadline may go by. After a sleep it takes the machine's word only for its length.
+    pub fn date(&self, now: Time, wall_clock: Time) -> Time {
+        let from_before_sleep = || Some(now + self.start?.dating.least_offset?.max(self.clock_offset?.0));
+        self.network_time(now).or_else(from_before_sleep).unwrap_or(wall_clock)
+    }
 }
 
 /// How a store stands to the epoch in the office's card.
@@ -632,7 +638,7 @@ impl Cursor {
     }
 
     pub(super) fn note_sharing(&mut self, seq: u64, header: &Header, context: &Context) {
-        self.last_sharing = Some(Box::new((seq, header.network_time(context.now).unwrap_or(context.wall_clock))));
+        self.last_sharing = Some(Box::new((seq, header.date(context.now, context.wall_clock))));
     }
 
     /// The first of the positions that it has skipped since its last delivery.

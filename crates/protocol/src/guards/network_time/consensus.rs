@@ -16,6 +16,8 @@ pub(super) struct Consensus {
     /// The latest that is no later than some right clock, and the earliest that is no earlier than one.
     pub at_least: i64,
     pub at_most: i64,
+    /// The two have met, so `time` is right, and not merely no later.
+    pub is_clear: bool,
 }
 
 impl Consensus {
@@ -29,7 +31,7 @@ impl Consensus {
         let is_clear = clocks.len() > 2 * jammers && at_most <= at_least.saturating_add(AGREEMENT_MS);
         let are_enough = || first_past_any_owner(clocks.iter(), rules.policy.lanes_needed() - 1, rules).is_some();
         let time = clocks[clocks.len() / 2].0.max(at_most).min(at_least);
-        (is_clear || are_enough()).then_some(Self { time, at_least, at_most })
+        (is_clear || are_enough()).then_some(Self { time, at_least, at_most, is_clear })
     }
 }
 

@@ -7,9 +7,10 @@ use super::context::{Context, Event};
 use super::state::Conversation;
 use crate::mailbox::{NotePace, WordsKey};
 use crate::order::{Cursors, Untold};
+use crate::pacer::time_to_send;
 use crate::store::{Command, Era, Incoming, ReplyKey};
 use crate::wire::{Heard, RejectionNote, Words};
-use crate::{Ranges, Time, Warning};
+use crate::{Ranges, Stream, Time, Warning};
 
 /// A note's room, and the most that its parts take of that besides texts.
 const NOTE_BYTES: usize = 60 << 10;
@@ -17,12 +18,15 @@ const ENTRY_BYTES: usize = 36;
 const RANGE_BYTES: usize = 19;
 /// What is left out is told again, and answered then.
 const MOST_HEARD_RANGES: usize = 1 << 14;
+/// The shares of a short note are about 32 KB. Direct notes take a tenth of the uplink, since they pass all mail.
+const UPLINK_BYTES_PER_NOTE: usize = 320_000;
 
 #[derive(Default)]
 pub(super) struct RejectionMail {
     /// Each way tells all, since either may lead nowhere.
     direct: Untold,
     by_mailbox: Untold,
+    next_direct_at: Time,
     /// The peer has been there since words last left, so they go again at `retell_at` unless it has answered.
     has_peer_been: bool,
     retell_at: Time,
@@ -43,9 +47,9 @@ fn fitting(positions: &Ranges, text_len: usize, room: &mut usize) -> Ranges {
     fitting
 }
 
-fn words_page(all: &mut Untold, cursors: &Cursors, room: &mut usize) -> Vec<Words> {
+fn words_page(all: &mut Untold, may_go: impl Fn(Stream) -> bool, cursors: &Cursors, room: &mut usize) -> Vec<Words> {
     let mut page = Vec::new();
-    while let Some((queue, mut untold)) = all.take_next() {
+    while let Some((queue, mut untold)) = all.take_next_of(&may_go) {
         for (positions, text) in cursors.words_in(queue) {
             let due = positions.intersection(&untold);
             if due.is_empty() {
@@ -159,20 +163,22 @@ impl Conversation {
             Some(_) if self.receiver.has_receipt_to_make() => (&mut mail.by_mailbox, sealed, Time::MAX),
             Some(_) => (&mut mail.by_mailbox, sealed, paced_at),
             None if self.sender.has_notes() => (&mut mail.direct, None, Time::MAX),
-            None => (&mut mail.direct, None, Time::ZERO),
+            None => (&mut mail.direct, None, mail.next_direct_at),
         };
         // The peer's next parcel brings a key.
         if mailbox.is_some() && key.is_none() {
             *untold = Untold::default();
         }
-        let words_at = if untold.is_empty() { Time::MAX } else { words_at };
+        // Notes pass a spent budget, so words wait for it as the mail that they answer would.
+        let may_go = |stream: Stream| self.sender.budgets_allow(cx, stream.priority());
+        let words_at = if untold.has_any(may_go) { words_at } else { Time::MAX };
         let answer_at = (mail.heard_at + cx.tuning.sealed_receipt_delays[0]).max(paced_at);
         let mut wake_at = words_at.min(if mail.heard.is_empty() { Time::MAX } else { answer_at });
         if cx.now >= wake_at || is_stopping {
             let mut room = NOTE_BYTES;
-            let words =
-                (cx.now >= words_at || is_stopping).then(|| words_page(untold, &self.receiver.cursors, &mut room));
-            let is_last = untold.is_empty() || words.is_none();
+            let words = (cx.now >= words_at || is_stopping)
+                .then(|| words_page(untold, may_go, &self.receiver.cursors, &mut room));
+            let is_last = !untold.has_any(may_go) || words.is_none();
             let note = RejectionNote { words: words.unwrap_or_default(), heard: mail.heard_page(&mut room) };
             if !note.words.is_empty() {
                 let [first, longest] = cx.tuning.retelling_pauses;
@@ -188,6 +194,9 @@ impl Conversation {
                 }
                 if is_last && (mailbox.is_some() || note.words.is_empty()) {
                     mail.pace.pay(cx.now, cx.tuning);
+                } else if is_last {
+                    let kbit_s = cx.links.uplink().kbit_s().unwrap_or(cx.tuning.nominal_kbit_s);
+                    mail.next_direct_at = cx.now + time_to_send(UPLINK_BYTES_PER_NOTE, kbit_s);
                 }
                 wake_at = cx.now;
             } else if is_stopping {
@@ -198,6 +207,7 @@ impl Conversation {
         let is_over = mail.reply_key.is_none()
             && !mail.has_note_to_leave(cx.durable)
             && mail.pace.is_paid(cx.now)
+            && cx.now >= mail.next_direct_at
             && self.receiver.cursors.unheard().next().is_none();
         self.rejection_mail = (!is_over).then_some(mail);
         wake_at

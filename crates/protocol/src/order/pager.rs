@@ -45,10 +45,18 @@ impl Untold {
         positions
     }
 
+    pub fn has_any(&self, is_wanted: impl Fn(Stream) -> bool) -> bool {
+        self.0.as_ref().is_some_and(|it| it.0.keys().any(|key| is_wanted(key.0)))
+    }
+
     /// Takes those of the queue whose turn it is. If some are put back, the other queues go first.
     pub fn take_next(&mut self) -> Option<(QueueKey, Ranges)> {
+        self.take_next_of(|_| true)
+    }
+
+    pub fn take_next_of(&mut self, is_wanted: impl Fn(Stream) -> bool) -> Option<(QueueKey, Ranges)> {
         let (untold, Pager(from)) = self.0.as_deref_mut()?;
-        let key = *untold.range(*from..).chain(&*untold).next()?.0;
+        let key = *untold.range(*from..).chain(&*untold).find(|(key, _)| is_wanted(key.0))?.0;
         *from = (key.0, Incarnation(key.1.0.wrapping_add(1)));
         Some((key, self.take(key)?))
     }

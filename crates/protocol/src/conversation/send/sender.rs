@@ -465,7 +465,7 @@ impl Sender {
         Some((first, frame))
     }
 
-    fn budgets_allow(&self, cx: &Context, priority: Priority) -> bool {
+    pub fn budgets_allow(&self, cx: &Context, priority: Priority) -> bool {
         (priority == Priority::Urgent || !cx.room.is_budget_spent) && self.recipient.has_budget_for(priority)
     }
 

@@ -18,8 +18,8 @@ use rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, StoredSh
 use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
-    Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, Header, Incoming, KeyReturn, Keying, Lease,
-    LeaseKey, OutboxUsage, Outgoing, PatchKeying, ReplyKey, Staged, Start, Tables, Upload, UploadId, Watermark,
+    Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, GivenKey, Header, Incoming, KeyReturn, Keying,
+    Lease, LeaseKey, OutboxUsage, Outgoing, PatchKeying, Staged, Start, Tables, Upload, UploadId, Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::OfficeId;
@@ -325,7 +325,7 @@ impl Tables for Commit<'_> {
         self.put_record(RecordKey::KeyReturn, Some(Record::KeyReturn(key_return)))
     }
 
-    fn put_reply_key(&mut self, peer: OfficeId, key: ReplyKey) -> Result<()> {
+    fn put_reply_key(&mut self, peer: OfficeId, key: GivenKey) -> Result<()> {
         self.put_record(RecordKey::ReplyKey(peer), Some(Record::ReplyKey(peer, key)))
     }
 

@@ -102,6 +102,7 @@ impl Conversation {
         cx.emit(Event::Answered);
         self.sender.on_heard();
         self.note_sign_of_peer();
+        self.hear_of_reply_keys(cx, &frame);
         self.their_most_queues = frame.most_queues;
         self.their_links.crowded_window = frame.crowded_window;
         self.renamed_after.take_if(|count| frame.echo.is_some_and(|echo| echo.count > *count));
@@ -249,6 +250,7 @@ impl Conversation {
             delay_ms: delay_ms(cx, Time::ZERO),
             most_queues: (most_queues < Control::MAX_QUEUES).then_some(most_queues as u16),
             crowded_window: cx.room.receiving.crowded_window,
+            lacks_reply_key: self.lacks_reply_key(cx).then_some(true),
             ..bare
         }
     }
@@ -289,6 +291,9 @@ impl Conversation {
                 let theirs = self.their_most_queues.map_or(usize::MAX, usize::from).max(OfficeTuning::LEAST_QUEUES);
                 let most_queues = tuning.queues_per_frame_at(cx.links.uplink().kbit_s()).min(theirs);
                 frame.offer = Some(self.sender.offer(cx, echo.incarnation, frame.serial.count, most_queues));
+                if frame.sealed_len() < LONGEST_BODY / 2 {
+                    frame.reply_key = self.take_owed_reply_key(cx).map(Into::into);
+                }
                 command = self.sender.last_command();
             }
             frame.owes_nothing = (owed.is_some() && self.sender.has_left_transfers_behind()).then_some(true);

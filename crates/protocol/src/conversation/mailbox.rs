@@ -5,7 +5,7 @@ use super::receive::Arrival;
 use super::state::{Announcement, Conversation, Needs};
 use crate::ids::short_hash;
 use crate::mailbox::{Address, Opened, Outcome, SealedMail, parcel_for};
-use crate::store::{Command, Handling, Incoming, ParcelWord};
+use crate::store::{Command, GivenKey, Handling, Incoming, ParcelWord};
 use crate::{StoreId, Stream, Time, Warning};
 use bytes::Bytes;
 use splitmesh_flow::Lane;
@@ -63,7 +63,7 @@ impl Conversation {
                 let (incarnation, sender_key) = (header.incarnation, short_hash(&their_key.0));
                 let may_wait = parcel.stream == Stream::of_parcels_from(cx.peer, header.stream.priority());
                 let mailbox = parcel.id.from;
-                header.reply_key.into_iter().for_each(|key| self.note_reply_key(cx, key));
+                header.reply_key.into_iter().for_each(|key| self.note_reply_key(cx, GivenKey::Secret(key)));
                 self.note_sign_of_peer();
                 let mail = SealedMail {
                     header,

@@ -8,9 +8,11 @@ use super::state::Conversation;
 use crate::mailbox::{NotePace, WordsKey};
 use crate::order::{Cursors, Untold};
 use crate::pacer::time_to_send;
-use crate::store::{Command, Era, Incoming, ReplyKey};
-use crate::wire::{Heard, RejectionNote, Words};
+use crate::store::{Command, Era, GivenKey, Incoming};
+use crate::wire::{Control, Heard, RejectionNote, Words};
 use crate::{Ranges, Stream, Time, Warning};
+use splitmesh_roster::{OfficeId, PublicKey, Roster};
+use splitmesh_sharing::KemKey;
 
 /// A note's room, and the most that its parts take of that besides texts.
 const NOTE_BYTES: usize = 60 << 10;
@@ -18,6 +20,8 @@ const ENTRY_BYTES: usize = 36;
 const RANGE_BYTES: usize = 19;
 /// What is left out is told again, and answered then.
 const MOST_HEARD_RANGES: usize = 1 << 14;
+/// An X-Wing public key.
+const LONGEST_KEY: usize = 1216;
 /// The shares of a short note are about 32 KB. Direct notes take a tenth of the uplink, since they pass all mail.
 const UPLINK_BYTES_PER_NOTE: usize = 320_000;
 
@@ -36,7 +40,9 @@ pub(super) struct RejectionMail {
     heard_at: Time,
     pace: NotePace,
     /// As it is stored.
-    reply_key: Option<ReplyKey>,
+    reply_key: Option<GivenKey>,
+    /// The peer's last frame asked for this office's.
+    owes_key: bool,
     last_command: u64,
 }
 
@@ -66,6 +72,20 @@ fn words_page(all: &mut Untold, may_go: impl Fn(Stream) -> bool, cursors: &Curso
         }
     }
     page
+}
+
+fn words_key<'a>(
+    roster: &'a Roster,
+    (peer, theirs): (OfficeId, PublicKey),
+    given: Option<&'a GivenKey>,
+) -> Option<WordsKey<'a>> {
+    roster.named_mailbox(peer).map(|it| WordsKey::Public(&it.key)).or_else(|| {
+        let (of_key, key) = match given? {
+            GivenKey::Secret(key) => (key.of_key, WordsKey::Reply(key)),
+            GivenKey::Public { of_key, key } => (*of_key, WordsKey::Public(key)),
+        };
+        (of_key == Era::key_hash(theirs)).then_some(key)
+    })
 }
 
 impl RejectionMail {
@@ -115,14 +135,40 @@ impl Conversation {
         self.rejection_mail.iter_mut().for_each(|mail| mail.has_peer_been = true);
     }
 
-    pub fn restore_reply_key(&mut self, key: ReplyKey) {
+    pub fn restore_reply_key(&mut self, key: GivenKey) {
         self.rejection_mail.get_or_insert_default().reply_key = Some(key);
     }
 
-    pub(super) fn note_reply_key(&mut self, cx: &mut Context, key: ReplyKey) {
-        if self.rejection_mail.get_or_insert_default().reply_key.replace(key) != Some(key) {
+    pub(super) fn note_reply_key(&mut self, cx: &mut Context, key: GivenKey) {
+        if self.rejection_mail.get_or_insert_default().reply_key.replace(key.clone()).as_ref() != Some(&key) {
             cx.apply(Command::SetReplyKey(cx.peer, key));
         }
+    }
+
+    /// Words for the peer could go by a mailbox, but for a key.
+    pub(super) fn lacks_reply_key(&self, cx: &Context) -> bool {
+        let given = self.rejection_mail.as_ref().and_then(|mail| mail.reply_key.as_ref());
+        Self::way_for_notes(cx).is_some_and(|next| next != cx.peer)
+            && self
+                .keys
+                .as_ref()
+                .is_some_and(|keys| words_key(cx.links.roster(), (cx.peer, keys.theirs), given).is_none())
+    }
+
+    pub(super) fn hear_of_reply_keys(&mut self, cx: &mut Context, frame: &Control) {
+        if frame.lacks_reply_key.is_some() || self.rejection_mail.is_some() {
+            self.rejection_mail.get_or_insert_default().owes_key = frame.lacks_reply_key.is_some();
+        }
+        if let Some((key, keys)) =
+            frame.reply_key.as_ref().filter(|key| key.len() <= LONGEST_KEY).zip(self.keys.as_ref())
+        {
+            self.note_reply_key(cx, GivenKey::Public { of_key: Era::key_hash(keys.theirs), key: key.to_vec() });
+        }
+    }
+
+    pub(super) fn take_owed_reply_key(&mut self, cx: &Context) -> Option<Vec<u8>> {
+        let is_owed = std::mem::take(&mut self.rejection_mail.as_mut()?.owes_key);
+        is_owed.then(|| KemKey::derive(&cx.links.identity().seed()).public())
     }
 
     pub(super) fn on_rejection_note(&mut self, cx: &mut Context, note: RejectionNote) {
@@ -151,11 +197,8 @@ impl Conversation {
         mail.retell_if_due(cx, &self.receiver.cursors);
         let (roster, is_stopping) = (cx.links.roster(), cx.room.is_stopping);
         let mailbox = Self::way_for_notes(cx).filter(|next| *next != cx.peer && (is_stopping || self.may_be_away(cx)));
-        let reply_key = mail.reply_key.filter(|key| key.of_key == Era::key_hash(keys.theirs));
-        let sealed = roster
-            .named_mailbox(cx.peer)
-            .map(|it| WordsKey::Public(&it.key))
-            .or(reply_key.as_ref().map(WordsKey::Reply));
+        let given = mail.reply_key.clone().filter(|_| mailbox.is_some());
+        let sealed = words_key(roster, (cx.peer, keys.theirs), given.as_ref());
         let paced_at = mail.pace.affordable_at(cx.tuning);
         // Words count only for mail that its sender knows to have arrived, so they follow the receipt. Directly, what
         // is rejected while one note is under way joins the next.
@@ -205,6 +248,7 @@ impl Conversation {
         }
         wake_at = wake_at.min(if mail.has_peer_been { mail.retell_at } else { Time::MAX });
         let is_over = mail.reply_key.is_none()
+            && !mail.owes_key
             && !mail.has_note_to_leave(cx.durable)
             && mail.pace.is_paid(cx.now)
             && cx.now >= mail.next_direct_at

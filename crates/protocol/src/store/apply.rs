@@ -105,7 +105,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::JoinPieces(ids, file_len) => inbox::join(tables, ids, *file_len)?,
         Command::ForgetRejections(queue, end) => inbox::edit_rejections(tables, *queue, |it| it.forget_settled(*end))?,
         Command::ForgetWords(queue, heard) => inbox::edit_rejections(tables, *queue, |it| it.forget_words(heard))?,
-        Command::SetReplyKey(peer, key) => tables.put_reply_key(*peer, *key)?,
+        Command::SetReplyKey(peer, key) => tables.put_reply_key(*peer, key.clone())?,
         Command::MarkSound(id) => inbox::mark_sound(tables, *id)?,
         Command::EraseKeys(queue, positions) => outbox::erase_keys(tables, *queue, positions)?,
         Command::ErasePieces(queue) => inbox::erase_pieces(tables, context, *queue)?,

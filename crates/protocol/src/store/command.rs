@@ -219,7 +219,7 @@ pub enum Command {
     DoubtClock(Time),
     /// The sender has the words of these rejections.
     ForgetWords(QueueId, Ranges),
-    SetReplyKey(OfficeId, super::ReplyKey),
+    SetReplyKey(OfficeId, super::GivenKey),
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.

@@ -54,7 +54,7 @@ pub struct MemoryTables {
     cursors: BTreeMap<QueueId, Cursor>,
     watermarks: BTreeMap<OfficeId, Watermark>,
     contacts: BTreeMap<OfficeId, Contact>,
-    reply_keys: BTreeMap<OfficeId, super::ReplyKey>,
+    reply_keys: BTreeMap<OfficeId, super::GivenKey>,
     starts: BTreeMap<u64, Start>,
 }
 
@@ -284,7 +284,7 @@ impl Tables for MemoryTables {
         Ok(())
     }
 
-    fn put_reply_key(&mut self, peer: OfficeId, key: super::ReplyKey) -> Result<()> {
+    fn put_reply_key(&mut self, peer: OfficeId, key: super::GivenKey) -> Result<()> {
         self.reply_keys.insert(peer, key);
         Ok(())
     }

@@ -45,7 +45,7 @@ pub use load::{Load, Loaded, Message, Outbox, load};
 pub use memory::{MemoryTables, Received, Sent};
 pub use outline::with_secrets;
 pub use parcels::room_to_key;
-pub use rejections::{MAX_REJECTION, Rejections, ReplyKey};
+pub use rejections::{GivenKey, MAX_REJECTION, Rejections, ReplyKey};
 
 pub(crate) use rows::inbox_disk_for;
 pub use rows::{

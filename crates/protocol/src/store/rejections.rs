@@ -113,6 +113,17 @@ pub struct ReplyKey {
     pub secret: [u8; 32],
 }
 
+/// What such a sender last gave to seal words with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GivenKey {
+    Secret(ReplyKey),
+    /// With direct mail. It comes in a control frame, where no secret belongs.
+    Public {
+        of_key: u64,
+        key: Vec<u8>,
+    },
+}
+
 impl std::fmt::Debug for ReplyKey {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("ReplyKey(redacted)")

@@ -19,7 +19,7 @@ pub struct Stored {
     pub contacts: Vec<(OfficeId, Contact)>,
     pub cursors: Vec<(QueueId, Cursor)>,
     pub watermarks: BTreeMap<OfficeId, Watermark>,
-    pub reply_keys: BTreeMap<OfficeId, super::ReplyKey>,
+    pub reply_keys: BTreeMap<OfficeId, super::GivenKey>,
     pub key_return: Option<KeyReturn>,
     pub outbox: BTreeMap<QueueId, StoredQueue>,
     pub inbox: BTreeMap<QueueId, StoredInbox>,

@@ -1,8 +1,8 @@
 //! The rows beneath the commands. Tables only store and find: they decide nothing.
 
 use super::{
-    Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, Header, Incoming, KeyReturn, Keying, Lease,
-    LeaseKey, OutboxUsage, Outgoing, PatchKeying, ReplyKey, Staged, Start, Upload, UploadId, Watermark,
+    Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, GivenKey, Header, Incoming, KeyReturn, Keying,
+    Lease, LeaseKey, OutboxUsage, Outgoing, PatchKeying, Staged, Start, Upload, UploadId, Watermark,
 };
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
@@ -101,7 +101,7 @@ pub trait Tables {
     fn put_decided_claims(&mut self, row: u16, claims: DecidedClaims) -> Result<(), Self::Error>;
     fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<(), Self::Error>;
     fn put_key_return(&mut self, key_return: KeyReturn) -> Result<(), Self::Error>;
-    fn put_reply_key(&mut self, peer: OfficeId, key: ReplyKey) -> Result<(), Self::Error>;
+    fn put_reply_key(&mut self, peer: OfficeId, key: GivenKey) -> Result<(), Self::Error>;
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<(), Self::Error>;
     /// An incarnation that has ended, by its number.
     fn start(&mut self, number: u64) -> Result<Option<Start>, Self::Error>;

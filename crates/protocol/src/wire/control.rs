@@ -84,6 +84,12 @@ pub struct Control {
     /// The speaker's uplink is thin, so an offer is to list about this many queues.
     #[n(14)]
     pub most_queues: Option<u16>,
+    /// The speaker has no key with which to leave a rejection for the hearer at a mailbox.
+    #[n(15)]
+    pub lacks_reply_key: Option<bool>,
+    /// Answers that, beside an offer: the speaker's public key for parcels.
+    #[n(16)]
+    pub reply_key: Option<minicbor::bytes::ByteVec>,
 }
 
 pub type Known = [Option<Incarnation>; 2];
@@ -450,6 +456,8 @@ impl Control {
             token: None,
             owes_nothing: None,
             most_queues: None,
+            lacks_reply_key: None,
+            reply_key: None,
         }
     }
 

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{
-    Carriage, Contact, Content, Cursor, Deadline, DecidedClaims, Header, Incoming, KeyReturn, Lease, LeaseKey,
-    Numbering, Outgoing, Progress, ReplyKey, Start, Stored, Upload, UploadId, Watermark,
+    Carriage, Contact, Content, Cursor, Deadline, DecidedClaims, GivenKey, Header, Incoming, KeyReturn, Lease,
+    LeaseKey, Numbering, Outgoing, Progress, Start, Stored, Upload, UploadId, Watermark,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, ShardMap, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -402,7 +402,7 @@ pub enum Record {
     Upload(UploadId, Upload),
     /// The spans of old history that this member has yet to fetch.
     Lacking(Ranges),
-    ReplyKey(OfficeId, ReplyKey),
+    ReplyKey(OfficeId, GivenKey),
 }
 
 /// Where a member's store stands in its office's log.

@@ -20,6 +20,7 @@ const ENTRY_BYTES: usize = 36;
 const RANGE_BYTES: usize = 19;
 /// What is left out is told again, and answered then.
 const MOST_HEARD_RANGES: usize = 1 << 14;
+const MOST_EARLY_WORDS: usize = 256;
 /// An X-Wing public key.
 const LONGEST_KEY: usize = 1216;
 /// The shares of a short note are about 32 KB. Direct notes take a tenth of the uplink, since they pass all mail.
@@ -35,6 +36,10 @@ pub(super) struct RejectionMail {
     has_peer_been: bool,
     retell_at: Time,
     retellings: u32,
+    /// When words first left since the last retelling. Later ones put the next off, but not for ever.
+    told_since: Option<Time>,
+    /// The peer's words that have overtaken the ack of their mail, and until when each waits for it.
+    early: Vec<(Words, Time)>,
     /// The peer's own words, which it has yet to hear have come.
     heard: Vec<Heard>,
     heard_at: Time,
@@ -101,9 +106,24 @@ impl RejectionMail {
     fn retell_if_due(&mut self, cx: &Context, cursors: &Cursors) {
         if self.has_peer_been && cx.now >= self.retell_at {
             cursors.unheard().for_each(|(key, positions)| self.direct.of(key).insert_all(positions));
-            (self.by_mailbox, self.has_peer_been) = (self.direct.clone(), false);
+            (self.by_mailbox, self.has_peer_been, self.told_since) = (self.direct.clone(), false, None);
             self.retellings += u32::from(!self.direct.is_empty());
             self.retell_at = cx.now + cx.tuning.retelling_pauses[0];
+        }
+    }
+
+    fn note_heard(&mut self, now: Time, heard: Vec<Heard>) {
+        self.early.retain_mut(|(words, _)| {
+            let queue = words.queue;
+            heard.iter().filter(|it| it.queue == queue).for_each(|it| words.positions.remove_all(&it.positions));
+            !words.positions.is_empty()
+        });
+        self.early.truncate(MOST_EARLY_WORDS);
+        if self.heard.is_empty() {
+            self.heard_at = now;
+        }
+        if self.heard.iter().map(|heard| heard.positions.range_count()).sum::<usize>() < MOST_HEARD_RANGES {
+            self.heard.extend(heard);
         }
     }
 
@@ -181,16 +201,25 @@ impl Conversation {
             mail.by_mailbox.remove(heard.queue, &heard.positions);
         }
         let heard = self.sender.on_words(cx, &note.words);
-        if mail.heard.is_empty() {
-            mail.heard_at = cx.now;
-        }
-        if mail.heard.iter().map(|heard| heard.positions.range_count()).sum::<usize>() < MOST_HEARD_RANGES {
-            mail.heard.extend(heard);
-        }
+        mail.early.extend(note.words.into_iter().map(|words| (words, cx.now + cx.tuning.retelling_pauses[0])));
+        mail.note_heard(cx.now, heard);
+    }
+
+    fn retry_early_words(&mut self, cx: &mut Context) {
+        let Some(mail) = self.rejection_mail.as_mut().filter(|mail| !mail.early.is_empty()) else { return };
+        mail.early.retain(|(_, until)| cx.now < *until);
+        let heard =
+            mail.early.iter().flat_map(|(words, _)| self.sender.on_words(cx, std::slice::from_ref(words))).collect();
+        mail.note_heard(cx.now, heard);
+    }
+
+    pub(super) fn forget_early_words(&mut self) {
+        self.rejection_mail.iter_mut().for_each(|mail| mail.early.clear());
     }
 
     /// Puts the note that is due into the outbox, and returns when to look again.
     pub(super) fn send_rejection_note(&mut self, cx: &mut Context) -> Time {
+        self.retry_early_words(cx);
         let (Some(mut mail), Some(keys)) = (self.rejection_mail.take_if(|_| self.keys.is_some()), &self.keys) else {
             return Time::MAX;
         };
@@ -225,7 +254,9 @@ impl Conversation {
             let note = RejectionNote { words: words.unwrap_or_default(), heard: mail.heard_page(&mut room) };
             if !note.words.is_empty() {
                 let [first, longest] = cx.tuning.retelling_pauses;
-                mail.retell_at = cx.now + crate::links::backoff(first, mail.retellings, longest);
+                let pause = crate::links::backoff(first, mail.retellings, longest);
+                let since = *mail.told_since.get_or_insert(cx.now);
+                mail.retell_at = cx.now.min(since + pause) + pause;
                 mail.has_peer_been = false;
             }
             if note != RejectionNote::default() {
@@ -249,6 +280,7 @@ impl Conversation {
         wake_at = wake_at.min(if mail.has_peer_been { mail.retell_at } else { Time::MAX });
         let is_over = mail.reply_key.is_none()
             && !mail.owes_key
+            && mail.early.is_empty()
             && !mail.has_note_to_leave(cx.durable)
             && mail.pace.is_paid(cx.now)
             && cx.now >= mail.next_direct_at

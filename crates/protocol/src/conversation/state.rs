@@ -193,6 +193,7 @@ impl Conversation {
             self.sender.suspend(self.session.count());
             self.sender.abandon_deposit();
             self.receiver.on_new_key();
+            self.forget_early_words();
             self.session.forget();
             self.asking.reset();
             (self.keys, self.their_links, self.heard_at, self.is_acquainted) =

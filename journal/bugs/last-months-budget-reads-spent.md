@@ -1,6 +1,6 @@
 # With no link, last month's budget reads as spent
 
-**Found by.** An independent tester (a model). It is open, and came with [the fix for a reset clock](budget-never-turns-on-a-reset-clock.md): 0.6 passes the script.
+**Found by.** An independent tester (a model). It came with [the fix for a reset clock](budget-never-turns-on-a-reset-clock.md): 0.6 passes the script.
 
 **The promise.** A waiting message's `reason`, and `doctor`, name the true cause.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Until the relays answer, the month goes by `least_time`, which leaves out time switched off and sleep.
 
-**A fix to try.** Until then take the later of that and the machine's clock, as `with_best_clock` does. Or name the missing link first.
+**Fix.** Until a start has heard the relays, the month goes by the later of the machine's clock and the time last heard. After a sleep it goes on from the time last heard. So a clock that is ahead books a start's first bytes to a later month.
 
 **Test.** `clocks/last_months_budget_reads_spent.py`.

@@ -1,6 +1,6 @@
 # One of two operators, with one more relay, makes mail fail early
 
-**Found by.** An independent tester (a model). It is open, and 0.6 has it too.
+**Found by.** An independent tester (a model). 0.6 has it too.
 
 **The promise.** No deadline passes early, whatever clocks, pauses and jammers do.
 
@@ -8,6 +8,6 @@
 
 **Cause.** With two owners that differ, network time is the earlier one's. `bear_out` then takes seven answers near that time from two owners as proof, so the stamp is two hours early. [The design](../who-decides-the-time.md) assumes that only a pause can put the office's time behind.
 
-**A fix to try.** Take that short cut only while the standing consensus is clear, with its bounds met.
+**Fix.** Seven answers suffice only while the bounds of the standing consensus have met. Otherwise a stamp is the upper bound, which takes more pings.
 
 **Test.** `clocks/one_of_two_operators_stamps_early.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** It came with bd698029. The text can overtake the ack, and `Queue::on_words` drops a text for mail that it does not know to be delivered. Only a retelling mends that, and `send_rejection_note` puts `retell_at` off with every note that has words.
 
-**A fix to try.** Send a direct note only after the ack, or keep early words until it comes. Let no new note put off the retelling of older words.
+**Fix.** The sender keeps up to 256 such texts for a minute, and takes each once its ack has come. Later notes put a retelling off by one pause at most, which no test shows by itself.
 
-**Test.** `states/prompt_rejection_is_not_heard.py`. The bug is open.
+**Test.** `states/prompt_rejection_is_not_heard.py`.

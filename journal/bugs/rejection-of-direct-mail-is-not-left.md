@@ -8,6 +8,6 @@
 
 **Cause.** It came with bd698029. Only a sealed header of this version brings the reply key of a sender that names no mailbox. With no key, `send_rejection_note` leaves nothing.
 
-**A fix to try.** Give the key by the direct route too, in a parcel, or put a key in every profile.
+**Fix.** An office that lacks a key says so in its control frames. The sender's next offer brings its public X-Wing key, which is stored: 1.2 KB for each such pair. The 32-byte secret would be cheaper, but control frames pass single relays. Mail delivered before any such offer, as under 0.6, still waits a shift more.
 
-**Test.** `mailboxes/rejection_of_direct_mail_is_not_left.py`. The bug is open.
+**Test.** `mailboxes/rejection_of_direct_mail_is_not_left.py`.

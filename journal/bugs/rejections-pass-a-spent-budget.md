@@ -8,6 +8,6 @@
 
 **Cause.** It came with bd698029. Each text goes in an urgent note of its own, which no budget holds back.
 
-**A fix to try.** Pace direct notes, and much more so once the budget of either office is spent.
+**Fix.** While either office's budget is spent, only the rejections of urgent mail leave. The rest wait with ordinary mail, and their messages read `delivered` until then.
 
-**Test.** `sending/rejections_pass_a_spent_budget.py`. The bug is open.
+**Test.** `sending/rejections_pass_a_spent_budget.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** It came with bd698029. A note is urgent and costs about 32 KB on 48 relays. A direct one is not paced: the next is made as soon as the last has arrived.
 
-**A fix to try.** Give notes a bounded part of the uplink, as control frames have, so that more texts share each.
+**Fix.** After a direct note the next waits ten times as long as the uplink needs for one: 20 s at 128 kbit/s. What is rejected meanwhile joins it. A backlog's full notes do not wait.
 
-**Test.** `sending/rejections_starve_a_thin_uplink.py`. The bug is open.
+**Test.** `sending/rejections_starve_a_thin_uplink.py`.

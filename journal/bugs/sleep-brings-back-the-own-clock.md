@@ -1,6 +1,6 @@
 # After a sleep or a stall, an office dates mail by its own clock
 
-**Found by.** An independent tester (a model). It is open, and came with [the fix for miscounted sleeps](../who-decides-the-time.md): 0.6 passes both scripts.
+**Found by.** An independent tester (a model). It came with [the fix for miscounted sleeps](../who-decides-the-time.md): 0.6 passes both scripts.
 
 **The promise.** Dates go by network time, and the promises hold when clocks are wrong.
 
@@ -9,6 +9,6 @@ A note that it accepts after a sleep, before its link is back, has such an `acce
 
 **Cause.** `DoubtClock` leaves the store with no network time, so it takes the machine's. `DateCheck::holds` lets mail through while the time is unknown, before it asks `time_may_be_behind`.
 
-**A fix to try.** Hold arriving mail after a sleep until the relays have answered. Date accepted mail by the offset from before the sleep, or correct its row when it is stamped.
+**Fix.** `Header::date` is now the store's one source of dates. After a sleep it goes on from the time that this start last heard, and takes only the sleep's length from the machine. Deadlines do not use it. A miscounted sleep still misdates what is stored before the relays answer, as in 0.6.
 
 **Tests.** `clocks/short_sleep_misdates_received_mail.py` and `clocks/sleep_misdates_accepted_mail.py`.

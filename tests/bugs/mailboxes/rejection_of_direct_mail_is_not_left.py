@@ -1,4 +1,3 @@
-# Expected to fail: still reads `delivered` after its sender's next shift
 """A recipient with a mailbox gets two forms directly, and their sender goes off. In its next shift it collects one and
 rejects the other. The sender's next shift must show both fates, as it did in 0.6.
 

@@ -1,4 +1,3 @@
-# Expected to fail: with its budget spent
 """Promise: "Once only the reserve is left, only urgent mail moves" (docs/operations.md).
 
 An office whose monthly budget is spent rejects 100 ordinary notes of its inbox, one by one. It sends no urgent mail,

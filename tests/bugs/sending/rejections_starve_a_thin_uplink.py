@@ -1,4 +1,3 @@
-# Expected to fail: has not arrived
 """An office with an uplink of 128 kbit/s works through its inbox, and rejects one form a second. A report of 40 KB,
 which takes about 10 s on that line, must still arrive meanwhile.
 

@@ -1,4 +1,3 @@
-# Expected to fail: still reads `delivered`
 """Promise: `rejected` is "That program turned it down" (docs/api.md).
 
 Two offices are on, with no fault. A reader rejects each form as soon as it is listed. Its sender must hear of all.

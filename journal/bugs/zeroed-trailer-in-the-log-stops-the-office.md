@@ -1,6 +1,6 @@
 # One zeroed block of the log is not mended, and stops the office
 
-Found by an independent tester (a model). It is open.
+Found by an independent tester (a model), and fixed.
 
 **Promise.** An office of one machine mends any one bad block of its log as it meets it.
 
@@ -8,6 +8,6 @@ Found by an independent tester (a model). It is open.
 
 **Cause.** Of that frame, only the trailer changes. The trailer is made to cancel in the running checksum of SQLite, which is all that `Frames::mend` checks. So it mends only the next frame.
 
-**Fix to try.** Take a frame for sound only if its page checksum holds too, also in `have_changed`.
+**Fix.** A frame must also have the checksum that the list of versions gives for it, and a start mends whenever the log differs from its sums. The list needs no key, which lies in a page that may be bad too.
 
-**Test.** `damage/zeroed_trailer_in_the_log_stops_the_office.py`
+**Test.** `damage/zeroed_trailer_in_the_log_stops_the_office.py`, and `each_zeroed_or_stale_block_of_the_log_is_mended_to_the_byte_though_pages_end_in_zeros`. The earlier sweep compared rows after a start, so a rebuild would have hidden a bad mend. This one compares the log's bytes.

@@ -1,4 +1,3 @@
-# Expected to fail: one zeroed block of the log is not mended
 """docs/store.md: an office of one machine mends "any one bad block of its log from stored sums. It does so as it meets
 them".
 

@@ -116,6 +116,29 @@ fn no_bad_block_of_the_log_loses_anything_alone_or_with_a_bad_page() {
 }
 
 #[test]
+fn each_zeroed_or_stale_block_of_the_log_is_mended_to_the_byte_though_pages_end_in_zeros() {
+    let (dir, mut store) = fresh();
+    let logs = [0..3, 3..6].map(|seqs| {
+        store.checkpoint().unwrap();
+        for seq in seqs {
+            apply(&mut store, [deliver(seq)]);
+            collect(&mut store, &[incoming(seq)]);
+        }
+        fs::read(dir.path().join(database::LOG_FILE)).unwrap()
+    });
+    let end = LOG_HEADER_BYTES as usize + store.db.log_frames().unwrap() as usize * FRAME_BYTES;
+    let (killed, [stale, sound]) = (Killed::now(&dir, &store), logs);
+    for bad in [vec![0; sound.len()], stale] {
+        for (block, bad) in bad.chunks(PAGE_BYTES).enumerate() {
+            let dir = killed.damaged(|_| ());
+            change_log(&dir, |bytes| bytes[block * PAGE_BYTES..][..bad.len()].copy_from_slice(bad));
+            database::parity::mend_log(dir.path()).unwrap();
+            assert!(change_log(&dir, |_| ())[..end] == sound[..end], "{block}");
+        }
+    }
+}
+
+#[test]
 fn a_running_office_mends_its_log_and_covers_those_pages_again() {
     let (dir, mut store, _) = filled(10);
     store.checkpoint().unwrap();

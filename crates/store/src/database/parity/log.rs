@@ -43,13 +43,17 @@ pub struct LogSums {
 }
 
 /// What a frame held. A bad one cannot say so itself, and an older copy of its page must not pass for the last.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Version {
     pub number: u32,
     pub checksum: [u8; 4],
 }
 
 impl Version {
+    fn of(frame: &Frame) -> Self {
+        Self { number: number_in(frame), checksum: stored_checksum(&frame[FRAME_HEADER_BYTES..]) }
+    }
+
     pub fn to_bytes(self) -> [[u8; 4]; 2] {
         [self.number.to_be_bytes(), self.checksum]
     }
@@ -87,7 +91,7 @@ impl LogSums {
 
     pub(super) fn add(&mut self, frame: &Frame) -> Version {
         add(self.stripe(self.frames), frame);
-        let version = Version { number: number_in(frame), checksum: stored_checksum(&frame[FRAME_HEADER_BYTES..]) };
+        let version = Version::of(frame);
         let mut checksum = crc32fast::Hasher::new_with_initial(self.list_checksum);
         checksum.update(version.to_bytes().as_flattened());
         self.size.copy_from_slice(&frame[DATABASE_SIZE]);
@@ -159,19 +163,27 @@ impl Frames {
         self.has_broken_chain || self.found_header != self.sums.header
     }
 
+    fn differ_from_sums(&self) -> bool {
+        self.have_changed() || self.sums.stripes.iter().any(|stripe| stripe.0 != [0; FRAME_BYTES])
+    }
+
     /// Writes every bad frame anew, or changes nothing, and says how many blocks that took.
-    pub fn mend(self) -> io::Result<usize> {
+    ///
+    /// A page's trailer cancels in the chain, so only its version shows that it is zeroed, or an earlier log's.
+    pub fn mend(self, versions: &[Version]) -> io::Result<usize> {
         let (mut chain, mut patches) = (Chain::after(&self.sums.header), Patches::default());
         patches.add(0, &self.found_header, &self.sums.header);
         for at in 0..self.sums.frames {
             let [found, mended] = self.found_and_mended(at)?;
-            if let Some(next) = chain.followed_by(&found) {
-                chain = next;
-                continue;
-            }
-            let Some(next) = chain.followed_by(&mended) else { return Ok(0) };
-            patches.add(offset_of(at), &found, &mended);
-            chain = next;
+            let is_another = versions.get(at as usize).is_some_and(|version| *version != Version::of(&found));
+            chain = match (chain.followed_by(&found), chain.followed_by(&mended), is_another) {
+                (Some(next), _, false) | (Some(next), None, true) => next,
+                (_, Some(next), _) => {
+                    patches.add(offset_of(at), &found, &mended);
+                    next
+                }
+                (None, None, _) => return Ok(0),
+            };
         }
         patches.write_durably(&self.log)
     }
@@ -216,7 +228,8 @@ fn is_a_later_log(found: &Header, summed: &Header) -> bool {
 
 /// Writes a bad block of a lone store's log anew, and says how many it has. Nothing may have the database open.
 pub fn mend_log(dir: &Path) -> io::Result<usize> {
-    let mended = Frames::open(dir)?.filter(Frames::have_changed).map_or(Ok(0), Frames::mend)?;
+    let mend = |frames: Frames| frames.mend(&commit_count::logged_versions(dir).unwrap_or_default());
+    let mended = Frames::open(dir)?.filter(Frames::differ_from_sums).map_or(Ok(0), mend)?;
     clear_unused_bad_sectors(dir).map(|cleared| mended + cleared)
 }
 

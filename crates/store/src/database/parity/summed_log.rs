@@ -75,7 +75,9 @@ impl SummedLog {
     pub fn mend(&self) -> io::Result<()> {
         let len = self.file.metadata()?.len();
         match self.written.iter().chain([&self.committed]).find(|sums| offset_of(sums.frames()) <= len) {
-            Some(sums) if sums.frames() > 0 => Frames::of(self.file.try_clone()?, sums.clone())?.mend().map(drop),
+            Some(sums) if sums.frames() > 0 => {
+                Frames::of(self.file.try_clone()?, sums.clone())?.mend(&self.versions).map(drop)
+            }
             _ => Ok(()),
         }
     }

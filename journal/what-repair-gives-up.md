@@ -21,7 +21,7 @@ Each of those made it refuse, and advise to start empty. One page so cost all ma
 | Received mail and its index | Every position that the inbox lacks is reported lost. Mail that was collected, and whose sender had not yet heard, is reported with it. |
 | The last commits | The later of the database alone and with what is left of its log. The totals in `commits` say how many messages are gone. |
 
-**A wrong guess.** The first cursor claimed to know nothing below its end. The six messages in the inbox then read `unconfirmed` after they were collected. It now knows from its first message on.
+**A wrong guess.** The first cursor claimed to know nothing below its end. The six messages in the inbox then read `unconfirmed` after they were collected. The second knew from its first message on, and so [called collected mail lost](bugs/lost-records-report-collected-mail-lost.md). It now knows from its last gap on.
 
 ## What is left
 

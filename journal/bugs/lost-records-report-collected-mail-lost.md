@@ -1,6 +1,6 @@
 # After lost records, collected mail is reported lost
 
-Found by an independent tester (a model). It is open.
+Found by an independent tester (a model), and fixed.
 
 **Promise.** States are true. A repair of lost records gives up no mail, and collected mail can only come again.
 
@@ -8,6 +8,6 @@ Found by an independent tester (a model). It is open.
 
 **Cause.** The [stand-in cursor](../what-repair-gives-up.md) calls each gap in the inbox `skipped`, though it cannot know that.
 
-**Fix to try.** Have the stand-in call those gaps unknown, or take them again as `redelivered`.
+**Fix.** The stand-in knows nothing below its last gap, neither what it skipped nor what was rejected. So mail below that gap reads `unconfirmed` once it has left the inbox. The case of a sender with no receipt has no script, and was not run again.
 
 **Test.** `damage/lost_records_report_collected_mail_lost.py`

@@ -1,4 +1,3 @@
-# Expected to fail: lost_by_recipient
 """docs/api.md: `collected` means that the recipient's program took it. After lost records, `repair` gives up no mail,
 and says only that collected mail "may come again, as `redelivered`".
 

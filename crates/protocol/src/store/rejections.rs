@@ -59,6 +59,10 @@ impl From<StoredRejections> for Rejections {
 }
 
 impl Rejections {
+    pub fn unknown_below(known_from: u64) -> Self {
+        Self { known_from, ..Self::default() }
+    }
+
     pub(crate) fn words(&self) -> &[(Ranges, String)] {
         &self.words
     }

@@ -8,7 +8,7 @@ use crate::tables::documents::Document;
 use crate::tables::files::{UPLOAD_PREFIX, staged_name};
 use crate::tables::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, Totals};
 use crate::{Result, history};
-use splitmesh_protocol::store::{Contact, Cursor, EpochState, Era, Incoming, Staged, Start};
+use splitmesh_protocol::store::{Contact, Cursor, EpochState, Era, Incoming, Rejections, Staged, Start};
 use splitmesh_protocol::{Incarnation, QueueId, Ranges};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -48,9 +48,10 @@ fn add_cursors(copy: &Database, totals: &mut Totals, records: &[Record]) -> Resu
         if let Some(last) = last {
             let (rank, era, last_seq) = (rank + last.order, Era { key: last.sender_key, epoch: 0 }, last.id.seq);
             let present: Ranges = messages.iter().map(|message| message.position..message.position + 1).collect();
-            let known_from = present.first().unwrap_or(next);
-            let skipped = Ranges::from(known_from..next).difference(&present);
-            let cursor = Cursor { next, skipped, known_from, rank, era, last_seq, ..Cursor::default() };
+            // What lay in a gap may have been collected, rejected or skipped.
+            let known_from = present.within(0..next).last().map_or(next, |unbroken| unbroken.start);
+            let rejections = (known_from > 0).then(|| Box::new(Rejections::unknown_below(known_from)));
+            let cursor = Cursor { next, rejections, known_from, rank, era, last_seq, ..Cursor::default() };
             rewrite(copy, &Record::Cursor(queue, cursor))?;
         }
     }

@@ -1,4 +1,3 @@
-# Expected to fail: the group's log
 """An office that has shrunk to one member is killed, and one sector of its log in `data/group` cannot be read. Its
 database has all that it accepted, so it must start, and that mail must arrive. --control: every sector can be read.
 """

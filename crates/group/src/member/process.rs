@@ -181,12 +181,14 @@ pub fn stored_checkpoint(replica: &dyn AnyReplica, group: u64) -> io::Result<Opt
 impl Process {
     pub async fn open(parts: Parts) -> io::Result<(Arc<Self>, Inboxes)> {
         let Parts { seat, disk_key, tuning, replica, machine, network, disk, upgrade } = parts;
-        let segments =
-            |suffix| Segments::new(disk.clone(), machine.clone(), &disk_key, suffix).with_copies(seat.has_company);
+        let stored = stored_checkpoint(&*replica, seat.group)?;
+        // A lone member's replica is synced with each commit, though an earlier version's was not.
+        let has_copies = seat.has_company || stored.is_some() && upgrade.is_none();
+        let segments = |suffix| Segments::new(disk.clone(), machine.clone(), &disk_key, suffix).with_copies(has_copies);
         let memory = disk.memory(&format!("splitmesh-{:016x}-{}", seat.group, seat.member));
         let log = Arc::new(Log::open(segments(LOG), segments(ARCHIVE), memory, tuning.tick).await?);
         let founding = log.founding().filter(|founding| founding.group == seat.group);
-        let checkpoint = stored_checkpoint(&*replica, seat.group)?.or(founding);
+        let checkpoint = stored.or(founding);
         let checkpoint = checkpoint.unwrap_or_else(|| Checkpoint::empty(seat.group));
         log.continue_from(checkpoint.applied);
         let clock_offset = AtomicI64::new(checkpoint.now.as_micros() as i64);

@@ -52,7 +52,7 @@ impl Segments {
         Self { disk, machine, disk_key: cipher(disk_key), suffix, next: AtomicU64::new(0), has_copies: false }
     }
 
-    /// If other members have the log too, a sector that cannot be read only shortens it, as other damage does.
+    /// If what the log says is kept elsewhere too, a sector that cannot be read only shortens it, as other damage does.
     pub fn with_copies(self, has_copies: bool) -> Self {
         Self { has_copies, ..self }
     }

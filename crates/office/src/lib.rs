@@ -129,7 +129,8 @@ impl Process {
 
     fn distrust_what_may_be_outdated(&self, store: &mut Store, header: &Header) -> Result<()> {
         let tokens = TokenFiles::of(&self.folder);
-        if header.epoch_state == EpochState::New && header.start.is_none() {
+        let is_empty = header.epoch_state == EpochState::New && header.start.is_none();
+        if is_empty || header.epoch_state == EpochState::Old && !tokens.have_moved()? {
             for name in tokens.void_copies()? {
                 tracing::warn!(
                     name,

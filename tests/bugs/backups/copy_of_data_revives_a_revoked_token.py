@@ -1,4 +1,3 @@
-# Expected to fail: revoked before `data` was copied reads
 """docs/operations.md: keep a copy of `token-*.toml` and four other files. A token whose file comes from that copy "may
 have been revoked since, so it loses its secret". "A copy of `data` also serves" in place of a backup.
 

@@ -29,6 +29,12 @@ impl TokenFiles {
         Ok(())
     }
 
+    /// Whether the list came along from where its files were in use. A copy that is kept for a restore has no list.
+    pub fn have_moved(&self) -> Result<bool> {
+        let here = Vec::from_iter(self.names()?.iter().filter_map(|name| self.file_id(name).ok()));
+        Ok(self.originals().iter().any(|original| !here.contains(original)))
+    }
+
     /// Takes the secret from each token whose file is a copy, and gives their names.
     pub fn void_copies(&self) -> Result<Vec<String>> {
         let (originals, mut voided) = (self.originals(), Vec::new());

@@ -1,6 +1,6 @@
 # A new token gets the id of a revoked one, and never works
 
-Found by an independent tester (a model). It is open.
+Found by an independent tester (a model), and fixed.
 
 **Promise.** A new token works at once.
 
@@ -8,6 +8,6 @@ Found by an independent tester (a model). It is open.
 
 **Cause.** The founder now [keeps those tokens without their secrets](backup-from-before-growth-loses-drafts.md), also after a revocation. `TokenFiles::create` takes over the id, though it is marked as ended.
 
-**Fix to try.** Draw a new id if the former one has ended, and remove the file with the revocation.
+**Fix.** It draws a new id if the former one has ended, as a member does.
 
 **Test.** `access/new_token_gets_a_revoked_ones_id.py`

@@ -1,4 +1,3 @@
-# Expected to fail: a new token of an old name gets 401
 """`token create`: a new token "works at once". `member list` advises a lone member that has lost its `data` to "delete
 member.toml to start empty".
 

@@ -1,6 +1,6 @@
 //! A plain office's token records: a file `token-NAME.toml` for each. They can be changed while it is stopped.
 
-use super::{Record, Scope, Token, check_name};
+use super::{Record, Scope, Token, check_name, owner_of};
 use anyhow::{Context, Result, anyhow, ensure};
 use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
@@ -25,7 +25,11 @@ impl TokenFiles {
 
     /// Returns the token, which is stored nowhere. Hold [`Self::lock`].
     pub fn create(&self, name: &str, scope: Scope) -> Result<String> {
-        let (secret, record) = Record::mint(name, scope, self.record(name)?.map(|(former, _)| former))?;
+        let former = match self.record(name)? {
+            Some((former, _)) if !self.has_ended(&owner_of(name, former.id.as_deref()))? => Some(former),
+            _ => None,
+        };
+        let (secret, record) = Record::mint(name, scope, former)?;
         self.write(name, &record).and_then(|()| self.note_original(name)).map(|()| secret)
     }
 

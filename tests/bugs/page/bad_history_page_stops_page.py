@@ -1,5 +1,5 @@
-"""One sector of the packed history is zeroed while the office runs. Once a list has met it, `doctor` must say so, and
-the restart that it advises must mend it. --control: it stays sound.
+"""One sector of the packed history is zeroed while the office runs. It must be mended as a list meets it, or else
+`doctor` must say so, and the restart that it advises must mend it. --control: it stays sound.
 """
 
 from rig.history import list_statuses, office_with_history
@@ -13,7 +13,7 @@ def test():
         return list_statuses(a), "disk_error" in a.cli("doctor", "--json").out
 
     answers, is_reported = look()
-    if not CONTROL and not is_reported:
+    if answers != {200} and not is_reported:
         return f"it gives {answers}, and doctor finds nothing"
     a.restart()
     if (after := look()) != ({200}, False):

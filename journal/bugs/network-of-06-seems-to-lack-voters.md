@@ -14,4 +14,4 @@ The command signs.
 
 **Cause.** `Roster::awaits_first_voters` (`crates/roster/src/voting/attestation.rs`) takes a roster with no attestation for one that has never had voters. But relays of 0.6.0 inherited theirs with none, and its rotations erased the attestation.
 
-**Fix.** No advice names `first-voters` any more, which is only a step of the upgrade. A node cannot tell a forgotten step from a side of new relays, so it says to wait out a split, and then names `attest-stopped`, which is a person's word on that. A roster with a pin no longer awaits first voters. `first_voters_are_forgotten` follows the new advice.
+**Fix.** No advice names `first-voters` any more, which is only a step of the upgrade. A node cannot tell a forgotten step from a side of new relays, so it says to wait out a split, and then names `attest-stopped`, which is a person's word on that. A roster with a pin of 0.6 no longer awaits first voters. `first_voters_are_forgotten` follows the new advice.

@@ -116,7 +116,8 @@ impl Readiness {
         };
         let has_most = dialling * 4 + silent * 3 <= live
             && (dialling == 0 && self.stage != Stage::Recovering || now >= self.link_gained_at + tuning.dial_ahead);
-        let has_recovered = missed * 2 <= live || waited >= tuning.linking_wait;
+        // The rest come up while its first asks are answered, and a wasteful plan still waits for them.
+        let has_recovered = missed <= live || waited >= tuning.linking_wait;
         if has_operators && has_most
             || dialling == 0 && waited >= tuning.linking_wait * 2
             || self.stage == Stage::Recovering && has_recovered

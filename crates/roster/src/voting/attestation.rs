@@ -121,9 +121,10 @@ impl Roster {
 
     /// Whether an earlier version began the network, and nothing shows that it has had voters since.
     pub fn awaits_first_voters(&self) -> bool {
-        // A rotation by 0.6 erased the attestation, but left a pin.
+        // A rotation by 0.6 erased the attestation, but left a pin that names no seal.
+        let mut pins = self.charters.iter().flat_map(|it| &it.charter.terms.pins);
         self.attestation.is_none()
-            && self.pins.is_empty()
+            && pins.all(|pin| pin.sealed_before > 0)
             && self.has_had_office()
             && self.acting_terms().next().is_none()
     }

@@ -11,16 +11,13 @@ use splitmesh_api::Spool;
 use splitmesh_sharing::MAX_BODY;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, Write};
-use std::os::unix::process::ExitStatusExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::{self, Sender};
 use std::thread;
 use std::time::Duration;
-
-/// For a process that the command has left behind to read the rest.
-const LINGERING: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,16 +51,18 @@ pub fn run(Args { bytes, command }: Args) -> Result<ExitCode> {
 
     let (mut is_fed, mut status) = (false, None::<ExitStatus>);
     let outcome = loop {
-        match events.recv_timeout(status.map_or(Duration::MAX, |_| LINGERING)) {
+        match events.recv() {
             Ok(Event::Fed(Ok(()))) => is_fed = true,
             Ok(Event::Ended(Ok(end))) => status = Some(end),
             Ok(Event::Fed(Err(error)) | Event::Ended(Err(error))) => break Err(error.into()),
-            Ok(Event::Abandoned) | Err(_) => break Ok(status.map_or(ExitCode::FAILURE, exit_code)),
+            Ok(Event::Abandoned) | Err(_) => break Ok(ExitCode::FAILURE),
         }
         match status {
             Some(end) if end.signal().is_some() => break Ok(exit_code(end)),
             // What it has left running on purpose lives on.
             Some(end) if is_fed => return Ok(exit_code(end)),
+            Some(end) if !end.success() => break Ok(exit_code(end)),
+            // A process that it has left behind may still be reading.
             _ => {}
         }
     };
@@ -92,13 +91,13 @@ fn take_in(bytes: u64, news: Sender<Event>) -> Result<Stdio> {
     let mut spool = Spool::create(&std::env::temp_dir()).with_context(cannot_copy)?;
     copy_to(&mut spool).with_context(cannot_copy)?;
     let (mut body, (reader, mut writer)) = (spool.replay().with_context(cannot_copy)?, io::pipe()?);
+    // It only keeps the pipe open, should this process be killed or fail to read.
+    let mut holder = Command::new("tail");
+    holder.args(["-f", "/dev/null"]).stdin(Stdio::null()).stdout(writer.try_clone()?).stderr(Stdio::null());
+    let mut holder = holder.process_group(0).spawn().context("cannot run tail")?;
     thread::spawn(move || match io::copy(&mut body, &mut writer) {
-        Err(error) if error.kind() != ErrorKind::BrokenPipe => {
-            // It must stay open until the command is dead.
-            std::mem::forget(writer);
-            news.send(Event::Fed(Err(error)))
-        }
-        _ => news.send(Event::Fed(Ok(()))),
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => news.send(Event::Fed(Err(error))),
+        _ => news.send(Event::Fed(holder.kill().and_then(|()| holder.wait()).map(drop))),
     });
     Ok(reader.into())
 }
@@ -106,15 +105,26 @@ fn take_in(bytes: u64, news: Sender<Event>) -> Result<Stdio> {
 /// Each one's children become this process's when it dies, whatever group or session they are in.
 fn kill_descendants() -> Result<()> {
     loop {
-        for thread in fs::read_dir("/proc/self/task")? {
-            let children = fs::read_to_string(thread?.path().join("children")).unwrap_or_default();
-            let children = children.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?));
-            children.for_each(|child| _ = process::kill_process(child, Signal::KILL));
-        }
+        // All stop first, since the death of a pipe's writer looks like the end of the message.
+        let mut stopped = Vec::new();
+        stop_children_of(process::getpid(), &mut stopped);
+        stopped.into_iter().rev().for_each(|it| _ = process::kill_process(it, Signal::KILL));
         match process::wait(WaitOptions::NOHANG) {
             Err(rustix::io::Errno::CHILD) => return Ok(()),
             Ok(Some(_)) => {}
             _ => thread::sleep(Duration::from_millis(10)),
+        }
+    }
+}
+
+fn stop_children_of(parent: Pid, stopped: &mut Vec<Pid>) {
+    // It may have ended meanwhile.
+    for thread in fs::read_dir(format!("/proc/{}/task", parent.as_raw_nonzero())).into_iter().flatten().flatten() {
+        let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+        for child in children.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?)) {
+            let _ = process::kill_process(child, Signal::STOP);
+            stopped.push(child);
+            stop_children_of(child, stopped);
         }
     }
 }

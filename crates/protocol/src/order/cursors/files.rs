@@ -77,7 +77,13 @@ impl Cursors {
     fn drop_files_of_ended_keys(&mut self, cx: &mut Context) {
         let has_ended = |key: &QueueKey| {
             let sent_under = self.queues[key].cursor.era.key;
-            cx.links.roster().office(cx.peer).is_some_and(|it| it.revoked || Era::key_hash(it.key) != sent_under)
+            // A key that the roster lacks may be newer than it.
+            let office = cx.links.roster().office(cx.peer);
+            office.is_some_and(|it| {
+                let mut ended = it.former_keys.iter().chain(it.revoked.then_some(&it.key));
+                (it.revoked || Era::key_hash(it.key) != sent_under)
+                    && ended.any(|key| Era::key_hash(*key) == sent_under)
+            })
         };
         let ended: Vec<_> = self.each_unfinished().map(|(key, _)| key).filter(has_ended).collect();
         ended.into_iter().for_each(|key| self.drop_unfinished(cx, key));

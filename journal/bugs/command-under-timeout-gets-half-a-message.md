@@ -8,6 +8,6 @@
 
 **Cause.** `timeout` makes a process group of its own, so the `kill -KILL 0` in `src/mail/recv/guard.rs` misses it. The guard does kill itself, which closes the pipe.
 
-**Fix.** The guard was a line of shell that killed one process group. It is now a process of this program, and the command's parent. As a subreaper it finds every descendant, and it keeps the pipe open until all are dead. The command also has its terminal again. A SIGKILL of the guard alone would still cut a large message short.
+**Fix.** The guard was a line of shell that killed one process group. It is now a process of this program, and the command's parent. As a subreaper it finds every descendant, and it keeps the pipe open until all are dead. The command also has its terminal again.
 
 **Test.** `applications/command_under_timeout_gets_half_a_message.py`.

@@ -1,6 +1,6 @@
 # The guard kills a reader in the background, and reports success
 
-**Open.** Found by an independent tester (a model). Commit `6034b95d` made it.
+**Found by.** An independent tester (a model). Commit `6034b95d` made it.
 
 **Promise.** Mail is not lost. The guard says that what a command "has left running on purpose lives on".
 
@@ -9,6 +9,6 @@ For one of 9 MiB the importer is killed, and the message reads `collected`.
 
 **Cause.** After `LINGERING`, `run` (`src/mail/recv/guard.rs`) kills all descendants, and then exits with the command's code.
 
-**Fix to try.** Go on feeding while a reader is left, or fail if one had to be killed.
+**Fix.** After exit code 0 the guard waits until the rest has been read, or the pipe is closed. A process that keeps the pipe and never reads it now holds up its reader.
 
 **Test.** `applications/detached_importer_is_killed_and_its_mail_collected.py`.

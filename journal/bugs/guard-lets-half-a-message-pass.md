@@ -1,6 +1,6 @@
 # The guard of `recv --exec` lets half a message pass for all
 
-**Open.** Found by an independent tester (a model). Commit `6034b95d` made it.
+**Found by.** An independent tester (a model). Commit `6034b95d` made it.
 
 **Promise.** [The applications' guide](../../docs/applications.md): "If `recv` ends, its command is killed with all that it has started." A recipient never gets other bytes than were sent.
 
@@ -12,6 +12,6 @@
 **Cause.** `kill_descendants` (`src/mail/recv/guard.rs`) kills one generation at a time, up to 10 ms apart. So the filter dies before the script's child does.
 And only the guard holds the command's input open. Before, `recv` held it too, and one signal killed the whole group.
 
-**Fix to try.** Stop all descendants with `SIGSTOP` until no new one shows, and only then kill them. Have `recv` hold the pipe open too, and kill what a dead guard leaves.
+**Fix.** The guard stops the whole tree before it kills any of it.
 
 **Tests.** `applications/stopped_pipeline_gets_half_a_message.py` and `applications/killed_guard_leaves_half_a_message.py`.

@@ -1,4 +1,3 @@
-# Expected to fail: the message is collected, and its importer was killed
 """The command of `recv --exec` hands its input to an importer in the background, and exits 0. The importer needs 3 s to
 start. If the message has over 8 MiB, the guard kills it after a second, and still reports success.
 

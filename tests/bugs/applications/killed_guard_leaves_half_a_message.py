@@ -1,4 +1,3 @@
-# Expected to fail: took part of a message for all of it
 """A command of `recv --exec` must get all of its message, or be killed.
 
 The process between `recv` and its command is killed while an importer reads a message of 9 MiB. It alone held the

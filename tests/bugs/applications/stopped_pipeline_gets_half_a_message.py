@@ -1,4 +1,3 @@
-# Expected to fail: took part of a message for all of it
 """docs/applications.md: "If `recv` ends, its command is killed with all that it has started".
 
 The command is a filter and a script, which runs an importer. `recv` is stopped while that reads a message. The guard

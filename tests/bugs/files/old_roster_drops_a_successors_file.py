@@ -1,4 +1,3 @@
-# Expected to fail: the file of the key in force
 """Bunia has had a successor, part of whose file is at Goma. Goma is restored from a fresh backup, with the copy
 of its roster that was kept from before the succession. Until it has caught up, the successor's key looks ended.
 

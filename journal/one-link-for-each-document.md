@@ -17,7 +17,7 @@ A tab changed its token in place, and then emptied what it knew of. Testers foun
 
 ## Costs, and what is left
 
-- The second person waits for the first one's upload. The tab says so, and suggests a new tab.
+- If the first person's work takes over two seconds, the second must take a new tab: a link that waited longer [opened after its holder had left](bugs/waiting-link-opens-for-the-last-person.md).
 - A file that was being saved is dropped. So are words that the office has refused, as on a full disk, of which their writer was told.
 - A link that does not work leaves the last one's mail in the tab, as before. Otherwise any site could end a session, with its unsaved words.
 - The test of Back runs only in Chromium.

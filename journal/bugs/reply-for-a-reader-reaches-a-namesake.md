@@ -1,13 +1,15 @@
 # A reply for a person who may only read reaches a namesake
 
-**Found by.** An independent tester (a model), on real processes. It is open.
+**Found by.** An independent tester (a model), on real processes.
 
 **Promise.** A letter on a person's channel is private, and the answer to one from an office's own link goes to `office only`.
 
-**How it shows.** Chen's link has `--can read`. Headquarters writes to `chen`, and his office's own link presses Reply. The answer quotes the letter and goes on `chen`, where another Chen at headquarters reads it.
+**How it showed.** Chen's link has `--can read`. Headquarters writes to `chen`, and his office's own link presses Reply. The answer quotes the letter and goes on `chen`, where another Chen at headquarters reads it.
 
-**Cause.** `Token::is_personal` requires the right to send, so `is_personal_channel` takes his channel for a shared one. 0.6 leaks too: [that fix](reply-goes-to-a-namesake.md) missed this case.
+**Cause.** `Token::is_personal` required the right to send, so `is_personal_channel` took his channel for a shared one. 0.6 leaks too: [that fix](reply-goes-to-a-namesake.md) missed this case.
 
-**A fix to try.** Count a channel as personal also if the token of its name reads it and cannot send.
+**Fix.** A channel is personal also if the token of its name reads it and cannot send.
 
-**Test.** `tests/bugs/page/reply_for_reader_reaches_namesake.py`, which is expected to fail.
+**Test.** `tests/bugs/page/reply_for_reader_reaches_namesake.py`.
+
+**Cost.** A program's token of that shape counts too, so staff's answers to its mail start on the author's channel or on `office only`.

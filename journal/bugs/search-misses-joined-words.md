@@ -10,4 +10,4 @@
 
 **Test.** `a_word_with_hyphens_is_found_behind_other_punctuation`; `arabic_digits_and_endings_are_found_however_they_are_typed`.
 
-**Cost.** Text with much punctuation and no spaces, such as a CSV, takes more of the index: up to 32 characters for each part.
+**Cost.** Text with much punctuation and no spaces takes more of the index: up to 32 characters for each part. [A table's cells](few-tables-fill-the-search-index.md) are not joined.

@@ -76,6 +76,8 @@ test("an Undo and a draft's last words reach the office before the next link tak
   await tab.sees(/No messages|the last link/);
   assert.doesNotMatch(await shown(tab), SECRET);
   tab.proxy.heal();
+  await tab.sees("This page needs its link");
+  await tab.follow(second);
   await tab.isUnder(second);
   assert.equal((await items(first, "inbox")).length, 1);
   assert.equal((await items(first))[0]?.text.trim(), "The patient is well");
@@ -94,6 +96,8 @@ test("a letter whose file is still being attached goes before the next link take
   await tab.sees("the last link");
   assert.doesNotMatch(await shown(tab), SECRET);
   uploading.release("pass");
+  await tab.sees("This page needs its link");
+  await tab.follow(second);
   await tab.isUnder(second);
   assert.equal((await items(first, "sent"))[0]?.subject, "The patient's film");
 });

@@ -1,4 +1,3 @@
-# Expected to fail: the form listed
 """Two groups' names differ only in an accent. The page offers each apart, and lists the offices of the one that is
 chosen. The letter must go to just those. --control: the names differ in more.
 """

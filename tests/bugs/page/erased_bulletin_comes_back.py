@@ -1,4 +1,3 @@
-# Expected to fail: is back in Drafts
 """A letter to a group waits for the office's link. In the same tab its writer removes it, and erases it for good. It
 must stay erased. --control: Send was never pressed.
 """

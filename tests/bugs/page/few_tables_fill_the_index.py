@@ -1,4 +1,3 @@
-# Expected to fail: search misses a word
 """A program sends 40 tables of figures, 10 MB in all. A word near the end of an older letter, and of a newer one, must
 still be found. --control: spaces stand between the figures, and not commas.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: a failure that nobody saw
 """The warning "Not all sent" is dismissed, and Send the rest then finishes the letter. Its file is turned down. That
 must be counted beside Sent, and the letter must stay. --control: the first warning is not dismissed.
 """

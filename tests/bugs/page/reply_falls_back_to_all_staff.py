@@ -1,4 +1,3 @@
-# Expected to fail: a guard reads
 """A nurse's link reads `health`, and may write only on the common channel. Her reply to a letter on `health` quotes it,
 and must not reach all of its sender's staff. --control: she may write on `health` too.
 """

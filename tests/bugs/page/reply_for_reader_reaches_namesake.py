@@ -1,4 +1,3 @@
-# Expected to fail: the other Chen reads
 """Chen's personal link may only read. Headquarters writes to his channel, and his office's own link answers for him.
 The answer, which quotes the letter, must not reach a Chen at headquarters. --control: his link may send too.
 """

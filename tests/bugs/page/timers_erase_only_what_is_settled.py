@@ -82,6 +82,15 @@ def drop_file(office, to):
     return is_stored
 
 
+def has_bytes_of(office, files):
+    """A letter's own path ends with the letter. A new draft that names its file shows whether that is still stored."""
+    save(office, id := os.urandom(16).hex(), 1, files)
+    status = office.call("GET", f"/v1/mail/{id}/files/{files[0]['id']}/0")[0]
+    need(status in (200, 404), f"asking for a file gives {status}")
+    save(office, id, 2, [])
+    return status == 200
+
+
 def remove_letter_that_then_grows(laptop, hq):
     """On the wire only the end of a letter's id names it, so the recipient takes these two for one."""
     file, before = {"id": "f" * 32, "name": "empty", "type": None, "bytes": 0}, len(laptop.inbox())
@@ -142,8 +151,11 @@ def faults(net):
     switch_off_for(net, laptop, 29 * DAY)
     yield desk.expect("after 29 days")
     yield not has_draft("a") and "a draft is erased 29 days after its token went"
+    sent_files = laptop.get(f"/v1/mail/{desk.ids['delivered']}")["files"]
+    yield not has_bytes_of(laptop, sent_files) and "a sent copy's file is gone after 29 days"
     switch_off_for(net, laptop, 2 * DAY)
     yield desk.expect("after 31 days", "delivered", "turned down and dismissed")
+    yield has_bytes_of(laptop, sent_files) and "an expired copy's file is still stored"
     yield has_draft("b") and "a draft is kept 31 days after its token went"
     yield not has_draft("c") and "a token's draft is erased"
     yield laptop.get(f"/v1/mail/{desk.ids['read']}")["unread"] and "a read mark is gone"

@@ -1,4 +1,3 @@
-# Expected to fail: erased, though nobody dismissed its warning
 """A letter is delivered, a sweep sees that, and then it is turned down. Its office runs for 100 days. The copy
 must stay until its warning is dismissed. --control: it is turned down before any sweep.
 """

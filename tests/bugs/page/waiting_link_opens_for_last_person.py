@@ -1,4 +1,3 @@
-# Expected to fail: Amina's tab shows Bea's letter
 """Amina's bulletin to a group waits for the office's link. Bea opens her own link in that tab, which tells her to use a
 new tab. She does, and closes that when she leaves. Her mail must not then open by itself in Amina's tab.
 --control: Bea takes a new tab from the start.

@@ -139,13 +139,13 @@ impl Token {
         }
     }
 
-    /// A personal link reads the channel that has its own name, and writes to some that it cannot read.
+    /// A personal link reads the channel that has its own name, and writes to some that it cannot read, or to none.
     pub fn is_personal(&self) -> bool {
         let Self { name, scope, .. } = self;
         let reads_own = scope.channels_to(Way::Read).is_some_and(|mut channels| channels.any(|each| each == name));
         let writes_to_others =
             scope.channels_to(Way::Send).is_none_or(|mut channels| channels.any(|each| !scope.opens(Way::Read, each)));
-        reads_own && scope.can.contains(&Right::Send) && writes_to_others
+        reads_own && (writes_to_others || !scope.can.contains(&Right::Send))
     }
 }
 

@@ -13,8 +13,10 @@ use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use splitmesh_flow::OperatorId;
+use splitmesh_roster::names::spelling;
 use splitmesh_roster::quorum::{SECOND_QUORUM, may_make_second_quorum};
 use splitmesh_roster::{Applied, Roster, Signer, Update, file};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 const MAX_UPDATES: usize = 64 << 20;
@@ -25,13 +27,23 @@ pub fn operator_name(roster: &Roster, id: OperatorId) -> String {
     roster.operator_name(id).map_or_else(|| format!("#{}", id.0), str::to_owned)
 }
 
+/// Names that a bulletin takes for one are listed as one, so that the list shows whom it would reach.
+#[derive(Default)]
+struct FirstSpellings<'a>(BTreeMap<String, &'a str>);
+
+impl<'a> FirstSpellings<'a> {
+    fn of(&mut self, name: &'a str) -> &'a str {
+        self.0.entry(spelling(name)).or_insert(name)
+    }
+}
+
 pub async fn offices(api: App) -> impl IntoResponse {
     #[derive(Serialize)]
     struct Office<'a> {
         id: splitmesh_roster::OfficeId,
         name: &'a str,
         site: &'a str,
-        groups: &'a [String],
+        groups: Vec<&'a str>,
         revoked: bool,
     }
 
@@ -41,11 +53,12 @@ pub async fn offices(api: App) -> impl IntoResponse {
     }
 
     let roster = api.office.roster();
+    let (mut sites, mut groups) = (FirstSpellings::default(), FirstSpellings::default());
     let offices = roster.offices().map(|(id, entry)| Office {
         id,
         name: &entry.name,
-        site: &entry.card.site,
-        groups: &entry.groups,
+        site: sites.of(&entry.card.site),
+        groups: entry.groups.iter().map(|group| groups.of(group)).collect(),
         revoked: entry.revoked,
     });
     Json(Offices { offices: offices.collect() }).into_response()

@@ -1,7 +1,7 @@
 //! Turns a draft into messages, once however often it is asked.
 
 use super::letter::{CHUNK, Dispatch, Document, File, PERSONAL, Stored, Version, check_id, now_ms};
-use super::marks::{Removed, SentAgain};
+use super::marks::{Dismissed, Removed, SentAgain};
 use super::state::{Mail, MailApp, conflict, to_the_end};
 use crate::access::{Access, key_of};
 use crate::error::{Error, Result};
@@ -238,8 +238,11 @@ pub async fn record_lost_batch(mail: &Arc<Mail>, id: &str) -> Result<()> {
 
 /// The letter may have taken the last room on the disk itself.
 async fn record(mail: &Mail, id: &str, dispatch: &Dispatch) -> Result<()> {
-    match mail.write(vec![dispatch.put(id)]).await {
-        Err(error) if error.error == Code::DiskFull => mail.api.office.note(vec![dispatch.put(id)]).await,
+    // A dismissal is a count of warnings. Once "Not all sent" has ended, it would cover the next failure instead.
+    let is_all_sent = dispatch.is_complete() && !dispatch.messages.contains(&None);
+    let edits = || [dispatch.put(id)].into_iter().chain(is_all_sent.then(|| Dismissed::delete(id))).collect();
+    match mail.write(edits()).await {
+        Err(error) if error.error == Code::DiskFull => mail.api.office.note(edits()).await,
         recorded => recorded,
     }
 }
@@ -274,6 +277,13 @@ fn not_whole() -> Error {
     Error::bad_request("one of the letter's files has not been uploaded whole")
 }
 
+fn refuse_if_removed(mail: &Mail, id: &str) -> Result<()> {
+    match Removed::load_if_sound(&mail.api.office, id)? {
+        Some(_) => Err(Error::new(Code::DraftConflict, "this letter has been removed: put it back to send it")),
+        None => Ok(()),
+    }
+}
+
 pub async fn send(State(mail): MailApp, access: Access, Named(id): Named<String>, body: Body) -> Result<StatusCode> {
     let version: Version = mail.read_json(body).await?;
     to_the_end(mail.clone(), async move {
@@ -281,14 +291,15 @@ pub async fn send(State(mail): MailApp, access: Access, Named(id): Named<String>
         let named =
             || Some(mail.own_letter(&access, &id)?).filter(|stored| stored.version == version).ok_or_else(conflict);
         if Dispatch::load(office, &id)?.is_none() {
+            refuse_if_removed(&mail, &id)?;
             for audience in named()?.letter.audiences {
                 audience.selection.require_confirmed_rules(&mail.api).await?;
             }
         }
         let writing = mail.writing.lock().await;
         let (mut stored, earlier) = (named()?, Dispatch::load(office, &id)?);
-        if !earlier.as_ref().is_some_and(Dispatch::is_complete) && Removed::load_if_sound(office, &id)?.is_some() {
-            return Err(Error::new(Code::DraftConflict, "this letter has been removed: put it back to send it"));
+        if !earlier.as_ref().is_some_and(Dispatch::is_complete) {
+            refuse_if_removed(&mail, &id)?;
         }
         if earlier.as_ref().is_some_and(|earlier| earlier.cancelled_from.is_some()) {
             return Err(Error::new(Code::DraftConflict, "this letter has been cancelled: send it again as a new one"));

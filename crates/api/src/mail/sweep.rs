@@ -119,22 +119,24 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// A bulletin has many messages, so they are read only before the 30 days, and at their end.
+    /// A late failure ends the countdown, since by its end the history may have forgotten that failure.
     fn sent_copies(&mut self) -> Result<()> {
         let office = self.office;
         for id in Dispatch::ids(self.names) {
             let dispatch = Dispatch::load_if_sound(office, id)?;
             let dismissed = Dismissed::load_if_sound(office, id)?.map_or(0, |mark| mark.0);
             let name = format!("sent/{id}/{dismissed}");
-            let standing = || match &dispatch {
+            let standing = match &dispatch {
                 _ if !self.letters.contains(id) => Standing::Closed,
                 Some(dispatch) => standing(office, dispatch, dismissed),
                 None => Standing::Open,
             };
-            if (self.countdowns.has_begun(office, &name)? || standing() == Standing::Closed)
-                && self.countdowns.has_run(office, name, KEEP_SENT)?
-                && standing() != Standing::Open
-            {
+            let is_counting = match standing {
+                Standing::Open => false,
+                Standing::Forgotten => self.countdowns.has_begun(office, &name)?,
+                Standing::Closed => true,
+            };
+            if is_counting && self.countdowns.has_run(office, name, KEEP_SENT)? {
                 self.due.items.add_letter(id);
                 self.due.documents.push(Dispatch::delete(id));
             } else if dispatch.is_some_and(|dispatch| !dispatch.is_complete()) {
@@ -185,7 +187,6 @@ impl Search<'_> {
     }
 }
 
-#[derive(PartialEq)]
 enum Standing {
     /// Some of the letter is unsent or under way, or has a failure whose warning nobody has dismissed.
     Open,

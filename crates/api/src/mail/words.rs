@@ -19,6 +19,8 @@ const LONGEST_WORD: usize = 32;
 const SHORTEST_ROOT: usize = 3;
 /// In characters. Text with no spaces is filed as every stretch of this length, since a word may start anywhere in it.
 const WINDOW: usize = 3;
+/// Joined to those after it, nearly each cell of a table would be a new term in the index.
+const CELL_ENDS: [char; 5] = [',', ';', '|', '،', '؛'];
 
 fn fold(text: &str) -> String {
     if text.is_ascii() {
@@ -108,7 +110,7 @@ pub fn terms(search: &str) -> Vec<Term> {
         let roots = readings(&start).into_iter().skip(1).filter(|rest| rest.chars().count() >= SHORTEST_ROOT);
         Term { stems: [bare].into_iter().chain(roots).filter_map(arabic_stem).collect(), start: undotted(&start) }
     };
-    let search = spaced(fold(search), false);
+    let search = spaced(fold(search), false).replace(CELL_ENDS, " ");
     let starts = search.split_whitespace().map(|word| String::from_iter(joined(word)));
     starts.filter(|start| !start.is_empty()).map(term).collect()
 }
@@ -119,8 +121,14 @@ pub fn words<'a>(texts: impl IntoIterator<Item = &'a str>) -> String {
     let mut add = |word: &str| found.extend(joined(word).chain([' ']));
     for text in texts {
         for word in spaced(fold(text), true).split_whitespace() {
-            for part in word.split(|c| !is_of_a_word(c)).filter(|part| !part.is_empty()) {
-                add(&word[part.as_ptr().addr() - word.as_ptr().addr()..]);
+            // So that `1000` finds "1,000".
+            if word.trim_end_matches(CELL_ENDS).contains(CELL_ENDS) {
+                add(word);
+            }
+            let parts =
+                word.split(CELL_ENDS).flat_map(|cell| cell.split(|c| !is_of_a_word(c)).map(move |part| (cell, part)));
+            for (cell, part) in parts.filter(|(_, part)| !part.is_empty()) {
+                add(&cell[part.as_ptr().addr() - cell.as_ptr().addr()..]);
                 if !part.is_ascii() {
                     let readings = readings(part);
                     readings[1..].iter().for_each(|reading| add(reading));
@@ -170,6 +178,12 @@ mod tests {
             [("cholera/COVID-19", "COVID-19"), ("ref:INV-2024-001", "INV-2024-001"), ("l'après-midi", "après-midi")];
         assert_eq!(pairs.map(|(text, search)| finds(text, search)), [true; 3]);
         assert!(!finds("ref:INV-2024-001", "INV-2024-002"));
+    }
+
+    #[test]
+    fn a_cell_is_not_joined_to_the_next() {
+        let searches = ["45,67", "INV-2024", "1000", "1,000", "4567"];
+        assert_eq!(searches.map(|it| finds("Goma,45,67,INV-2024 1,000", it)), [true, true, true, true, false]);
     }
 
     #[test]

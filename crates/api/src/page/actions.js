@@ -4,6 +4,7 @@
 import * as api from "./api.js";
 import { persist, Refusal } from "./connection.js";
 import { byId } from "./dom.js";
+import { unfinishedDrafts } from "./draft.js";
 import { isFetching } from "./files.js";
 import { count, words } from "./language.js";
 import { announce, dismiss, DONE, explain, notify } from "./notices.js";
@@ -88,6 +89,7 @@ export function askToErase(items) {
     if (question.returnValue !== "erase") return;
     dismiss(DONE);
     go(current().view, null, { replace: true });
+    for (const draft of unfinishedDrafts()) draft.isErasedHere ||= items.some(({ id }) => id === draft.id);
     const kept = () => notify("remove", "problem", words.refusals.draft_conflict);
     items.forEach((item) => change(() => api.erase(item).catch(unless("draft_conflict", kept))));
   };

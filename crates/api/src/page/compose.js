@@ -144,7 +144,7 @@ export function reply(item) {
     subject: prefixed("Re:", item),
     text: quotation(item),
     // If this link may not write there, Send is refused. Any other channel would be read by others.
-    channel: item.private ? (item.author ?? api.OFFICE_ONLY) : usableChannel(item.channel),
+    channel: item.private ? (item.author ?? api.OFFICE_ONLY) : (item.channel ?? usableChannel()),
   });
 }
 
@@ -152,9 +152,8 @@ export function reply(item) {
 export function forward(item) {
   // Only its recipient knows whether a sent letter's channel is a person's.
   const mayBePrivate = item.kind === "sent" && item.channel !== null;
-  const channel = item.private
-    ? api.OFFICE_ONLY
-    : usableChannel(mayBePrivate ? api.OFFICE_ONLY : item.channel, item.channel);
+  const kept = mayBePrivate ? usableChannel(api.OFFICE_ONLY, item.channel) : (item.channel ?? usableChannel());
+  const channel = item.private ? api.OFFICE_ONLY : kept;
   write({ subject: prefixed("Fwd:", item), text: quotation(item), channel });
   if (item.incomplete) notify("attach", "problem", words.forwardedInPart);
   for (const file of item.files.filter(({ whole }) => whole)) {

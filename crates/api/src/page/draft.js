@@ -4,7 +4,7 @@
 /**
  * @typedef {{
  *   id: string, letter: Letter, version: Version, saved: Version | null, sending: boolean,
- *   partial: [string, number][]
+ *   partial: [string, number][], isErasedHere: boolean
  * }} Snapshot
  * @typedef {Iterable<Blob> | AsyncIterable<Blob>} Content A file, in stretches that start where chunks do.
  */
@@ -52,6 +52,8 @@ export class Draft extends EventTarget {
   sending = false;
   /** Whether the office has been asked to send it, and could not say yet. */
   isHeldUp = false;
+  /** Whether this tab has asked for it to be erased for good. */
+  isErasedHere = false;
   #editor = randomId();
   /** @type {Promise<void> | null} */
   #saving = null;
@@ -72,9 +74,10 @@ export class Draft extends EventTarget {
   }
 
   /** @param {Snapshot} snapshot */
-  static revive({ id, letter, version, saved, partial }) {
+  static revive({ id, letter, version, saved, partial, isErasedHere }) {
     const draft = new Draft(letter, id, saved);
     draft.partial = new Map(partial);
+    draft.isErasedHere = isErasedHere;
     [draft.version, draft.#editor] = [version, version.editor];
     if (saved && isSame(saved, version)) draft.version = saved;
     draft.#changed();
@@ -83,8 +86,8 @@ export class Draft extends EventTarget {
 
   /** @returns {Snapshot} */
   snapshot() {
-    const { id, letter, version, saved, sending } = this;
-    return { id, letter, version, saved, sending, partial: [...this.partial] };
+    const { id, letter, version, saved, sending, isErasedHere } = this;
+    return { id, letter, version, saved, sending, isErasedHere, partial: [...this.partial] };
   }
 
   /** Whether the office has yet to take or refuse some of it. */
@@ -223,7 +226,7 @@ export class Draft extends EventTarget {
       if (!isConflict(error) && !(error instanceof Conflict)) throw error;
       const stored = await persist(() => api.item(id)).catch(() => null);
       if (this.id === id) {
-        if (stored?.removed && isSame(stored.version, this.version)) throw new Discarded();
+        if (stored ? stored.removed && isSame(stored.version, this.version) : this.isErasedHere) throw new Discarded();
         this.#fork();
         await this.save();
       }

@@ -2,6 +2,8 @@
 // typed into it, can reach the next person. Another link gets a new document.
 
 const OFFERED = "offered token";
+/** Stands for an offered token that the tab has dropped. It opens nothing. */
+export const NO_TOKEN = "";
 
 let token = sessionStorage.getItem("token");
 
@@ -51,13 +53,18 @@ export function refuseOfferedToken() {
   guardScreen();
 }
 
+/** The last link's mail stays hidden. */
+export function dropOfferedToken() {
+  sessionStorage.setItem(OFFERED, NO_TOKEN);
+}
+
 /** @param {string} offered */
 export function adoptToken(offered) {
   const number = linkNumber() + 1;
   sessionStorage.clear();
   sessionStorage.setItem("token", offered);
   sessionStorage.setItem("link number", `${number}`);
-  token ??= offered;
+  token ||= offered;
   guardScreen();
 }
 

@@ -22,6 +22,8 @@ const FIRST_REFRESH_MS = 250;
 const REFRESH_MS = 2000;
 /** For a hidden tab, which still counts new mail in its title, and for the fleet, which is large. */
 const SLOW_REFRESH_MS = 15_000;
+/** Enough for a draft's last words to be saved. */
+const HANDOVER_MS = 2000;
 
 const language = byId("language", HTMLSelectElement);
 const readiness = byId("readiness", HTMLElement);
@@ -147,8 +149,19 @@ function recover() {
   recoverUnanswered();
 }
 
+function isFinishing() {
+  return awaitsAnswer() || unfinishedDrafts().some(({ isBusy }) => isBusy);
+}
+
+function lockOnceFinished() {
+  recover();
+  if (isFinishing()) showReadiness("", "", words.finishingLastLink);
+  else link.adoptToken(link.NO_TOKEN);
+}
+
 /**
- * A wrong link does not replace a good one, and a good one waits until the office has what was done under the last.
+ * A wrong link does not replace a good one. Nor does a good one until the office has what was done under the last,
+ * and it waits only a moment for that, since its holder may leave.
  * @param {string} offered
  */
 async function tryLink(offered) {
@@ -160,7 +173,9 @@ async function tryLink(offered) {
   }
   dismiss("link");
   recover();
-  if (awaitsAnswer() || unfinishedDrafts().some(({ isBusy }) => isBusy)) showReadiness("", "", words.finishingLastLink);
+  if (isFinishing()) await new Promise((resolve) => setTimeout(resolve, HANDOVER_MS));
+  if (offered !== link.offeredToken()) return;
+  if (isFinishing()) link.dropOfferedToken();
   else link.adoptToken(offered);
 }
 
@@ -168,6 +183,7 @@ async function tryLink(offered) {
 async function update() {
   const [ticket, offered] = [latest, link.offeredToken()];
   if (offered) await tryLink(offered);
+  if (link.offeredToken() === link.NO_TOKEN) lockOnceFinished();
   if (link.isLinkChanging()) return false;
   if (!access) {
     const rights = await api.access();

@@ -14,7 +14,11 @@ export function keepOverReload(key, unsaved) {
     if (items.length > 0 && !hasLinkEnded()) sessionStorage.setItem(key, JSON.stringify({ items }));
   });
   addEventListener("pageshow", ({ persisted }) => persisted && !hasLinkEnded() && sessionStorage.removeItem(key));
+  let isTaken = false;
   return () => {
+    // A page that is being left still runs, and must not take back what it has stored for the next.
+    if (isTaken) return [];
+    isTaken = true;
     const left = JSON.parse(sessionStorage.getItem(key) ?? "null");
     sessionStorage.removeItem(key);
     return left?.items ?? [];

@@ -34,7 +34,7 @@ export default {
     "The link holds the key to this office's mail. Ask whoever looks after this computer to run the command below, then open the link that it prints.",
   withdrawnText: "This link has been withdrawn, or is for another office. Ask whoever gave it to you for a new one.",
   wrongLink: "That link is old, or is for another office. It was not used.",
-  finishingLastLink: "This tab is finishing what was begun with the last link. Wait, or open your link in a new tab.",
+  finishingLastLink: "This tab is finishing what was begun with the last link. Open your link in a new tab.",
   leaveOpen: "Leave this page open.",
   noRights: "This link does not allow reading or sending mail.",
 

@@ -33,7 +33,7 @@ export default {
   withdrawnText: "Este enlace fue retirado, o es de otra oficina. Pida uno nuevo a quien se lo dio.",
   wrongLink: "Ese enlace es antiguo o es de otra oficina. No se ha usado.",
   finishingLastLink:
-    "Esta pestaña está terminando lo que se empezó con el enlace anterior. Espere, o abra su enlace en una pestaña nueva.",
+    "Esta pestaña está terminando lo que se empezó con el enlace anterior. Abra su enlace en una pestaña nueva.",
   leaveOpen: "Deje abierta esta página.",
   noRights: "Este enlace no permite leer ni enviar correo.",
 

@@ -34,7 +34,7 @@ export default {
     "Ce lien a été retiré, ou appartient à un autre bureau. Demandez-en un nouveau à la personne qui vous l’a donné.",
   wrongLink: "Ce lien est ancien ou destiné à un autre bureau. Il n’a pas été utilisé.",
   finishingLastLink:
-    "Cet onglet termine ce qui a été commencé avec le lien précédent. Attendez, ou ouvrez votre lien dans un nouvel onglet.",
+    "Cet onglet termine ce qui a été commencé avec le lien précédent. Ouvrez votre lien dans un nouvel onglet.",
   leaveOpen: "Laissez cette page ouverte.",
   noRights: "Ce lien ne permet ni de lire ni d’envoyer du courrier.",
 

@@ -12,6 +12,6 @@
 **Cause.** `kill_descendants` (`src/mail/recv/guard.rs`) kills one generation at a time, up to 10 ms apart. So the filter dies before the script's child does.
 And only the guard holds the command's input open. Before, `recv` held it too, and one signal killed the whole group.
 
-**Fix.** The guard stops the whole tree before it kills any of it.
+**Fix.** The guard stops the whole tree before it kills any of it. A second process holds the pipe open, so a command whose guard alone is killed sees no end, and waits until somebody ends it.
 
 **Tests.** `applications/stopped_pipeline_gets_half_a_message.py` and `applications/killed_guard_leaves_half_a_message.py`.

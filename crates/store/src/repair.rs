@@ -52,7 +52,7 @@ pub struct Repaired {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Opener {
     Office,
-    /// With company. It looks for bad pages while it runs, and repairs nothing, since another member has it whole.
+    /// With company. It looks for bad pages while it runs, and repairs no row, since another member has it whole.
     Member,
     /// It is about to read everything.
     Successor,
@@ -95,7 +95,14 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
     match checked {
         None => drop(replace(unchecked, dir, Loss::History)?),
         Some(Ok(db)) => return rebuild::shred(&dir.join(SUSPECT_MARK)).map(|()| db).map_err(Into::into),
-        Some(Err(error @ Error::Damaged(_))) if opener == Opener::Member => return Err(error),
+        Some(Err(error @ Error::Damaged(_))) if opener == Opener::Member => {
+            // Closing it sooner would end SQLite's locks.
+            let mut image = parity::Image::open(dir)?;
+            if !sound_pages::all_but_first_are_sound(&unchecked, &mut image).unwrap_or(false) {
+                return Err(error);
+            }
+            replace(unchecked, dir, Loss::Nothing).map_err(|_| error)?;
+        }
         Some(Err(error @ Error::Damaged(_))) => {
             tracing::error!(%error, "the database is being repaired");
             if let Err(error) = replace(unchecked, dir, Loss::History) {

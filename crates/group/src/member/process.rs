@@ -335,7 +335,12 @@ impl Process {
 
     /// Only the leader's clock counts. What this one has counted besides may have passed before the leader's last stamp.
     pub fn set_clock(&self, now: Duration) {
-        self.clock_offset.store(now.as_micros() as i64 - self.uptime_micros(), Ordering::Relaxed);
+        // A stamp that has waited out an election is seconds old. Giving those up would date new mail early.
+        const OLDEST_STAMP: Duration = Duration::from_secs(10);
+        if self.now() > now + OLDEST_STAMP {
+            self.clock_offset.store(now.as_micros() as i64 - self.uptime_micros(), Ordering::Relaxed);
+        }
+        self.advance_clock(now);
     }
 
     pub fn advance_clock(&self, now: Duration) {

@@ -771,3 +771,14 @@ fn time_that_only_followers_counted_enters_the_log_neither_by_their_pulses_nor_w
         assert!(before + Duration::from_secs(9) < after && after < sleep, "{before:?}, and then {after:?}");
     });
 }
+
+#[test]
+fn a_stamp_that_has_waited_out_an_election_sets_no_clock_back() {
+    with_group(3, 5, |world| async move {
+        let process = world.node(world.leader().unwrap()).unwrap().process.clone();
+        let stamp = process.now();
+        pause(2000..=2000).await;
+        process.set_clock(stamp);
+        assert!(process.now() >= stamp + Duration::from_secs(2));
+    });
+}

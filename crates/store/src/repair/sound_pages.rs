@@ -1,6 +1,7 @@
 //! Tells a row that a damaged database never had from one that it may have lost.
 
-use crate::database::Database;
+use crate::Result;
+use crate::database::{self, Database, pages, parity::Image};
 use rusqlite::ToSql;
 use std::path::Path;
 
@@ -18,4 +19,15 @@ impl SoundPages {
             |db: &Database| db.prepare_cached(&format!("SELECT 1 FROM {table} WHERE rowid = ?"))?.exists([row_id]);
         self.0.as_ref().map(has_it).is_some_and(|found| matches!(found, Ok(false)))
     }
+}
+
+/// The first page has no row, so a repair then loses and alters nothing.
+pub fn all_but_first_are_sound(unchecked: &Database, image: &mut Image) -> Result<bool> {
+    image.go_to_start()?;
+    image.advance(unchecked.log_frames()?)?;
+    let (key, mut page) = (database::checksum_key(unchecked)?, [0; _]);
+    let mut is_bad = |number: &u32| {
+        image.read(*number, image.logged(*number), &mut page).is_err() || !pages::is_sound(key, *number, &page)
+    };
+    Ok(image.numbers().filter(&mut is_bad).eq([1]))
 }

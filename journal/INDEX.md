@@ -8,6 +8,7 @@ Each replaces what earlier pages say of its subject.
 
 | page | subject |
 | --- | --- |
+| [fixes-of-0.7](fixes-of-0.7.md) | What the fixes bred and cost, the tests that changed, and the leads |
 | [after-0.6](after-0.6.md) | What was kept of the work after 0.6.0, and what was taken out |
 | [mending-while-running](mending-while-running.md), [what-repair-gives-up](what-repair-gives-up.md), [what-a-restore-trusts](what-a-restore-trusts.md) | Damage, repair and restore at one machine |
 | [one-members-damage](one-members-damage.md), [old-disks](old-disks.md) | The same among members |

@@ -22,7 +22,10 @@ class Holdings:
         until(lambda: field.fates(self.received) == {("delivered", None): 3}, 60, "not received")
         hub.draft(field, DRAFT, "a draft")
         field.signal(SIGSTOP)
-        self.queued = {hub.insist(field, body): body for body in (b"queued %d" % number for number in range(5))}
+        # In one commit, since nothing more is split once the recipient is found silent.
+        notes = [b"queued %d" % number for number in range(5)]
+        parts = [({"Idempotency-Key": digest(body)}, body) for body in notes]
+        self.queued = dict(zip(hub.batch(field, parts), notes, strict=True))
         until(lambda: all(hub.message(id).get("exposure") for id in self.queued), 60, "the notes are not split")
         field.kill()
         self.sent = dict(list(zip(ids, bodies, strict=True))[::9]) | self.queued

@@ -25,6 +25,23 @@ Three mechanisms keep breeding, and should be made simpler before anything is ad
 
 The record check had 146,673 accepted messages in 22 runs before the fixes, and caught all 24 planted errors. After most of them it had 31,919 in five runs. Neither showed wrong bytes or order.
 
+## What they cost
+
+`workloads/measure.py mission --seed 81001 --seconds 40 --drain-s 25 --scratch /dev/shm`, with 3,000 offices and 600 relays. The two builds ran in turn on a virtual AMD EPYC of 32 cores, with no link-time optimisation.
+Every run read all 22,039 messages, with no breach.
+
+| | 0.6.0 | b1620e0c |
+| --- | --- | --- |
+| p99 over the floor | 1.424; 1.352; 1.352 | 1.356; 1.355; 1.356 |
+| p50 over the floor | 2.38; 2.17; 2.18 | 2.18; 2.19; 2.19 |
+| p99 to `accepted`, ms | 619; 27; 34 | 38; 25; 33 |
+| uplink bytes a byte | 1.685 each | 1.685 each |
+| CPU a message, ms | 44.1; 42.5; 43.0 | 43.3; 44.0; 44.9 |
+| a hub's CPU a message, ms | 6.50; 7.68; 7.67 | 7.77; 7.98; 7.92 |
+| syncs a message | 20.9; 21.7; 21.7 | **23.7; 23.7; 23.6** |
+
+The first run of 0.6.0 was disturbed by its host. The two further syncs were not traced: we suspect the checkpoint that now follows a write within 5 s. Folders were in memory, so this does not show what they cost on a disk.
+
 ## Not fixed
 
 | bug | how far we got |

@@ -72,6 +72,7 @@ Nor has the runner's new rule, which gives an open bug three runs to show before
 ## Leads
 
 - In one run of the record check, a message was collected with 204 at a mailbox office that had just had a full disk and two kills. Its sender still read `delivered` at the end, and kept its copy. It was not traced.
+- `restore_with_old_roster` once saw no deadline pass in its set-up, and 150 runs of that set-up did not repeat it. We guess that its recipient took the note before the pause set in, so it now waits for the pause.
 - A bulletin ignores `Recipient-Id`. The guard's handler undoes `nohup` for its command.
 - After lost records, a sender can read `failed` with `maybe_delivered` for mail that is still in the inbox.
 - A testament trusts an equal process id, which containers repeat. An upgrade with two damaged members may overwrite a sound one that is behind.

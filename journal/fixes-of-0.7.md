@@ -19,7 +19,7 @@ Three testers began on the code before the fixes. Then a new tester read each gr
 | The page | 8 | 4 | 8 |
 | The fixes of the first three rows, and the second guard | 5 | 5 | 4 |
 
-So 31 of the 44 later finds came from a fix. The whole run of the tests found two more, in members' [clocks](bugs/failover-dates-mail-early.md) and [first pages](bugs/bad-first-pages-stop-all-members.md). **No tester has read the fixes of the last seven rows' finds,** but for the second guard.
+So 31 of the 44 later finds came from a fix. The whole run of the tests found three more: in [the guard](bugs/guard-hangs-up-its-group.md), and in members' [clocks](bugs/failover-dates-mail-early.md) and [first pages](bugs/bad-first-pages-stop-all-members.md). **No tester has read the fixes of the last seven rows' finds,** but for the second guard.
 
 Three mechanisms keep breeding, and should be made simpler before anything is added to them: the marks beside tokens' files, the guard of `recv --exec`, and the receipts and proofs of revocations.
 
@@ -72,7 +72,6 @@ Nor has the runner's new rule, which gives an open bug three runs to show before
 ## Leads
 
 - In one run of the record check, a message was collected with 204 at a mailbox office that had just had a full disk and two kills. Its sender still read `delivered` at the end, and kept its copy. It was not traced.
-- `restore_with_old_roster` once saw no deadline pass in its set-up, and 150 runs of that set-up did not repeat it. We guess that its recipient took the note before the pause set in, so it now waits for the pause.
 - A bulletin ignores `Recipient-Id`. The guard's handler undoes `nohup` for its command.
 - After lost records, a sender can read `failed` with `maybe_delivered` for mail that is still in the inbox.
 - A testament trusts an equal process id, which containers repeat. An upgrade with two damaged members may overwrite a sound one that is behind.

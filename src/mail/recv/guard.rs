@@ -41,8 +41,6 @@ pub fn run(Args { bytes, command }: Args) -> Result<ExitCode> {
     let input = take_in(bytes, news.clone())?;
     let shell = Command::new("sh").args(["-c", &command]).stdin(input).spawn();
     let (mut shell, ended) = (shell.context("cannot run sh")?, news.clone());
-    // The command stays in the group of `recv`, which may have a terminal. A kill of that must spare this process.
-    process::setpgid(None, None)?;
     thread::spawn(move || ended.send(Event::Ended(shell.wait())));
     thread::spawn(move || {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());

@@ -3,7 +3,6 @@
 --control: it is restored with its latest roster.
 """
 
-import os
 import shutil
 import signal
 import time
@@ -22,8 +21,6 @@ def test():
     net.send("HQ", "Camp", b"hello")
     until(lambda: inbox("Camp"), 60, "no first contact")
     net.processes["Camp"].send_signal(signal.SIGSTOP)
-    # On a busy machine its other threads run on for a moment.
-    os.waitpid(net.processes["Camp"].pid, os.WUNTRACED)
     late = api("HQ", "POST", "/v1/messages?to=Camp&deadline_s=5", b"late")[1]["id"]
     waiting = net.send("HQ", "Camp", b"waiting")
     until(lambda: state("HQ", late)[0] in ("overdue", "failed"), 60, "its deadline did not pass")

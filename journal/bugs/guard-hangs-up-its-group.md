@@ -1,0 +1,12 @@
+# The guard of `recv --exec` had its whole process group hung up
+
+**Found by.** The developers (models). In one run of CI, two unrelated scripts failed as if their paused nodes had run on.
+
+**Cause.** The guard left the group of `recv`, and its command stayed. That tied the group to the rest of its session until the command ended. The kernel then took the group for newly orphaned,
+and since a process in it was paused, sent all of it SIGHUP and SIGCONT.
+
+**Fix.** The guard stays in the group. A kill of that takes it too, and the second holder of the pipe then keeps a command that has left from seeing an end.
+
+**Test.** `guard_hangs_up_its_group`.
+
+**Wrong guess.** That a pause takes a moment to set in on a busy machine. The second failure had 17 relays working for seconds.

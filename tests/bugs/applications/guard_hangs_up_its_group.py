@@ -14,12 +14,11 @@ def test():
     net.ready()
     field, hq = net.offices
     field.send(hq, b"form")
-    script = f'sleep 600 & kill -{"CONT" if CONTROL else "STOP"} $!; "$@"; exit'
+    signal, state = ("CONT", "S") if CONTROL else ("STOP", "T")
+    script = f'sleep 600 & kill -{signal} $!; "$@" && grep -q "^State:.{state}" /proc/$!/status'
     recv = hq.command("recv", "--wait", "--exec", "sleep 1")
-    if code := spawn(["env", "--default-signal=HUP", "sh", "-c", script, "sh", *recv], start_new_session=True).wait(
-        120
-    ):
-        return f"the script has ended with {code}"
+    if code := spawn(["sh", "-c", script, "sh", *recv], start_new_session=True).wait(120):
+        return f"the script or its paused process was signalled, and it has ended with {code}"
 
 
 run(test)

@@ -19,7 +19,7 @@ Three testers began on the code before the fixes. Then a new tester read each gr
 | The page | 8 | 4 | 8 |
 | The fixes of the first three rows, and the second guard | 5 | 5 | 4 |
 
-So 31 of the 44 later finds came from a fix. The whole run of the tests found three more: in [the guard](bugs/guard-hangs-up-its-group.md), and in members' [clocks](bugs/failover-dates-mail-early.md) and [first pages](bugs/bad-first-pages-stop-all-members.md). **No tester has read the fixes of the last seven rows' finds,** but for the second guard.
+So 31 of the 44 later finds came from a fix. The whole run of the tests found four more: in [the guard](bugs/guard-hangs-up-its-group.md), in [the log's headers](bugs/members-log-header-keeps-one-down.md), and in members' [clocks](bugs/failover-dates-mail-early.md) and [first pages](bugs/bad-first-pages-stop-all-members.md). **No tester has read the fixes of the last seven rows' finds,** but for the second guard.
 
 Three mechanisms keep breeding, and should be made simpler before anything is added to them: the marks beside tokens' files, the guard of `recv --exec`, and the receipts and proofs of revocations.
 

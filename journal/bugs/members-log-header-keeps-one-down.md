@@ -9,3 +9,5 @@
 **Fix.** The database opens first, under the same key, so such a file counts as empty. A member with company reads a file up to its bad sector. A lone member still exits on a failed read, since that may pass, and nobody else has the entries.
 
 **Test.** `members/flipped_log_header_keeps_member_down.py` and `members/one_members_bad_block.py`.
+
+**A slip.** The first fix also erased a log that was written under another key, which `the_log_is_encrypted_and_a_restart_keeps_it` caught. A header now counts as damaged only if the key opens another file there.

@@ -57,8 +57,7 @@ impl Segments {
         Self { has_copies, ..self }
     }
 
-    /// Reads them all, oldest first, each up to its first bad record. The replica, which has the same key, opens before, so
-    /// a header that does not is damaged.
+    /// Reads them all, oldest first, each up to its first bad record.
     pub async fn load(&self, mut visit: impl FnMut(Segment, Vec<Record>) -> io::Result<()>) -> io::Result<()> {
         let numbers = self.numbers()?;
         self.next.store(numbers.last().map_or(0, |last| last + 1), Ordering::Relaxed);
@@ -66,6 +65,10 @@ impl Segments {
             self.disk.settle(&self.name(number)).await?;
             let mut bytes = self.read_up_to_bad_sector(&self.name(number)).await?;
             let Some(key) = self.open_header(&mut bytes) else {
+                if bytes.len() >= HEADER_LEN && bytes.starts_with(MAGIC) && !self.opens_any_file().await? {
+                    let name = self.name(number);
+                    return Err(io::Error::other(format!("{name} is damaged, or was written under another key")));
+                }
                 self.disk.remove(&self.name(number)).await?;
                 continue;
             };
@@ -78,6 +81,17 @@ impl Segments {
             visit(segment, records)?;
         }
         Ok(())
+    }
+
+    /// Then the key is right, and a header that does not open is damaged.
+    async fn opens_any_file(&self) -> io::Result<bool> {
+        for name in self.disk.list()? {
+            let header = self.disk.read(&name, 0..HEADER_LEN as u64).await;
+            if header.is_ok_and(|mut header| self.open_header(&mut header).is_some()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn open_header(&self, file: &mut [u8]) -> Option<LessSafeKey> {

@@ -10,4 +10,4 @@
 
 **Test.** `members/flipped_log_header_keeps_member_down.py` and `members/one_members_bad_block.py`.
 
-**A slip.** The first fix also erased a log that was written under another key, which `the_log_is_encrypted_and_a_restart_keeps_it` caught. A header now counts as damaged only if the key opens another file there.
+**A slip.** The first fix also erased a log that was written under another key, which `the_log_is_encrypted_and_a_restart_keeps_it` caught. Only a member with company now gives such a file up, so a lone one still stops, as in 0.6. Asking whether the key opens another file failed, since there is often only one.

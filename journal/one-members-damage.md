@@ -22,4 +22,4 @@ A marked member votes and keeps the log, and asks for a snapshot. It goes on wit
 
 **Not covered.** A store of 0.5 has no checksums. A flipped bit in a ledger's number or its count of users, which keeps the order of the rows, is not seen before the upgrade.
 
-**Sweep.** `tests/bugs/run one_members_bad_block --moment=NAME --cases=N --seed=N` draws blocks at random, and does not go through all. On 0.6, 2 of 16 starts failed.
+**Sweep.** `tests/bugs/run one_members_bad_block --moment=NAME --cases=N --seed=N` draws blocks at random, and does not go through all. On 0.6, 2 of 16 starts failed. Now [one case](bugs/unreadable-first-block-keeps-a-member-down.md) of 80 does.

@@ -24,7 +24,7 @@ def groups(net):
         id = must("send", "--dir", hq.dir, "--to-group", group, "--key", group)
         return sorted(it["to"] for it in hq.json("GET", f"/v1/bulletins/{id}")["recipients"])
 
-    await_groups(["congo"], ["Congo", "health"], ["health", "sudan"])
+    await_groups(["congo"], ["congo", "health"], ["health", "sudan"])
     yield "one group", reached("CONGO"), [goma.name]
     yield "another", reached("health"), [goma.name, juba.name]
     yield "its key for a third", hq.call("POST", "/v1/bulletins?group=sudan", Idempotency_Key="health")[0], 409
@@ -36,7 +36,7 @@ def groups(net):
         yield path, hq.call("POST", f"/v1/{path}")[0], status
     must("delegate", "enrol", *delegate, juba, "--key", keys[juba.name], "--group", "none")
     must("delegate", "enrol", *delegate, goma, "--key", keys[goma.name], "--links", "all")
-    await_groups(["congo"], ["Congo", "health"], [])
+    await_groups(["congo"], ["congo", "health"], [])
     yield "after one has left", reached("Health"), [goma.name]
 
 

@@ -66,7 +66,7 @@ Testers judged each test that the first fixes changed. These should be made stri
 | The simulator's test of a parcel that outlives its message | Its parcel is cancelled before its key ends. |
 | The page's tests of ageing | One moves a token's file and does not revoke it. `removed_stub_erases_letters_piece` can pass without its hour. |
 
-These changes have had no second reader: `handover.test.js`, the one spelling in `groups_and_one_way_tokens`, `bad_history_page_stops_page`, `doctor`'s test of credentials, the batch in `rig/holdings.py`, and three scripts that count `send`'s two readings.
+These changes have had no second reader: `handover.test.js`, the first page in `a_start_repairs_the_live_tables_if_every_row_is_sound`, the one spelling in `groups_and_one_way_tokens`, `bad_history_page_stops_page`, `doctor`'s test of credentials, the batch in `rig/holdings.py`, and three scripts that count `send`'s two readings.
 Nor has the runner's new rule, which gives an open bug three runs to show before it calls it gone.
 
 The scripts of the members' fixes and of the page's last eight were not looped ten times, and the members' controls were not run. The sweeps of old disks and restarts ran in the group's simulator, and not in lockstep.

@@ -132,7 +132,9 @@ fn a_start_repairs_the_live_tables_if_every_row_is_sound() {
         change_database(&dir, |bytes| bytes[at] ^= 0x40);
         if is_member {
             let open = |has_company| Store::open_replica(dir.path(), OWNER, &KEY, (1, has_company), LIMITS);
-            assert!(open(true).is_err_and(|error| error.is_damage()), "a member with company repairs nothing");
+            // With company it repairs only the first page, which has no row.
+            let expected = if at == 32 { Ok(()) } else { Err(true) };
+            assert_eq!(open(true).map(drop).map_err(|error| error.is_damage()), expected);
             let store = open(false).unwrap().0;
             scrub(&store.reader().unwrap()).unwrap();
             assert!(!store.backups().has_met_damage());

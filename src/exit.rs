@@ -25,6 +25,6 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
     if error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
         return BROKEN_PIPE.into();
     }
-    eprintln!("splitmesh: {error:#}");
+    remark!("splitmesh: {error:#}");
     if client::may_pass(error) { OFFICE_UNREACHABLE.into() } else { ExitCode::FAILURE }
 }

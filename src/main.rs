@@ -10,6 +10,12 @@
 //!
 //! They share the `client` of an office's API, `output`, `describe` and `exit` for what they say, and a few helpers.
 
+// `eprintln!` panics if standard error cannot be written.
+#![cfg_attr(not(test), deny(clippy::print_stderr))]
+
+#[macro_use]
+mod output;
+
 mod admin;
 mod client;
 mod completions;
@@ -20,7 +26,6 @@ mod local;
 mod mail;
 mod manage;
 mod node;
-mod output;
 mod parallel;
 mod spreadsheet;
 

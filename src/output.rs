@@ -5,7 +5,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use splitmesh_durable::Access;
 use std::fs::File;
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::path::Path;
 use std::time::Duration;
 
@@ -18,6 +18,14 @@ macro_rules! say {
 }
 pub(crate) use say;
 
+/// A line for standard error. If that is closed or its disk is full, the line is lost and the command goes on.
+macro_rules! remark {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($argument)*);
+    }};
+}
+
 /// Prints one line of JSON.
 pub fn json(value: &impl Serialize) -> anyhow::Result<()> {
     say!("{}", serde_json::to_string(value)?);
@@ -27,7 +35,7 @@ pub fn json(value: &impl Serialize) -> anyhow::Result<()> {
 /// Fails with `refusal` unless the user answers yes. A command that asks has `--yes` for scripts.
 pub fn confirm(question: &str, refusal: &str) -> anyhow::Result<()> {
     ensure!(std::io::stdin().is_terminal(), "{refusal}: there is no terminal to ask on, so add --yes");
-    eprint!("{question} [y/N] ");
+    write!(std::io::stderr(), "{question} [y/N] ")?;
     let mut answer = String::new();
     std::io::stdin().read_line(&mut answer)?;
     ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "{refusal}");

@@ -97,7 +97,7 @@ fn parse_rows<T>(text: &str, columns: &[Column], mut parse: impl FnMut(&Row) -> 
     let header = Header { places: locate(&names, columns)?, names };
     if let unused @ [_, ..] = &header.unused()[..] {
         let (unused, known) = (some_of(unused), known_names(columns));
-        eprintln!("splitmesh: these columns are not used: {unused}. To use one, name it as one of: {known}.");
+        remark!("splitmesh: these columns are not used: {unused}. To use one, name it as one of: {known}.");
     }
     let (mut parsed, mut faults) = (Vec::new(), Vec::new());
     for (line, cells) in records(text, separator).skip(titles + 1) {

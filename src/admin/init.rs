@@ -123,10 +123,10 @@ pub fn run(command: Command) -> Result<Report> {
             folder.prepare_first_store()?;
             folder.create_token()?;
             match folder.key_place()? {
-                None => eprintln!("Note: {}. {}", key::UNLOCKED_RISK, key::UNLOCKED_ADVICE),
-                Some(place) => eprintln!("{}", key::start_advice(&place)),
+                None => remark!("Note: {}. {}", key::UNLOCKED_RISK, key::UNLOCKED_ADVICE),
+                Some(place) => remark!("{}", key::start_advice(&place)),
             }
-            eprintln!(
+            remark!(
                 "Keep what `splitmesh key recovery` prints away from this machine: a successor needs it to open backups."
             );
             Ok(key::report(key))

@@ -86,9 +86,9 @@ impl LockArgs {
         }
         let question = "the office's key encrypts its mail, so choose how it is locked";
         ensure!(std::io::stdin().is_terminal(), "{question}, and add one of these:\n{CHOICES}");
-        eprintln!("The office's key encrypts its mail. How is it to be locked?\n{CHOICES}");
+        remark!("The office's key encrypts its mail. How is it to be locked?\n{CHOICES}");
         loop {
-            eprint!("Type one of these: ");
+            std::io::Write::write_all(&mut std::io::stderr(), b"Type one of these: ")?;
             let mut answer = String::new();
             ensure!(std::io::stdin().read_line(&mut answer)? > 0, "no lock was chosen, so nothing was made");
             let (choice, file) = answer.trim().split_once(' ').unwrap_or((answer.trim(), ""));

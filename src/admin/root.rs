@@ -45,7 +45,7 @@ pub fn sign(args: &Args) -> Result<Report> {
 
     let mut report = review::review(&draft);
     if !args.yes {
-        eprintln!("{}", report.text());
+        remark!("{}", report.text());
         confirm("Sign it?", "nothing was signed")?;
         report.lines.clear();
     }

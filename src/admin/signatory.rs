@@ -96,7 +96,7 @@ impl Signatory {
     pub fn publish_earlier_changes(&self) -> Result<()> {
         if let (Some(office), true) = (&self.args.office, self.unpublished()?) {
             let is_published = Publisher::open(office)?.publish(&self.roster, &[self.signer])?;
-            eprintln!(
+            remark!(
                 "splitmesh: this key had signed changes that the office lacked. {}",
                 crate::output::plain(&Publisher::open(office)?.publication(is_published))
             );

@@ -62,7 +62,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 Some(path) => output::create_file(&path, |file| export(&office.dir, period, file))?,
                 None => export(&office.dir, period, std::io::stdout())?,
             };
-            eprintln!("Exported {}.", count(ledgers, "ledger"));
+            remark!("Exported {}.", count(ledgers, "ledger"));
             Ok(ExitCode::SUCCESS)
         }
         Command::Check { exports, roster, options } => {

@@ -62,7 +62,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         say!("{}", table::render(&fleet, &links, checked.ledger(), args.bytes as usize, payload_len)?);
     }
     if let Some(cost) = small_message_cost(&fleet.rules, &links).ok().and_then(costly_warning) {
-        eprintln!("splitmesh: warning: {cost}. Add relays at the smaller operators, or raise --links.");
+        remark!("splitmesh: warning: {cost}. Add relays at the smaller operators, or raise --links.");
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -100,7 +100,7 @@ fn what_is_missing(fleet: &Fleet, links: usize, no_plan: &NoPlan, payload_len: u
 }
 
 fn refuse(why: &str, json: bool) -> Result<ExitCode> {
-    eprintln!("splitmesh: {why}");
+    remark!("splitmesh: {why}");
     if json {
         output::json(&serde_json::json!({ "error": "no_safe_plan", "message": why }))?;
     }

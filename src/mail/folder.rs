@@ -60,7 +60,7 @@ fn repeat(office: &OfficeDir, mut round: impl FnMut(&Client, &mut Vec<anyhow::Er
         // Afresh, since the office's token may have been replaced.
         let outcome = Client::open(&office.dir).and_then(|client| round(&client, &mut troubles));
         let lines = BTreeSet::from_iter(troubles.into_iter().chain(outcome.err()).map(|it| plain(&format!("{it:#}"))));
-        lines.difference(&said).for_each(|line| eprintln!("splitmesh: {line}"));
+        lines.difference(&said).for_each(|line| remark!("splitmesh: {line}"));
         said = lines;
         std::thread::sleep(PAUSE);
     }

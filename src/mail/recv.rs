@@ -136,7 +136,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Ok(_) => {}
             Err(error) if patient && client::may_pass(&error) => {
                 if is_first {
-                    reader.progress.suspend(|| eprintln!("Waiting, since {error:#}"));
+                    reader.progress.suspend(|| remark!("Waiting, since {error:#}"));
                 }
                 reader.progress.set_message("the office does not answer; waiting for it");
                 std::thread::sleep(PAUSE);
@@ -208,10 +208,10 @@ impl Reader {
             return ExitCode::SUCCESS;
         }
         for item in &self.scan.old_pieces {
-            eprintln!("Part of a file that an earlier version sent, which is not whole yet: {}", summary(item));
+            remark!("Part of a file that an earlier version sent, which is not whole yet: {}", summary(item));
         }
         for InboxEntry { id, from, .. } in self.scan.damaged() {
-            eprintln!(
+            remark!(
                 "{id} is damaged on this disk, and is being fetched again from {}. Later mail of its channel waits \
                 for it: try again later, or give it up with --discard.",
                 plain(from)
@@ -220,9 +220,9 @@ impl Reader {
         let has_damage = self.scan.damaged().count() > 0;
         match self.mode {
             _ if self.taken.get() == 0 && !has_damage && self.scan.old_pieces.is_empty() => {
-                eprintln!("The inbox is empty.")
+                remark!("The inbox is empty.")
             }
-            Mode::List if !is_peeking => eprintln!("Only listed. Save them with --out FOLDER, or pipe the next one."),
+            Mode::List if !is_peeking => remark!("Only listed. Save them with --out FOLDER, or pipe the next one."),
             _ => {}
         }
         // In a pipe, only the code can tell no message from an empty one.
@@ -371,9 +371,8 @@ impl Reader {
 
     fn warn_if_revoked(&self, Item { entry, .. }: &Item) {
         if entry.sender_revoked {
-            self.progress.suspend(|| {
-                eprintln!("{} is from {}, whose key has since been revoked.", entry.id, plain(&entry.from))
-            });
+            self.progress
+                .suspend(|| remark!("{} is from {}, whose key has since been revoked.", entry.id, plain(&entry.from)));
         }
     }
 

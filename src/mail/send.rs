@@ -163,9 +163,9 @@ fn report(client: &Client, receipt: &Receipt, args: &Args, progress: impl FnOnce
     }
     if message.has_arrived() && !message.is_lost() {
         if message.state == State::Rejected {
-            eprintln!("splitmesh: {}", describe::message(&message));
+            remark!("splitmesh: {}", describe::message(&message));
         } else if std::io::stderr().is_terminal() {
-            eprintln!("delivered in {:.2} s", started.elapsed().as_secs_f64());
+            remark!("delivered in {:.2} s", started.elapsed().as_secs_f64());
         }
         return Ok(ExitCode::SUCCESS);
     }
@@ -173,9 +173,9 @@ fn report(client: &Client, receipt: &Receipt, args: &Args, progress: impl FnOnce
 }
 
 fn not_delivered(message: &Message) -> ExitCode {
-    eprintln!("splitmesh: {}", describe::message(message));
+    remark!("splitmesh: {}", describe::message(message));
     if message.maybe_delivered {
-        eprintln!("Ask its recipient. If it has not come, send it under a new --key.");
+        remark!("Ask its recipient. If it has not come, send it under a new --key.");
     }
     if message.has_failed() || message.is_lost() { exit::MESSAGE_FAILED } else { exit::NOTHING_YET }.into()
 }
@@ -185,7 +185,7 @@ fn unanswered(receipt: &impl serde::Serialize, args: &Args) -> Result<ExitCode> 
     if args.json {
         output::json(receipt)?;
     }
-    eprintln!("splitmesh: it is accepted, but the office does not answer now; it goes on when the office starts");
+    remark!("splitmesh: it is accepted, but the office does not answer now; it goes on when the office starts");
     Ok(exit::NOTHING_YET.into())
 }
 
@@ -228,7 +228,7 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
         say!("{}", describe::message(&message));
     }
     if !message.has_failed() {
-        eprintln!(
+        remark!(
             "It is sent no more, but only the recipient can say that it never arrives. `splitmesh status` will tell."
         );
         return Ok(exit::NOTHING_YET.into());

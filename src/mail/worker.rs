@@ -25,7 +25,7 @@ pub fn handle_next<T>(
         Ok(outcome) => Ok(Some((item, outcome))),
         Err(error) => {
             let (entry, pause) = (&item.entry, pause_after(item.entry.attempts.unwrap_or(1)));
-            eprintln!("{} from {} is tried again in {} s: {error:#}", entry.id, plain(&entry.from), pause.as_secs());
+            remark!("{} from {} is tried again in {} s: {error:#}", entry.id, plain(&entry.from), pause.as_secs());
             client.release(&claim, &entry.id, pause).map(|()| None)
         }
     }

@@ -74,7 +74,7 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
     let mut start = Vec::new();
     backup.by_ref().take(64).read_to_end(&mut start)?;
     if !store::Backups::is_authentic(&start[..])? && !args.yes {
-        eprintln!(
+        remark!(
             "{} is from version 0.1 or 0.2, and cannot be verified: anyone could have made or changed it. The office \
              would send the mail in its outbox, and show the mail in its inbox, as genuine.",
             args.file.display()
@@ -82,7 +82,7 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
         output::confirm("Has it been in your own keeping ever since it was made?", "nothing was restored")?;
     }
     if store::Backups::is_authentic(&start[..])? && !store::Backups::shows_alterations(&start[..])? {
-        eprintln!(
+        remark!(
             "{} is from before version 0.7. Nobody can have forged its mail, but it does not show whether some was \
              left out, or taken from another backup.",
             args.file.display()

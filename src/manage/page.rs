@@ -10,6 +10,6 @@ pub fn run(office: OfficeDir) -> anyhow::Result<ExitCode> {
     let status: splitmesh_api::Status = client.get("status", &[])?;
     // A browser never sends the fragment, so the token reaches no log. The page undoes percent-encoding.
     say!("{}/#token={}", local_url(status.api, status.api_has_tls), client.token.replace('%', "%25"));
-    eprintln!("Open it in a browser. Whoever has this link can read and send this office's mail.");
+    remark!("Open it in a browser. Whoever has this link can read and send this office's mail.");
     Ok(ExitCode::SUCCESS)
 }

@@ -57,7 +57,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 [channel, send_channel, read_channel].map(|names| names.map(BTreeSet::from_iter));
             let scope = Scope { can: can.into_iter().collect(), channels, send_channels, read_channels, outbox_mb };
             if scope.channels_to(Way::Read).is_some_and(|names| names.count() == 0) {
-                eprintln!("This token reads no channel, since none is named with --read-channel or --channel.");
+                remark!("This token reads no channel, since none is named with --read-channel or --channel.");
             }
             let token = match Records::of(&office)? {
                 Records::Files { files, _lock } => files.create(&name, scope)?,
@@ -130,7 +130,7 @@ fn list(tokens: &[NamedToken], json: bool) -> Result<()> {
         }
     }
     if tokens.is_empty() {
-        eprintln!("There is only the file `token`, which has all rights.");
+        remark!("There is only the file `token`, which has all rights.");
     }
     Ok(())
 }

@@ -66,7 +66,7 @@ pub fn run(args: JoinArgs, dir: &Path, details: &RelayDetails) -> Result<Report>
             _ => {}
         }
         if std::mem::replace(&mut last_said, format!("{error:#}")) != last_said {
-            eprintln!("splitmesh: {}. Still trying.", plain(&last_said));
+            remark!("splitmesh: {}. Still trying.", plain(&last_said));
         }
         thread::sleep(RETRY_PAUSE);
     }

@@ -122,6 +122,6 @@ pub fn run(args: TokenArgs) -> Result<Report> {
     ensure!(!records.0.contains_key(&name), "a token is already named {name:?}");
     records.0.insert(name.clone(), Record { key, slots, relays: Vec::new() });
     records.save(&signatory)?;
-    eprintln!("The token {name:?} can hold {}. It is shown only this once.", crate::output::count(slots, "slot"));
+    remark!("The token {name:?} can hold {}. It is shown only this once.", crate::output::count(slots, "slot"));
     Ok(Report::new(token.text(), json!({ "name": name, "slots": slots, "token": token.text() })))
 }

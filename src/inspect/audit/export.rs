@@ -57,7 +57,7 @@ pub fn export(dir: &Path, period: Period, out: impl Write) -> Result<u64> {
         lines.write(&Mark::Received(arrival))?;
     }
     match period.gap(coverage) {
-        Some(gap) => eprintln!("splitmesh: this export will not pass an audit: {gap}"),
+        Some(gap) => remark!("splitmesh: this export will not pass an audit: {gap}"),
         None => ensure!(period.gap(read_coverage()?).is_none(), "the office forgot ledgers of the period meanwhile"),
     }
     let signature = identity.sign_export(network, lines.hasher.finalize().into());

@@ -83,7 +83,7 @@ pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options, periods: Per
             }
         };
         if let Some(error) = &error {
-            eprintln!("splitmesh: {}", plain(&format!("{} does not pass: {error}", file.display())));
+            remark!("splitmesh: {}", plain(&format!("{} does not pass: {error}", file.display())));
         }
         report.exports.push(Export { file: file.display().to_string(), checked: checked.ok(), error });
     }

@@ -64,7 +64,7 @@ fn save(client: &Client, root: &Path, item: &Item) -> Result<()> {
     if arrival.draft.try_exists()? {
         let path =
             move_into_place(&arrival.draft, root, &item.entry).context("cannot move it to its sender's folder")?;
-        eprintln!("{} has arrived as {}", item.entry.id, plain(&path.to_string_lossy()));
+        remark!("{} has arrived as {}", item.entry.id, plain(&path.to_string_lossy()));
     }
     Ok(())
 }

@@ -97,7 +97,7 @@ impl Job {
             Fate::Sent(how) => (self.move_to(&root.join("sent"), None)?, how),
             Fate::Failed(why) => (self.move_to(&root.join("failed"), Some(why))?, why),
         };
-        eprintln!("{}", plain(&format!("{}: {words}", path.display())));
+        remark!("{}", plain(&format!("{}: {words}", path.display())));
         self.remove();
         Ok(true)
     }

@@ -15,7 +15,7 @@ pub fn send(client: &Client, draft: &Draft, args: &Args) -> Result<ExitCode> {
     args.print_receipt(&receipt.id, &receipt)?;
     if !receipt.left_out.is_empty() {
         let (offices, names) = (count(receipt.left_out.len(), "office"), plain(&receipt.left_out.join(", ")));
-        eprintln!("splitmesh: not sent to {offices}, for which the outbox holds all that it may: {names}");
+        remark!("splitmesh: not sent to {offices}, for which the outbox holds all that it may: {names}");
     }
     let code = if args.wait { wait(client, &receipt, args)? } else { ExitCode::SUCCESS };
     Ok(if receipt.left_out.is_empty() { code } else { exit::MESSAGE_FAILED.into() })
@@ -52,7 +52,7 @@ fn wait(client: &Client, receipt: &BulletinReceipt, args: &Args) -> Result<ExitC
         (0, Some(_)) => exit::MESSAGE_FAILED,
         _ => exit::NOTHING_YET,
     };
-    eprintln!("splitmesh: {}", describe::bulletin(&report));
+    remark!("splitmesh: {}", describe::bulletin(&report));
     Ok(code.into())
 }
 

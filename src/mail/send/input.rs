@@ -63,7 +63,7 @@ pub fn read(path: Option<&Path>, spool_dir: &Path) -> Result<Input> {
         return Ok(Input::Message(body));
     }
     if path.is_none() && io::stdin().is_terminal() {
-        eprintln!("Type the message, then press Ctrl-D on a line of its own.");
+        remark!("Type the message, then press Ctrl-D on a line of its own.");
     }
     let mut head = Vec::new();
     (&mut stream).take(MAX_BODY as u64 + 1).read_to_end(&mut head).with_context(cannot_read)?;

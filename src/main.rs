@@ -14,7 +14,7 @@
 #![cfg_attr(not(test), deny(clippy::print_stderr))]
 
 #[macro_use]
-mod output;
+mod remark;
 
 mod admin;
 mod client;
@@ -26,6 +26,7 @@ mod local;
 mod mail;
 mod manage;
 mod node;
+mod output;
 mod parallel;
 mod spreadsheet;
 

@@ -18,14 +18,6 @@ macro_rules! say {
 }
 pub(crate) use say;
 
-/// A line for standard error. If that is closed or its disk is full, the line is lost and the command goes on.
-macro_rules! remark {
-    ($($argument:tt)*) => {{
-        use std::io::Write as _;
-        let _ = writeln!(std::io::stderr(), $($argument)*);
-    }};
-}
-
 /// Prints one line of JSON.
 pub fn json(value: &impl Serialize) -> anyhow::Result<()> {
     say!("{}", serde_json::to_string(value)?);

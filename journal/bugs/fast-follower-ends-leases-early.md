@@ -1,0 +1,15 @@
+# A change of leader moves the members' time on by up to 10 s, which ends leases and deadlines early
+
+**Open.** Found by an independent tester (a model). 0.6.0 passes the script, since its members all followed the fastest clock.
+
+**Promise.** A claim leases mail for `lease_s`, "and no other claim gets that sender's channel meanwhile". "A deadline never passes early, whatever the office's clock says" (docs/api.md).
+
+**Trigger.** A follower's clock gains on the leader's, as any two machines' do: 20 ppm makes 9 s in five days. Then the leader dies.
+
+**How it shows.** A lease and a deadline of 20 s both end after 11 s, though all clocks run alike in that time. A second worker gets mail that the first still holds.
+
+**Cause.** `Process::set_clock` (crates/group/src/member/process.rs) sets a follower's clock back only once it is `OLDEST_STAMP`, 10 s, ahead of the leader's stamp. A smaller gain stays for good, and enters the log in one step when that follower leads. `b4bd3be5` brought that margin.
+
+**Fix to try.** Keep the margin for stamps, whose age is unknown. A pulse's age is known: set the clock back to the leader's `pulse.now` plus that round trip.
+
+**Test.** `fast_follower_ends_leases_early.py`

@@ -1,13 +1,14 @@
 //! Content, which never enters the database.
 //!
 //! `bodies` gives out the file's space, `write_behind` fills it, `body_disk` grows and zeroes it, and `pins` keeps it for a
-//! backup. `repeated_bodies` and `shared_bodies` store a body once. `ciphertexts` walks all that rows name, and `bad_sectors`
-//! reads past damage. A `spool` is a file apart, for bytes that only wait.
+//! backup. `repeated_bodies` and `shared_bodies` store a body once. `ciphertexts` walks all that rows name, and `parity` and
+//! `bad_sectors` read past damage. A `spool` is a file apart, for bytes that only wait.
 
 pub mod bad_sectors;
 pub mod bodies;
 pub mod body_disk;
 pub mod ciphertexts;
+pub mod parity;
 pub mod pins;
 pub mod repeated_bodies;
 mod shared_bodies;

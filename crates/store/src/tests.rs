@@ -1,4 +1,5 @@
 mod backup;
+mod bad_bodies;
 mod damage;
 mod encryption;
 mod files;

@@ -1,5 +1,4 @@
-# Expected to fail: failed/corrupt
-"""K2: a damaged copy counts until the scrub comes to it, so a loss that `failures_to_spare` allows loses mail.
+"""A copy with a bad block counts, so a loss that `failures_to_spare` allows must lose no mail.
 
 The copies lie at members 1 and 3, since member 2 has no room for third ones. They are older than the last change of
 members, so that this is not the fault of scrub_never_reaches_new_mail.py. The last one at member 1 goes bad, and
@@ -29,7 +28,7 @@ def test():
     net.healthy()
     if not CONTROL:
         with open(first.data / "bodies", "r+b") as file:
-            file.seek(len(file.read().rstrip(b"\0")) - 5000)
+            file.seek((len(file.read().rstrip(b"\0")) - 50_000) // 512 * 512)
             file.write(os.urandom(512))
     time.sleep(3)
     say("failures_to_spare:", net.healthy()["failures_to_spare"], "so member 3 loses its disk")

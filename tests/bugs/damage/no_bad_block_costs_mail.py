@@ -1,5 +1,5 @@
 # Takes minutes.
-"""No bad block of a lone office's database, its log or their sums costs a message, whenever it strikes.
+"""No bad block of a lone office's bodies, database, log or sums costs a message, whenever it strikes.
 
 Each case spoils one block in one way, under a running office or a killed one. The office takes more mail and is
 restarted. Then a page goes bad while it is off, which only sums that are still right can mend. Each start must serve
@@ -21,18 +21,27 @@ from rig.program import must
 from rig.verdict import CONTROL, run, say, until, within
 
 SWEEP = os.environ.get("SWEEP", "")
+WAYS = list(itertools.product(KINDS, ["running", "killed"]))
 rng = random.Random(1)
 
 
-def cases(office):
-    ways = list(itertools.product(KINDS, ["running", "killed"]))
+def cases_in_bodies(office):
+    """Such damage stays, so each case takes another of the notes, whose body and parity have a block each."""
+    every = [(part, way) for part in (0, 1) for way in WAYS]
+    chosen = [("bodies", (2 * note + part) * 4096, *way) for note, (part, way) in enumerate(every)]
+    # The last block to become unreadable stays so while the mail leaves.
+    chosen.reverse()
+    return chosen[-1::-3] if not SWEEP and (office.dir / "member.toml").exists() else chosen
+
+
+def cases_in_database(office):
     if not SWEEP:
         files = filter(None, (blocks(office, [name]) for name in DATABASE_FILES))
-        sample = [(*block, *way) for file in files for way in ways for block in (file[0], rng.choice(file[:40]))]
+        sample = [(*block, *way) for file in files for way in WAYS for block in (file[0], rng.choice(file[:40]))]
         # Each start of a member takes seconds.
         return sample[::19] if (office.dir / "member.toml").exists() else sample
     part, parts = map(int, SWEEP.split("/"))
-    every = [(*block, *way) for block in blocks(office) for way in ways]
+    every = [(*block, *way) for block in blocks(office) for way in WAYS]
     return [case for case in every if case[1] // 4096 % parts == part - 1]
 
 
@@ -98,7 +107,7 @@ def test():
         fit_bad_blocks(office)
         office.restart()
         sent = {office.insist(field, body): digest(body) for body in (b"note %d" % n for n in range(40))}
-        for case in (chosen := cases(office)):
+        for case in (chosen := cases_in_database(office) + cases_in_bodies(office)):
             if wrong := wrong_case(office, field, sent, *case):
                 return f"at {what}, with {case}: {wrong}"
         say(len(chosen), "cases at", what, "with", len(sent), "messages")

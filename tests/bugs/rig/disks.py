@@ -63,9 +63,10 @@ def own_disk(office, leave_mib):
 
 
 def flip(node, at, name="bodies"):
-    """Changes one bit of that file."""
+    """Changes one bit of that file. In `bodies` it does so in the next block too, which is beyond the parity."""
     with open(node.data / name, "r+b") as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
+        for place in [at, at + PAGE] if name == "bodies" else [at]:
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, place)[0] ^ 1]), place)
 
 
 def root_page(node, tree):
@@ -117,12 +118,14 @@ def zero_database(node, at, count):
 
 
 def bad_sector(node, at, file="bodies"):
-    """The environment to start the node in, and the file whose presence makes that sector unreadable."""
+    """The environment to start the node in, and the file whose presence makes that sector unreadable.
+    In `bodies` so is the next, which is beyond the parity."""
     flag, path = Path(f"{node.dir}.bad"), (node.data / file).resolve()
     return {
         "LD_PRELOAD": library("bad_sector.c"),
         "BAD_FILE": str(path),
         "BAD_AT": str(at),
+        "BAD_BYTES": str(2 * PAGE if file == "bodies" else PAGE),
         "BAD_FLAG": str(flag),
     }, flag
 
@@ -169,7 +172,7 @@ def roll_back(node, copy):
 
 
 def written_by(node, action):
-    """What `action` gives, and the first and the last place in `bodies` that it wrote."""
+    """What `action` gives, and the first and the last place in `bodies` that it wrote, before the parity."""
     path = node.data / "bodies"
     before, result, after = path.read_bytes(), action(), path.read_bytes()
     before = before.ljust(len(after), b"\0")
@@ -178,7 +181,7 @@ def written_by(node, action):
         for at in range(0, len(after), 64)
         if before[at : at + 64] != after[at : at + 64] and any(after[at : at + 64])
     ]
-    return result, places[0], places[-1]
+    return result, places[0], places[-1] - PAGE
 
 
 @contextlib.contextmanager

@@ -186,8 +186,8 @@ impl Demand {
                 giving_way.extend(queues.map(|(incarnation, _)| QueueId { peer: to, stream, incarnation }));
             }
         }
-        let keys = tables.room_for_keys(to_key);
-        Ok(tables.lacks_room(bytes + keys)?.map_or(Ok(giving_way), |cause| Err(Refusal::NoRoom(cause))))
+        let disk = bytes + messages * super::PARITY_BYTES + tables.room_for_keys(to_key);
+        Ok(tables.lacks_room(disk)?.map_or(Ok(giving_way), |cause| Err(Refusal::NoRoom(cause))))
     }
 }
 

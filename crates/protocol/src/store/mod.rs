@@ -47,11 +47,12 @@ pub use outline::with_secrets;
 pub use parcels::room_to_key;
 pub use rejections::{GivenKey, MAX_REJECTION, Rejections, ReplyKey};
 
-pub(crate) use rows::inbox_disk_for;
+pub use rows::PARITY_BYTES;
 pub use rows::{
     Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, InboxPiece, Incoming,
     KeyReturn, Keying, Losses, Numbering, Outgoing, PatchKeying, Progress, Reason, Round, Route, Start, is_disk_short,
 };
+pub(crate) use rows::{charge_for, inbox_disk_for};
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};
 pub(crate) use unfinished::Fit;

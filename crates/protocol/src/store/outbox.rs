@@ -25,7 +25,8 @@ pub fn key<T: Tables>(
     keyings: &[(MessageId, Keying)],
     exposure: &Exposure,
 ) -> Result<Vec<Change>, T::Error> {
-    let has_room = keyings.iter().map(|(_, it)| it.shape.key_len() as u64).sum::<u64>() <= tables.room_to_send()?;
+    let disk: u64 = keyings.iter().map(|(_, it)| it.shape.key_len() as u64 + super::PARITY_BYTES).sum();
+    let has_room = disk <= tables.room_to_send()?;
     let mut keyed = Vec::with_capacity(keyings.len());
     for (nth, (id, keying)) in keyings.iter().enumerate() {
         let Some(mut row) = tables.outgoing(*id)? else { continue };
@@ -59,7 +60,7 @@ pub fn key_patch<T: Tables>(tables: &mut T, id: MessageId, patch: &PatchKeying) 
     let Some(mut row) = tables.outgoing(id)? else { return Ok(Vec::new()) };
     let (before, key_len): (Outgoing, _) = (*row.borrow(), patch.own_key_at + patch.shape.key_len() as u32);
     check_turn(&before, patch.rescue)?;
-    if u64::from(key_len) > tables.room_to_send()? {
+    if u64::from(key_len) + super::PARITY_BYTES > tables.room_to_send()? {
         return Ok(vec![Change::NoRoomToKey(before.queue(), before.position)]);
     }
     *row.borrow_mut() = Outgoing { rescues: patch.rescue, charge: Charge { key_len, ..before.charge }, ..before };

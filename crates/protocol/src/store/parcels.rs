@@ -3,7 +3,7 @@
 use super::accept::admit;
 use super::{
     Account, Backlog, Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, MAX_CHANNELS, Outgoing,
-    Progress, Tables, inbox_disk_for, outbox,
+    Progress, Tables, charge_for, outbox,
 };
 use crate::{QueueId, Ranges, Stream};
 use splitmesh_roster::OfficeId;
@@ -150,7 +150,7 @@ fn has_room<T: Tables>(
     draft: &Draft,
     quota: u64,
 ) -> Result<bool, T::Error> {
-    let (disk, header, limits) = (inbox_disk_for(draft.content.body.len()), *tables.header(), context.limits);
+    let (disk, header, limits) = (charge_for(draft.content.body.len()), *tables.header(), context.limits);
     let all_held = tables.usage().of(Account::MAILBOX);
     let held = &tables.backlog(draft.to).parcels;
     let counts_only_urgent = draft.content.envelope.priority == Priority::Urgent;
@@ -161,5 +161,5 @@ fn has_room<T: Tables>(
         && all_held.bytes + disk <= widened(limits.bytes / 2)
         && header.outbox_messages < super::OutboxUsage::most_rows(limits.messages)
         && header.outbox_bytes + disk <= limits.bytes
-        && tables.lacks_room(disk)?.is_none())
+        && tables.lacks_room(disk + super::PARITY_BYTES)?.is_none())
 }

@@ -471,7 +471,7 @@ impl Backlog {
         };
         let account = (sender, message.stream.priority() == Priority::Urgent);
         let held = self.parcels.remove(&account).unwrap_or(0);
-        let held = change(held, inbox_disk_for(message.body_len as usize));
+        let held = change(held, charge_for(message.body_len as usize));
         self.parcels.extend((held > 0).then_some((account, held)));
         if message.stream == Stream::of_parcels(message.stream.priority()) {
             let count = change(self.common_parcels.remove(&(sender, message.stream)).unwrap_or(0), 1);
@@ -666,7 +666,15 @@ pub fn is_disk_short(inbox_room: u64) -> bool {
     inbox_room < MAX_BODY as u64
 }
 
-/// What a message of the inbox takes of the disk. Even an empty message takes a page.
-pub(crate) fn inbox_disk_for(body_len: usize) -> u64 {
+/// What the disk holds beside each body and each key, against a bad block.
+pub const PARITY_BYTES: u64 = 4096;
+
+/// What a body counts for against a quota. Even an empty one takes a page.
+pub(crate) fn charge_for(body_len: usize) -> u64 {
     body_len.max(4096) as u64
+}
+
+/// What a message of the inbox takes of the disk.
+pub(crate) fn inbox_disk_for(body_len: usize) -> u64 {
+    charge_for(body_len) + PARITY_BYTES
 }

@@ -1,9 +1,7 @@
 //! A body that is stored a piece at a time, and then accepted by one command.
 
 use super::accept::{self, Demand, Spares};
-use super::{
-    Admission, Amount, Change, Charge, Command, Content, Context, Draft, Payer, Refusal, Tables, inbox_disk_for,
-};
+use super::{Admission, Amount, Change, Charge, Command, Content, Context, Draft, Payer, Refusal, Tables, charge_for};
 use crate::{MessageId, Time};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
@@ -52,7 +50,7 @@ pub enum Staged {
 impl Upload {
     /// What it takes of its account's part of the outbox.
     pub(super) fn charge(&self) -> u64 {
-        if self.accepted.is_some() { 0 } else { inbox_disk_for(self.kept() as usize) }
+        if self.accepted.is_some() { 0 } else { charge_for(self.kept() as usize) }
     }
 
     fn kept(&self) -> u32 {

@@ -189,9 +189,10 @@ fn is_first_or_last(sharers: &mut Arc<BTreeMap<u64, u32>>, body: u64, count: imp
     before.min(after) == 0
 }
 
-/// What a message adds to [`OutboxUsage::to_key`]. However short it is, its key takes a block.
+/// What a message adds to [`OutboxUsage::to_key`]. However short it is, its key takes a block. A key's parity does not
+/// shrink with the key, so it counts twice.
 pub fn to_key(body_len: usize) -> u64 {
-    body_len.max(8192) as u64
+    body_len.max(8192) as u64 + 2 * super::PARITY_BYTES
 }
 
 /// What is known of how large keys will be.

@@ -4,7 +4,9 @@
 
 use super::bad_sectors;
 use super::body_disk::BodyDisk;
-use super::write_behind::{Write, WriteBehind};
+use super::ciphertexts::Ciphertext;
+use super::parity;
+use super::write_behind::{PendingParity, Write, WriteBehind};
 use crate::cipher::{Cipher, TAG_LEN, random};
 use crate::database::{self, Database};
 use crate::disk::Disk;
@@ -37,16 +39,34 @@ const ENVELOPE_NUMBER: u64 = 1 << 32;
 
 /// `len` bytes in chunks, each with its tag after it. The last chunk is short, or empty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "PackedExtent", into = "PackedExtent")]
 pub struct Extent {
     offset: u64,
     pub len: u32,
     /// Only the row knows it, so sound bytes of another message do not pass.
     salt: [u8; 16],
+    /// After it, or after its envelope. What was written before version 0.7 has none. For placed content the catalog says.
+    pub has_parity: bool,
+}
+
+/// The flag lies above the length, so rows from before there was one read as they are.
+type PackedExtent = (u64, u64, [u8; 16]);
+
+impl From<PackedExtent> for Extent {
+    fn from((offset, len, salt): PackedExtent) -> Self {
+        Self { offset, len: len as u32, salt, has_parity: len >> u32::BITS > 0 }
+    }
+}
+
+impl From<Extent> for PackedExtent {
+    fn from(Extent { offset, len, salt, has_parity }: Extent) -> Self {
+        (offset, u64::from(has_parity) << u32::BITS | u64::from(len), salt)
+    }
 }
 
 impl Extent {
     pub fn new(offset: u64, len: u32, salt: [u8; 16]) -> Self {
-        Self { offset, len, salt }
+        Self { offset, len, salt, has_parity: false }
     }
 
     pub fn salt(self) -> [u8; 16] {
@@ -57,12 +77,12 @@ impl Extent {
         Self { offset, ..self }
     }
 
-    fn end(self) -> u64 {
+    pub fn end(self) -> u64 {
         self.offset + sealed_len(self.len as usize) as u64
     }
 
     pub fn bytes(self) -> Range<u64> {
-        self.offset..self.end()
+        self.offset..self.end() + if self.has_parity { parity::LEN as u64 } else { 0 }
     }
 
     /// Its offset is then an address in the members' catalog, and not one in this file.
@@ -109,7 +129,7 @@ impl StoredContent {
     }
 
     pub fn bytes(self) -> Range<u64> {
-        self.body.offset..self.envelope().end()
+        self.body.offset..self.envelope().bytes().end
     }
 
     pub fn spoilt(self) -> Self {
@@ -126,10 +146,21 @@ fn chunks(len: usize) -> impl Iterator<Item = (u64, Range<usize>)> {
     (0..).zip((0..=len).step_by(CHUNK).map(move |start| start..len.min(start + CHUNK)))
 }
 
-/// As [`Bodies`] would write them, without the zeros that fill the last block.
+/// The same once they are sealed, and then the envelope.
+pub fn sealed_chunks(len: usize, envelope_len: Option<u16>) -> impl Iterator<Item = (u64, Range<usize>)> {
+    let with_tags = |(number, chunk): (u64, Range<usize>)| {
+        let tags_before = number as usize * TAG_LEN;
+        (number, chunk.start + tags_before..chunk.end + tags_before + TAG_LEN)
+    };
+    let end = sealed_len(len);
+    chunks(len).map(with_tags).chain(envelope_len.map(|len| (ENVELOPE_NUMBER, end..end + sealed_len(len.into()))))
+}
+
+/// As [`Bodies`] would write them, without the parity.
 pub fn seal(cipher: &Cipher, salt: [u8; 16], body: &[u8], envelope: Option<&[u8]>) -> Vec<u8> {
     let key = cipher.content_key(salt);
-    let mut sealed = Vec::with_capacity(sealed_len(body.len()) + envelope.map_or(0, |it| sealed_len(it.len())));
+    let len = sealed_len(body.len()) + envelope.map_or(0, |it| sealed_len(it.len()));
+    let mut sealed = Vec::with_capacity(len + parity::LEN);
     chunks(body.len()).for_each(|(number, chunk)| key.append_sealed(number, &body[chunk], &mut sealed));
     envelope.into_iter().for_each(|envelope| key.append_sealed(ENVELOPE_NUMBER, envelope, &mut sealed));
     sealed
@@ -226,7 +257,7 @@ impl BodyFile {
     pub fn read(&self, extent: Extent, what: fmt::Arguments) -> Result<Vec<u8>> {
         match &self.placed {
             Some((copies, db)) if extent.is_placed() => Ok(copies.read_one(db, extent.offset, Part::Whole)?.body),
-            _ => self.read_own(extent, Source::File(&self.file).open_body(&self.cipher, extent, what), what),
+            _ => self.read_own(extent.into(), extent, what, |source| source.open_body(&self.cipher, extent, what)),
         }
     }
 
@@ -244,8 +275,8 @@ impl BodyFile {
             return Ok(copies.read_one(db, content.body.offset, Part::Envelope)?.into_content()?.envelope);
         }
         let what = format_args!("the envelope of message {id}");
-        let read = Source::File(&self.file).open_envelope(&self.cipher, content, what);
-        Envelope::decode(&self.read_own(content.envelope(), read, what)?)
+        let open = |source: Source| source.open_envelope(&self.cipher, content, what);
+        Envelope::decode(&self.read_own(content.into(), content.envelope(), what, open)?)
             .ok_or_else(|| Error::damaged(format!("the envelope of message {id} is malformed")))
     }
 
@@ -253,14 +284,22 @@ impl BodyFile {
         if let Some((copies, db)) = self.placed.as_ref().filter(|_| content.body.is_placed()) {
             return copies.read_one(db, content.body.offset, Part::Whole)?.into_content();
         }
-        let body = self.read(content.body, format_args!("the body of message {id}"))?.into();
+        let what = format_args!("the body of message {id}");
+        let open = |source: Source| source.open_body(&self.cipher, content.body, what);
+        let body = self.read_own(content.into(), content.body, what, open)?.into();
         Ok(Content { envelope: self.read_envelope(id, content)?, body })
     }
 
     /// Another member may have a good copy of what this one has yet to adopt, and will then adopt it.
-    fn read_own(&self, extent: Extent, read: Result<Vec<u8>>, what: fmt::Arguments) -> Result<Vec<u8>> {
-        let place = (extent.salt, extent.offset);
-        match read {
+    fn read_own(
+        &self,
+        whole: Ciphertext,
+        part: Extent,
+        what: fmt::Arguments,
+        open: impl Fn(Source) -> Result<Vec<u8>>,
+    ) -> Result<Vec<u8>> {
+        let place = (part.salt, part.offset);
+        match whole.open_part((&self.file, &self.cipher), what, open) {
             Ok(bytes) => {
                 bad_sectors::note_read(place);
                 Ok(bytes)
@@ -340,11 +379,12 @@ impl Bodies {
 
     fn write_with(&mut self, bytes: &Bytes, envelope: Option<Bytes>) -> io::Result<Extent> {
         let len = sealed_len(bytes.len()) + envelope.as_ref().map_or(0, |envelope| sealed_len(envelope.len()));
-        let (salt, blocks) = (random()?, self.space.allocate(len as u64));
-        let extent = Extent { offset: blocks.start, len: bytes.len() as u32, salt };
+        let (salt, blocks) = (random()?, self.space.allocate((len + parity::LEN) as u64));
+        let extent = Extent { offset: blocks.start, len: bytes.len() as u32, salt, has_parity: true };
         self.pins.note_written(blocks.clone());
         let fits = self.disk.grow_to(blocks.end);
-        if let Err(error) = fits.and_then(|()| self.write_chunks(blocks.clone(), salt, bytes, envelope)) {
+        let parity = PendingParity::new(blocks.start + len as u64);
+        if let Err(error) = fits.and_then(|()| self.write_chunks(extent, parity, bytes, envelope)) {
             self.abandon_writes();
             self.space.release(blocks);
             if crate::error::is_lack_of_room(&error) {
@@ -358,17 +398,18 @@ impl Bodies {
 
     fn write_chunks(
         &mut self,
-        mut blocks: Range<u64>,
-        salt: [u8; 16],
+        Extent { offset: start, salt, .. }: Extent,
+        parity: Arc<PendingParity>,
         bytes: &Bytes,
         mut envelope: Option<Bytes>,
     ) -> io::Result<()> {
-        for (number, chunk) in chunks(bytes.len()) {
+        // No handle may be kept here, since the chunk that gives up the last one writes the parity.
+        let handles = std::iter::repeat_n(parity, chunks(bytes.len()).count());
+        for ((number, chunk), parity) in chunks(bytes.len()).zip(handles) {
             let (is_last, chunk) = (chunk.len() < CHUNK, bytes.slice(chunk));
-            let end = if is_last { blocks.end } else { blocks.start + (CHUNK + TAG_LEN) as u64 };
+            let offset = start + number * (CHUNK + TAG_LEN) as u64;
             let envelope = envelope.take_if(|_| is_last).map(|envelope| (ENVELOPE_NUMBER, envelope));
-            self.writes.write(Write { blocks: blocks.start..end, salt, chunks: [Some((number, chunk)), envelope] })?;
-            blocks.start = end;
+            self.writes.write(Write { offset, salt, chunks: [Some((number, chunk)), envelope], parity })?;
         }
         Ok(())
     }

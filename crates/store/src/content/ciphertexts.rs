@@ -1,17 +1,16 @@
 //! What rows name in the file of bodies, for those who copy it, check it or move it.
 
-use super::bodies::{Extent, Source, StoredContent};
-use crate::Result;
+use super::bodies::{Extent, Source, StoredContent, sealed_chunks};
 use crate::cipher::Cipher;
 use crate::database::Database;
 use crate::tables::documents::{Document, Place};
 use crate::tables::rows::{Filed, InboxRow, OutboxRow};
+use crate::{Error, Result};
 use splitmesh_protocol::{Incarnation, MessageId};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 /// Rows in memory at once.
 const PAGE: usize = 512;
@@ -25,7 +24,23 @@ pub struct Ciphertext {
     envelope_len: Option<u16>,
 }
 
+impl From<Extent> for Ciphertext {
+    fn from(body: Extent) -> Self {
+        Self { body, envelope_len: None }
+    }
+}
+
+impl From<StoredContent> for Ciphertext {
+    fn from(content: StoredContent) -> Self {
+        Self { body: content.body(), envelope_len: Some(content.envelope_len()) }
+    }
+}
+
 impl Ciphertext {
+    pub(super) fn chunks(self) -> impl Iterator<Item = (u64, Range<usize>)> {
+        sealed_chunks(self.body.len as usize, self.envelope_len)
+    }
+
     fn content(self) -> Option<StoredContent> {
         self.envelope_len.map(|len| StoredContent::new(self.body, len))
     }
@@ -38,12 +53,13 @@ impl Ciphertext {
         (self.body.len, self.envelope_len) == (other.body.len, other.envelope_len)
     }
 
-    /// Its sealed bytes, in which what cannot be read is zeros. If they are sound, also its body and envelope.
+    /// Its stored bytes, in which what cannot be read is zeros. If they are sound, also its body and envelope.
     pub fn read(self, file: &File, cipher: &Cipher) -> (Vec<u8>, Option<[Vec<u8>; 2]>) {
-        let Range { start, end } = self.bytes();
-        let (mut sealed, what) = (vec![0; (end - start) as usize], format_args!("a ciphertext"));
-        let _ = (0..READ_TRIES).any(|_| file.read_exact_at(&mut sealed, start).is_ok());
-        let source = Source::Memory { bytes: &sealed, start };
+        let what = format_args!("a ciphertext");
+        let read = || self.read_mended(file, cipher, what);
+        let is_final = |(_, outcome): &(_, Result<()>)| !matches!(outcome, Err(Error::Io(_)));
+        let (sealed, _) = (1..READ_TRIES).map(|_| read()).find(is_final).unwrap_or_else(read);
+        let source = Source::Memory { bytes: &sealed, start: self.bytes().start };
         let envelope = self.content().map_or(Ok(Vec::new()), |content| source.open_envelope(cipher, content, what));
         let opened = source.open_body(cipher, self.body, what).ok().zip(envelope.ok());
         (sealed, opened.map(Into::into))
@@ -83,12 +99,11 @@ trait HasCiphertexts: Filed {
 }
 
 fn move_content(content: &mut StoredContent, subject: Subject, mover: &mut Mover) -> Result<()> {
-    let ciphertext = Ciphertext { body: content.body(), envelope_len: Some(content.envelope_len()) };
-    mover(&subject, ciphertext).map(|body| *content = StoredContent::new(body, content.envelope_len()))
+    mover(&subject, (*content).into()).map(|body| *content = StoredContent::new(body, content.envelope_len()))
 }
 
 fn move_bytes(body: &mut Extent, subject: Subject, mover: &mut Mover) -> Result<()> {
-    mover(&subject, Ciphertext { body: *body, envelope_len: None }).map(|moved| *body = moved)
+    mover(&subject, (*body).into()).map(|moved| *body = moved)
 }
 
 impl HasCiphertexts for OutboxRow {

@@ -1,9 +1,12 @@
 //! Encrypts and writes content on other threads, while the store's thread goes on with its commit.
 
+use super::parity::Sum;
 use crate::cipher::Cipher;
 use crate::disk::start_writing;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
+use splitmesh_placement::BLOCK;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -13,13 +16,25 @@ use std::{io, mem, thread};
 const BATCH_BYTES: u64 = 256 << 10;
 const MOST_BATCHES: usize = 32;
 
-/// Chunks that are sealed under one salt, and fill whole blocks with zeros after them. That spares the kernel a read, and
-/// leaves nothing of the blocks' last owner.
+/// Chunks that are sealed under one salt, and begin a block.
 pub struct Write {
-    pub blocks: std::ops::Range<u64>,
+    pub offset: u64,
     pub salt: [u8; 16],
     /// Each with its number under the salt.
     pub chunks: [Option<(u64, Bytes)>; 2],
+    pub parity: Arc<PendingParity>,
+}
+
+/// Shared by all writes under one salt.
+pub struct PendingParity {
+    offset: u64,
+    sum: Mutex<Sum>,
+}
+
+impl PendingParity {
+    pub fn new(offset: u64) -> Arc<Self> {
+        Arc::new(Self { offset, sum: Sum::of(&[]).into() })
+    }
 }
 
 struct Target {
@@ -28,17 +43,30 @@ struct Target {
 }
 
 impl Target {
-    fn write(&self, batch: &[Write], sealed: &mut Vec<u8>) -> io::Result<()> {
-        batch.chunk_by(|one, next| one.blocks.end == next.blocks.start).try_for_each(|adjacent| {
-            let start = adjacent[0].blocks.start;
-            sealed.clear();
-            for Write { blocks, salt, chunks } in adjacent {
-                let key = self.cipher.content_key(*salt);
-                chunks.iter().flatten().for_each(|(number, chunk)| key.append_sealed(*number, chunk, sealed));
-                sealed.resize((blocks.end - start) as usize, 0);
+    /// What lies end to end goes in one call.
+    fn write(&self, batch: Vec<Write>, run: &mut Vec<u8>) -> io::Result<()> {
+        let mut start = 0;
+        let mut go_to = |offset: u64, run: &mut Vec<u8>| {
+            if start + run.len() as u64 != offset {
+                self.file.write_all_at(run, mem::replace(&mut start, offset))?;
+                run.clear();
             }
-            self.file.write_all_at(sealed, start)
-        })
+            io::Result::Ok(run.len())
+        };
+        run.clear();
+        for Write { offset, salt, chunks, parity } in batch {
+            let (key, from) = (self.cipher.content_key(salt), go_to(offset, run)?);
+            chunks.iter().flatten().for_each(|(number, chunk)| key.append_sealed(*number, chunk, run));
+            parity.sum.lock().add(&run[from..]);
+            if let Some(PendingParity { offset, sum }) = Arc::into_inner(parity) {
+                go_to(offset, run)?;
+                run.extend(sum.into_inner().into_parity(offset as usize));
+                // That spares the kernel a read, and leaves nothing of the block's last owner.
+                let end = offset + BLOCK;
+                run.resize(run.len() + (end.next_multiple_of(BLOCK) - end) as usize, 0);
+            }
+        }
+        self.file.write_all_at(run, start)
     }
 }
 
@@ -73,7 +101,7 @@ impl WriteBehind {
         let mut sealed = Vec::new();
         let write = move |batch: Vec<Write>| {
             // The disk is set going as bytes pile up, so that the sync has only the last of them to wait for.
-            let outcome = target.write(&batch, &mut sealed).map(|()| start_writing(&target.file));
+            let outcome = target.write(batch, &mut sealed).map(|()| start_writing(&target.file));
             report.send(outcome).ok()
         };
         thread::Builder::new().name("bodies".into()).spawn(move || batches.into_iter().try_for_each(write)).map(drop)
@@ -81,7 +109,7 @@ impl WriteBehind {
 
     /// An error may be an earlier write's.
     pub fn write(&mut self, write: Write) -> io::Result<()> {
-        self.filled_bytes += write.blocks.end - write.blocks.start;
+        self.filled_bytes += BLOCK + write.chunks.iter().flatten().map(|(_, chunk)| chunk.len() as u64).sum::<u64>();
         self.filling.push(write);
         if self.filled_bytes >= BATCH_BYTES {
             if self.under_way == MOST_BATCHES {
@@ -107,7 +135,7 @@ impl WriteBehind {
     /// If it succeeds, the kernel has every write since the last call of this or of [`Self::abandon`].
     pub fn finish(&mut self) -> io::Result<()> {
         let last = self.take_filling();
-        self.target.write(&last, &mut self.sealed)?;
+        self.target.write(last, &mut self.sealed)?;
         while self.under_way > 0 {
             self.wait_for_one()?;
         }

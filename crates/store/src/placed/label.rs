@@ -2,6 +2,7 @@
 
 use crate::cipher::encode;
 use crate::content::bodies::{Extent, StoredContent};
+use crate::content::ciphertexts::Ciphertext;
 use crate::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -29,5 +30,9 @@ impl Label {
     /// The blob, if it began at `offset`.
     pub fn at(&self, offset: u64) -> StoredContent {
         StoredContent::new(Extent::new(offset, self.body_len, self.salt), self.envelope_len)
+    }
+
+    pub fn without_parity(&self, offset: u64) -> Ciphertext {
+        if self.envelope_len > 0 { self.at(offset).into() } else { self.at(offset).body().into() }
     }
 }

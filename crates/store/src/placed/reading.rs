@@ -2,7 +2,8 @@
 
 use super::label::Label;
 use crate::cipher::Cipher;
-use crate::content::bodies::{BodyFile, Source, read_at};
+use crate::content::bodies::{BodyFile, Source};
+use crate::content::ciphertexts::Ciphertext;
 use crate::database::Database;
 use crate::error::unless_damaged;
 use crate::{Error, Reader, Result};
@@ -16,6 +17,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The other members, as a reader needs them.
 pub trait Peers: Send + Sync {
@@ -73,7 +75,15 @@ impl Locator {
 
     /// Within the blob.
     fn range(&self, part: Part) -> Range<u64> {
-        if part == Part::Whole { 0..self.len } else { self.label.at(0).body().bytes().end..self.len }
+        let sealed = self.label.without_parity(0);
+        if part == Part::Whole { 0..self.len } else { sealed.body.end()..sealed.bytes().end }
+    }
+
+    /// The blob, if it began at `offset`. Only its length shows whether it has parity.
+    fn at(&self, offset: u64) -> Ciphertext {
+        let mut ciphertext = self.label.without_parity(offset);
+        ciphertext.body.has_parity = offset + self.len > ciphertext.bytes().end;
+        ciphertext
     }
 
     /// The blob begins at `offset` of the source.
@@ -86,7 +96,15 @@ impl Locator {
 
     /// `bytes` are its [`Self::range`].
     fn open_bytes(&self, cipher: &Cipher, bytes: &[u8], part: Part) -> Option<Opened> {
-        self.open(cipher, Source::Memory { bytes, start: self.range(part).start }, 0, part).ok()
+        let open =
+            |bytes: &[u8]| self.open(cipher, Source::Memory { bytes, start: self.range(part).start }, 0, part).ok();
+        open(bytes).or_else(|| open(&self.mended(cipher, bytes)?))
+    }
+
+    /// `None` also if `bytes` are only a part of the blob.
+    fn mended(&self, cipher: &Cipher, bytes: &[u8]) -> Option<Bytes> {
+        let (whole, mut bytes) = (self.at(0), bytes.to_vec());
+        (whole.bytes().end == bytes.len() as u64 && whole.mend(cipher, &mut bytes)).then(|| bytes.into())
     }
 }
 
@@ -121,15 +139,37 @@ impl Copies {
     ///
     /// A blob is damaged only if no member lists a copy. One whose copies could not be read is unavailable.
     pub async fn read(&self, locators: &[Locator], part: Part) -> Vec<Result<Opened>> {
-        let local = |locator: &Locator, offset| locator.open(&self.cipher, Source::File(&self.file), offset, part).ok();
-        let remote = |locator: &Locator, bytes: Bytes| locator.open_bytes(&self.cipher, &bytes, part);
+        let has_met_damage = AtomicBool::new(false);
+        let mut read = self.read_part(locators, part, &has_met_damage).await;
+        // Mending an envelope takes all of its blob.
+        if part == Part::Envelope && has_met_damage.load(Relaxed) {
+            for (locator, read) in locators.chunks(1).zip(&mut read) {
+                if read.is_err() {
+                    let whole = self.read_part(locator, Part::Whole, &has_met_damage).await.remove(0);
+                    *read = whole.map(|whole| Opened { body: Vec::new(), ..whole });
+                }
+            }
+        }
+        read
+    }
+
+    async fn read_part(&self, locators: &[Locator], part: Part, has_met_damage: &AtomicBool) -> Vec<Result<Opened>> {
+        let local = |locator: &Locator, offset| {
+            let open = |source: Source| locator.open(&self.cipher, source, offset, part);
+            locator.at(offset).open_part((&self.file, &self.cipher), format_args!("a copy"), open).ok()
+        };
+        let remote = |locator: &Locator, bytes: Bytes| {
+            let opened = locator.open_bytes(&self.cipher, &bytes, part);
+            has_met_damage.fetch_or(opened.is_none(), Relaxed);
+            opened
+        };
         self.gather(locators, part, local, remote).await
     }
 
     /// The sealed bytes, checked.
     pub(crate) async fn read_sealed(&self, locators: &[Locator]) -> Vec<Result<Bytes>> {
         let local = |locator: &Locator, offset| self.own_copy(locator, offset).ok().flatten();
-        let remote = |locator: &Locator, it: Bytes| locator.open_bytes(&self.cipher, &it, Part::Whole).map(|_| it);
+        let remote = |locator: &Locator, bytes: Bytes| locator.mended(&self.cipher, &bytes);
         self.gather(locators, Part::Whole, local, remote).await
     }
 
@@ -205,11 +245,10 @@ impl Copies {
         }
     }
 
-    /// `None` if it is damaged.
+    /// `None` if it is damaged beyond its parity.
     fn own_copy(&self, locator: &Locator, offset: u64) -> Result<Option<Bytes>> {
-        let mut bytes = vec![0; locator.len as usize];
-        let read = unless_damaged(read_at(&self.file, &mut bytes, offset, format_args!("a copy")))?;
-        Ok(read.and_then(|()| locator.open_bytes(&self.cipher, &bytes, Part::Whole)).map(|_| bytes.into()))
+        let (stored, mended) = locator.at(offset).read_mended(&self.file, &self.cipher, format_args!("a copy"));
+        Ok(unless_damaged(mended)?.map(|()| stored.into()))
     }
 
     /// Blocks for as long as another member takes to answer.

@@ -5,6 +5,7 @@
 use super::label::Label;
 use crate::cipher::{Cipher, random};
 use crate::content::bodies::{Extent, seal};
+use crate::content::parity;
 use crate::content::repeated_bodies::{RepeatedBodies, address};
 use crate::tables::documents::fits_in_row;
 use crate::{DocumentEdit, Error, Result};
@@ -107,8 +108,9 @@ impl<'a> Staging<'a> {
         let secrets = envelope.filter(has_secrets).map(Envelope::encode).transpose().map_err(io::Error::other)?;
         let envelope_len = secrets.as_ref().map_or(0, Vec::len) as u16;
         let label = Label { salt: random()?, body_len: body.len() as u32, envelope_len, routing: Vec::new() };
-        let bytes = seal(self.cipher, label.salt, body, secrets.as_deref()).into();
-        self.writes.push(Write { bytes, label: label.encode(), reader, ..Write::default() });
+        let mut bytes = seal(self.cipher, label.salt, body, secrets.as_deref());
+        parity::append(&mut bytes);
+        self.writes.push(Write { bytes: bytes.into(), label: label.encode(), reader, ..Write::default() });
         Ok(self.writes.len() - 1)
     }
 }

@@ -101,9 +101,10 @@ impl Snapshot {
                 (Some(own), Some(brought)) => own == *brought,
                 // A document changes under its name, so only its salt or its tags tell which version has come.
                 (Some([own, _]), None) if matches!(subject, Subject::Document(_)) => {
-                    let salt = ciphertext.body.salt();
+                    let (salt, sealed) =
+                        (ciphertext.body.salt(), &sealed[..ciphertext.body.moved_to(0).end() as usize]);
                     copy.body.salt() == salt
-                        || bodies::tags(&bodies::seal(cipher, salt, &own, None)).eq(bodies::tags(&sealed))
+                        || bodies::tags(&bodies::seal(cipher, salt, &own, None)).eq(bodies::tags(sealed))
                 }
                 (Some(_), None) => true,
             };

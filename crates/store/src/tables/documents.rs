@@ -3,6 +3,7 @@
 use super::rows::Filed;
 use crate::cipher::Cipher;
 use crate::content::bodies::{BodyFile, Extent};
+use crate::content::parity;
 use crate::database::Database;
 use crate::{Commit, Result, Store};
 use rusqlite::types::Value;
@@ -96,7 +97,10 @@ impl Commit<'_> {
     /// Makes all of the edits, or refuses all. Deleting needs no room.
     pub fn edit_documents(&mut self, edits: &[DocumentEdit]) -> Result<Option<Refusal>> {
         self.repeated_bodies = Default::default();
-        let added = edits.iter().filter_map(|(_, bytes)| Some(bytes.as_ref()?.len() as u64)).reduce(|a, b| a + b);
+        let added = edits
+            .iter()
+            .filter_map(|(_, bytes)| Some((bytes.as_ref()?.len() + parity::LEN) as u64))
+            .reduce(|a, b| a + b);
         if let Some(cause) = added.map(|bytes| self.lacks_room(bytes)).transpose()?.flatten() {
             return Ok(Some(Refusal::NoRoom(cause)));
         }

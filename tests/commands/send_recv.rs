@@ -278,7 +278,7 @@ fn a_damaged_message_holds_up_only_its_own_channel_and_is_read_once_it_has_heale
     sender.kill();
     // The large message takes up nearly all of what has been written to the file.
     let bodies = fs::File::options().write(true).open(recipient.dir.join("data/bodies")).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&bodies, b"rot", 1 << 19).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&bodies, &[0; 2 * 4096], 1 << 19).unwrap();
 
     let saved = |ran: crate::common::Ran| ran.stdout().lines().map(|path| fs::read(path).unwrap()).collect::<Vec<_>>();
     let first_try = recipient.run(&["recv", "--out", &out]).code(5);

@@ -237,15 +237,22 @@ fn is_intact(store: &mut Store, id: MessageId) -> bool {
     true
 }
 
-/// The start and the end of a sent or received message's content and key, as they lie on the disk.
+/// The start and the end of a sent or received message's content and key, as they lie on the disk before the parity.
 fn ciphertexts(store: &Store, id: MessageId) -> Vec<Vec<u8>> {
     let file = fs::read(store.dir.join(bodies::FILE)).unwrap();
     let ranges: Vec<_> = match store.db.sent(id).unwrap() {
         Some(row) => row.stored_bytes().collect(),
         None => vec![store.db.in_inbox(id).unwrap().unwrap().content.bytes()],
     };
-    let ends = ranges.into_iter().flat_map(|bytes| [bytes.start, bytes.end - 16]);
+    let ends = ranges.into_iter().flat_map(|bytes| [bytes.start, bytes.end - 4096 - 16]);
     ends.map(|at| file[at as usize..][..16].to_vec()).collect()
+}
+
+/// The ciphertext that begins there, beyond its parity.
+fn spoil_content(store: &Store, start: u64) {
+    for at in [start, start + 4096] {
+        std::os::unix::fs::FileExt::write_all_at(&*store.file.file, &[0; 16], at).unwrap();
+    }
 }
 
 fn erase_all(store: &mut Store) {

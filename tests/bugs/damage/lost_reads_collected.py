@@ -5,6 +5,7 @@ Trigger: the sender has restarted since, and has used over 64 queues, so the rec
 
 import os
 
+from rig.disks import flip
 from rig.network import stopped_network
 from rig.verdict import CONTROL, need, run, until
 
@@ -24,9 +25,7 @@ def test():
         need(b.collect(other) == 204, "collect")
         until(lambda: a.state(other) == "collected", 30, "a note was not collected", 0.01)
     a.stop()  # The field office goes home.
-    with open(b.dir / "data/bodies", "r+b") as f:
-        f.seek(100_000)
-        f.write(b"rot!")
+    flip(b, 100_000)
     s, said = b.call("GET", f"/v1/inbox/{id}", timeout=30)
     need(s == 500 and b"corrupt" in said, f"the read gave {s}")
     need(b.inbox()[0]["damaged"], "not marked damaged")

@@ -27,11 +27,10 @@ rng = random.Random(1)
 
 def cases_in_bodies(office):
     """Such damage stays, so each case takes another of the notes, whose body and parity have a block each."""
-    every = [(part, way) for part in (0, 1) for way in WAYS]
+    # In this order, a body is still unreadable while the mail leaves.
+    every = [(part, way) for part in (1, 0) for way in WAYS]
     chosen = [("bodies", (2 * note + part) * 4096, *way) for note, (part, way) in enumerate(every)]
-    # The last block to become unreadable stays so while the mail leaves.
-    chosen.reverse()
-    return chosen[-1::-3] if not SWEEP and (office.dir / "member.toml").exists() else chosen
+    return chosen[::3] if not SWEEP and (office.dir / "member.toml").exists() else chosen
 
 
 def cases_in_database(office):

@@ -1,6 +1,6 @@
 """The scrub never rereads a copy that was written since the members last changed (P108, P107).
 
-Twelve messages of 40 KB wait for an office that is off. One block of the last one's copy at member 1 goes bad. At
+Twelve messages of 40 KB wait for an office that is off. Two blocks of the last one's copy at member 1 go bad. At
 the scrub's least pace of 64 KiB a second a pass takes 6 s, and the script waits for 45 s (--full: for 11 minutes).
 It then wipes the two other disks in turn, each when the office says that it can bear that.
 
@@ -11,6 +11,7 @@ import os
 import sys
 import time
 
+from rig.disks import flip
 from rig.group import Group
 from rig.office import digest
 from rig.verdict import CONTROL, run, say, within
@@ -28,9 +29,7 @@ def test():
         third.stop()
         third.launch()
     net.healthy()
-    with open(first.data / "bodies", "r+b") as file:
-        file.seek(len(file.read().rstrip(b"\0")) - 5000)
-        file.write(os.urandom(512))
+    flip(first, len((first.data / "bodies").read_bytes().rstrip(b"\0")) - 10_000)
     wait = 660 if "--full" in sys.argv else 45
     found = within(lambda: first.said("lacks copies"), wait, 0.5)
     if not found:

@@ -37,7 +37,8 @@ def test():
     blocks = [now[at : at + SIZE] for at in range(0, len(now), 4096) if now[at : at + 4096] != bodies[at : at + 4096]]
     rows = [row for (row,) in set(query(a, "SELECT row FROM documents")) - before]
     sealed = [block for block in blocks if any(block)] or rows
-    need(len(sealed) == len(files), f"{len(sealed)} places hold the {len(files)} files")
+    places = len(files) if sealed is rows else 2 * len(files)  # The parity of so short a file is a copy of it.
+    need(len(sealed) == places, f"{len(sealed)} places hold the {len(files)} files")
 
     a.start()
     a.json("PATCH", "/v1/mail", {"ids": [id], "removed": True, "seen": {id: {"draft": version}}})

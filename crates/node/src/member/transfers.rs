@@ -215,7 +215,10 @@ fn read(file: &std::fs::File, ranges: &[Range<u64>]) -> Bytes {
     let len = |range: &Range<u64>| (range.end - range.start) as usize;
     let (mut bytes, mut at) = (vec![0; ranges.iter().map(len).sum()], 0);
     for range in ranges {
-        let _ = file.read_exact_at(&mut bytes[at..at + len(range)], range.start);
+        let part = &mut bytes[at..at + len(range)];
+        if file.read_exact_at(part, range.start).is_err() {
+            store::read_blocks(file, part, range.start);
+        }
         at += len(range);
     }
     bytes.into()

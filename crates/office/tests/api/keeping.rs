@@ -6,11 +6,11 @@ use splitmesh_node::net::Tcp;
 use splitmesh_office as office;
 use std::fs;
 
-/// Short messages take a block each, in the order that they were stored.
+/// Short messages take a block each and one of parity, in the order that they were stored. It strikes both.
 fn flip_a_bit(office: &Office, place: usize) {
     let path = office.data().join("bodies");
     let mut bytes = fs::read(&path).unwrap();
-    bytes[place * 4096 + 1000] ^= 1;
+    (2 * place..2 * place + 2).for_each(|block| bytes[block * 4096 + 1000] ^= 1);
     fs::write(path, bytes).unwrap();
 }
 use serde_json::json;

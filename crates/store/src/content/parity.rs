@@ -47,7 +47,7 @@ pub fn append(sealed: &mut Vec<u8>) {
 }
 
 /// A block that cannot be read stays zeros. It gives up at the second.
-fn read_blocks(file: &File, bytes: &mut [u8], start: u64) {
+pub fn read_blocks(file: &File, bytes: &mut [u8], start: u64) {
     let (direct, mut aligned, mut failures) = (past_the_cache(file), AlignedBlock::default(), 0);
     for (offset, block) in (start..).step_by(LEN).zip(bytes.chunks_mut(LEN)) {
         // The kernel's cache may read several blocks as one, and fail them together.

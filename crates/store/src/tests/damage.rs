@@ -50,15 +50,17 @@ fn flip_in(needle: Vec<u8>) -> impl FnOnce(&mut Vec<u8>) {
 }
 
 #[test]
-fn a_bit_flipped_in_one_body_name_key_or_ledger_touches_that_message_alone() {
+fn damage_to_one_body_name_key_or_ledger_touches_that_message_alone() {
     let (dir, store, sent) = filled(100);
     let ledger: Vec<u8> =
         store.db.query_row("SELECT row FROM ledgers WHERE number = 50", [], |row| row.get(0)).unwrap();
-    let content = ciphertexts(&store, sent[49]).into_iter().map(|needle| (bodies::FILE, needle));
+    let content = ciphertexts(&store, sent[49]);
     let files = stop(&dir, store, true);
-    for (file, needle) in content.chain([(database::FILE, ledger[..16].to_vec())]) {
-        assert_eq!(reopen(&files, &sent, file, flip_in(needle)).unwrap(), [49]);
+    for at in content.iter().map(|needle| position(&files[bodies::FILE], needle).unwrap() + needle.len() - 1) {
+        let beyond_parity = |bytes: &mut Vec<u8>| [at, at + 4096].into_iter().for_each(|at| bytes[at] ^= 1);
+        assert_eq!(reopen(&files, &sent, bodies::FILE, beyond_parity).unwrap(), [49]);
     }
+    assert_eq!(reopen(&files, &sent, database::FILE, flip_in(ledger[..16].to_vec())).unwrap(), [49]);
 }
 
 #[test]

@@ -288,7 +288,8 @@ fn a_body_for_many_offices_is_stored_once_until_the_last_has_it() {
     };
     let sent: Vec<_> =
         accept_all(&mut store, (0..20).map(to_each).collect()).iter().map(|message| message.id).collect();
-    assert!(store.totals().space < 300_000);
+    let parity = (1 + 20) * store::PARITY_BYTES;
+    assert!(store.totals().space - parity < 300_000);
     apply(&mut store, sent[..10].iter().copied().map(settle));
     assert!(store.begin().unwrap().apply(&settle(sent[19])).is_ok(), "a commit that is dropped counts for nothing");
     apply(&mut store, sent[10..15].iter().copied().map(settle));
@@ -310,11 +311,9 @@ fn a_body_for_many_offices_is_stored_once_until_the_last_has_it() {
 
 #[test]
 fn a_sound_body_loads_without_its_damaged_key_or_ledger_and_takes_a_rescue() {
-    use std::os::unix::fs::FileExt;
-    let (dir, mut store, sent) = filled(2);
+    let (_dir, mut store, sent) = filled(2);
     let keyings = [0, 1].map(|nth| store.db.sent(sent[nth]).unwrap().unwrap().keying.unwrap());
-    let file = fs::OpenOptions::new().write(true).open(dir.path().join(bodies::FILE)).unwrap();
-    file.write_all_at(&[0; 16], keyings[0].key.unwrap().bytes().start).unwrap();
+    spoil_content(&store, keyings[0].key.unwrap().bytes().start);
     store.db.change("UPDATE ledgers SET row = x'00' WHERE rowid = ?", [keyings[1].ledger]).unwrap();
     for id in sent {
         let message = load(&mut store, id).expect("its body is sound");

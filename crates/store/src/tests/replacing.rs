@@ -11,7 +11,7 @@ fn backup_of(store: &Store) -> Vec<u8> {
 
 fn spoil(store: &Store, id: MessageId) {
     let start = store.db.sent(id).unwrap().unwrap().content.bytes().start;
-    store.file.file.write_all_at(&[0; 20], start).unwrap();
+    spoil_content(store, start);
 }
 
 /// A store with gaps in its file, and a copy that has the same mail at other offsets.
@@ -89,7 +89,7 @@ fn draft_after_a_snapshot(takers_text: &str) -> Result<Option<Vec<u8>>> {
     }
     let [source, taker] = stores;
     let documents::Place::InBodies(extent) = source.db.document("draft").unwrap().unwrap().place else { panic!() };
-    source.file.file.write_all_at(&[0; 20], extent.bytes().start).unwrap();
+    spoil_content(&source, extent.bytes().start);
     take_snapshot(&source, taker).reader().unwrap().document("draft")
 }
 

@@ -41,6 +41,8 @@ pub struct RestoreArgs {
 
 pub fn backup(args: BackupArgs) -> Result<ExitCode> {
     let client = Client::open(&args.office.dir)?;
+    // Of backups that were cut off. A folder that cannot be listed may still take this one.
+    let _ = splitmesh_durable::erase_abandoned_drafts(splitmesh_durable::folder_of(&args.out));
     let progress = output::spinner("copying the office's data");
     let (bytes, lacks) = output::create_file(&args.out, |file| {
         let bytes = std::io::copy(&mut client.stream("backup", &[])?, file).context("the backup was cut short")?;

@@ -138,7 +138,7 @@ pub fn entry(
         received_at: message.received_at_ms.and_then(rfc3339),
         sender_revoked: is_sender_revoked(office, row),
         damaged: is_damaged(office, row),
-        cursor: format!("{:016x}-{}", office.incarnation.0, message.order),
+        cursor: listing::cursor(office.incarnation, message.order),
         redelivered: message.is_redelivered(office.incarnation),
         attempts: None,
         claim: None,
@@ -234,9 +234,7 @@ impl Source for Inbox {
 
 /// Another incarnation may have had another disk, so its cursor starts the list again and can hide nothing.
 fn place(cursor: &str, living: Incarnation) -> Result<Option<u64>> {
-    let parsed = cursor
-        .split_once('-')
-        .and_then(|(issuer, order)| Some((Incarnation(u64::from_str_radix(issuer, 16).ok()?), order.parse().ok()?)));
+    let parsed = listing::parse_cursor(cursor);
     let (issuer, order) = parsed.ok_or_else(|| Error::bad_request("`after` must be a `cursor` from this list"))?;
     Ok((issuer == living).then_some(order))
 }

@@ -128,7 +128,7 @@ pub fn draft_in(folder: &Path, access: Access) -> io::Result<NamedTempFile> {
     Ok(draft)
 }
 
-fn folder_of(path: &Path) -> &Path {
+pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 

@@ -138,7 +138,7 @@ impl Process {
                 );
             }
         }
-        let removals = if header.epoch_state == EpochState::Old { store.take_back_removals() } else { Ok(()) };
+        let removals = store.take_back_old_removals();
         // An office must start on a full disk.
         if let Err(error) = tokens.note_originals().and(removals.map_err(Into::into)) {
             tracing::warn!(error = format!("{error:#}"), "cannot write to the office's folder");
@@ -183,6 +183,9 @@ impl Process {
                 return Ok(());
             }
         };
+        if !seat.has_company && store.0.has_left_its_group()? {
+            return self.become_plain(&store.0);
+        }
         lacks_names.then(|| store.0.name_keys(roster)).transpose()?;
         ShareFiles::erase_all(&data).with_context(|| format!("cannot use {}", data.display()))?;
         let mut member =
@@ -223,6 +226,14 @@ impl Process {
         }
     }
 
+    fn become_plain(&self, store: &Store) -> Result<()> {
+        let tokens = TokenFiles::of(&self.folder).fit_to(|prefix| store.reader()?.notes(prefix), None)?.join(", ");
+        tracing::warn!(tokens, "after its repair this is an office of one machine: make each scoped token again");
+        self.folder.remove_seat()?;
+        self.signals.restart(None);
+        Ok(())
+    }
+
     /// `start_store` starts the thread that takes requests, and `judge` has what that ends with.
     fn serve<T>(
         &self,
@@ -240,6 +251,7 @@ impl Process {
         let (to_driver, events) = Mailbox::new(transport.waker());
         let handle = Handle::new(*id, incarnation, access, signals.clone(), to_store.clone(), to_driver.clone());
         let (name, header) = (handle.office_name(*id), handle.reader().totals()?.header);
+        signals.outcomes.count_at_least(handle.reader().recent_failures()?);
         let loader = handle.peers.is_none().then(|| handle.reader().another()).transpose()?;
         let loader = loader.map(|reader| Loader::start(reader, to_driver.clone())).transpose()?;
         let workers = Workers::start(settings.threads, &to_driver)?;
@@ -278,7 +290,7 @@ pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey
     let advice = "if this office is the successor of the one that made the backup, give `--recovery-key`";
     change_data(folder, advice, |dir, owner, key| {
         let restored = Restored::from(backup, dir, owner, key, recovery_key)?;
-        voided = TokenFiles::of(folder).fit_to(&restored)?;
+        voided = TokenFiles::of(folder).fit_to(|prefix| restored.members_notes(prefix), restored.tokens.as_deref())?;
         // As a member, it would take the backup's records of tokens for the living ones.
         if folder.seat()?.is_some() {
             folder.remove_seat()?;
@@ -292,8 +304,10 @@ pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey
 pub fn repair(folder: &Folder, may_lose_mail: bool) -> Result<store::Repaired> {
     let mut repaired = Default::default();
     change_data(folder, "a successor takes it over with `splitmesh key adopt`", |dir, owner, key| {
-        folder.seat()?.map(|seat| member::mark_if_damaged(dir, key, &seat)).transpose()?;
-        repaired = store::repair(dir, owner, key, may_lose_mail).map_err(|error| {
+        let seat = folder.seat()?;
+        seat.iter().try_for_each(|seat| member::mark_if_damaged(dir, key, seat))?;
+        let lone_member = seat.filter(|seat| !seat.has_company).map(|seat| seat.member);
+        repaired = store::repair_as(lone_member, dir, owner, key, may_lose_mail).map_err(|error| {
             let advice = match may_lose_mail {
                 _ if !error.is_damage() => "",
                 false => ": to give up the mail whose rows are damaged, add `--lose-mail`",

@@ -66,6 +66,10 @@ pub fn by_id(db: &Database, id: MessageId) -> Result<Option<SentRow>> {
 }
 
 impl Database {
+    pub fn sent_or_settled(&self, order: u64) -> Result<Option<SentRow>> {
+        self.sent_by_order(order)?.map_or_else(|| by_order(self, order), |row| Ok(Some(row.into())))
+    }
+
     pub fn index_without_ids(&self, lost_span: u64) -> Result<()> {
         self.change("REPLACE INTO history_index VALUES (?, ?, 0)", (ANY_RECIPIENT, lost_span * SPAN)).map(drop)
     }

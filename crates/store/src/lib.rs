@@ -66,12 +66,13 @@ pub use reader::filter::Filter;
 pub use reader::{HistoryUse, InboxFilter, Reader};
 pub use rebuild::rekey::rekey;
 pub use recover::FIRST_STORE_MARK;
-pub use repair::{Repaired, WrittenOff, for_each_leaf_row, repair};
+pub use repair::{Repaired, WrittenOff, for_each_leaf_row, repair, repair_as};
 pub use replica::group_log;
 pub use replica::scrub::Scrub;
 pub use replica::snapshot::Snapshot;
 pub use replica::syncer::Syncer;
 pub use tables::documents::{DISPATCH_PREFIX, DocumentEdit, FILE_PREFIX, LETTER_PREFIX, REMOVED_PREFIX};
+pub use tables::failures::Failures;
 pub use tables::files::staged_name;
 pub use tables::keys::{ResumableHasher, RetryKeyHasher, among, retry_key, with_name};
 pub use tables::old_pieces::{OLD_PIECE_TYPE, OldFile, OldPiece};
@@ -144,6 +145,8 @@ pub struct Store {
     /// `None` until it has looked.
     has_ballast: Option<bool>,
     key_size: KeySize,
+    /// It has been restored, copied or set back since its last start.
+    is_newly_old: bool,
 }
 
 impl Store {

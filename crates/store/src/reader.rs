@@ -17,7 +17,7 @@ use crate::{Copies, Error, Filter, Locator, Peers, Result};
 use rusqlite::{OptionalExtension, params};
 use splitmesh_placement::MemberId;
 use splitmesh_protocol::store::{Content, Cursor, Load, Loaded};
-use splitmesh_protocol::{MessageId, Time};
+use splitmesh_protocol::{Incarnation, MessageId, Time};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Envelope;
 use std::cell::RefCell;
@@ -157,6 +157,16 @@ impl Reader {
             self.db.fail_unless_all_ids_are_known()?;
         }
         Ok(row.filter(|row| !row.is_inner_piece()))
+    }
+
+    /// Whether the store has gone back since that incarnation gave a message this order, and so gives the order out again.
+    pub fn has_undone(&self, incarnation: Incarnation, order: u64) -> Result<bool> {
+        let _snapshot = self.db.unchecked_transaction()?;
+        if order > self.totals()?.header.accepted {
+            return Ok(true);
+        }
+        let row = crate::error::unless_damaged(self.db.sent_or_settled(order))?.flatten();
+        Ok(row.is_some_and(|row| row.id.incarnation != incarnation))
     }
 
     pub fn list_sent(&self, filter: Filter, limit: usize) -> Result<Vec<SentRow>> {

@@ -111,6 +111,7 @@ impl Store {
         let (mut stored, sharers) = read_live_rows(&db, &totals, in_use)?;
         let role = role(&db, used, placed)?;
         let file = database::file_id(dir)?;
+        let was_opened_here = totals.file == Some(file);
         // Deleting the count is how an operator goes on without lost commits. It comes back once a commit has said so.
         let may_be_behind =
             totals.file.replace(file).is_some_and(|written_in| written_in != file || commit_count.is_missing);
@@ -123,6 +124,7 @@ impl Store {
             totals.header.epoch_state = EpochState::Old;
             stored.header.epoch_state = EpochState::Old;
         }
+        let has_changed = !was_opened_here || may_be_behind || db.replication()?.is_some();
         rebuild::shred(&dir.join(FIRST_STORE_MARK))?;
         let db = db.with_durable_log(dir)?;
         let (file, pins) = match &role {
@@ -153,6 +155,7 @@ impl Store {
             doubt: None,
             has_ballast: None,
             key_size: Default::default(),
+            is_newly_old: has_changed && totals.header.epoch_state == EpochState::Old,
         };
         store.keep_sums_while_alone()?;
         Ok((store, stored))

@@ -3,12 +3,14 @@
 //! The copy is made as a backup is, but past the checksums of pages, so that a flipped bit costs one row at most. It
 //! trusts only the rows, which are sealed. All that finds them is made afresh, and what is gone leaves a tombstone.
 //!
-//! `log`, `first_pages` and `leaves` reach the rows that are left. `burial`, `records` and `write_off` account for the rest.
+//! `log`, `first_pages` and `leaves` reach the rows that are left. `burial`, `lost_keys`, `records` and `write_off` account
+//! for the rest.
 
 mod burial;
 mod first_pages;
 mod leaves;
 mod log;
+mod lost_keys;
 mod records;
 mod sound_pages;
 mod write_off;
@@ -29,6 +31,7 @@ use crate::replica::group_log;
 use crate::{DiskKey, Error, Owner, Result, Survey, Totals, history, rebuild, upgrade};
 use rangemap::RangeSet;
 use sound_pages::SoundPages;
+use splitmesh_placement::MemberId;
 use splitmesh_protocol::store::EpochState;
 use std::fs;
 use std::io::{self, BufWriter};
@@ -56,6 +59,14 @@ pub enum Opener {
     Member,
     /// It is about to read everything.
     Successor,
+}
+
+/// How a store that is being repaired stands to a group.
+#[derive(Clone, Copy, Default)]
+struct Ties {
+    lone_member: Option<MemberId>,
+    /// The group's log has every commit that the database lacks.
+    can_catch_up: bool,
 }
 
 /// Opens the database that `connect` reads unchecked, in this version's format. If it has bad pages they are mended from
@@ -93,7 +104,7 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
     let (unchecked, checked) = examined?;
     let cipher = unchecked.cipher.clone();
     match checked {
-        None => drop(replace(unchecked, dir, Loss::History)?),
+        None => drop(replace(unchecked, dir, Loss::History, Ties::default())?),
         Some(Ok(db)) => return rebuild::shred(&dir.join(SUSPECT_MARK)).map(|()| db).map_err(Into::into),
         Some(Err(error @ Error::Damaged(_))) if opener == Opener::Member => {
             // Closing it sooner would end SQLite's locks.
@@ -101,11 +112,11 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
             if !sound_pages::all_but_first_are_sound(&unchecked, &mut image).unwrap_or(false) {
                 return Err(error);
             }
-            replace(unchecked, dir, Loss::Nothing).map_err(|_| error)?;
+            replace(unchecked, dir, Loss::Nothing, Ties::default()).map_err(|_| error)?;
         }
         Some(Err(error @ Error::Damaged(_))) => {
             tracing::error!(%error, "the database is being repaired");
-            if let Err(error) = replace(unchecked, dir, Loss::History) {
+            if let Err(error) = replace(unchecked, dir, Loss::History, Ties::default()) {
                 // The office must start if it can, or nobody could read its mail or take a backup.
                 tracing::error!(%error, "cannot repair the database");
                 rebuild::resume(dir)?;
@@ -133,6 +144,17 @@ fn mend_log(dir: &Path) {
 /// Repairs the stopped store in `dir` whether or not it has to, and passes over history that the disk cannot read. A
 /// member's stays a member's. If it gives up mail it differs from any sound one, and is outvoted by those.
 pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> Result<Repaired> {
+    repair_as(None, dir, owner, key, may_lose_mail)
+}
+
+/// A `lone_member` may give up records too. It [then leaves its group](crate::Store::has_left_its_group).
+pub fn repair_as(
+    lone_member: Option<MemberId>,
+    dir: &Path,
+    owner: Owner,
+    key: &DiskKey,
+    may_lose_mail: bool,
+) -> Result<Repaired> {
     rebuild::resume(dir)?;
     if !crate::recover::has_database(dir)? {
         return Err(Error::Backup(format!("{} has no database to repair", dir.display())));
@@ -142,7 +164,7 @@ pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> R
     first_pages::StandIns::read(dir)?.map_or(Ok(()), |pages| pages.write_over_bad_pages(dir))?;
     let (commits, repair) = (
         || own_commits(&Database::unlock(database::connect(dir)?, key)?, owner),
-        || repair_rows(dir, owner, key, may_lose_mail),
+        || repair_rows(lone_member, dir, owner, key, may_lose_mail),
     );
     let is_behind = || commits().and_then(|commits| Ok(commits < commit_count::counted(dir)?)).unwrap_or(false);
     let repair_whole = || commits().and_then(|commits| CommitCount::open(dir, commits)).and_then(|_| repair());
@@ -153,9 +175,16 @@ pub fn repair(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> R
     Ok(Repaired { mended_pages, ..repaired })
 }
 
-fn repair_rows(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> Result<Repaired> {
+fn repair_rows(
+    lone_member: Option<MemberId>,
+    dir: &Path,
+    owner: Owner,
+    key: &DiskKey,
+    may_lose_mail: bool,
+) -> Result<Repaired> {
     let unchecked = Database::unlock(database::connect(dir)?, key)?;
-    if !may_lose_mail {
+    let can_catch_up = lone_member.is_some() && group_log::leads_on_from(&unchecked, dir, key);
+    if !may_lose_mail && !can_catch_up {
         CommitCount::open(dir, own_commits(&unchecked, owner)?)?;
     }
     // That would upgrade it, and so give up its log.
@@ -166,7 +195,7 @@ fn repair_rows(dir: &Path, owner: Owner, key: &DiskKey, may_lose_mail: bool) -> 
         ));
     }
     let loss = if may_lose_mail { Loss::Mail } else { Loss::UnreadableHistory };
-    replace(unchecked, dir, loss)
+    replace(unchecked, dir, loss, Ties { lone_member, can_catch_up })
 }
 
 fn own_commits(db: &Database, owner: Owner) -> Result<u64> {
@@ -208,7 +237,7 @@ fn check_pages(db: &Database, dir: &Path, opener: Opener) -> Result<()> {
     }
 }
 
-fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<Repaired> {
+fn replace(unchecked: Database, dir: &Path, loss: Loss, ties: Ties) -> Result<Repaired> {
     let (mut written_off, mut lost) = Default::default();
     rebuild::replace_database(dir, |folder| {
         let unchecked = unchecked;
@@ -226,18 +255,24 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<Repaired> {
             copy.change("DELETE FROM history WHERE span = ? AND ?", (span, sound.rule_out("history", span)))?;
         }
         if loss == Loss::Mail {
-            let (commits, accepted) = lose_last_commits(dir, &copy, &mut totals)?;
+            let (commits, accepted) =
+                if ties.can_catch_up { (0, 0) } else { lose_last_commits(dir, &copy, &mut totals)? };
             if commits > 0 && copy.replication()?.is_none() {
                 write_off::delete_rows_without_content(dir, &copy)?;
             }
             let rows = write_off::write_off(&unchecked, &sound, &copy, &mut totals)?;
             written_off = WrittenOff { commits, sent: rows.sent + accepted, ..rows };
             if rows.records > 0 && group_log::folder(dir).try_exists()? {
-                return Err(Error::damaged("a member cannot go on without some of its records"));
+                let refusal = || Error::damaged("a member cannot go on without some of its records");
+                records::leave_group(&copy, &mut totals, ties.lone_member.ok_or_else(refusal)?)?;
+                let (commits, accepted) = lose_last_commits(dir, &copy, &mut totals)?;
+                written_off = WrittenOff { commits, sent: written_off.sent + accepted, ..rows };
+                burial::bury_without_ids(&copy, &mut totals)?;
             }
         } else {
             burial::bury_sent(&unchecked, &copy, &mut totals)?;
         }
+        lost_keys::narrow(&sound, &copy, &mut totals, written_off.records == 0)?;
         history::reindex(&copy)?;
         read_live_rows(&copy, &totals, |bytes| match bodies::is_placed(&bytes) {
             true => placed.push(bytes.start),
@@ -252,13 +287,17 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss) -> Result<Repaired> {
         Survey::take(&copy, 0, Default::default(), placed.len() as u64)?;
         // It is no older than the file that it replaces, and must not be taken for a copy that was put back.
         let is_current = totals.file == Some(database::file_id(dir)?) && dir.join(commit_count::FILE).try_exists()?;
-        if is_current || totals.file.is_none() {
+        let has_gone_back = totals.file.is_none() || written_off.commits + written_off.records > 0;
+        if has_gone_back && totals.header.epoch_state == EpochState::Old {
+            totals.file = None;
+        } else if is_current || totals.file.is_none() {
             totals.file = Some(FileId::of(&folder.join(NewDatabase::FILE))?);
         }
         copy.change("UPDATE totals SET row = ?", [copy.cipher.seal(&totals)])?;
         let [sent, blocks, keys] =
             ["sent", "history", "keys"].map(|table| format!("SELECT count(*) FROM {table} WHERE length(row) = 0"));
-        lost = copy.query_row(&format!("SELECT ({sent}), ({blocks}), ({keys})"), [], |row| row.try_into())?;
+        lost = copy
+            .query_row(&format!("SELECT ({sent}), ({blocks}), ({keys} OR prefix IS NULL)"), [], |row| row.try_into())?;
         Ok((new, copy))
     })?;
     let (lost_sent, lost_blocks, lost_keys) = lost;

@@ -51,6 +51,11 @@ impl Store {
         self.db.replication()
     }
 
+    /// A repair has given up its place in the log, so it can go on only as a plain office.
+    pub fn has_left_its_group(&self) -> Result<bool> {
+        Ok(self.db.replication()?.is_none() && self.db.members()?.is_some())
+    }
+
     /// Opens the snapshot that has been received. Its readers must be reopened.
     pub fn reopen(self, member: MemberId, key: &DiskKey) -> Result<(Self, Survey)> {
         let (dir, owner, limits, pins) = (self.dir.clone(), self.totals.owner, self.limits, self.pins());

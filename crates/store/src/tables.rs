@@ -3,6 +3,7 @@
 //! `rows` has what they hold. Each other module reads and writes one kind of row.
 
 pub mod documents;
+pub mod failures;
 pub mod files;
 pub mod keys;
 mod leases;
@@ -201,7 +202,7 @@ impl Tables for Commit<'_> {
             "UPDATE sent SET stage = ?, deadline = ?, row = ? WHERE ord = ?"
         };
         row.changed = self.now;
-        self.time_progress(&mut row);
+        self.time_progress(&mut row)?;
         let sealed = self.store.db.cipher.seal(&row);
         self.execute(sql, params![row.stage() as u8, row.deadline_column(), sealed, order]).map(drop)
     }

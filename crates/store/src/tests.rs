@@ -1,6 +1,7 @@
 mod backup;
 mod bad_bodies;
 mod damage;
+mod dropped_writes;
 mod encryption;
 mod files;
 mod history;

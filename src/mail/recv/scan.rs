@@ -3,8 +3,9 @@
 use crate::client::{Client, InboxPlace};
 use anyhow::{Result, ensure};
 use splitmesh_api::{InboxEntry, Priority, is_old_piece};
-use splitmesh_sharing::MAX_BODY;
-use std::collections::BTreeMap;
+use splitmesh_sharing::{Envelope, MAX_BODY, Piece};
+use splitmesh_store::{OldFile, OldPiece};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const FIRST_PAGE: usize = 16;
@@ -46,19 +47,27 @@ impl Item {
     }
 }
 
+/// A sender, a channel and a priority.
+type Stream = (String, String, Priority);
+
+#[derive(Default)]
 pub struct Scan {
     channel: Option<String>,
     cursor: Option<String>,
-    /// By sender, channel and priority. It is `None` for a scan that only lists.
-    damaged: Option<BTreeMap<(String, String, Priority), InboxEntry>>,
+    /// `None` for a scan that only lists.
+    damaged: Option<BTreeMap<Stream, InboxEntry>>,
     /// A reader passes over these, since the office joins them once all of their file has come.
     pub old_pieces: Vec<Item>,
+    /// Which pieces those are.
+    old_files: BTreeMap<(Stream, OldFile), BTreeSet<u16>>,
+    /// Each has all of such a file, so its later mail must wait for that.
+    joining: BTreeSet<Stream>,
 }
 
 impl Scan {
     /// Passes over nothing.
     pub fn for_listing(channel: Option<String>) -> Self {
-        Self { channel, cursor: None, damaged: None, old_pieces: Vec::new() }
+        Self { channel, ..Self::default() }
     }
 
     /// Passes over each damaged message, and over what must be read after it.
@@ -91,16 +100,34 @@ impl Scan {
     fn add(&mut self, entry: InboxEntry) -> Option<Item> {
         let after = self.cursor.replace(entry.cursor.clone());
         if let Some(damaged) = self.damaged.as_mut().filter(|damaged| entry.damaged || !damaged.is_empty()) {
-            let stream = (entry.from.clone(), entry.channel.clone(), entry.priority);
+            let stream = stream_of(&entry);
             if entry.damaged || damaged.contains_key(&stream) {
                 damaged.entry(stream).or_insert(entry);
                 return None;
             }
         }
+        if self.joining.contains(&stream_of(&entry)) {
+            return None;
+        }
         if self.damaged.is_some() && entry.content_type.as_deref().is_some_and(is_old_piece) {
+            self.note_old_piece(&entry);
             self.old_pieces.push(Item { entry, after });
             return None;
         }
         Some(Item { entry, after })
     }
+
+    fn note_old_piece(&mut self, entry: &InboxEntry) {
+        let label = Envelope { content_type: entry.content_type.clone(), ..Envelope::default() };
+        let Some(OldPiece { file, piece, .. }) = OldPiece::of(&label, entry.bytes) else { return };
+        let seen = self.old_files.entry((stream_of(entry), file)).or_default();
+        seen.insert(piece.index);
+        if seen.len() == usize::from(Piece::count_for(piece.file_len)) {
+            self.joining.insert(stream_of(entry));
+        }
+    }
+}
+
+fn stream_of(entry: &InboxEntry) -> Stream {
+    (entry.from.clone(), entry.channel.clone(), entry.priority)
 }

@@ -1,4 +1,3 @@
-# Expected to fail: warns `sender_replaced`
 """An office that has never sent a message rejects one, and is later restored from a fresh backup while its
 correspondent is off. That must not warn that mail from it may be missing.
 

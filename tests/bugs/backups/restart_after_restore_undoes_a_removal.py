@@ -1,4 +1,3 @@
-# Expected to fail: is back in the inbox
 """docs/page.md: a letter is in the inbox "until it is removed". A restore puts back only its backup's removals.
 
 Trigger: a restored office has not yet reached its relays. A letter is removed, and the office is restarted. The letter

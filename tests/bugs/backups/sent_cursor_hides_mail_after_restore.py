@@ -1,4 +1,3 @@
-# Expected to fail: a cursor from before the restore hides
 """openapi.json: `GET /v1/messages?after=CURSOR` lists "in order of acceptance". docs/api.md: `state=failed` lists "what
 needs sending again".
 

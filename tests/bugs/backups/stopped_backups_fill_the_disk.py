@@ -1,4 +1,3 @@
-# Expected to fail: hidden files
 """`backup` gets SIGTERM while it writes, as from a time limit or a shutdown. What it had written must be gone, at the
 latest once the next backup to that folder has ended.
 

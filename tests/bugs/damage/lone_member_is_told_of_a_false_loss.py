@@ -1,4 +1,3 @@
-# Expected to fail: though nothing is lost
 """docs/store.md: "If `repair` would lose mail, it counts that and changes nothing until you add `--lose-mail`."
 
 Trigger: a lone member is killed and loses `store.db-wal`. Its group's log still has every write, so `repair` must not

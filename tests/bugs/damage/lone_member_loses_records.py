@@ -1,4 +1,3 @@
-# Expected to fail: cannot go on without some of its records
 """An office that has shrunk to one member loses its table `records` beyond the parity. Its queued mail is sound, so
 that must arrive after `repair --lose-mail`. --control: no page is lost.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: no scrape can show the failure
 """A message fails, and its office crashes before the next scrape. The counter that the package's alert reads must still
 show the failure after the restart.
 

@@ -26,7 +26,8 @@ pub struct AuditQuery {
 
 pub async fn export(api: App, access: Access, Query(query): Query<AuditQuery>) -> Result<Response> {
     access.require_all_channels()?;
-    let after = query.after.map(|after| messages::order_of(&after, |id| messages::row(&api, id))).transpose()?;
+    let after =
+        query.after.map(|after| messages::order_of(&api, &after, |id| messages::row(&api, id))).transpose()?.flatten();
     listing::respond("ledgers", Ledgers(api.0), after, query.limit).await
 }
 

@@ -6,6 +6,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use splitmesh_protocol::Incarnation;
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 
@@ -23,6 +24,16 @@ pub struct Page<T> {
     pub items: Vec<T>,
     /// Where the next page starts, if there may be one.
     pub resume_after: Option<u64>,
+}
+
+/// An order means something only on the disk that this incarnation had.
+pub fn cursor(issuer: Incarnation, order: u64) -> String {
+    format!("{:016x}-{order}", issuer.0)
+}
+
+pub fn parse_cursor(cursor: &str) -> Option<(Incarnation, u64)> {
+    let (issuer, order) = cursor.split_once('-')?;
+    Some((Incarnation(u64::from_str_radix(issuer, 16).ok()?), order.parse().ok()?))
 }
 
 /// The cursor of the last row, if the store gave all the rows that were asked of it.

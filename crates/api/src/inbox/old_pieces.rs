@@ -1,10 +1,10 @@
-//! Joins the messages in which versions 0.3 to 0.5 sent a large file, once all of them are in the inbox.
+//! Joins the messages in which versions 0.3 to 0.5 sent a large file, once all of them are in the inbox. It rejects
+//! those of a file that can never be whole, so that neither office keeps them.
 
 use crate::Api;
 use crate::error::{Error, Result};
 use crate::office::Office;
 use aws_lc_rs::digest;
-use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::Command;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Piece;
@@ -17,6 +17,8 @@ const PAGE: usize = 500;
 /// Most mail is collected meanwhile, and so is never looked at.
 const PAUSE: Duration = Duration::from_millis(500);
 
+const NEVER_WHOLE: &str = "this part of a file is of no use, since the rest failed or does not fit it";
+
 /// A sender and a channel.
 type Source = (OfficeId, Option<String>);
 
@@ -26,8 +28,6 @@ struct Joiner {
     seen: Option<u64>,
     /// Those that have pieces in the inbox.
     sources: BTreeSet<Source>,
-    /// The last pieces of the files whose digests are wrong.
-    unsound: BTreeSet<MessageId>,
 }
 
 pub async fn join(api: Arc<Api>) {
@@ -66,8 +66,9 @@ impl Joiner {
     }
 
     /// Says whether any pieces are left.
-    async fn join_from(&mut self, office: &Office, source: &Source) -> Result<bool> {
+    async fn join_from(&self, office: &Office, source: &Source) -> Result<bool> {
         let mut files = BTreeMap::<OldFile, Vec<(u16, InboxRow)>>::new();
+        let received = office.reader().totals()?.header.received;
         let full = pieces_from(office, source, &[Piece::LEN].into()).await?;
         let short_lengths = full.iter().map(|(it, _)| it.file.len % Piece::LEN).collect();
         for (OldPiece { file, piece, .. }, row) in
@@ -82,34 +83,44 @@ impl Joiner {
             let copies = pieces.chunk_by(|a, b| a.0 == b.0);
             let rows = Vec::from_iter(copies.clone().map(|copies| copies[0].1.clone()));
             let repeats = copies.flat_map(|copies| &copies[1..]).map(|(_, row)| row.message.id).collect::<Vec<_>>();
-            if rows.len() < Piece::count_for(file.len).into() || !self.has_digest(office, &file, &rows).await? {
-                has_left_any = true;
-                continue;
-            }
-            let ids = rows.iter().map(|row| row.message.id).collect();
-            for command in [Command::JoinPieces(ids, file.len), Command::Collect(repeats)] {
+            let ids = Vec::from_iter(rows.iter().map(|row| row.message.id));
+            let commands = match Self::is_whole(office, &file, &rows).await? {
+                Some(true) => vec![Command::JoinPieces(ids, file.len), Command::Collect(repeats)],
+                Some(false) if !has_mail_after(office, source, received)? => {
+                    vec![Command::Reject([ids, repeats].concat(), NEVER_WHOLE.into())]
+                }
+                _ => Vec::new(),
+            };
+            has_left_any |= commands.is_empty();
+            for command in commands {
                 office.apply(command).await?.map_err(|failure| Error::refused(failure, office))?;
             }
         }
         Ok(has_left_any)
     }
 
-    /// A file may have changed while it was being sent.
-    async fn has_digest(&mut self, office: &Office, file: &OldFile, rows: &[InboxRow]) -> Result<bool> {
-        let Some(expected) = &file.sha256 else { return Ok(true) };
-        let (last, mut digest) = (rows[rows.len() - 1].message.id, digest::Context::new(&digest::SHA256));
-        if self.unsound.contains(&last) {
-            return Ok(false);
+    /// `None` while that is open. A file may have changed while it was being sent.
+    async fn is_whole(office: &Office, file: &OldFile, rows: &[InboxRow]) -> Result<Option<bool>> {
+        let missing = u64::from(Piece::count_for(file.len)) - rows.len() as u64;
+        if let Some(last) = rows.iter().max_by_key(|row| row.message.order).filter(|_| missing > 0) {
+            return Ok(office.reader().has_gap_after(last, missing)?.then_some(false));
         }
+        let Some(expected) = &file.sha256 else { return Ok(Some(true)) };
+        let mut digest = digest::Context::new(&digest::SHA256);
         for row in rows.chunks(1) {
-            let Some(content) = office.bodies(row).await.remove(0)? else { return Ok(false) };
+            let Some(content) = office.bodies(row).await.remove(0)? else { return Ok(None) };
             digest.update(&content.body);
             tokio::task::yield_now().await;
         }
-        let is_sound = hex::encode(digest.finish()) == *expected;
-        self.unsound.extend((!is_sound).then_some(last));
-        Ok(is_sound)
+        Ok(Some(hex::encode(digest.finish()) == *expected))
     }
+}
+
+/// What has come since the pieces were listed may be one of them, sent again.
+fn has_mail_after(office: &Office, (from, channel): &Source, order: u64) -> Result<bool> {
+    let channels = Some(std::slice::from_ref(channel));
+    let filter = InboxFilter { channels, from: Some(*from), after: Some(order), ..Default::default() };
+    Ok(!office.reader().list_inbox(filter, 1)?.is_empty())
 }
 
 /// Only messages of these lengths are read.

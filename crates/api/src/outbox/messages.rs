@@ -92,7 +92,7 @@ fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: 
         priority: row.priority,
         accepted_at: row.accepted_at,
         after_ms: row.times,
-        cursor: row.order.to_string(),
+        cursor: listing::cursor(row.id.incarnation, row.order),
         bytes_arrived: row.bytes_arrived,
     }
 }
@@ -212,7 +212,7 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
     }
     let channels = params::channels(&access, Way::Send, query.channel)?;
     let to = query.to.map(|name| params::office(&api, &name)).transpose()?;
-    let after = query.after.map(|after| order_of(&after, |id| own_row(&api, &access, id))).transpose()?;
+    let after = query.after.map(|after| order_of(&api, &after, |id| own_row(&api, &access, id))).transpose()?.flatten();
     let filter = Filter {
         stage: query.state.map(stage),
         to,
@@ -224,11 +224,13 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
         .await
 }
 
-/// `after` is a message's cursor or its id.
-pub fn order_of(after: &str, row: impl FnOnce(MessageId) -> Result<SentRow>) -> Result<u64> {
-    match (after.parse(), after.parse()) {
-        (Ok(order), _) => Ok(order),
-        (_, Ok(id)) => Ok(row(id)?.order),
+/// `after` is a message's cursor or its id. The cursor of one that a restore has undone starts the list again.
+pub fn order_of(api: &Api, after: &str, row: impl FnOnce(MessageId) -> Result<SentRow>) -> Result<Option<u64>> {
+    match (listing::parse_cursor(after), after.parse(), after.parse()) {
+        (Some((issuer, order)), ..) => Ok((!api.office.reader().has_undone(issuer, order)?).then_some(order)),
+        // A cursor from before version 0.7.
+        (_, Ok(order), _) => Ok(Some(order)),
+        (.., Ok(id)) => Ok(Some(row(id)?.order)),
         _ => Err(Error::bad_request("`after` must be a message's `cursor` or `id`")),
     }
 }

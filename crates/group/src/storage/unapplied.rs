@@ -12,7 +12,7 @@ use std::io;
 #[derive(Decode)]
 enum Change {
     #[n(0)]
-    Base,
+    Base(#[n(0)] Base),
     #[n(1)]
     FirstAppend(#[n(0)] Entry),
     #[n(2)]
@@ -24,6 +24,10 @@ enum Change {
     #[n(5)]
     Append(#[n(0)] Entry),
 }
+
+/// With the last entry that has been purged.
+#[derive(Decode)]
+struct Base(#[n(1)] Option<LogId>);
 
 #[derive(Decode)]
 struct Entry(#[n(0)] LogId, #[n(1)] Option<Payload>);
@@ -51,12 +55,30 @@ pub struct Standing {
     pub members: usize,
     /// Entries with proposals that its log has beyond it.
     pub unapplied: usize,
+    /// Its log has purged nothing that it lacks.
+    pub can_catch_up: bool,
 }
 
 pub async fn standing(segments: &Segments, checkpoint: &[u8]) -> io::Result<Standing> {
     let checkpoint = decode::<Checkpoint>(checkpoint).ok_or_else(unknown)?;
     let unapplied = beyond(segments, &checkpoint).await?.iter().filter(|(_, session)| session.is_some()).count();
-    Ok(Standing { members: checkpoint.membership.addresses.len(), unapplied })
+    let can_catch_up = base(segments).await?.is_some_and(|base| next_index(base.0) <= next_index(checkpoint.applied));
+    Ok(Standing { members: checkpoint.membership.addresses.len(), unapplied, can_catch_up })
+}
+
+/// `None` if there is no log.
+async fn base(segments: &Segments) -> io::Result<Option<Base>> {
+    let mut last = None;
+    let loading = segments.load(|_, records| {
+        for record in records {
+            if let Change::Base(base) = decode(&record.bytes).ok_or_else(unknown)? {
+                last = Some(base);
+            }
+        }
+        Ok(())
+    });
+    loading.await?;
+    Ok(last)
 }
 
 /// The last proposal or change of members that the replica lacks, and that could take effect.
@@ -81,7 +103,7 @@ async fn beyond(segments: &Segments, checkpoint: &Checkpoint) -> io::Result<Vec<
     let loading = segments.load(|_, records| {
         for record in records {
             match decode(&record.bytes).ok_or_else(unknown)? {
-                Change::Base => {}
+                Change::Base(_) => {}
                 Change::Truncate(index) => drop(entries.split_off(&index)),
                 Change::FirstAppend(Entry(id, payload))
                 | Change::SecondAppend(Entry(id, payload))

@@ -4,7 +4,7 @@ use crate::metrics::{Histogram, Metrics};
 use parking_lot::Mutex;
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::Reason;
-use splitmesh_store::Fate;
+use splitmesh_store::{Failures, Fate};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -44,6 +44,15 @@ impl Default for Outcomes {
 }
 
 impl Outcomes {
+    /// For those from just before the start. A member may have counted some already, as it caught up.
+    pub fn count_at_least(&self, earlier: Vec<Failures>) {
+        let mut failures = self.failures.lock();
+        for Failures { reason, count, .. } in earlier {
+            let counted = failures.entry(reason.map_or(LOST, Reason::code)).or_default();
+            *counted = count.max(*counted);
+        }
+    }
+
     pub(super) fn note_fate(&self, id: MessageId, fate: Fate) {
         let (reason, maybe_delivered) = match fate {
             Fate::Delivered { after } => return self.deliveries.observe(after.as_secs_f64()),

@@ -217,7 +217,7 @@ impl Conversation {
 
     /// The peer has lost the store that its last message came from. Says so once.
     pub(super) fn note_replaced_store(&mut self, cx: &mut Context) {
-        let Some(last) = self.receiver.last_received() else { return };
+        let Some(last) = self.receiver.last_mail() else { return };
         let losses = self.sender.losses();
         if losses.theirs != Some(last.incarnation) {
             self.sender.note_losses(cx, Losses { theirs: Some(last.incarnation), ..losses });

@@ -142,6 +142,17 @@ impl Cursors {
         self.last_received.as_deref().copied()
     }
 
+    /// As that, but a note about this office's own mail does not count.
+    pub fn last_mail(&self) -> Option<Latest> {
+        let last_of = |(key, queue): (&QueueKey, &Queue)| {
+            (queue.cursor.rank, Latest { incarnation: key.1, seq: queue.cursor.last_seq, era: queue.cursor.era })
+        };
+        let of_mail = self.each().filter(|(key, queue)| key.0 != Stream::of_notes() && queue.cursor.rank > 0);
+        let last = of_mail.map(last_of).max_by_key(|(rank, last)| (*rank, last.seq));
+        // Forgotten cursors may have been of mail.
+        last.map(|(_, last)| last).or(self.watermark.as_ref().and(self.last_received()))
+    }
+
     pub fn has_news(&self) -> bool {
         !self.news.is_empty()
     }

@@ -7,7 +7,6 @@ use crate::database::{self, Database, sync_folder};
 use crate::rebuild::{self, destroy, entries, rekey::rekey};
 use crate::recover::FIRST_STORE_MARK;
 use crate::repair::{self, Opener};
-use crate::tables::documents::Document;
 use crate::{Error, Owner, Result, history, upgrade};
 use splitmesh_protocol::store::EpochState;
 use std::fs;
@@ -51,14 +50,8 @@ impl Restored {
     pub fn members_notes(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>> {
         let folder = self.dir.join(FOLDER);
         let db = Database::unlock(database::connect(&folder)?, &self.key)?;
-        let (bodies, mut found) = (crate::BodyFile::open(&folder, db.cipher.clone())?, Vec::new());
-        if db.replication()?.is_some() {
-            db.visit(|document: Document| {
-                let name = document.name.strip_prefix(prefix).map(str::to_owned);
-                found.extend(name.and_then(|name| Some((name, document.read(&bodies).ok()?))));
-            })?;
-        }
-        Ok(found)
+        let bodies = crate::BodyFile::open(&folder, db.cipher.clone())?;
+        if db.replication()?.is_some() { db.notes(&bodies, prefix) } else { Ok(Vec::new()) }
     }
 
     pub fn put_in_place(self) -> Result<()> {

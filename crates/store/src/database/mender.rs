@@ -3,7 +3,7 @@
 //! no caller meets damage that they can mend. See journal/mending-while-running.md.
 
 use super::Database;
-use super::pages::{Outcome, Page};
+use super::pages::{Outcome, Page, Written};
 use super::parity::{Image, Parity, SummedLog};
 use crate::{Result, database};
 use parking_lot::Mutex;
@@ -34,6 +34,7 @@ impl Mender {
     /// It has no sums yet, and must outlive the connection.
     pub fn register(dir: &Path, db: &Database) -> Result<Arc<Self>> {
         let (dir, checksum_key, image) = (dir.canonicalize()?, database::checksum_key(db)?, Image::open(dir)?);
+        let image = image.knowing(Written::of(&dir, Some(checksum_key)));
         let (sums, unsummed_work) = Default::default();
         let mender = Arc::new(Self { dir: dir.clone(), checksum_key, image, sums, unsummed_work });
         let mut menders = MENDERS.lock();

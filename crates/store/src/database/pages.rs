@@ -8,6 +8,7 @@ mod vfs;
 mod written;
 
 pub use vfs::{reserve_room_for_checksums, vfs_name};
+pub use written::Written;
 
 use super::mender::Mender;
 use crate::content::bad_sectors;
@@ -20,7 +21,6 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use vfs::Plain;
-use written::Written;
 
 /// One block of the disk. A smaller page would be written with its neighbours, and fail with their damage.
 pub const PAGE_BYTES: usize = 4096;
@@ -208,7 +208,10 @@ impl PageFile {
         } else {
             (self.plain.read(page, offset), number_at(offset))
         };
-        let is_stale = self.is_log && self.written.is_stale(offset - FRAME_HEADER_BYTES as u64, page);
+        let is_stale = match self.is_log {
+            true => self.written.is_stale_in_log(offset - FRAME_HEADER_BYTES as u64, page),
+            false => self.written.is_stale_in_database(number, page),
+        };
         match read {
             Ok(()) if is_sound(key, number, page) && !is_stale => Ok(()),
             Ok(()) | Err(ffi::SQLITE_IOERR_SHORT_READ) => Err(ffi::SQLITE_CORRUPT),
@@ -241,7 +244,7 @@ impl PageFile {
             Some(key) if self.checkpoint == Checkpoint::Copying => match is_sound(key, number_at(offset), bytes) {
                 true => {
                     Mender::of(&self.dir).inspect(|mender| mender.note_copied(number_at(offset)));
-                    self.plain.write(bytes, offset)
+                    self.plain.write(bytes, offset).inspect(|()| self.written.note_copied(number_at(offset), bytes))
                 }
                 false => self.damage(offset),
             },
@@ -267,7 +270,7 @@ impl PageFile {
         }
         let (number, sync) = (number_in(&self.frame), self.deferred_sync.take());
         seal(key, number, &mut self.frame[FRAME_HEADER_BYTES..]);
-        self.written.note(start, &self.frame[FRAME_HEADER_BYTES..]);
+        self.written.note_logged(start, number, &self.frame[FRAME_HEADER_BYTES..]);
         self.append_frame(start)?;
         sync.map_or(Ok(()), |flags| self.sync(flags))
     }

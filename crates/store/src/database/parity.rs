@@ -206,7 +206,7 @@ pub fn mend(dir: &Path) -> io::Result<usize> {
     if is_first_unreadable {
         write_mended(&image, 1, &page)?;
     }
-    Ok(usize::from(is_first_unreadable) + slot.survey(&image).mend(&image)?)
+    Ok(usize::from(is_first_unreadable) + slot.survey_versions(&image).mend(&image)?)
 }
 
 /// For a database that has just been made. A page can go bad before its first start.

@@ -8,6 +8,7 @@ use crate::tables::documents::Document;
 use crate::tables::files::{UPLOAD_PREFIX, staged_name};
 use crate::tables::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, Totals};
 use crate::{Result, history};
+use splitmesh_placement::MemberId;
 use splitmesh_protocol::store::{Contact, Cursor, EpochState, Era, Incoming, Rejections, Staged, Start};
 use splitmesh_protocol::{Incarnation, QueueId, Ranges};
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +27,14 @@ pub fn stand_in_for_lost(copy: &Database, totals: &mut Totals) -> Result<u64> {
         (totals.records, totals.header.epoch_state) = (count()?, EpochState::Old);
     }
     Ok(lost)
+}
+
+/// Its place in the group's log may be among the lost records. Only its number stays, by which the catalog lists its copies.
+pub fn leave_group(copy: &Database, totals: &mut Totals, member: MemberId) -> Result<()> {
+    copy.change("DELETE FROM records WHERE key = ?", [copy.cipher.record_column(&RecordKey::Replication)])?;
+    rewrite(copy, &Record::Members(member, Default::default()))?;
+    totals.records = copy.query_row("SELECT count(*) FROM records", [], |row| row.get(0))?;
+    Ok(())
 }
 
 /// Each stands past its queue's last whole message in the inbox. The pieces beyond that come again.

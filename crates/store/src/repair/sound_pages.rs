@@ -14,6 +14,16 @@ impl SoundPages {
         Self(has_checksums.then(|| Database::open(dir, unchecked.cipher.clone()).ok()).flatten())
     }
 
+    /// From one end, as far as it can be read.
+    pub fn visit_key_index(&self, direction: &str, mut visit: impl FnMut(u64, Option<i32>)) {
+        let Some(db) = &self.0 else { return };
+        let sql = format!("SELECT ord, prefix FROM keys INDEXED BY keys_by_prefix ORDER BY prefix {direction}");
+        let _ = database::for_each(db, &sql, [], |entry| {
+            visit(entry.get(0)?, entry.get(1)?);
+            Ok(())
+        });
+    }
+
     pub fn rule_out(&self, table: &str, row_id: impl ToSql) -> bool {
         let has_it =
             |db: &Database| db.prepare_cached(&format!("SELECT 1 FROM {table} WHERE rowid = ?"))?.exists([row_id]);

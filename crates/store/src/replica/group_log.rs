@@ -21,9 +21,13 @@ fn standing(db: &Database, dir: &Path, disk_key: &DiskKey) -> Result<Option<Stan
     Ok(log.try_exists()?.then(read).transpose()?)
 }
 
+pub(crate) fn leads_on_from(db: &Database, dir: &Path, key: &DiskKey) -> bool {
+    matches!(standing(db, dir, key), Ok(Some(Standing { can_catch_up: true, .. })))
+}
+
 /// For a store that is about to become a plain office's.
 pub(crate) fn refuse_if_behind(db: &Database, dir: &Path, key: &DiskKey) -> Result<()> {
-    let Some(Standing { members, unapplied }) = standing(db, dir, key)? else { return Ok(()) };
+    let Some(Standing { members, unapplied, .. }) = standing(db, dir, key)? else { return Ok(()) };
     let cause = match (members, unapplied) {
         (1, 0) => return Ok(()),
         (1, _) => format!(

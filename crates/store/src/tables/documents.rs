@@ -68,15 +68,34 @@ fn name_column(cipher: &Cipher, name: &str) -> i64 {
 }
 
 impl Database {
+    pub fn notes(&self, bodies: &BodyFile, prefix: &str) -> Result<Vec<(String, Vec<u8>)>> {
+        let mut found = Vec::new();
+        self.visit(|document: Document| {
+            let name = document.name.strip_prefix(prefix).map(str::to_owned);
+            found.extend(name.and_then(|name| Some((name, document.read(bodies).ok()?))));
+        })?;
+        Ok(found)
+    }
+
     pub fn document(&self, name: &str) -> Result<Option<Document>> {
         let (sql, params) = ("SELECT row FROM documents WHERE name = ?", [name_column(&self.cipher, name)]);
         self.find(sql, params, Document::WHAT, |document: &Document| document.name == name)
     }
 }
 
+impl crate::Reader {
+    /// See [`Restored::members_notes`](crate::Restored::members_notes).
+    pub fn notes(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>> {
+        self.db.notes(&self.bodies, prefix)
+    }
+}
+
 impl Store {
-    /// For a store that is old. Any of them may have been undone since.
-    pub fn take_back_removals(&mut self) -> Result<()> {
+    /// Those from before it went back, any of which may have been undone since.
+    pub fn take_back_old_removals(&mut self) -> Result<()> {
+        if !self.is_newly_old {
+            return Ok(());
+        }
         let (names, mut commit) = (self.reader()?.document_names(REMOVED_PREFIX)?, self.begin()?);
         names.iter().try_for_each(|name| commit.put_document(name, None))?;
         commit.finish().map(drop)

@@ -1,7 +1,7 @@
 //! Idempotency keys. A busy office has millions, so each row is as short as it can be.
 //!
 //! A key that is lost leaves an empty row under its prefix, which refuses its repeats until it would have expired. If the
-//! prefix is lost too, the row has none, and stands for any key that is not known.
+//! prefix is lost too, the row has none, and stands for any unknown key that the index's lost pages could have had.
 
 mod resumable;
 
@@ -9,9 +9,10 @@ pub use resumable::ResumableHasher;
 
 use crate::cipher::{ColumnKey, shorten};
 use crate::database::{Database, blob, for_each, misfiled};
-use crate::{Error, Reader, Result, SentRow, history};
+use crate::{Error, Reader, Result, SentRow};
 use splitmesh_protocol::store::RetryKey;
 use splitmesh_protocol::{MessageId, Time};
+use std::ops::RangeInclusive;
 
 const WHAT: &str = "an idempotency key";
 pub const HOUR: Time = Time::from_secs(3600);
@@ -73,8 +74,20 @@ fn prefix_under(columns: ColumnKey, key: [u8; 16]) -> i32 {
     columns.blind("idempotency key", &key) as i32
 }
 
-/// A tombstone that has outlived its store's key: its order, and its prefix under that key.
-type Inherited = (u64, ColumnKey, i32);
+/// A tombstone that is filed under no prefix: its order, and its lowest and highest possible one under that key, which
+/// may be an earlier store's.
+type Unfiled = (u64, ColumnKey, i32, i32);
+
+/// Those from before version 0.7 have one prefix.
+fn unfiled(db: &Database, row: &[u8]) -> Option<Unfiled> {
+    let with_one = || db.cipher.unseal(row, WHAT).map(|(order, columns, prefix)| (order, columns, prefix, prefix));
+    db.cipher.unseal(row, WHAT).or_else(|_| with_one()).ok()
+}
+
+pub fn bury_among(db: &Database, order: u64, prefixes: &RangeInclusive<i32>) -> Result<()> {
+    let tombstone: Unfiled = (order, db.cipher.columns(), *prefixes.start(), *prefixes.end());
+    db.change("REPLACE INTO keys VALUES (?, NULL, ?)", (order, db.cipher.seal(&tombstone))).map(drop)
+}
 
 pub fn insert(db: &Database, order: u64, RetryKey { key, fingerprint }: RetryKey) -> Result<()> {
     insert_row(db, order, key, &db.cipher.seal(&(order, key, fingerprint)))
@@ -105,17 +118,15 @@ pub fn first_use(db: &Database, key: [u8; 16], now: Time) -> Result<Option<(Mess
                     return Err(misfiled(WHAT));
                 }
                 if stored == key {
-                    let message =
-                        message(db, order)?.ok_or_else(|| Error::lost(format!("the message of {WHAT} is missing")))?;
+                    let message = db
+                        .sent_or_settled(order)?
+                        .ok_or_else(|| Error::lost(format!("the message of {WHAT} is missing")))?;
                     found = counts(&message).then_some((message.id, fingerprint));
                 }
-            } else if db
-                .cipher
-                .unseal(row, WHAT)
-                .ok()
-                .is_none_or(|(_, old, was): Inherited| prefix_under(old, key) == was)
+            } else if unfiled(db, row)
+                .is_none_or(|(_, columns, low, high)| (low..=high).contains(&prefix_under(columns, key)))
             {
-                is_lost |= message(db, filed_at)?.as_ref().is_some_and(counts);
+                is_lost |= db.sent_or_settled(filed_at)?.as_ref().is_some_and(counts);
             }
         }
     }
@@ -153,11 +164,11 @@ pub fn refile(db: &Database) -> Result<()> {
 pub fn copy(old: &Database, new: &Database) -> Result<()> {
     for_each(old, "SELECT row, ord, prefix FROM keys", [], |columns| {
         let (row, order) = (blob(columns, 0)?, columns.get(1)?);
-        let inherited: Option<Inherited> = match columns.get(2)? {
-            None => old.cipher.unseal(row, WHAT).ok(),
+        let inherited: Option<Unfiled> = match columns.get(2)? {
+            None => unfiled(old, row),
             Some(prefix) => match old.cipher.unseal(row, WHAT) {
                 Ok((order, key, fingerprint)) => return insert(new, order, RetryKey { key, fingerprint }),
-                Err(_) => Some((order, old.cipher.columns(), prefix)),
+                Err(_) => Some((order, old.cipher.columns(), prefix, prefix)),
             },
         };
         let row = inherited.map(|it| new.cipher.seal(&it)).unwrap_or_default();
@@ -177,8 +188,4 @@ impl Reader {
         let _snapshot = self.db.unchecked_transaction()?;
         Ok(first_use(&self.db, key, now)?.map(|(id, fingerprint)| (id, RetryKey { key, fingerprint })))
     }
-}
-
-fn message(db: &Database, order: u64) -> Result<Option<SentRow>> {
-    db.sent_by_order(order)?.map_or_else(|| history::by_order(db, order), |row| Ok(Some(row.into())))
 }

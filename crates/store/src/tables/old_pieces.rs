@@ -1,6 +1,7 @@
 //! Versions 0.3 to 0.5 sent a large file as separate messages, which their content type tied together.
 
-use crate::InboxRow;
+use super::rows::{Record, RecordKey};
+use crate::{InboxRow, Reader, Result};
 use percent_encoding::percent_decode_str;
 use splitmesh_sharing::{Envelope, Piece};
 
@@ -47,6 +48,26 @@ impl InboxRow {
             Some(OldPiece { content_type, .. }) => Envelope { content_type, ..envelope },
             None => envelope,
         }
+    }
+}
+
+impl Reader {
+    /// Whether at least so many messages straight after this one have failed, and its channel has since gone on.
+    pub fn has_gap_after(&self, InboxRow { message, .. }: &InboxRow, count: u64) -> Result<bool> {
+        let Some(Record::Cursor(_, own)) = self.db.record(RecordKey::Cursor(message.queue()))? else {
+            return Ok(false);
+        };
+        let gap = message.position.saturating_add(1)..message.position.saturating_add(1 + count);
+        if !gap.clone().all(|position| own.skipped.contains(position)) {
+            return Ok(false);
+        }
+        let mut has_gone_on = own.last_seq > message.id.seq;
+        self.db.visit(|record| {
+            if let Record::Cursor(queue, other) = record {
+                has_gone_on |= queue.peer == message.id.from && other.channel == own.channel && other.rank > own.rank;
+            }
+        })?;
+        Ok(has_gone_on)
     }
 }
 

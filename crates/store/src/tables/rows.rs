@@ -403,6 +403,9 @@ pub enum Record {
     /// The spans of old history that this member has yet to fetch.
     Lacking(Ranges),
     ReplyKey(OfficeId, GivenKey),
+    Failures(Vec<super::failures::Failures>),
+    /// A repair has given up idempotency keys.
+    HasLostKeys,
 }
 
 /// Where a member's store stands in its office's log.
@@ -434,6 +437,8 @@ pub enum RecordKey {
     Upload(UploadId),
     Lacking,
     ReplyKey(OfficeId),
+    Failures,
+    HasLostKeys,
 }
 
 impl Record {
@@ -448,6 +453,8 @@ impl Record {
             Self::Upload(id, _) => RecordKey::Upload(*id),
             Self::ReplyKey(peer, _) => RecordKey::ReplyKey(*peer),
             Self::Lacking(_) => RecordKey::Lacking,
+            Self::Failures(_) => RecordKey::Failures,
+            Self::HasLostKeys => RecordKey::HasLostKeys,
             Self::KeyReturn(_) => RecordKey::KeyReturn,
             Self::Watermark(peer, _) => RecordKey::Watermark(*peer),
             Self::Lease(key, _) => RecordKey::Lease(key.clone()),
@@ -464,6 +471,7 @@ impl Record {
             Self::Upload(id, upload) => stored.usage.set_upload(id, Some(&upload)),
             Self::KeyReturn(key_return) => stored.key_return = Some(key_return),
             Self::Start(start) => stored.starts.push(start),
+            Self::Failures(_) | Self::HasLostKeys => {}
             Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,
             Self::Replication(_) | Self::Members(..) | Self::Lease(..) | Self::DecidedClaims(..) | Self::Lacking(_) => {
             }

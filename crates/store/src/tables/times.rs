@@ -52,7 +52,7 @@ impl Commit<'_> {
         }
     }
 
-    pub(crate) fn time_progress(&mut self, row: &mut OutboxRow) {
+    pub(crate) fn time_progress(&mut self, row: &mut OutboxRow) -> crate::Result<()> {
         let (age, stage, Outgoing { id, progress, stream, .. }) = (self.age_ms(row), row.stage(), row.message);
         let is_taken = matches!(stage, Stage::Collected | Stage::Rejected);
         let arrives = (is_taken || stage == Stage::Delivered) && row.times.delivered.is_none();
@@ -66,5 +66,6 @@ impl Commit<'_> {
             _ => age.filter(|_| arrives).map(|ms| Fate::Delivered { after: Time::from_millis(ms) }),
         };
         self.progressed.push(Progressed { id, fate });
+        fate.map_or(Ok(()), |fate| self.count_if_failure(fate))
     }
 }

@@ -183,12 +183,19 @@ fn a_bad_frame_of_the_log_costs_no_later_commit() {
 }
 
 #[test]
-#[should_panic(expected = "every new key is refused")]
 fn keys_that_are_lost_with_one_page_of_their_index_refuse_only_that_pages_range() {
-    let (dir, store, _) = filled(900);
-    let pages = ["keys", "keys_by_prefix"].map(|tree| pages_of(&store, tree)[1]);
-    drop(store);
-    spoil_pages(&dir, &pages);
-    let reader = open(dir.path(), 2).unwrap().0.reader().unwrap();
-    assert!((900..950).any(|n| reader.first_use(draft(n).retry.unwrap()).is_ok()), "every new key is refused");
+    for leaf in 1..=3 {
+        let (dir, store, sent) = filled(900);
+        let pages = ["keys", "keys_by_prefix"].map(|tree| pages_of(&store, tree)[leaf]);
+        drop(store);
+        spoil_pages(&dir, &pages);
+        for run in [2, 3] {
+            let mut store = open(dir.path(), run).unwrap().0;
+            let is_free = |n| store.reader().unwrap().first_use(draft(n).retry.unwrap()).is_ok();
+            assert!((900..950).any(is_free), "every new key is refused");
+            assert!(refused_repeats(&mut store, &sent) > 0);
+            drop(store);
+            rekey(dir.path(), OWNER, &KEY, &KEY).unwrap();
+        }
+    }
 }

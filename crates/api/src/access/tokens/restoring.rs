@@ -6,7 +6,7 @@
 use super::{DOCUMENT_PREFIX, Record, TokenFiles, name_of, owner_of};
 use anyhow::Result;
 use splitmesh_durable::Access;
-use splitmesh_store::{FileId, Restored};
+use splitmesh_store::FileId;
 
 /// Lists the files that are in use.
 const ORIGINALS: &str = "tokens-in-use";
@@ -46,18 +46,23 @@ impl TokenFiles {
         Ok(voided)
     }
 
-    /// Keeps the names and ids of a backup's tokens, so that each keeps its drafts. Gives those that must be made again.
-    pub fn fit_to(&self, restored: &Restored) -> Result<Vec<String>> {
+    /// Keeps the names and ids of a store's tokens, so that each keeps its drafts. Gives those that must be made again.
+    /// Members keep them in notes, and a plain office's backup has them `listed`.
+    pub fn fit_to(
+        &self,
+        members_notes: impl FnOnce(&str) -> splitmesh_store::Result<Vec<(String, Vec<u8>)>>,
+        listed: Option<&[String]>,
+    ) -> Result<Vec<String>> {
         self.void_copies()?;
-        let noted = restored.members_notes(DOCUMENT_PREFIX)?.into_iter().filter_map(|(name, stored)| {
+        let noted = members_notes(DOCUMENT_PREFIX)?.into_iter().filter_map(|(name, stored)| {
             Some(owner_of(&name, serde_json::from_slice::<Record>(&stored).ok()?.id.as_deref()))
         });
-        let owners = Vec::from_iter(noted.chain(restored.tokens.iter().flatten().cloned()));
+        let owners = Vec::from_iter(noted.chain(listed.into_iter().flatten().cloned()));
         let voided = || Ok::<_, anyhow::Error>(self.all()?.into_iter().filter(|token| token.digest.is_none()));
         // A later token of the same name must not get the drafts of one that was revoked.
         for token in voided()? {
             if self.has_ended(&token.owner)?
-                || (restored.tokens.is_some() || !owners.is_empty()) && !owners.contains(&token.owner)
+                || (listed.is_some() || !owners.is_empty()) && !owners.contains(&token.owner)
             {
                 std::fs::remove_file(self.path(&token.name)?)?;
             }

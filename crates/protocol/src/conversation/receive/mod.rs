@@ -100,6 +100,10 @@ impl Receiver {
         self.cursors.restore_watermark(watermark);
     }
 
+    pub fn last_mail(&self) -> Option<Latest> {
+        self.cursors.last_mail()
+    }
+
     pub fn last_received(&self) -> Option<Latest> {
         self.cursors.last_received()
     }

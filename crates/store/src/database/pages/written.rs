@@ -1,16 +1,31 @@
-//! The checksum of each page that this process has written to a database's log.
+//! The checksum of each page that this process has written to a database's log, and lately to the database.
 //!
 //! A member reads commits that are not yet synced. If that sync fails, the kernel drops them, and what lay there before
-//! comes back: an older page, whose own checksum is good.
+//! comes back: an older page, whose own checksum is good. So it does if a disk confirms a write and drops it.
 
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-/// By the offset of each frame.
+/// The pages of 256 MiB, in about 2 MB of memory.
+const MOST_PAGES: u32 = 1 << 16;
+
 #[derive(Default)]
-pub struct Written(Mutex<HashMap<u64, [u8; 4]>>);
+pub struct Written {
+    /// By the offset of each frame.
+    logged: Mutex<HashMap<u64, [u8; 4]>>,
+    /// By each page's number, modulo [`MOST_PAGES`].
+    latest: Mutex<HashMap<u32, Latest>>,
+}
+
+#[derive(Clone, Copy)]
+struct Latest {
+    number: u32,
+    checksum: [u8; 4],
+    /// Until then the database may have any version, since other programs can copy the log too.
+    is_copied: bool,
+}
 
 impl Written {
     /// All connections to one database share it, until the last closes.
@@ -25,11 +40,24 @@ impl Written {
         written
     }
 
-    pub fn note(&self, frame: u64, page: &[u8]) {
-        self.0.lock().insert(frame, super::stored_checksum(page));
+    pub fn note_logged(&self, frame: u64, number: u32, page: &[u8]) {
+        let checksum = super::stored_checksum(page);
+        self.logged.lock().insert(frame, checksum);
+        self.latest.lock().insert(number % MOST_PAGES, Latest { number, checksum, is_copied: false });
     }
 
-    pub fn is_stale(&self, frame: u64, page: &[u8]) -> bool {
-        self.0.lock().get(&frame).is_some_and(|written| *written != super::stored_checksum(page))
+    pub fn note_copied(&self, number: u32, page: &[u8]) {
+        if let Some(latest) = self.latest.lock().get_mut(&(number % MOST_PAGES)).filter(|it| it.number == number) {
+            latest.is_copied = latest.checksum == super::stored_checksum(page);
+        }
+    }
+
+    pub fn is_stale_in_log(&self, frame: u64, page: &[u8]) -> bool {
+        self.logged.lock().get(&frame).is_some_and(|written| *written != super::stored_checksum(page))
+    }
+
+    pub fn is_stale_in_database(&self, number: u32, page: &[u8]) -> bool {
+        let latest = self.latest.lock().get(&(number % MOST_PAGES)).copied();
+        latest.is_some_and(|it| it.is_copied && it.number == number && it.checksum != super::stored_checksum(page))
     }
 }

@@ -3,7 +3,7 @@
 use super::SummedLog;
 use super::log::offset_of as offset_of_frame;
 use crate::database;
-use crate::database::pages::{FRAME_HEADER_BYTES, PAGE_BYTES, Page};
+use crate::database::pages::{FRAME_HEADER_BYTES, PAGE_BYTES, Page, Written};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -34,6 +34,7 @@ pub struct Image {
     log: Option<Arc<File>>,
     pub position: Position,
     logged: BTreeMap<u32, u64>,
+    written: Arc<Written>,
 }
 
 impl Image {
@@ -42,7 +43,16 @@ impl Image {
         let log = dir.join(database::LOG_FILE);
         let log = log.try_exists()?.then(|| File::open(log)).transpose()?.map(Arc::new);
         let database = File::options().read(true).write(true).open(dir.join(database::FILE))?.into();
-        Ok(Self { database, log, position: Position::default(), logged: BTreeMap::new() })
+        Ok(Self { database, log, position: Position::default(), logged: BTreeMap::new(), written: Arc::default() })
+    }
+
+    /// For a database that this process has open.
+    pub fn knowing(self, written: Arc<Written>) -> Self {
+        Self { written, ..self }
+    }
+
+    pub fn is_stale(&self, number: u32, page: &Page) -> bool {
+        self.written.is_stale_in_database(number, page)
     }
 
     pub fn go_to_start(&mut self) -> io::Result<()> {

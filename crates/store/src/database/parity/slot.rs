@@ -73,7 +73,9 @@ impl Slot {
     pub fn read(&self, image: &Image, number: u32, logged: Logged, page: &mut Page) -> io::Result<bool> {
         match image.read(number, logged, page) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
-            read => read.map(|()| is_sound(self.checksum_key, number, page)),
+            read => read.map(|()| {
+                is_sound(self.checksum_key, number, page) && (logged.is_some() || !image.is_stale(number, page))
+            }),
         }
     }
 
@@ -121,6 +123,19 @@ impl Slot {
             }
         }
         Survey { checksum_key: self.checksum_key, bad, failed_read, rest }
+    }
+
+    /// It also finds one page whose last write the disk has dropped, and whose checksum is therefore good.
+    pub fn survey_versions(&self, image: &Image) -> Survey {
+        let (mut survey, mut page) = (self.survey(image), [0; _]);
+        // If that is the witness, it may be the sums that are behind.
+        if let Some(stale) = survey.rest.locate().filter(|number| survey.bad.is_empty() && *number != WITNESS_PAGE)
+            && self.read(image, stale, image.logged(stale), &mut page).unwrap_or(false)
+        {
+            survey.rest.toggle(stale, &page);
+            survey.bad.push(stale);
+        }
+        survey
     }
 }
 

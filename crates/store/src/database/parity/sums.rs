@@ -42,6 +42,20 @@ impl Sums {
         add(&mut self.versions, &shorten::<_, 16>(*version.as_bytes()));
     }
 
+    /// If it has two versions of one page and nothing else, that page's number.
+    pub fn locate(&self) -> Option<u32> {
+        let first_term = |(nth, stripe): (u32, &Stripe)| Some((nth, stripe.plain.iter().position(|byte| *byte != 0)?));
+        let (nth, at) = (0..).zip(&self.stripes).find_map(first_term)?;
+        let (Stripe { plain, mut weighted }, mut rank) = (self.stripes[nth as usize].clone(), 0u32);
+        for bit in 0..u32::BITS as usize {
+            if weighted[at + bit] != 0 {
+                add(&mut weighted[bit..], &plain);
+                rank |= 1 << bit;
+            }
+        }
+        Some(rank.checked_mul(STRIPES)? + nth)
+    }
+
     /// The pages with these numbers, if they are exactly what it has.
     pub fn solve(mut self, numbers: &[u32]) -> Option<Vec<Page>> {
         let mut pages = Vec::new();

@@ -1,0 +1,50 @@
+//! A disk confirms a write to the database and drops it, so an older page with a good checksum stays.
+
+use super::*;
+use crate::database::pages::PAGE_BYTES;
+use std::os::unix::fs::FileExt;
+
+/// Drops the last write of the `nth` page that a checkpoint has changed, if there are so many. The file stays open, since
+/// closing it would end SQLite's locks.
+fn with_stale_page(nth: usize) -> Option<(TempDir, fs::File, Store, Vec<MessageId>)> {
+    let (dir, mut store, mut sent) = filled(20);
+    let file = database::open_private(&dir.path().join(database::FILE)).unwrap();
+    let checkpointed = |store: &mut Store| {
+        store.checkpoint().unwrap();
+        // That starts the log afresh.
+        store.commit_nothing().unwrap();
+        let mut bytes = vec![0; file.metadata().unwrap().len() as usize];
+        file.read_exact_at(&mut bytes, 0).map(|()| bytes).unwrap()
+    };
+    let before = checkpointed(&mut store);
+    apply(&mut store, sent.drain(..10).map(settle).chain([deliver(2)]));
+    let added = Vec::from_iter(accept_new(&mut store, 20..30).iter().map(|message| message.id));
+    apply(&mut store, added.iter().copied().map(key));
+    let after = checkpointed(&mut store);
+    let pages = (0..).step_by(PAGE_BYTES).zip(before.chunks(PAGE_BYTES).zip(after.chunks(PAGE_BYTES)));
+    let (at, (old, _)) = pages.filter(|(_, (old, new))| old != new).nth(nth)?;
+    file.write_all_at(old, at).unwrap();
+    Some((dir, file, store, [sent, added].concat()))
+}
+
+#[test]
+fn no_dropped_write_of_a_page_takes_a_row_back() {
+    for restarts in [false, true] {
+        let mut cases = 0;
+        while let Some((dir, _file, mut store, queued)) = with_stale_page(cases) {
+            if restarts {
+                drop(store);
+                store = open(dir.path(), 2).unwrap().0;
+            }
+            let reader = store.reader().unwrap();
+            let pending = reader.list_sent(Filter { stage: Some(Stage::Pending), ..Filter::default() }, 99).unwrap();
+            assert_eq!(Vec::from_iter(pending.iter().map(|row| row.id)), queued, "page {cases}");
+            assert!(queued.iter().all(|id| reader.accepted_under(draft(id.seq).retry.unwrap()).unwrap() == Some(*id)));
+            assert!(pending.iter().all(|row| reader.ledgers(row).unwrap().len() == 1));
+            assert_eq!(reader.list_inbox(InboxFilter::default(), 99).unwrap().len(), 3);
+            database::check(&reader.db, "integrity_check").unwrap();
+            cases += 1;
+        }
+        assert!(cases >= 8, "{cases}");
+    }
+}

@@ -1,6 +1,6 @@
 # A file of 0.5 that fails after the upgrade is kept at both offices, and stops its channel for workers
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "The part of a file that has arrived ... is erased if the file fails". The sender keeps a body until "the message fails" (docs/store.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** Old pieces have no `piece` in their rows, so `stop_files` (crates/protocol/src/store/outbox.rs) and `drop_unfinished` never see them. `old_pieces::join` leaves an incomplete file for ever, and `Item::require_whole` (src/mail/recv/scan.rs) fails it each time.
 
-**Fix to try.** Have the sender release all pieces of a failed old file. Have the joiner reject the pieces once a later position of that queue has been skipped.
+**Fix.** The joiner rejects the pieces once as many positions straight after the last have been skipped as the file lacks, and the channel has since gone on. The sender erases its copies when it hears of that. One skipped position alone would not do: it can be a cancelled note between two pieces.
+
+**Left.** Both offices keep the pieces until the next mail of that channel arrives.
 
 **Test.** `failed_file_of_05_stays_and_stops_its_channel.py`

@@ -33,3 +33,5 @@ Neither the sender nor the wire changed. The watermark is now written twice for 
 
 **What is left.** The answer is still `maybe_delivered`, which is true, if any mail of that start to that recipient was cancelled, expired, rejected or lost, or came before 0.6; if the message is past its deadline or goes by mailbox;
 if its channel has had mail since it was forgotten; or if the recipient has since forgotten cursors of a later start. `forgotten_mail_stays_in_doubt_if_some_of_it_never_arrived` has the first.
+
+`forgotten_mail_reads_collected_beside_some_that_never_arrived` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # A lone member that loses its log is told of a false loss
 
-Found by an independent tester (a model). It is open.
+Found by an independent tester (a model).
 
 **Promise.** `repair` needs `--lose-mail` only if it would lose mail, and counts that truly.
 
@@ -8,6 +8,6 @@ Found by an independent tester (a model). It is open.
 
 **Cause.** A lone member now [counts each commit](lone-member-has-no-parity.md). `lose_last_commits` reports the difference, though the log of the group has those commits.
 
-**Fix to try.** At a member whose group log is whole, go on unasked and report no loss.
+**Fix.** `repair` asks whether the group's log has purged anything that the database lacks. If not, it goes on unasked and reports no lost writes.
 
 **Test.** `damage/lone_member_is_told_of_a_false_loss.py`

@@ -32,3 +32,5 @@ last cursor. The cursor's rank says which is the oldest, so no stored row change
 while the original runs on, cut off. No memory is enough for that, so the repeat is now marked. The original knows what the recipient cannot: that it had made offers in this very start before it heard of an unknown incarnation.
 A restored sender has made none, which answers the objection above. The test is `an_office_repeats_nothing_unmarked_however_often_its_copy_has_restarted`. It is still unmarked if the original takes a new epoch
 and then seals that mail for a mailbox, before it has spoken to the recipient. That was found by reading. The recipient's [horizon](../horizon.md) has since replaced the sender's guess, on both routes.
+
+`an_office_repeats_nothing_however_often_its_copy_has_restarted` shows what is left, and is expected to fail.

@@ -8,6 +8,6 @@
 
 **Cause.** It came with bd698029. The note counts as the last message in `last_received`, on which the warning rests.
 
-**A fix to try.** Leave notes out of what raises that warning.
+**Fix.** The warning rests on the last delivery that was no note, and names that. `last_received` stays as it is, since order rests on it. If all other cursors of that sender have been forgotten, it still warns.
 
-**Test.** `backups/rejecting_office_reads_as_replaced_sender.py`. The bug is open.
+**Test.** `backups/rejecting_office_reads_as_replaced_sender.py`.

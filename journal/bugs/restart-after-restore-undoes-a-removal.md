@@ -1,6 +1,6 @@
 # Each start of a restored office undoes new removals
 
-Found by an independent tester (a model). It is open.
+Found by an independent tester (a model).
 
 **Promise.** A removed letter leaves the inbox, and is erased after an hour.
 
@@ -8,6 +8,6 @@ Found by an independent tester (a model). It is open.
 
 **Cause.** The [fix for letters that were put back](restore-erases-letter-that-was-put-back.md) runs at each start while the store counts as old, which lasts until it reaches its relays.
 
-**Fix to try.** Take removals back once, when the store becomes old.
+**Fix.** Removals are taken back only at the first start after the store went back. The totals already name the file that they were last opened in, so no row was added. A repair that gives up writes or records clears that name.
 
 **Test.** `backups/restart_after_restore_undoes_a_removal.py`

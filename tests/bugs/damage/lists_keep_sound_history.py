@@ -36,6 +36,8 @@ def test():
     if any(it not in (sound, 500) for it, sound in zip(found, whole, strict=True)):
         return f"for a read error that passes, the lists have {describe(found)}"
     is_unreadable.unlink(missing_ok=True)
+    if (found := lists()) != whole:
+        return f"once the read error has passed, the lists have {describe(found)}"
     a.restart()
     if not CONTROL:
         zero_database(a, index, 512)

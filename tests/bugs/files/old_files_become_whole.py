@@ -1,6 +1,6 @@
 """0.5 has sent four large files in pieces: one whole and uncollected, one half sent, one of which a program has
-collected the first piece, and one whose digest is wrong. After the upgrade the first two are whole files, and the
-others keep their pieces. It is tried at a plain office and at members.
+collected the first piece, and one whose digest is wrong. After the upgrade the first two are whole files, the
+third keeps its pieces, and the last is rejected. It is tried at a plain office and at members.
 """
 
 import hashlib
@@ -45,8 +45,7 @@ def upgrade(members):
     def listed():
         return sorted((it["filename"], it["bytes"]) for it in b.inbox())
 
-    expected = [("begun", 1000), ("begun", PIECE), ("whole", 2 * PIECE + 1000), ("wrong", 1000)]
-    expected += [("wrong", PIECE)] * 2
+    expected = [("begun", 1000), ("begun", PIECE), ("whole", 2 * PIECE + 1000)]
     if not within(lambda: listed() == expected and a.state(last) == "collected", 240):
         return f"the inbox has {listed()}, and the half sent file reads {a.fate(last)}"
     [whole] = b.inbox("?channel=whole")
@@ -57,6 +56,8 @@ def upgrade(members):
     b.collect(sent[3])
     if not within(lambda: all(a.state(id) == "collected" for id in sent[:4]), 60):
         return f"the whole file's pieces read {a.fates(sent[:4])}"
+    if not within(lambda: all(a.state(id) == "rejected" for id in sent[4:7]), 60):
+        return f"the pieces of the file that can never be whole read {a.fates(sent[4:7])}"
     net.down()
 
 

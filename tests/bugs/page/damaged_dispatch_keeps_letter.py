@@ -26,7 +26,8 @@ def test():
     now = (a.data / "bodies").read_bytes()
     new = [at for at in range(0, len(now), 4096) if any(now[at : at + 64]) and not any(drafted[at : at + 64])]
     say("blocks that are left of the sending:", new)
-    for at in [] if CONTROL else need(new, "the record was not found"):
+    # Every second block is the parity of the one before.
+    for at in [] if CONTROL else need(new, "the record was not found")[::2]:
         flip(a, at + 20)
     a.start()
     if not CONTROL:

@@ -16,7 +16,7 @@ def test():
     need(send_draft(a, id)[0] == 204, "not sent")
     a.stop()
     bodies = (a.data / "bodies").read_bytes()
-    for at in [at for at in range(0, len(bodies), 4096) if any(bodies[at : at + 64])][::-1]:
+    for at in [at for at in range(0, len(bodies) - 4096, 4096) if any(bodies[at : at + 64])][::-1]:
         a.start()
         CONTROL or flip(a, at + 20)
         is_hit = CONTROL or any(it.get("damaged") for it in items(a, "sent"))

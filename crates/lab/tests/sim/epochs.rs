@@ -317,6 +317,17 @@ fn a_recipient_that_learns_late_of_the_epoch_that_its_mail_came_from_reports_no_
 
 #[test]
 fn after_a_thief_has_claimed_the_last_epoch_mail_flows_and_a_new_key_claims_again() {
+    assert_wiped_sender_is_read_after_the_last_epoch(true);
+}
+
+/// Expected to fail: no number is left under that key.
+#[test]
+#[should_panic(expected = "it has no epoch")]
+fn after_a_thief_has_claimed_the_last_epoch_the_same_key_claims_again() {
+    assert_wiped_sender_is_read_after_the_last_epoch(false);
+}
+
+fn assert_wiped_sender_is_read_after_the_last_epoch(gets_new_key: bool) {
     let mut sim = small_network(2);
     let last = splitmesh_roster::Epoch { number: u32::MAX, id: 7 << 32 };
     let claim = sim.founded().roster.sign_epoch(&sim.founded().offices[SENDER], last).unwrap();
@@ -326,7 +337,9 @@ fn after_a_thief_has_claimed_the_last_epoch_mail_flows_and_a_new_key_claims_agai
     introduce(&mut sim);
 
     // Only an epoch proves that mail from a wiped disk, held over a restart, is later than what has arrived.
-    sim.succeed(SENDER, false).unwrap();
+    if gets_new_key {
+        sim.succeed(SENDER, false).unwrap();
+    }
     sim.run_for(minutes(1));
     introduce(&mut sim);
     act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Wipe { office: SENDER }]);
@@ -335,6 +348,7 @@ fn after_a_thief_has_claimed_the_last_epoch_mail_flows_and_a_new_key_claims_agai
     sim.run_for(seconds(1));
     restart(&mut sim, SENDER);
     act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    assert!(sim.header(SENDER).epoch_state.is_held(), "it has no epoch");
     assert_read_within(&mut sim, row, minutes(2));
 }
 

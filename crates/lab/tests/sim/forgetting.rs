@@ -147,6 +147,13 @@ fn forgotten_mail_stays_in_doubt_if_some_of_it_never_arrived() {
     assert!(matches!(fates[1], Some(Progress::Failed { maybe_delivered: true, .. })), "{fates:?}");
 }
 
+/// Expected to fail: the recipient keeps only a count.
+#[test]
+#[should_panic(expected = "collected mail is in doubt")]
+fn forgotten_mail_reads_collected_beside_some_that_never_arrived() {
+    assert_eq!(fates_of_forgotten_mail(true)[0], Some(Progress::Collected), "collected mail is in doubt");
+}
+
 #[test]
 fn mail_that_is_never_collected_does_not_hide_what_became_of_the_rest() {
     let mut sim = small_network(2);

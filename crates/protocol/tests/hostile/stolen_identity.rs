@@ -124,6 +124,13 @@ fn assert_not_read_delivered(forged: impl FnOnce(&Content) -> Content) {
     assert_eq!([first, id].map(|id| world.friend.sent(id).message.progress), [Progress::Collected, failed]);
 }
 
+/// Expected to fail: the store has the password.
+#[test]
+#[should_panic(expected = "the thief's came in its place")]
+fn a_senders_stolen_key_and_store_make_none_of_its_mail_read_delivered() {
+    assert_not_read_delivered(|true_one| Content { body: content(9, 99).body, ..true_one.clone() });
+}
+
 #[test]
 fn a_senders_stolen_key_makes_none_of_its_mail_read_delivered() {
     assert_not_read_delivered(|_| content(9, 99));

@@ -76,7 +76,16 @@ fn mail_that_only_its_copy_had_sent_is_marked_however_often_that_has_restarted()
     assert_repeat_is_marked(false);
 }
 
-fn assert_repeat_is_marked(has_original_sent_it: bool) {
+/// Expected to fail: the recipient keeps a watermark for only so many starts.
+#[test]
+#[should_panic(expected = "collected mail came again")]
+fn an_office_repeats_nothing_however_often_its_copy_has_restarted() {
+    let (mut world, unanswered) = after_many_starts_of_a_copy(true);
+    assert!(world.victim.tables.incoming(unanswered).unwrap().is_none(), "collected mail came again");
+}
+
+/// The original has returned. Also gives the message whose receipt it had not heard.
+fn after_many_starts_of_a_copy(has_original_sent_it: bool) -> (World, splitmesh_protocol::MessageId) {
     let mut world = forgetful_world();
     let deliver = |world: &mut World, channel: Option<String>| {
         let content = Content { envelope: Envelope { channel, ..Envelope::default() }, ..content(0, 10) };
@@ -107,6 +116,11 @@ fn assert_repeat_is_marked(has_original_sent_it: bool) {
     (0..CURSORS_KEPT + 2).for_each(|_| _ = restart(&mut world));
     world.friend = original;
     world.run_for(Time::from_secs(60));
+    (world, unanswered)
+}
+
+fn assert_repeat_is_marked(has_original_sent_it: bool) {
+    let (mut world, unanswered) = after_many_starts_of_a_copy(has_original_sent_it);
     let again =
         world.victim.tables.incoming(unanswered).unwrap().expect("the recipient has not forgotten the original");
     assert!(again.in_doubt, "collected mail came again unmarked");

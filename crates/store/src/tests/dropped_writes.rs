@@ -4,9 +4,9 @@ use super::*;
 use crate::database::pages::PAGE_BYTES;
 use std::os::unix::fs::FileExt;
 
-/// Drops the last write of the `nth` page that a checkpoint has changed, if there are so many. The file stays open, since
-/// closing it would end SQLite's locks.
-fn with_stale_page(nth: usize) -> Option<(TempDir, fs::File, Store, Vec<MessageId>)> {
+/// Drops the last write of these among the pages that a checkpoint has changed, if there are so many. The file stays open,
+/// since closing it would end SQLite's locks.
+fn with_stale_pages(nths: &[usize]) -> Option<(TempDir, fs::File, Store, Vec<MessageId>)> {
     let (dir, mut store, mut sent) = filled(20);
     let file = database::open_private(&dir.path().join(database::FILE)).unwrap();
     let checkpointed = |store: &mut Store| {
@@ -22,8 +22,10 @@ fn with_stale_page(nth: usize) -> Option<(TempDir, fs::File, Store, Vec<MessageI
     apply(&mut store, added.iter().copied().map(key));
     let after = checkpointed(&mut store);
     let pages = (0..).step_by(PAGE_BYTES).zip(before.chunks(PAGE_BYTES).zip(after.chunks(PAGE_BYTES)));
-    let (at, (old, _)) = pages.filter(|(_, (old, new))| old != new).nth(nth)?;
-    file.write_all_at(old, at).unwrap();
+    for &nth in nths {
+        let (at, (old, _)) = pages.clone().filter(|(_, (old, new))| old != new).nth(nth)?;
+        file.write_all_at(old, at).unwrap();
+    }
     Some((dir, file, store, [sent, added].concat()))
 }
 
@@ -31,7 +33,7 @@ fn with_stale_page(nth: usize) -> Option<(TempDir, fs::File, Store, Vec<MessageI
 fn no_dropped_write_of_a_page_takes_a_row_back() {
     for restarts in [false, true] {
         let mut cases = 0;
-        while let Some((dir, _file, mut store, queued)) = with_stale_page(cases) {
+        while let Some((dir, _file, mut store, queued)) = with_stale_pages(&[cases]) {
             if restarts {
                 drop(store);
                 store = open(dir.path(), 2).unwrap().0;
@@ -46,5 +48,18 @@ fn no_dropped_write_of_a_page_takes_a_row_back() {
             cases += 1;
         }
         assert!(cases >= 8, "{cases}");
+    }
+}
+
+/// Expected to fail: the sums can name only one.
+#[test]
+#[should_panic(expected = "a key is forgotten")]
+fn two_dropped_writes_take_no_row_back_over_a_restart() {
+    for (dir, _file, store, queued) in (0..).map_while(|nth| with_stale_pages(&[nth, nth + 1])) {
+        drop(store);
+        let Ok((store, _)) = open(dir.path(), 2) else { continue };
+        let reader = store.reader().unwrap();
+        let is_forgotten = |id: &MessageId| matches!(reader.accepted_under(draft(id.seq).retry.unwrap()), Ok(None));
+        assert!(!queued.iter().any(is_forgotten), "a key is forgotten");
     }
 }

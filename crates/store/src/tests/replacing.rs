@@ -105,7 +105,7 @@ fn a_backup_counts_the_mail_that_it_lacks_and_restores_the_rest() {
     assert_eq!(verify_backup(&backup_of(&store)[..]).unwrap(), Lacks::default());
     spoil(&store, sent[3]);
     // The inbox's one message lies last.
-    store.file.file.set_len(store.totals.space - 4096).unwrap();
+    store.file.file.set_len(store.totals.space - 2 * 4096).unwrap();
     let (backup, copy) = (backup_of(&store), tempfile::tempdir().unwrap());
     assert_eq!(verify_backup(&backup[..]).unwrap(), Lacks { content: 2, history: 0 });
     restore(&backup, copy.path(), OWNER, &KEY, None).unwrap();

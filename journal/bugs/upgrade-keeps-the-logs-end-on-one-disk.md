@@ -1,0 +1,15 @@
+# An upgrade after a power cut leaves the last accepted mail on one member's disk
+
+**Open.** Found by an independent tester (a model). By its code, the upgrade to 0.6.0 had the same gap.
+
+**Promise.** "With three or more, any one can be lost with its disk, and no mail is lost or repeated." "`replace` and `remove` refuse a dead member that may have such a copy" (docs/members.md).
+
+**Trigger.** Three members of 0.6 lose power, and next start with this version. The guide says to stop them with SIGTERM, but only warns that they "may refuse the upgrade" otherwise. The one that is to apply the log's end lacks the disk for its upgrade, and exits. It is replaced. The loss of its disk at any time before the others have copied it would do as well.
+
+**How it shows.** `member replace 1` exits 0 with no `--lose-mail`. The office serves, and knows nothing of the mail that it accepted since the databases' last sync, which is up to half a second's: all 30 notes of a burst in one run. If that member is replaced without having started this version, all arrive.
+
+**Cause.** `plan` (crates/group/src/member/process/upgrade_plan.rs) gives one voter `ApplyTail`, and the others `DropLog`. Those upgrade at once and erase their old logs, before the one has applied anything. They keep no note that the log went further, so once that one is declared dead, their floor is their own.
+
+**Fix to try.** Have the others stay in `agree_to_upgrade`, with their folders unchanged, until a member answers that has applied that far, and plan again if it is declared dead. Keep the old log until the snapshot has come. At the least, store where the log ended, and ask for `--lose-mail` below that.
+
+**Test.** `upgrade_keeps_the_logs_end_on_one_disk.py`

@@ -1,6 +1,6 @@
 # `doctor` calls a working office `blocked_port`, if its proxy comes from the unit's environment
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `proxy` is by default "from the environment", and `doctor` "goes through the office's proxy" (docs/operations.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `examine_office` (`src/inspect/doctor.rs`) calls `Proxy::choose` with its own environment, and ignores the links that the running office reports.
 
-**Fix to try.** Have the status name the proxy in use. Report no `blocked_port` while the office's own links give a safe plan.
+**Fix.** With no `proxy` in the settings, an office that can send overrules the command's own probes. The status does not name the proxy, whose address may hold a password.
 
 **Test.** `doctor_ignores_the_units_proxy.py`.

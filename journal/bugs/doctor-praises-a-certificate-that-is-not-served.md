@@ -1,6 +1,6 @@
 # `sudo doctor` praises a renewed certificate while the office serves the expired one
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "replace the two files: the next connection uses them" (docs/api.md). "Run commands as root or as the folder's user", "systemd gives a folder to its unit's user at each start", and `certificate_expired` and `wrong_owner` (docs/operations.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `machine::tls` (`src/inspect/doctor/machine.rs`) reads the files with the caller's rights, and never asks what is served. `check_access_of` leaves both files out. And `StateDirectory=` changes owners only if the top folder's is wrong, so it does not mend a file inside.
 
-**Fix to try.** Put the served expiry, and the last error of a renewal, in `/v1/status`, and judge by that. Check both files under `wrong_owner`. Correct that sentence of the guide.
+**Fix.** The status has `certificate_error`, which says why the office cannot serve its files as they are, and `doctor` goes by that. To judge the files' modes from outside would have been wrong for a key that a group opens.
 
 **Test.** `doctor_praises_a_certificate_that_is_not_served.py`.

@@ -1,6 +1,6 @@
 # A file that can never fit stops all later files for that office, and cannot be cancelled
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `failed/` has "Those that this office has refused". "To stop one, give `cancel` the id in `sending/KEY/.id`." (docs/applications.md)
 
@@ -11,6 +11,6 @@
 
 **Cause.** `is_refused_for_good` in src/mail/folder/job.rs takes every 507 as passing, and `Outgoing::round` holds up that recipient meanwhile. The office gives 507 also for what exceeds the limit by itself.
 
-**Fix to try.** Answer 413 for a message that is larger than a limit. Let a user take back a job that has no id.
+**Fix.** The one place that judges the outbox's room adds `never_fits` to its 507 for what an empty outbox would refuse, and the folder fails that file. We first answered 413. That broke three tests, and would have broken programs that keep such mail until the limit is raised. A job whose file has been moved away now ends, which also covers a file that is too large for the disk, and a sync that fails after the last move.
 
 **Test.** `file_that_never_fits_stops_the_folder.py`

@@ -1,6 +1,6 @@
 # A file that is still being written is moved to `failed/`
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "A file is sent once no program has it open for writing". (docs/applications.md)
 
@@ -11,6 +11,8 @@
 
 **Cause.** `Outgoing::take` in src/mail/folder/outgoing.rs skips both checks if `open_regular` fails. `Job::send` then takes any error of `open` as final.
 
-**Fix to try.** Take `EWOULDBLOCK` as "open for writing". Leave a regular file that cannot be read in `out/`, and say why it waits.
+**Fix.** No error of `open` fails a regular file. A writer's lease means that it is being written. One that may not be read stays in `out`, with a line that says so. Our first try still failed the script, since rustix's error is not an `io::Error`.
 
 **Test.** `folder_fails_a_file_that_is_being_written.py`
+
+**Cost.** A file that can never be read stays in `out`, where 0.6 moved it to `failed`.

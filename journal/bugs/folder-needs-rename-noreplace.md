@@ -1,6 +1,6 @@
 # On a local file system with no `RENAME_NOREPLACE`, nothing reaches `in/`, `sent/` or `failed/`
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** The guide asks only for "one local file system", also one "with no leases". (docs/applications.md)
 
@@ -10,6 +10,6 @@
 
 **Cause.** `move_unless_taken` in src/mail/folder.rs has no other way.
 
-**Fix to try.** Try it in `lay_out`, and refuse to start with a clear reason.
+**Fix.** The command tries such a move at its start, and refuses that file system. A link and an unlink would do the move in two steps, and a kill between them would hand a file over twice.
 
 **Test.** `folder_needs_rename_noreplace.py`

@@ -1,6 +1,6 @@
 # In a large drop, a newer file goes before an older one
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "They go oldest first." (docs/applications.md)
 
@@ -10,6 +10,6 @@
 
 **Cause.** A listing takes several `getdents` calls, so it can have a later file and miss an earlier one. `quiet_files` in src/mail/folder/outgoing.rs then finds the later one quiet a round sooner.
 
-**Fix to try.** Hold a quiet file back while a file that is less than a round or two younger in `seen` has an older mtime.
+**Fix.** A quiet file waits for an older one that was first seen at most one listing after it. To wait for every older file would let a stream of `cp -p` hold new files up for ever. `due` in `outgoing.rs` has a unit test, since the script shows the race only at times.
 
 **Test.** `folder_sends_a_large_drop_out_of_order.py`

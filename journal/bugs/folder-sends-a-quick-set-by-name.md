@@ -1,6 +1,6 @@
 # Files that a script writes one after another go in the order of their names
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "They go oldest first." (docs/applications.md)
 
@@ -10,6 +10,6 @@
 
 **Cause.** `quiet_files` in src/mail/folder/outgoing.rs sorts by mtime and then by path. Files of one clock tick have the same mtime.
 
-**Fix to try.** Break ties by the order of inotify's events. Or say in the guide that files of the same few milliseconds go by name.
+**Fix.** Files of one time go by inode number, which rises as files are made in a folder. inotify would be exact, but knows nothing of files that were dropped while the command was down or before a new folder was watched. The order can still be wrong within one tick of the clock, if a lower inode is freed in that tick or a file is overwritten in place.
 
 **Test.** `folder_sends_a_quick_set_by_name.py`

@@ -1,6 +1,6 @@
 # Files for an office whose name looks unfinished are never sent, and nothing is said
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `out/OFFICE/` has "Files to send to that office", and standard error "says why one waits". (docs/applications.md)
 
@@ -10,6 +10,6 @@
 
 **Cause.** `quiet_files` in src/mail/folder/outgoing.rs applies `finished_names` to the offices' folders too.
 
-**Fix to try.** Pass over only hidden folders there.
+**Fix.** Only hidden folders are passed over in `out`.
 
 **Test.** `folder_skips_an_office_by_its_name.py`

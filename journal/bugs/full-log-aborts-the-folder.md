@@ -1,6 +1,6 @@
 # `folder` and `recv --exec` abort when their log's disk is full
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** A message "is tried again ... for ever", and the folder "says why one waits". (docs/applications.md)
 
@@ -10,6 +10,6 @@
 
 **Cause.** `eprintln!` panics when it cannot write, in src/mail/worker.rs, src/mail/folder.rs and src/folder/*.rs.
 
-**Fix to try.** Ignore errors of standard error, as `pass_on` does.
+**Fix.** Every command writes to standard error through `remark!`, which ignores a failure. Clippy denies `eprintln!` in the program.
 
 **Test.** `full_log_aborts_the_folder.py`

@@ -1,6 +1,6 @@
 # The drop folder's printed commands, pasted together, leave a folder that its service can never use
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** The block under "The package has a unit" in docs/applications.md.
 
@@ -10,6 +10,6 @@
 
 **Cause.** `packaging/systemd/splitmesh-folder@.service` is `Type=simple`, so `enable --now` returns before the folders exist.
 
-**Fix to try.** Make or chown them in an `ExecStartPre=+`.
+**Fix.** The unit makes both folders in `ExecStartPre`, for which `systemctl` waits. It does so as its own user: root would follow that user's links.
 
 **Test.** `guides_drop_folder_belongs_to_root.py`.

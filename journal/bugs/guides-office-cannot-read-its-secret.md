@@ -1,6 +1,6 @@
 # The office of deployment step 4 never starts: its secret belongs to root
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** docs/deployment.md, step 4, run "with `sudo`": `init office --key-file /media/stick/secret`, `roster update`, `systemctl enable --now`.
 
@@ -12,6 +12,6 @@
 
 **Also.** With the package, `doctor` calls an office that is down `port_taken`, which the guide says "cannot start either". The port is only held by its own socket unit.
 
-**Fix to try.** Give a new secret to the owner of `/var/lib/splitmesh`, or pass it with `LoadCredential=`. Check it under `wrong_owner`.
+**Fix.** `init office` gives a folder in `/var/lib/splitmesh` to the package's user first, as the unit would later, and so the new secret goes to that user too. We first did so for any parent, but that would give root's keys to whoever owns a home folder. `doctor` reports a secret that only another user can read as `wrong_owner`.
 
 **Test.** `guides_office_cannot_read_its_secret.py`.

@@ -1,6 +1,6 @@
 # The printed log filter hides why a node has exited
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** Off a terminal, nodes log "one JSON object a line", and `journalctl ... | jq -R 'fromjson? | select(.level != "INFO")'` shows the trouble (docs/operations.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `src/main.rs` prints a node's last error as it does a command's.
 
-**Fix to try.** Log it at level ERROR when standard error is no terminal.
+**Fix.** Off a terminal, a node logs that error at level ERROR. The plain line follows it, for programs that read it and for `SPLITMESH_LOG=off`.
 
 **Test.** `printed_log_filter_hides_why_a_node_exits.py`.

@@ -1,6 +1,6 @@
 # With a locked delegate key and an office under a credential, `delegate revoke` always exits 1, though it has published
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "The command exits 5 unless the revocation is published" (docs/deployment.md). `SPLITMESH_KEY_FILE` gives the secret "to any command" (docs/encryption.md).
 
@@ -11,6 +11,6 @@
 
 **Cause.** `Signatory::hand_out` (`src/admin/signatory.rs`) unlocks the office's private key only to learn its public half, after it has published. `Secret::fetch` (`crates/node/src/folder/key_file.rs`) applies the variable to every key.
 
-**Fix to try.** Ask the running office whether it is void, as `Publisher::is_void` does.
+**Fix.** The command asks the running office whether its key is void, and opens only the signer's key.
 
 **Test.** `revoke_fails_with_two_locked_keys.py`.

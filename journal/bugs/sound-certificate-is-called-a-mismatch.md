@@ -1,6 +1,6 @@
 # A matching certificate and key are refused as a mismatch
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `bad_certificate` means that a file "cannot be read, or they do not match" (docs/operations.md). The code says "Whether it keeps every rule of the standard is for the clients to judge."
 
@@ -10,6 +10,6 @@
 
 **Cause.** `Files::parse` (`crates/api/src/server/tls.rs`) calls every error of `CertifiedKey::from_der` a mismatch.
 
-**Fix to try.** Say so only for `InconsistentKeys`. Otherwise name the version, and advise a `subjectAltName`.
+**Fix.** Only `InconsistentKeys` is called a mismatch. A certificate of version 1 is still refused, with what it lacks.
 
 **Test.** `sound_certificate_is_called_a_mismatch.py`.

@@ -1,6 +1,6 @@
 # A clean-up of empty folders stops the drop folder both ways, and it runs on
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** The folder sends and saves, and "says why one waits". (docs/applications.md)
 
@@ -10,6 +10,6 @@
 
 **Cause.** Only `lay_out` in src/mail/folder.rs makes `sending` and `.arriving`, and the lock is on the latter.
 
-**Fix to try.** Lay the folder out in each round, or keep a file in each, or exit.
+**Fix.** Each round lays the folder out, and the lock is on a file that is not empty.
 
 **Test.** `sweep_of_empty_folders_stops_the_folder.py`

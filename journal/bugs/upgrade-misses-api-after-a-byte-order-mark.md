@@ -1,6 +1,6 @@
 # The package's upgrade stops an office whose settings begin with a byte order mark
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** The socket unit must match `api`, and "Installing the package sees to that for the offices that exist" (docs/operations.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** The `sed` in `packaging/debian/postinst` wants `api` at the start of a line.
 
-**Fix to try.** Strip the mark, or have the program print the address.
+**Fix.** `postinst` strips the mark.
 
 **Test.** `upgrade_misses_api_after_a_byte_order_mark.py`.

@@ -1,6 +1,6 @@
 # A file that waits in the drop folder is failed after a weekend off
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "The command and the office may be killed at any time", and `sending/` has "those on their way, also while the recipient is away" (docs/applications.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `Job::send` (src/mail/folder/job.rs) compares the wall clock with the job folder's time. But keys expire by the office's running time, and a certain refusal is not recorded. By the code, a clock that is set forward by a day does the same.
 
-**Fix to try.** Record a certain refusal, and fail only a job whose last try had no answer. Ask the office how far back it knows keys.
+**Fix.** A job has the note `.unsent` from when it is taken, and again after each refusal for room. The note is removed durably before a try. Only a job without it can be too old to tell, which now takes a stop in the midst of a try.
 
 **Test.** `weekend_fails_a_waiting_file.py`
+
+**Cost.** One sync for each try, and another for a refusal.

@@ -118,6 +118,7 @@ pub fn run(command: Command) -> Result<Report> {
             ensure!(!key_path.exists(), "{} already exists, and is never overwritten", key_path.display());
             let is_said = unlocked || std::env::var_os("SPLITMESH_UNLOCKED").is_some_and(|value| value == "1");
             let lock = lock.or_ask(is_said)?;
+            folder.create_if_packaged().with_context(|| format!("cannot make {}", folder.path().display()))?;
             let key = key::create_locked(&folder, &lock)?;
             folder.create_settings(&settings)?;
             folder.prepare_first_store()?;

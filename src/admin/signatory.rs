@@ -179,9 +179,9 @@ impl Signatory {
             );
         }
         report.json["published"] = json!(is_published);
-        report.lines.push(match held.member(&Folder::at(office).identity()?.public()) {
-            Some(_) => Publisher::open(office)?.publication(is_published),
-            None => "That office's key is void, so no relay tells it whether this is published. To make sure, run the \
+        report.lines.push(match Publisher::open(office)?.is_void()? {
+            false => Publisher::open(office)?.publication(is_published),
+            true => "That office's key is void, so no relay tells it whether this is published. To make sure, run the \
                      command again with another office."
                 .into(),
         });

@@ -84,6 +84,13 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     // Read after the wait: a revoked office may only now have learnt so.
     let roster = folder.roster()?;
     let prober = Prober::new(Proxy::choose(settings.proxy.as_deref())?)?;
+    let way_out = match prober.examine(&roster, true) {
+        // The office's environment may name another proxy than this command's.
+        tried if tried.problem.is_some() && settings.proxy.is_none() && status.is_some_and(|it| it.office.can_send) => {
+            Finding::good("relays", "the office reaches them, though this command does not")
+        }
+        tried => tried,
+    };
     let survey = Credentials::of(folder)?.map(|credentials| Survey::take(&credentials));
     let mut findings = vec![
         machine::secrets(folder)?,
@@ -93,10 +100,10 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
             .unwrap_or_else(|| machine::office_process(folder, settings.api, &answer)),
         roster::key(&roster, key, status.map(|status| &status.office)),
         roster::fleet(&roster),
-        prober.examine(&roster, true),
+        way_out,
     ];
     findings.extend(survey.iter().flat_map(|survey| members::examine(folder, survey)));
-    findings.extend(machine::tls(folder, &settings));
+    findings.extend(machine::tls(folder, &settings, status));
     findings.extend(roster::returns(&roster));
     findings.extend(roster::names(&roster));
     findings.extend(roster::signers(&roster));

@@ -1,5 +1,6 @@
 //! `splitmesh folder`: sends the files that programs drop in a folder, and saves those that arrive.
 
+mod handed;
 mod incoming;
 mod job;
 mod outgoing;
@@ -7,15 +8,15 @@ mod writers;
 
 use crate::client::{self, Client, OfficeDir};
 use crate::output::plain;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use percent_encoding::percent_decode;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{CWD, Mode, OFlags, RenameFlags, renameat_with};
 use splitmesh_api::DEFAULT_CHANNEL;
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -44,11 +45,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(refusal) = client.inbox(place, 1, Duration::ZERO).err().filter(|error| !client::may_pass(error)) {
         return Err(refusal);
     }
-    let _lock = lay_out(root).with_context(|| format!("cannot use {}", root.display()))?;
+    let _lock = take_charge(root).with_context(|| format!("cannot use {}", root.display()))?;
     let mut outgoing = outgoing::Outgoing::open(root, &args.channel)?;
     std::thread::scope(|scope| {
         scope.spawn(|| repeat(&args.office, |client, _| incoming::save_all(client, root, &args.channel)));
-        repeat(&args.office, |client, troubles| outgoing.round(client, troubles))
+        repeat(&args.office, |client, troubles| {
+            // A clean-up may have removed those that were empty.
+            lay_out(root).unwrap_or_else(|error| troubles.push(error));
+            outgoing.round(client, troubles)
+        })
     })
 }
 
@@ -67,15 +72,32 @@ fn repeat(office: &OfficeDir, mut round: impl FnMut(&Client, &mut Vec<anyhow::Er
 }
 
 /// No other process serves the folder while the file that this gives is open.
-fn lay_out(root: &Path) -> Result<File> {
+fn take_charge(root: &Path) -> Result<File> {
+    lay_out(root)?;
+    let lock = File::options().append(true).create(true).mode(0o600).open(root.join(".lock"))?;
+    lock.try_lock().context("another `splitmesh folder` serves it")?;
+    // So that no clean-up of empty files takes it.
+    lock.set_len(1)?;
+    ensure!(
+        !try_a_move(&root.join(incoming::ARRIVING)).is_err_and(|error| error.kind() == ErrorKind::InvalidInput),
+        "its file system cannot move a file without the risk of overwriting another. Use one such as ext4"
+    );
+    Ok(lock)
+}
+
+fn try_a_move(folder: &Path) -> io::Result<()> {
+    let scratch = tempfile::tempdir_in(folder)?;
+    let [from, to] = ["from", "to"].map(|name| scratch.path().join(name));
+    File::create(&from)?;
+    Ok(renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE)?)
+}
+
+fn lay_out(root: &Path) -> Result<()> {
     make_folder(root, OWN)?;
     for (name, mode) in [("out", SHARED), ("sent", SHARED), ("failed", SHARED), ("in", OWN), (job::SENDING, OWN)] {
         make_folder(&root.join(name), mode)?;
     }
-    make_folder(&root.join(incoming::ARRIVING), 0o700)?;
-    let lock = File::open(root.join(incoming::ARRIVING))?;
-    lock.try_lock().context("another `splitmesh folder` serves it")?;
-    Ok(lock)
+    Ok(make_folder(&root.join(incoming::ARRIVING), 0o700)?)
 }
 
 fn make_folder(path: &Path, mode: u32) -> io::Result<()> {
@@ -89,8 +111,18 @@ fn make_folder(path: &Path, mode: u32) -> io::Result<()> {
 fn move_unless_taken(from: &Path, to: &Path) -> io::Result<bool> {
     match renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE) {
         Err(rustix::io::Errno::EXIST) => Ok(false),
-        moved => moved.map_err(Into::into).and_then(|()| splitmesh_durable::sync_name(to)).map(|()| true),
+        moved => moved.map_err(Into::into).and_then(|()| sync_move(from, to)).map(|()| true),
     }
+}
+
+/// With no journal, a power cut can leave a file in both folders until each is synced.
+fn sync_move(from: &Path, to: &Path) -> io::Result<()> {
+    [to, from].iter().filter_map(|path| path.parent()).try_for_each(|folder| {
+        match rustix::fs::open(folder, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()) {
+            Err(rustix::io::Errno::NOENT) => Ok(()),
+            folder => File::from(folder?).sync_all(),
+        }
+    })
 }
 
 /// An office's name may hold slashes and dots. No two names get the same folder.

@@ -44,7 +44,7 @@ fn a_file_that_cannot_fit_is_refused_whole_and_goes_once_there_is_room() {
     });
     sender.stop();
     let cramped = restart_with("9");
-    sender.run(&send).fails_with("the outbox holds all that it may");
+    sender.run(&send).fails_with("it is more than the outbox may hold");
     assert!(sent(sender).is_empty());
     drop(cramped);
     let _roomy = restart_with("13");

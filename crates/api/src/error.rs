@@ -50,7 +50,7 @@ impl Error {
             let tail = message.char_indices().nth_back(LONGEST_MESSAGE / 2).map_or(0, |(at, _)| at);
             message = format!("{}...{}", &message[..starts[LONGEST_MESSAGE / 2]], &message[tail..]);
         }
-        Self { error: code, message }
+        Self { error: code, message, never_fits: false }
     }
 
     pub fn bad_request(message: impl Into<String>) -> Self {
@@ -99,6 +99,13 @@ impl Error {
                 Self::new(Code::WrongOffset, "another request has added to that upload")
             }
             Failure::Refused(Refusal::TooLarge) => Self::new(Code::TooLarge, "the file is too large"),
+            Failure::Refused(Refusal::NeverFits) => Self {
+                never_fits: true,
+                ..Self::new(
+                    Code::OutboxFull,
+                    "it is more than the outbox may hold for a recipient or for this token: send less at once, or raise `outbox_mb` or the token's `--outbox-mb`",
+                )
+            },
             Failure::Refused(Refusal::TooManyUploads) => {
                 Self::new(Code::OutboxFull, "this token has too many unfinished uploads")
             }

@@ -73,6 +73,7 @@ impl Server {
             downloads: Budget::new(budget, folder.data_path()),
             saved_reports: Default::default(),
             listener: Listener { address, has_tls: tls.is_some() },
+            certificate: certificate.clone(),
             turns: Default::default(),
             clock,
             searching: Default::default(),

@@ -27,6 +27,7 @@ pub struct Api {
     pub run: u32,
     pub claims: parking_lot::Mutex<crate::inbox::claim::Index>,
     pub listener: crate::inbox::parts::Listener,
+    pub certificate: Option<Arc<crate::Certificate>>,
     pub turns: crate::inbox::turn::Turns,
     /// A plain office's running time.
     pub clock: splitmesh_store::Clock,

@@ -314,6 +314,8 @@ pub struct Status {
     /// Where its port listens, which the settings may no longer say.
     pub api: std::net::SocketAddr,
     pub api_has_tls: bool,
+    /// Why it serves an earlier certificate than that in its files.
+    pub certificate_error: Option<String>,
     #[serde(flatten)]
     pub office: OfficeStatus,
     pub store: StoreStatus,
@@ -445,6 +447,9 @@ pub struct TokenInfo {
 pub struct ErrorBody {
     pub error: Code,
     pub message: String,
+    /// Even an empty outbox would refuse it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub never_fits: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

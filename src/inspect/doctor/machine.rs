@@ -60,7 +60,16 @@ fn has_tpm() -> bool {
     Command::new("systemd-creds").arg("has-tpm2").output().is_ok_and(|done| done.status.success())
 }
 
-pub fn tls(folder: &Folder, settings: &OfficeSettings) -> Option<Finding> {
+pub fn tls(folder: &Folder, settings: &OfficeSettings, status: Option<&Status>) -> Option<Finding> {
+    let correct = "Correct that file or setting, and let the office's user read it: the office cannot start like this.";
+    if let Some(error) = status.and_then(|status| status.certificate_error.as_ref()) {
+        return Some(Finding::bad(
+            "api",
+            "bad_certificate",
+            format!("it serves its last certificate: {error}"),
+            correct,
+        ));
+    }
     let renew = "Renew it, and replace its files. The office takes them up at the next connection.";
     match Certificate::load(folder, settings).map(|certificate| certificate.as_ref().map(Certificate::expiry)) {
         Ok(Some(expiry)) if expiry.is_past() => {
@@ -85,10 +94,7 @@ pub fn tls(folder: &Folder, settings: &OfficeSettings) -> Option<Finding> {
                 "Set `tls_certificate` and `tls_key` in settings.toml.",
             ))
         }
-        Err(error) => {
-            let advice = "Correct that file or setting: the office cannot start with it.";
-            Some(Finding::bad("api", "bad_certificate", format!("{error:#}"), advice))
-        }
+        Err(error) => Some(Finding::bad("api", "bad_certificate", format!("{error:#}"), correct)),
     }
 }
 

@@ -1,9 +1,9 @@
 //! Saves each message in `in/OFFICE` once, also if an importer takes the file while this process is down.
 //!
 //! A message is written to a draft, then marked as whole, moved into place, collected and unmarked. So a mark with no
-//! draft proves that its file has been handed over.
+//! draft proves that its file has been handed over. Its id then moves to the lists in [`handed`].
 
-use super::{OWN, SHARED, folder_of, make_folder, move_unless_taken};
+use super::{OWN, SHARED, folder_of, handed, make_folder, move_unless_taken};
 use crate::client::{self, Client, LONGEST_WAIT};
 use crate::mail::recv::{Item, file_name};
 use crate::mail::worker;
@@ -29,15 +29,17 @@ pub fn save_all(client: &Client, root: &Path, channel: &str) -> Result<()> {
     Ok(())
 }
 
-struct Arrival {
+struct Arrival<'a> {
+    root: &'a Path,
+    id: &'a str,
     draft: PathBuf,
     mark: PathBuf,
 }
 
-impl Arrival {
-    fn of(root: &Path, id: &str) -> Self {
+impl<'a> Arrival<'a> {
+    fn of(root: &'a Path, id: &'a str) -> Self {
         let draft = root.join(ARRIVING).join(id);
-        Self { mark: draft.with_extension("whole"), draft }
+        Self { root, id, mark: draft.with_extension("whole"), draft }
     }
 
     fn write(&self, client: &Client, item: &Item) -> Result<()> {
@@ -48,11 +50,18 @@ impl Arrival {
     }
 
     fn forget(self) -> std::io::Result<()> {
+        if self.mark.try_exists()? && !self.draft.try_exists()? {
+            handed::add(self.root, self.id)?;
+        }
         [self.mark, self.draft].iter().filter(|path| path.exists()).try_for_each(fs::remove_file)
     }
 }
 
 fn save(client: &Client, root: &Path, item: &Item) -> Result<()> {
+    if handed::has(root, &item.entry.id).context("cannot read the list of files that have arrived")? {
+        remark!("{} has come again, and is not saved twice", item.entry.id);
+        return Ok(());
+    }
     let arrival = Arrival::of(root, &item.entry.id);
     if !arrival.mark.try_exists()? {
         // Half a file must not keep a full disk from smaller ones.

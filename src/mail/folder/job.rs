@@ -3,7 +3,7 @@
 //! So one rename takes it and gives it an idempotency key, and another ends its job.
 
 use super::writers::Lease;
-use super::{OWN, make_folder, move_unless_taken, office_of};
+use super::{OWN, folder_of, make_folder, move_unless_taken, office_of, sync_move};
 use crate::client::{self, Client, Draft};
 use crate::describe;
 use crate::mail::recv::file_name;
@@ -21,6 +21,8 @@ use std::time::{Duration, SystemTime};
 pub const SENDING: &str = "sending";
 /// In a job's folder, once the office has accepted the file.
 const ID: &str = ".id";
+/// In a job's folder while no try can have been accepted, so that it may wait for any time.
+const UNSENT: &str = ".unsent";
 /// The office knows a key for a day at least.
 const KEY_LIFE: Duration = Duration::from_hours(23);
 const ASK: &str = "Ask its recipient before you send it again";
@@ -51,9 +53,10 @@ impl Job {
         move_to: impl FnOnce(&Path) -> Result<bool>,
     ) -> Result<Option<Self>> {
         let dir = root.join(SENDING).join(format!("{:016x}", getrandom::u64()?));
-        let (office, name) = (dir.join(super::folder_of(&recipient_of(path))), path.file_name().unwrap_or_default());
+        let (office, name) = (dir.join(folder_of(&recipient_of(path))), path.file_name().unwrap_or_default());
         let job = Self { file: office.join(name), dir, id: None, version: Some(version.clone()), refused: None };
         let made = make_folder(&job.dir, OWN).and_then(|()| make_folder(&office, OWN));
+        let made = made.and_then(|()| job.note_unsent());
         let is_taken = made.map_err(Into::into).and_then(|()| move_to(&job.file));
         if !matches!(is_taken, Ok(true)) {
             job.remove();
@@ -88,9 +91,14 @@ impl Job {
 
     /// Says whether the job has ended.
     pub fn advance(&mut self, client: &Client, channel: &str, root: &Path) -> Result<bool> {
+        if self.file.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            remark!("{}", plain(&format!("{} has been moved away", self.file.display())));
+            self.remove();
+            return Ok(true);
+        }
         let fate = match &self.id {
             Some(id) => fate_of(client, id)?,
-            None => self.send(client, channel)?,
+            None => self.send(client, channel, root)?,
         };
         let (path, words) = match &fate {
             Fate::Open => return Ok(false),
@@ -102,17 +110,21 @@ impl Job {
         Ok(true)
     }
 
-    fn send(&mut self, client: &Client, channel: &str) -> Result<Fate> {
+    fn send(&mut self, client: &Client, channel: &str, root: &Path) -> Result<Fate> {
         let key = format!("folder:{}", name_of(&self.dir));
         if let Some(message) = client.sent_under(&key)? {
             return self.note_acceptance(message.id);
         }
-        if self.dir.metadata()?.modified()?.elapsed().is_ok_and(|age| age > KEY_LIFE) {
+        let is_old = self.dir.metadata()?.modified()?.elapsed().is_ok_and(|age| age > KEY_LIFE);
+        let unsent = self.dir.join(UNSENT);
+        let is_unsent = unsent.try_exists()?;
+        if is_old && !is_unsent {
             return Ok(Fate::Failed(format!("it was cut off too long ago to tell whether it was sent. {ASK}")));
         }
         File::open(&self.dir)?.set_modified(SystemTime::now())?;
         let file = match open_regular(&self.file) {
             Ok(file) => file,
+            Err(error) if error.is::<io::Error>() => return Err(error),
             Err(error) => return Ok(Fate::Failed(format!("it cannot be read: {error:#}"))),
         };
         ensure!(Lease::on(&file)?.is_some(), "it has been opened for writing again");
@@ -125,8 +137,12 @@ impl Job {
             return Ok(Fate::Failed("it was written to after it had been taken, so it may not be whole".into()));
         }
         // A power cut must not put a file that has been sent back in `out`.
-        sync_name(&self.file)?;
         let (to, name) = (self.recipient(), name_of(&self.file));
+        sync_move(&root.join("out").join(folder_of(&to)).join(&name), &self.file)?;
+        if is_unsent {
+            fs::remove_file(&unsent)?;
+        }
+        sync_name(&unsent)?;
         let draft = Draft {
             to: &to,
             filename: Some(&name),
@@ -139,8 +155,16 @@ impl Job {
         self.refused = outcome.as_ref().err().and_then(client::code_of).map(|_| file);
         match outcome {
             Err(error) if is_refused_for_good(&error) => Ok(Fate::Failed(error.to_string())),
+            Err(error) if matches!(client::code_of(&error), Some(Code::OutboxFull | Code::DiskFull)) => {
+                self.note_unsent().and_then(|()| sync_name(&unsent))?;
+                Err(error)
+            }
             receipt => self.note_acceptance(receipt?.id),
         }
+    }
+
+    fn note_unsent(&self) -> io::Result<()> {
+        File::create(self.dir.join(UNSENT)).map(drop)
     }
 
     fn note_acceptance(&mut self, id: String) -> Result<Fate> {
@@ -174,6 +198,7 @@ impl Job {
 fn is_refused_for_good(error: &anyhow::Error) -> bool {
     use Code::{AmbiguousRecipient, BadRequest, TooLarge, UnknownRecipient};
     matches!(client::code_of(error), Some(BadRequest | UnknownRecipient | AmbiguousRecipient | TooLarge))
+        || matches!(error.downcast_ref(), Some(client::Error::Refused(refusal)) if refusal.never_fits)
 }
 
 fn fate_of(client: &Client, id: &str) -> Result<Fate> {
@@ -202,7 +227,9 @@ fn write_note(path: &Path, words: &str) -> Result<bool> {
 /// It follows no link, which might lead to the office's keys, and waits for no pipe.
 pub fn open_regular(path: &Path) -> Result<File> {
     ensure!(path.symlink_metadata()?.is_file(), "it is not a regular file");
-    Ok(rustix::fs::open(path, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?.into())
+    Ok(rustix::fs::open(path, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
+        .map_err(io::Error::from)?
+        .into())
 }
 
 pub fn recipient_of(file: &Path) -> String {

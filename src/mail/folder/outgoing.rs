@@ -4,10 +4,9 @@ use super::job::{self, Job};
 use super::writers::{self, Lease};
 use crate::client::Client;
 use crate::mail::steady::Version;
-use anyhow::{Context, Error, Result, anyhow};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use rustix::fs::{CWD, Mode, OFlags, RenameFlags, renameat, renameat_with};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ffi::OsStr;
 use std::fs::{self, DirEntry, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -25,17 +24,24 @@ pub struct Outgoing<'a> {
     root: &'a Path,
     channel: &'a str,
     /// Since when each file in `out` has been as it is.
-    seen: BTreeMap<PathBuf, (Version, Instant)>,
+    seen: BTreeMap<PathBuf, (Version, Listing)>,
+    listings: u64,
     /// Later files for the same office stay in `out`, which keeps their order.
     unaccepted: Vec<Job>,
     accepted: VecDeque<Job>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Listing {
+    number: u64,
+    at: Instant,
 }
 
 impl<'a> Outgoing<'a> {
     pub fn open(root: &'a Path, channel: &'a str) -> Result<Self> {
         writers::prepare()?;
         let (accepted, unaccepted): (Vec<_>, _) = Job::all_in(root)?.into_iter().partition(Job::is_accepted);
-        Ok(Self { root, channel, seen: BTreeMap::new(), unaccepted, accepted: accepted.into() })
+        Ok(Self { root, channel, seen: BTreeMap::new(), listings: 0, unaccepted, accepted: accepted.into() })
     }
 
     pub fn round(&mut self, client: &Client, troubles: &mut Vec<Error>) -> Result<()> {
@@ -50,9 +56,14 @@ impl<'a> Outgoing<'a> {
             if held_up.contains(&job::recipient_of(&path)) {
                 continue;
             }
+            let waits = |error: Error| error.context(format!("{} waits", path.display()));
             match self.take(&path) {
                 Ok(job) => job.into_iter().for_each(|job| self.advance(job, client, troubles)),
-                Err(error) => troubles.push(error.context(format!("{} waits", path.display()))),
+                Err(error) if error.is::<MayBeUnfinished>() => troubles.push(waits(error)),
+                Err(error) => {
+                    troubles.push(waits(error));
+                    held_up.insert(job::recipient_of(&path));
+                }
             }
             held_up.extend(self.unaccepted.last().map(Job::recipient));
         }
@@ -78,32 +89,50 @@ impl<'a> Outgoing<'a> {
 
     /// Oldest first.
     fn quiet_files(&mut self, troubles: &mut Vec<Error>) -> Result<Vec<PathBuf>> {
-        let (mut earlier, mut quiet) = (std::mem::take(&mut self.seen), BTreeSet::new());
+        let (mut earlier, mut quiet) = (std::mem::take(&mut self.seen), Vec::new());
         // One time for all, so that files which were found together become quiet together.
-        let now = Instant::now();
+        let now = Listing { number: self.listings, at: Instant::now() };
+        self.listings += 1;
         let astray = |path: PathBuf| anyhow!("{} is not sent: only files directly in out/OFFICE are", path.display());
-        for office in finished_names(&self.root.join("out"))? {
-            let is_folder = office.file_type().is_ok_and(|kind| kind.is_dir());
-            let files = if is_folder { finished_names(&office.path()) } else { Err(astray(office.path())) };
-            for file in files.map_err(|error| troubles.push(error)).unwrap_or_default() {
+        for office in visible_entries(&self.root.join("out"))? {
+            if !office.file_type().is_ok_and(|kind| kind.is_dir()) {
+                troubles.extend(is_finished(&office).then(|| astray(office.path())));
+                continue;
+            }
+            let files = visible_entries(&office.path()).map_err(|error| troubles.push(error)).unwrap_or_default();
+            let mut queue = Vec::new();
+            for file in files.into_iter().filter(is_finished) {
                 let (path, Ok(metadata)) = (file.path(), file.metadata()) else { continue };
                 let version = Version::of(&metadata);
                 let since = earlier.remove(&path).filter(|it| it.0 == version).map_or(now, |it| it.1);
                 if metadata.is_dir() {
                     troubles.push(astray(path.clone()));
-                } else if now - since >= QUIET {
-                    quiet.insert((metadata.mtime(), metadata.mtime_nsec(), path.clone()));
+                } else {
+                    // Files of one tick of the clock have one time, but their numbers rise as they are made.
+                    let age = (metadata.mtime(), metadata.mtime_nsec(), metadata.ino());
+                    queue.push(((age, path.clone()), since));
                 }
                 self.seen.insert(path, (version, since));
             }
+            quiet.extend(due(queue, now));
         }
-        Ok(quiet.into_iter().map(|(.., path)| path).collect())
+        quiet.sort();
+        Ok(quiet.into_iter().map(|(_, path)| path).collect())
     }
 
-    /// `None` while it is being written. One that cannot be opened is taken, and its job then says why it has failed.
+    /// `None` while it is being written. What is no regular file is taken, and its job then says why it has failed.
     fn take(&self, path: &Path) -> Result<Option<Job>> {
         let (version, _) = &self.seen[path];
-        let file = job::open_regular(path).ok();
+        let file = match job::open_regular(path) {
+            Ok(file) => Some(file),
+            Err(error) => match error.downcast_ref().map(std::io::Error::kind) {
+                None => None,
+                // Its writer has a lease on it, or has just renamed it.
+                Some(ErrorKind::WouldBlock | ErrorKind::NotFound) => return Ok(None),
+                Some(ErrorKind::PermissionDenied) => bail!(MayBeUnfinished::Unreadable),
+                Some(_) => return Err(error),
+            },
+        };
         // First, so that a file which stays open costs no folders.
         if matches!(file.as_ref().map(lease).transpose()?, Some(None)) {
             return Ok(None);
@@ -113,12 +142,36 @@ impl<'a> Outgoing<'a> {
     }
 }
 
+/// Those of one office's files that are quiet, and have no older one that was first listed at about the same time.
+/// A listing takes several calls, so it can have a new file and lack an older one, which the next then has.
+fn due<Age: Ord>(mut queue: Vec<(Age, Listing)>, now: Listing) -> Vec<Age> {
+    queue.sort();
+    let (mut due, mut first_unquiet) = (Vec::new(), u64::MAX);
+    for (file, since) in queue {
+        if now.at - since.at < QUIET {
+            first_unquiet = first_unquiet.min(since.number);
+        } else if since.number + 1 < first_unquiet {
+            due.push(file);
+        }
+    }
+    due
+}
+
+/// Later files pass such a one, as they pass one that is being written.
+#[derive(Debug, thiserror::Error)]
+enum MayBeUnfinished {
+    #[error("this user may not read it")]
+    Unreadable,
+    #[error(
+        "it is another user's, and only CAP_LEASE tells whether it is still being written. \
+         Use the unit splitmesh-folder@, which has that, or give the file to this user"
+    )]
+    Foreign,
+}
+
 fn lease(file: &File) -> Result<Option<Lease<'_>>> {
     Lease::on(file).map_err(|error| match error.kind() {
-        ErrorKind::PermissionDenied => anyhow!(
-            "it is another user's, and only CAP_LEASE tells whether it is still being written. \
-             Use the unit splitmesh-folder@, which has that, or give the file to this user"
-        ),
+        ErrorKind::PermissionDenied => MayBeUnfinished::Foreign.into(),
         _ => anyhow!(
             "its file system cannot tell whether it is still being written ({error}). \
              Move the whole drop folder to a local one, such as ext4"
@@ -143,12 +196,25 @@ fn move_if_unchanged(path: &Path, file: Option<&File>, version: &Version, to: &P
     Ok(is_unchanged_at(to) || renameat_with(CWD, to, &folder, name, RenameFlags::NOREPLACE).is_err())
 }
 
-fn finished_names(folder: &Path) -> Result<Vec<DirEntry>> {
+fn visible_entries(folder: &Path) -> Result<Vec<DirEntry>> {
     let entries = fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))?;
-    Ok(entries.flatten().filter(|entry| !is_unfinished(&entry.file_name())).collect())
+    Ok(entries.flatten().filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b".")).collect())
 }
 
-fn is_unfinished(name: &OsStr) -> bool {
-    let name = name.to_string_lossy().to_lowercase();
-    name.starts_with(['.', '~']) || UNFINISHED.iter().any(|end| name.ends_with(end))
+fn is_finished(file: &DirEntry) -> bool {
+    let name = file.file_name().to_string_lossy().to_lowercase();
+    !name.starts_with('~') && !UNFINISHED.iter().any(|end| name.ends_with(end))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_waits_for_an_older_one_that_its_listing_missed_and_for_none_that_came_later() {
+        let start = Instant::now();
+        let listing = |number| Listing { number, at: start + Duration::from_secs(number) };
+        let due_at = |older, now| due(vec![("b", listing(0)), ("a", listing(older))], listing(now));
+        assert_eq!([due_at(1, 5), due_at(1, 6), due_at(2, 5)], [vec![], vec!["a", "b"], vec!["b"]]);
+    }
 }

@@ -1,4 +1,3 @@
-# Expected to fail: were sent, and
 """The drop folder's "command and the office may be killed at any time" (docs/applications.md). A file waits in
 `sending/`, since the outbox is full. The laptop is switched off for the weekend. Then there is room.
 

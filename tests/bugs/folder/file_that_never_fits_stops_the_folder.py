@@ -1,4 +1,3 @@
-# Expected to fail: stock.csv waits for ever. `failed` has
 """docs/applications.md: `failed/` has the files "that this office has refused", and "To stop one, give `cancel` the
 id".
 

@@ -1,4 +1,3 @@
-# Expected to fail: and the file has failed while it was being written
 """docs/applications.md: "A file is sent once no program has it open for writing, and it has not changed for 5 s."
 
 A copy stalls for 9 s with its file open. Its writer holds a write lease, as Samba does with `kernel oplocks`, and gives

@@ -1,4 +1,3 @@
-# Expected to fail: nothing arrives in `in` or `sent`: the folder has
 """docs/applications.md asks only that the folder "lie on one local file system", also one "with no leases".
 
 Some, such as NTFS under ntfs-3g, answer EINVAL to RENAME_NOREPLACE. strace gives that answer here. The folder must

@@ -1,4 +1,3 @@
-# Expected to fail at times: times a newer file went before an older, as (newer, older)
 """docs/applications.md, of out/OFFICE: "They go oldest first."
 
 On ext4, an exporter drops 8,000 numbered files one after another, and the folder starts when 4,000 are there. Each is

@@ -1,4 +1,3 @@
-# Expected to fail: of 10 sets the flag came before its data, as in
 """docs/applications.md, of out/OFFICE: "They go oldest first."
 
 A shell script writes orders.csv, lines.csv and then done.flag, each closed before the next, and does so for ten sets.

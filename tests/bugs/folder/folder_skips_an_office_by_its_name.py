@@ -1,4 +1,3 @@
-# Expected to fail: the file is not sent, has not failed, and nothing is said of it
 """docs/applications.md: out/OFFICE has "Files to send to that office", and standard error "says why one waits".
 
 The office is named "Goma spare.part". Control: "Goma spare part".

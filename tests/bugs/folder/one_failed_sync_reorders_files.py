@@ -1,4 +1,3 @@
-# Expected to fail: they came as
 """docs/applications.md, of out/OFFICE: "They go oldest first." The fault model includes a sync that fails.
 
 Three files wait. One sync in `sending` fails, while the folder takes the oldest. Control: none fails.

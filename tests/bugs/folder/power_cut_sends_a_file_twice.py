@@ -1,4 +1,3 @@
-# Expected to fail: after the cut the folder had
 """docs/applications.md: "Each file appears whole and once." src/folder/job.rs: "A power cut must not put a file that
 has been sent back in `out`."
 

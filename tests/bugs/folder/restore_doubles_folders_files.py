@@ -1,4 +1,3 @@
-# Expected to fail: the importer has had
 """docs/applications.md, of in/OFFICE: "Each file appears whole and once."
 
 A backup is taken while three files wait in the inbox. The folder saves them, and an importer takes them away. The

@@ -1,4 +1,3 @@
-# Expected to fail: it runs on, and moves nothing
 """docs/applications.md: a drop folder sends what is put in out/OFFICE, and saves what arrives in in/OFFICE.
 
 A clean-up job removes its empty folders while it runs. `sent`, `failed` and `in` are made again when they are needed,

@@ -1,4 +1,3 @@
-# Expected to fail: the API serves an expired certificate, and doctor exits 0 with `
 """docs/api.md: "To renew the certificate, replace the two files: the next connection uses them". docs/operations.md:
 "Run commands as root or as the folder's user", and `doctor` reports `certificate_expired`, `bad_certificate` and
 `wrong_owner`.

@@ -1,4 +1,3 @@
-# Expected to fail at times: a dropped file has not arrived
 """docs/applications.md: the printed commands for `splitmesh-folder@` give a working drop folder.
 
 Trigger: they are pasted as one block, or run by a script. The control waits 2 s after the first.

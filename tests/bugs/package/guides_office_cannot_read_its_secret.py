@@ -1,4 +1,3 @@
-# Expected to fail: the office of the guide never starts
 """docs/deployment.md, step 4: `init office --key-file /media/stick/secret` with sudo, and then the unit, give a
 running office.
 

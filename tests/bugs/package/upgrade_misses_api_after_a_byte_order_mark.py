@@ -1,4 +1,3 @@
-# Expected to fail: the office does not start after the upgrade
 """docs/operations.md: the socket unit must name the address of `api`, and "Installing the package sees to that for
 the offices that exist."
 

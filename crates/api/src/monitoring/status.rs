@@ -74,6 +74,7 @@ pub async fn gather(api: &Api) -> Result<Status> {
         version: env!("CARGO_PKG_VERSION").into(),
         api: api.listener.address,
         api_has_tls: api.listener.has_tls,
+        certificate_error: api.certificate.as_ref().and_then(|it| it.fault()),
         office,
         store: store_status(api).await?,
         group: api.group(),

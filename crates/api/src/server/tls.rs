@@ -39,6 +39,8 @@ struct Served {
     files_hash: blake3::Hash,
     key: Arc<CertifiedKey>,
     expiry: Expiry,
+    /// Why the files as they are now cannot be served.
+    fault: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +80,10 @@ impl Certificate {
         self.renewed().expiry
     }
 
+    pub(crate) fn fault(&self) -> Option<String> {
+        self.renewed().fault.clone()
+    }
+
     pub(crate) fn acceptor(self: Arc<Self>) -> Result<TlsAcceptor> {
         let builder = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
         Ok(Arc::new(builder.with_safe_default_protocol_versions()?.with_no_client_auth().with_cert_resolver(self))
@@ -100,7 +106,10 @@ impl Certificate {
         if std::mem::replace(&mut served.files_hash, files_hash) != files_hash {
             match self.files.parse() {
                 Ok(renewed) => *served = renewed,
-                Err(error) => tracing::warn!(error = format!("{error:#}"), "the API keeps its last certificate"),
+                Err(error) => {
+                    let error = &*served.fault.insert(format!("{error:#}"));
+                    tracing::warn!(error, "the API keeps its last certificate");
+                }
             }
         }
         served
@@ -134,9 +143,18 @@ impl Files {
         // The parser's own errors may quote a line of the key.
         let key =
             PrivateKeyDer::from_pem_slice(&fs::read(&self.key).with_context(no_key)?).ok().with_context(no_key)?;
-        let key = CertifiedKey::from_der(chain, key, &aws_lc_rs::default_provider()).with_context(|| {
-            format!("`tls_key`: {key_name} is not the key of the first certificate in {chain_name}")
+        let key = CertifiedKey::from_der(chain, key, &aws_lc_rs::default_provider()).map_err(|error| {
+            let words = match error {
+                rustls::Error::InconsistentKeys(_) => {
+                    format!("`tls_key`: {key_name} is not the key of the first certificate in {chain_name}")
+                }
+                rustls::Error::InvalidCertificate(_) => format!(
+                    "`tls_certificate`: the first in {chain_name} must be of X.509 version 3, with a subjectAltName"
+                ),
+                _ => format!("`tls_key`: {key_name} is a kind of key that TLS cannot use"),
+            };
+            anyhow::Error::new(error).context(words)
         })?;
-        Ok(Served { files_hash, key: Arc::new(key), expiry })
+        Ok(Served { files_hash, key: Arc::new(key), expiry, fault: None })
     }
 }

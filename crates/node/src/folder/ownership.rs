@@ -1,6 +1,6 @@
 //! Who owns the files in a node's folder. A node that was once run as root leaves some that its service cannot use.
 
-use super::Folder;
+use super::{Folder, KeyPlace};
 use anyhow::Result;
 use rustix::fs::{Access, access};
 use rustix::io::Errno;
@@ -28,7 +28,8 @@ impl ForeignFile {
     }
 
     pub fn cure(&self) -> String {
-        let (user, folder) = (self.user, self.folder.display());
+        let (user, folder) = (self.user, if self.path.starts_with(&self.folder) { &self.folder } else { &self.path });
+        let folder = folder.display();
         format!("If that is the node's own user, have root run: chown -R {user} {folder}")
     }
 }
@@ -51,13 +52,28 @@ impl Folder {
     fn check_access_of(&self, user: u32, may: impl Fn(&Path, &Metadata, Access) -> bool) -> Result<(), ForeignFile> {
         let read = [self.identity_path(), self.settings_path(), self.token_path(), self.seat_path()];
         let written = [self.roster_path(), self.starts_path()].into_iter().chain(tree(&self.data_path()));
-        let needs = read.into_iter().map(|path| (path, Access::READ_OK));
+        // A group or an access list may open it to the node, which cannot be told from here.
+        let secret = match self.key_place() {
+            Ok(Some(KeyPlace::File(path))) if path.metadata().is_ok_and(|it| it.mode() & 0o070 == 0) => Some(path),
+            _ => None,
+        };
+        let needs = read.into_iter().chain(secret).map(|path| (path, Access::READ_OK));
         for (path, need) in needs.chain(written.map(|path| (path, Access::READ_OK | Access::WRITE_OK))) {
             if let Some(file) = path.metadata().ok().filter(|file| file.uid() != user && !may(&path, file, need)) {
                 return Err(ForeignFile { folder: self.path.clone(), path, owner: file.uid(), user });
             }
         }
         Ok(())
+    }
+
+    /// As the package's unit would at its first start. All that root makes for the office is then its user's.
+    pub fn create_if_packaged(&self) -> std::io::Result<()> {
+        let home = Self::at("/var/lib/splitmesh");
+        if std::path::absolute(&self.path)?.parent() != Some(&home.path) {
+            return Ok(());
+        }
+        splitmesh_durable::create_folder(&self.path)?;
+        home.give_to_owner(&self.path)
     }
 
     /// Otherwise the office could not use what root has made for it.

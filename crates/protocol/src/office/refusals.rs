@@ -7,7 +7,7 @@ impl Office {
     pub(super) fn on_refusal(&mut self, refusal: &Refusal) {
         let peers = match *refusal {
             Refusal::KeyConflict(_) | Refusal::NoSuchUpload | Refusal::WrongOffset => return,
-            Refusal::TooLarge | Refusal::TooManyUploads | Refusal::UploadAccepted(_) => return,
+            Refusal::TooLarge | Refusal::NeverFits | Refusal::TooManyUploads | Refusal::UploadAccepted(_) => return,
             Refusal::RecipientFull(to) | Refusal::TooManyChannels(to) => {
                 Vec::from_iter(self.conversations.get(to).map(|_| to))
             }

@@ -151,9 +151,15 @@ impl Demand {
         let exceeds =
             |used: u64, limit: u64| used > limit.saturating_add(if is_urgent { limit.div_ceil(8) } else { 0 });
         let messages: u64 = by_recipient.values().map(|(amount, _)| amount.messages).sum();
+        let own_limit = if account == Account::OFFICE { limits.bytes } else { limit_bytes.unwrap_or(limits.bytes / 2) };
+        if exceeds(bytes, own_limit.min(limits.bytes))
+            || by_recipient.values().any(|(new, _)| exceeds(new.bytes, limits.bytes_per_recipient))
+        {
+            return Ok(Err(Refusal::NeverFits));
+        }
         if account != Account::OFFICE {
             let used = tables.usage().of(account);
-            let by_bytes = exceeds(used.bytes + bytes, limit_bytes.unwrap_or(limits.bytes / 2));
+            let by_bytes = exceeds(used.bytes + bytes, own_limit);
             if by_bytes || exceeds(used.messages + messages, limits.messages.div_ceil(2)) {
                 return Ok(Err(Refusal::AccountFull { by_bytes }));
             }

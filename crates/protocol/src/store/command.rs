@@ -555,6 +555,8 @@ pub enum Refusal {
     WrongOffset,
     /// Past the length that it declared, the largest file, or [`MOST_PIECES`](super::MOST_PIECES).
     TooLarge,
+    /// Even an empty outbox would refuse it.
+    NeverFits,
     TooManyUploads,
     /// The upload has become this message.
     UploadAccepted(MessageId),

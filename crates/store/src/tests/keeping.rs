@@ -75,6 +75,8 @@ fn one_recipient_cannot_fill_the_outbox_and_a_batch_is_all_or_none() {
     store.limits.outbox = store::Limits { bytes: store.totals().header.outbox_bytes + 10, ..LIMITS.outbox };
     assert_eq!(accept(&mut store, &[draft(4)]).err(), Some(Refusal::OutboxFull));
     store.limits.outbox = store::Limits { bytes_per_recipient: 10, ..LIMITS.outbox };
+    assert_eq!(accept(&mut store, &[draft(4)]).err(), Some(Refusal::NeverFits));
+    store.limits.outbox.bytes_per_recipient = draft(4).content.body.len() as u64;
     assert_eq!(accept(&mut store, &[draft(4)]).err(), Some(Refusal::RecipientFull(PEER)));
 }
 

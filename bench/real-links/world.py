@@ -74,7 +74,7 @@ class World:
     def found(self, with_names: bool = False, with_second_addresses: bool = False) -> None:
         """Sets the network up as the deployment guide does, and starts all but the field office."""
         roster, operators = self.out / "roster", [f"op{number:02}" for number in range(OPERATORS)]
-        keys = {name: self._key("key", "new", name) for name in ["root", "delegate", *operators]}
+        keys = {name: self._key("key", "new", name, "--unlocked") for name in ["root", "delegate", *operators]}
         self._admin("network", "create", roster, "--name=Test", "--root", keys["root"], "--delegate", keys["delegate"])
         for name in operators:
             slots = f"--slots={self.relay_count // OPERATORS}"

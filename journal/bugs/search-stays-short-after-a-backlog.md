@@ -1,6 +1,6 @@
 # After a backlog has gone, the page's search still reads only 200 characters of each letter
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "Search finds the items that have every word typed" (docs/page.md). The index's limit of 96 MiB "Goes with the mail" (docs/limits.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `Index::bytes` in `crates/api/src/mail/index.rs` reads `page_count`, which never falls, and `part_to_index` in `crates/api/src/mail/sync.rs` goes by it.
 
-**Fix to try.** Leave out free pages after a merge, or build the index anew once most of its mail has gone.
+**Fix.** The index counts only the pages that it uses. At its limit, it merges its words once a quarter of its items have gone, so the pass is paid for by that many removals. A few very large texts among many small ones are still freed only by SQLite's own merges.
 
 **Test.** `search_stays_short_after_a_backlog.py`

@@ -33,12 +33,7 @@ pub enum Command {
         #[arg(long)]
         links: Option<Links>,
         #[command(flatten)]
-        lock: key::LockArgs,
-        /// Keep the key in the clear, where whoever takes this disk can read the mail [env: SPLITMESH_UNLOCKED=1]
-        // The office then starts with no secret. It is off, so that nobody gets that by accident. Give it where the
-        // machine cannot be seized: journal/keys-locked-by-default.md.
-        #[arg(long, conflicts_with = "LockArgs")]
-        unlocked: bool,
+        lock: key::LockChoice,
     },
     /// Make a relay's folder. Enrol it with --join, or print the request for its operator to enrol
     Relay {
@@ -109,15 +104,14 @@ pub enum Errand {
 
 pub fn run(command: Command) -> Result<Report> {
     match command {
-        Command::Office { dir, api, links, lock, unlocked } => {
+        Command::Office { dir, api, links, lock } => {
             let usual = OfficeSettings::default();
             let settings = OfficeSettings { api, links: links.map_or(usual.links, |links| links.0), ..usual };
             settings.validate()?;
             let folder = Folder::at(dir);
             let key_path = folder.identity_path();
             ensure!(!key_path.exists(), "{} already exists, and is never overwritten", key_path.display());
-            let is_said = unlocked || std::env::var_os("SPLITMESH_UNLOCKED").is_some_and(|value| value == "1");
-            let lock = lock.or_ask(is_said)?;
+            let lock = lock.or_ask()?;
             folder.create_if_packaged().with_context(|| format!("cannot make {}", folder.path().display()))?;
             let key = key::create_locked(&folder, &lock)?;
             folder.create_settings(&settings)?;

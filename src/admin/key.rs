@@ -20,8 +20,8 @@ pub const UNLOCKED_ADVICE: &str = "To keep a secret off this disk, use `splitmes
 const CHOICES: &str =
     "  --key-file FILE    each start reads a secret from FILE, which belongs on a stick or a network share
   --credential FILE  systemd passes the secret in FILE to the service, and can bind it to a TPM
-  --passphrase       each start asks on a terminal, so the office cannot run as a service
-  --unlocked         a start needs nothing, and whoever takes this disk reads the mail (or SPLITMESH_UNLOCKED=1)";
+  --passphrase       each start asks on a terminal, so it cannot run as a service
+  --unlocked         a start needs nothing, and whoever takes this disk has the key (or SPLITMESH_UNLOCKED=1)";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -31,7 +31,7 @@ pub enum Command {
         #[arg(long)]
         dir: PathBuf,
         #[command(flatten)]
-        lock: LockArgs,
+        lock: LockChoice,
     },
     /// Print the public half of a folder's key
     Show(Holder),
@@ -78,30 +78,45 @@ pub struct LockArgs {
     credential: Option<PathBuf>,
 }
 
-impl LockArgs {
-    /// For a new office, whose key lies in the clear only if its maker says so.
-    pub fn or_ask(self, may_be_unlocked: bool) -> Result<Self> {
-        if may_be_unlocked || self.passphrase || self.key_file.is_some() || self.credential.is_some() {
-            return Ok(self);
+/// A new office's or signer's key lies in the clear only if its maker says so.
+#[derive(clap::Args)]
+pub struct LockChoice {
+    #[command(flatten)]
+    lock: LockArgs,
+    /// Keep the key in the clear, where whoever takes this disk can use it [env: SPLITMESH_UNLOCKED=1]
+    // It then needs no secret. It is off, so that nobody gets that by accident. Give it where the machine cannot be
+    // seized: journal/keys-locked-by-default.md.
+    #[arg(long, conflicts_with = "LockArgs")]
+    unlocked: bool,
+}
+
+impl LockChoice {
+    pub fn or_ask(self) -> Result<LockArgs> {
+        let Self { lock, unlocked } = self;
+        let may_be_unlocked = unlocked || std::env::var_os("SPLITMESH_UNLOCKED").is_some_and(|value| value == "1");
+        if may_be_unlocked || lock.passphrase || lock.key_file.is_some() || lock.credential.is_some() {
+            return Ok(lock);
         }
-        let question = "the office's key encrypts its mail, so choose how it is locked";
+        let question = "whoever takes this key can use it, so choose how it is locked";
         ensure!(std::io::stdin().is_terminal(), "{question}, and add one of these:\n{CHOICES}");
-        remark!("The office's key encrypts its mail. How is it to be locked?\n{CHOICES}");
+        remark!("Whoever takes this key can use it. How is it to be locked?\n{CHOICES}");
         loop {
             std::io::Write::write_all(&mut std::io::stderr(), b"Type one of these: ")?;
             let mut answer = String::new();
             ensure!(std::io::stdin().read_line(&mut answer)? > 0, "no lock was chosen, so nothing was made");
             let (choice, file) = answer.trim().split_once(' ').unwrap_or((answer.trim(), ""));
             match (choice.trim_start_matches('-'), Some(file.trim()).filter(|it| !it.is_empty()).map(PathBuf::from)) {
-                ("key-file", key_file @ Some(_)) => return Ok(Self { key_file, ..self }),
-                ("credential", credential @ Some(_)) => return Ok(Self { credential, ..self }),
-                ("passphrase", None) => return Ok(Self { passphrase: true, ..self }),
-                ("unlocked", None) => return Ok(self),
+                ("key-file", key_file @ Some(_)) => return Ok(LockArgs { key_file, ..lock }),
+                ("credential", credential @ Some(_)) => return Ok(LockArgs { credential, ..lock }),
+                ("passphrase", None) => return Ok(LockArgs { passphrase: true, ..lock }),
+                ("unlocked", None) => return Ok(lock),
                 _ => {}
             }
         }
     }
+}
 
+impl LockArgs {
     fn secret(&self, folder: &Folder) -> Result<Option<(KeyPlace, Secret)>> {
         let Some(path) = self.key_file.as_ref().or(self.credential.as_ref()) else {
             let is_locked = folder.key_place().is_ok_and(|place| place.is_some());
@@ -170,7 +185,7 @@ fn secret_in(path: &Path, folder: &Folder) -> Result<Secret> {
 pub fn run(command: Command) -> Result<Report> {
     let done = |words: &str| Ok(Report::new(words, json!({})));
     match command {
-        Command::New { dir, lock } => create_locked(&Folder::at(dir), &lock).map(report),
+        Command::New { dir, lock } => create_locked(&Folder::at(dir), &lock.or_ask()?).map(report),
         Command::Show(Holder { dir }) => Ok(report(Folder::at(dir).identity()?.public())),
         Command::Lock { holder: Holder { dir }, lock } => {
             let folder = Folder::at(dir);

@@ -31,8 +31,8 @@ def test():
     del os.environ["SPLITMESH_UNLOCKED"]
     net = Network(offices=2)
     (a, old), new, secret = net.offices, net.home / "new", net.home / "the secret"
-    for env in ({}, {"SPLITMESH_UNLOCKED": "0"}):
-        refused = cli("init", "office", "--dir", new, given=b"unlocked\n", **env)
+    for command, env in [("init office", {}), ("init office", {"SPLITMESH_UNLOCKED": "0"}), ("key new", {})]:
+        refused = cli(*command.split(), "--dir", new, given=b"unlocked\n", **env)
         if refused.returncode == 0 or new.exists() or not all(choice in refused.err for choice in CHOICES):
             return f"a script that chose no lock was told {refused.err!r}"
     if at_terminal(new, "\n\x04") or new.exists():

@@ -10,6 +10,7 @@ use serde::Deserialize;
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::Author;
 use splitmesh_roster::OfficeId;
+use std::cell::Cell;
 
 /// An item's words are filed by part, under the row number `item * PARTS + part`.
 const PARTS: i64 = 256;
@@ -96,30 +97,48 @@ pub struct Search {
     pub before: Option<(i64, String)>,
 }
 
-pub struct Index(Connection);
+pub struct Index {
+    db: Connection,
+    /// Items that have gone, and whose words may still take room.
+    forgotten: Cell<u64>,
+}
 
 impl Index {
     pub fn new() -> Result<Self> {
         let db = Connection::open_in_memory()?;
         db.execute_batch(SCHEMA)?;
         db.set_prepared_statement_cache_capacity(64);
-        Ok(Self(db))
+        Ok(Self { db, forgotten: Cell::new(0) })
     }
 
     pub fn transaction(&self) -> Result<rusqlite::Transaction<'_>> {
-        self.0.unchecked_transaction()
+        self.db.unchecked_transaction()
     }
 
     fn run(&self, sql: &str, values: impl rusqlite::Params) -> Result<()> {
-        self.0.prepare_cached(sql)?.execute(values).map(drop)
+        self.db.prepare_cached(sql)?.execute(values).map(drop)
     }
 
     fn all<T>(&self, sql: &str, values: impl rusqlite::Params, read: impl FnMut(&Row) -> Result<T>) -> Result<Vec<T>> {
-        self.0.prepare_cached(sql)?.query_map(values, read)?.collect()
+        self.db.prepare_cached(sql)?.query_map(values, read)?.collect()
     }
 
     pub fn bytes(&self) -> Result<u64> {
-        self.0.prepare_cached("SELECT * FROM pragma_page_count")?.query_row([], |row| Ok(row.get::<_, u64>(0)? * 4096))
+        let used = "SELECT (page_count - freelist_count) * 4096 FROM pragma_page_count, pragma_freelist_count";
+        self.db.prepare_cached(used)?.query_row([], |row| row.get(0))
+    }
+
+    /// Once a quarter of its items have gone, it first frees their words, which takes a pass over all.
+    pub fn exceeds(&self, limit: u64) -> Result<bool> {
+        let forgotten = self.forgotten.get();
+        if forgotten > 0 && self.bytes()? >= limit {
+            let items: u64 = self.db.prepare_cached("SELECT count(*) FROM items")?.query_row([], |row| row.get(0))?;
+            if items <= 3 * forgotten {
+                self.run("INSERT INTO words (words) VALUES ('optimize')", [])?;
+                self.forgotten.set(0);
+            }
+        }
+        Ok(self.bytes()? >= limit)
     }
 
     /// Returns the item's number.
@@ -136,7 +155,7 @@ impl Index {
     }
 
     pub fn number(&self, id: &str) -> Result<Option<i64>> {
-        self.0.prepare_cached("SELECT number FROM items WHERE id = ?")?.query_row([id], |row| row.get(0)).optional()
+        self.db.prepare_cached("SELECT number FROM items WHERE id = ?")?.query_row([id], |row| row.get(0)).optional()
     }
 
     pub fn set_words(&self, item: i64, part: u16, words: &str) -> Result<()> {
@@ -152,6 +171,7 @@ impl Index {
     pub fn forget(&self, id: &str) -> Result<()> {
         let Some(item) = self.number(id)? else { return Ok(()) };
         self.run("DELETE FROM words WHERE rowid BETWEEN ? AND ?", (item * PARTS, (item + 1) * PARTS - 1))?;
+        self.forgotten.update(|items| items + 1);
         self.run("DELETE FROM received WHERE item = ?", [item])?;
         self.run("UPDATE sent SET item = NULL, checked = NULL WHERE item = ?", [item])?;
         self.run("DELETE FROM items WHERE number = ?", [item])
@@ -163,7 +183,7 @@ impl Index {
     }
 
     pub fn count_received(&self) -> Result<u64> {
-        self.0.prepare_cached("SELECT count(*) FROM received")?.query_row([], |row| row.get(0))
+        self.db.prepare_cached("SELECT count(*) FROM received")?.query_row([], |row| row.get(0))
     }
 
     pub fn received_between(&self, lowest: u64, highest: u64) -> Result<Vec<u64>> {
@@ -179,7 +199,7 @@ impl Index {
     }
 
     pub fn knows_sent(&self, id: MessageId) -> Result<bool> {
-        self.0.prepare_cached("SELECT 1 FROM sent WHERE id = ?")?.exists([id.to_string()])
+        self.db.prepare_cached("SELECT 1 FROM sent WHERE id = ?")?.exists([id.to_string()])
     }
 
     /// It is watched until it settles, if it has an item.

@@ -255,7 +255,7 @@ impl Catalog {
     fn part_to_index<'a>(&self, text: &'a str) -> Result<&'a str> {
         let end_of_start = text.char_indices().nth(TEXT_START).map(|(end, _)| end);
         Ok(match end_of_start {
-            Some(end) if self.index.bytes()? >= FULL_TEXT_LIMIT => &text[..end],
+            Some(end) if self.index.exceeds(FULL_TEXT_LIMIT)? => &text[..end],
             _ => text,
         })
     }

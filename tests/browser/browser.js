@@ -14,7 +14,7 @@ import { chromium, firefox } from "playwright-core";
 import { Network, PATIENCE_MS, splitmesh, until } from "./network.js";
 import { Proxy } from "./proxy.js";
 
-const executablePath = execFileSync("which", [process.env.BROWSER ?? "chromium"], { encoding: "utf8" }).trim();
+export const executablePath = execFileSync("which", [process.env.BROWSER ?? "chromium"], { encoding: "utf8" }).trim();
 export const isFirefox = executablePath.includes("firefox");
 export const network = new Network();
 const downloadsPath = join(network.dir, "downloads");

@@ -2,10 +2,13 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { beforeEach } from "node:test";
-import { expectedToFail, isFirefox, network, open, setUp } from "./browser.js";
-import { binary, deliver, emptyInbox, items, person, until } from "./network.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { chromium } from "playwright-core";
+import { executablePath, expectedToFail, isFirefox, network, open, setUp } from "./browser.js";
+import { binary, call, deliver, emptyInbox, items, list, person, splitmesh, until } from "./network.js";
 
 setUp();
 
@@ -83,6 +86,60 @@ if (!isFirefox) {
     await tap(began + 0.56);
     await refreshed(tab);
     assert.ok(await tab.text.isVisible(), bug);
+  });
+}
+
+expectedToFail("a link that met an outage does not open later in another's tab", "it shows her letter", async (bug) => {
+  const [amina, bea] = [person(recipient(), "amina"), person(recipient(), "bea")];
+  await deliver(sender(), recipient(), { channel: "bea", subject: "Your test" });
+  const tab = await open(amina, amina);
+  await tab.sees("No messages");
+  tab.proxy.treat(/./, "drop request");
+  await tab.follow(bea);
+  await tab.sees("Not answering");
+  // Bea gives up, and leaves.
+  await sleep(15_000);
+  tab.proxy.heal();
+  await tab.sees(/Your test|No messages|needs its link/);
+  assert.ok(!(await tab.page.getByText("Your test").isVisible()), bug);
+});
+
+expectedToFail("a dismissal covers no failure that came after it", "the second has no warning", async (bug) => {
+  const owner = person(sender(), "dismisser");
+  const tab = await open(owner, owner);
+  await tab.write({ to: ["office-3", "office-2"], subject: "Convoy" });
+  await tab.press("Send");
+  const turnDown = async (/** @type {import("./network.js").Office} */ office, /** @type {number} */ failures) => {
+    const { id } = await until(async () => (await list(office, "inbox")).find((it) => it.subject === "Convoy"));
+    await call(office, "collect", { method: "POST", body: JSON.stringify({ ids: [id], rejected: "no" }) });
+    await until(async () => (await items(owner, "sent"))[0]?.level === failures);
+  };
+  await turnDown(network.office(3), 1);
+  await tab.read("Convoy");
+  const dismissal = tab.proxy.hold(/^PATCH/);
+  await Promise.all([dismissal.caught, tab.press("Dismiss warning")]);
+  await turnDown(recipient(), 2);
+  await new Promise((answered) => dismissal.release((json) => (answered(json), json)));
+  assert.ok((await items(owner, "sent"))[0]?.failed, bug);
+});
+
+// Only Chromium's driver keeps a profile.
+if (!isFirefox) {
+  expectedToFail("the browser's history has no link that works", "a link in it opens the inbox", async (bug) => {
+    const [profile, link] = [join(network.dir, "profile"), splitmesh(recipient(), ["page"])];
+    const args = ["--disable-gpu", "--disable-quic"];
+    const browser = await chromium.launchPersistentContext(profile, { executablePath, args });
+    try {
+      const page = await browser.newPage();
+      await page.goto(link);
+      await page.getByText("No messages").waitFor();
+    } finally {
+      await browser.close();
+    }
+    const kept = readFileSync(join(profile, "Default/History"), "latin1").includes(link);
+    const tab = await open(recipient(), { token: kept ? (link.split("#token=")[1] ?? "") : "" });
+    await tab.sees(/No messages|needs its link/);
+    assert.ok(!(await tab.page.getByText("No messages").isVisible()), bug);
   });
 }
 

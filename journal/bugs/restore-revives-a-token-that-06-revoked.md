@@ -1,0 +1,13 @@
+# A restore brings back a token that was revoked under 0.6
+
+**Open.** Found by an independent tester (a model) in 0.7.0.
+
+**Promise.** "A scoped token whose file comes from your copy may have been revoked since, so it loses its secret, and `restore` names it" (docs/operations.md).
+
+**How it shows.** Under 0.6 a stolen token is revoked, and made again under its name. After the upgrade the saved files are copied into the folder, and a new backup is restored. The stolen token reads new mail.
+
+**Cause.** `cp` writes into the file that is there, so the copy has the original's inode and birth time. A revocation by 0.7 leaves an `.ended` mark, which covers that. One by 0.6 left none.
+
+**Fix to try.** Keep each record's digest in `tokens-in-use` too. Also take the owner in `token-NAME.revoked` for ended.
+
+**Test.** `upgrades/restore_revives_a_token_that_06_revoked.py`

@@ -1,0 +1,15 @@
+# Staff cannot reach their drafts after a successor restores a backup of 0.5 or 0.6
+
+**Open.** Found by an independent tester (a model). The fix for backups of 0.7 does not cover it.
+
+**Promise.** After a restore "into a folder in which 0.7 has never run", "`restore` names" the scoped tokens (CHANGELOG.md). "Make it again under that name, and it keeps its drafts" (docs/operations.md).
+
+**Trigger.** A plain office's backup from before 0.7 is restored where its `token-*.toml` are not: at a successor, or at an office that has grown under 0.6 since.
+
+**How it shows.** `restore` exits 0 and names no token. A new token of the old name gets 404 for the drafts, and so does the office's own. By the code they are erased after 30 days, as are the sent copies.
+
+**Cause.** `TokenFiles::fit_to` (crates/api/src/access/tokens/restoring.rs) learns the tokens' ids from the colophon, from members' notes or from the files. Here there is none of the three.
+
+**Fix to try.** For such a backup, take the owners from its letters. One may have been revoked, so have `restore` say so, and pass over a name with several ids. Or have the guide say to copy `token-*.toml` to the successor first.
+
+**Test.** `successor_loses_drafts_of_an_old_backup.py`

@@ -1,6 +1,6 @@
 //! A plain office's token records: a file `token-NAME.toml` for each. They can be changed while it is stopped.
 
-use super::{Record, Scope, Token, check_name, owner_of};
+use super::{Record, Scope, Token, check_name, name_of, owner_of};
 use anyhow::{Context, Result, anyhow, ensure};
 use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
@@ -25,11 +25,7 @@ impl TokenFiles {
 
     /// Returns the token, which is stored nowhere. Hold [`Self::lock`].
     pub fn create(&self, name: &str, scope: Scope) -> Result<String> {
-        let former = match self.record(name)? {
-            Some((former, _)) if !self.has_ended(&owner_of(name, former.id.as_deref()))? => Some(former),
-            _ => None,
-        };
-        let (secret, record) = Record::mint(name, scope, former)?;
+        let (secret, record) = Record::mint(name, scope, self.record(name)?.map(|(former, _)| former))?;
         self.write(name, &record).and_then(|()| self.note_original(name)).map(|()| secret)
     }
 
@@ -42,17 +38,27 @@ impl TokenFiles {
 
     /// Outlasts any record of that token which is put back. A disk that is too full must not stop the revocation.
     pub(super) fn mark_ended(&self, owner: &str) {
-        if let Err(error) = splitmesh_durable::replace(&self.end_mark(owner), Access::Private, b"") {
-            tracing::warn!(%error, "cannot note a revocation outside `data`");
+        // A `data` that is empty must stay so, for a restore.
+        let is_in_use = |folder: &Path| folder.read_dir().is_ok_and(|mut files| files.next().is_some());
+        for mark in self.end_marks(owner).iter().filter(|mark| mark.parent().is_some_and(is_in_use)) {
+            if let Err(error) = splitmesh_durable::replace(mark, Access::Private, b"") {
+                tracing::warn!(%error, ?mark, "cannot note a revocation");
+            }
         }
     }
 
     pub(super) fn has_ended(&self, owner: &str) -> Result<bool> {
-        Ok(self.end_mark(owner).try_exists()?)
+        let ([outer, inner], name) = (self.end_marks(owner), name_of(owner));
+        // All that a revocation by 0.6 has left.
+        let first = self.revoked(name).ok().flatten().and_then(|stored| self.parse(name, &stored).ok());
+        Ok(first.is_some_and(|it| owner_of(name, it.id.as_deref()) == owner)
+            || outer.try_exists()?
+            || inner.try_exists()?)
     }
 
-    fn end_mark(&self, owner: &str) -> PathBuf {
-        self.dir.join(format!("token-{owner}.ended"))
+    /// Either the folder or its `data` may be put back from an older copy than the other.
+    fn end_marks(&self, owner: &str) -> [PathBuf; 2] {
+        [self.dir.clone(), Folder::at(&self.dir).data_path()].map(|folder| folder.join(format!("token-{owner}.ended")))
     }
 
     pub(super) fn write(&self, name: &str, record: &Record) -> Result<()> {
@@ -67,8 +73,8 @@ impl TokenFiles {
         let path = self.path(name)?;
         // One that cannot be opened has no writes, and must still be revocable.
         let record = File::open(&path).ok();
-        self.named(name).ok().flatten().inspect(|token| self.mark_ended(&token.owner));
-        let is_first = matches!(self.record(name), Ok(Some(_))) && !path.with_extension(REVOKED).exists();
+        let token = self.named(name).ok().flatten().inspect(|token| self.mark_ended(&token.owner));
+        let is_first = token.is_some() && !path.with_extension(REVOKED).exists();
         // A disk that is too full for the new name must not stop the revocation.
         let is_kept = is_first && std::fs::rename(&path, path.with_extension(REVOKED)).is_ok();
         match if is_kept { Ok(()) } else { std::fs::remove_file(path) } {
@@ -104,7 +110,7 @@ impl TokenFiles {
 
     /// For a member. A backup from before the office grew needs their ids.
     pub(super) fn void_all(&self) -> Result<()> {
-        self.names()?.iter().try_for_each(|name| self.void(name).map(drop))
+        self.all()?.iter().try_for_each(|token| self.void(&token.name).map(drop))
     }
 
     /// Without those that are damaged or cannot be read.
@@ -126,10 +132,11 @@ impl TokenFiles {
         Ok(self.record(name)?.map(|(record, stored)| Token::new(name, record, stored)))
     }
 
-    /// With the file's bytes.
+    /// With the file's bytes. `None` also if it is that of a token which has been revoked.
     pub(super) fn record(&self, name: &str) -> Result<Option<(Record, Vec<u8>)>> {
         let Some(stored) = self.stored(name)? else { return Ok(None) };
-        Ok(Some((self.parse(name, &stored)?, stored)))
+        let record = self.parse(name, &stored)?;
+        Ok((!self.has_ended(&owner_of(name, record.id.as_deref()))?).then_some((record, stored)))
     }
 
     pub(super) fn parse(&self, name: &str, stored: &[u8]) -> Result<Record> {

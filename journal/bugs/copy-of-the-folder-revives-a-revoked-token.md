@@ -1,6 +1,6 @@
 # A copy that includes `tokens-in-use` brings a revoked token back
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+**Found by.** An independent tester (a model) in 0.7.0.
 
 **Promise.** "Starting a copy of the folder with no `data`, or with a copy of `data`, ends those secrets too" (docs/operations.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** `have_moved` (crates/api/src/access/tokens/restoring.rs) takes a list that came along for proof of a move.
 
-**Fix to try.** Do as the guide says, and end the secrets beside any copied store. Whoever moves a folder then makes its tokens again, or says by a command that it has moved.
+**Fix.** A revocation leaves its mark in `data` as well as beside it, so any copy from after it has one. To void every copied token would be simpler, but a move to a new disk would then end all staff links. If both copies are from before the revocation, nothing tells them from such a move.
 
 **Test.** `backups/copy_of_the_folder_revives_a_revoked_token.py`

@@ -1,6 +1,6 @@
 # A restore brings back a token that was revoked under 0.6
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+**Found by.** An independent tester (a model) in 0.7.0.
 
 **Promise.** "A scoped token whose file comes from your copy may have been revoked since, so it loses its secret, and `restore` names it" (docs/operations.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** `cp` writes into the file that is there, so the copy has the original's inode and birth time. A revocation by 0.7 leaves an `.ended` mark, which covers that. One by 0.6 left none.
 
-**Fix to try.** Keep each record's digest in `tokens-in-use` too. Also take the owner in `token-NAME.revoked` for ended.
+**Fix.** The record that 0.6 kept of the first revoked token of each name counts as its mark. Of later ones of that name 0.6 left no trace.
 
 **Test.** `upgrades/restore_revives_a_token_that_06_revoked.py`

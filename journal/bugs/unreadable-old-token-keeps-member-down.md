@@ -1,6 +1,6 @@
 # A first member does not start while an old token's file cannot be read
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+**Found by.** An independent tester (a model) in 0.7.0.
 
 **Promise.** The promises hold when a read fails (docs/promises.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Tokens::open` calls `void_all` (crates/api/src/access/tokens/files.rs), which reads each file at every start and passes the error on.
 
-**Fix to try.** Log the error and go on, but first take that file out of `tokens-in-use`, since it may still have its secret.
+**Fix.** A member takes the secrets only from the old files that it can read, and tries the others at its next start. It never uses those files.
 
 **Test.** `members/unreadable_old_token_keeps_member_down.py`

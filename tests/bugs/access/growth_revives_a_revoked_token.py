@@ -1,4 +1,3 @@
-# Expected to fail: at the new member, the revoked token reads
 """A token is revoked. The saved files and a copy of `data` are then put back into the same folder, and the token still
 gets 401. Later the office gains a member. The token must get 401 there too.
 

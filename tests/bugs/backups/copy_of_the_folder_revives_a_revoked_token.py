@@ -1,4 +1,3 @@
-# Expected to fail: the revoked token reads
 """docs/operations.md: a token whose file comes from a copy loses its secret. "Starting a copy of the folder with no
 `data`, or with a copy of `data`, ends those secrets too."
 

@@ -1,4 +1,3 @@
-# Expected to fail: the first member does not start
 """An office with a scoped token has grown, so its tokens are in its store. Reads of that token's old file then fail.
 The first member must still start. --control: they do not fail.
 """

@@ -1,4 +1,3 @@
-# Expected to fail: the token that was revoked reads
 """docs/operations.md: "A scoped token whose file comes from your copy may have been revoked since, so it loses its
 secret, and `restore` names it."
 

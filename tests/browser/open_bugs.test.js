@@ -143,6 +143,23 @@ if (!isFirefox) {
   });
 }
 
+expectedToFail("a reply for someone who has left does not reach a namesake", "the other Omar reads it", async (bug) => {
+  const namesake = person(sender(), "omar");
+  // His first link was made with the wrong option.
+  splitmesh(recipient(), ["token", "create", "omar", "--can", "send,read", "--channel", "omar"]);
+  splitmesh(recipient(), ["token", "revoke", "omar"]);
+  person(recipient(), "omar");
+  splitmesh(recipient(), ["token", "revoke", "omar"]);
+  await deliver(sender(), recipient(), { channel: "omar", subject: "Last pay" });
+  const tab = await open(recipient());
+  await tab.read("Last pay");
+  await tab.press("Reply");
+  await tab.sees("Draft saved");
+  await tab.text.press("Control+Enter");
+  await until(async () => (await items(sender(), "inbox")).some(({ subject }) => subject === "Re: Last pay"));
+  assert.ok(!(await items(namesake, "inbox")).some(({ subject }) => subject === "Re: Last pay"), bug);
+});
+
 expectedToFail("an open reply shows its office's new name", "it shows the old one", async (bug) => {
   await deliver(network.office(3), sender(), { subject: "Question" });
   const tab = await open(sender());

@@ -4,7 +4,7 @@ use crate::output::count;
 use serde::Serialize;
 use splitmesh_flow::{End, NoPlan, OperatorId, Planner, Request, Rules};
 use splitmesh_protocol::links_per_operator;
-use splitmesh_roster::{Charter, Roster};
+use splitmesh_roster::Roster;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Every pair of groups is planned for. Past this many, each group is tried only with itself and the largest.
@@ -37,11 +37,11 @@ struct Fleet {
 }
 
 impl Fleet {
-    fn under(charter: &Charter, roster: &Roster) -> Self {
-        let stays = |id| charter.operator(id).is_some_and(|operator| !operator.removed);
-        let relays = roster.relays().filter(|(slot, _)| stays(slot.operator));
+    fn of(roster: &Roster) -> Self {
+        let banned = roster.banned();
+        let relays = roster.relays().filter(|(slot, _)| !banned.contains(slot));
         let ends = relays.map(|(slot, relay)| End { slot, mbit_s: relay.mbit_s, site: 0, delay_ms: 0 });
-        Self { rules: charter.rules(), ends: ends.collect(), planner: Planner::default() }
+        Self { rules: roster.rules().clone(), ends: ends.collect(), planner: Planner::default() }
     }
 
     /// As many of each operator's relays as an office links to. Which ones makes no plan safe or unsafe.
@@ -59,8 +59,8 @@ impl Fleet {
     }
 }
 
-pub fn assess(roster: &Roster, next: &Charter) -> Impact {
-    let (mut before, mut after) = (Fleet::under(roster.charter(), roster), Fleet::under(next, roster));
+pub fn assess(roster: &Roster, next: &Roster) -> Impact {
+    let (mut before, mut after) = (Fleet::of(roster), Fleet::of(next));
     let mut lost =
         |a: &Connectivity, b: &Connectivity| after.obstacle(a, b).filter(|_| before.obstacle(a, b).is_none());
     let groups = groups(roster);

@@ -86,7 +86,7 @@ pub struct RelayDetails {
     new_sites: NewSites,
 }
 
-/// All that a host needs to make a relay. The entry's key is filled in there.
+/// All that a host needs to make a relay. The entry has the key of the slot's present holder, and gets its own there.
 #[derive(Serialize, Deserialize)]
 pub struct RelayOrder {
     network: NetworkId,
@@ -177,6 +177,7 @@ impl RelayDetails {
         ensure!(!operator.removed, "operator {:?} was removed", operator.name);
         ensure!(slot.index < operator.slots, "operator {:?} has only slots 0 to {}", operator.name, operator.slots - 1);
         let old = roster.relay(slot).cloned();
+        let holder = old.as_ref().map_or(PublicKey([0; 32]), |old| old.key);
         let kept_second = old.as_ref().filter(|_| self.address.is_none()).and_then(|old| old.second_address.clone());
         let (address, name, site, mbit_s) = match old {
             Some(old) => (Some(old.address), old.name, old.site, old.mbit_s),
@@ -184,7 +185,7 @@ impl RelayDetails {
         };
         let entry = RelayEntry {
             name: self.name.unwrap_or(name),
-            key: PublicKey([0; 32]),
+            key: holder,
             address: self.address.or(address).context("say where others reach the relay, with --address HOST:PORT")?,
             second_address: self.second_address.or(kept_second).filter(|address| address != "none"),
             site: self.site.map_or(Ok(site), |site| Sites::new(roster, self.new_sites).resolve(&site))?,
@@ -233,6 +234,12 @@ pub fn create_relay(folder: &Folder, order: RelayOrder) -> Result<Report> {
         key::create(folder)?;
     }
     let identity = folder.identity()?;
+    let has_served = folder.roster().is_ok_and(|held| held.member(&identity.public()).is_some());
+    ensure!(
+        !has_served || order.entry.key == identity.public(),
+        "{} already holds another relay, which does not have this slot now: give each relay a new folder",
+        folder.path().display()
+    );
     let entry = RelayEntry { key: identity.public(), ..order.entry };
     let enrolment = Enrolment::new(&identity, order.network, order.slot, entry);
     let request = format!("{REQUEST_PREFIX}{}", hex::encode(postcard::to_stdvec(&enrolment)?));

@@ -48,4 +48,6 @@ enum Refusal {
     Unreachable(String),
     #[error("the operator's service has failed, and its log says why")]
     Failed,
+    #[error("this token is suspended, since a relay that joined with it was banned: the operator can make a new one")]
+    TokenIsSuspended,
 }

@@ -10,7 +10,8 @@ pub fn review(draft: &Draft) -> Report {
     let (charter, changes) = (&draft.proposal.charter, changes(draft));
     let fingerprint = hex::encode(charter.fingerprint());
     let network = draft.base.as_ref().map_or_else(|| fingerprint.clone(), |base| base.network().to_string());
-    let impact = draft.base.as_ref().map(|base| impact::assess(base, charter));
+    let impact =
+        draft.base.as_ref().zip(draft.preview().ok().flatten()).map(|(base, next)| impact::assess(base, &next));
 
     let caveat = if draft.base.is_none() { ", if signed as it stands" } else { "" };
     let mut lines = vec![format!("Charter {} of {} (network id {network}{caveat}):", charter.version, charter.name)];
@@ -66,6 +67,9 @@ fn pin_changes(charter: &Charter, base: &Roster, pinned: &Roster, signer: Signer
     let listed =
         |what: &str, names: Vec<String>| (!names.is_empty()).then(|| format!("  {what}: {}", names.join(", ")));
     let freed = base.void_keys().filter(|key| signer == Signer::Delegate && !pinned.is_void(*key)).count();
+    let still_banned = Vec::from_iter(pinned.banned_keys());
+    let unbanned = base.listed_bans().filter(|(_, key)| signer == Signer::Delegate && !still_banned.contains(key));
+    let unbanned = unbanned.filter_map(|(slot, _)| Some(base.relay(slot)?.name.clone())).collect();
     let changes = [
         Some(match (charter.pins(signer), charter.disowns(signer)) {
             (false, _) => format!("the old key of {name} KEEPS ITS SAY until the new one takes over: draft this again"),
@@ -75,6 +79,7 @@ fn pin_changes(charter: &Charter, base: &Roster, pinned: &Roster, signer: Signer
         listed("but these COME INTO FORCE", differences.gained),
         listed("but these go out of force", differences.lost),
         listed("but these get other details or roles", differences.altered),
+        listed("but these are NO LONGER BANNED", unbanned),
         (freed > 0).then(|| format!("  but NO LONGER VOID: {}", count(freed, "key"))),
     ];
     let closers = charter.closers(signer).into_iter().map(|key| {

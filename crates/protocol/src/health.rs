@@ -4,9 +4,9 @@
 use crate::Time;
 use crate::conversation::{Intake, Keys};
 use crate::link_manager::LinkManager;
-use crate::wire::{Frame, Health, Note, Sealed};
+use crate::wire::{Frame, Health, Note, RelayFinding, Sealed};
 use splitmesh_flow::{Lane, Slot};
-use splitmesh_roster::{Identity, OfficeId};
+use splitmesh_roster::{Identity, OfficeId, Roster};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -36,20 +36,21 @@ impl HealthReports {
         &self.latest
     }
 
-    /// Returns whether it is from a later second than the one held.
-    pub fn keep(&mut self, office: OfficeId, health: Health) -> bool {
-        let held = self.latest.get(&office).map(|held| held.sent_at);
-        let sent_at = Some(health.sent_at);
-        if held <= sent_at {
+    /// Returns whether it is from a later second than the one held. Any of the present key is later than a former key's.
+    pub fn keep(&mut self, roster: &Roster, office: OfficeId, health: Health) -> bool {
+        let rank = |it: &Health| (roster.office(office).is_some_and(|entry| it.is_of(entry)), it.sent_at);
+        let (held, offered) = (self.latest.get(&office).map(rank), Some(rank(&health)));
+        if held <= offered {
             self.latest.insert(office, health);
         }
-        held < sent_at
+        held < offered
     }
 
     /// Returns its cost on the uplink.
     pub fn send(&mut self, now: Time, links: &mut LinkManager, mut health: Health) -> usize {
         self.local_clock = Some((now, Duration::from_secs(health.sent_at)));
         health.sent_at = links.network_time(now).map_or(health.sent_at, |time| time.as_secs());
+        health.reporter = Some(RelayFinding::holder_with(self.identity.public()));
         if links.roster().observers().any(|observer| observer == self.id) {
             self.latest.insert(self.id, health.clone());
         }
@@ -95,12 +96,12 @@ impl HealthReports {
 
     pub fn receive(&mut self, now: Time, links: &LinkManager, from: OfficeId, sealed: Sealed<Health>) -> Intake {
         let health = match self.open(links, from, sealed) {
-            Ok(health) => health,
+            Ok(health) => Health { reporter: Some(RelayFinding::holder_with(self.keys[&from].theirs)), ..health },
             Err(intake) => return intake,
         };
         let local_time = self.local_clock.map(|(at, time)| time + now.saturating_sub(at));
         let latest_allowed = links.network_time(now).or(local_time).map_or(0, |time| (time + MOST_AHEAD).as_secs());
-        let is_news = health.sent_at <= latest_allowed && self.keep(from, health);
+        let is_news = health.sent_at <= latest_allowed && self.keep(links.roster(), from, health);
         if is_news { Intake::Taken } else { Intake::Useless }
     }
 }
@@ -135,6 +136,7 @@ mod tests {
             disk_failing: false,
             budget_spent: Some(false),
             operators_to_spare: Some(4),
+            reporter: None,
         }
     }
 

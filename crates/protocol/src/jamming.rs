@@ -1,10 +1,12 @@
 //! Finds out which relays jam. It only tells people: no plan, link or vote depends on it.
 //!
-//! [`samples`] of real mail raise doubts, each relay's [`dossier`] weighs them and has it tried with echoes, and
-//! [`findings`] go to the observers. Only lanes of one relay count, since on any other either relay may be at fault.
+//! [`samples`] of real mail raise doubts, each relay's [`dossier`] weighs them and has it tried with echoes,
+//! [`queries`] rule out the senders' links, and [`findings`] go to the observers.
+//! Only lanes of one relay count, since on any other either relay may be at fault.
 
 mod dossier;
 mod findings;
+mod queries;
 mod samples;
 
 pub(crate) use findings::FindingsDesk;
@@ -15,10 +17,13 @@ use crate::Time;
 use crate::conversation::{Intake, Keys};
 use crate::link_manager::LinkManager;
 use crate::pacer::bytes_in;
-use crate::wire::{Echo, Findings, Frame, Note, RelayFinding, Sealed};
+use crate::wire::{Echo, Findings, Frame, Note, RelayFinding, Sealed, Sequel, Waybill};
 use dossier::{Dossier, ECHOES, Outcome};
+use queries::{Listing, Queries};
+use samples::LONGEST_WAYBILL;
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::{OfficeId, Roster};
+use splitmesh_sharing::TagKey;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -32,6 +37,7 @@ const MOST_TRIALS: usize = 24;
 
 pub(crate) struct JammerWatch {
     pub samples: Samples,
+    queries: Queries,
     /// Only for relays that something has lately been held against.
     dossiers: BTreeMap<Slot, Dossier>,
     /// This office's with itself, from its first trial on.
@@ -43,8 +49,8 @@ pub(crate) struct JammerWatch {
 
 impl JammerWatch {
     pub fn new(seed: u64) -> Self {
-        let (samples, dossiers, keys, next_round, next_review) = Default::default();
-        Self { samples, dossiers, keys, next_round, next_review, rng: fastrand::Rng::with_seed(seed) }
+        let (samples, queries, dossiers, keys, next_round, next_review) = Default::default();
+        Self { samples, queries, dossiers, keys, next_round, next_review, rng: fastrand::Rng::with_seed(seed) }
     }
 
     fn dossier(&mut self, roster: &Roster, slot: Slot) -> Option<&mut Dossier> {
@@ -84,17 +90,86 @@ impl JammerWatch {
         if is_first { Intake::Spare } else { Intake::Useless }
     }
 
+    pub fn on_waybill(
+        &mut self,
+        now: Time,
+        links: &mut LinkManager,
+        from: OfficeId,
+        back: Lane,
+        sealed: Sealed<Waybill>,
+    ) -> Intake {
+        if !self.samples.admits(now, from, back, &sealed, links.jammers()) {
+            return Intake::Useless;
+        }
+        let for_sequel = || Some(self.queries.awaits(now, from).then(|| keys_with(links, from))??.receiving().clone());
+        let Some(key) = self.samples.key_of(from).cloned().or_else(for_sequel) else { return Intake::Spare };
+        let Some(opened) = sealed.open(&key) else { return Intake::BadTag };
+        let Ok(waybill) = opened else { return Intake::Useless };
+        match waybill.sequel {
+            None => self.samples.on_waybill(from, back.first, waybill),
+            Some(Sequel::Query) => self.queries.on_query(now, links, from, back.first, &waybill),
+            Some(Sequel::Answer) => {
+                for slot in self.queries.on_answer(from, &waybill) {
+                    self.dossiers.get_mut(&slot).into_iter().for_each(|dossier| dossier.count_share(now, from, true));
+                }
+            }
+        }
+        Intake::Spare
+    }
+
+    /// Returns what to ask the senders.
+    fn judge_samples(&mut self, now: Time, links: &LinkManager) -> Vec<Listing> {
+        let mut queries = Vec::new();
+        for (mut missing, outcomes) in self.samples.judge(now, links) {
+            for (slot, outcome) in outcomes {
+                if outcome != Outcome::Prompt || self.dossiers.contains_key(&slot) {
+                    self.dossier(links.roster(), slot).into_iter().for_each(|it| it.note(now, missing.peer, outcome));
+                }
+            }
+            missing.slots.retain(|slot| self.dossiers.get(slot).is_some_and(|it| it.is_judged_by_mail(now)));
+            queries.extend(Some(missing).filter(|it| !it.slots.is_empty()));
+        }
+        queries
+    }
+
+    /// Returns the bytes that it has sent.
+    fn exchange_waybills(&mut self, now: Time, links: &mut LinkManager, may_send: bool) -> usize {
+        let queries = self.judge_samples(now, links).into_iter().map(|it| (it, Sequel::Query));
+        let answers = self.queries.take_answers(now, links).into_iter().map(|it| (it, Sequel::Answer));
+        let mut sent = 0;
+        if let Some((listing, key)) = self.samples.take_waybill(now, links, &mut self.rng).filter(|_| may_send) {
+            sent += self.send_waybill(now, links, listing, None, &key);
+        }
+        for (listing, sequel) in queries.chain(answers).filter(|_| may_send) {
+            if let Some(keys) = keys_with(links, listing.peer) {
+                sent += self.send_waybill(now, links, listing, Some(sequel), keys.sending());
+            }
+        }
+        sent
+    }
+
+    fn send_waybill(
+        &mut self,
+        now: Time,
+        links: &mut LinkManager,
+        listing: Listing,
+        sequel: Option<Sequel>,
+        key: &TagKey,
+    ) -> usize {
+        let body = Waybill::new(listing.transfer, &listing.slots, sequel).seal(key);
+        let sent =
+            if body.len() <= LONGEST_WAYBILL { send(now, links, listing.through, listing.peer, &body) } else { 0 };
+        if sequel != Some(Sequel::Answer) {
+            self.queries.on_sent(now, listing, sequel.is_some());
+        }
+        sent
+    }
+
     /// Returns the bytes that it has sent.
     pub fn advance(&mut self, now: Time, links: &mut LinkManager, may_send: bool) -> usize {
         let repeaters = self.samples.take_repeaters();
         self.doubt(now, links.roster(), repeaters);
-        for (from, slot, outcome) in self.samples.judge(now, links) {
-            if outcome != Outcome::Prompt || self.dossiers.contains_key(&slot) {
-                self.dossier(links.roster(), slot).into_iter().for_each(|dossier| dossier.note(now, from, outcome));
-            }
-        }
-        let waybill = self.samples.take_waybill(now, links, &mut self.rng).filter(|_| may_send);
-        let mut sent = waybill.map_or(0, |(to, slot, body)| send(now, links, slot, to, &body));
+        let mut sent = self.exchange_waybills(now, links, may_send);
         if now >= self.next_review && !self.dossiers.is_empty() {
             self.dossiers.retain(|slot, dossier| dossier.review(now, *slot, links));
             if now >= self.next_round {
@@ -107,7 +182,11 @@ impl JammerWatch {
     }
 
     pub fn due(&self) -> Time {
-        self.samples.due().min(if self.dossiers.is_empty() { Time::MAX } else { self.next_review })
+        self.samples.due().min(self.queries.due()).min(if self.dossiers.is_empty() {
+            Time::MAX
+        } else {
+            self.next_review
+        })
     }
 
     fn begin_trials(&mut self, now: Time, links: &mut LinkManager) -> usize {
@@ -120,7 +199,7 @@ impl JammerWatch {
         let affordable = rate.map_or(MOST_TRIALS, |kbit_s| bytes_in(ROUND / LINK_PARTS, kbit_s) / TRIAL_BYTES);
         let (own, mut sent) = (links.office(), 0);
         for (_, slot, link, dossier) in waiting.into_iter().take(affordable.clamp(1, MOST_TRIALS)) {
-            self.keys = self.keys.take().or_else(|| Keys::agree(links.identity(), links.roster(), own, own));
+            self.keys = self.keys.take().or_else(|| keys_with(links, own));
             let Some(keys) = &self.keys else { break };
             let echoes: [Echo; ECHOES] = std::array::from_fn(|_| Echo(self.rng.u64(..)));
             sent += echoes.iter().map(|echo| send(now, links, slot, own, &echo.seal(keys.sending()))).sum::<usize>();
@@ -147,6 +226,10 @@ impl JammerWatch {
         findings.truncate(Findings::MAX_RELAYS);
         findings
     }
+}
+
+fn keys_with(links: &LinkManager, peer: OfficeId) -> Option<Keys> {
+    Keys::agree(links.identity(), links.roster(), links.office(), peer)
 }
 
 fn send(now: Time, links: &mut LinkManager, slot: Slot, to: OfficeId, body: &[u8]) -> usize {

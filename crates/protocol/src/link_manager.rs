@@ -31,7 +31,7 @@ pub use margin::Margin;
 
 use crate::guards::{Guards, Origin};
 use crate::links::Links;
-use crate::wire::{Frame, Refusal};
+use crate::wire::Frame;
 use crate::{LinkId, Time, Tuning, Warning};
 pub(crate) use config::LinkConfig;
 use detector::{FailureDetector, Suspicion};
@@ -41,7 +41,6 @@ use rates::{Direction, RateEstimator};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{OperatorId, Rules, Slot};
 use splitmesh_roster::{Identity, Member, OfficeId, Roster};
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use table::{LinkTable, State};
 
@@ -95,8 +94,6 @@ pub(crate) struct LinkManager {
     confirmation: confirmation::Confirmation,
     duty: anchor::Duty,
     guards: Guards,
-    /// The last word of each relay that has not let this office in since.
-    refusals: BTreeMap<Slot, Refusal>,
     changes: Changes,
     rng: fastrand::Rng,
 }
@@ -129,7 +126,6 @@ impl LinkManager {
             confirmation: Default::default(),
             duty: Default::default(),
             guards: Guards::new(identity, seed),
-            refusals: BTreeMap::new(),
             changes: Changes::default(),
             links: Links::new(identity, roster, tuning.clone()),
             tuning,
@@ -261,8 +257,7 @@ impl LinkManager {
             (self.serves(), Origin { link, slot, pinged_at: self.detector.pinged_at(slot), round_trip });
         self.guards.on_frame(now, &mut self.links, origin, frame);
         self.changes.links |= served != self.serves();
-        if let Frame::Refused(refusal) = frame {
-            self.refusals.insert(slot, *refusal);
+        if let Frame::Refused(_) = frame {
             return;
         }
         let Some(entry) = self.table.on_heard(now, slot, link) else { return };
@@ -341,7 +336,6 @@ impl LinkManager {
         self.dialler.on_live(now, slot, entry, self.table.ends().is_empty());
         self.table.on_live(now, slot, link, &mut self.links);
         self.readiness.on_link_gained(now);
-        self.refusals.remove(&slot);
     }
 
     fn review_late_links(&mut self, now: Time) {

@@ -8,6 +8,7 @@ mod other_versions;
 mod rate_limit;
 mod ration;
 mod receipts;
+mod refusals;
 mod roll;
 mod seat;
 mod spacing;
@@ -28,9 +29,9 @@ use anchors::Anchors;
 use beats::Beats;
 use ration::Ration;
 use receipts::Receipts;
+use refusals::Refusals;
 use rustc_hash::FxHashMap;
 use spacing::{Meter, Spacer};
-use splitmesh_flow::Slot;
 use splitmesh_roster::electorate::Voters;
 use splitmesh_roster::quorum::UNOPPOSED;
 use splitmesh_roster::{Edition, Identity, Member, OfficeId, PublicKey, Roster, Update};
@@ -58,7 +59,8 @@ struct Link {
     /// A stranger's ping and hello count once it is admitted.
     owed_pong: bool,
     early_hello: Option<Vec<u8>>,
-    has_had_roll: bool,
+    /// A stranger gets one answer on a link.
+    is_answered: bool,
     /// When the oldest ping that is unanswered left.
     pinged_at: Option<Time>,
     /// By a pong or a [`Frame::Clock`].
@@ -117,8 +119,7 @@ pub(crate) struct Links {
     news_bytes: u64,
     rations: BTreeMap<Ration, RateLimit>,
     next_warning: BTreeMap<&'static str, Time>,
-    /// The relays that have refused this node, and not answered a ping since.
-    refusers: BTreeSet<Slot>,
+    refusals: Refusals,
     pub other_versions: OtherVersions,
     pub actions: VecDeque<UnsealedAction>,
     pub notices: VecDeque<Notice>,
@@ -155,7 +156,7 @@ impl Links {
             news_bytes: 0,
             rations: BTreeMap::new(),
             next_warning: BTreeMap::new(),
-            refusers: BTreeSet::new(),
+            refusals: Refusals::default(),
             other_versions: OtherVersions::default(),
             actions: VecDeque::new(),
             notices: VecDeque::new(),
@@ -297,7 +298,7 @@ impl Links {
             None => None,
         };
         if let Some(who) = who {
-            self.other_versions.meet(key, &self.roster);
+            self.other_versions.meet(now, key, &self.roster);
             self.warn_sparingly(now, Warning::OtherVersion(who));
         }
     }
@@ -485,6 +486,7 @@ impl Links {
                 let caveats = Caveats {
                     is_unsettled: !seat.is_settled(),
                     is_new: seat.is_new(),
+                    is_stranded: !seat.is_settled() && !self.witnesses.confirm_rules(now),
                     anchor_may_lack_rules: self.anchor_may_lack_rules(),
                     is_anchor_away: !self.anchors.is_empty() && !self.has_anchor_at_hand(),
                 };
@@ -508,6 +510,9 @@ impl Links {
         // Its pong may have waited out a cut, so it tells only how things stood when the ping left.
         let pinged_at = self.table.get_mut(&link).and_then(|state| state.pinged_at.take());
         let claims_newer_rules = !self.roster.covers(testimony.edition);
+        if let Member::Relay(slot) = member {
+            self.refusals.on_pong(slot, pinged_at.filter(|_| testimony.is_confirmed), self.jammers());
+        }
         match member {
             Member::Relay(slot) if self.roster.is_rivalled_by(testimony.edition) => {
                 // What it calls settled or shown was so among other voters.
@@ -560,6 +565,7 @@ impl Links {
             (None, Frame::Ping) => state.owed_pong = true,
             (None, hello @ Frame::Hello { .. }) => state.early_hello = Some(hello.encode()),
             (None, Frame::RollCall(versions)) => self.answer_roll_call(now, link, &versions),
+            (None, Frame::Sync { to_stranger: true, .. }) => self.introduce_self(link),
             (None, _) => {}
             (Some(_), Frame::Ping) => self.send_pong(now, link),
             (Some(Member::Office(_)), Frame::Space { millis }) => {
@@ -574,7 +580,7 @@ impl Links {
                 self.answer_sync(now, link, member, sync::Ask { versions, mutual, to_stranger });
             }
             (Some(Member::Office(_)), Frame::AskReceipt) => self.give_receipt(link),
-            (Some(Member::Relay(slot)), Frame::Receipt(receipt)) => self.on_receipt(slot, *receipt),
+            (Some(Member::Relay(slot)), Frame::Receipt(receipt)) => self.on_receipt(now, slot, *receipt),
             (Some(member), Frame::NextPage) => self.send_next_page(now, link, member),
             (Some(member), frame) => {
                 if let (Member::Relay(slot), Frame::Pong { unlisted_anchors, .. }) = (member, &frame) {
@@ -587,7 +593,12 @@ impl Links {
                         Shown { digest: roster_digest, lead, lead_showing, caveats: caveats.unwrap_or_default() };
                     self.on_pong(now, link, member, shown, testimony);
                 }
-                self.weigh_refusal(now, member, &frame);
+                if let (Member::Relay(slot), Frame::Refused(refusal)) = (member, &frame) {
+                    self.refusals.note(now, slot, *refusal);
+                    if self.is_refused() {
+                        self.warn_sparingly(now, Warning::Refused(*refusal));
+                    }
+                }
                 return Some((member, frame));
             }
         }
@@ -595,21 +606,12 @@ impl Links {
     }
 
     pub fn is_refused(&self) -> bool {
-        self.refusers.len() > self.jammers() || !self.is_member()
+        self.refusals.count() > self.jammers() || !self.is_member()
     }
 
-    /// A refusal is unsigned, so it is believed only from more relays than there are jammers, or if the roster agrees.
-    fn weigh_refusal(&mut self, now: Time, member: Member, frame: &Frame) {
-        match (member, frame) {
-            (Member::Relay(slot), Frame::Pong { .. }) => _ = self.refusers.remove(&slot),
-            (Member::Relay(slot), Frame::Refused(refusal)) => {
-                self.refusers.insert(slot);
-                if self.is_refused() {
-                    self.warn_sparingly(now, Warning::Refused(*refusal));
-                }
-            }
-            _ => {}
-        }
+    /// What more relays say than there are jammers.
+    pub fn agreed_refusal(&self) -> Option<Refusal> {
+        self.refusals.agreed(self.jammers())
     }
 
     /// Closes what has timed out and feeds queued frames to the driver. Returns when to be called again.

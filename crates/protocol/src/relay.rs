@@ -255,15 +255,15 @@ impl Relay {
 
     fn deliver(&mut self, now: Time, link: LinkId, from: OfficeId, via: Option<Slot>, to: OfficeId, body: &[u8]) {
         match self.offices.route(now, from, via, to, body) {
-            Err(NoRoute::NotLinked) if via.is_none() && self.asks_other_version(to, body) => {
+            Err(NoRoute::NotLinked) if via.is_none() && self.asks_other_version(now, to, body) => {
                 self.forward(now, link, from, Ok(link), &Frame::Deliver { from: to, via, body: Body::OTHER_VERSION });
             }
             next => self.forward(now, link, from, next, &Frame::Deliver { from, via, body }),
         }
     }
 
-    fn asks_other_version(&self, to: OfficeId, body: &[u8]) -> bool {
-        self.links.other_versions.has_met(to, self.roster()) && matches!(Body::parse(body), Ok(Body::Control(_)))
+    fn asks_other_version(&self, now: Time, to: OfficeId, body: &[u8]) -> bool {
+        self.links.other_versions.has_met(now, to, self.roster()) && matches!(Body::parse(body), Ok(Body::Control(_)))
     }
 
     fn forward(&mut self, now: Time, link: LinkId, from: OfficeId, next: Result<LinkId, NoRoute>, frame: &Frame) {

@@ -1,7 +1,11 @@
 //! The relays that the delegate tells offices not to use. They stay members and voters, so no quorum changes.
+//!
+//! A rotation pins them. The old key can add to those until its handover is closed, and the new key's list replaces both.
 
 use crate::keys::identity::{Statement, encode, short_hash};
 use crate::keys::signed::Signed;
+use crate::list::delta::ListId;
+use crate::rotation::pin::Pins;
 use crate::update::Kind;
 use crate::voting::quorum::{Quorum, UNOPPOSED};
 use crate::{Applied, Error, Identity, Member, PublicKey, Roster, Update};
@@ -36,14 +40,42 @@ impl Bans {
 impl Roster {
     /// In place of all earlier bans.
     pub fn sign_bans(&self, delegate: &Identity, keys: Vec<PublicKey>) -> Result<Update, Error> {
-        let (epoch, version) = self.next_word(delegate, self.bans.as_ref().map(|held| held.body.version))?;
+        let own = self.bans().filter(|held| held.body.epoch == self.charter().delegate.epoch);
+        let (epoch, version) = self.next_word(delegate, own.map(|held| held.body.version))?;
         Ok(Update::new(Kind::Bans(Signed::new(delegate, self.network, Bans { epoch, version, keys }))))
     }
 
     /// The relays that the delegate has listed, whether or not the limits let that count.
     pub fn listed_bans(&self) -> impl Iterator<Item = (Slot, PublicKey)> {
-        let keys = self.bans.iter().flat_map(|signed| &signed.body.keys);
-        keys.filter_map(|key| if let Member::Relay(slot) = self.member(key)? { Some((slot, *key)) } else { None })
+        let with_slot = |key| if let Member::Relay(slot) = self.member(&key)? { Some((slot, key)) } else { None };
+        self.banned_keys().filter_map(with_slot)
+    }
+
+    /// The same, with those that have lost their slots since.
+    pub fn banned_keys(&self) -> impl Iterator<Item = PublicKey> {
+        let (stated, mut seen) = (self.bans().into_iter().flat_map(|signed| &signed.body.keys), BTreeSet::new());
+        self.pinned_bans().chain(stated.copied()).filter(move |key| seen.insert(*key))
+    }
+
+    fn pinned_bans(&self) -> impl Iterator<Item = PublicKey> {
+        let stand = self.bans().is_none_or(|signed| signed.body.epoch < self.offices.basis().pinned);
+        self.pins.get(&ListId::Offices).filter(|_| stand).into_iter().flat_map(Pins::bans)
+    }
+
+    /// Those that a retired key has added to the pin's.
+    pub(crate) fn unadopted_bans(&self) -> impl Iterator<Item = Slot> {
+        let is_retired = self.bans().is_some_and(|signed| signed.body.epoch < self.charter().delegate.epoch);
+        let pinned = BTreeSet::from_iter(self.pinned_bans());
+        self.listed_bans().filter(move |(_, key)| is_retired && !pinned.contains(key)).map(|(slot, _)| slot)
+    }
+
+    /// The latest list, unless its key has no more say.
+    pub(crate) fn bans(&self) -> Option<&SignedBans> {
+        self.bans.as_ref().filter(|signed| self.may_ban(signed.body.epoch))
+    }
+
+    fn may_ban(&self, epoch: u32) -> bool {
+        !self.offices.has_closed(epoch) && epoch >= self.offices.basis().stolen_before
     }
 
     /// Every node applies the limits for itself, so they bind a thief of the delegate's key too.
@@ -56,7 +88,7 @@ impl Roster {
         let mut left = sizes.clone();
         for (slot, _) in self.listed_bans() {
             let (size, had) = (sizes[&slot.operator], left[&slot.operator]);
-            if banned.len() == most || size - had == size.div_ceil(3) || banned.contains(&slot) {
+            if banned.len() == most || size - had == size.div_ceil(3) {
                 continue;
             }
             left.insert(slot.operator, had - 1);
@@ -90,12 +122,12 @@ impl Roster {
     }
 
     pub(crate) fn bans_rank(&self) -> Option<BansRank> {
-        self.bans.as_ref().map(|signed| signed.body.rank())
+        self.bans().map(|signed| signed.body.rank())
     }
 
     pub(crate) fn judge_bans(&self, signed: &SignedBans) -> Result<Applied, Error> {
         let Bans { epoch, version, .. } = signed.body;
-        self.judge_word(signed, (epoch, version), Some(signed.body.rank()).cmp(&self.bans_rank()))
+        self.judge_word(signed, (epoch, version), Some(signed.body.rank()).cmp(&self.bans_rank()), self.may_ban(epoch))
     }
 }
 

@@ -91,6 +91,11 @@ impl<T: Item> List<T> {
         self.closed_before < self.epoch
     }
 
+    /// Whether the handover from the key of that epoch is over.
+    pub fn has_closed(&self, epoch: u32) -> bool {
+        epoch < self.closed_before.max(self.sealed_before())
+    }
+
     pub fn sealed_before(&self) -> u32 {
         self.sealed_before.max(self.basis.sealed_before)
     }

@@ -127,6 +127,7 @@ struct Pinner<'a> {
     closes_at_once: bool,
     closer: Option<Closer>,
     relays: Vec<(PublicKey, OperatorId)>,
+    bans: Vec<PublicKey>,
 }
 
 impl Pinner<'_> {
@@ -146,7 +147,10 @@ impl Pinner<'_> {
             pinned.overrules = pinned.overrules.max(earlier.map_or(0, |earlier| earlier.overrules));
         }
         let epoch = self.charter.version;
-        let pages = Page::all_of(id, epoch, &entries, if id == ListId::Offices { &self.relays } else { &[] });
+        let pages = match id {
+            ListId::Offices => Page::all_of(id, epoch, &entries, &self.relays, &self.bans),
+            _ => Page::all_of(id, epoch, &entries, &[], &[]),
+        };
         let closing = self.closer.filter(|_| !self.closes_at_once).map(|Closer { secret, .. }| Closing {
             list: id,
             epoch,
@@ -294,8 +298,8 @@ impl Roster {
         require!(is_theft || !needs_roster, "that takes a roster from before the theft");
         self.charter().signing_key(signer).ok_or(Error::Gap(signer))?;
         charter.set_signing_key(signer, key);
-        let relays = Vec::from_iter(self.fleet().relays);
-        let mut pinner = Pinner { charter, is_theft, closes_at_once: is_all_but_named, closer, relays };
+        let (relays, bans) = (Vec::from_iter(self.fleet().relays), trusted.banned_keys().collect());
+        let mut pinner = Pinner { charter, is_theft, closes_at_once: is_all_but_named, closer, relays, bans };
         if let Signer::Operator(id) = signer {
             let (at, none) = (usize::from(id.0), Arc::new(List::new(0)));
             let now = &*self.relays[at];
@@ -373,7 +377,10 @@ impl Roster {
                     .map(|place| Member::Relay(Slot { operator, index: place as u16 }))
                     .collect()
             }
-            _ => places(&self.offices).chain(places(&self.roles)).map(|id| Member::Office(OfficeId(id))).collect(),
+            _ => {
+                let offices = places(&self.offices).chain(places(&self.roles)).map(|id| Member::Office(OfficeId(id)));
+                offices.chain(self.unadopted_bans().map(Member::Relay)).collect()
+            }
         }
     }
 
@@ -483,7 +490,9 @@ impl Roster {
             OfficeEntry { key, former_keys: keys.to_vec(), ..office.clone() }
         };
         let roles = adopter.adopt(&self.roles, Kind::Roles, |roles, _| *roles)?;
-        Ok([adopter.adopt(&self.offices, Kind::Offices, voiding)?, roles].concat())
+        let listed = self.listed_bans().map(|(_, key)| key);
+        let bans = self.unadopted_bans().next().map(|_| self.sign_bans(identity, listed.collect())).transpose()?;
+        Ok([adopter.adopt(&self.offices, Kind::Offices, voiding)?, roles, Vec::from_iter(bans)].concat())
     }
 
     /// A new key that has adopted or dropped all closes the handover. A quorum must have shown this roster.

@@ -1,4 +1,4 @@
-//! A statement of the delegate that takes the place of its last one of that kind, and ends with its key.
+//! A statement of the delegate that takes the place of its last one of that kind.
 
 use crate::error::require;
 use crate::keys::identity::Statement;
@@ -22,13 +22,14 @@ impl Roster {
         signed: &Signed<T>,
         (epoch, version): (u32, u32),
         against_held: Ordering,
+        has_say: bool,
     ) -> Result<Applied, Error> {
         let (key, signer) = (self.charter().delegate, Signer::Delegate);
         match against_held {
             _ if epoch > key.epoch => Err(Error::Gap(signer)),
             Ordering::Equal => Ok(Applied::Known),
-            Ordering::Greater if epoch == key.epoch => {
-                signed.verify(self.network, key.key, signer).map(|()| Applied::New)
+            Ordering::Greater if has_say => {
+                signed.verify(self.network, self.key_of(signer, epoch)?, signer).map(|()| Applied::New)
             }
             _ => Err(Error::Outdated { signer, version }),
         }

@@ -39,8 +39,8 @@ struct Service {
     args: ServeArgs,
     identity: Identity,
     absences: Mutex<Absences>,
-    /// Held through a roll call, so that an earlier one never overwrites a later one.
-    calling_roll: Mutex<()>,
+    /// Held through a roll call, so that an earlier one never overwrites a later one. It has when the last began.
+    calling_roll: Mutex<Option<Instant>>,
     /// Each call holds a clone of its token's.
     calls: Mutex<BTreeMap<PublicKey, Arc<()>>>,
 }
@@ -122,13 +122,22 @@ impl Service {
         }
     }
 
+    /// All who ask during one roll call share the next, since each takes seconds if a relay is silent.
     fn call_roll(&self) -> Result<()> {
-        let _turn = lock(&self.calling_roll);
+        let (asked_at, mut last_began_at) = (Instant::now(), lock(&self.calling_roll));
+        if *last_began_at >= Some(asked_at) {
+            return Ok(());
+        }
+        let began_at = Instant::now();
         let (roster, operator) = open_at(&self.args.dir).map(|(signatory, id)| (signatory.roster, id))?;
         let roll = roll::call(&self.identity, &roster, operator);
         lock(&self.absences).note(&roll, &roster);
         let (mut signatory, _) = open_at(&self.args.dir)?;
-        if roll.refresh(&mut signatory.roster) { signatory.record(Ok(Vec::new())) } else { Ok(()) }
+        if roll.refresh(&mut signatory.roster) {
+            signatory.record(Ok(Vec::new()))?;
+        }
+        *last_began_at = Some(began_at);
+        Ok(())
     }
 
     fn take_call(&self, stranger: Arc<TcpStream>, caller: IpAddr) -> Result<()> {
@@ -170,7 +179,7 @@ impl Service {
     }
 
     fn grant(&self, token: PublicKey, enrolment: Enrolment) -> Result<(Slot, Roster)> {
-        let (slot, entry) = (enrolment.slot, enrolment.entry.clone());
+        let (slot, entry, began_at) = (enrolment.slot, enrolment.entry.clone(), Instant::now());
         // A token that has no slot to take causes no calls.
         let (_, roster) = self.offer(token)?;
         for address in entry.addresses() {
@@ -185,6 +194,8 @@ impl Service {
         let mut records = Records::read(&signatory)?;
         let (token, record) = records.with_key(token).ok_or(Refusal::UnknownToken)?;
         ensure!(self.open_slots(&signatory.roster, operator, record)?.contains(&slot), Refusal::Taken);
+        // A caller that runs out of time throws its key away.
+        ensure!(began_at.elapsed() < CALL_TIME / 2, Refusal::Busy);
         let (update, token) = (signatory.roster.sign_relay(&signatory.identity, enrolment)?, token.clone());
         // In this order, so that a crash leaves no relay that counts against no token.
         record.relays.push(entry.key);
@@ -196,6 +207,9 @@ impl Service {
 
     /// Never empty. A token that is full can only replace its own dead.
     fn open_slots(&self, roster: &Roster, operator: OperatorId, token: &Record) -> Result<Vec<Slot>, Refusal> {
+        if !token.banned.is_empty() {
+            return Err(Refusal::TokenIsSuspended);
+        }
         let (absences, has_room) = (lock(&self.absences), token.relays.len() < token.slots.into());
         let is_dead = |key| absences.since.get(key).is_some_and(|since| since.elapsed() >= self.args.dead_after);
         let open = Vec::from_iter(slots(roster, operator).filter(|slot| match roster.relay(*slot) {

@@ -9,7 +9,7 @@ use serde_json::json;
 use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
 use splitmesh_roster::{Identity, PublicKey};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -61,6 +61,9 @@ pub struct Record {
     pub slots: u16,
     /// Those that it has enrolled, and the roster still has.
     pub relays: Vec<PublicKey>,
+    /// Those that the delegate has banned, replaced ones too. With any, it enrols no more, or their hosts would come back.
+    #[serde(default)]
+    pub banned: BTreeSet<PublicKey>,
 }
 
 /// By name. The signatory's lock guards the file.
@@ -81,8 +84,17 @@ impl Records {
     }
 
     pub fn read(signatory: &Signatory) -> Result<Self> {
-        let mut records = Self::as_saved(signatory.dir())?;
-        records.0.values_mut().for_each(|record| record.relays.retain(|key| signatory.roster.member(key).is_some()));
+        let (mut records, roster) = (Self::as_saved(signatory.dir())?, &signatory.roster);
+        let (bans, mut has_new_bans) = (BTreeSet::from_iter(roster.banned_keys()), false);
+        for Record { relays, banned, .. } in records.0.values_mut() {
+            relays.iter().filter(|key| bans.contains(key)).for_each(|key| has_new_bans |= banned.insert(*key));
+            banned.retain(|key| bans.contains(key) || roster.member(key).is_none());
+            relays.retain(|key| roster.member(key).is_some());
+        }
+        // The roster forgets the ban of a relay that has left.
+        if has_new_bans {
+            records.save(signatory)?;
+        }
         Ok(records)
     }
 
@@ -103,8 +115,10 @@ pub fn run(args: TokenArgs) -> Result<Report> {
     let (mut records, roster) = (Records::read(&signatory)?, &signatory.roster);
     let describe = |(name, record): (&String, &Record)| {
         let holds = Vec::from_iter(record.relays.iter().flat_map(|key| roster.slots_of(*key)).map(|slot| slot.index));
-        let line = format!("{name}: holds {} of at most {} slots {holds:?}", holds.len(), record.slots);
-        (line, json!({ "name": name, "slots": record.slots, "holds": holds }))
+        let is_suspended = !record.banned.is_empty();
+        let note = if is_suspended { ", and is suspended, since a relay of it was banned" } else { "" };
+        let line = format!("{name}: holds {} of at most {} slots {holds:?}{note}", holds.len(), record.slots);
+        (line, json!({ "name": name, "slots": record.slots, "holds": holds, "suspended": is_suspended }))
     };
     if args.list {
         let (lines, tokens): (_, Vec<_>) = records.0.iter().map(describe).unzip();
@@ -120,7 +134,7 @@ pub fn run(args: TokenArgs) -> Result<Report> {
     let (key, slots) = (token.identity.public(), args.slots.unwrap_or(roster.rules().policy.jammers.max(1)));
     let name = args.name.unwrap_or_else(|| hex::encode(&key.0[..4]));
     ensure!(!records.0.contains_key(&name), "a token is already named {name:?}");
-    records.0.insert(name.clone(), Record { key, slots, relays: Vec::new() });
+    records.0.insert(name.clone(), Record { key, slots, relays: Vec::new(), banned: BTreeSet::new() });
     records.save(&signatory)?;
     remark!("The token {name:?} can hold {}. It is shown only this once.", crate::output::count(slots, "slot"));
     Ok(Report::new(token.text(), json!({ "name": name, "slots": slots, "token": token.text() })))

@@ -1,4 +1,3 @@
-# Expected to fail at times: the seized office read new mail
 """HQ publishes Bunia's revocation and goes off. All 48 relays are restored from before that, and two are then replaced,
 which is less than an hour's churn. The delegate's key is rotated through Goma, which must learn of the revocation once
 HQ is back.

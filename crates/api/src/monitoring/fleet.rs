@@ -18,8 +18,12 @@ const SILENT_AFTER_S: u64 = 50 * 60;
 
 /// `None` unless this office is an observer.
 async fn reports(api: &Api) -> Result<Option<Reports>> {
-    let is_observer = api.office.roster().observers().any(|id| id == api.office.id);
-    Ok(if is_observer { Some(health::saved(api).await?) } else { None })
+    if !api.office.roster().observers().any(|id| id == api.office.id) {
+        return Ok(None);
+    }
+    let (mut reports, roster) = (health::saved(api).await?, api.office.roster());
+    reports.retain(|id, health| roster.office(*id).is_some_and(|office| health.is_of(office)));
+    Ok(Some(reports))
 }
 
 pub async fn json(api: App) -> Result<Json<Fleet>> {

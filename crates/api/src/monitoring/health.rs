@@ -78,6 +78,7 @@ fn health_of(status: &Status) -> Health {
         disk_failing: store.write_error.is_some(),
         budget_spent: Some(status.traffic.budget_spent),
         operators_to_spare: office.margin.operators,
+        reporter: None,
     }
 }
 

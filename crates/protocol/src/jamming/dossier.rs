@@ -26,7 +26,7 @@ pub const MEMORY: Time = Time::from_secs(600);
 const SPELL: Time = Time::from_secs(10);
 const SPELLS: usize = 18;
 const BAD_SPELLS: usize = 6;
-/// Longer than senders take to notice that their own links to it have failed.
+/// Longer than an honest relay sheds frames for a link that is blocked.
 const BAD_FOR: Time = Time::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,13 +80,22 @@ impl Dossier {
         if outcome != Outcome::Prompt {
             self.doubt(now);
         }
+        // A link that loses packets makes shares late, but never changes one. A missing one waits for its sender's answer.
+        if outcome != Outcome::Missing {
+            self.count_share(now, sender, outcome == Outcome::Bad);
+        }
+    }
+
+    pub fn is_judged_by_mail(&self, now: Time) -> bool {
+        self.spells.is_some() && !self.is_proved(now)
+    }
+
+    pub fn count_share(&mut self, now: Time, sender: OfficeId, is_spoilt: bool) {
         let Some(spells) = &mut self.spells else { return };
         let running = spells.pop_back_if(|spell| now < spell.begun_at + SPELL);
         let mut spell = running.unwrap_or(Spell { begun_at: now, shares: 0, spoilt: 0, senders: Vec::new() });
-        // A link that loses packets makes shares late, but never loses or changes one.
-        let spoilt = missing + bad;
-        (spell.shares, spell.spoilt) = (spell.shares.saturating_add(1), spell.spoilt.saturating_add(spoilt));
-        if spoilt > 0 && spell.senders.len() < 2 && !spell.senders.contains(&sender) {
+        (spell.shares, spell.spoilt) = (spell.shares.saturating_add(1), spell.spoilt.saturating_add(is_spoilt.into()));
+        if is_spoilt && spell.senders.len() < 2 && !spell.senders.contains(&sender) {
             spell.senders.push(sender);
         }
         spells.push_back(spell);
@@ -155,7 +164,11 @@ impl Dossier {
     }
 
     pub fn jams(&self, now: Time) -> bool {
-        self.proved_at.is_some_and(|at| now < at + MEMORY) || self.spoils_mail(now)
+        self.is_proved(now) || self.spoils_mail(now)
+    }
+
+    fn is_proved(&self, now: Time) -> bool {
+        self.proved_at.is_some_and(|at| now < at + MEMORY)
     }
 
     /// Whichever one sender is left out.

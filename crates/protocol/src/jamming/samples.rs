@@ -4,10 +4,10 @@
 //! beforehand that would tell a relay when to behave.
 
 use super::dossier::{MEMORY, Outcome};
+use super::queries::Listing;
 use crate::Time;
-use crate::conversation::Intake;
 use crate::link_manager::LinkManager;
-use crate::wire::{LinkReport, Note, Sealed, ShareFrame, TransferId, Waybill};
+use crate::wire::{Note, Sealed, ShareFrame, TransferId, Waybill};
 use rustc_hash::FxBuildHasher;
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::OfficeId;
@@ -19,7 +19,7 @@ use std::hash::BuildHasher;
 const WAYBILL_GAP: Time = Time::from_secs(10);
 /// A waybill lists only the shares that left so soon after the first, so that all have time to arrive.
 const LISTED_FOR: Time = Time::from_secs(2);
-const LONGEST_WAYBILL: usize = 1024;
+pub(super) const LONGEST_WAYBILL: usize = 1024;
 /// A share that has not come by then is missing.
 const WATCHED_FOR: Time = Time::from_secs(30);
 const MOST_WATCHED: usize = 32;
@@ -46,7 +46,8 @@ struct Watched {
     key: TagKey,
     begun_at: Time,
     arrivals: BTreeMap<Slot, Time>,
-    waybill: Option<Waybill>,
+    /// With the relay that brought it.
+    waybill: Option<(Waybill, Slot)>,
 }
 
 #[derive(Default)]
@@ -91,19 +92,18 @@ impl Samples {
         }
     }
 
-    /// With whom it is for, and the relay to send it by.
+    /// With the key to seal it under.
     pub(super) fn take_waybill(
         &mut self,
         now: Time,
         links: &LinkManager,
         rng: &mut fastrand::Rng,
-    ) -> Option<(OfficeId, Slot, Vec<u8>)> {
+    ) -> Option<(Listing, TagKey)> {
         let Pick { to, transfer, key, begun_at, mut slots, .. } = self.pick.take_if(|pick| now >= pick.due)?;
         slots.retain(|slot| links.has_trusted_since(*slot, begun_at));
         slots.sort_unstable();
         let through = *rng.choice(&slots)?;
-        let body = Waybill { transfer, slots: LinkReport::listing(slots.into_iter()) }.seal(&key);
-        (body.len() <= LONGEST_WAYBILL).then_some((to, through, body))
+        Some((Listing { peer: to, transfer, begun_at, slots, through }, key))
     }
 
     /// A transfer's first share has been taken.
@@ -154,28 +154,32 @@ impl Samples {
         std::mem::take(&mut self.repeaters)
     }
 
-    pub fn on_waybill(
+    /// Whether it is worth opening.
+    pub(super) fn admits(
         &mut self,
         now: Time,
-        links: &LinkManager,
         from: OfficeId,
         back: Lane,
-        sealed: Sealed<Waybill>,
-    ) -> Intake {
-        let is_plausible = back.second.is_none() && sealed.byte_len() <= LONGEST_WAYBILL;
-        if !is_plausible || !self.is_within_ration(now, from, back.first, links.jammers()) {
-            return Intake::Useless;
-        }
-        let Some((_, any)) = self.watched.iter().find(|(id, _)| id.1 == from) else { return Intake::Spare };
-        let Some(opened) = sealed.open(&any.key) else { return Intake::BadTag };
-        let Ok(waybill) = opened else { return Intake::Useless };
-        if let Some(watched) = self.watched.get_mut(&(waybill.transfer, from)) {
-            watched.waybill = Some(waybill);
-        }
-        Intake::Spare
+        sealed: &Sealed<Waybill>,
+        jammers: usize,
+    ) -> bool {
+        back.second.is_none()
+            && sealed.byte_len() <= LONGEST_WAYBILL
+            && self.is_within_ration(now, from, back.first, jammers)
     }
 
-    /// An honest sender has two at most, and jammers must not be able to use up its ration.
+    /// If any of its transfers is watched.
+    pub(super) fn key_of(&self, from: OfficeId) -> Option<&TagKey> {
+        self.watched.iter().find(|(id, _)| id.1 == from).map(|(_, watched)| &watched.key)
+    }
+
+    pub(super) fn on_waybill(&mut self, from: OfficeId, through: Slot, waybill: Waybill) {
+        if let Some(watched) = self.watched.get_mut(&(waybill.transfer, from)) {
+            watched.waybill = Some((waybill, through));
+        }
+    }
+
+    /// An honest sender has few, and jammers must not be able to use up its ration.
     fn is_within_ration(&mut self, now: Time, from: OfficeId, slot: Slot, jammers: usize) -> bool {
         if now >= self.waybills.1 {
             self.waybills = (BTreeMap::new(), now + WAYBILL_GAP);
@@ -186,8 +190,8 @@ impl Samples {
         is_within
     }
 
-    /// What became of each listed share of the transfers whose time is up, with its sender.
-    pub(super) fn judge(&mut self, now: Time, links: &LinkManager) -> Vec<(OfficeId, Slot, Outcome)> {
+    /// For each transfer whose time is up: the relays that brought nothing, and what became of each listed share.
+    pub(super) fn judge(&mut self, now: Time, links: &LinkManager) -> Vec<(Listing, Vec<(Slot, Outcome)>)> {
         if self.last_share_at.is_some_and(|at| now >= at + MEMORY) {
             *self = Self { pick: self.pick.take(), ..Self::default() };
         }
@@ -195,10 +199,12 @@ impl Samples {
             return Vec::new();
         }
         let mut judged = Vec::new();
-        for ((_, from), watched) in self.watched.extract_if(.., |_, it| now >= it.begun_at + WATCHED_FOR) {
-            let outcomes = watched.outcomes().into_iter();
-            let of_sound_links = outcomes.filter(|(slot, _)| links.has_trusted_since(*slot, watched.begun_at));
-            judged.extend(of_sound_links.map(|(slot, outcome)| (from, slot, outcome)));
+        for ((transfer, peer), watched) in self.watched.extract_if(.., |_, it| now >= it.begun_at + WATCHED_FOR) {
+            let Watched { waybill: Some((_, through)), begun_at, .. } = watched else { continue };
+            let mut outcomes = watched.outcomes();
+            outcomes.retain(|(slot, _)| links.has_trusted_since(*slot, begun_at));
+            let slots = outcomes.iter().filter(|(_, it)| *it == Outcome::Missing).map(|(slot, _)| *slot).collect();
+            judged.push((Listing { peer, transfer, begun_at, slots, through }, outcomes));
         }
         self.refused_at.retain(|_, at| now < *at + WAYBILL_GAP);
         self.next_judgement = self.watched.values().map(|it| it.begun_at + WATCHED_FOR).min();
@@ -214,8 +220,7 @@ impl Samples {
 impl Watched {
     /// None if most shares were missing or slow, which no few relays can cause.
     fn outcomes(&self) -> Vec<(Slot, Outcome)> {
-        let operators = self.waybill.iter().flat_map(|waybill| &waybill.slots);
-        let listed = operators.flat_map(|&(operator, ref bits)| bits.iter().map(move |index| Slot { operator, index }));
+        let listed = self.waybill.iter().flat_map(|(waybill, _)| waybill.listed());
         let delay_of = |slot| self.arrivals.get(&slot).map_or(Time::MAX, |at| *at - self.begun_at);
         let mut delays = Vec::from_iter(listed.map(|slot| (delay_of(slot), slot)));
         delays.sort_unstable();

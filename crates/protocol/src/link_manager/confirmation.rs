@@ -13,12 +13,14 @@ use std::collections::BTreeSet;
 pub(super) struct Confirmation {
     /// Until enough relays show this office's own roster.
     of_roster: Option<Rounds>,
-    /// Until a quorum shows its lists.
+    /// Until a quorum shows its lists, and it has the receipts that it can get.
     of_publication: Option<Rounds>,
     /// While too few relays have lately vouched for its rules.
     of_rules: Option<Rounds>,
     /// Until enough relays have shown its lists anew.
     of_lists: Option<Rounds>,
+    /// While relays of another version hold publication up, with how many those were.
+    of_upgrades: Option<(Rounds, usize)>,
     rules_were_confirmed: bool,
 }
 
@@ -105,6 +107,9 @@ impl LinkManager {
     pub(super) fn seek_confirmation(&mut self, now: Time) -> Time {
         self.review_duty();
         self.links.review_receipts(now);
+        let may_get_more = self.links.collects_receipts()
+            && (!self.is_settled() || self.ends().iter().any(|end| self.links.awaits_receipt_of(end.slot)));
+        let receipts_due = self.links.conclude_receipts(now, may_get_more);
         let is_confirmed = self.rules_are_confirmed(now);
         if std::mem::replace(&mut self.confirmation.rules_were_confirmed, is_confirmed) != is_confirmed {
             self.changes.rules_confirmed |= is_confirmed;
@@ -115,12 +120,38 @@ impl LinkManager {
         // Until it is usable, the first ping on each new link does the asking.
         if !self.is_usable() {
             self.confirmation.of_rules = None;
-            return Time::MAX;
+            return receipts_due;
         }
         self.seek_for_rules(now)
             .min(self.seek_for_roster(now))
             .min(self.seek_for_publication(now))
             .min(self.seek_for_lists(now))
+            .min(self.seek_for_upgrades(now))
+            .min(receipts_due)
+    }
+
+    /// An office that could link nowhere has met many relays that it will never want. Only a handshake shows their upgrade.
+    fn seek_for_upgrades(&mut self, now: Time) -> Time {
+        let earlier = self.confirmation.of_upgrades.take();
+        if let Some((rounds, _)) =
+            earlier.filter(|(it, met)| now < it.next && *met <= self.links.other_versions.count())
+        {
+            self.confirmation.of_upgrades = Some((rounds, self.links.other_versions.count()));
+            return rounds.next;
+        }
+        let met = self.links.other_versions.count();
+        if met == 0 {
+            return Time::MAX;
+        }
+        // One that is upgraded has the next tried at once.
+        let mut rounds = earlier.filter(|(_, before)| *before <= met).map_or(Rounds::from(now), |(rounds, _)| rounds);
+        if rounds.take_if_due(now, self.tuning.links.retry) && self.relays_of_other_versions().is_some() {
+            let slots = self.links.other_versions.slots(self.roster());
+            if let Some(relay) = self.rng.choice(slots).and_then(|slot| self.links.roster().relay(slot)) {
+                self.links.dial(now, relay.addresses().map(str::to_owned).collect());
+            }
+        }
+        self.confirmation.of_upgrades.insert((rounds, met)).0.next
     }
 
     fn seek_for_lists(&mut self, now: Time) -> Time {
@@ -160,7 +191,7 @@ impl LinkManager {
 
     fn seek_for_publication(&mut self, now: Time) -> Time {
         let of_publication = self.confirmation.of_publication.take();
-        if self.links.is_published() {
+        if self.links.is_published() && !self.links.collects_receipts() {
             return Time::MAX;
         }
         // At a start, the first ping on each link does the asking, but a relay that had just started too lacked votes.
@@ -168,10 +199,15 @@ impl LinkManager {
         let mut rounds = of_publication.unwrap_or(Rounds { since: now, next: now + pause });
         if rounds.take_if_due(now, self.tuning.links.retry.doubling()) {
             let witnesses = self.links.witnesses();
-            let showing = witnesses.showing_with_all_votes(self.roster());
-            let showing: BTreeSet<Slot> = showing.filter(|slot| !self.links.awaits_receipt_of(*slot)).collect();
-            for (operator, votes) in witnesses.quorum().uncast(showing.iter().copied()) {
-                let slots = self.pick_live(votes, |_, slot| slot.operator == operator && !showing.contains(&slot));
+            let showing: BTreeSet<Slot> = witnesses.showing_with_all_votes(self.roster()).collect();
+            let mut uncast = witnesses.quorum().uncast(showing.iter().copied());
+            uncast.retain(|_, _| !witnesses.is_published());
+            for operator in Vec::from_iter(self.table.ends_by_operator().map(|ends| ends[0].slot.operator)) {
+                let votes = uncast.remove(&operator).unwrap_or(0);
+                let slots = self.pick_live(votes.max(self.links.receipts_lacking(operator)), |manager, slot| {
+                    slot.operator == operator
+                        && (votes > 0 && !showing.contains(&slot) || manager.links.awaits_receipt_of(slot))
+                });
                 slots.into_iter().for_each(|slot| self.ping(now, slot));
             }
         }

@@ -12,6 +12,7 @@ use crate::pacer::time_to_send;
 use crate::wire::{Assignment, Frame, FrameError, OutgoingFrame, StartRank, cost_on_link};
 use crate::{Incarnation, LinkId, Notice, Time, UnsealedAction, Warning};
 use splitmesh_flow::{Lane, Slot};
+use splitmesh_roster::quorum::tally;
 use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Roster, Update};
 use std::time::Duration;
 
@@ -179,14 +180,14 @@ impl LinkManager {
 
     /// How many relays run another version, unless one operator and the jammers could account for them all.
     pub fn relays_of_other_versions(&self) -> Option<usize> {
-        let by_operator = self.links.other_versions.relays(self.roster());
-        let all: usize = by_operator.iter().sum();
-        (all - by_operator.into_iter().max()? > self.jammers()).then_some(all)
+        let by_operator = tally(self.links.other_versions.slots(self.roster()));
+        let all: usize = by_operator.values().sum();
+        (all - by_operator.into_values().max()? > self.jammers()).then_some(all)
     }
 
     /// On the word of more relays than there are jammers.
-    pub fn runs_other_version(&self, office: OfficeId) -> bool {
-        self.links.other_versions.witnesses_against(office) > self.jammers()
+    pub fn runs_other_version(&self, now: Time, office: OfficeId) -> bool {
+        self.links.other_versions.witnesses_against(now, office) > self.jammers()
     }
 
     pub fn on_other_version(&mut self, now: Time, key: PublicKey) {

@@ -80,6 +80,9 @@ impl LinkManager {
 
     /// The worst losses are of those with most votes, which a large operator that is half down is not.
     fn spare_for_quorum(&self, reach: &[Reach]) -> Option<u16> {
+        if self.links.witnesses().say_voters_are_lost(self.roster()) {
+            return None;
+        }
         let quorum = self.links.witnesses().quorum();
         let lead = |it: &Reach| (2 * it.live) as Lead - it.relays as Lead;
         let mut voters = Vec::from_iter(reach);

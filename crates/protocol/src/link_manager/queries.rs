@@ -83,9 +83,7 @@ impl LinkManager {
 
     /// Why relays turn this office away, if more say the same than there are jammers, and no more than that let it in.
     pub fn refused(&self) -> Option<Refusal> {
-        let is_believed =
-            |refusal: &Refusal| self.refusals.values().filter(|said| *said == refusal).count() > self.jammers();
-        self.refusals.values().copied().find(is_believed).filter(|_| self.ends().len() <= self.jammers())
+        self.links.agreed_refusal().filter(|_| self.ends().len() <= self.jammers())
     }
 
     pub fn is_live(&self, slot: Slot) -> bool {

@@ -11,7 +11,7 @@ struct Word {
     vouched_until: Time,
     /// The last that it held, with all its members.
     holds: Option<Edition>,
-    /// The link on which it last vouched, unless it has since declined there.
+    /// The link on which it last vouched, unless it has since declined or fallen silent there.
     vouches_on: Option<LinkId>,
 }
 
@@ -72,13 +72,16 @@ impl Links {
         self.anchors.0.values().any(|word| self.is_at_hand(word))
     }
 
-    /// For a relay. While a quorum confirms it and the rules stay the same, the anchor is asked nothing.
+    /// For a relay. While a quorum confirms it and the rules stay the same, the anchor is asked only if it has long been quiet.
     pub fn ask_anchor(&mut self, now: Time, anchor: OfficeId, link: LinkId, lacks_quorum: bool) {
-        let Some(word) = self.anchors.0.get(&anchor) else { return };
+        let (Some(word), Some(state)) = (self.anchors.0.get(&anchor), self.table.get(&link)) else { return };
         let is_ageing = now + self.tuning().anchor_life() * 2 / 3 >= word.vouched_until;
         let is_due = lacks_quorum && is_ageing || word.holds != Some(self.roster.edition()) || !self.is_at_hand(word);
-        if is_due && self.table.get(&link).is_some_and(|state| state.pinged_at.is_none()) {
-            self.ping(now, link);
+        let is_quiet = now >= state.heard_at + self.tuning().anchor_quiet();
+        match state.pinged_at {
+            None if is_due || is_quiet => self.ping(now, link),
+            Some(at) if is_quiet && now >= at + self.tuning().timeout => self.anchors.note(anchor, link, None, None),
+            _ => {}
         }
     }
 }

@@ -1,21 +1,28 @@
 //! Which nodes run a version that cannot link to this one, so that mail can say why it waits.
 
+use crate::Time;
+use rustc_hash::FxHashMap;
 use splitmesh_flow::Slot;
 use splitmesh_roster::{Member, OfficeId, PublicKey, Roster};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// For how long a word on an office's version counts. One that cannot link keeps trying, and so renews it. Once upgraded,
+/// it never comes back to most of those relays.
+const LIFE: Time = Time::from_secs(900);
+
 #[derive(Default)]
 pub(crate) struct OtherVersions {
-    /// Each has proved its key under another version, and has not linked since.
-    met: BTreeSet<PublicKey>,
-    /// The relays that have said so of an office, since its last frame.
-    told: BTreeMap<OfficeId, BTreeSet<Slot>>,
+    /// When each last proved its key under another version, unless it has linked since.
+    met: BTreeMap<PublicKey, Time>,
+    /// When each relay last said so of an office, since its last frame.
+    told: BTreeMap<OfficeId, BTreeMap<Slot, Time>>,
+    last_frames: FxHashMap<OfficeId, Time>,
 }
 
 impl OtherVersions {
-    pub(super) fn meet(&mut self, key: PublicKey, roster: &Roster) {
-        if self.met.insert(key) {
-            self.met.retain(|key| roster.member(key).is_some());
+    pub(super) fn meet(&mut self, now: Time, key: PublicKey, roster: &Roster) {
+        if self.met.insert(key, now).is_none() {
+            self.met.retain(|key, _| roster.member(key).is_some());
         }
     }
 
@@ -23,26 +30,32 @@ impl OtherVersions {
         self.met.remove(&key);
     }
 
-    pub fn has_met(&self, office: OfficeId, roster: &Roster) -> bool {
-        roster.office(office).is_some_and(|entry| self.met.contains(&entry.key))
+    pub fn has_met(&self, now: Time, office: OfficeId, roster: &Roster) -> bool {
+        roster.office(office).and_then(|entry| self.met.get(&entry.key)).is_some_and(|at| now < *at + LIFE)
     }
 
-    /// How many relays of each operator.
-    pub fn relays(&self, roster: &Roster) -> Vec<usize> {
+    pub fn count(&self) -> usize {
+        self.met.len()
+    }
+
+    pub fn slots(&self, roster: &Roster) -> BTreeSet<Slot> {
         let slot = |key| if let Some(Member::Relay(slot)) = roster.member(key) { Some(slot) } else { None };
-        let slots = Vec::from_iter(self.met.iter().filter_map(slot).collect::<BTreeSet<_>>());
-        slots.chunk_by(|a, b| a.operator == b.operator).map(<[_]>::len).collect()
+        self.met.keys().filter_map(slot).collect()
     }
 
-    pub fn on_word(&mut self, office: OfficeId, from: Slot) {
-        self.told.entry(office).or_default().insert(from);
+    /// It counts only if the relay must have met the office after its last frame here.
+    pub fn on_word(&mut self, now: Time, office: OfficeId, from: Slot) {
+        if self.last_frames.get(&office).is_none_or(|at| now >= *at + LIFE) {
+            self.told.entry(office).or_default().insert(from, now);
+        }
     }
 
-    pub fn on_frame_from(&mut self, office: OfficeId) {
+    pub fn on_frame_from(&mut self, now: Time, office: OfficeId) {
         self.told.remove(&office);
+        self.last_frames.insert(office, now);
     }
 
-    pub fn witnesses_against(&self, office: OfficeId) -> usize {
-        self.told.get(&office).map_or(0, BTreeSet::len)
+    pub fn witnesses_against(&self, now: Time, office: OfficeId) -> usize {
+        self.told.get(&office).map_or(0, |words| words.values().filter(|at| now < **at + LIFE).count())
     }
 }

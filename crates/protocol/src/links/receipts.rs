@@ -1,13 +1,13 @@
 //! Relays sign for the revocations that an office holds, so that it can prove them if a rotation misses one.
 //!
-//! An office asks whenever it lacks receipts for them from a quorum of the present relays.
+//! After each change to its lists, an office asks for those that it lacks: a quorum's, and spares for when relays leave.
 
 use super::Links;
 use super::witnesses::Shown;
 use crate::wire::Frame;
 use crate::{LinkId, Notice, Time, Warning};
-use splitmesh_flow::Slot;
-use splitmesh_roster::{Edition, Receipt, Revocations, Roster};
+use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_roster::{Edition, Member, Receipt, Revocations, Roster};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -22,6 +22,10 @@ struct Collection {
     held: Revocations,
     asked: BTreeSet<Slot>,
     received: BTreeMap<Slot, Receipt>,
+    /// A quorum's are saved already.
+    is_for_spares: bool,
+    /// It waits for spares until then, from when it has a quorum's.
+    ends_at: Option<Time>,
 }
 
 fn is_from(roster: &Roster, slot: Slot, receipt: &Receipt) -> bool {
@@ -37,12 +41,28 @@ impl Receipts {
 impl Links {
     /// Whether a quorum has shown this office's lists, and signed for their revocations.
     pub fn is_published(&self) -> bool {
-        self.witnesses.is_published() && self.receipts.is_reviewed && self.receipts.collection.is_none()
+        let Receipts { is_reviewed, collection, .. } = &self.receipts;
+        self.witnesses.is_published() && *is_reviewed && collection.as_ref().is_none_or(|it| it.is_for_spares)
+    }
+
+    pub fn collects_receipts(&self) -> bool {
+        self.receipts.collection.is_some()
+    }
+
+    /// The operator's relays whose receipts cast all its votes.
+    fn whole_receipts(&self, operator: OperatorId) -> impl Iterator<Item = Slot> {
+        let slots = Slot { operator, index: 0 }..=Slot { operator, index: u16::MAX };
+        let received = self.receipts.collection.iter().flat_map(move |it| it.received.range(slots.clone()));
+        received.filter(move |(_, it)| self.witnesses.quorum().has_all_votes(operator, it.lead)).map(|(slot, _)| *slot)
+    }
+
+    pub fn receipts_lacking(&self, operator: OperatorId) -> usize {
+        let votes = if self.collects_receipts() { self.witnesses.quorum().votes_of(operator) } else { 0 };
+        (Receipt::FOR_EACH_VOTE * votes).saturating_sub(self.whole_receipts(operator).count())
     }
 
     pub fn awaits_receipt_of(&self, slot: Slot) -> bool {
-        let has_all_votes = |it: &Receipt| self.witnesses.quorum().has_all_votes(slot.operator, it.lead);
-        self.receipts.collection.as_ref().is_some_and(|it| !it.received.get(&slot).is_some_and(has_all_votes))
+        self.receipts_lacking(slot.operator) > 0 && self.whole_receipts(slot.operator).all(|other| other != slot)
     }
 
     /// For an office, in each turn.
@@ -52,14 +72,34 @@ impl Links {
         }
         // It may have been handed a rotation while it was stopped.
         self.give_proofs(now);
-        let (earlier, wanted) = (self.receipts.collection.take(), self.roster.revocations());
+        let (earlier, roster) = (self.receipts.collection.take(), &self.roster);
         self.receipts.is_reviewed = true;
-        self.receipts.collection = wanted.filter(|held| !self.roster.has_receipts_for(*held)).map(|held| {
-            let fresh = Collection { held, asked: BTreeSet::new(), received: BTreeMap::new() };
-            let mut collection = earlier.filter(|it| it.held == held).unwrap_or(fresh);
-            collection.received.retain(|slot, receipt| is_from(&self.roster, *slot, receipt));
-            collection
+        self.receipts.collection = roster.revocations().map(|held| {
+            let kept = roster.kept_receipts(held);
+            let earlier = earlier.filter(|it| it.held == held).map(|it| (it.asked, it.received, it.ends_at));
+            let (asked, received, ends_at) = earlier.unwrap_or_default();
+            let with_slot =
+                |it: Receipt| if let Member::Relay(slot) = roster.member(&it.relay)? { Some((slot, it)) } else { None };
+            let received = kept.iter().cloned().chain(received.into_values()).filter_map(with_slot).collect();
+            Collection { held, asked, received, is_for_spares: roster.has_quorum_in(kept), ends_at }
         });
+        self.count_receipts(now);
+    }
+
+    fn count_receipts(&mut self, now: Time) {
+        let Some(Collection { received, ends_at, .. }) = &mut self.receipts.collection else { return };
+        let has_quorum = self.roster.has_quorum_in(&Vec::from_iter(received.values().cloned()));
+        *ends_at = has_quorum.then(|| ends_at.unwrap_or(now + self.tuning.relay.upkeep_pause));
+    }
+
+    /// Keeps a quorum's receipts, once no spare can come or none has in time. Returns when to be called again.
+    pub fn conclude_receipts(&mut self, now: Time, may_get_more: bool) -> Time {
+        let is_over = |it: &mut Collection| it.ends_at.is_some_and(|at| now >= at || !may_get_more);
+        if let Some(Collection { held, received, .. }) = self.receipts.collection.take_if(is_over) {
+            let note = self.roster.keep_receipts(held, received.into_values().collect());
+            self.notices.extend(note.map(Notice::RosterUpdated));
+        }
+        self.receipts.collection.as_ref().and_then(|it| it.ends_at).unwrap_or(Time::MAX)
     }
 
     pub(super) fn give_proofs(&mut self, now: Time) {
@@ -72,7 +112,8 @@ impl Links {
     }
 
     pub(super) fn ask_for_receipt(&mut self, link: LinkId, slot: Slot, shown: Shown) {
-        if let Some(collection) = &mut self.receipts.collection
+        if self.awaits_receipt_of(slot)
+            && let Some(collection) = &mut self.receipts.collection
             && self.roster.has_same_lists(shown.digest)
             && !shown.caveats.is_unsettled
             && collection.received.get(&slot).is_none_or(|it| it.lead < shown.lead_showing)
@@ -93,8 +134,8 @@ impl Links {
         }
     }
 
-    pub(super) fn on_receipt(&mut self, slot: Slot, receipt: Receipt) {
-        let Some(Collection { held, asked, received }) = &mut self.receipts.collection else { return };
+    pub(super) fn on_receipt(&mut self, now: Time, slot: Slot, receipt: Receipt) {
+        let Some(Collection { held, asked, received, .. }) = &mut self.receipts.collection else { return };
         if !(asked.remove(&slot)
             && is_from(&self.roster, slot, &receipt)
             && receipt.is_for(self.roster.network(), *held))
@@ -102,9 +143,6 @@ impl Links {
             return;
         }
         received.insert(slot, receipt);
-        if let Some(note) = self.roster.keep_receipts(*held, received.values().cloned().collect()) {
-            self.notices.push_back(Notice::RosterUpdated(note));
-            self.receipts.collection = None;
-        }
+        self.count_receipts(now);
     }
 }

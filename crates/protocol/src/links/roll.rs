@@ -9,7 +9,7 @@ impl Links {
     pub(super) fn answer_roll_call(&mut self, now: Time, link: LinkId, versions: &Versions) {
         let Some((state, seat)) = self.table.get_mut(&link).zip(self.witnesses.seat()) else { return };
         let caller = state.key.and_then(|key| self.roster.signer_with(key));
-        if caller != Some(Signer::Operator(seat.slot.operator)) || std::mem::replace(&mut state.has_had_roll, true) {
+        if caller != Some(Signer::Operator(seat.slot.operator)) || std::mem::replace(&mut state.is_answered, true) {
             return;
         }
         let in_touch = seat.in_touch.iter().copied().collect();

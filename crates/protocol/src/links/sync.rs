@@ -105,6 +105,19 @@ impl Links {
         }
     }
 
+    /// For a relay whose caller knows it as little as it knows the caller, as a new office that has dialled a seed. Neither
+    /// tells a stranger its roster, so this shows only its own enrolment, and then asks again.
+    pub(super) fn introduce_self(&mut self, link: LinkId) {
+        let (Some(Member::Relay(slot)), Some(state)) = (self.own, self.table.get_mut(&link)) else { return };
+        if !state.dialled
+            && !std::mem::replace(&mut state.is_answered, true)
+            && let Some(enrolment) = self.roster.enrolment_in(slot)
+        {
+            self.send_upkeep(link, &Frame::Update(Box::new(enrolment)));
+            self.ask(link, self.roster.versions(), false);
+        }
+    }
+
     pub(super) fn send_next_page(&mut self, now: Time, link: LinkId, member: Member) {
         if let Some(answer) = self.answers.remove(&link) {
             let page_bytes = answer.page_bytes.saturating_mul(2).min(self.tuning.relay.gossip.page_bytes[1]);

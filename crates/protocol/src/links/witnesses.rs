@@ -260,6 +260,12 @@ impl Witnesses {
         !self.is_young(roster) && self.say_lately(roster, |caveats| caveats.is_unsettled)
     }
 
+    /// Whether the roster's relays make no quorum, however many of them are up.
+    pub fn say_voters_are_lost(&self, roster: &Roster) -> bool {
+        self.say_lately(roster, |caveats| caveats.is_stranded)
+            && !self.say_lately(roster, |caveats| !caveats.is_stranded)
+    }
+
     pub fn await_first_voters(&self, roster: &Roster) -> bool {
         roster.awaits_first_voters() && self.say_lately(roster, |caveats| caveats.is_new)
     }

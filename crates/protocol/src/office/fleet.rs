@@ -72,6 +72,6 @@ impl Office {
 
     /// Takes back the reports that were held before a restart.
     pub fn restore_health_reports(&mut self, reports: BTreeMap<OfficeId, Health>) {
-        reports.into_iter().for_each(|(office, health)| _ = self.health.keep(office, health));
+        reports.into_iter().for_each(|(office, health)| _ = self.health.keep(self.links.roster(), office, health));
     }
 }

@@ -155,7 +155,7 @@ impl Office {
             Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if let Some(reason) = self.stoppage() => {
                 Activity::Waiting(reason)
             }
-            Activity::Waiting(Reason::RecipientUnreachable) if self.links.runs_other_version(id.to) => {
+            Activity::Waiting(Reason::RecipientUnreachable) if self.links.runs_other_version(self.now, id.to) => {
                 Activity::Waiting(Reason::OtherVersion)
             }
             Activity::Waiting(Reason::RecipientUnreachable) if !self.mailbox_has_budget(id.to, priority) => {
@@ -274,6 +274,8 @@ impl Office {
         let is_enrolled = self.conversations.get(from).is_some() || self.roster().office(from).is_some();
         let intake = match checked.map_or_else(|| Body::parse(body), |checked| Ok(checked.body())) {
             _ if !is_enrolled => Intake::Useless,
+            // It comes back to the member that sent it, whichever holds the office's own shard.
+            Ok(Body::Echo(sealed)) => self.watch.on_echo(self.now, &self.links, from, back, sealed),
             // Relays hear of a new shard map a moment after the members.
             _ if !self.owned.holds(from) => Intake::NoRoom,
             Ok(Body::Shares(frame)) => {
@@ -289,8 +291,7 @@ impl Office {
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
             Ok(Body::Health(sealed)) => self.health.receive(self.now, &self.links, from, sealed),
             Ok(Body::Findings(sealed)) => self.on_findings(from, sealed),
-            Ok(Body::Waybill(sealed)) => self.watch.samples.on_waybill(self.now, &self.links, from, back, sealed),
-            Ok(Body::Echo(sealed)) => self.watch.on_echo(self.now, &self.links, from, back, sealed),
+            Ok(Body::Waybill(sealed)) => self.watch.on_waybill(self.now, &mut self.links, from, back, sealed),
             Ok(Body::Stock(frame)) => self.call_and_book(from, |it, cx| it.on_stock(cx, &frame, back)),
             Ok(Body::Absent) if self.conversations.get(from).is_some() => {
                 // No tag vouches for it, so it does not count as a frame from the office.
@@ -300,7 +301,7 @@ impl Office {
                 Intake::Spare
             }
             Ok(Body::OtherVersion) if self.conversations.get(from).is_some() => {
-                self.links.other_versions().on_word(from, back.first);
+                self.links.other_versions().on_word(self.now, from, back.first);
                 Intake::Spare
             }
             Ok(Body::Seek | Body::Absent | Body::OtherVersion) => Intake::Spare,
@@ -313,7 +314,7 @@ impl Office {
         match intake {
             Intake::Taken | Intake::TakenWithNews => {
                 self.links.note_good_tag(self.now, from);
-                self.links.other_versions().on_frame_from(from);
+                self.links.other_versions().on_frame_from(self.now, from);
                 if checked.is_none() {
                     self.conversations.teach_tag_checker(from);
                 }

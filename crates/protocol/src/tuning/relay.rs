@@ -59,6 +59,11 @@ impl RelayTuning {
         self.gossip.testimony_life / 2
     }
 
+    /// An anchor that has said nothing for this long is pinged, since a silent cut closes no link.
+    pub(crate) fn anchor_quiet(&self) -> Time {
+        self.gossip.testimony_life * 2
+    }
+
     /// For a key that is not in the roster to hand over the update that enrols it. That takes one trip, where a
     /// handshake takes three.
     pub(crate) fn stranger_time(&self) -> Time {

@@ -202,6 +202,9 @@ pub struct Caveats {
     /// An anchor acts, and does not vouch to this relay.
     #[n(3)]
     pub is_anchor_away: bool,
+    /// It is unsettled, and finds no quorum that could end that.
+    #[n(4)]
+    pub is_stranded: bool,
 }
 
 /// A term that has not ended, though the roster no longer shows it.

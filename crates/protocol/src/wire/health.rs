@@ -1,8 +1,10 @@
 //! What an office tells the fleet's observers of itself.
 
+use super::RelayFinding;
 use super::body::{HEALTH, Note};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use splitmesh_roster::OfficeEntry;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
@@ -33,10 +35,18 @@ pub struct Health {
     /// [`crate::Margin::operators`].
     #[n(10)]
     pub operators_to_spare: Option<u16>,
+    /// The start of the key that it came under, which the observer notes. One before 0.7 did not.
+    #[cbor(skip)]
+    pub reporter: Option<u32>,
 }
 
 impl Health {
     const LONGEST_VERSION: usize = 32;
+
+    /// Whether it is the word of the office's present key, and not of one that was replaced.
+    pub fn is_of(&self, office: &OfficeEntry) -> bool {
+        self.reporter.map_or(office.former_keys.is_empty(), |it| it == RelayFinding::holder_with(office.key))
+    }
 }
 
 impl Note for Health {

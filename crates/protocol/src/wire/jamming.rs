@@ -4,7 +4,7 @@ use super::Bits;
 use super::TransferId;
 use super::body::{ECHO, FINDINGS, Note, WAYBILL};
 use super::cbor::number;
-use super::report::{decode_slots, encode_slots};
+use super::report::{LinkReport, decode_slots, encode_slots};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{OperatorId, Slot};
@@ -17,6 +17,31 @@ pub struct Waybill {
     pub transfer: TransferId,
     #[cbor(n(1), encode_with = "encode_slots", decode_with = "decode_slots")]
     pub slots: Vec<(OperatorId, Bits)>,
+    /// `None` for the first of a transfer.
+    #[n(2)]
+    pub sequel: Option<Sequel>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Sequel {
+    /// From the recipient: these brought no share.
+    #[n(0)]
+    Query,
+    /// From the sender: these of them still answer on the links that it used.
+    #[n(1)]
+    Answer,
+}
+
+impl Waybill {
+    /// `slots` must be in order.
+    pub fn new(transfer: TransferId, slots: &[Slot], sequel: Option<Sequel>) -> Self {
+        Self { transfer, slots: LinkReport::listing(slots.iter().copied()), sequel }
+    }
+
+    pub fn listed(&self) -> impl Iterator<Item = Slot> {
+        self.slots.iter().flat_map(|&(operator, ref bits)| bits.iter().map(move |index| Slot { operator, index }))
+    }
 }
 
 impl Note for Waybill {

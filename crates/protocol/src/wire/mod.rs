@@ -30,7 +30,7 @@ pub use frame::{
     forward_header,
 };
 pub use health::Health;
-pub use jamming::{Echo, Findings, RelayFinding, ShareFaults, Waybill};
+pub use jamming::{Echo, Findings, RelayFinding, Sequel, ShareFaults, Waybill};
 pub use manifest::{Manifest, TransferId};
 pub(crate) use outgoing::ShareHead;
 pub use outgoing::{OutgoingFrame, UnsealedShare};

@@ -60,11 +60,13 @@ enum Subject {
     Roles,
     Relays(OperatorId),
     OfficesAndFleet(Vec<(PublicKey, OperatorId)>),
+    OfficesAndBans(Vec<PublicKey>),
 }
 
 impl From<Page> for EncodedPage {
-    fn from(Page { list, epoch, entries, relays }: Page) -> Self {
+    fn from(Page { list, epoch, entries, relays, bans }: Page) -> Self {
         let subject = match list {
+            ListId::Offices if !bans.is_empty() => Subject::OfficesAndBans(bans),
             ListId::Offices if relays.is_empty() => Subject::Offices,
             ListId::Offices => Subject::OfficesAndFleet(relays),
             ListId::Roles => Subject::Roles,
@@ -78,13 +80,14 @@ impl TryFrom<EncodedPage> for Page {
     type Error = &'static str;
 
     fn try_from(EncodedPage { subject, epoch, entries }: EncodedPage) -> Result<Self, Self::Error> {
-        let (list, relays) = match subject {
-            Subject::OfficesAndFleet(relays) if relays.is_empty() => return Err("a page has only one encoding"),
-            Subject::OfficesAndFleet(relays) => (ListId::Offices, relays),
-            Subject::Offices => (ListId::Offices, Vec::new()),
-            Subject::Roles => (ListId::Roles, Vec::new()),
-            Subject::Relays(operator) => (ListId::Relays(operator), Vec::new()),
-        };
-        Ok(Self { list, epoch, entries, relays })
+        let of = |list| Self { list, epoch, entries, relays: Vec::new(), bans: Vec::new() };
+        Ok(match subject {
+            Subject::Offices => of(ListId::Offices),
+            Subject::Roles => of(ListId::Roles),
+            Subject::Relays(operator) => of(ListId::Relays(operator)),
+            Subject::OfficesAndFleet(relays) if !relays.is_empty() => Self { relays, ..of(ListId::Offices) },
+            Subject::OfficesAndBans(bans) if !bans.is_empty() => Self { bans, ..of(ListId::Offices) },
+            Subject::OfficesAndFleet(_) | Subject::OfficesAndBans(_) => return Err("a page has only one encoding"),
+        })
     }
 }

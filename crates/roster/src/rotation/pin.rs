@@ -71,6 +71,7 @@ pub(crate) struct Page {
     pub(super) entries: Vec<u8>,
     /// Those whose receipts count in a [`proof`](super::proof).
     pub(super) relays: Vec<(PublicKey, OperatorId)>,
+    pub(super) bans: Vec<PublicKey>,
 }
 
 impl Page {
@@ -79,13 +80,16 @@ impl Page {
         epoch: u32,
         entries: &BTreeMap<u32, Pinned<T>>,
         relays: &[(PublicKey, OperatorId)],
+        bans: &[PublicKey],
     ) -> Vec<Self> {
-        let listing = |relays: &[_]| Self { list, epoch, entries: Vec::new(), relays: relays.to_vec() };
+        let blank = || Self { list, epoch, entries: Vec::new(), relays: Vec::new(), bans: Vec::new() };
+        let listing = |relays: &[_]| Self { relays: relays.to_vec(), ..blank() };
         let mut pages = Vec::from_iter(relays.chunks(RELAYS_A_PAGE).map(listing));
+        pages.extend(bans.chunks(RELAYS_A_PAGE).map(|bans| Self { bans: bans.to_vec(), ..blank() }));
         for entry in entries {
             match pages.last_mut().filter(|page| page.entries.len() < PAGE_BYTES) {
                 Some(page) => page.entries.extend(encode(&entry)),
-                None => pages.push(Self { list, epoch, entries: encode(&entry), relays: Vec::new() }),
+                None => pages.push(Self { entries: encode(&entry), ..blank() }),
             }
         }
         pages
@@ -182,14 +186,21 @@ impl Pins {
         self.closings.range(..=self.pinned).next_back().map_or(0, |(epoch, _)| *epoch)
     }
 
+    fn pinned_pages(&self) -> impl Iterator<Item = &Arc<Page>> {
+        self.pages.values().filter(|page| page.epoch == self.pinned)
+    }
+
     pub fn entries<T: Item>(&self) -> BTreeMap<u32, Arc<Pinned<T>>> {
-        let pages = self.pages.values().filter(|page| page.epoch == self.pinned);
-        let entries = pages.flat_map(|page| page.entries().expect("it was read when it was taken"));
+        let entries = self.pinned_pages().flat_map(|page| page.entries().expect("it was read when it was taken"));
         entries.map(|(place, pinned)| (place, Arc::new(pinned))).collect()
     }
 
     pub fn relays(&self) -> impl Iterator<Item = (PublicKey, OperatorId)> {
-        self.pages.values().filter(|page| page.epoch == self.pinned).flat_map(|page| page.relays.iter().copied())
+        self.pinned_pages().flat_map(|page| page.relays.iter().copied())
+    }
+
+    pub fn bans(&self) -> impl Iterator<Item = PublicKey> {
+        self.pinned_pages().flat_map(|page| page.bans.iter().copied())
     }
 
     pub fn judge_page(&self, page: &Page) -> Result<Applied, Error> {

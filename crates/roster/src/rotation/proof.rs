@@ -74,7 +74,7 @@ impl Roster {
         else {
             return Vec::new();
         };
-        let tree = self.tree_of(statements);
+        let (tree, receipts) = (self.tree_of(statements), self.pinned_fleet().best_of(receipts.clone()));
         let proof = |(leaf, signed): (usize, &SignedDelta<OfficeEntry>)| Proof {
             statement: signed.clone(),
             path: tree.path(leaf),

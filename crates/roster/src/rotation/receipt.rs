@@ -33,6 +33,9 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// An office gathers so many, since relays leave.
+    pub const FOR_EACH_VOTE: usize = 2;
+
     pub fn new(relay: &Identity, network: NetworkId, held: Revocations, lead: Lead) -> Self {
         Self { relay: relay.public(), lead, signature: relay.sign(network, &(held, lead)) }
     }
@@ -63,14 +66,13 @@ impl Fleet {
         votes.len() > self.jammers && self.quorum().is_met_by(votes.into_values())
     }
 
-    /// Up to two for each vote, since relays leave.
-    fn best_of(&self, mut receipts: Vec<Receipt>) -> Vec<Receipt> {
+    pub fn best_of(&self, mut receipts: Vec<Receipt>) -> Vec<Receipt> {
         let (quorum, mut counts) = (self.quorum(), BTreeMap::<_, usize>::new());
         receipts.sort_by_key(|it| std::cmp::Reverse(it.lead));
         let mut ranked = Vec::from_iter(receipts.into_iter().filter_map(|receipt| {
             let operator = *self.relays.get(&receipt.relay)?;
             let rank = *counts.entry(operator).and_modify(|count| *count += 1).or_default();
-            (rank < 2 * quorum.votes_of(operator)).then_some((rank, receipt))
+            (rank < Receipt::FOR_EACH_VOTE * quorum.votes_of(operator)).then_some((rank, receipt))
         }));
         ranked.sort_by_key(|(rank, _)| *rank);
         ranked.into_iter().take(MOST_KEPT).map(|(_, receipt)| receipt).collect()
@@ -107,16 +109,26 @@ impl Roster {
         Fleet { relays, jammers: self.rules.policy.jammers.into() }
     }
 
-    /// From a quorum of the present relays.
-    pub fn has_receipts_for(&self, held: Revocations) -> bool {
-        self.receipted.receipts.as_ref().is_some_and(|(of, kept)| *of == held && self.fleet().has_quorum_in(kept))
+    pub fn kept_receipts(&self, held: Revocations) -> &[Receipt] {
+        self.receipted.receipts.as_ref().filter(|(of, _)| *of == held).map_or(&[], |(_, kept)| kept)
     }
 
-    /// Takes checked receipts for the present [`Self::revocations`], if they make a quorum. Returns the note to save.
+    /// Of the present relays.
+    pub fn has_quorum_in(&self, receipts: &[Receipt]) -> bool {
+        self.fleet().has_quorum_in(receipts)
+    }
+
+    /// Takes checked receipts for the present [`Self::revocations`], if they make a quorum and any is new. Returns the note to save.
     pub fn keep_receipts(&mut self, held: Revocations, receipts: Vec<Receipt>) -> Option<Update> {
-        let fleet = self.fleet();
-        let note =
-            fleet.has_quorum_in(&receipts).then(|| Update::new(Kind::Receipts(held, fleet.best_of(receipts))))?;
+        let (fleet, earlier) = (self.fleet(), self.kept_receipts(held));
+        let mut kept = fleet.has_quorum_in(&receipts).then(|| fleet.best_of(receipts))?;
+        if kept.iter().all(|it| earlier.contains(it)) {
+            return None;
+        }
+        // A pin lists the relays of the root's file, which may have left since.
+        kept.extend(earlier.iter().filter(|it| !fleet.relays.contains_key(&it.relay)).cloned());
+        kept.truncate(MOST_KEPT);
+        let note = Update::new(Kind::Receipts(held, kept));
         self.admit(&note);
         Some(note)
     }

@@ -348,7 +348,6 @@ impl Roster {
         if charter.delegate.epoch == charter.version {
             Arc::make_mut(&mut self.offices).appoint(charter.version);
             Arc::make_mut(&mut self.roles).appoint(charter.version);
-            self.bans = None;
         }
         for pin in &charter.terms.pins {
             Arc::make_mut(&mut self.pins).entry(pin.list).or_default();

@@ -9,6 +9,7 @@ use crate::rotation::pin::Progress;
 use crate::voting::attestation::Attestation;
 use crate::{Roster, Update};
 use serde::{Deserialize, Serialize};
+use splitmesh_flow::Slot;
 use std::collections::BTreeMap;
 
 /// By epoch.
@@ -93,6 +94,13 @@ impl Roster {
         self.pins.iter().map(|(list, pins)| (*list, pins.progress(proofs(*list)))).collect()
     }
 
+    /// The operator's statement that gave the slot its relay. There is none if only a pin still says so.
+    pub fn enrolment_in(&self, slot: Slot) -> Option<Update> {
+        let key = self.relay(slot)?.key;
+        let statements = self.relays[usize::from(slot.operator.0)].lacked_by(&Summaries::new());
+        statements.into_iter().map(Kind::Relays).map(Update::new).rfind(|update| update.enrols(key))
+    }
+
     /// What a roster at those versions may lack, in an order that applies. It may take a second round to find all.
     pub fn updates_since(&self, theirs: &Versions) -> Vec<Update> {
         let (no_summaries, no_progress) = (Summaries::new(), Progress::default());
@@ -108,7 +116,7 @@ impl Roster {
         let statements = offices.chain(roles).chain(relays.map(Kind::Relays));
         let attestation =
             self.attestation.clone().filter(|it| Some(it.body.rank) > theirs.attestation).map(Kind::Attestation);
-        let bans = self.bans.clone().filter(|_| self.bans_rank() > theirs.bans).map(Kind::Bans);
+        let bans = self.bans().cloned().filter(|_| self.bans_rank() > theirs.bans).map(Kind::Bans);
         let their_proofs = theirs.pins.get(&ListId::Offices).map_or(0, |progress| progress.proofs);
         let proofs = self.proofs.values().filter(|_| their_proofs != self.offices.proven_digest());
         let lists = charters.chain(statements).chain(pins).chain(proofs.cloned().map(Kind::Proof));

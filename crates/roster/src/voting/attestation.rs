@@ -175,7 +175,10 @@ impl Roster {
             Some(held) if signed.body.is_first() && rank != held.rank => {
                 Err(Error::Outdated { signer, version: FIRST })
             }
-            Some(held) => self.judge_word(signed, (rank.epoch, rank.version), rank.cmp(&held.rank)),
+            Some(held) => {
+                let is_in_force = rank.epoch == self.charter().delegate.epoch;
+                self.judge_word(signed, (rank.epoch, rank.version), rank.cmp(&held.rank), is_in_force)
+            }
         }
     }
 }

@@ -329,6 +329,7 @@ impl<'a> Draw<'a> {
                     is_new: draw.any(),
                     anchor_may_lack_rules: draw.any(),
                     is_anchor_away: draw.any(),
+                    is_stranded: draw.any(),
                 }),
             },
             8 => Frame::Sync { versions: Versions::default(), mutual: self.any(), to_stranger: self.any() },

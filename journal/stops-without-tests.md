@@ -5,7 +5,7 @@ Each open bug must have a test that is expected to fail, and these entries of th
 | entry | what the run showed | verdict | test |
 | --- | --- | --- | --- |
 | Relays forget their voters, or are replaced before the first start | Forgetting alone stops nothing. Mail waits if half were also replaced since the last attestation. | The stop is right: a rebuilt side of a split has the same disks and links. | `forgotten_voters_wait_for_the_delegate` |
-| The delegate's key is rotated before the first start | As listed. A rotation drops the attestation. | Open | `rotation_before_first_start` |
+| The delegate's key is rotated before the first start | As listed. A rotation drops the attestation. | [Fixed since](bugs/rotation-before-the-first-start.md) | `rotation_before_first_start` |
 | Four of nine voters leave | The seed still stops. | Open | `voters_settle_though_one_leaves_just_after_two_have_joined` |
 | `store.db-wal` is deleted or emptied | A start and `repair` refuse, but no backup is needed. With `commits` deleted, the earlier mail arrived. | The stop is right: accepted mail is gone, and nothing names it. | `lost_log_stops_office` |
 | One of two zones is lost | As listed. | The stop is right, and the lack of a command is open. | `lost_zone_cannot_be_replaced` |

@@ -1,6 +1,6 @@
 # After a routine rotation, an office that is in force calls itself revoked and refuses mail whenever its link is down
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** 403 `revoked` means that "this office's key has been revoked" (docs/api.md). An office "must accept mail with no link" (docs/promises.md).
 
@@ -10,6 +10,7 @@
 
 **Cause.** `LinkManager::refusals` (crates/protocol/src/link_manager.rs) forgets a refusal only when that very slot is live again. While refused, the office tries far more slots than it later keeps. `refused()` (link_manager/queries.rs) believes the stale ones as soon as no link is up.
 
-**Fix to try.** Clear all refusals once more relays than there are jammers have let the office in.
+**Fix.** Offices and relays each had a table of refusals, with the same mistake. They now share one (`links/refusals.rs`). A refusal lapses once more confirmed relays than there are jammers have answered pings that left after it.
+Clearing all at any such answer would be wrong: while a revocation spreads, some relays refuse and others still answer. It sends nothing more.
 
 **Test.** `adopted_office_thinks_itself_revoked.py`

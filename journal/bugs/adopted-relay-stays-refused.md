@@ -1,6 +1,6 @@
 # After an operator's rotation, `doctor` goes on calling a working relay `refused`
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `refused` means "its slot was vacated or replaced" (docs/operations.md), and the guide then says "stop it, delete its folder, and join again".
 
@@ -10,6 +10,6 @@
 
 **Cause.** The relays' form of the last find. `Links::refusers` (crates/protocol/src/links.rs) forgets a slot only at its pong, and most are never dialled again.
 
-**Fix to try.** Clear the set once a quorum confirms the relay.
+**Fix.** [That of the offices](adopted-office-thinks-itself-revoked.md). Only confirmed relays' answers count, or replaced relays that still run would clear each other.
 
 **Test.** `adopted_relay_stays_refused.py`

@@ -1,6 +1,6 @@
 # After a rack is lost, the join service gives slots to keys that the hosts have thrown away, and hosts fail to join
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "Every new host can then boot from the same file", and gets "a dead relay's" slot. (docs/deployment.md)
 
@@ -10,6 +10,6 @@
 
 **Cause.** Each claim of a dead slot makes a roll call of its own, under one lock (`Service::grant` and `call_roll`, src/admin/joining/service.rs). One silent relay makes that take 5 s. The 13th host in line passes `CALL_TIME`, drops its key and queues again with a new one. The service still signs the first.
 
-**Fix to try.** Let all claims that wait share the next roll call. Sign nothing for a caller that has hung up, or let a host keep its key and ask again.
+**Fix.** All claims that wait share the next roll call, so none waits for more than two. A claim that has still taken 30 s is refused as busy, well before its host gives up. A host that dies during its claim can still cost a slot for one `--dead-after`.
 
 **Test.** `crowd_of_hosts_leaves_ghosts.py`

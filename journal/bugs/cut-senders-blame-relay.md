@@ -1,6 +1,6 @@
 # A failed path from a few offices to a relay makes that honest relay a suspect
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "Act on the verdict: the counts are the offices' own word, and a bad link or a stolen office can raise them." Only "two stolen offices together can make an honest relay a suspect". (docs/jammers.md)
 
@@ -10,6 +10,6 @@
 
 **Cause.** `Dossier::spoils_mail` (crates/protocol/src/jamming/dossier.rs) takes `BAD_FOR`, 120 s, to be "longer than senders take to notice that their own links have failed". They take far longer. Spare shares hide the loss, and idle pings reach one link in 3 s, so 240 links take 12 minutes. `Samples::take_waybill` meanwhile lists the link as sound.
 
-**Fix to try.** List a relay in a waybill only if its link has answered since the share left, and ping the picked links to that end. That would also find dead links sooner.
+**Fix.** A missing share counts against a relay only once its sender has had a pong on that same link. The recipient [asks for that](../queries-of-waybills.md).
 
 **Test.** `cut_senders_blame_relay.py` (about 200 s)

@@ -1,6 +1,6 @@
 # A new office never joins if churn has replaced the relays in its roster file, even with live seeds
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "a node passes on all that its folder holds, so a new relay or office publishes its own enrolment", and an office whose relays were all replaced "finds the network through" a seed. (docs/deployment.md)
 
@@ -10,6 +10,9 @@
 
 **Cause.** The office and the seed's relay are strangers to each other. Each sends `Sync`, and each ignores a stranger's (`(None, _) => {}` in `Links::on_parsed`, crates/protocol/src/links.rs). So neither ever hands over its enrolment.
 
-**Fix to try.** On a link that it dialled to a seed, let an office push its own enrolment unasked. Let `doctor` try the seeds, and say `old_roster`.
+**Fix.** A relay answers a stranger who does not know it either with its own enrolment, once a link, and asks again. The office then knows it, and hands over its roster as usual.
+Having the office speak first was rejected: its enrolment can share a statement with hundreds of offices' names, and whoever controls its DNS can pose as a seed.
+
+**Cost.** Anyone who reaches a relay can learn its name, site and slot. A seed does not help if its operator's key was appointed after the office's file was written: the other operators' seeds then do.
 
 **Test.** `late_office_never_joins.py`

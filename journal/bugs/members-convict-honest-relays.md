@@ -1,6 +1,6 @@
 # An observer of three members convicts every honest relay that it doubts: 20 of 60 after a fault of three seconds
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** A doubt only leads to a trial, which "fails if the pong is back in 2 s and an echo is not in 4 s". "Act on the verdict". (docs/jammers.md)
 
@@ -10,6 +10,6 @@
 
 **Cause.** `Office::on_delivery` (crates/protocol/src/office/input.rs) drops a frame with `!self.owned.holds(from)` before it looks at its kind. An echo comes from the office's own id, whose shard only one member holds. So every other member drops its own echoes, fails every trial, and convicts any relay that it ever doubts. An observer believes itself.
 
-**Fix to try.** Handle `Body::Echo` before the check of the shard.
+**Fix.** An echo is handled before the check of the shard. It is the only body that an office sends to itself. It costs nothing.
 
 **Test.** `members_convict_honest_relays.py`

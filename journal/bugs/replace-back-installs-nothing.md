@@ -1,6 +1,6 @@
 # `operator replace` takes a replaced relay's old folder, says that it holds the slot, and the network refuses it
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "When it starts, the network learns of it and the old key is void." (docs/deployment.md)
 
@@ -10,6 +10,6 @@
 
 **Cause.** `create_relay` (src/admin/init.rs) takes the same request for a repeat. `Errand::Install` then skips the roster, since the folder's old one lists that key. So the new statement never leaves the operator.
 
-**Fix to try.** Refuse a folder whose roster lists its key, unless that key holds the slot now.
+**Fix.** The order names the slot's present holder, in a field that was blank. A folder whose roster lists its key is refused unless it is that holder, before anything is signed.
 
 **Test.** `replace_back_installs_nothing.py`

@@ -1,6 +1,6 @@
 # Once a lost quorum's relays are replaced, offices report a quorum and a margin that do not exist
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "mail moves on the anchor's word alone, nothing is published, and `doctor` warns of `anchor_alone`." (docs/deployment.md) The margin is given "with the anchor and without". (docs/operations.md)
 
@@ -10,6 +10,7 @@
 
 **Cause.** `LinkManager::margin` and `spare_for_quorum` (crates/protocol/src/link_manager/margin.rs) count the roster's present relays, and ignore `say_voters_are_unsettled`. `doctor`'s `roster_stuck` is silent too, since `is_published` stays true over changes that came by a link.
 
-**Fix to try.** Give no `operators_without_anchor` while the relays say that their voters are unsettled.
+**Fix.** A pong says when its relay is unsettled and also has no quorum. The margin counts no quorum while, of the relays last asked, more than the jammers say so and no more than the jammers do not.
+Going by `is_unsettled` alone was rejected: all relays are that for a moment after each replacement, and `doctor` would warn for no reason.
 
 **Test.** `replaced_quorum_looks_healthy.py`

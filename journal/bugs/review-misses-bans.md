@@ -1,6 +1,6 @@
 # The root's review says "No office would lose a safe plan", and mail then stops
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "Drafting, `network review FILE` and signing all show the changes, and who would lose a safe plan." (docs/deployment.md)
 
@@ -10,6 +10,6 @@
 
 **Cause.** `Fleet::under` (src/admin/impact.rs) plans over `roster.relays()` of the file. It leaves out neither `roster.banned()` nor the relays that the draft's own pins put out of force, though the same review lists those.
 
-**Fix to try.** Plan over `draft.preview()`, less its banned relays.
+**Fix.** It plans over the draft's preview and over the present roster, each less its banned relays. Its own filter for removed operators is deleted.
 
 **Tests.** `review_misses_bans.py`, `review_misses_disowned_relays.py`

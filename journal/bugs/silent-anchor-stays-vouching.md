@@ -1,6 +1,6 @@
 # Offices go on counting on an anchor that is silently cut off, or hung
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** Relays "notice a stop at once, and a silent cut within five minutes". (docs/operations.md, `anchor_away`)
 
@@ -10,6 +10,6 @@
 
 **Cause.** `has_anchor_at_hand` (crates/protocol/src/links/anchors.rs) trusts an open link, and `ask_anchor` sends no ping while a quorum stands. Only `Tcp::dial` (crates/node/src/net/tcp.rs) sets a keepalive, so a relay's accepted sockets have none.
 
-**Fix to try.** Have each relay ping the anchor every few minutes, and count a late pong as away.
+**Fix.** A relay pings an anchor that has said nothing for two minutes, and counts it as away after 20 s more. An idle anchor with 600 links so answers five pings a second. A busy one gets none.
 
-**Test.** `silent_anchor_stays_vouching.py` (7 minutes, since the promise is of five)
+**Tests.** `silent_anchor_stays_vouching.py` passed on the fix, in 163 s. It is replaced by `an_anchor_that_falls_silent_is_missed_within_five_minutes_and_counted_on_again`, in the simulator.

@@ -1,6 +1,6 @@
 # After the upgrade from 0.5, nodes go on reporting "another version", and `revoke` cannot say "Published"
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** Nothing is published only "while" relays run another version, and a relay says so of an office only "until such an office links". (docs/relays.md)
 
@@ -10,6 +10,9 @@
 
 **Cause.** `OtherVersions::met` (crates/protocol/src/links/other_versions.rs) forgets a key only when that node links here. A node that can link nowhere tries many more slots than it later keeps. It lasts until a restart, or for (a) until those relays are replaced.
 
-**Fix to try.** Let entries lapse, and dial those relays again. In (b), let the sender stop believing the word once it has had a frame from the office's present start.
+**Fix.** (a) While such relays hold publication up, the office shakes hands with one at a time: at once after each that is upgraded, and otherwise down to one a minute. They do not simply lapse, since "Published" would then be said while they still ran the old version.
+(b) A relay's word on an office lapses after 15 minutes, and a sender ignores it for as long after a frame from that office.
+
+**What is left.** A sender that has not heard from the office in its present run can still say `other_version` for up to 30 minutes after the upgrade.
 
 **Tests.** `upgraded_office_never_publishes.py`, `upgraded_office_reads_other_version.py`

@@ -12,7 +12,7 @@ pub mod receipt;
 mod tree;
 
 use crate::error::require;
-use crate::keys::identity::encode;
+use crate::keys::identity::{Statement, encode};
 use crate::keys::signed::Signed;
 use crate::list::delta::{Ending, ListId, Mark, SignedDelta};
 use crate::list::entry::FORMER_KEYS_KEPT;
@@ -24,8 +24,8 @@ use crate::{
     Update,
 };
 use grant::{Choice, adopted, granted};
-use pin::{ClosedBy, Closing, Page, Pin, Pinned};
-use splitmesh_flow::{OperatorId, Slot};
+use pin::{Annex, ClosedBy, Closing, Page, Pin, Pinned};
+use splitmesh_flow::Slot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -126,8 +126,7 @@ struct Pinner<'a> {
     is_theft: bool,
     closes_at_once: bool,
     closer: Option<Closer>,
-    relays: Vec<(PublicKey, OperatorId)>,
-    bans: Vec<PublicKey>,
+    annex: Annex,
 }
 
 impl Pinner<'_> {
@@ -148,8 +147,8 @@ impl Pinner<'_> {
         }
         let epoch = self.charter.version;
         let pages = match id {
-            ListId::Offices => Page::all_of(id, epoch, &entries, &self.relays, &self.bans),
-            _ => Page::all_of(id, epoch, &entries, &[], &[]),
+            ListId::Offices => Page::all_of(id, epoch, &entries, &self.annex),
+            _ => Page::all_of(id, epoch, &entries, &Annex::default()),
         };
         let closing = self.closer.filter(|_| !self.closes_at_once).map(|Closer { secret, .. }| Closing {
             list: id,
@@ -298,8 +297,12 @@ impl Roster {
         require!(is_theft || !needs_roster, "that takes a roster from before the theft");
         self.charter().signing_key(signer).ok_or(Error::Gap(signer))?;
         charter.set_signing_key(signer, key);
-        let (relays, bans) = (Vec::from_iter(self.fleet().relays), trusted.banned_keys().collect());
-        let mut pinner = Pinner { charter, is_theft, closes_at_once: is_all_but_named, closer, relays, bans };
+        let annex = Annex {
+            relays: Vec::from_iter(self.fleet().relays),
+            bans: trusted.banned_keys().collect(),
+            attestation: trusted.attested_or_pinned().map(|it| it.hash(self.network)),
+        };
+        let mut pinner = Pinner { charter, is_theft, closes_at_once: is_all_but_named, closer, annex };
         if let Signer::Operator(id) = signer {
             let (at, none) = (usize::from(id.0), Arc::new(List::new(0)));
             let now = &*self.relays[at];

@@ -1,5 +1,6 @@
 //! These sit inside the crate because they sign what the public API refuses to.
 
+mod bans;
 mod charters;
 mod convergence;
 mod electorate;

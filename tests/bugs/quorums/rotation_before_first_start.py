@@ -1,4 +1,3 @@
-# Expected to fail: mail waited as no_quorum until `attest-stopped`
 """The delegate's key is rotated between the first enrolment and the first start. The relays are those that the old key
 attested, so the network must begin.
 

@@ -97,6 +97,37 @@ fn the_margin_counts_operators_with_the_anchor_and_without() {
 }
 
 #[test]
+fn an_anchor_that_falls_silent_is_missed_within_five_minutes_and_counted_on_again() {
+    for [leave, come_back] in [[Action::Cut, Action::Heal], [Action::Pause, Action::Resume]] {
+        let mut sim = anchored_network();
+        let vouches = |sim: &Sim| sim.status(RECIPIENT).unwrap().margin.anchor_vouches;
+        assert!(vouches(&sim));
+        for (action, expected) in [(leave, false), (come_back, true)] {
+            act(&mut sim, [action(office(ANCHOR))]);
+            sim.run_for(minutes(5));
+            assert_eq!(vouches(&sim), expected);
+        }
+    }
+}
+
+/// An open bug. To that side it looks like an outage of all the others, which mail is meant to outlast.
+#[test]
+#[should_panic(expected = "it still writes to the revoked key")]
+fn a_seized_anchor_keeps_no_office_on_the_old_rules() {
+    let mut sim = anchored_network();
+    // The two sides take turns, so neither hears the other.
+    let (near, far) = (|| (0..4).map(Target::Operator), || (4..12).map(Target::Operator));
+    act(&mut sim, near().chain([office(ANCHOR)]).map(Action::Cut));
+    let revocation = sim.founded().clone().revoke(OfficeId(0)).unwrap();
+    assert!(publishes(&mut sim, RECIPIENT, &[revocation]));
+    act(&mut sim, far().chain([RECIPIENT, 3, 4].map(office)).map(Action::Kill));
+    act(&mut sim, near().chain([office(ANCHOR)]).map(Action::Heal));
+    sim.run_for(minutes(3));
+    let has_heard = sim.roster_of(Node::Office(FIELD)).unwrap().office(OfficeId(0)).unwrap().revoked;
+    assert!(has_heard || !is_confirmed(&sim, FIELD), "it still writes to the revoked key");
+}
+
+#[test]
 fn with_no_quorum_the_margin_counts_only_the_operators_that_the_anchor_reaches() {
     let mut workload = uniform_workload(12, 144, 2);
     workload.offices[ANCHOR].blocked_operators = (0..4).collect();
@@ -201,6 +232,9 @@ fn relays_that_replace_a_lost_quorum_publish_nothing_until_the_delegate_attests(
     act(&mut sim, lost().map(|relay| Action::Leave { relay }));
     lost().for_each(|relay| _ = sim.replace(relay).unwrap());
     assert_confirmed_throughout(&mut sim, &[RECIPIENT, FIELD], 90);
+    for office in [ANCHOR, RECIPIENT] {
+        assert_eq!(sim.status(office).unwrap().margin.operators_without_anchor, None);
+    }
     let revocation = sim.revoke(4).unwrap();
     assert!(!publishes(&mut sim, RECIPIENT, &[revocation]));
     assert!(sim.status(RECIPIENT).unwrap().why_unpublished.unwrap().contains("no quorum of the earlier ones"));

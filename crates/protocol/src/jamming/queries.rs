@@ -67,6 +67,10 @@ impl Queries {
             listing.slots.retain(|slot| links.has_trusted_since(*slot, since) && links.calm_link(*slot).is_some());
             Some(listing).filter(|it| !it.slots.is_empty())
         };
+        // A quiet office keeps no table.
+        if self.sent.values().all(|it| now >= it.begun_at + KEPT_FOR) {
+            self.sent = BTreeMap::new();
+        }
         self.answers.extract_if(.., |(due, _)| now >= *due).filter_map(vouch).collect()
     }
 

@@ -1,6 +1,6 @@
 //! Pins and pages are signed or hashed, so one that says no more than 0.6 could must keep that version's bytes.
 
-use super::pin::{ClosedBy, Page, Pin};
+use super::pin::{Annex, ClosedBy, Page, Pin};
 use crate::PublicKey;
 use crate::list::delta::ListId;
 use serde::{Deserialize, Serialize};
@@ -59,16 +59,14 @@ enum Subject {
     Offices,
     Roles,
     Relays(OperatorId),
-    OfficesAndFleet(Vec<(PublicKey, OperatorId)>),
-    OfficesAndBans(Vec<PublicKey>),
+    OfficesWith(Annex),
 }
 
 impl From<Page> for EncodedPage {
-    fn from(Page { list, epoch, entries, relays, bans }: Page) -> Self {
+    fn from(Page { list, epoch, entries, annex }: Page) -> Self {
         let subject = match list {
-            ListId::Offices if !bans.is_empty() => Subject::OfficesAndBans(bans),
-            ListId::Offices if relays.is_empty() => Subject::Offices,
-            ListId::Offices => Subject::OfficesAndFleet(relays),
+            ListId::Offices if annex == Annex::default() => Subject::Offices,
+            ListId::Offices => Subject::OfficesWith(annex),
             ListId::Roles => Subject::Roles,
             ListId::Relays(operator) => Subject::Relays(operator),
         };
@@ -80,14 +78,13 @@ impl TryFrom<EncodedPage> for Page {
     type Error = &'static str;
 
     fn try_from(EncodedPage { subject, epoch, entries }: EncodedPage) -> Result<Self, Self::Error> {
-        let of = |list| Self { list, epoch, entries, relays: Vec::new(), bans: Vec::new() };
-        Ok(match subject {
-            Subject::Offices => of(ListId::Offices),
-            Subject::Roles => of(ListId::Roles),
-            Subject::Relays(operator) => of(ListId::Relays(operator)),
-            Subject::OfficesAndFleet(relays) if !relays.is_empty() => Self { relays, ..of(ListId::Offices) },
-            Subject::OfficesAndBans(bans) if !bans.is_empty() => Self { bans, ..of(ListId::Offices) },
-            Subject::OfficesAndFleet(_) | Subject::OfficesAndBans(_) => return Err("a page has only one encoding"),
-        })
+        let (list, annex) = match subject {
+            Subject::OfficesWith(annex) if annex == Annex::default() => return Err("a page has only one encoding"),
+            Subject::OfficesWith(annex) => (ListId::Offices, annex),
+            Subject::Offices => (ListId::Offices, Annex::default()),
+            Subject::Roles => (ListId::Roles, Annex::default()),
+            Subject::Relays(operator) => (ListId::Relays(operator), Annex::default()),
+        };
+        Ok(Self { list, epoch, entries, annex })
     }
 }

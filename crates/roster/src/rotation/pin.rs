@@ -69,27 +69,41 @@ pub(crate) struct Page {
     pub list: ListId,
     pub epoch: u32,
     pub(super) entries: Vec<u8>,
+    pub(super) annex: Annex,
+}
+
+/// What a pin of the offices holds beside their entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Annex {
     /// Those whose receipts count in a [`proof`](super::proof).
-    pub(super) relays: Vec<(PublicKey, OperatorId)>,
-    pub(super) bans: Vec<PublicKey>,
+    pub relays: Vec<(PublicKey, OperatorId)>,
+    pub bans: Vec<PublicKey>,
+    /// The hash of the attestation that a relay with no memory still goes by.
+    pub attestation: Option<[u8; 32]>,
+}
+
+impl Annex {
+    /// One for each page.
+    fn parts(&self) -> impl Iterator<Item = Self> {
+        let (mut relays, mut bans) = (self.relays.chunks(RELAYS_A_PAGE), self.bans.chunks(RELAYS_A_PAGE));
+        let mut attestation = self.attestation;
+        let part = move || Self {
+            relays: relays.next().unwrap_or_default().to_vec(),
+            bans: bans.next().unwrap_or_default().to_vec(),
+            attestation: attestation.take(),
+        };
+        std::iter::repeat_with(part).take_while(|part| *part != Self::default())
+    }
 }
 
 impl Page {
-    pub fn all_of<T: Item>(
-        list: ListId,
-        epoch: u32,
-        entries: &BTreeMap<u32, Pinned<T>>,
-        relays: &[(PublicKey, OperatorId)],
-        bans: &[PublicKey],
-    ) -> Vec<Self> {
-        let blank = || Self { list, epoch, entries: Vec::new(), relays: Vec::new(), bans: Vec::new() };
-        let listing = |relays: &[_]| Self { relays: relays.to_vec(), ..blank() };
-        let mut pages = Vec::from_iter(relays.chunks(RELAYS_A_PAGE).map(listing));
-        pages.extend(bans.chunks(RELAYS_A_PAGE).map(|bans| Self { bans: bans.to_vec(), ..blank() }));
+    pub fn all_of<T: Item>(list: ListId, epoch: u32, entries: &BTreeMap<u32, Pinned<T>>, annex: &Annex) -> Vec<Self> {
+        let with = |annex| Self { list, epoch, entries: Vec::new(), annex };
+        let mut pages = Vec::from_iter(annex.parts().map(with));
         for entry in entries {
             match pages.last_mut().filter(|page| page.entries.len() < PAGE_BYTES) {
                 Some(page) => page.entries.extend(encode(&entry)),
-                None => pages.push(Self { entries: encode(&entry), ..blank() }),
+                None => pages.push(Self { entries: encode(&entry), ..with(Annex::default()) }),
             }
         }
         pages
@@ -196,11 +210,15 @@ impl Pins {
     }
 
     pub fn relays(&self) -> impl Iterator<Item = (PublicKey, OperatorId)> {
-        self.pinned_pages().flat_map(|page| page.relays.iter().copied())
+        self.pinned_pages().flat_map(|page| page.annex.relays.iter().copied())
     }
 
     pub fn bans(&self) -> impl Iterator<Item = PublicKey> {
-        self.pinned_pages().flat_map(|page| page.bans.iter().copied())
+        self.pinned_pages().flat_map(|page| page.annex.bans.iter().copied())
+    }
+
+    pub fn attestation(&self) -> Option<[u8; 32]> {
+        self.pinned_pages().find_map(|page| page.annex.attestation)
     }
 
     pub fn judge_page(&self, page: &Page) -> Result<Applied, Error> {

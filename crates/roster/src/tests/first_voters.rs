@@ -47,3 +47,31 @@ fn a_node_takes_no_second_first_statement_and_believes_its_holders_only_after_an
         assert!(net.roster.covers(rival.edition()), "{rotates}");
     }
 }
+
+#[test]
+fn a_pin_carries_the_attestation_of_the_roots_file_and_no_thiefs() {
+    let net = network();
+    let mut stolen = net.roster.clone();
+    stolen.apply(&stolen.sign_attestation(&net.delegate).unwrap()).unwrap();
+    let mut honest = net.roster.clone();
+    for key in 1..3 {
+        let undoing = if key == 1 { theft(&net.roster, &[]) } else { ROUTINE };
+        let updates = rotation(&net, &honest, (Signer::Delegate, &identity(key)), undoing).unwrap();
+        [&mut honest, &mut stolen].into_iter().for_each(|copy| _ = copy.apply_all(&updates).unwrap());
+        assert!(!Electorate::new(&honest, None).is_new() && Electorate::new(&stolen, None).is_new());
+    }
+}
+
+/// An open bug. That side takes the offices that were enrolled meanwhile, and later revocations do not reach it.
+#[test]
+#[should_panic(expected = "it has a quorum of its own")]
+fn a_delegate_from_before_its_first_enrolment_gives_a_rebuilt_side_no_quorum() {
+    let mut net = network();
+    let whole = everything(&net.roster);
+    (0..12).for_each(|nth| _ = net.enrol_relay(&relay_at(slot(nth % 3, nth / 3))).unwrap());
+    assert!(!Electorate::new(&net.roster, None).is_settled());
+    let mut side = Roster { attestation: None, ..net.roster.clone() };
+    side.apply(&side.sign_first_voters(&net.delegate).unwrap().unwrap()).unwrap();
+    side.apply_all(&whole).unwrap();
+    assert!(!Electorate::new(&side, None).is_settled(), "it has a quorum of its own");
+}

@@ -108,3 +108,28 @@ fn no_proof_revokes_an_office_that_was_brought_back() {
         }
     }
 }
+
+#[test]
+fn receipts_of_relays_that_have_left_still_prove_to_a_pin_that_lists_them() {
+    let mut net = network();
+    let mut other = net.roster.clone();
+    net.revoke(GOMA).unwrap();
+    publish(&mut net);
+    net.relays = (0..12).map(|nth| net.enrol_relay(&relay_at(slot(nth % 3, nth / 3))).unwrap().0).collect();
+    publish(&mut net);
+    rotate_and_seal(&net, &mut other, 1, &[]);
+    catch_up(&mut net.roster, &other);
+    assert_eq!(other.apply_all(&net.roster.proofs_due()).unwrap(), 1);
+}
+
+/// An open bug. No node can tell it from a revocation that was published while the draft was with the root.
+#[test]
+#[should_panic(expected = "the retired key has revoked")]
+fn a_retired_key_revokes_nobody_while_its_handover_is_open() {
+    let mut net = network();
+    let mut rotated = net.roster.clone();
+    rotate(&net, &mut rotated, 1, ROUTINE);
+    net.revoke(GOMA).unwrap();
+    catch_up(&mut rotated, &net.roster);
+    assert!(!rotated.office(GOMA).unwrap().revoked, "the retired key has revoked");
+}

@@ -7,6 +7,7 @@
 use super::electorate::{Outline, Voters};
 use crate::keys::identity::Statement;
 use crate::keys::signed::Signed;
+use crate::list::delta::ListId;
 use crate::rotation::pin::Closing;
 use crate::update::Kind;
 use crate::{Applied, Edition, Error, Identity, Roster, Signer, Update};
@@ -140,6 +141,12 @@ impl Roster {
     /// By the key in force.
     pub(crate) fn attested(&self) -> Option<&Attested> {
         self.last_attested().filter(|it| it.rank.epoch == self.charter().delegate.epoch)
+    }
+
+    /// The same, or by a retired key if the root has vouched for that.
+    pub(crate) fn attested_or_pinned(&self) -> Option<&Attested> {
+        let pinned = || self.pins.get(&ListId::Offices)?.attestation();
+        self.attested().or_else(|| self.last_attested().filter(|it| pinned() == Some(it.hash(self.network))))
     }
 
     /// By any key. A retired one's settles nothing, but still shows that the network has had voters.

@@ -208,7 +208,7 @@ impl Electorate {
         }
         self.is_settled = false;
         self.attested =
-            roster.attested().filter(|_| self.settled.is_none()).and_then(|it| it.outline.voters_in(roster));
+            roster.attested_or_pinned().filter(|_| self.settled.is_none()).and_then(|it| it.outline.voters_in(roster));
         self.quorum = self.earlier().map_or_else(|| Quorum::of(roster), |it| self.quorum_since(it, roster));
     }
 

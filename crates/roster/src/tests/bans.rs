@@ -1,0 +1,51 @@
+use super::*;
+
+fn ban(roster: &mut Roster, delegate: &Identity, operator: u16) -> Update {
+    let keys = roster.banned_keys().chain([roster.relay(slot(operator, 0)).unwrap().key]).collect();
+    let update = roster.sign_bans(delegate, keys).unwrap();
+    roster.apply(&update).unwrap();
+    update
+}
+
+/// Also in a copy that was away, and in one from a file.
+#[track_caller]
+fn assert_banned(roster: &Roster, away: &Roster, operators: &[u16]) {
+    let mut away = away.clone();
+    catch_up(&mut away, roster);
+    for copy in [roster, &away, &Roster::verified(&everything(roster)).unwrap()] {
+        assert_same(copy, roster);
+        assert_eq!(Vec::from_iter(copy.banned().iter().map(|slot| slot.operator.0)), operators);
+    }
+}
+
+#[test]
+fn bans_outlast_rotations_unless_a_thief_signed_them() {
+    for (is_theft, has_late_ban) in [(false, false), (false, true), (true, false), (true, true)] {
+        let net = Founded::new(&Blueprint::uniform(12, 60, 1), Keys::Seeded(1)).unwrap();
+        let mut roster = net.roster.clone();
+        ban(&mut roster, &net.delegate, 0);
+        let before_theft = roster.clone();
+        ban(&mut roster, &net.delegate, 1);
+        let undoing = if is_theft { theft(&before_theft, &[]) } else { ROUTINE };
+        let file = rotation(&net, &roster, (Signer::Delegate, &identity(1)), undoing).unwrap();
+        if has_late_ban {
+            ban(&mut roster, &net.delegate, 2);
+        }
+        let away = roster.clone();
+        let expected = &[0, 1, 2][..if is_theft { 1 } else { 2 + usize::from(has_late_ban) }];
+
+        roster.apply_all(&file).unwrap();
+        roster.apply_all(&roster.closings_due(&file, &net.offices[0])).unwrap();
+        assert_eq!(roster.awaits_take_over(Signer::Delegate), has_late_ban && !is_theft);
+        assert_banned(&roster, &away, expected);
+        roster.apply_all(&roster.sign_adoptions(&identity(1), Choice::default()).unwrap()).unwrap();
+        roster.apply_all(&roster.sign_closing(&identity(1), Choice::default()).unwrap()).unwrap();
+        assert!(refusal(&roster, &ban(&mut away.clone(), &net.delegate, 3)).is_outdated());
+        assert_banned(&roster, &away, expected);
+
+        roster.apply_all(&rotation(&net, &roster, (Signer::Delegate, &identity(2)), ROUTINE).unwrap()).unwrap();
+        assert_banned(&roster, &away, expected);
+        roster.apply(&roster.sign_bans(&identity(2), Vec::new()).unwrap()).unwrap();
+        assert_banned(&roster, &away, &[]);
+    }
+}

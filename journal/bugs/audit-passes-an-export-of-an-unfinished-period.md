@@ -1,6 +1,6 @@
 # An export that was made before its period ended passes the audit
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "An export fails the audit, and its office counts as missing, if it does not cover the period or was made before the period ended" (docs/operations.md).
 
@@ -10,6 +10,7 @@
 
 **Cause.** `period_fault` (`src/inspect/audit/report.rs`) has `&& *day < Day::today()`.
 
-**Fix to try.** Drop that condition, or say in the report that the period is not over.
+**Fix.** That condition is gone, and `export` says that such a file will not pass. With no `--until` at the check, an export is held to its own. To check the mail so far, export with no `--until`.
+Six scripts exported today with `--until` and expected a failure for another reason. They would now have passed whatever happened, so they give `--from` alone.
 
 **Test.** `audit_passes_an_export_of_an_unfinished_period.py`.

@@ -1,6 +1,6 @@
 # An export that was made before its period ended passes the audit, if the office's clock is fast
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Found by.** An independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** An export fails if it "was made before the period ended", and a message "is never in none" (docs/operations.md). The promises hold "when clocks are wrong" (docs/promises.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `export` (src/inspect/audit/export.rs) takes `made_on` from the machine's clock. `period_fault` (src/inspect/audit/report.rs) goes by that, though the same header has the network's time in `as_of`. It also excuses any export that was made today.
 
-**Fix to try.** Judge by `as_of`, and have `export` refuse or cut an `--until` that has not ended by it.
+**Fix.** An export is dated by the earliest that it can be by the relays' word: the network's time, or with no link the last that was heard plus the running time since. The machine's clock has no say. Exports of 0.6 are judged by their `as_of`.
+
+**Cost.** An office that was off at the period's end must reach its relays before it exports.
 
 **Test.** `early_export_of_a_fast_clock_passes.py`

@@ -1,6 +1,6 @@
 # A miscounted sleep hides a ledger from every audit
 
-**Found by.** An independent tester (a model). It is open, and 0.6 has it too.
+**Found by.** An independent tester (a model). 0.6 has it too.
 
 **The promise.** An export has the ledger of every message that may have been keyed in its period.
 
@@ -8,6 +8,9 @@
 
 **Cause.** `latest_date` in `admin/audit.rs` adds the present offset to the running time at which the message settled, and takes that for an upper bound. A miscounted sleep lowers the offset, so `keyed_by` moves back to 22:00 of the first day.
 
-**A fix to try.** Store the network time at which a message settles, or bound it by the highest offset since.
+**Fix.** `keyed_by` is also no earlier than the date of acceptance plus the age at which the message settled, which its row has already and no later sleep moves.
+Keeping the highest offset was the first plan. It needed a new record, and one jump of years would then have failed every audit.
+
+**What is left.** Mail that was accepted with no link, by a slow clock, still has only the first bound.
 
 **Test.** `audits/miscounted_sleep_hides_ledgers.py`.

@@ -241,12 +241,23 @@ pub struct AuditEntry {
     pub accepted_at: u64,
     /// The latest Unix time at which it can have been keyed, if the office knows the network's time.
     pub keyed_by: Option<u64>,
+    /// It may have left on an earlier day than that of `accepted_at`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_dated_ahead: bool,
     pub exposure: ExposureView,
     pub sharing: Option<String>,
     pub shape: Option<Shape>,
     pub ledger: Option<Ledger>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rescues: Vec<AuditRescue>,
+}
+
+/// It stands for sent messages that damage has taken.
+#[derive(Serialize, Deserialize)]
+pub struct AuditGap {
+    pub cursor: String,
+    /// The latest Unix time at which they can have been keyed, if the office knows the network's time.
+    pub lost_until: Option<u64>,
 }
 
 /// A further sharing of a message, under a key of its own.
@@ -279,6 +290,8 @@ pub struct AuditMoment {
     /// The office's present incarnation, as in its messages' ids.
     pub start: String,
     pub at_ms: u64,
+    /// By the relays' word alone. Version 0.6 does not say.
+    pub not_before_ms: Option<u64>,
 }
 
 /// The last message that has come in shares from one start of a sender, which must have its ledger.

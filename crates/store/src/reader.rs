@@ -1,8 +1,9 @@
 //! A second connection, which sees each commit once it is durable and never waits for one.
 //!
-//! `filter` selects sent messages, `outbox` loads queued ones, and `spares` finds those that may give way.
+//! `filter` selects sent messages, `outbox` loads queued ones, `lost` reads around damage, and `spares` finds those that may give way.
 
 pub mod filter;
+mod lost;
 pub mod outbox;
 mod spares;
 

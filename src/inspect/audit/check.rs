@@ -1,7 +1,7 @@
 //! Checks one export, with no office and no network.
 
 use super::comparison::Marks;
-use super::format::{Day, FORMAT, Footer, Header, Period};
+use super::format::{Day, FORMAT, Footer, Header, Mark, Period, less_gap};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use splitmesh_api::{AuditCoverage, AuditEntry};
@@ -65,6 +65,8 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
     let office = office.transpose()?;
 
     let (mut hasher, mut ledgers, mut rescues, mut breaches) = (blake3::Hasher::new(), 0, 0, Vec::new());
+    // Version 0.6 took `made_on` from the machine's clock.
+    let (mut coverage, made_on) = (header.coverage, header.as_of.as_ref().map(Day::of).or(header.made_on));
     let mut marks = Marks::new(header.office, header.as_of);
     hasher.update(&first);
     let footer: Footer = loop {
@@ -75,6 +77,9 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
         }
         hasher.update(&line);
         if let Ok(mark) = serde_json::from_slice(&line) {
+            if let Mark::Lost(gap) = &mark {
+                coverage = coverage.map(|coverage| less_gap(coverage, gap));
+            }
             marks.add(mark)?;
             continue;
         }
@@ -94,8 +99,8 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
     Ok(Checked {
         office: office.map(|office| office.name.clone()),
         period: header.period,
-        made_on: header.made_on,
-        coverage: header.coverage,
+        made_on,
+        coverage,
         ledgers: ledgers + rescues,
         rescues,
         signature,

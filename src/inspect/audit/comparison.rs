@@ -40,7 +40,7 @@ struct Arrival {
 
 /// Those of one export.
 pub struct Marks {
-    office: Option<OfficeId>,
+    pub office: Option<OfficeId>,
     as_of: Option<AuditMoment>,
     keyed: LastKeyed,
     received: Vec<Arrival>,
@@ -54,6 +54,7 @@ impl Marks {
     pub fn add(&mut self, mark: Mark) -> Result<()> {
         match mark {
             Mark::Keyed(id) => self.keyed.add(&id)?,
+            Mark::Lost(_) => {}
             Mark::Received(arrival) => {
                 let id = parse(&arrival.id)?;
                 ensure!(Some(id.to) == self.office, "it claims to have received another office's mail");

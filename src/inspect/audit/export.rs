@@ -1,20 +1,21 @@
 //! Writes a running office's ledgers, and signs them with its key.
 
 use super::comparison::LastKeyed;
-use super::format::{Day, FORMAT, Footer, Header, Mark, Period};
+use super::format::{Day, FORMAT, Footer, Header, Mark, Period, less_gap};
 use crate::client::Client;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitmesh_api::{AuditCoverage, AuditEntry, AuditReceived};
+use splitmesh_api::{AuditCoverage, AuditEntry, AuditGap, AuditReceived};
 use splitmesh_node::folder::Folder;
 use std::io::{BufWriter, Write};
 use std::path::Path;
 
 const PAGE: (&str, &str) = ("limit", "1000");
+const WITH_GAPS: (&str, &str) = ("gaps", "true");
 
 #[derive(Deserialize)]
 struct Page {
-    ledgers: Vec<AuditEntry>,
+    ledgers: Vec<serde_json::Value>,
 }
 
 /// Returns the number of ledgers.
@@ -25,13 +26,13 @@ pub fn export(dir: &Path, period: Period, out: impl Write) -> Result<u64> {
     let own = roster.office_ever_with(identity.public());
     let (office, _) = own.context("the roster no longer lists this office's key")?;
     let read_coverage = || client.get::<AuditCoverage>("audit/coverage", &[]);
-    let coverage = read_coverage()?;
+    let mut coverage = read_coverage()?;
     let AuditReceived { as_of, received } = client.get("audit/received", &[])?;
-    let mut page: Page = client.get("audit", &[PAGE])?;
+    let mut page: Page = client.get("audit", &[PAGE, WITH_GAPS])?;
 
     let mut lines = Lines { out: BufWriter::new(out), hasher: blake3::Hasher::new() };
     let network = roster.network();
-    let (office, made_on) = (Some(office), Some(Day::today()));
+    let (office, made_on) = (Some(office), Day::of(&as_of));
     let (splitmesh_audit, network_id) = (FORMAT, network.to_string());
     let as_of = Some(as_of);
     lines.write(&Header {
@@ -39,24 +40,34 @@ pub fn export(dir: &Path, period: Period, out: impl Write) -> Result<u64> {
         network: network_id,
         office,
         period,
-        made_on,
+        made_on: Some(made_on),
         coverage: Some(coverage),
         as_of,
     })?;
     let (mut ledgers, mut last_keyed) = (0, LastKeyed::default());
     while let Some(last) = page.ledgers.last() {
-        page.ledgers.iter().try_for_each(|entry| last_keyed.add(&entry.id))?;
-        for entry in page.ledgers.iter().filter(|entry| period.takes(entry)) {
-            lines.write(entry)?;
-            ledgers += 1;
+        let cursor = String::deserialize(&last["cursor"])?;
+        for item in page.ledgers {
+            if item.get("lost_until").is_some() {
+                let gap = AuditGap::deserialize(item)?;
+                coverage = less_gap(coverage, &gap);
+                lines.write(&Mark::Lost(gap))?;
+                continue;
+            }
+            let entry = AuditEntry::deserialize(item)?;
+            last_keyed.add(&entry.id)?;
+            if period.takes(&entry) {
+                lines.write(&entry)?;
+                ledgers += 1;
+            }
         }
-        page = client.get("audit", &[PAGE, ("after", &last.cursor)])?;
+        page = client.get("audit", &[PAGE, WITH_GAPS, ("after", &cursor)])?;
     }
     last_keyed.ids().try_for_each(|id| lines.write(&Mark::Keyed(id.to_string())))?;
     for arrival in received.into_iter().filter(|arrival| period.has_begun_by(arrival.at_ms / 1000)) {
         lines.write(&Mark::Received(arrival))?;
     }
-    match period.gap(coverage) {
+    match period.gap(coverage).or_else(|| period.why_early(made_on)) {
         Some(gap) => remark!("splitmesh: this export will not pass an audit: {gap}"),
         None => ensure!(period.gap(read_coverage()?).is_none(), "the office forgot ledgers of the period meanwhile"),
     }

@@ -3,7 +3,7 @@
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use splitmesh_api::{AuditArrival, AuditCoverage, AuditEntry, AuditMoment};
+use splitmesh_api::{AuditArrival, AuditCoverage, AuditEntry, AuditGap, AuditMoment};
 use splitmesh_roster::OfficeId;
 use std::fmt;
 use std::str::FromStr;
@@ -11,6 +11,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 pub const FORMAT: u32 = 3;
 const DAY_S: u64 = 24 * 3600;
+/// The end of the year 9999. No later date can be written.
+const LAST_S: u64 = 253_402_300_799;
 
 #[derive(Serialize, Deserialize)]
 pub struct Header {
@@ -28,13 +30,20 @@ pub struct Header {
     pub as_of: Option<AuditMoment>,
 }
 
-/// How far the mail from one start of a sender to one recipient has got, by the word of either.
+/// How far the mail from one start of a sender to one recipient has got, by the word of either, or what is lost of it.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Mark {
     /// The last that the office has a ledger for, of any date.
     Keyed(String),
     Received(AuditArrival),
+    Lost(AuditGap),
+}
+
+/// What an office covers, once those ledgers are lost.
+pub fn less_gap(coverage: AuditCoverage, gap: &AuditGap) -> AuditCoverage {
+    let whole_from = coverage.whole_from.zip(gap.lost_until).map(|(from, lost)| from.max(lost.saturating_add(1)));
+    AuditCoverage { whole_from, lost_ledgers: true, ..coverage }
 }
 
 /// Without it, an export that was cut short would pass.
@@ -70,8 +79,8 @@ impl Period {
         let until = Self { from: None, ..self };
         let Some(keyed_by) = entry.keyed_by else { return until.holds(entry.accepted_at) };
         // An office that has reached no relay dates mail by its own clock, which may be wrong either way.
-        let is_dated_ahead = entry.accepted_at / DAY_S > keyed_by / DAY_S;
-        (is_dated_ahead || until.holds(entry.accepted_at)) && self.has_begun_by(keyed_by.max(entry.accepted_at))
+        (entry.may_be_dated_ahead || until.holds(entry.accepted_at))
+            && self.has_begun_by(keyed_by.max(entry.accepted_at))
     }
 
     /// Why an office with this coverage may lack ledgers of the period, if it may. With no first day, it
@@ -81,7 +90,7 @@ impl Period {
         match coverage.whole_from {
             None => Some("its office could not tell which ledgers it lacks; export it again once it is online".into()),
             Some(whole_from) if whole_from > from.0 * DAY_S => Some(format!(
-                "its office has every ledger only from {}, as it forgot earlier ones, or its store or key was replaced \
+                "its office has every ledger only from {}, as it forgot or lost earlier ones, or its store or key was replaced \
                  or restored; export it with that --from, and use an export from before for the days until then",
                 Day(whole_from.div_ceil(DAY_S))
             )),
@@ -89,12 +98,17 @@ impl Period {
         }
     }
 
+    pub fn why_early(self, made_on: Day) -> Option<String> {
+        let last = self.until.filter(|last| made_on <= *last)?;
+        Some(format!("it was made before its office had heard that {last} was over; export it again after that"))
+    }
+
     /// Why nobody can tell whether a rollback has taken ledgers of the period, if that is so.
     pub fn doubt(self, coverage: AuditCoverage) -> Option<String> {
         let at = coverage.unwitnessed_at.filter(|at| self.has_begun_by(*at))?;
         Some(format!(
             "its office started on {} after a crash or days off, and its relays could not rule out a rollback that lost \
-             ledgers. If you know that its disk was not put back, check it with --allow-unwitnessed",
+             ledgers. If you know that its disk was not put back, check it with --allow-unwitnessed=OFFICE",
             Day(at / DAY_S)
         ))
     }
@@ -140,8 +154,9 @@ impl fmt::Display for Period {
 pub struct Day(u64);
 
 impl Day {
-    pub fn today() -> Self {
-        Self(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / DAY_S)
+    /// The earliest that it can have been.
+    pub fn of(moment: &AuditMoment) -> Self {
+        Self(moment.not_before_ms.unwrap_or(moment.at_ms) / 1000 / DAY_S)
     }
 
     pub fn after(unix_s: u64) -> Self {
@@ -161,7 +176,9 @@ impl FromStr for Day {
 
 impl fmt::Display for Day {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let start = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(self.0 * DAY_S));
+        let start = humantime::format_rfc3339_seconds(
+            UNIX_EPOCH + Duration::from_secs(self.0.saturating_mul(DAY_S).min(LAST_S)),
+        );
         f.write_str(start.to_string().trim_end_matches("T00:00:00Z"))
     }
 }

@@ -2,7 +2,7 @@
 
 use super::check::{Breach, Checked, Signature, check};
 use super::comparison::Arrivals;
-use super::format::{Day, Period};
+use super::format::Period;
 use crate::output::{self, count, plain, say, some_of};
 use crate::parallel;
 use anyhow::{Context, Result, ensure};
@@ -24,10 +24,10 @@ pub struct Options {
     // It is off, since anyone can alter those. Give it for old exports that were kept safe: journal/house.md.
     #[arg(long)]
     allow_unsigned: bool,
-    /// Pass the exports of offices whose relays could not rule out a rollback, as after a crash or days off
+    /// Pass this office's export though its relays could not rule out a rollback, as after a crash or days off. Give it once for each, or with no name for all
     // It is off, since a rollback hides ledgers. Give it if no disk was put back: journal/unwitnessed.md.
-    #[arg(long)]
-    allow_unwitnessed: bool,
+    #[arg(long, value_name = "OFFICE", num_args = 0..=1, require_equals = true)]
+    allow_unwitnessed: Option<Vec<String>>,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -62,6 +62,9 @@ pub enum Periods {
 
 /// Each source is an export, or a folder of them.
 pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options, periods: Periods) -> Result<ExitCode> {
+    for name in options.allow_unwitnessed.iter().flatten() {
+        roster.find_office(name)?;
+    }
     let files = files_in(sources)?;
     let mut report = Report { network: roster.network().to_string(), ..Report::default() };
     let threads = std::thread::available_parallelism()?.get();
@@ -138,12 +141,13 @@ fn period_fault(
     if let Some(gap) = arrivals.gap(&export.marks, whole_from.unwrap_or(0), claimed, roster) {
         return Some(gap);
     }
-    if let Some(doubt) = export.coverage.and_then(|it| claimed.doubt(it)).filter(|_| !options.allow_unwitnessed) {
+    let is_named = |name: &String| roster.find_office(name).ok() == export.marks.office;
+    let is_waived =
+        options.allow_unwitnessed.as_ref().is_some_and(|names| names.is_empty() || names.iter().any(is_named));
+    if let Some(doubt) = export.coverage.and_then(|it| claimed.doubt(it)).filter(|_| !is_waived) {
         return Some(doubt);
     }
-    let last_day = wanted.until?;
-    let too_early = export.made_on.filter(|day| *day <= last_day && *day < Day::today())?;
-    Some(format!("it was made on {too_early}, and lacks the mail since; export it again"))
+    Period { until: wanted.until.or(export.period.until), ..claimed }.why_early(export.made_on?)
 }
 
 fn signature_fault(signature: Signature, options: &Options) -> Option<&'static str> {

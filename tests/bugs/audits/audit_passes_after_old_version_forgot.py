@@ -46,7 +46,7 @@ def test():
     until(lambda: api("Goma", "GET", f"/v1/messages/{id}")[0] == 404, 30, "it was not forgotten", 1)
     CONTROL or upgrade()
     say(api("Goma", "GET", "/v1/audit/coverage"), time.time())
-    period = "--from", day, "--until", day
+    period = "--from", day
     net.cli("audit", "export", "--dir", "Goma", *period, "--out", "export", show=True)
     need(id not in Path("export").read_text(), "the export has it")
     check = "audit", "check", "export", "--roster", "agency.roster", *period

@@ -45,8 +45,6 @@ def test():
     period = [
         "--from",
         time.strftime("%Y-%m-%d", time.gmtime(time.time() - 20 * 86400)),
-        "--until",
-        time.strftime("%Y-%m-%d", time.gmtime()),
     ]
     if net.cli("audit", "export", "--dir", "new", *period, "--out", "goma.ledgers", must=False, show=True).returncode:
         return None

@@ -1,4 +1,3 @@
-# Expected to fail: is in neither day's export, and both pass
 """An audit export has the ledger of every message that may have been keyed in its period (docs/operations.md).
 A laptop accepts a report at 23:00 UTC, whose recipient is back at 01:00. Its hardware clock then jumps three hours
 ahead during a short sleep, as when another system writes local time to it. Each day is exported once it has ended.

@@ -54,6 +54,8 @@ def test():
 
     if check("sender").returncode != 1:
         return "an export passes, though no relay could rule out a rollback"
+    if [check("sender", f"--allow-unwitnessed={it.name}").returncode for it in (a, b)] != [0, 1]:
+        return "a waiver does not hold for just the office that it names"
     if check("early", "later", "recipient").returncode != 0:
         return "an export fails for mail that is outside it"
     together = check("sender", "recipient", "--allow-unwitnessed")

@@ -53,7 +53,7 @@ def test():
     a.ready()
     say("new mail that came:", len(b.take(len(new), 20)), a.fates(new))
     time.sleep(5)
-    a.cli("audit export", "--from", day, "--until", day, "--out", "export", show=True)
+    a.cli("audit export", "--from", day, "--out", "export", show=True)
     a.cli("roster export", "roster")
     done = cli("audit", "check", "export", "--roster", "roster", show=True)
     say(a.get("/v1/status")["warnings"], a.get("/v1/audit/coverage"))

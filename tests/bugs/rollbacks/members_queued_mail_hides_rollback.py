@@ -47,7 +47,7 @@ def test():
     net.start()
     b.greet(a)
     time.sleep(5)
-    a.cli("audit export", "--from", day, "--until", day, "--out", "export", show=True)
+    a.cli("audit export", "--from", day, "--out", "export", show=True)
     a.cli("roster export", "roster")
     done = cli("audit", "check", "export", "--roster", "roster", show=True)
     say(a.get("/v1/status")["warnings"], a.get("/v1/audit/coverage"), a.fates(ids))

@@ -10,6 +10,8 @@
 
 **Cause.** `has_anchor_at_hand` (crates/protocol/src/links/anchors.rs) trusts an open link, and `ask_anchor` sends no ping while a quorum stands. Only `Tcp::dial` (crates/node/src/net/tcp.rs) sets a keepalive, so a relay's accepted sockets have none.
 
-**Fix.** A relay pings an anchor that has said nothing for two minutes, and counts it as away after 20 s more. An idle anchor with 600 links so answers five pings a second. A busy one gets none.
+**Fix.** The relays take turns to ping a quiet anchor, once in 8 s between them, and count it as away after 20 s. A relay whose neighbour has just begun to say so pings it too, so all soon know by their own pings.
 
-**Tests.** `silent_anchor_stays_vouching.py` passed on the fix, in 163 s. It is replaced by `an_anchor_that_falls_silent_is_missed_within_five_minutes_and_counted_on_again`, in the simulator.
+First each relay pinged it after two quiet minutes. That took an idle anchor with 240 links to 1,690 bit/s, past a test's limit of 1,000.
+
+**Tests.** `silent_anchor_stays_vouching.py` passed on the fix. It is replaced by `an_anchor_that_falls_silent_is_missed_within_five_minutes_and_counted_on_again`, in the simulator.

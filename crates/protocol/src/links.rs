@@ -521,6 +521,9 @@ impl Links {
                 self.warn_sparingly(now, Warning::RosterRefused(cause));
             }
             Member::Relay(slot) => {
+                if shown.caveats.is_anchor_away && self.witnesses.word_on_anchor(slot).is_some_and(|(_, heard)| heard) {
+                    self.anchors.doubt(now);
+                }
                 self.witnesses.note(now, &self.roster, slot, shown, pinged_at.map(|at| (testimony, at)));
                 self.note_if_published();
                 self.ask_for_receipt(link, slot, shown);

@@ -59,9 +59,9 @@ impl RelayTuning {
         self.gossip.testimony_life / 2
     }
 
-    /// An anchor that has said nothing for this long is pinged, since a silent cut closes no link.
-    pub(crate) fn anchor_quiet(&self) -> Time {
-        self.gossip.testimony_life * 2
+    /// Between the pings of a quiet anchor, by all relays together.
+    pub(crate) fn anchor_turn(&self) -> Time {
+        self.upkeep_pause * 2
     }
 
     /// For a key that is not in the roster to hand over the update that enrols it. That takes one trip, where a

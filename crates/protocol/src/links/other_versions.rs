@@ -1,7 +1,6 @@
 //! Which nodes run a version that cannot link to this one, so that mail can say why it waits.
 
 use crate::Time;
-use rustc_hash::FxHashMap;
 use splitmesh_flow::Slot;
 use splitmesh_roster::{Member, OfficeId, PublicKey, Roster};
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +15,6 @@ pub(crate) struct OtherVersions {
     met: BTreeMap<PublicKey, Time>,
     /// When each relay last said so of an office, since its last frame.
     told: BTreeMap<OfficeId, BTreeMap<Slot, Time>>,
-    last_frames: FxHashMap<OfficeId, Time>,
 }
 
 impl OtherVersions {
@@ -43,16 +41,15 @@ impl OtherVersions {
         self.met.keys().filter_map(slot).collect()
     }
 
-    /// It counts only if the relay must have met the office after its last frame here.
-    pub fn on_word(&mut self, now: Time, office: OfficeId, from: Slot) {
-        if self.last_frames.get(&office).is_none_or(|at| now >= *at + LIFE) {
+    /// It counts only if the relay must have met the office after it was last heard here.
+    pub fn on_word(&mut self, now: Time, office: OfficeId, from: Slot, heard_at: Option<Time>) {
+        if heard_at.is_none_or(|at| now >= at + LIFE) {
             self.told.entry(office).or_default().insert(from, now);
         }
     }
 
-    pub fn on_frame_from(&mut self, now: Time, office: OfficeId) {
+    pub fn on_frame_from(&mut self, office: OfficeId) {
         self.told.remove(&office);
-        self.last_frames.insert(office, now);
     }
 
     pub fn witnesses_against(&self, now: Time, office: OfficeId) -> usize {

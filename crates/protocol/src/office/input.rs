@@ -300,8 +300,8 @@ impl Office {
                 }
                 Intake::Spare
             }
-            Ok(Body::OtherVersion) if self.conversations.get(from).is_some() => {
-                self.links.other_versions().on_word(self.now, from, back.first);
+            Ok(Body::OtherVersion) if let Some(conversation) = self.conversations.get(from) => {
+                self.links.other_versions().on_word(self.now, from, back.first, conversation.heard_at());
                 Intake::Spare
             }
             Ok(Body::Seek | Body::Absent | Body::OtherVersion) => Intake::Spare,
@@ -314,7 +314,7 @@ impl Office {
         match intake {
             Intake::Taken | Intake::TakenWithNews => {
                 self.links.note_good_tag(self.now, from);
-                self.links.other_versions().on_frame_from(self.now, from);
+                self.links.other_versions().on_frame_from(from);
                 if checked.is_none() {
                     self.conversations.teach_tag_checker(from);
                 }

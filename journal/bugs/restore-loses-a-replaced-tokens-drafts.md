@@ -1,0 +1,13 @@
+# A restore loses the drafts of a token that was replaced since the saved copy
+
+**Open.** Found by an independent tester (a model), who tried the fixes of revived tokens.
+
+**Promise.** "Make it again under that name, and it keeps its drafts" (docs/operations.md).
+
+**How it shows.** Amina's link is replaced after the token files were saved, and she writes a draft. Those files are copied into the folder, and a new backup is restored. Her link gets 401, and once it is made again it has no draft.
+
+**Cause.** `cp` keeps the inode, so the revoked token's record passes for an original, and is not voided. `fit_to` (crates/api/src/access/tokens/restoring.rs) removes only voided records, and writes the backup's id only where no file is.
+
+**Fix to try.** Have `fit_to` first remove every record that has ended.
+
+**Test.** `backups/restore_loses_a_replaced_tokens_drafts.py`

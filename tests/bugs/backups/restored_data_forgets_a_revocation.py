@@ -1,0 +1,43 @@
+# Expected to fail: the revoked token reads
+"""The saved files are copied with `token*`, and a token is revoked. Later the office is restored from a new backup,
+and after that `data` is copied. The disk is lost, and both copies are put back. The token must get 401.
+
+--control: the office was never restored.
+"""
+
+import shutil
+
+from rig.mail import deliver
+from rig.network import Network
+from rig.program import must
+from rig.verdict import CONTROL, need, run
+
+
+def test():
+    net = Network(2, 48)
+    a, b = net.offices
+    net.ready()
+    thief, safe = b.scoped("laptop", "--can", "send,read"), net.home / "safe"
+    safe.mkdir(0o700)
+    for pattern in "identity.key", "settings.toml", "roster", "token*":
+        for path in b.dir.glob(pattern):
+            shutil.copy(path, safe)
+    must("token", "revoke", "--dir", b.dir, "laptop")
+    need(thief.call("GET", "/v1/inbox")[0] == 401, "the token is not revoked")
+    if not CONTROL:
+        must("backup", "--dir", b.dir, "--out", net.home / "backup")
+        b.stop()
+        b.data.rename(b.dir / "data.old")
+        must("restore", "--dir", b.dir, net.home / "backup")
+        net.start()
+    b.stop()
+    shutil.copytree(b.data, safe / "data")
+    shutil.rmtree(b.dir)
+    shutil.copytree(safe, b.dir)
+    net.start()
+    status, body = thief.call("GET", "/v1/inbox/" + deliver(a, b, b"sent after the revocation"))
+    if status != 401:
+        return f"the revoked token reads {body}"
+
+
+run(test)

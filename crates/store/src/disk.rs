@@ -2,6 +2,7 @@
 //! database last, so that an office full of its own messages can still get rid of them.
 
 use rustix::fs::{AtFlags, StatxFlags};
+use splitmesh_protocol::store::Header;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -45,6 +46,16 @@ impl Disk {
         (self.free + self.reusable).saturating_sub(2 * self.reserve)
     }
 
+    /// For an office of one machine. Where its own mail has taken the inbox's room, a small inbox gets some back, or two
+    /// offices with mail for each other could each wait for the other's outbox to drain.
+    pub fn room_to_receive(self, header: &Header) -> u64 {
+        let free = self.free + self.reusable;
+        let without_own_mail = (free + header.outbox_bytes).saturating_sub(2 * self.reserve);
+        let beside_keys = free.saturating_sub(self.reserve - self.reserve / 7);
+        let small_inbox = (self.reserve * 3 / 4).saturating_sub(header.inbox_bytes);
+        self.inbox_room().max(without_own_mail.min(beside_keys).min(small_inbox))
+    }
+
     /// For the keys and parcels of mail that is queued already.
     pub fn room_to_send(self) -> u64 {
         self.room_for_bodies() + self.reusable
@@ -76,11 +87,12 @@ impl Disk {
 pub struct Gauge {
     pub(crate) bodies: Arc<File>,
     pub(crate) in_use: u64,
+    pub(crate) header: Header,
 }
 
 impl Gauge {
-    pub fn measure(&self) -> io::Result<Disk> {
-        Disk::measure(&self.bodies, self.in_use)
+    pub fn room_to_receive(&self) -> io::Result<u64> {
+        Ok(Disk::measure(&self.bodies, self.in_use)?.room_to_receive(&self.header))
     }
 }
 
@@ -101,5 +113,15 @@ mod tests {
         assert!(disk(70, 0).can_accept(6) && !disk(70, 0).can_accept(7));
         assert_eq!(disk(60, 0).room_for_bodies(), 28);
         assert!(disk(32, 100).can_accept(10) && !disk(7, 100).can_accept(0));
+    }
+
+    #[test]
+    fn own_mail_leaves_an_empty_inbox_room_for_a_message_and_other_data_does_not() {
+        let room = |free, outbox_bytes, inbox_bytes| {
+            let header = Header { outbox_bytes, inbox_bytes, ..Header::default() };
+            Disk { free, reusable: 0, reserve: 64 }.room_to_receive(&header)
+        };
+        assert!((0..=96).all(|own| room(160 - own, own, 0) > 8));
+        assert_eq!([room(100, 0, 0), room(100, 60, 48), room(50, 1000, 0), room(1000, 60, 0)], [0, 0, 0, 872]);
     }
 }

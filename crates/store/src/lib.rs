@@ -199,7 +199,7 @@ impl Store {
     }
 
     pub fn gauge(&self) -> Gauge {
-        Gauge { bodies: self.file_of_bodies(), in_use: self.totals.space }
+        Gauge { bodies: self.file_of_bodies(), in_use: self.totals.space, header: self.totals.header }
     }
 
     /// One thread encrypts and writes large commits' content, until more are added.

@@ -116,7 +116,9 @@ impl Upkeep {
     }
 
     pub fn new_inbox_room_on(&mut self, disk: Disk, store: &Store) -> Option<u64> {
-        self.inbox_room.report(disk.inbox_room(), &store.totals().header)
+        let header = store.totals().header;
+        self.inbox_room
+            .report(if store.is_replica() { disk.inbox_room() } else { disk.room_to_receive(&header) }, &header)
     }
 
     fn erase(&mut self, store: &mut Store) {

@@ -85,7 +85,7 @@ impl Proposer {
                 drafts.iter().map(|draft| draft.to).collect()
             }
             Command::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.to).collect(),
-            Command::TakeParcel { handling: Handling::Forward(draft, _), .. } => vec![draft.to],
+            Command::TakeParcel { handling: Handling::Forward(draft, ..), .. } => vec![draft.to],
             Command::PassParcel { from, .. } => vec![*from],
             _ => Vec::new(),
         };

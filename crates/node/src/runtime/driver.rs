@@ -134,7 +134,7 @@ impl Driver {
         }
         self.look_at_disk_at = now + LOOK_AT_DISK_EVERY;
         let gauge = self.signals.gauge.lock().clone();
-        let room = gauge.and_then(|gauge| gauge.measure().ok()).map(|disk| disk.inbox_room());
+        let room = gauge.and_then(|gauge| gauge.room_to_receive().ok());
         if let Some(room) = room.filter(|room| *room < self.inbox_room / 2) {
             self.set_inbox_room(now, room);
             self.signals.gauge.lock().take();

@@ -1,12 +1,12 @@
 //! Seals mail for a recipient that is away, and hands it to the outbox as parcels for that one's mailbox.
 
-use super::pace::Pace;
+use super::pace::{Backoff, Pace};
 use super::{Item, SealedDeadline, SealedHeader};
 use crate::conversation::{Context, Event, Keys, Outbox, Queue};
 use crate::job::{Sealing, Work};
 use crate::links::backoff;
 use crate::pacer::time_to_send;
-use crate::store::{Command, Content, Deadline, Draft, Load, Loaded, Reason, Route};
+use crate::store::{Command, Content, Deadline, Draft, Load, Loaded, MAX_SENDERS_STREAMS, Reason, Route};
 use crate::{QueueId, StoreId, Stream, Task, Time, Warning};
 use bytes::Bytes;
 use splitmesh_roster::OfficeId;
@@ -35,6 +35,14 @@ fn route(cx: &Context, outbox: &Outbox) -> Option<(OfficeId, Route)> {
     Some((mailbox, Route { sender, mailbox: store, recipient }))
 }
 
+/// A copy must be stopped also while its recipient answers, or after the delegate has allowed that one another mailbox.
+fn mailbox_to_bury_at(cx: &Context, outbox: &Outbox) -> Option<OfficeId> {
+    let roster = cx.links.roster();
+    let may_go = cx.room.may_send && cx.lineage.is_current && outbox.has_copies_to_bury(cx);
+    let mailbox = may_go.then(|| roster.named_mailbox(cx.peer))??.office();
+    (mailbox != cx.lineage.office && !roster.office(mailbox)?.revoked).then_some(mailbox)
+}
+
 pub(crate) fn parcel_for(cx: &Context, to: OfficeId, stream: Stream, body: Bytes) -> Draft {
     let content = Content { envelope: stream.parcel_envelope(), body };
     Draft { to, content, deadline: cx.tuning.parcel_life, retry: None, payer: Default::default() }
@@ -61,7 +69,7 @@ pub(crate) struct Depositor {
     /// The round in which the batch under way was begun.
     begun_in: Option<u32>,
     paces: [Pace; 3],
-    tombstones: Pace,
+    tombstones: Backoff,
     paused_until: Time,
     /// How far mail was stamped when the last load began, unless all that it brought was.
     lacks_stamp_after: Option<u64>,
@@ -91,12 +99,15 @@ impl Depositor {
             }
         }
         let Some((mailbox, route)) = is_away.then(|| route(cx, outbox)).flatten() else {
-            return (Time::MAX, SealingTurn::Unwanted);
+            return match mailbox_to_bury_at(cx, outbox) {
+                Some(mailbox) => own.get_or_insert_default().bury(cx, outbox, keys, mailbox),
+                None => (Time::MAX, SealingTurn::Unwanted),
+            };
         };
         let (depositor, last_round) = (own.get_or_insert_default(), outbox.round_number());
         outbox.take_route(cx, route);
         if last_round.is_some() && last_round != outbox.round_number() {
-            depositor.paces = Default::default();
+            (depositor.paces, depositor.tombstones) = Default::default();
             depositor.on_new_round(cx);
         }
         let renew_at = outbox.renew_held(cx);
@@ -122,6 +133,36 @@ impl Depositor {
         self.fruitless_rounds = 0;
     }
 
+    /// Seals only tombstones.
+    fn bury(&mut self, cx: &mut Context, outbox: &mut Outbox, keys: &Keys, mailbox: OfficeId) -> (Time, SealingTurn) {
+        let due = self.paused_until.max(self.tombstones.paused_until);
+        if cx.now < due {
+            return (due, SealingTurn::Unwanted);
+        }
+        if !cx.room.may_seal {
+            return (Time::MAX, SealingTurn::Wanted);
+        }
+        (self.mailbox, self.begun_in) = (Some(mailbox), outbox.round_number());
+        let queues = (0..outbox.queues().len()).filter(|at| outbox.queues()[*at].has_copies_to_bury());
+        let notes = queues.flat_map(|at| self.tombstones(cx, outbox, at)).take(cx.tuning.tombstones).collect();
+        self.seal_notes(cx, outbox, keys, notes);
+        (Time::MAX, if matches!(self.stage, Stage::Idle) { SealingTurn::Unwanted } else { SealingTurn::InUse })
+    }
+
+    fn seal_notes(&mut self, cx: &mut Context, outbox: &mut Outbox, keys: &Keys, notes: Vec<SealedHeader>) {
+        let empty = Content { envelope: Envelope::default(), body: Bytes::new() };
+        self.seal(cx, outbox, keys, notes.into_iter().map(|header| (header, empty.clone(), None)).collect());
+    }
+
+    /// Those that are due for the queue at `at`.
+    fn tombstones(&self, cx: &Context, outbox: &Outbox, at: usize) -> Vec<SealedHeader> {
+        let (runs, most) = (outbox.queues()[at].to_bury(), SealedHeader::MOST_ERASED);
+        let runs = runs.iter().filter(|_| cx.now >= self.tombstones.paused_until);
+        let graves =
+            runs.flat_map(|run| run.clone().step_by(most as usize).map(move |from| from..run.end.min(from + most)));
+        graves.take(cx.tuning.tombstones).filter_map(|grave| outbox.tombstone(cx, at, grave)).collect()
+    }
+
     fn begin_batch(&mut self, cx: &mut Context, outbox: &mut Outbox, keys: &Keys) -> (Time, SealingTurn) {
         if cx.now < self.paused_until {
             return (self.paused_until, SealingTurn::Unwanted);
@@ -137,11 +178,12 @@ impl Depositor {
             self.inquire_at = cx.now + backoff(first, self.inquiries, longest);
             self.inquiries += 1;
         }
+        self.paces.iter_mut().for_each(|pace| pace.forget_lapsed_refusals(outbox));
         let (notes, queue) = (self.notes(cx, outbox), self.next_to_deposit(cx, outbox));
         match queue {
             None if notes.is_empty() => {
-                let paces = self.paces.iter().chain([&self.tombstones]);
-                let pauses = paces.map(|pace| pace.paused_until).filter(|until| cx.now < *until);
+                let pauses = self.paces.iter().flat_map(Pace::pauses).chain([self.tombstones.paused_until]);
+                let pauses = pauses.filter(|until| cx.now < *until);
                 return (pauses.fold(self.inquire_at, Time::min), SealingTurn::Unwanted);
             }
             Some(_) if notes.is_empty() && self.lacks_stamp_after == Some(cx.room.stamped_up_to) => {
@@ -151,15 +193,11 @@ impl Depositor {
             _ if !cx.room.may_seal => return (Time::MAX, SealingTurn::Wanted),
             Some(queue) if notes.is_empty() => {
                 let (ticket, (positions, _)) = (cx.ticket(), queue.to_deposit().excerpt(0, &mut { LOAD_RANGES }));
-                let bytes = self.paces[queue.id.stream.priority() as usize].batch_bytes(cx);
+                let bytes = self.paces[queue.id.stream.priority() as usize].batch_bytes(cx, queue.id.stream);
                 cx.emit(Event::Task(Task::Load(Load { ticket, queue: queue.id, positions, bytes })));
                 (self.stage, self.lacks_stamp_after) = (Stage::Loading(ticket), Some(cx.room.stamped_up_to));
             }
-            _ => {
-                let empty = Content { envelope: Envelope::default(), body: Bytes::new() };
-                let mail = notes.into_iter().map(|header| (header, empty.clone(), None));
-                self.seal(cx, outbox, keys, mail.collect());
-            }
+            _ => self.seal_notes(cx, outbox, keys, notes),
         }
         (Time::MAX, SealingTurn::InUse)
     }
@@ -168,19 +206,17 @@ impl Depositor {
     fn notes(&self, cx: &Context, outbox: &Outbox) -> Vec<SealedHeader> {
         let (queues, mut notes) = (outbox.queues(), Vec::new());
         for (at, queue) in queues.iter().enumerate().filter(|(_, queue)| is_mail(queue)) {
-            let graves = queue.to_bury();
-            let graves = graves
-                .iter()
-                .filter(|_| cx.now >= self.tombstones.paused_until)
-                .map(|grave| (grave.start, Item::Tombstone(grave.end)));
             let is_last = !queues[at + 1..].iter().any(|later| later.id.stream == queue.id.stream && !later.is_empty());
             let is_inquiry_due = self.inquiries > 0
                 && is_last
                 && outbox.earlier(at).chain([queue]).any(|queue| !queue.is_asked && !queue.is_empty())
                 && outbox.earlier(at).chain([queue]).all(|queue| queue.to_deposit().is_empty());
-            let items = graves.chain(is_inquiry_due.then_some((u64::MAX, Item::Inquiry)));
+            let inquiry = is_inquiry_due.then(|| outbox.header(cx, at, u64::MAX, Item::Inquiry)).flatten();
             let room = cx.tuning.tombstones - notes.len();
-            notes.extend(items.take(room).filter_map(|(position, item)| outbox.header(cx, at, position, item)));
+            notes.extend(self.tombstones(cx, outbox, at).into_iter().chain(inquiry).take(room));
+            if notes.len() == cx.tuning.tombstones {
+                break;
+            }
         }
         notes
     }
@@ -188,15 +224,17 @@ impl Depositor {
     /// The streams of one priority take turns. Within one, the oldest queue goes first.
     fn next_to_deposit<'a>(&self, cx: &Context, outbox: &'a Outbox) -> Option<&'a Queue> {
         Priority::ALL.into_iter().find_map(|priority| {
-            let own =
-                || outbox.queues().iter().filter(|queue| is_mail(queue) && queue.id.stream.priority() == priority);
-            let pace = &self.paces[priority as usize];
+            let own = || mail_of(outbox, priority);
+            let (pace, on_their_way) = (&self.paces[priority as usize], own().map(Queue::depositing).sum());
             let has_arrived = |old: &Queue| !old.has_pending() && old.to_deposit().is_empty();
             let is_due =
                 |queue: &&Queue| !queue.to_deposit().is_empty() && outbox.under_old_number(cx, queue).all(has_arrived);
-            let due = || own().filter(is_due);
-            let next = due().find(|queue| Some(queue.id.stream) > pace.stream).or_else(|| due().next());
-            next.filter(|_| pace.allows(cx.now, own().map(Queue::depositing).sum()))
+            let due = || {
+                let mut last = None;
+                let oldest = own().filter(is_due).filter(move |it| last.replace(it.id.stream) != Some(it.id.stream));
+                oldest.filter(|queue| pace.allows(cx.now, queue, on_their_way))
+            };
+            due().find(|queue| Some(queue.id.stream) > pace.stream).or_else(|| due().next())
         })
     }
 
@@ -309,11 +347,11 @@ impl Depositor {
     pub fn on_deposited(&mut self, cx: &mut Context, outbox: &mut Outbox, id: QueueId, position: u64, is_held: bool) {
         let pace = &mut self.paces[id.stream.priority() as usize];
         if is_held {
-            pace.on_held();
+            pace.has_no_room = false;
             self.left_to_mailbox_until = None;
             outbox.get_mut(id).into_iter().for_each(|queue| queue.note_held(cx, position));
         } else {
-            pace.on_refused(cx);
+            pace.on_refused(cx, outbox, (id, position));
             outbox.recall_from(cx, id, position);
         }
     }
@@ -322,7 +360,7 @@ impl Depositor {
         if is_held {
             self.tombstones.on_held();
         } else {
-            self.tombstones.on_refused(cx);
+            self.tombstones.on_refused(cx, 0);
             outbox.get_mut(id).into_iter().for_each(|queue| queue.bury_again(position));
         }
     }
@@ -342,19 +380,20 @@ impl Depositor {
         self.paces[priority as usize].has_no_room
     }
 
-    pub fn is_refused(&self, priority: Priority) -> bool {
-        self.paces[priority as usize].is_refused()
+    pub fn is_refused(&self, outbox: &Outbox, priority: Priority) -> bool {
+        self.paces[priority as usize].is_refused(outbox, mail_of(outbox, priority))
     }
 
     /// The recipient has answered directly. While it fetches from its mailbox, what is held there is not sent as well.
-    /// That ends once none of it has arrived for as long as a message takes, since the mailbox may have lost it.
+    /// That ends once none of it has arrived for as long as a message takes while all senders take turns, since the
+    /// mailbox may have lost it.
     pub fn on_ack(&mut self, cx: &Context, outbox: &Outbox, is_fetching: bool, kbit_s: u32) {
         let held = || outbox.queues().iter().filter(|queue| queue.held() > 0);
         let held_before = std::mem::replace(&mut self.held_at_last_ack, held().map(Queue::held).sum());
-        let shares = held().map(Queue::longest_body).max().unwrap_or(0) * SHARE_BYTES_PER_BYTE;
+        let shares = held().map(Queue::longest_body).max().unwrap_or(0) * SHARE_BYTES_PER_BYTE * MAX_SENDERS_STREAMS;
         self.left_to_mailbox_until = Some(match self.left_to_mailbox_until {
             _ if !is_fetching => Time::ZERO,
-            Some(until) if until <= cx.now || self.held_at_last_ack >= held_before => until,
+            Some(until) if !until.is_zero() && (until <= cx.now || self.held_at_last_ack >= held_before) => until,
             _ => cx.now + cx.tuning.fetching() + time_to_send(shares, kbit_s),
         });
     }
@@ -371,6 +410,10 @@ impl Depositor {
     pub fn awaits_disk(&self) -> bool {
         matches!(self.stage, Stage::Storing(_))
     }
+}
+
+fn mail_of(outbox: &Outbox, priority: Priority) -> impl Iterator<Item = &Queue> {
+    outbox.queues().iter().filter(move |queue| is_mail(queue) && queue.id.stream.priority() == priority)
 }
 
 /// A parcel is never put into another.

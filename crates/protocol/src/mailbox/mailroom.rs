@@ -2,6 +2,7 @@
 
 use super::{Address, SealingTurn};
 use crate::link_manager::LinkManager;
+use crate::store::Labels;
 use crate::{MailboxStatus, MessageId, OfficeConfig, OfficeName, OfficeTuning, Time};
 use splitmesh_roster::{Identity, NamedMailbox, OfficeId, Roster, Update};
 use splitmesh_sharing::KemKey;
@@ -14,6 +15,7 @@ pub(crate) enum Disposal {
     Hold {
         to: OfficeId,
         quota_bytes: u64,
+        labels: Labels,
     },
     /// A mailbox has passed it on from an office that this roster lacks, perhaps only so far.
     FromStranger,
@@ -110,13 +112,18 @@ impl Mailroom {
         let address = Address::of(parcel).filter(|Address { from, to }| from != to);
         let Some(Address { from, to }) = address else { return Disposal::Refuse };
         let serves = |office| roster.mailbox(office).is_some_and(|named| named.office() == own);
+        let labels = Labels::of(parcel, serves(to));
         match () {
             _ if !is_in_force(to) => Disposal::Refuse,
             _ if to == own && roster.office(from).is_some() => Disposal::Open { from },
             _ if to == own && roster.may_serve(carrier, own) => Disposal::FromStranger,
             _ if from != carrier || !is_in_force(from) => Disposal::Refuse,
-            _ if serves(to) => Disposal::Hold { to, quota_bytes: self.quota_bytes },
-            _ if serves(from) => Disposal::Hold { to, quota_bytes: self.quota_bytes.min(tuning.quota_for_receipts) },
+            _ if serves(to) || matches!(labels, Labels::Tombstone { .. }) => {
+                Disposal::Hold { to, quota_bytes: self.quota_bytes, labels }
+            }
+            _ if serves(from) => {
+                Disposal::Hold { to, quota_bytes: self.quota_bytes.min(tuning.quota_for_receipts), labels }
+            }
             _ => Disposal::Refuse,
         }
     }

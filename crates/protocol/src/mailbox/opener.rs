@@ -38,7 +38,27 @@ pub(crate) struct Opener {
     /// What that told of, until the command is durable. It takes no effect if the conversation has moved.
     last: Option<OwedReceipt>,
     /// What mail waits for at a mailbox, by mailbox and priority. `None` if it may need no room after all.
-    pub held_up: BTreeMap<(OfficeId, Priority), Option<Need>>,
+    pub held_up: BTreeMap<(OfficeId, Priority), Option<Waiting>>,
+}
+
+/// A message that has no room.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Waiting {
+    pub need: Need,
+    place: Place,
+    /// When it would be skipped as late, in running time.
+    pub late_at: Time,
+}
+
+impl Waiting {
+    /// Its parcel would no longer have to wait.
+    pub fn is_over(&self, cx: &Context, cursors: &Cursors) -> bool {
+        let (stream, incarnation, position) = self.place;
+        cx.now >= self.late_at
+            || cursors.next((stream, incarnation)) > position
+            || cursors.has_room_again(cx, stream.priority(), self.need)
+            || cursors.may_block_a_file(cx, stream.priority(), self.need)
+    }
 }
 
 struct NextReceipt {
@@ -66,7 +86,7 @@ pub struct OwedReceipt {
 pub(crate) enum Outcome {
     /// With the message's number.
     Delivered(Place, u64),
-    Waits(Need),
+    Waits(Waiting),
     Refused,
     Noted,
 }
@@ -111,12 +131,12 @@ impl Opener {
         };
         let outcome = match outcome {
             // The copy that heals a damaged message would lie behind it, and the reader may be waiting for that.
-            Outcome::Waits(need)
+            Outcome::Waits(waiting)
                 if mail.may_wait
                     && !cursors.has_damage()
-                    && !cursors.may_block_a_file(cx, header.stream.priority(), need) =>
+                    && !cursors.may_block_a_file(cx, header.stream.priority(), waiting.need) =>
             {
-                self.held_up.insert((mail.mailbox, header.stream.priority()), Some(need));
+                self.held_up.insert((mail.mailbox, header.stream.priority()), Some(waiting));
                 return outcome;
             }
             Outcome::Waits(..) => Outcome::Refused,
@@ -282,14 +302,16 @@ fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64,
     let need = cursors.need_of(cx, place, seq, &content.envelope, content.body.len());
     if let Some(need) = need.filter(|need| !cursors.has_room(cx, header.stream.priority(), *need)) {
         cx.warn_about_peer(Warning::InboxFull);
-        return Outcome::Waits(need);
+        let left = deadline.zip(cx.links.network_time(cx.now)).map(|(deadline, now)| deadline.saturating_sub(now));
+        let late_at = left.map_or(Time::MAX, |left| (cx.now + cx.tuning.heartbeat).saturating_add(left));
+        return Outcome::Waits(Waiting { need, place, late_at });
     }
     if cursors.awaits_erased(place, need.and_then(|need| need.piece))
         || cursors.skip_for(cx, header, position).is_none()
     {
         return Outcome::Refused;
     }
-    cx.room.inbox -= need.map_or(0, |need| need.disk);
+    cx.room.inbox = cx.room.inbox.saturating_sub(need.map_or(0, |need| need.disk));
     let checked_dates = header.is_date_unchecked.is_none().then_some(CheckedDates::ALL);
     cursors.deliver(
         cx,

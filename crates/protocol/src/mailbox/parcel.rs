@@ -1,13 +1,14 @@
 //! Parcels: what passes between two offices by way of a mailbox, which can read only the address.
 //!
 //! ```text
-//! address | kind | hash of the addressee's key: u64 LE | capsule? | encrypted(content | zeros | their count: u16 LE | signature) | tag
+//! address | kind | hash of the addressee's key: u64 LE | labels? | capsule? | encrypted(content | zeros | their count: u16 LE | signature) | tag
 //! address | 3 | encrypted(receipt | signature) | tag
 //! ```
 
 use super::RejectionNote;
 use crate::conversation::Keys;
-use crate::store::{ClockOffset, Content, Era, ReplyKey};
+use crate::ids::short_hash;
+use crate::store::{ClockOffset, Content, Era, Labels, ReplyKey};
 use crate::wire::{Author, AuthorsKey, Control, OldestOwed, QueueAck, cbor};
 use crate::{Incarnation, StoreId, Stream};
 use bytes::Bytes;
@@ -28,9 +29,11 @@ const MAIL: u8 = 4;
 const REJECTIONS: u8 = 5;
 const REJECTIONS_FOR_PUBLIC_KEY: u8 = 6;
 const REJECTIONS_FOR_REPLY_KEY: u8 = 7;
+const TOMBSTONE: u8 = 8;
 /// With all that seals it, a note of this length still looks like any short message.
 const NOTE_PADDING: usize = 2048;
 const KEY_HASH_LEN: usize = size_of::<u64>();
+const LABEL_LEN: usize = size_of::<u64>();
 const ADDRESS_LEN: usize = 2 * size_of::<u32>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +110,9 @@ pub struct SealedHeader {
     pub oldest_owed: Option<OldestOwed>,
     #[n(22)]
     pub reply_key: Option<ReplyKey>,
+    /// The mailbox is to erase the copies of so many of a tombstone's last positions.
+    #[n(23)]
+    pub erases: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -171,19 +177,47 @@ pub enum WordsKey<'a> {
 pub(crate) struct Addressee {
     pub office: OfficeId,
     key_hash: Option<u64>,
+    is_of_mail: bool,
 }
 
 impl Addressee {
     pub fn of(parcel: &[u8]) -> Option<Self> {
         let (kind, rest) = parcel.get(ADDRESS_LEN..)?.split_first()?;
         let key_hash = rest.first_chunk().filter(|_| *kind >= MAIL).map(|hash| u64::from_le_bytes(*hash));
-        Some(Self { office: Address::of(parcel)?.to, key_hash })
+        Some(Self { office: Address::of(parcel)?.to, key_hash, is_of_mail: Address::is_of_mail(parcel) })
     }
 
-    /// Its key is known to be revoked or replaced.
+    /// Its key is known to be revoked or replaced. Mail that names no key may be for any that the office has had.
     pub fn has_ended(self, roster: &Roster) -> bool {
-        let is_other = |key| self.key_hash.is_some_and(|hash| hash != Era::key_hash(key));
-        roster.office(self.office).is_some() && Keys::in_force(roster, self.office).is_none_or(is_other)
+        let Some(office) = roster.office(self.office) else { return false };
+        let may_be_former = self.is_of_mail && !office.former_keys.is_empty();
+        let is_other = |key| self.key_hash.map_or(may_be_former, |hash| hash != Era::key_hash(key));
+        Keys::in_force(roster, self.office).is_none_or(is_other)
+    }
+}
+
+/// Mail has one label, and a tombstone a count and so many. Returns them, and where they end.
+fn labels_in(parcel: &[u8]) -> Option<(&[u8], usize)> {
+    let start = ADDRESS_LEN + 1 + KEY_HASH_LEN;
+    let (start, count) = match *parcel.get(ADDRESS_LEN)? {
+        ..MAIL => (ADDRESS_LEN + 1, 0),
+        MAIL => (start, 1),
+        TOMBSTONE => (start + 1, usize::from(*parcel.get(start)?)),
+        _ => (start, 0),
+    };
+    let end = start + count * LABEL_LEN;
+    Some((parcel.get(start..end)?, end))
+}
+
+impl Labels {
+    /// Each is bound to the parcel's address, so that no sender can name another's.
+    pub(crate) fn of(parcel: &[u8], serves_addressee: bool) -> Self {
+        let Some((labels, _)) = labels_in(parcel) else { return Self::None };
+        let mut labels = labels.chunks(LABEL_LEN).map(|label| short_hash(&[&parcel[..ADDRESS_LEN], label].concat()));
+        match parcel[ADDRESS_LEN] {
+            TOMBSTONE => Self::Tombstone { erases: labels.collect(), serves_addressee },
+            _ => labels.next().map_or(Self::None, Self::Mail),
+        }
     }
 }
 
@@ -232,7 +266,7 @@ impl Address {
     }
 
     pub(crate) fn is_of_mail(parcel: &[u8]) -> bool {
-        matches!(parcel.get(ADDRESS_LEN), Some(&(MAIL | UNPADDED_MAIL)))
+        matches!(parcel.get(ADDRESS_LEN), Some(&(MAIL | TOMBSTONE | UNPADDED_MAIL)))
     }
 
     fn begin(self, kind: u8) -> Vec<u8> {
@@ -244,6 +278,7 @@ impl SealedHeader {
     /// These keep the largest message within the largest parcel.
     pub const MAX_FOLLOWS: usize = 128;
     pub const MAX_ASKS: usize = 32;
+    pub(crate) const MOST_ERASED: u64 = u8::MAX as u64;
 
     pub(crate) fn most_asks(item: Item) -> usize {
         if item == Item::Inquiry { Control::MAX_QUEUES } else { Self::MAX_ASKS }
@@ -271,6 +306,23 @@ impl PairSecret {
         [&author.address.begin(kind)[..], &Era::key_hash(self.theirs).to_le_bytes(), capsule].concat()
     }
 
+    /// The kind of its parcel, and what follows the key's hash there. A label shows neither channel nor position.
+    fn labels(&self, header: &SealedHeader, envelope: &Envelope) -> (u8, Vec<u8>) {
+        let label = |position: u64| {
+            let mut place = self.secret.to_vec();
+            cbor::append(&(header.stream, header.incarnation, position), &mut place);
+            blake3::derive_key("splitmesh parcel label v1", &place).into_iter().take(LABEL_LEN)
+        };
+        match header.item {
+            Item::Message { seq, .. } => (MAIL, label(envelope.position.unwrap_or(seq)).collect()),
+            Item::Inquiry => (MAIL, vec![0; LABEL_LEN]),
+            Item::Tombstone(end) => {
+                let count = end.min(header.erases.unwrap_or(0).into());
+                (TOMBSTONE, std::iter::once(count as u8).chain((end - count..end).flat_map(label)).collect())
+            }
+        }
+    }
+
     /// `public` is the key in the recipient's profile.
     pub fn seal_mail(
         &self,
@@ -281,7 +333,8 @@ impl PairSecret {
         entropy: &mut dyn Entropy,
     ) -> Result<Bytes, Error> {
         let (capsule, encapsulated) = encapsulate(public, entropy)?;
-        let mut parcel = self.head(author, MAIL, &capsule);
+        let (kind, labels) = self.labels(header, &content.envelope);
+        let mut parcel = self.head(author, kind, &[&labels[..], &capsule[..]].concat());
         let (key, start) = (self.key(&parcel, &encapsulated), parcel.len());
         let envelope = content.envelope.encode()?;
         cbor::append(&(header, <&ByteSlice>::from(&envelope[..])), &mut parcel);
@@ -338,9 +391,9 @@ impl PairSecret {
     /// `None` unless the other office of this pair made it, for this one, and within the limits.
     pub fn open(&self, identity: &Identity, own: &KemKey, parcel: &[u8]) -> Option<Opened> {
         let kind = *parcel.get(ADDRESS_LEN)?;
-        let has_capsule = matches!(kind, UNPADDED_MAIL | MAIL | REJECTIONS_FOR_PUBLIC_KEY);
-        let extra = usize::from(kind >= MAIL) * KEY_HASH_LEN + usize::from(has_capsule) * CAPSULE_LEN;
-        let (head, sealed) = parcel.split_at_checked(ADDRESS_LEN + 1 + extra)?;
+        let has_capsule = matches!(kind, UNPADDED_MAIL | MAIL | TOMBSTONE | REJECTIONS_FOR_PUBLIC_KEY);
+        let (_, labels_end) = labels_in(parcel)?;
+        let (head, sealed) = parcel.split_at_checked(labels_end + usize::from(has_capsule) * CAPSULE_LEN)?;
         let secret: &[u8] = match kind {
             RECEIPT => &[],
             REJECTIONS => &[0; 32],
@@ -351,7 +404,7 @@ impl PairSecret {
         let plain = self.unseal(head, secret, sealed)?;
         match kind {
             UNPADDED_MAIL => read_mail(plain),
-            MAIL => read_mail(unpad(plain)?),
+            MAIL | TOMBSTONE => read_mail(unpad(plain)?),
             _ if plain.len() > crate::MAX_FRAME => None,
             RECEIPT => {
                 let mut receipt: Receipt = minicbor::decode(&plain).ok()?;

@@ -59,7 +59,9 @@ pub struct RoomReporter {
 impl RoomReporter {
     /// Whether a sender may be waiting for room. Another program can free some, so the store must then keep measuring.
     pub fn is_short(&self, header: &Header) -> bool {
-        let most_uncollected = header.inbox_bytes + header.inbox_messages * inbox_disk_for(0);
+        // Pieces count at their expanded length, and no file has more last pieces than inner ones.
+        let in_files = 2 * header.inbox_pieces * u64::from(Piece::LEN);
+        let most_uncollected = header.inbox_bytes + header.inbox_messages * inbox_disk_for(0) + in_files;
         self.reported < Some(2 * (most_uncollected + MAX_BODY as u64) + u64::from(Piece::LARGEST_FILE) * 9 / 8)
     }
 

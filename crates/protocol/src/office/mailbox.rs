@@ -83,7 +83,7 @@ impl Office {
             match self.mailroom.dispose(self.id(), self.roster(), carrier, &body, &self.tuning.office) {
                 Disposal::Open { from } if self.member.is_none() => self.open_parcel(from, parcel, &body),
                 Disposal::Open { from } => self.wake(carrier, |it, cx| it.pass_parcel(cx, from, arrival)),
-                Disposal::Hold { to, quota_bytes } => self.wake(carrier, |it, cx| {
+                Disposal::Hold { to, quota_bytes, labels } => self.wake(carrier, |it, cx| {
                     let is_note = parcel.stream == Stream::of_notes() && body.len() <= LONGEST_NOTE;
                     let onward = if is_note {
                         parcel.stream
@@ -91,7 +91,7 @@ impl Office {
                         Stream::of_parcels_from(carrier, parcel.stream.priority())
                     };
                     let draft = Box::new(parcel_for(cx, to, onward, body));
-                    it.take_parcel(cx, parcel, Handling::Forward(draft, quota_bytes));
+                    it.take_parcel(cx, parcel, Handling::Forward(draft, quota_bytes, labels));
                 }),
                 Disposal::FromStranger => {
                     let came_at = self.mailroom.note_stranger(parcel.id, self.now);

@@ -220,7 +220,7 @@ impl Cursors {
             }
         });
         let key = (message.stream, message.id.incarnation);
-        self.rebook(key, |bytes| bytes.saturating_sub(inbox_disk_for(message.own_len() as usize)));
+        self.rebook(key, |bytes| bytes.saturating_sub(inbox_disk_for(message.counted_len())));
     }
 
     pub fn on_damaged(&mut self, message: &Incoming) {
@@ -251,7 +251,7 @@ impl Cursors {
         } else {
             let channel = self.known_channel(key.0).unwrap_or_else(|| Stream::by_name(&content.envelope));
             rank = self.pass(due.place, channel, Latest { incarnation: id.incarnation, seq: id.seq, era });
-            self.rebook(key, |bytes| bytes + inbox_disk_for(content.own_len()));
+            self.rebook(key, |bytes| bytes + inbox_disk_for(content.counted_len()));
             self.note_piece(cx, due.place, id.seq, &content);
         }
         // An office that a copy of it has outrun by many starts may still live, and send what that one has delivered.

@@ -248,7 +248,18 @@ pub enum Handling {
     Opened,
     Refuse,
     /// It goes into the outbox, if the parcels for its recipient then stay within so many bytes.
-    Forward(Box<Draft>, u64),
+    Forward(Box<Draft>, u64, Labels),
+}
+
+/// What a parcel tells the mailbox that is to hold it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Labels {
+    #[default]
+    None,
+    /// The same for every copy of one message.
+    Mail(u64),
+    /// It is held for an office that the mailbox does not serve, too, if that still has mail from its sender there.
+    Tombstone { erases: Vec<u64>, serves_addressee: bool },
 }
 
 /// What a serialized command leaves out.
@@ -279,7 +290,7 @@ impl Command {
             Self::Deposit(_, parcels) => {
                 parcels.iter_mut().for_each(|(draft, _)| visit(Secret::Content(&mut draft.content)))
             }
-            Self::TakeParcel { handling: Handling::Forward(draft, _), .. } => {
+            Self::TakeParcel { handling: Handling::Forward(draft, ..), .. } => {
                 visit(Secret::Content(&mut draft.content))
             }
             Self::PassParcel { content, .. } => visit(Secret::Content(content)),

@@ -35,8 +35,8 @@ pub use apply::apply;
 pub use authors::Authors;
 pub use claims::{Candidate, Claim, DecidedClaims, Decision, Extension, LeaseEnd};
 pub use command::{
-    Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, ParcelWord, Refusal, RetryKey, Secret,
-    Stamp, Verdict,
+    Admission, Change, Command, Context, Draft, Handling, Labels, Limits, MAX_CHANNELS, ParcelWord, Refusal, RetryKey,
+    Secret, Stamp, Verdict,
 };
 pub use dates::{CheckedDates, ClockOffset, Dating};
 pub(crate) use dates::{DATE_AGREEMENT, doubt_date_if_late};
@@ -44,6 +44,7 @@ pub use leases::{InboxQueue, Lease, LeaseKey, TurnStep};
 pub use load::{Load, Loaded, Message, Outbox, load};
 pub use memory::{MemoryTables, Received, Sent};
 pub use outline::with_secrets;
+pub(crate) use parcels::MAX_SENDERS_STREAMS;
 pub use parcels::room_to_key;
 pub use rejections::{GivenKey, MAX_REJECTION, Rejections, ReplyKey};
 

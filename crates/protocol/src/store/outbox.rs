@@ -98,6 +98,8 @@ pub fn recount<T: Tables>(tables: &mut T, before: Option<&Outgoing>, after: &Out
         tables.usage().add(after);
         tables.header().outbox_messages += 1;
         tables.header().outbox_pieces += u64::from(after.is_inner_piece());
+    } else if let Some(label) = after.label() {
+        tables.backlog(after.id.to).labelled.remove(&label);
     }
     if let Some(before) = before {
         tables.backlog(before.id.to).remove(before);
@@ -429,6 +431,10 @@ fn end_deposit<T: Tables>(
     let Some(mut row) = original.filter(|row| row.borrow().carriage == Carriage::Deposited(parcel)) else {
         return Ok(None);
     };
+    // Its recipient could not use it without the one before it, which may be a piece of the same file.
+    let before = tables.queued(queue, position.saturating_sub(1)..position, 1)?.pop().map(|row| *row.borrow());
+    let is_held =
+        is_held && before.is_none_or(|it| (it.progress, it.carriage) != (Progress::Pending, Carriage::Lapsed));
     row.borrow_mut().carriage = if is_held { Carriage::Held } else { Carriage::Lapsed };
     tables.update_outgoing(row)?;
     Ok(Some(Change::Deposited { queue, position, is_held }))

@@ -2,17 +2,17 @@
 
 use super::accept::admit;
 use super::{
-    Account, Backlog, Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, MAX_CHANNELS, Outgoing,
-    Progress, Tables, charge_for, outbox,
+    Account, Backlog, Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, Labels, MAX_CHANNELS,
+    Outgoing, Progress, Tables, charge_for, inbox_disk_for, outbox,
 };
-use crate::{QueueId, Ranges, Stream};
+use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 use std::borrow::{Borrow, BorrowMut};
 use std::collections::BTreeSet;
 
 /// For one recipient and priority. They count as channels, so the rest of those stay for the mailbox's own mail.
-const MAX_SENDERS_STREAMS: usize = 32;
+pub(crate) const MAX_SENDERS_STREAMS: usize = 32;
 /// A key's size against its message's, on 48 relays. More relays need less.
 const KEY_PERCENT: u64 = 250;
 
@@ -108,23 +108,59 @@ pub fn take<T: Tables>(
     }
     cursor.deliver(parcel.stream, parcel.position, parcel.id.seq, rank, era);
     cursor.note_sharing(parcel.id.seq, tables.header(), context);
-    let mut changes = Vec::new();
-    if let Handling::Forward(draft, quota) = handling
-        && has_room(tables, context, parcel.id.from, draft, *quota)?
-    {
-        let (carriage, mut draft) = (Carriage::HeldFor(parcel.id.from), Draft::clone(draft));
-        let stream = Stream::of(&draft.content.envelope);
-        if stream.is_of_one_senders_parcels() && !may_use(tables.backlog(draft.to), parcel.id.from, stream) {
-            draft.content.envelope.stream = None;
-        }
-        changes.push(Change::Accepted(vec![admit(tables, context, (0, draft), carriage, None)?]));
-    }
-    let is_refused = changes.is_empty() && !matches!(handling, Handling::Opened);
+    let mut changes = match handling {
+        Handling::Forward(draft, quota, labels) => hold(tables, context, parcel.id.from, draft, *quota, labels)?,
+        Handling::Opened | Handling::Refuse => Vec::new(),
+    };
+    let is_refused = !matches!(changes.last(), Some(Change::Accepted(_))) && !matches!(handling, Handling::Opened);
     if is_refused {
         cursor.lose(parcel.position);
     }
     tables.put_cursor(parcel.queue(), Some(cursor))?;
     changes.push(Change::Collected(Incoming { damaged: is_refused, ..*parcel }));
+    Ok(changes)
+}
+
+/// A tombstone erases what it withdraws even if it is refused, since that needs no room.
+fn hold<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    sender: OfficeId,
+    draft: &Draft,
+    quota: u64,
+    labels: &Labels,
+) -> Result<Vec<Change>, T::Error> {
+    let (mut changes, mut carriage, mut is_wanted) = (Vec::new(), Carriage::HeldFor(sender), true);
+    match labels {
+        Labels::None => {}
+        Labels::Mail(label) => carriage = Carriage::HeldAs(sender, *label),
+        Labels::Tombstone { erases, serves_addressee } => {
+            let mut held = tables.backlog(draft.to).parcels.range((sender, false)..=(sender, true));
+            is_wanted = *serves_addressee || held.next().is_some();
+            for label in erases {
+                changes.extend(erase(tables, context, draft.to, *label)?);
+            }
+        }
+    }
+    let (disk, has_freed_disk) = (inbox_disk_for(draft.content.body.len()), !changes.is_empty());
+    let has_disk = if has_freed_disk { can_deposit(tables, disk)? } else { tables.lacks_room(disk)?.is_none() };
+    if is_wanted && has_disk && is_within_limits(tables, context, sender, draft, quota) {
+        let (mut draft, stream) = (draft.clone(), Stream::of(&draft.content.envelope));
+        if stream.is_of_one_senders_parcels() && !may_use(tables.backlog(draft.to), sender, stream) {
+            draft.content.envelope.stream = None;
+        }
+        changes.push(Change::Accepted(vec![admit(tables, context, (0, draft), carriage, None)?]));
+    }
+    Ok(changes)
+}
+
+fn erase<T: Tables>(tables: &mut T, context: &Context, to: OfficeId, label: u64) -> Result<Vec<Change>, T::Error> {
+    let copies = tables.backlog(to).labelled.range((label, Incarnation(0), 0)..).take_while(|it| it.0 == label);
+    let id = |&(_, incarnation, seq): &_| MessageId { from: context.office, to, incarnation, seq };
+    let mut changes = Vec::new();
+    for id in Vec::from_iter(copies.map(id)) {
+        changes.extend(outbox::cancel(tables, context, id)?);
+    }
     Ok(changes)
 }
 
@@ -143,23 +179,16 @@ fn may_use(backlog: &Backlog, sender: OfficeId, own: Stream) -> bool {
 /// No sender may hold more of a quota than is still free, so that none can shut out the others, and its urgent mail is
 /// counted by itself. Half of the outbox is kept for the mailbox's own mail. Notes may go an eighth past each of those
 /// limits, so that mail cannot shut out its own cancel.
-fn has_room<T: Tables>(
-    tables: &mut T,
-    context: &Context,
-    sender: OfficeId,
-    draft: &Draft,
-    quota: u64,
-) -> Result<bool, T::Error> {
+fn is_within_limits<T: Tables>(tables: &mut T, context: &Context, sender: OfficeId, draft: &Draft, quota: u64) -> bool {
     let (disk, header, limits) = (charge_for(draft.content.body.len()), *tables.header(), context.limits);
     let all_held = tables.usage().of(Account::MAILBOX);
     let held = &tables.backlog(draft.to).parcels;
     let counts_only_urgent = draft.content.envelope.priority == Priority::Urgent;
     let own: u64 = held.range((sender, counts_only_urgent)..=(sender, true)).map(|(_, bytes)| bytes).sum();
     let widened = |limit: u64| limit.saturating_add(if is_note(draft) { limit / 8 } else { 0 });
-    Ok(own + disk + held.values().sum::<u64>() <= widened(quota)
+    own + disk + held.values().sum::<u64>() <= widened(quota)
         && all_held.messages < widened(limits.messages / 2)
         && all_held.bytes + disk <= widened(limits.bytes / 2)
         && header.outbox_messages < super::OutboxUsage::most_rows(limits.messages)
         && header.outbox_bytes + disk <= limits.bytes
-        && tables.lacks_room(disk + super::PARITY_BYTES)?.is_none())
 }

@@ -10,7 +10,7 @@ use splitmesh_flow::Ledger;
 pub use splitmesh_roster::Epoch;
 use splitmesh_roster::{OfficeId, PublicKey};
 use splitmesh_sharing::{Envelope, Key, MAX_BODY, Origin, Piece, Priority, Shape};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -172,9 +172,16 @@ pub enum Carriage {
     HeldFor(OfficeId),
     /// It is the parcel with the tombstone for a run of positions that ends with this one.
     TombstoneOf(QueueId, u64),
+    /// As `HeldFor`, with the label by which its sender can have it erased.
+    HeldAs(OfficeId, u64),
 }
 
 impl Carriage {
+    /// The sender of a parcel that this office holds as a mailbox.
+    pub fn held_for(self) -> Option<OfficeId> {
+        if let Self::HeldFor(sender) | Self::HeldAs(sender, _) = self { Some(sender) } else { None }
+    }
+
     /// A sealed copy of it may exist.
     pub fn was_sealed(self) -> bool {
         matches!(self, Self::Deposited(_) | Self::Held | Self::Lapsed)
@@ -192,6 +199,11 @@ impl Outgoing {
         let (index, count) = self.piece.map_or((0, 1), |piece| (piece.index, piece.count()));
         let first = self.position - u64::from(index);
         first..first + u64::from(count)
+    }
+
+    pub(super) fn label(&self) -> Option<(u64, Incarnation, u64)> {
+        let Carriage::HeldAs(_, label) = self.carriage else { return None };
+        Some((label, self.id.incarnation, self.id.seq))
     }
 
     /// Its recipient may have it.
@@ -340,6 +352,11 @@ impl Content {
         self.envelope.own_len(self.body.len())
     }
 
+    /// What counts against its sender's share of the inbox. A file's room goes by the length that it announces.
+    pub(crate) fn counted_len(&self) -> usize {
+        if self.envelope.piece.is_some() { self.own_len() } else { self.body.len() }
+    }
+
     /// Leaves a body as it is unless that makes it shorter.
     pub fn compressed(mut self) -> Self {
         if let Some(compressed) = splitmesh_sharing::compress(&self.body) {
@@ -404,6 +421,8 @@ pub struct Backlog {
     pub(super) parcels: BTreeMap<(OfficeId, bool), u64>,
     /// How many of them are in a common stream, by sender.
     pub(super) common_parcels: BTreeMap<(OfficeId, Stream), u64>,
+    /// Those that have labels, each with the rest of its id.
+    pub(super) labelled: BTreeSet<(u64, Incarnation, u64)>,
     /// How many of this office's own parcels have yet to be keyed.
     pub unkeyed_copies: u64,
 }
@@ -427,6 +446,7 @@ impl Backlog {
         self.book_amount(message, u64::saturating_add);
         self.book_queue(message, u64::saturating_add);
         self.book_parcel(message, u64::saturating_add);
+        self.labelled.extend(message.label());
     }
 
     pub(super) fn remove(&mut self, message: &Outgoing) {
@@ -464,7 +484,7 @@ impl Backlog {
     }
 
     fn book_parcel(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {
-        let Carriage::HeldFor(sender) = message.carriage else {
+        let Some(sender) = message.carriage.held_for() else {
             let is_unkeyed_copy = message.stream.is_of_parcels() && !message.keyed;
             self.unkeyed_copies = change(self.unkeyed_copies, is_unkeyed_copy.into());
             return;
@@ -555,9 +575,14 @@ pub struct InboxPiece {
 }
 
 impl Incoming {
-    /// The length that clients know. It is what counts against the sender's share of the inbox.
+    /// The length that clients know.
     pub fn own_len(&self) -> u32 {
         self.expanded_len.unwrap_or(self.body_len)
+    }
+
+    /// See [`Content::counted_len`].
+    pub(crate) fn counted_len(&self) -> usize {
+        (if self.piece.is_some() { self.own_len() } else { self.body_len }) as usize
     }
 
     /// No client sees it, since only a file's last piece stands for the file.

@@ -37,6 +37,8 @@ pub struct StoredQueue {
     pub delivered: Ranges,
     /// Those of them whose content has been erased.
     pub released: Option<Box<Ranges>>,
+    /// No client knows of these.
+    pub inner_pieces: Option<Box<Ranges>>,
     pub keyed_below: u64,
     /// A slow split can be overtaken, so some of these may lie below `keyed_below`.
     pub unkeyed: Ranges,
@@ -92,7 +94,7 @@ impl Stored {
     /// For each message in the inbox, in any order.
     pub fn add_incoming(&mut self, message: &Incoming) {
         let inbox = self.inbox.entry(message.queue()).or_default();
-        inbox.add(message.position, message.own_len() as usize);
+        inbox.add(message.position, message.counted_len());
         if message.damaged {
             inbox.damaged.insert(message.position..message.position + 1);
         }
@@ -110,6 +112,9 @@ impl StoredQueue {
         }
         self.seqs.add(message.position, message.id.seq, self.unsettled.first());
         self.unsettled.insert(position.clone());
+        if message.is_inner_piece() {
+            self.inner_pieces.get_or_insert_default().insert(position.clone());
+        }
         if message.carriage.was_sealed() {
             let copies = self.sealed.get_or_insert_default();
             copies.below = copies.below.max(position.end);

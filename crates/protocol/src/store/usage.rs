@@ -1,6 +1,6 @@
 //! What the outbox's messages take of the disk, and whose they are. A start works it out from the rows.
 
-use super::{Carriage, Outgoing, Upload, UploadId};
+use super::{Outgoing, Upload, UploadId};
 use crate::Time;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -217,5 +217,5 @@ fn unkeyed_copy_len(message: &Outgoing) -> u64 {
 }
 
 fn account_of(message: &Outgoing) -> Account {
-    if matches!(message.carriage, Carriage::HeldFor(_)) { Account::MAILBOX } else { message.charge.account }
+    if message.carriage.held_for().is_some() { Account::MAILBOX } else { message.charge.account }
 }

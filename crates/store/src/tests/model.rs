@@ -58,7 +58,8 @@ fn command(seed: u64, step: u64, model: &mut MemoryTables) -> Command {
             let stream = Stream::of(&parcel.content.envelope);
             let message = Incoming { stream, ..model.incoming(id).unwrap().unwrap() };
             let position = model.cursor(message.queue()).unwrap().unwrap_or_default().next;
-            let handling = Handling::Forward(Box::new(Draft { retry: None, ..parcel }), draw[3] * 200);
+            let handling =
+                Handling::Forward(Box::new(Draft { retry: None, ..parcel }), draw[3] * 200, Default::default());
             Command::TakeParcel { parcel: Incoming { position, ..message }, rank: 1, era: Default::default(), handling }
         }
         (0 | 1, Some(message), _) if !message.keyed => key(message.id),

@@ -14,7 +14,7 @@ impl Hoard {
     /// Keeps a copy of a parcel that is about to be stored, and with the given chance drops it or alters it.
     pub fn tamper(&mut self, context: &mut Context, command: &mut Command, chance: f64) {
         let Command::TakeParcel { handling, .. } = command else { return };
-        let Handling::Forward(draft, _) = handling else { return };
+        let Handling::Forward(draft, ..) = handling else { return };
         self.0.push(Draft::clone(draft));
         if context.random.f64() >= chance {
             return;

@@ -22,13 +22,15 @@ impl Receiver {
     /// A mailbox whose mail from this peer need wait no longer. It must be told.
     pub fn take_mailbox_with_room(&mut self, cx: &Context) -> Option<OfficeId> {
         let (cursors, held_up) = (&self.cursors, &mut self.opener.as_mut()?.held_up);
-        let (&(mailbox, _), _) = held_up.iter().find(|&(&(_, priority), &need)| {
-            let is_over =
-                |need| cursors.has_room_again(cx, priority, need) || cursors.may_block_a_file(cx, priority, need);
-            cursors.has_damage() || need.is_none_or(is_over)
-        })?;
+        let (&(mailbox, _), _) =
+            held_up.iter().find(|(_, it)| cursors.has_damage() || it.is_none_or(|it| it.is_over(cx, cursors)))?;
         held_up.retain(|(other, _), _| *other != mailbox);
         Some(mailbox)
+    }
+
+    pub(super) fn held_up_is_late_at(&self, now: Time) -> Time {
+        let waiting = self.opener.iter().flat_map(|opener| opener.held_up.values().flatten());
+        waiting.map(|waiting| waiting.late_at).filter(|at| now < *at).min().unwrap_or(Time::MAX)
     }
 
     pub fn is_in_offer(&self, incarnation: Incarnation) -> bool {

@@ -2,7 +2,6 @@
 
 mod allowance;
 mod dates;
-mod files;
 mod grants;
 mod intake;
 mod logging;
@@ -10,6 +9,7 @@ mod mailbox;
 mod pace;
 mod parcels;
 mod partial;
+mod room;
 mod space;
 mod stock;
 mod transfers;
@@ -22,18 +22,18 @@ pub(crate) use space::ArrivingUse;
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
 use crate::mailbox::Opener;
-use crate::order::{Cursors, Due, Need, Place};
+use crate::order::{Cursors, Due, Place};
 use crate::pacer::bytes_in;
 use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark};
 use crate::wire::{Ack, Demand, Latest, Offer, Serial, Token, TransferId, Want};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time, Warning};
 use allowance::Allowance;
 use dates::DateCheck;
-pub(crate) use files::FileRoom;
-use files::NextPiece;
 use grants::Grants;
 use pace::Pace;
 use parcels::Parcels;
+pub(crate) use room::FileRoom;
+use room::WithoutRoom;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::Priority;
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,7 +47,7 @@ struct StandingOffer {
     era: Era,
     parcels: Parcels,
     /// At most one for each of its streams.
-    waiting_pieces: Vec<NextPiece>,
+    without_room: Vec<WithoutRoom>,
 }
 
 #[derive(Default)]
@@ -78,8 +78,8 @@ pub(super) struct Receiver {
     stock: HeldStock,
     dates: DateCheck,
     offer: Option<Box<StandingOffer>>,
-    /// The highest priority that has no disk, and the body that did not fit.
-    full: Option<(Priority, u64)>,
+    /// Shares have found none, and no message has had room since.
+    has_no_disk: bool,
     opener: Option<Box<Opener>>,
     /// The last step found a parcel next in its stream.
     pub has_parcel: bool,
@@ -114,8 +114,8 @@ impl Receiver {
     }
 
     pub fn is_full(&self) -> bool {
-        self.full.is_some()
-            || self.offer.as_ref().is_some_and(|standing| !standing.waiting_pieces.is_empty())
+        self.has_no_disk
+            || self.offer.as_ref().is_some_and(|standing| !standing.without_room.is_empty())
             || self.opener.as_ref().is_some_and(|opener| !opener.held_up.is_empty())
     }
 
@@ -207,12 +207,11 @@ impl Receiver {
         // An epoch that the sender cannot vouch for is taken to be the highest, so that nothing passes for later.
         let known = cx.links.roster().epoch(cx.peer).map_or(0, |epoch| epoch.number);
         let era = Era { key, epoch: offer.epoch.map_or(u32::MAX, |epoch| epoch.max(known)) };
-        let (mut parcels, mut waiting_pieces) =
-            self.offer.take().map(|last| (last.parcels, last.waiting_pieces)).unwrap_or_default();
-        waiting_pieces.retain(|next| offer.queues.iter().any(|queue| queue.stream == next.place.0));
+        let (mut parcels, mut without_room) =
+            self.offer.take().map(|last| (last.parcels, last.without_room)).unwrap_or_default();
+        without_room.retain(|next| offer.queues.iter().any(|queue| queue.stream == next.place.0));
         parcels.on_offer(&offer);
-        (self.offer, self.ask_at) =
-            (Some(Box::new(StandingOffer { offer, serial, era, parcels, waiting_pieces })), None);
+        (self.offer, self.ask_at) = (Some(Box::new(StandingOffer { offer, serial, era, parcels, without_room })), None);
     }
 
     /// Call before each offer.
@@ -312,17 +311,11 @@ impl Receiver {
     pub fn step(&mut self, cx: &mut Context) -> Time {
         let (now, tuning) = (cx.now, cx.tuning);
         let files_expire_at = self.cursors.expire_unfinished(cx);
-        if self
-            .full
-            .is_some_and(|(priority, disk)| self.cursors.has_room_again(cx, priority, Need { disk, ..Need::default() }))
-        {
-            self.full = None;
-            self.ack_by(now);
-        }
+        self.notice_disk(cx);
         let pass_again_at = self.offer.as_mut().map_or(Time::MAX, |standing| standing.parcels.forget_unanswered(cx));
         self.has_parcel = false;
         if let Some(mut standing) = self.offer.take() {
-            let mut waiting = std::mem::take(&mut standing.waiting_pieces);
+            let mut waiting = std::mem::take(&mut standing.without_room);
             let without_cursor = self.cursors.take_refused_streams();
             for stream in standing.offer.queues.chunk_by(|a, b| a.stream == b.stream) {
                 self.deliver(cx, stream, &standing, &mut waiting);
@@ -330,7 +323,7 @@ impl Receiver {
             if self.cursors.refused_streams().ne(without_cursor) {
                 self.ack_by(now);
             }
-            standing.waiting_pieces = waiting;
+            standing.without_room = waiting;
             self.offer = Some(standing);
         }
         if self.cursors.take_asked_again() {
@@ -346,6 +339,7 @@ impl Receiver {
         self.erase_logs(cx);
         wake_at =
             wake_at.min(self.ask_after_logged(cx)).min(pass_again_at).min(files_expire_at).min(self.dates.ask(cx));
+        wake_at = wake_at.min(self.held_up_is_late_at(now));
         self.grants.take_if(|grants| grants.is_empty());
         if let Some(grants) = &mut self.grants {
             if grants.needs_repeating(cx) {
@@ -361,11 +355,11 @@ impl Receiver {
         cx: &mut Context,
         stream: &[crate::wire::QueueOffer],
         standing: &StandingOffer,
-        waiting: &mut Vec<NextPiece>,
+        waiting: &mut Vec<WithoutRoom>,
     ) {
         let (living, first_command) = (standing.serial.incarnation, self.cursors.last_command);
         let name = stream[0].stream;
-        if standing.parcels.waits(name) || self.piece_waits(cx, stream, living, waiting) {
+        if standing.parcels.waits(name) || self.stream_waits(cx, stream, living, waiting) {
             self.drop_whole(name);
         }
         while let Some(mut due) = self.cursors.seek(cx, stream, living, |place| self.transfers.peek(place)) {
@@ -393,16 +387,14 @@ impl Receiver {
         }
     }
 
-    fn full_streams(&self) -> Option<Vec<Stream>> {
-        let standing = self.offer.as_ref()?;
-        let mut streams = standing.parcels.waiting_streams().unwrap_or_default();
-        streams.extend(standing.waiting_pieces.iter().map(|next| next.place.0));
-        streams.extend(self.cursors.refused_streams());
-        streams.truncate(crate::wire::Control::MAX_QUEUES);
-        (!streams.is_empty()).then_some(streams)
-    }
-
-    fn deliver_one(&mut self, cx: &mut Context, due: Due, len: usize, era: Era, waiting: &mut Vec<NextPiece>) -> bool {
+    fn deliver_one(
+        &mut self,
+        cx: &mut Context,
+        due: Due,
+        len: usize,
+        era: Era,
+        waiting: &mut Vec<WithoutRoom>,
+    ) -> bool {
         let place = due.place;
         let Some((seq, envelope)) = self.transfers.peek(place) else { return false };
         let need = self.cursors.need_of(cx, place, seq, envelope, len);
@@ -415,7 +407,7 @@ impl Receiver {
         }
         let work = self.transfers.work_of(place, cx.tuning);
         let Some((seq, content)) = self.transfers.take(place) else { return false };
-        cx.room.inbox -= need.map_or(0, |need| need.disk);
+        cx.room.inbox = cx.room.inbox.saturating_sub(need.map_or(0, |need| need.disk));
         self.cursors.deliver(cx, due, incoming_id(cx, place, seq), content, era);
         cx.emit(Event::Delivered(work));
         true
@@ -463,8 +455,8 @@ impl Receiver {
             grants: self.grants.as_ref().map(|grants| grants.ack()),
             transfers,
             is_receiving: self.pace.has_had_share_since(expected_since),
-            full_from: self.full.map(|(from, _)| from as u8),
-            full_streams: self.full_streams(),
+            full_from: self.full_from(cx).map(|from| from as u8),
+            full_streams: self.full_streams(cx),
             is_fetching: cx.room.is_fetching.then_some(true),
             stock: self.offer.as_ref().and_then(|_| self.stock.ack(cx)),
         }

@@ -4,7 +4,7 @@ use super::Receiver;
 use super::partial::Partial;
 use crate::conversation::context::{Claim, Context, Event};
 use crate::job::Extent;
-use crate::store::{inbox_disk_for, is_disk_short};
+use crate::store::is_disk_short;
 use crate::wire::{Control, TransferId};
 use crate::{Time, Warning};
 use splitmesh_sharing::Priority;
@@ -137,7 +137,7 @@ impl Receiver {
         self.evict_if(cx, |_, _| true);
         // Nothing could be delivered either, so the sender must not begin again.
         if cx.room.inbox == 0 {
-            self.full = Some((Priority::Urgent, inbox_disk_for(0)));
+            self.has_no_disk = true;
             cx.warn_about_peer(Warning::InboxFull);
             self.ack_by(cx.now);
         }
@@ -147,7 +147,7 @@ impl Receiver {
     pub(super) fn expire(&mut self, cx: &mut Context) -> Time {
         let (now, tuning, is_disk_short) = (cx.now, cx.tuning, is_disk_short(cx.room.inbox));
         // The pieces behind one that waits may hold the room that some file needs to finish.
-        let is_disk_short = is_disk_short || self.offer.as_ref().is_some_and(|it| !it.waiting_pieces.is_empty());
+        let is_disk_short = is_disk_short || self.has_waiting_file();
         let expiry = |it: &Self, id| {
             let is_worth_keeping = it.transfers.get(id).is_some_and(|it| it.received() > tuning.urgent_window() as u64);
             let takes_disk =

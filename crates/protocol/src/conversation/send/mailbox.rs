@@ -59,7 +59,7 @@ impl Sender {
     }
 
     pub fn is_refused_by_mailbox(&self, priority: Priority) -> bool {
-        self.depositor.as_ref().is_some_and(|depositor| depositor.is_refused(priority))
+        self.depositor.as_ref().is_some_and(|depositor| depositor.is_refused(&self.outbox, priority))
     }
 
     pub fn on_receipt(&mut self, cx: &mut Context, receipt: &Receipt) {

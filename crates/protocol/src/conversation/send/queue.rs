@@ -58,6 +58,8 @@ pub(crate) struct Queue {
     pub awaits_room: Option<u64>,
     /// When to have the store look at its overdue mail, if its recipient is revoked.
     ask_store_at_s: u32,
+    /// Since it last had the store look.
+    newly_overdue: Option<Box<Ranges>>,
     audit_from: u64,
     keys_erased_below: u64,
     pub doubt_below: u64,
@@ -135,6 +137,7 @@ impl Queue {
             paused_until: Time::ZERO,
             awaits_room: None,
             ask_store_at_s: 0,
+            newly_overdue: None,
             audit_from: 0,
             keys_erased_below: 0,
             doubt_below: 0,
@@ -174,8 +177,10 @@ impl Queue {
         self.unresolved.is_empty()
     }
 
+    /// With each file once.
     pub fn undelivered(&self) -> u64 {
-        self.rows.unsettled.count() - self.rows.delivered.count()
+        let pieces = self.rows.inner_pieces.as_ref().map_or(0, |it| it.difference(&self.rows.delivered).count());
+        self.rows.unsettled.count() - self.rows.delivered.count() - pieces
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -473,8 +478,8 @@ impl Queue {
         }
         if row.progress.is_settled() {
             self.forget(&position);
-        } else {
-            self.ask_store_at_s = 0;
+        } else if let Some(unasked) = &mut self.newly_overdue {
+            unasked.insert_all(&position);
         }
     }
 
@@ -505,7 +510,7 @@ impl Queue {
         [unsettled, offered, delivered, unkeyed, &mut self.unresolved]
             .into_iter()
             .for_each(|set| set.remove_all(settled));
-        self.rows.released.iter_mut().for_each(|released| released.remove_all(settled));
+        self.rows.released.iter_mut().chain(&mut self.rows.inner_pieces).for_each(|set| set.remove_all(settled));
         self.stop_sending(settled);
         self.forget_copies(settled);
     }
@@ -513,12 +518,16 @@ impl Queue {
     /// Nobody is left to say what became of the messages that are overdue. The store fails those that can no longer
     /// arrive, and is asked again about the rest. Returns when.
     pub fn on_recipient_revoked(&mut self, cx: &mut Context) -> Time {
-        let positions = self.overdue();
-        if positions.is_empty() {
-            return Time::MAX;
-        }
-        if whole_seconds(cx.now) >= self.ask_store_at_s {
-            self.ask_store_at_s = whole_seconds(cx.now + ASK_STORE_AGAIN);
+        let positions = match self.newly_overdue.take() {
+            Some(positions) if whole_seconds(cx.now) < self.ask_store_at_s => *positions,
+            _ if self.overdue().is_empty() => return Time::MAX,
+            _ => {
+                self.ask_store_at_s = whole_seconds(cx.now + ASK_STORE_AGAIN);
+                self.overdue()
+            }
+        };
+        self.newly_overdue = Some(Box::default());
+        if !positions.is_empty() {
             cx.apply(Command::Settle { queue: self.id, positions, verdict: Verdict::Unknowable });
         }
         Time::from_secs(self.ask_store_at_s.into())
@@ -723,6 +732,7 @@ impl Queue {
         self.ready.shrink_to_fit();
         self.to_rescue.take_if(|it| it.is_empty());
         self.rows.released.take_if(|it| it.is_empty());
+        self.rows.inner_pieces.take_if(|it| it.is_empty());
         let StoredQueue { unsettled, offered, delivered, unkeyed, .. } = &mut self.rows;
         let sets =
             [unsettled, offered, delivered, unkeyed, &mut self.unresolved, &mut self.unloaded, &mut self.damaged];

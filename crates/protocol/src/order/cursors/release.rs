@@ -130,10 +130,15 @@ impl Cursors {
     }
 
     pub fn has_predecessor(&self, header: &SealedHeader) -> bool {
-        header
-            .predecessor
-            .is_none_or(|(incarnation, position)| self.passed_below((header.stream, incarnation)) > position)
-            || is_planted(Bug::IgnorePredecessor)
+        let has_come = |(incarnation, position)| self.expects_from((header.stream, incarnation)) > position;
+        header.predecessor.is_none_or(has_come) || is_planted(Bug::IgnorePredecessor)
+    }
+
+    /// A mailbox erases what is written off. A queue that has passed nothing may still wait for an earlier one.
+    fn expects_from(&self, key: QueueKey) -> u64 {
+        let Some(cursor) = self.queues.get(&key).map(|queue| &queue.cursor).filter(|it| it.next > 0) else { return 0 };
+        let written_off = cursor.skipped.within(cursor.next..u64::MAX).next();
+        written_off.filter(|run| run.start == cursor.next).map_or(cursor.next, |run| run.end)
     }
 
     /// For a message that has come sealed. `sender_key` is the hash of the key that sealed it.

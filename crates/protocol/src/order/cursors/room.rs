@@ -30,6 +30,11 @@ impl From<&Unfinished> for Need {
     }
 }
 
+/// A message's own shares take disk each time that it comes. If that counted against it, it would be fetched for ever.
+fn room_at_rest(cx: &Context) -> u64 {
+    cx.room.inbox.saturating_add(cx.room.receiving.lent_disk)
+}
+
 impl Cursors {
     /// For the message that is due. `None` for a stray piece, which is not kept.
     pub fn need_of(
@@ -54,16 +59,20 @@ impl Cursors {
     pub fn lack(&self, cx: &Context, priority: Priority, need: Need) -> u64 {
         let (uncollected, unfinished) = self.held(priority);
         let Some(piece) = need.piece else {
-            return (uncollected - unfinished + need.disk).saturating_sub(cx.room.inbox);
+            return (uncollected - unfinished + need.disk).saturating_sub(room_at_rest(cx));
         };
         // Nobody can collect an unfinished file, so it leaves room for any message. As much again lets it outlast what
         // else grows meanwhile.
         let left_free = MAX_BODY as u64 * (u64::from(!piece.is_last()) + u64::from(piece.index == 0));
         let rest = piece.rest() + need.erased;
         let needed = uncollected.saturating_sub(piece.offset()) + rest + rest / OVERHEAD + left_free;
-        // A piece's own shares take disk each time that it comes. If that counted against it, it would be fetched for ever.
-        let room = cx.room.inbox.saturating_add(cx.room.receiving.lent_disk);
-        need.disk.saturating_sub(cx.room.inbox).max(needed.saturating_sub(room))
+        need.disk.saturating_sub(cx.room.inbox).max(needed.saturating_sub(room_at_rest(cx)))
+    }
+
+    /// Whether a message would fit once all of its sender's mail were collected.
+    pub fn could_make_room(&self, cx: &Context, need: Need) -> bool {
+        let (uncollected, unfinished) = self.held(Priority::Normal);
+        need.disk <= room_at_rest(cx).saturating_add(uncollected - unfinished)
     }
 
     /// For mail that has waited. With a margin, or each message collected would bring a window of shares to be dropped.

@@ -6,6 +6,7 @@ use crate::conversation::send::queue::Queue;
 use crate::store::{Contact, ReplyKey, Round, Route};
 use crate::wire::{Item, Receipt, SealedHeader};
 use crate::{QueueId, Ranges, StoreId, Stream, Time};
+use std::ops::Range;
 
 /// Until a queue has delivered, any of its parcels may be the first that is not withdrawn, so each carries the whole
 /// proof of order. After that they need one only if the recipient has forgotten the queue.
@@ -161,6 +162,7 @@ impl Outbox {
         Some(SealedHeader {
             deadline: None,
             is_date_unchecked: None,
+            erases: None,
             first_offset: start.and_then(|start| start.first_offset),
             may_have_gone_back: cx.lineage.has_lost_or_gap_since(queue.id.incarnation).then_some(true),
             key_returns: SealedHeader::key_returns_of(cx.links.roster(), cx.lineage.office)
@@ -189,6 +191,26 @@ impl Outbox {
                 .take(SealedHeader::most_asks(item))
                 .collect(),
         })
+    }
+
+    /// For withdrawn positions of the queue at `at`.
+    pub fn tombstone(&self, cx: &Context, at: usize, grave: Range<u64>) -> Option<SealedHeader> {
+        let (queue, header) = (&self.queues[at], self.header(cx, at, grave.start, Item::Tombstone(grave.end))?);
+        let mut later = self.queues[at + 1..].iter().take_while(|later| later.id.stream == queue.id.stream);
+        // Later copies then need these, to show a recipient that has restarted that the earlier queues' mail has come.
+        let links_two_queues = queue.last_offered_before(grave.start).is_none()
+            && self.earlier(at).any(Queue::has_pending)
+            && (queue.has_sealed_from(grave.end) || later.any(|later| later.has_sealed_from(0)));
+        let erases = u8::try_from(grave.end - grave.start).ok().filter(|_| !links_two_queues);
+        Some(SealedHeader { erases: erases.filter(|_| grave.start < queue.sealed_below()), ..header })
+    }
+
+    /// Whether a mailbox may hold withdrawn mail that the recipient can open, and has had no tombstone for it.
+    pub fn has_copies_to_bury(&self, cx: &Context) -> bool {
+        let is_in_force = |round: Round| StoreId::in_roster(cx.links.roster(), cx.peer) == Some(round.route.recipient);
+        self.queues.iter().any(Queue::has_copies_to_bury)
+            && self.round().is_some_and(is_in_force)
+            && self.can_open_held()
     }
 
     pub fn note_asked(&mut self, header: &SealedHeader) {

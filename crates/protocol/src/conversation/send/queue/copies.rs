@@ -3,7 +3,7 @@
 use super::{Effect, Queue};
 use crate::conversation::context::Context;
 use crate::store::{Command, StoredCopies, Verdict};
-use crate::wire::QueueAck;
+use crate::wire::{QueueAck, SealedHeader};
 use crate::{Incarnation, Ranges};
 use splitmesh_planted::{Bug, is_planted};
 
@@ -12,7 +12,7 @@ impl Queue {
         self.rows.sealed.as_deref()
     }
 
-    pub(super) fn sealed_below(&self) -> u64 {
+    pub fn sealed_below(&self) -> u64 {
         self.copies().map_or(0, |copies| copies.below)
     }
 
@@ -115,6 +115,21 @@ impl Queue {
         withdrawn
     }
 
+    pub fn has_copies_to_bury(&self) -> bool {
+        self.copies().is_some_and(|copies| self.to_bury().first().is_some_and(|first| first < copies.below))
+    }
+
+    /// Some mail from there on is still offered, and may have a sealed copy.
+    pub fn has_sealed_from(&self, position: u64) -> bool {
+        self.rows.offered.first_from(position).is_some_and(|first| first < self.sealed_below())
+    }
+
+    /// It has been sealed, and still needs a copy at the mailbox.
+    pub fn awaits_mailbox(&self, position: u64) -> bool {
+        let lacks = |copies: &StoredCopies| copies.lapsed.contains(position) || copies.deposited.contains(position);
+        self.is_offered(position) && self.copies().is_some_and(lacks)
+    }
+
     pub fn has_withdrawn(&self) -> bool {
         self.rows.unsettled.count() > self.rows.offered.count()
     }
@@ -124,9 +139,11 @@ impl Queue {
         self.rows.sealed.get_or_insert_default().buried.insert_all(&buried);
     }
 
-    /// A tombstone for the last position of a run withdraws all of it.
+    /// The tombstone that ends with this position was refused.
     pub fn bury_again(&mut self, position: u64) {
-        self.rows.sealed.iter_mut().for_each(|copies| copies.buried.remove(position..position + 1));
+        let (Some(copies), end) = (&mut self.rows.sealed, position + 1) else { return };
+        let grave = copies.buried.within(end.saturating_sub(SealedHeader::MOST_ERASED)..end).last();
+        grave.filter(|grave| grave.end == end).into_iter().for_each(|grave| copies.buried.remove(grave));
     }
 
     /// Tombstones and inquiries may have been lost, so they go again.
